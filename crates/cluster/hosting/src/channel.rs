@@ -57,6 +57,7 @@ pub enum Order {
     Gateways(Vec<GatewayAddress>),
     /// Keys for the tunnel to those gateways.
     Tickets(Vec<(GatewayAddress, Ticket)>),
+    ForgottenGateways(Vec<GatewayId>),
     Peer {
         node: NodeId,
         verdict: Verdict,

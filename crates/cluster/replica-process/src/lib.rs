@@ -270,6 +270,7 @@ impl Process {
             }
 
             Order::Gateways(all) => replica.tell(Input::Gateways(all.iter().map(|it| it.gateway).collect())),
+            Order::ForgottenGateways(all) => replica.tell(Input::ForgottenGateways(all)),
             Order::Tickets(tickets) => gateways.take_tickets(now, tickets),
             Order::FromGateway(from, bytes) => {
                 if let Some(message) = Inbound::decode(&bytes) {

@@ -61,6 +61,8 @@ pub(crate) enum Kind {
     /// An epoch that counts only on disk, whatever the service's durability.
     SyncedEpoch,
     Membership,
+    /// An epoch that an operator may learn of, with durability `disk`.
+    ReportedEpoch,
 }
 
 const TRAILER: usize = size_of::<u64>() + 1;
@@ -75,7 +77,7 @@ impl Entry {
 
     /// The epoch's payload, if this entry is an epoch.
     pub fn epoch(&self) -> Option<Bytes> {
-        matches!(self.kind()?, Kind::Epoch | Kind::SyncedEpoch).then(|| self.content())
+        (self.kind()? != Kind::Membership).then(|| self.content())
     }
 
     /// The voters' nodes, if this entry is a membership.
@@ -95,6 +97,11 @@ impl Entry {
         self.kind() != Some(Kind::Epoch)
     }
 
+    /// Whether it may commit, and be seen, with no gateway's knowledge.
+    pub(crate) fn is_reported(&self) -> bool {
+        matches!(self.kind(), Some(Kind::Membership | Kind::ReportedEpoch))
+    }
+
     /// Lets a log that is read from disk tell how much of it is committed, at no extra write.
     pub fn committed_before(&self) -> u64 {
         let trailer = self.bytes.last_chunk::<TRAILER>().and_then(|trailer| trailer.first_chunk());
@@ -103,7 +110,9 @@ impl Entry {
 
     fn kind(&self) -> Option<Kind> {
         let [.., tag] = self.bytes.last_chunk::<TRAILER>()?;
-        [Kind::Epoch, Kind::SyncedEpoch, Kind::Membership].get(usize::from(*tag)).copied()
+        [Kind::Epoch, Kind::SyncedEpoch, Kind::Membership, Kind::ReportedEpoch]
+            .get(usize::from(*tag))
+            .copied()
     }
 
     fn content(&self) -> Bytes {

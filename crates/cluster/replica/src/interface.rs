@@ -125,8 +125,10 @@ pub enum Input {
     LacksFiles(bool),
     /// The program could not be restored, or its sandbox has failed. A primary steps down, and keeps its vote.
     ProgramFailed,
-    /// Every gateway of the cluster.
+    /// Every gateway of the cluster, for all that this node knows.
     Gateways(Vec<GatewayId>),
+    /// Those that etcd says were forgotten. One that is listed has come back since.
+    ForgottenGateways(Vec<GatewayId>),
     /// This sync, and each before it, is done.
     Synced(SyncId),
     /// The import that [`Action::Copy`] began is whole, and the image is now that of the source's mark.

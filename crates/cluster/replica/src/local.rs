@@ -67,6 +67,7 @@ pub(crate) struct Local {
     pub busy: Vec<NodeId>,
     pub suspected: Vec<NodeId>,
     pub gateways: Vec<GatewayId>,
+    pub forgotten_gateways: Vec<GatewayId>,
     /// Starts at random, so that no answer to an earlier process passes for one to this.
     pub last_question: u64,
 
@@ -135,6 +136,7 @@ impl Local {
             busy: Vec::new(),
             suspected: Vec::new(),
             gateways: Vec::new(),
+            forgotten_gateways: Vec::new(),
             waiting_for_disk: VecDeque::new(),
             deadline: None,
         })
@@ -225,6 +227,7 @@ impl Local {
             term: self.term(),
             last,
             committed: self.consensus.committed_position(),
+            reported: self.log().reported(),
             store: self.store,
             whole: self.is_whole(),
             author: self.authored == Some(last.term),

@@ -19,12 +19,15 @@ pub(crate) struct Log {
     entries: VecDeque<(Entry, u64)>,
     /// By index. The first is the one in force at `base`.
     memberships: Vec<(u64, Membership)>,
+    /// No kept entry after this one [is reported](Entry::is_reported).
+    reported: Position,
 }
 
 impl Log {
     pub fn after(summary: &Summary) -> Self {
         let memberships = vec![(summary.position.index, summary.membership.clone())];
-        Self { base: summary.position, base_total: 0, entries: VecDeque::new(), memberships }
+        let base = summary.position;
+        Self { base, base_total: 0, entries: VecDeque::new(), memberships, reported: base }
     }
 
     pub fn base(&self) -> Position {
@@ -33,6 +36,10 @@ impl Log {
 
     pub fn last(&self) -> Position {
         self.entries.back().map_or(self.base, |(entry, _)| entry.position())
+    }
+
+    pub fn reported(&self) -> Position {
+        self.reported
     }
 
     pub fn get(&self, index: u64) -> Option<&Entry> {
@@ -78,6 +85,9 @@ impl Log {
     pub fn push(&mut self, entry: Entry) {
         assert_eq!(entry.index, self.last().index + 1, "the log has no holes");
         self.memberships.extend(entry.membership().map(|membership| (entry.index, membership)));
+        if entry.is_reported() {
+            self.reported = entry.position();
+        }
         let total = self.total(entry.index - 1) + entry.bytes.len() as u64 + OVERHEAD;
         self.entries.push_back((entry, total));
     }
@@ -85,6 +95,7 @@ impl Log {
     pub fn drop_after(&mut self, index: u64) {
         self.entries.truncate((index - self.base.index) as usize);
         self.memberships.retain(|(at, _)| *at <= index);
+        self.reported = self.reported.min(self.last());
     }
 
     pub fn drop_through(&mut self, index: u64) {

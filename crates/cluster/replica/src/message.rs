@@ -157,6 +157,8 @@ pub(crate) struct PeerState {
     pub term: Term,
     pub last: Position,
     pub committed: Position,
+    /// Its last entry that may have committed with no gateway's knowledge, or a later one.
+    pub reported: Position,
     pub store: StoreIdentity,
     /// Whether it could run the program.
     pub whole: bool,

@@ -68,11 +68,13 @@ impl Replica {
     }
 
     /// What every voter has stored may have reached no gateway. So one voter must have forgotten nothing, or else
-    /// each must be heard.
-    fn has_what_all_stored(&self, now: Moment) -> bool {
+    /// each must be heard, and have nothing of that kind beyond `best`, whether its disk counts or not.
+    fn has_what_all_stored(&self, now: Moment, best: Position) -> bool {
         let is_unchanged = |seat: &Member| self.heir_of(now, seat).is_some_and(|(heir, _)| heir == *seat);
-        let is_heard = |seat: &Member| seat.id.is_vacant() || self.word_of(now, seat.node).is_some();
-        self.local.membership().sets().all(|set| set.iter().any(is_unchanged) || set.iter().all(is_heard))
+        let agrees = |seat: &Member| {
+            seat.id.is_vacant() || self.word_of(now, seat.node).is_some_and(|(_, its)| its.reported <= best)
+        };
+        self.local.membership().sets().all(|set| set.iter().any(is_unchanged) || set.iter().all(agrees))
     }
 
     fn may_yet_elect(&self, now: Moment, absent: &[NodeId]) -> bool {
@@ -128,7 +130,9 @@ impl Replica {
         let proof = match &self.regroup.inquiry {
             _ if self.has_all_disks(now) => Proof::AllDisks,
             _ if trusts_disks => Proof::Operator,
-            Some(inquiry) if inquiry.is_complete(local) && self.has_what_all_stored(now) => Proof::Gateways,
+            Some(inquiry) if inquiry.is_complete(local) && self.has_what_all_stored(now, best) => {
+                Proof::Gateways
+            }
             _ => return Err(lacking()),
         };
         let leader = fit().filter(|(_, its)| its.whole).map(|(heir, _)| heir.node).min();

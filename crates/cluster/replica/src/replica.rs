@@ -119,6 +119,10 @@ impl Replica {
                 self.local.gateways = gateways;
                 self.primary.iter_mut().for_each(Primary::review_gateways);
             }
+            Input::ForgottenGateways(gateways) => {
+                self.local.forgotten_gateways = gateways;
+                self.primary.iter_mut().for_each(Primary::review_gateways);
+            }
             Input::Synced(id) => self.local.note_synced(id),
             Input::Copied(mark) => self.on_copied(&mark),
             Input::CopyFailed => self.on_copy_failed(),

@@ -315,6 +315,29 @@ fn a_full_disk_does_not_hold_a_primary_whose_backup_has_rebooted() {
     assert!(group.is_serving(), "{:?}", group.holding(0));
 }
 
+/// The gateway has heard nothing of the last epoch. If only clients could have seen that, then nobody has.
+#[test]
+fn two_old_disks_do_not_go_on_without_a_result_that_a_full_one_has() {
+    for is_reported in [true, false] {
+        let mut group = Group::with_gateway();
+        let old = group.disks.clone();
+        let primary = group.replicas[0].as_mut().unwrap();
+        primary.propose(Epoch { payload: vec![8], synced: false, is_reported, output: Vec::new() });
+        group.wait(Duration::from_secs(1));
+        let last = group.disks[2].entries.last().unwrap().clone();
+        group.disks[..2].clone_from_slice(&old[..2]);
+        group.full = Some(2);
+        group.reboot(&[0, 1, 2]);
+        group.wait(Duration::from_secs(10));
+        assert_eq!(group.has_primary(), !is_reported);
+
+        group.full = None;
+        group.reboot(&[2]);
+        assert!(group.is_serving());
+        assert!(group.disks.iter().all(|disk| disk.entries.contains(&last) == is_reported));
+    }
+}
+
 #[test]
 fn a_primary_that_a_candidates_term_has_deposed_still_pledges_to_its_rally() {
     let mut group = Group::of_three();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use replica::{Desired, Holding, Input};
-use wire::NodeId;
+use wire::{GatewayId, NodeId};
 
 use crate::Mix;
 use crate::machine::{Happening, MACHINES};
@@ -50,14 +50,24 @@ impl World {
             return;
         }
         let gateways = Vec::from_iter(self.edges.iter().filter(|edge| edge.is_listed).map(|edge| edge.id));
+        self.known_gateways.extend(&gateways);
+        let forgotten =
+            Vec::from_iter(self.known_gateways.iter().copied().filter(|it| !gateways.contains(it)));
         if std::mem::replace(&mut self.machines[host].gateways, gateways.clone()) != gateways {
             self.happen(host, Happening::Input(Input::Gateways(gateways)));
         }
+        self.set_forgotten_gateways(host, forgotten);
         self.machines[host].desired = Some(self.desired.clone());
         match (self.is_holder(host), self.machines[host].is_assigned) {
             (false, true) => self.delete_replica(host),
             (true, false) => self.spawn(host),
             _ => self.happen(host, Happening::Input(Input::Desired(self.desired.clone()))),
+        }
+    }
+
+    pub fn set_forgotten_gateways(&mut self, host: usize, forgotten: Vec<GatewayId>) {
+        if std::mem::replace(&mut self.machines[host].forgotten_gateways, forgotten.clone()) != forgotten {
+            self.happen(host, Happening::Input(Input::ForgottenGateways(forgotten)));
         }
     }
 

@@ -25,6 +25,8 @@ const REROUTE: Duration = Duration::from_millis(700);
 
 pub struct Edge {
     pub id: GatewayId,
+    /// The name that it last started with.
+    pub ran_as: GatewayId,
     /// Whether etcd has it.
     pub is_listed: bool,
     /// Whether a log may list another in its place.
@@ -50,6 +52,7 @@ impl Edge {
         let id = format!("g{index}").parse().expect("a valid name");
         Self {
             id,
+            ran_as: id,
             is_listed: true,
             is_replacement: false,
             gateway: None,
@@ -87,6 +90,7 @@ impl World {
         self.edges[index].clock = Clock::boot(self.now, &mut self.random);
         self.edges[index].stopped_since = None;
         let edge = &mut self.edges[index];
+        edge.ran_as = edge.id;
         (edge.let_out, edge.told, edge.knew) = Default::default();
         self.gateway_started = Some(self.now).filter(|_| self.is_loaded);
         self.set_table(index, self.edges[index].table.clone());

@@ -121,6 +121,7 @@ impl World {
                 Some(Damage::GatewayDown(index))
             }
             Fault::ReplaceGateway(index) => {
+                self.known_gateways.insert(self.edges[index].id);
                 self.edges[index].id = format!("g{index}-{}", self.now.0).parse().expect("a valid name");
                 self.edges[index].is_replacement = true;
                 self.spread_placement();
@@ -128,6 +129,7 @@ impl World {
             }
             Fault::EtcdOutage => {
                 self.etcd_is_down = true;
+                (0..MACHINES).for_each(|index| self.set_forgotten_gateways(index, Vec::new()));
                 Some(Damage::EtcdDown)
             }
             Fault::Drain(index) => {
@@ -260,6 +262,7 @@ impl World {
     fn cut_power(&mut self, index: usize) -> Damage {
         self.ruin.note_power_cut(index);
         (self.machines[index].is_on, self.machines[index].marker) = (false, None);
+        self.machines[index].forgotten_gateways.clear();
         self.kill_process(index)
     }
 

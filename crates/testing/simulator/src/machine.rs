@@ -42,6 +42,8 @@ pub struct Machine {
     pub gateways: Vec<GatewayId>,
     /// Those two, as they were when its disk was backed up.
     pub backed_up_orders: (Option<Desired>, Vec<GatewayId>),
+    /// Known only while it has etcd.
+    pub forgotten_gateways: Vec<GatewayId>,
     /// Whether it starts a replica by itself. One that was wiped does so when a peer asks.
     pub is_assigned: bool,
     pub was_wiped: bool,
@@ -107,6 +109,7 @@ impl Machine {
             desired: None,
             gateways: Vec::new(),
             backed_up_orders: Default::default(),
+            forgotten_gateways: Vec::new(),
             is_assigned: false,
             was_wiped: false,
             clock: Clock::default(),
@@ -182,6 +185,7 @@ impl World {
         };
         self.summary.resumptions += u64::from(replica.is_resumed());
         let mut inputs = vec![Input::Gateways(machine.gateways.clone())];
+        inputs.push(Input::ForgottenGateways(machine.forgotten_gateways.clone()));
         inputs.extend(machine.desired.clone().map(Input::Desired));
         inputs.extend(files::inputs(machine.file_trouble));
         machine.is_assigned = true;

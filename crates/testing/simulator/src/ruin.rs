@@ -125,10 +125,11 @@ impl World {
         let is_no_use = |edge: &Edge| {
             let knew = edge.knew[index];
             let agrees = self.oracle.descends(tip, edge.let_out) && knew <= follows;
-            // One that is dead remembers nothing, and may have been asked under another name.
-            edge.gateway.is_none()
-                || agrees
-                || process.questions.get(&edge.id).is_some_and(|asked| asked.is_in_vain(now))
+            let asked = process.questions.get(&edge.ran_as);
+            // No wait would bring an answer from one that is dead. One that it gave before still counts.
+            let has_died_unheard =
+                edge.gateway.is_none() && asked.is_none_or(|it| it.unanswered_since.is_some());
+            agrees || has_died_unheard || asked.is_some_and(|it| it.is_in_vain(now))
         };
         let has_lost_it = |voter: usize| {
             self.ruin.unmarked.contains(&voter)

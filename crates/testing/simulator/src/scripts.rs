@@ -159,7 +159,7 @@ fn a_gateway_that_was_forgotten_since_an_old_disks_time_vouches_for_nothing() {
             let downs = world.strike([Fault::ReplaceGateway(1)]);
             downs.into_iter().for_each(|down| world.repair(down));
             world.run_for(3 * SECOND).unwrap();
-            world.strike([Fault::EtcdOutage, Fault::PowerCut(primary), Fault::RollBack(backup)]);
+            world.strike([Fault::PowerCut(primary), Fault::RollBack(backup)]);
             world.repair(Damage::Cut(parted(lagging)));
             world.boot_and_wait(&[backup]);
             assert_eq!(world.primary(), None);
@@ -327,6 +327,61 @@ fn a_forgotten_gateway_that_is_listed_again_in_its_successors_place_vouches_for_
         world.spread_placement();
         world.boot_and_wait(&[backup]);
         assert_eq!(world.primary(), None);
+    });
+}
+
+/// The second gateway is listed and the first forgotten, and these machines hear of neither.
+fn replace_the_gateway_behind(world: &mut World, out_of_touch: &[usize]) {
+    (world.edges[0].is_listed, world.edges[1].is_listed) = (false, true);
+    world.repair(Damage::GatewayDown(1));
+    (0..MACHINES).filter(|it| !out_of_touch.contains(it)).for_each(|it| world.learn_placement(it));
+    world.run_for(4 * SECOND).unwrap();
+}
+
+#[test]
+fn a_primary_with_an_old_list_of_gateways_lets_nothing_out_behind_the_new_ones_back() {
+    with_one_parted(leave_one_gateway_out, |world, [primary, out_of_touch, lagging]| {
+        let old_is_cut = world.strike([isolation(MACHINES, true, true)]);
+        replace_the_gateway_behind(world, &[out_of_touch]);
+        let new_is_cut = world.strike([isolation(MACHINES + 1, true, true)]);
+        world.run_for(SECOND / 10).unwrap();
+        world.back_up_disks();
+        world.strike([Fault::KillProgram(primary)]);
+        world.run_for(SECOND).unwrap();
+        old_is_cut.into_iter().for_each(|cut| world.repair(cut));
+        world.run_for(4 * SECOND).unwrap();
+
+        world.strike([Fault::PowerCut(out_of_touch), Fault::RollBack(primary), Fault::KillGateway(0)]);
+        new_is_cut.into_iter().chain([Damage::Cut(parted(lagging))]).for_each(|cut| world.repair(cut));
+        world.boot_and_wait(&[primary]);
+        assert!(world.primary().is_some());
+    });
+}
+
+#[test]
+fn backups_with_an_old_list_of_gateways_fail_over_without_etcd() {
+    with_one_parted(leave_one_gateway_out, |world, [primary, backup, third]| {
+        world.repair(Damage::Cut(parted(third)));
+        world.strike([Fault::KillGateway(0)]);
+        replace_the_gateway_behind(world, &[backup, third]);
+        world.strike([Fault::EtcdOutage, Fault::PowerCut(primary)]);
+        world.run_for(SECOND).unwrap();
+        let let_out = world.edges[1].let_out;
+        world.run_for(3 * SECOND).unwrap();
+        assert!(world.edges[1].let_out > let_out);
+    });
+}
+
+#[test]
+fn a_service_whose_only_gateway_dies_with_a_copy_goes_on_when_another_takes_its_place() {
+    prepared_so(leave_one_gateway_out, |world, [_, backup, _]| {
+        world.strike([Fault::KillGateway(0)]);
+        replace_the_gateway_behind(world, &[]);
+        assert!(world.edges[1].let_out > EpochId::default());
+        // The first is no longer asked for its word.
+        world.strike([Fault::PowerCut(backup)]);
+        world.boot_and_wait(&[backup]);
+        assert_eq!(world.machines[world.primary().unwrap()].status().unwrap().holding, None);
     });
 }
 

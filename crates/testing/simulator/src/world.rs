@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use replica::{Desired, Limits};
 use state::Moment;
-use wire::{Durability, NodeId};
+use wire::{Durability, GatewayId, NodeId};
 
 use crate::client::{CLIENTS, Client};
 use crate::daemon;
@@ -160,6 +160,8 @@ pub struct World {
     /// Machines that control has given up.
     pub gone: Vec<usize>,
     pub etcd_is_down: bool,
+    /// Every gateway that etcd has ever listed.
+    pub known_gateways: BTreeSet<GatewayId>,
     pub ruin: Ruin,
     /// How many more faults may come at delicate moments.
     pub ambushes: u32,
@@ -196,6 +198,7 @@ impl World {
             is_poisoned: false,
             desired: Desired { generation: 0, members: Vec::new(), preferred_primary: None },
             etcd_is_down: false,
+            known_gateways: BTreeSet::new(),
             leaving: BTreeSet::new(),
             last_drained: None,
             gone: Vec::new(),

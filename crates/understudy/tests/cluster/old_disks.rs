@@ -126,6 +126,20 @@ fn an_old_disk_beside_a_dead_machine_is_not_trusted_and_waits_for_that_machine()
     Counter::resume(&cluster, 25).count(1);
 }
 
+#[test]
+fn a_reboot_beside_a_dead_machine_needs_no_word_of_a_forgotten_gateway() {
+    let cluster = three_nodes();
+    cluster.ok("dev fault kill g2");
+    cluster.await_route_via(&[1]);
+    let (mut counter, [_, rebooted, dead]) = Counter::start(&cluster);
+    cluster.ok("forget gateway g2");
+    strike(&cluster, Action::Kill, [dead]);
+    cluster.await_state("kv", State::Degraded);
+    counter.count(5);
+    strike(&cluster, Action::Restart, [rebooted]);
+    counter.count(1);
+}
+
 /// The backup that missed the first drain and the old disk would rally with the replica that the second puts on
 /// the node that had left.
 #[test]

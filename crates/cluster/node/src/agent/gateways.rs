@@ -18,10 +18,12 @@ use super::Agent;
 use super::assignments::RETRY_AFTER;
 
 pub struct Gateways {
+    node: crate::Node,
     records: Watch,
     tombstones: Watch,
     known: BTreeMap<GatewayId, SocketAddr>,
     unlisted: BTreeSet<GatewayId>,
+    forgotten: BTreeSet<GatewayId>,
 }
 
 impl Gateways {
@@ -32,7 +34,8 @@ impl Gateways {
         changes.extend(tombstones.next().await?);
         let remembered = agent.ask(|node| Ok(node.gateways())).await?;
         let known = BTreeMap::from_iter(remembered.iter().map(|it| (it.gateway, it.address)));
-        let mut gateways = Self { records, tombstones, unlisted: known.keys().copied().collect(), known };
+        let (node, unlisted) = (agent.node.clone(), known.keys().copied().collect());
+        let mut gateways = Self { node, records, tombstones, known, unlisted, forgotten: BTreeSet::new() };
         gateways.take_in(&changes);
         Ok(gateways)
     }
@@ -55,6 +58,7 @@ impl Gateways {
             );
             let outcome =
                 agent.ask(|node| if list.is_empty() { Ok(()) } else { node.set_gateways(list) }).await;
+            self.node.set_forgotten_gateways(self.forgotten.iter().copied().collect());
             if let Err(error) = &outcome {
                 tracing::warn!("can't follow the gateways, and will try again: {error:#}");
             }
@@ -76,11 +80,18 @@ impl Gateways {
             change.apply_claim(keys::GATEWAYS.0, &mut self.known);
             if let Some(listed) = change.name::<GatewayId>(keys::GATEWAYS.0) {
                 self.unlisted.remove(&listed);
-            } else if let Some(forgotten) =
-                change.name(keys::FORGOTTEN.0).filter(|name| self.unlisted.remove(name))
-            {
-                self.known.remove(&forgotten);
+            } else if let Some(forgotten) = change.name(keys::FORGOTTEN.0) {
+                self.forgotten.insert(forgotten);
+                if self.unlisted.remove(&forgotten) {
+                    self.known.remove(&forgotten);
+                }
             }
         }
+    }
+}
+
+impl Drop for Gateways {
+    fn drop(&mut self) {
+        self.node.set_forgotten_gateways(Vec::new());
     }
 }

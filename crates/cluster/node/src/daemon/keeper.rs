@@ -179,6 +179,7 @@ impl Keeper {
     fn introduce(&self, line: &Arc<Line>, jail: &Jail, marker: &Lent, found_group: bool) -> Result<bool> {
         let (incarnation, credentials) =
             (Incarnation(rand::random()), self.daemon.credentials.delegate(self.hosted.service)?);
+        let forgotten = self.daemon.forgotten_gateways.lock();
         let (gateways, mut status) = (self.daemon.gateways.lock(), self.hosted.status());
         if status.ended {
             return Ok(false);
@@ -196,6 +197,7 @@ impl Keeper {
             line.channel.try_send(&Order::Marker, Some(file))?;
         }
         line.tell(&Order::Gateways(gateways.clone()));
+        line.tell(&Order::ForgottenGateways(forgotten.clone()));
         self.daemon.tickets.enrol(&self.hosted.original, line);
         line.tell(&Order::Place(status.placement.clone()));
         status.peers.iter().for_each(|(&node, &verdict)| line.tell(&Order::Peer { node, verdict }));

@@ -38,7 +38,7 @@ use hosting::uplink::Uplink;
 use image::{BlobStore, Pool};
 use parking_lot::Mutex;
 use state::ContentHash;
-use wire::{Credentials, NodeId, ServiceId};
+use wire::{Credentials, GatewayId, NodeId, ServiceId};
 
 use self::hosted::Hosted;
 use self::jailer::Jailer;
@@ -70,6 +70,8 @@ struct Daemon {
     /// Verdicts wait for this lock, so nothing slow happens under it.
     replicas: Mutex<BTreeMap<ServiceId, Arc<Hosted>>>,
     gateways: Mutex<Vec<GatewayAddress>>,
+    /// Known only while etcd is in reach, since any of them may be listed again.
+    forgotten_gateways: Mutex<Vec<GatewayId>>,
     tickets: tickets::Tickets,
     /// Held while assignments and gateways change, on disk and in memory.
     changing: Mutex<()>,
@@ -116,6 +118,7 @@ impl Node {
             _keeps_fault_logs_ready,
             replicas: Mutex::default(),
             gateways: Mutex::new(folder::load(&folder.gateways()).unwrap_or_default()),
+            forgotten_gateways: Mutex::default(),
             tickets: tickets::Tickets::default(),
             changing: Mutex::default(),
             on_report: Mutex::new(Box::new(on_report)),
@@ -206,6 +209,14 @@ impl Node {
             folder::save(&self.0.folder.gateways(), &gateways)?;
         }
         Ok(())
+    }
+
+    pub fn set_forgotten_gateways(&self, gateways: Vec<GatewayId>) {
+        let known = std::mem::replace(&mut *self.0.forgotten_gateways.lock(), gateways.clone());
+        if known != gateways {
+            let order = Order::ForgottenGateways(gateways);
+            self.0.all_hosted().iter().for_each(|hosted| hosted.tell(&order));
+        }
     }
 
     /// Asks every primary here to hand over, and to do so again if it is elected again.

@@ -106,9 +106,16 @@ impl Primary {
 
     pub fn propose(&mut self, local: &mut Local, epoch: Epoch) {
         assert!(self.running, "only a promoted replica has epochs");
-        let index = local.propose(if epoch.synced { Kind::SyncedEpoch } else { Kind::Epoch }, epoch.payload);
-        // With durability `memory`, only an epoch's author goes on from it.
-        if epoch.is_reported && local.config.durability == Durability::Disk {
+        let kind = match epoch {
+            // With durability `memory`, only an epoch's author goes on from it.
+            Epoch { is_reported: true, .. } if local.config.durability == Durability::Disk => {
+                Kind::ReportedEpoch
+            }
+            Epoch { synced: true, .. } => Kind::SyncedEpoch,
+            _ => Kind::Epoch,
+        };
+        let index = local.propose(kind, epoch.payload);
+        if kind == Kind::ReportedEpoch {
             self.witnesses.require_for(local, index);
         }
         self.output.hold(index, epoch.output);

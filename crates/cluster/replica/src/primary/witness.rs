@@ -44,11 +44,17 @@ pub(crate) fn is_enrolled(local: &Local, gateway: GatewayId) -> bool {
     local.consensus.possible_memberships().all(|it| it.gateways.is_empty() || it.gateways.contains(&gateway))
 }
 
+/// That the node's list lacks a gateway shows nothing: the list may be older than the membership.
+fn is_forgotten(local: &Local, gateway: &GatewayId) -> bool {
+    !local.gateways.is_empty()
+        && !local.gateways.contains(gateway)
+        && local.forgotten_gateways.contains(gateway)
+}
+
 /// Those whose record will do. A membership whose gateways have all been forgotten has none to rally by.
 fn fit_to_record(local: &Local) -> Vec<GatewayId> {
-    let is_listed = |gateway| local.gateways.is_empty() || local.gateways.contains(gateway);
     let lists = local.consensus.possible_memberships().map(|it| &it.gateways);
-    let living = lists.filter(|list| list.iter().any(is_listed));
+    let living = lists.filter(|list| !list.iter().all(|it| is_forgotten(local, it)));
     let mut fit = living.clone().next().unwrap_or(&local.gateways).clone();
     fit.retain(|gateway| living.clone().all(|list| list.contains(gateway)));
     fit
@@ -131,11 +137,11 @@ impl Witnesses {
         (self.heard, self.wanted) = (Vec::new(), None);
     }
 
-    /// A node that has no list takes nobody off.
     pub fn wanted(&mut self, local: &Local) -> &Vec<GatewayId> {
-        let listed = if local.gateways.is_empty() { &local.membership().gateways } else { &local.gateways };
-        let is_unwitnessed = listed.is_empty();
-        let heard = self.heard.iter().filter(|_| !is_unwitnessed);
-        self.wanted.get_or_insert_with(|| Membership::witnesses(listed.iter().chain(heard).copied()))
+        let (listed, enrolled) = (&local.gateways, &local.membership().gateways);
+        let kept = enrolled.iter().filter(|it| !is_forgotten(local, it));
+        let heard = self.heard.iter().filter(|_| !(listed.is_empty() && enrolled.is_empty()));
+        self.wanted
+            .get_or_insert_with(|| Membership::witnesses(listed.iter().chain(kept).chain(heard).copied()))
     }
 }
