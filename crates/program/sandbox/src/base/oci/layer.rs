@@ -40,6 +40,16 @@ pub(super) fn apply(
     blobs: &BlobStore,
 ) -> Result<(), ImageError> {
     let packed = Metered(layer, |count| room.get().checked_add(count * MOST_GROWTH).map(|it| room.set(it)));
+    apply_again(manifest, packed, room, blobs)
+}
+
+/// For a layer that the image has named before. It is stored once, so only the first time earns room.
+pub(super) fn apply_again(
+    manifest: &mut Manifest,
+    packed: impl Read,
+    room: &Cell<u64>,
+    blobs: &BlobStore,
+) -> Result<(), ImageError> {
     let unpacked = Metered(decompress(packed)?, |count| room.get().checked_sub(count).map(|it| room.set(it)));
     // Whiteouts hide only what is in lower layers, so additions wait until all are done.
     let (mut additions, mut sparse_bytes) = (Vec::new(), 0u64);
@@ -76,17 +86,6 @@ pub(super) fn apply(
         manifest.insert(CopiedFile { path: locate(manifest, &file.path)?, ..file });
     }
     Ok(())
-}
-
-/// For a layer that the image has named before. It is stored once, so its size counts once.
-pub(super) fn apply_again(
-    manifest: &mut Manifest,
-    layer: impl Read,
-    room: &Cell<u64>,
-    blobs: &BlobStore,
-) -> Result<(), ImageError> {
-    let before = room.get();
-    apply(manifest, layer, room, blobs).map(|()| room.set(room.get().min(before)))
 }
 
 fn too_large() -> io::Error {
@@ -219,7 +218,8 @@ mod tests {
         decompress(&packed[..]).unwrap().read_to_end(&mut plain).unwrap();
         let room = Cell::new(1 << 20);
         apply_again(&mut Manifest::default(), &plain[..], &room, &blobs).unwrap();
-        assert!(room.get() <= 1 << 20);
+        // Nor does it come free: a link that has changed meanwhile puts its members somewhere else.
+        assert!(room.get() <= (1 << 20) - (1 << 16) - MEMBER_BYTES);
     }
 
     #[test]
