@@ -6,6 +6,7 @@
 - **Tried.** To wait for any one gateway: it may have been down for the service's whole life. To wait for all of them always: one dead client's machine would stop `run` after each restart of a control daemon.
 - **The roster.** That left a service whose gateways had lost their disks too. So etcd also lists each service's address under a key of its own, and every node keeps a copy of that list on its disk (`node/src/agent/roster.rs`).
   A node says what etcd lacks before it reports, and `run` needs three nodes that report. An address that anyone names is picked last. It is refused if two holders name it, or one shows its signed placement. `forget address` takes a service that is gone for good off the rosters.
+  It once said "is free" though a dead node's replica still claimed the address, and `run` went on advising it. Both now name that node, for `forget node`. Test: `an_address_that_a_dead_nodes_replica_claims_*`.
 - **Open, and why it must be.** Every node and gateway in touch is new, or wiped, or has been away since before the service was made, and every control daemon has restarted. Each of them then holds just what it would if the service had never existed:
   after a wipe that is a new cluster, and after a restore one with three dead nodes. To refuse here is to refuse there, where the first `run` must work.
 - **Test.** `lost_etcd::run_*`, `lost_etcd::after_a_*`, `lost_etcd::a_dead_gateway_and_new_control_daemons_do_not_stop_run`. Of these, `run_avoids_the_address_of_a_service_of_which_no_machine_in_touch_has_a_trace` wipes all other machines, and is expected to fail.

@@ -10,4 +10,4 @@
 - **Cost.** Without the control plane, `status` shows one service for each name. A signature is checked only where nodes differ.
 - **A silent service, and addresses.** A lone node could still pose as a service none of whose nodes answered, with an unsigned placement or with its own service's under another name. And any node or gateway could keep addresses from `run`.
   A signature now covers the name and the address, by 16 bytes of a hash, and one holder's word counts only with one. So a lone replica that the first release stored, and that no control daemon has signed since, is not found until `reclaim --trust`.
-- **Left.** What was once true can be said again, where nothing later is known: a node that has left a service looks like one that missed the move, and a wiped etcd has no tombstones.
+- **Left.** What was once true [can be said again](bug-former-nodes-word.md), where nothing later is known: a node that has left a service looks like one that missed the move, and a wiped etcd has no tombstones.

@@ -28,6 +28,7 @@ pub mod metrics;
 pub mod overview;
 pub mod parts;
 pub mod placement;
+mod provisional;
 mod route_table;
 pub mod routes;
 mod runtime;

@@ -22,6 +22,7 @@ use wire::{Credentials, ServiceId};
 use crate::ahead::Tombstone;
 use crate::fleet::Service;
 use crate::home::{ClusterConfig, replace_file, second_port};
+use crate::provisional::{self, ProvisionalRoutes};
 use crate::route_table::{Table, Waiting};
 use crate::shown::{self, Shown};
 use crate::store::{Change, Session, keys};
@@ -54,17 +55,22 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     }
     let shown_file = config.data.join("shown.json");
     let (shown, mut newly_shown) = watch::channel::<Shown>(load(&shown_file).unwrap_or_default());
+    let provisional_file = config.data.join("provisional.json");
+    let (provisional, mut newly_provided) =
+        watch::channel::<ProvisionalRoutes>(load(&provisional_file).unwrap_or_default());
 
     let keep_installed = async {
         loop {
             tokio::select! {
                 changed = to_install.changed() => changed?,
                 changed = newly_shown.changed() => changed?,
+                changed = newly_provided.changed() => changed?,
             }
-            let services = {
+            let mut services = {
                 let shown = newly_shown.borrow_and_update();
                 Vec::from_iter(to_install.borrow_and_update().values().map(|service| route(service, &shown)))
             };
+            provisional::add_to(&mut services, &newly_provided.borrow_and_update());
             let nodes = services.iter().flat_map(|service| service.nodes.values().copied()).collect();
             gateway.update(Update::Daemons(daemons::known_to_gateway(
                 &config.cluster,
@@ -76,21 +82,26 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
         }
     };
     let (table, shown, gateway, identity) = (&table, &shown, &gateway, &config.credentials.identity());
-    let is_in_use = || !table.borrow().is_empty();
-    let follow =
-        membership::take_part(&config.cluster, &config.credentials, is_in_use, |session| async move {
+    let (provisional, is_in_use) = (&provisional, || !table.borrow().is_empty());
+    let follow = membership::take_part(
+        &config.cluster,
+        &config.credentials,
+        is_in_use,
+        |session| async move {
             let key = keys::GATEWAYS.key(identity.name());
             tokio::select! {
-                outcome = follow(&session, identity.name(), config.listen, table, shown, gateway) => outcome,
+                outcome = follow(&session, identity.name(), config.listen, table, shown, provisional, gateway) => outcome,
                 outcome = confirm_listing(&session, &key, gateway) => outcome,
             }
-        });
+        },
+    );
     tokio::select! {
         dismissal = follow => Err(dismissal),
         outcome = keep_installed => outcome,
         outcome = keep_saved(to_save, file) => outcome,
         outcome = shown::follow(gateway, &config.credentials, table, shown) => outcome,
         outcome = keep_saved(shown.subscribe(), shown_file) => outcome,
+        outcome = keep_saved(provisional.subscribe(), provisional_file) => outcome,
         never = serve_counters(health, &config.credentials, gateway.clone()) => Ok(never),
     }
 }
@@ -113,16 +124,18 @@ async fn follow(
     listen: SocketAddr,
     table: &watch::Sender<Table>,
     shown: &watch::Sender<Shown>,
+    provisional: &watch::Sender<ProvisionalRoutes>,
     gateway: &Handle,
 ) -> Result<Infallible> {
     let (mut changes, mut roll_calls) =
         (session.watch(keys::SERVICES.0).await?, session.watch(keys::ECHO).await?);
-    let mut batch = records(changes.next().await?)?;
+    let mut provided = ProvisionalRoutes::new();
+    let mut batch = records(changes.next().await?, &mut provided)?;
     // It may have heard of a move only from the service's nodes.
     let later_than = |service: &Service, recorded: Option<u64>| {
         let placement = shown::latest(service, &shown.borrow());
         (Some(placement.generation) > recorded)
-            .then(|| Unlisted::placed(service.id, service.known_as(), placement))
+            .then(|| Unlisted::placed(service.id, service.known_as(), placement, service.connect_to.clone()))
     };
 
     // A service that etcd has forgotten, and not removed, is still running.
@@ -150,9 +163,13 @@ async fn follow(
         table.send_modify(|table| {
             batch.into_iter().for_each(|(id, record)| waiting.take_in(table, id, record))
         });
+        // Only now, or a service that is reclaimed would be without a route for a moment.
+        if *provisional.borrow() != provided {
+            provisional.send_replace(provided.clone());
+        }
         batch = loop {
             tokio::select! {
-                changes = changes.next() => break records(changes?)?,
+                changes = changes.next() => break records(changes?, &mut provided)?,
                 call = roll_calls.next() => call?,
             };
             session
@@ -180,7 +197,12 @@ async fn follow(
     }
 }
 
-fn records(changes: Vec<Change>) -> Result<Vec<(ServiceId, Option<Service>)>> {
+/// The other changes are made in `provided`.
+fn records(
+    changes: Vec<Change>,
+    provided: &mut ProvisionalRoutes,
+) -> Result<Vec<(ServiceId, Option<Service>)>> {
+    changes.iter().try_for_each(|change| change.apply(keys::PROVISIONAL.0, provided))?;
     let named = changes.iter().filter_map(|change| Some((change.name(keys::SERVICES.0)?, change)));
     named.map(|(id, change)| Ok((id, change.value()?))).collect()
 }

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use wire::{Credentials, Placement, ServiceId, ServiceName};
+use wire::{Credentials, Destination, Placement, ServiceId, ServiceName};
 
 use crate::front::LARGEST_REPORTS;
 use crate::store::Session;
@@ -15,21 +15,33 @@ pub struct Unlisted(
     pub ServiceId,
     pub Ipv4Addr,
     pub u64,
-    #[serde(default, skip_serializing_if = "Option::is_none")] pub Option<Box<(ServiceName, Placement)>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")] pub Option<Box<Proof>>,
 );
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proof {
+    name: ServiceName,
+    pub placement: Placement,
+    pub connect_to: Vec<Destination>,
+}
 
 impl Unlisted {
     pub fn on_roster(id: ServiceId, address: Ipv4Addr) -> Self {
         Self(id, address, 0, None)
     }
 
-    pub fn placed(id: ServiceId, (name, address): (ServiceName, Ipv4Addr), placement: Placement) -> Self {
-        Self(id, address, placement.generation, Some((name, placement).into()))
+    pub fn placed(
+        id: ServiceId,
+        (name, address): (ServiceName, Ipv4Addr),
+        placement: Placement,
+        connect_to: Vec<Destination>,
+    ) -> Self {
+        Self(id, address, placement.generation, Some(Proof { name, placement, connect_to }.into()))
     }
 
     pub fn is_proven(&self, credentials: &Credentials) -> bool {
         let Self(id, address, generation, proof) = self;
-        proof.as_deref().is_some_and(|(name, placement)| {
+        proof.as_deref().is_some_and(|Proof { name, placement, .. }| {
             placement.generation == *generation && credentials.can_trace_as(*id, (*name, *address), placement)
         })
     }
@@ -68,7 +80,7 @@ mod tests {
     #[test]
     fn a_long_list_loses_its_proofs_before_its_addresses() {
         let known_as = ("kv".parse().unwrap(), Ipv4Addr::BROADCAST);
-        let one = Unlisted::placed(ServiceId(u64::MAX), known_as, Placement::default());
+        let one = Unlisted::placed(ServiceId(u64::MAX), known_as, Placement::default(), Vec::new());
         for count in [16_000, 60_000] {
             let fitting = fit(vec![&one; count]);
             assert!(

@@ -1,9 +1,9 @@
 //! An etcd that is wiped, or restored from a backup, harms no service, and can be brought up to date.
 
 use std::io::{Read, Write};
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, TcpStream};
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use control::fleet::{Fleet, Reports};
@@ -14,10 +14,11 @@ use etcd_client::Txn;
 use lab::dev::{Layout, Machine, Target};
 use lab::load::Load;
 
-use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
+use crate::harness::{PATIENCE, TestCluster, assert_unharmed, await_value, light_load, machine};
 use crate::oversize::with_etcd;
 
 const ADVICE: &str = "understudy reclaim";
+const PING: &[u8] = b"PING\r\n";
 
 fn back_up(cluster: &TestCluster) {
     cluster.ok("dev fault pause etcd");
@@ -29,6 +30,17 @@ fn restore(cluster: &TestCluster) {
     cluster.ok("dev fault kill etcd");
     (1..=3).for_each(|member| cluster.lab.roll_back_disk(Machine::Etcd(member)).unwrap());
     cluster.ok("dev fault restart etcd");
+}
+
+fn routes_at(cluster: &TestCluster, gateway: u16, file: &str) -> String {
+    fs::read_to_string(cluster.lab.disk(Machine::Gateway(gateway)).join(file)).unwrap_or_default()
+}
+
+#[track_caller]
+fn assert_pong(client: &mut TcpStream) {
+    let mut answer = [0; 7];
+    client.read_exact(&mut answer).unwrap();
+    assert_eq!(&answer, b"+PONG\r\n");
 }
 
 #[track_caller]
@@ -145,18 +157,45 @@ fn a_removed_service_does_not_keep_its_successors_address_at_gateways_with_empty
     await_value(|| cluster.lab.services().map_or(0, |all| all.len()), |count| *count == 2);
     await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 3);
     cluster.ok("dev fault wipe gateways");
-    client.write_all(b"PING\r\n").unwrap();
-    let patience = client.read_timeout().unwrap();
-    client.set_read_timeout(Some(Duration::from_secs(4))).unwrap();
-    let verdict = client.peek(&mut [0]).map(drop).map_err(|error| format!("no answer in 4 s: {error}"));
+    client.write_all(PING).unwrap();
+    assert_pong(&mut client);
 
     cluster.ok("rm kv");
     cluster.ok("reclaim");
-    let mut answer = [0; 7];
-    client.set_read_timeout(patience).unwrap();
-    client.read_exact(&mut answer).unwrap();
-    assert_eq!(&answer, b"+PONG\r\n");
-    known_bug::shows("address-of-a-removed-service", verdict);
+    client.write_all(PING).unwrap();
+    assert_pong(&mut client);
+    await_value(|| routes_at(&cluster, 1, "provisional.json"), |routes| routes == "{}");
+}
+
+#[test]
+fn a_gateway_that_heard_nothing_of_a_move_keeps_the_route_when_the_old_record_is_removed() {
+    let cluster = TestCluster::with(Layout { nodes: 4, gateways: 1, ..Layout::default() });
+    cluster.run_redis("kv", "");
+    let mut client = cluster.connect("kv", 6379);
+    let (id, leaver) = (cluster.fleet().services.pop_first().unwrap().0, cluster.status("kv").backups[0]);
+    let is_routed = || routes_at(&cluster, 1, "routes.json").contains("\"kv\"");
+    await_value(is_routed, |routed| *routed);
+    back_up(&cluster);
+    cluster.ok("dev fault kill g1");
+    cluster.ok(&format!("drain {leaver}"));
+    cluster.ok("dev fault pause nodes");
+    cluster.lab.partition(&[Target::Nodes], &[Target::Etcd]).unwrap();
+    restore(&cluster);
+    // As `rm` does, once it has waited for those nodes in vain.
+    cluster.as_operator(async |cluster| cluster.remove(id).await);
+    cluster.ok("dev fault restart g1");
+    let began = Instant::now();
+    await_value(is_routed, |routed| !routed || began.elapsed() > PATIENCE / 3);
+    cluster.ok("dev fault resume nodes");
+
+    client.write_all(PING).unwrap();
+    client.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+    let verdict = client.peek(&mut [0]).map(drop).map_err(|error| format!("no answer: {error}"));
+    // The route comes back by itself once its nodes have etcd.
+    cluster.lab.heal_all().unwrap();
+    client.set_read_timeout(Some(PATIENCE)).unwrap();
+    assert_pong(&mut client);
+    known_bug::shows("route-after-a-blind-removal", verdict);
 }
 
 #[test]

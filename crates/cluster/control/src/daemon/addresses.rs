@@ -14,7 +14,7 @@ use crate::store::{Change, Revision, keys};
 use crate::unlisted::Unlisted;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Claimant {
+pub enum Claimant {
     Gateway(GatewayId),
     Node(NodeId),
 }
@@ -33,17 +33,31 @@ impl Claims<'_> {
     }
 
     pub fn are_only_rosters(&self) -> bool {
-        self.replica.is_none() && self.by.keys().all(|it| matches!(it, Claimant::Node(_)))
+        self.replica.is_none()
+            && self.last_holder().is_none()
+            && self.by.keys().all(|it| matches!(it, Claimant::Node(_)))
+    }
+
+    /// A node that had a replica when it was last in touch. Striking the service off the rosters leaves its claim.
+    fn last_holder(&self) -> Option<NodeId> {
+        self.by.iter().find_map(|claim| match claim {
+            (Claimant::Node(node), Some(Unlisted(_, _, 1.., _))) => Some(*node),
+            _ => None,
+        })
     }
 
     pub fn explain(&self, address: Ipv4Addr) -> String {
-        match self.replica {
-            Some((node, name)) => format!("{name} has it, as {node} says, and {ADVICE}"),
-            None if self.are_only_rosters() => format!(
+        match (self.replica, self.last_holder()) {
+            (Some((node, name)), _) => format!("{name} has it, as {node} says, and {ADVICE}"),
+            (_, Some(node)) => format!(
+                "{node} has a replica of a service there which etcd has lost. Bring that node back, or if it is gone \
+                 for good: `understudy forget node {node}`"
+            ),
+            _ if self.are_only_rosters() => format!(
                 "nodes remember it as that of a service which etcd has lost. Bring back that service's nodes, or if it \
                  is gone for good: `understudy forget address {address}`"
             ),
-            None => format!("a gateway routes it to another service, for which {ADVICE}"),
+            _ => format!("a gateway routes it to another service, for which {ADVICE}"),
         }
     }
 }
@@ -109,7 +123,8 @@ impl Addresses {
             && fleet.gateways.keys().all(|gateway| self.heard.contains(gateway))
     }
 
-    fn lost(&self, fleet: &Fleet, removed: &Tombstones) -> std::vec::IntoIter<(Claimant, &Unlisted)> {
+    /// All that is said of services which etcd neither lists nor has removed.
+    pub fn lost(&self, fleet: &Fleet, removed: &Tombstones) -> std::vec::IntoIter<(Claimant, &Unlisted)> {
         let is_known = |Unlisted(id, _, generation, ..): &Unlisted| {
             fleet.services.contains_key(id) || removed.get(id).is_some_and(|it| it.covers(*generation))
         };
@@ -131,5 +146,20 @@ impl Addresses {
                 && fleet.gateways.keys().any(|it| is_heard(&it));
             fleet.gateways.keys().find(|it| !is_heard(it) && !others_would_know).copied()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::health::tests::node;
+
+    #[test]
+    fn an_address_that_a_dead_nodes_replica_claims_is_not_said_to_be_only_on_rosters() {
+        let (id, address, mut addresses) = (ServiceId(1), Ipv4Addr::new(10, 200, 0, 9), Addresses::default());
+        addresses.unlisted.insert(Claimant::Node(node(1)), vec![Unlisted::on_roster(id, address)]);
+        addresses.unlisted.insert(Claimant::Node(node(2)), vec![Unlisted(id, address, 2, None)]);
+        let claims = &addresses.claims(&Fleet::default(), &Tombstones::new())[&address];
+        assert!(!claims.are_only_rosters() && claims.explain(address).contains("forget node n2"));
     }
 }

@@ -12,7 +12,7 @@ use crate::fleet::{Fleet, Service, SpecDigest};
 use crate::store::{self, keys};
 
 /// etcd takes 128 operations in a transaction, and one is the plan's.
-const MAX_WRITES: usize = 127;
+pub const MAX_WRITES: usize = 127;
 
 /// Steps, each of which is written whole and leaves the fleet consistent. Only some may be written.
 pub struct Changes {

@@ -11,6 +11,7 @@ mod controller;
 mod history;
 mod holders;
 mod joining;
+mod lost_routes;
 mod observation;
 mod probes;
 mod reclaiming;
@@ -73,6 +74,7 @@ pub async fn run(
             outcome = feed => outcome,
             Err(error) = membership::follow_revocations(&session, credentials) => Err(error),
             outcome = history.follow(&view) => outcome,
+            outcome = lost_routes::publish(&view) => outcome,
             outcome = controller::stand(&view, name.name(), timeouts) => outcome,
         }
     });

@@ -18,6 +18,7 @@ use super::changes::Changes;
 use crate::ahead::{Tombstone, Tombstones};
 use crate::fleet::{Fleet, Service};
 use crate::https::Failure;
+use crate::provisional::ProvisionalRoutes;
 use crate::store::{self, Change, Revision, Session, keys};
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -56,6 +57,7 @@ pub struct Mirror {
     unanswered: BTreeSet<NodeId>,
     answers_due: Option<Instant>,
     pub addresses: Addresses,
+    pub provisional: ProvisionalRoutes,
 }
 
 impl Mirror {
@@ -64,6 +66,7 @@ impl Mirror {
         change.apply_claim(keys::NODES.0, &mut fleet.nodes);
         change.apply_claim(keys::GATEWAYS.0, &mut fleet.gateways);
         self.addresses.apply(change);
+        change.apply(keys::PROVISIONAL.0, &mut self.provisional)?;
         if let Some(id) = change.name(keys::SERVICES.0) {
             if let Some(service) = change.value()? {
                 fleet.services.insert(id, service);

@@ -36,6 +36,8 @@ pub const ROSTER: Folder = Folder("understudy/fleet/roster/");
 pub const REMEMBERED: Folder = Folder("understudy/fleet/remembered/");
 /// By id.
 pub const SERVICES: Folder = Folder("understudy/fleet/services/");
+/// By address: routes to services that etcd has lost. They come in the same watch as the records, and in order.
+pub const PROVISIONAL: Folder = Folder("understudy/fleet/services/provisional/");
 /// The ids of services that were removed. A replica is deleted only on such evidence, and never because
 /// a record is missing: etcd may have been wiped, or restored from a backup.
 pub const REMOVED: Folder = Folder("understudy/removed/");

@@ -67,7 +67,8 @@ impl Roster {
         own.retain(|id| !listed.contains_key(id));
         let own = agent.ask(|node| Ok(Vec::from_iter(own.into_iter().filter_map(|id| node.assignment(id)))));
         for it in own.await? {
-            unlisted.insert(it.service, Unlisted::placed(it.service, (it.name, it.address), it.placement));
+            let own = Unlisted::placed(it.service, (it.name, it.address), it.placement, it.spec.connect_to);
+            unlisted.insert(it.service, own);
         }
         if !unlisted.is_empty() {
             let (tombstones, mut removed) =

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use control::fleet::Service;
+use control::fleet::{Fleet, Service};
 use control::health::State;
 use control::store::keys;
 use hosting::folder::{self, Folder};
@@ -90,6 +90,27 @@ fn a_node_can_not_pose_as_a_service_whose_nodes_are_silent() {
     let own = service.placement.members.map(|node| node.to_string()).join(" ");
     cluster.ok(&format!("dev fault kill control {own}"));
     cluster.refused("status app", "no node that answers holds app");
+}
+
+#[test]
+fn a_node_that_has_left_a_service_can_not_pose_as_it_while_its_nodes_are_silent() {
+    let cluster = TestCluster::with(Layout { nodes: 4, gateways: 1, ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    let former = cluster.status("app").backups[0];
+    cluster.ok(&format!("dev fault kill {former}"));
+    cluster.as_operator(async |cluster| cluster.drain(&[former]).await);
+    let is_left = |fleet: &Fleet| fleet.services.values().all(|it| !it.is_held_by(former));
+    let fleet = await_value(|| cluster.fleet(), is_left);
+    let own = Vec::from_iter(fleet.services.values().flat_map(Service::holders).map(|it| it.to_string()));
+    cluster.ok(&format!("dev fault kill etcd control {}", own.join(" ")));
+    cluster.ok(&format!("dev fault restart {former}"));
+    let is_heard = |nodes: &Option<Vec<_>>| nodes.is_some();
+    await_value(|| cluster.lab.nodes().ok(), is_heard);
+    let verdict = match cluster.lab.status_of("app") {
+        Ok(status) if status.members.contains(&former) => Err(format!("commands would go to {former}")),
+        _ => Ok(()),
+    };
+    known_bug::shows("former-nodes-word", verdict);
 }
 
 #[test]
