@@ -7,5 +7,6 @@
 - **Fix.** A replica whose log has waited 3 s for a base file ends. The next process starts from the disk, which never got that entry, and has acknowledged no such entry as saved.
   With `--durability memory` it ends only while it follows a primary, since its memory may otherwise be the only copy of an answer. Without a primary such a service waits for the file, or for its third node.
 - **Test.** `base_files::a_base_file_that_is_lost_before_its_epoch_is_committed_does_not_hold_two_replicas`, and `base_files::a_replica_whose_log_waits_for_a_base_file_that_no_node_has_comes_back`.
+- **Open.** That wait in `memory` mode. `base_files::nor_does_it_hold_two_replicas_in_memory_mode` shows it.
 - **Cost.** A replica is restarted in vain if the file was on its way, but took longer.
 - **Not tried.** Writing a vote ahead of the waiting entries. Syncs would then end out of order, which the replica and its marker rely on not happening, and the longer log would still hold two replicas.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use control::health::State;
 use lab::dev::{Action, DiskFault, Layout, Machine, Target};
@@ -24,11 +25,15 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
+        Self::with("")
+    }
+
+    fn with(options: &str) -> Self {
         let (cluster, mut table) =
             (TestCluster::with(Layout { nodes: 3, ..Layout::default() }), vec![0; TABLE_BYTES]);
         seeded_random().fill_bytes(&mut table);
         fs::write(cluster.scratch("table"), &table).unwrap();
-        Self { log: Log::start(&cluster, "--copy table:/table"), table, cluster }
+        Self { log: Log::start(&cluster, &format!("--copy table:/table {options}")), table, cluster }
     }
 
     /// The primary's machine, then the backups'.
@@ -89,7 +94,7 @@ impl Scene {
             scope.spawn(|| assert_eq!(log.ask("read_some_file"), "True"));
             let new = await_value(|| &names() - &before, |new| !new.is_empty());
             // If the program has not read it by then, no epoch names it, and less is tested.
-            std::thread::sleep(std::time::Duration::from_millis(500));
+            std::thread::sleep(Duration::from_millis(500));
             for (folder, name) in folders.iter().flat_map(|folder| new.iter().map(move |name| (folder, name)))
             {
                 fs::remove_file(folder.join(name)).unwrap();
@@ -169,6 +174,19 @@ fn a_base_file_that_is_lost_before_its_epoch_is_committed_does_not_hold_two_repl
         cluster.lab.fault(Action::Kill, &[other.into()]).unwrap();
         cluster.lab.fault(Action::Resume, &[one.into()]).unwrap();
         cluster.await_state("log", State::Degraded);
+    });
+}
+
+#[test]
+fn nor_does_it_hold_two_replicas_in_memory_mode() {
+    Scene::with("--durability memory").strand_primary(|cluster, [_, one, other]| {
+        cluster.lab.fault(Action::Resume, &[one.into()]).unwrap();
+        let end = Instant::now() + Duration::from_secs(8);
+        let look = || cluster.status("log").state;
+        let state = await_value(look, |state| *state == State::Degraded || Instant::now() > end);
+        let verdict = if state == State::Degraded { Ok(()) } else { Err(format!("{state:?} after 8 s")) };
+        cluster.lab.fault(Action::Resume, &[other.into()]).unwrap();
+        known_bug::may_show("log-waits-for-a-lost-base-file", verdict);
     });
 }
 
