@@ -134,24 +134,15 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 
 ### Still open
 
-- [One full disk held a service after a power cut](bug-full-disk-in-a-rally.md).
-- [A forgotten gateway can vouch for an old disk](bug-forgotten-gateway-vouches.md).
-- [A gateway that missed a rally of two old disks accepts a history that has outgrown its record](bug-outgrown-record.md).
-- [Two old disks can forget a result that reached no gateway](bug-result-without-a-witness.md).
-- [Two sound voters could not fail over without etcd](bug-missed-move.md).
+- [A log that waited for a lost base file never got on](bug-log-waits-for-a-lost-base-file.md).
 - [`run` can pick the address of a service that the control plane has not heard of](bug-address-of-an-unheard-service.md).
-- [`cp` into a service whose primary's disk is full waits in vain](bug-copy-into-a-full-primary.md).
-- [Behind shared gateways, a second machine could end the first's connection](bug-port-clash.md).
-- [A new primary repeats only the latest 20,000 resets](bug-crowd-of-resets.md).
+- [A gateway that heard nothing of a move drops the route when the old record is removed](bug-route-after-a-blind-removal.md).
+- [Commands believe a node that has left a service, where nothing later is known](bug-former-nodes-word.md).
 - [A system file that is first opened after a move comes from the new machine](bug-late-system-file.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).
 - [One client's fatal input holds the service for all](bug-fatal-input.md).
 - [After a move between Intel and AMD, `cpuid` misplaces the AVX-512 registers of a signal frame](bug-frames-after-a-move.md).
-- [A thread that takes both of another's bases gets that one's results](bug-both-bases-borrowed.md).
-- [A FIFO's reader can see an end before its writer has begun](bug-fifo-ends-early.md).
-- [`sendfile` to a pipe waits where Linux gives what fits](bug-sendfile-overfills-a-pipe.md).
 - [A gateway's stolen key could hold any service](bug-false-witness.md).
-- [A program that forges its kernel's figures gets more memory with each restore](bug-forged-limit-grows.md).
 - [A failover beside a far backup that is copying takes over 3 s](bug-far-backup-that-copies.md).
 - [After a power cut, a busy service needs over 3 s for what has piled up](bug-backlog-after-outage.md).
 - [A little loss on a long path stalls a busy service](bug-long-lossy-path.md).
@@ -172,12 +163,19 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A service that had lost two machines for good could never be recovered](bug-recover-from-one-copy.md).
 - [`--trust-disks` on an old disk, and `recover` beside a living majority, went ahead though a gateway knew better](bug-orders-that-a-gateway-contradicts.md).
 - [Two replicas rallied against each other after a power cut](bug-two-rallies.md).
+- [Two sound voters could not fail over without etcd](bug-missed-move.md).
 - [With one machine dead, a second's reboot waited for an operator](bug-reboot-beside-a-dead-machine.md).
 - [An export could show a history that the service had given up, or would](bug-export-of-another-history.md).
 - [Four gaps in what gateways and copies make of an old disk](bug-gaps-in-the-witness.md).
 - [A new leader whose image lagged behind its log held the service, or spun](bug-leader-with-a-lagging-image.md).
 - [A recovery went ahead beside a living majority that a gateway still heard from](bug-recovery-beside-a-majority.md).
 - [`recover` refused the only copy that was left, as not whole](bug-spoiled-last-copy.md).
+- [One full disk held a service after a power cut](bug-full-disk-in-a-rally.md).
+- [A forgotten gateway could vouch for an old disk](bug-forgotten-gateway-vouches.md).
+- [A failover waited twice for a voter's busy disk](bug-late-vote.md).
+- [A node's old list of gateways lost answers, and held a failover](bug-old-list-of-gateways.md).
+- [A gateway that missed a rally of two old disks accepted a history that had outgrown its record](bug-outgrown-record.md).
+- [Two old disks could forget a result that reached no gateway](bug-result-without-a-witness.md).
 
 ### Disks and files
 
@@ -195,6 +193,9 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [Several exports of a holding service could kill its best copy](bug-exports-at-once.md).
 - [After a power cut, a service with many base files waited for each in turn](bug-reboot-with-many-base-files.md).
 - [Under `sandbox --restore-every 20ms`, Python hardly got anywhere](bug-restores-copy-base-files.md).
+- [`cp` out of a file in `/dev/shm` could give bytes from after its instant](bug-copy-out-of-moving-pages.md).
+- [A copy with a damaged page of a file could keep `recover` from working](bug-salvage-with-a-damaged-page.md).
+- [`recover` passed over the newest copy for want of a base file](bug-salvage-without-a-base-file.md).
 
 ### Commands and control
 
@@ -211,6 +212,11 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [Commands that misled, did nothing, or waited in vain](bug-commands-that-mislead.md).
 - [Replicas and daemons that had no place stayed](bug-strays.md).
 - [`reclaim` left a service's limits out of its record](bug-reclaim-forgets-limits.md).
+- [`update` failed with "the service has just changed" when etcd had only paused](bug-update-during-a-hiccup.md).
+- [`cp` into a service whose primary's disk is full waited in vain](bug-copy-into-a-full-primary.md).
+- [`dev down` left what `dev exec` had started](bug-down-leaves-commands.md).
+- [An update left out a file in `/etc`](bug-update-beside-settings.md).
+- [A removed service kept the address of a live one](bug-address-of-a-removed-service.md).
 
 ### TCP and gateways
 
@@ -233,6 +239,9 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [One old packet could hold up a connection for good](bug-obsolete-packet.md).
 - [After an outage, the service took a round trip to last as long](bug-outage-as-round-trip.md).
 - [A gateway could put one client's bytes into another's connection](bug-wrong-packet-in-a-train.md).
+- [A new primary repeated only some of a crowd's resets](bug-crowd-of-resets.md).
+- [A whole upload looked broken after a long outage](bug-error-after-the-end.md).
+- [Behind shared gateways, a second machine could end the first's connection](bug-port-clash.md).
 
 ### The kernel and memory
 
@@ -258,6 +267,12 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [`sidt` across two pages never finished](bug-store-across-pages.md).
 - [A forking server's open connections waited for a lock that was behind a crowd](bug-lock-behind-a-crowd.md).
 - [A long copy between files could be torn, or made twice](bug-torn-long-copies.md).
+- [On a slow machine, a program under `sandbox --restore-every` never ended](bug-restores-outrun-the-program.md).
+- [A program stayed behind for good](bug-behind-for-good.md).
+- [A thread that takes both of another's bases gets that one's results](bug-both-bases-borrowed.md).
+- [A FIFO's reader can see an end before its writer has begun](bug-fifo-ends-early.md).
+- [A few odd calls fail otherwise than on Linux](bug-odd-errors.md).
+- [`sendfile` to a pipe waits where Linux gives what fits](bug-sendfile-overfills-a-pipe.md).
 
 ### Security
 
@@ -277,6 +292,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A replica could have its daemon read any named pipe](bug-daemon-reads-private-pipe.md).
 - [Commands followed any node's claim to a service](bug-impostor-node.md).
 - [A few dozen wordy replicas could make their node count as dead](bug-reports-too-large.md).
+- [A program that forges its kernel's figures gets more memory with each restore](bug-forged-limit-grows.md).
 
 ### Checks that could pass a bug
 

@@ -27,3 +27,14 @@ Since then, messages to gateways are sealed and the log has a new layout. A seco
 | Worst service's p99, ms | 17, 19, 21 | 23, 22, 51 |
 | Cores a service | 0.72, 0.74, 0.73 | 0.75, 0.76, 0.82 |
 | Longest wait when a node is killed, s | 0.5, 0.9, 0.8 | 0.8, 1.0, 1.0 |
+
+A third series, for the later fixes, met a crowded host and shows little. In five of its six runs the cores waited 4 to 199 s for the host, and two of 646452a's ran into their time limit.
+It does not rule out a cost, and should be repeated.
+
+| | 803c1e8 | 646452a |
+|---|---|---|
+| The cores' wait for the host, s | 1, 50, 20 | 199, 23, 4 |
+| Worst service's p99, ms | 18, 165, 153 | 1,860, 427, 69 |
+| Cores a service | 0.74, 0.91, 0.81 | 0.87, 0.93, 0.81 |
+| Longest wait when a node is killed, s | 0.7, 3.9, 3.9 | 4.6, 0.4, 0.5 |
+| When it is drained, s | 2.3, 40, 26 | 60, 31, cut short |
