@@ -138,6 +138,9 @@ impl Replica {
             if self.following.as_ref().is_none_or(|following| !following.confirmed) {
                 self.following = Some(Following::awaiting(from, term, now + CANDIDACY));
             }
+        } else if !pre_vote && last < own_last {
+            // Even if it stood aside for this candidate: a primary that is only slow has sent more since then.
+            self.election.next_try = Some(now);
         } else if !self.election.has_deferred && self.primary.is_none() {
             if granted && (last > own_last || self.rank(from) < my_rank) {
                 self.local.consensus.step_down(self.local.term());

@@ -471,3 +471,28 @@ fn the_time_that_a_vote_waits_for_its_disk_counts_against_the_leases_that_it_nam
     });
     assert_eq!(leases, Some(Duration::from_millis(300)));
 }
+
+#[test]
+fn a_voter_stands_at_once_if_the_candidate_that_it_stood_aside_for_has_fallen_behind() {
+    let mut group = Group::of_three();
+    let (now, from) = (group.now, group.replicas[1].as_ref().unwrap().local.config.id);
+    let voter = group.replicas[2].as_mut().unwrap();
+    let (term, own) = (Term(voter.status().term.0 + 1), voter.last());
+    voter.handle(now, Input::Suspected(node(0)));
+    // As if the old primary's last entries had come between the two requests.
+    for (pre_vote, index) in [(true, own.index + 1), (false, own.index - 1)] {
+        let body = Body::RequestVote { pre_vote, term, last: Position { index, ..own } };
+        voter.handle(now, Input::Peer { from: node(1), message: Message { from, to: None, body } });
+    }
+    let mut has_stood = false;
+    while let Some(action) = voter.poll(now) {
+        match action {
+            Action::Sync(id) => voter.handle(now, Input::Synced(id)),
+            Action::Send { message, .. } => {
+                has_stood |= matches!(message.body, Body::RequestVote { term: asked, .. } if asked > term);
+            }
+            _ => {}
+        }
+    }
+    assert!(has_stood);
+}
