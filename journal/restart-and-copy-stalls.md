@@ -108,3 +108,6 @@ In the run that was examined, most connections were answered after 2.1 s. The la
 A new primary's window was tried at up to twice its size for 1.5 s, earned by its answers, and dropped. The slow disk's test then took 2.6 and 2.9 s, the far backup's 2.4 and 2.7 s, and its twin at 200 ms 3.1 and 3.8 s.
 In the first of those a vote waited 0.8 s and output was not held, so a late vote doesn't always count twice. The second had no late vote, and is not explained.
 The window is not the main limit: in the two traced runs that passed, the program was working through its backlog for most of that time, and seldom waiting for room.
+
+`lagging::a_backup_that_must_copy_saves_only_what_it_missed::full_size` waited 3.2 s once, in a whole run of the tests at 2518b60. The new primary began after 1.2 s, and was then held back by its only backup's disk.
+Six runs straight afterwards took 1.8 to 2.2 s. What made the difference is not known, and nothing was changed.
