@@ -31,6 +31,9 @@ Examples:
   understudy cp kv:/data/dump.rdb .")]
 pub struct Arguments {
     /// Leave the copies to their owners' numbers
+    // Keeps who may use each file; there is nothing to measure. Off because a number may mean another account
+    // on the other side. Turn it on for a tree with several owners whose numbers agree. The journal has no
+    // entry on it.
     #[arg(long, short = 'a', visible_alias = "archive")]
     keep_owners: bool,
     #[arg(value_name = "[NAME:]PATH", value_parser = parse_place)]

@@ -30,6 +30,9 @@ enum Machine {
     Gateway {
         name: GatewayId,
         /// One that only the nodes remember, since etcd was lost
+        // Ends the wait of `run` and of rallies for a gateway that etcd has lost; there is nothing to
+        // measure. Off because a mistyped name should be refused, and a gateway that lives is a witness. Turn
+        // it on if that one is gone for good. See journal/bug-old-list-of-gateways.md.
         #[arg(long)]
         unlisted: bool,
     },

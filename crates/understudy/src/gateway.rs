@@ -26,12 +26,22 @@ pub struct Arguments {
     #[command(flatten)]
     daemon: DaemonOptions,
     /// The networks of the clients that route through this gateway [default: all]
+    // Output for other networks is then left to other gateways; the gain was not measured. Off because only
+    // the operator knows the routes. Set it if this gateway reaches only some clients. The journal has no
+    // entry on it; journal/one-address.md says how a gateway is chosen.
     #[arg(long, value_name = "NETWORK", value_delimiter = ',')]
     clients: Option<Vec<Ipv4Net>>,
     /// Serve only the clients on this machine
+    // Its clients then need no router or shared gateway, and are told apart from others with the same
+    // address; speed was not measured. Off because it serves no other machine. Turn it on for a gateway on a
+    // client's own machine. See journal/one-address.md.
     #[arg(long, conflicts_with = "clients")]
     local: bool,
     /// No two clients' machines share an address, among all gateways that are told so
+    // Lets a port whose reset was lost with its gateway connect again through another, after 2 s, and saves a
+    // record for each connection. Off because a gateway can't tell whether it is true, and if it is not, one
+    // machine can end another's connection. Turn it on if no two clients' machines share an address, as
+    // containers or NAT may. See journal/bug-port-clash.md.
     #[arg(long, conflicts_with = "local")]
     unique_clients: bool,
     /// The name of the TUN device to make
@@ -41,6 +51,9 @@ pub struct Arguments {
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..=MAX_THREADS.into()))]
     threads: Option<u8>,
     /// Move every packet by itself, so that a capture shows each just as the service made it
+    // Lets the campaign's checker find each captured packet in an epoch. Off because offloads are faster:
+    // with them and the changes beside them, one connection went from 70-78 to 132-135 MB/s. This flag alone
+    // was not measured. Turn it on only for such a capture. See journal/trains.md.
     #[arg(long)]
     no_offloads: bool,
 }

@@ -35,9 +35,17 @@ pub struct Holder {
     #[arg(long)]
     rack: Option<String>,
     /// The networks that a gateway delivers to, besides its own machine; with none, only that [default: all]
+    // Writes `clients` into the gateway's settings. Output for other networks is then left to other gateways;
+    // the gain was not measured. Off because only the operator knows the routes. Set it if this gateway
+    // reaches only some clients. The journal has no entry on it; journal/one-address.md says how a gateway is
+    // chosen.
     #[arg(long, value_name = "NETWORK,...", value_delimiter = ',', num_args = 0..=1)]
     clients: Option<Vec<ipnet::Ipv4Net>>,
     /// No two clients' machines share an address, among all gateways that are told so
+    // Writes `unique_clients` into the gateway's settings. Lets a port whose reset was lost with its gateway
+    // connect again through another, after 2 s, and saves a record for each connection. Off because a gateway
+    // can't tell whether it is true, and if it is not, one machine can end another's connection. Turn it on
+    // if no two clients' machines share an address, as containers or NAT may. See journal/bug-port-clash.md.
     #[arg(long)]
     unique_clients: bool,
 }

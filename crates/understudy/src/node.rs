@@ -38,12 +38,19 @@ pub struct Arguments {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     blob_grace: Option<Duration>,
     /// Offer no service these CPU features, as when machines that lack them are to join
+    // Lets services move to older machines later. Off because programs lose those instructions for life; what
+    // that costs was not measured. Set it before such machines join. See journal/ordinary-programs.md.
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     hide_cpu_features: Vec<String>,
     /// For tests: run `understudy-lab-replica`, whose disk takes its faults from this file
+    // Lets a test lose unsynced writes, and fill, slow or break the disk; its cost was not measured. Off
+    // because the disk then loses data on purpose. Only local clusters turn it on. See
+    // journal/second-executable.md.
     #[arg(long, hide = true)]
     disk_faults: Option<PathBuf>,
     /// For tests: record what each replica receives, saves and releases, in this folder of the node's home
+    // Lets the campaign check each release against what the backups had. Off because it writes for every
+    // epoch and packet; that cost was not measured. Turn it on for a campaign. See journal/campaign.md.
     #[arg(long, hide = true)]
     commit_traces: Option<PathBuf>,
 }

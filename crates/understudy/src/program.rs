@@ -23,6 +23,9 @@ pub struct ProgramOptions {
     #[arg(long, value_name = "HOST_PATH[:GUEST_PATH]")]
     copy: Vec<CopySpec>,
     /// Leave the copies to their owners' numbers, and not to the program's user
+    // Keeps who may use each file; there is nothing to measure. Off because the program's user could not
+    // write what the operator owns. Turn it on for a tree with several owners whose numbers the program
+    // knows. The journal has no entry on it.
     #[arg(long, requires = "copy")]
     keep_owners: bool,
     /// Who the program starts as [default: root, or the image's user]
@@ -32,6 +35,8 @@ pub struct ProgramOptions {
     #[arg(long, short, value_name = "DIR", value_parser = parse_path)]
     workdir: Option<String>,
     /// Take the files, and by default the command, from an image, and not from this machine
+    // The program then finds the same files on every machine; speed was not measured. Off because it takes an
+    // image. Use it unless the nodes' packages are kept alike. See journal/bug-late-system-file.md.
     #[arg(long, value_name = "OCI_LAYOUT|TAR|REGISTRY/NAME:TAG")]
     image: Option<PathBuf>,
     /// The limit on pages touched and on the kernel's objects [default: 4G]
@@ -42,12 +47,21 @@ pub struct ProgramOptions {
     disk: Option<u64>,
     /// How many cores the program sees and uses, such as 8. For a service it also limits CPU time, and may be a
     /// fraction such as 0.5 [default: it sees 4]
+    // As a limit, it keeps a program that only computes from its neighbours' cores; that gain was not
+    // measured. Off because it also holds a program back while cores are idle. Set it for such a program. See
+    // journal/fair-shares.md.
     #[arg(long = "cpus", value_name = "CORES", value_parser = parse_millicores)]
     pub millicores: Option<u32>,
     /// Never turn the program's busy system calls into jumps: slower, but its code stays exactly as it is
+    // A program that reads its own code or gs base then sees what it expects. Off because a null call takes
+    // 2.4 µs with it, and 0.33 without (docs/performance.md). Turn it on for such a program, or to rule
+    // patches out of a failure. See journal/kernel-in-place.md.
     #[arg(long)]
     no_patching: bool,
     /// Hide every processor feature but these, named as in /proc/cpuinfo
+    // Lets the service use machines that have only these. Off because the program loses the other
+    // instructions for life; what that costs was not measured. Set it in a mixed fleet whose smaller kind
+    // stands idle. See journal/ordinary-programs.md.
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     cpu_features: Option<Vec<String>>,
     /// The program and its arguments

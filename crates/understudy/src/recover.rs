@@ -28,10 +28,16 @@ Example:
 pub struct Arguments {
     name: ServiceName,
     /// Go on from the best copy. Answers given after it are forgotten, and all connections are reset
+    // Ends a hold that nothing else can; how long it takes was not measured. Off because it gives up answers
+    // and connections. Turn it on only if the missing copies will not return. See
+    // journal/bug-recover-from-one-copy.md.
     #[arg(long)]
     accept_loss: bool,
     /// Go on from two copies without the third, and keep all connections. If either disk was rolled back, as
     /// from a snapshot, answered updates are lost and no client is told
+    // Ends a hold for which the gateways can't vouch, with no reset; how long it takes was not measured. Off
+    // because an old disk looks like a sound one. Turn it on only if you know that neither was rolled back.
+    // See journal/bug-reboot-beside-a-dead-machine.md.
     #[arg(long, conflicts_with = "accept_loss")]
     trust_disks: bool,
 }

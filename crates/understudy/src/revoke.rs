@@ -20,6 +20,9 @@ pub struct Arguments {
     role: Role,
     name: String,
     /// Revoke a node although it holds replicas. They are lost, as if its machine had died
+    // Shuts a node out with no wait for a drain; the time saved was not measured. Off because its services
+    // lose a copy until that is rebuilt. Turn it on if its key is stolen. The journal has no entry on it;
+    // journal/rights.md has revocation.
     #[arg(long)]
     force: bool,
 }

@@ -66,8 +66,15 @@ pub struct MachineConfig {
     #[serde(default, deserialize_with = "size::deserialize")]
     pub rebuild_rate: Option<u64>,
     /// The networks that a gateway delivers to, besides its own machine. By default, all.
+    // Output for other networks is then left to other gateways; the gain was not measured. Off because only
+    // the operator knows the routes. Set it if this gateway reaches only some clients. The journal has no
+    // entry on it; journal/one-address.md says how a gateway is chosen.
     pub clients: Option<Vec<Ipv4Net>>,
     /// Whether no two of those clients' machines share an address, among all gateways that have this set.
+    // Lets a port whose reset was lost with its gateway connect again through another, after 2 s, and saves a
+    // record for each connection. Off because a gateway can't tell whether it is true, and if it is not, one
+    // machine can end another's connection. Turn it on if no two clients' machines share an address, as
+    // containers or NAT may. See journal/bug-port-clash.md.
     pub unique_clients: Option<bool>,
 }
 

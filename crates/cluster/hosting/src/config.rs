@@ -26,8 +26,13 @@ pub struct Config {
     /// How long a base file that no replica here uses is kept, at least.
     pub blob_grace: Duration,
     /// A folder in which each replica keeps a [`trace`](crate::trace).
+    // Lets the campaign check each release against what the backups had. Off because it writes for every
+    // epoch and packet; that cost was not measured. Turn it on for a campaign. See journal/campaign.md.
     pub commit_traces: Option<PathBuf>,
     /// Has the lab's replicas run, on the crate `faulty-disk`, whose faults this file switches.
+    // Lets a test lose unsynced writes, and fill, slow or break the disk; its cost was not measured. Off
+    // because the disk then loses data on purpose. Only local clusters turn it on. See
+    // journal/second-executable.md.
     pub disk_faults: Option<PathBuf>,
 }
 

@@ -39,6 +39,9 @@ pub struct Options {
     /// Damage messages after they have been authenticated. No promise holds then, but nothing may panic.
     pub garble: bool,
     /// Play only the faults that leave an old disk's marker as the one guard. At random they seldom come together.
+    // Shows that the marker is needed; the gain was not measured. Off because no other fault is then played.
+    // Only the test of that guard turns it on. The journal has no entry on it; journal/keeping-the-vote.md
+    // has the marker.
     pub tries_markers: bool,
     /// Storms also bring backlogs of files, and losses of base files.
     pub troubles_files: bool,

@@ -22,12 +22,20 @@ struct Arguments {
     #[arg(long, conflicts_with_all = ["seeds", "from"])]
     replay: Option<u64>,
     /// Damage messages, and look only for panics.
+    // Finds panics that a peer could cause; the gain was not measured. Off because no promise can then be
+    // checked. Turn it on after a change to how messages are handled. The journal has no entry on it.
     #[arg(long)]
     garble: bool,
     /// Add backlogs of files, and losses of base files, to the storms.
+    // It found stalls in about one seed in 1,500. Off so that a seed goes on replaying the run that it has
+    // named. `make simulate` turns it on; do so after a change to files or logs. See
+    // journal/bug-leader-with-a-lagging-image.md.
     #[arg(long)]
     files: bool,
     /// Which disks the storms may ruin.
+    // The other mixes try bad disks at delicate moments; the gain was not measured. They are off because they
+    // draw fewer kinds of fault. `make simulate` runs each; do so after a change to replication. See
+    // journal/bug-gaps-in-the-simulator.md.
     #[arg(long, value_enum, default_value_t)]
     mix: Mix,
 }

@@ -224,6 +224,8 @@ impl TestCluster {
 
     fn show_logs(&self) {
         let test = thread::current().name().unwrap_or_default().replace("::", "-");
+        // Keeps what the last lines don't show; there is nothing to measure. Off because nobody would delete
+        // them. Set it when you hunt a rare failure. The journal has no entry on it.
         let keep = std::env::var_os("UNDERSTUDY_KEEP_LOGS").map(|folder| Path::new(&folder).join(test));
         for machine in self.lab.layout().machines() {
             let log = fs::read_to_string(self.lab.log(machine)).unwrap_or_default();

@@ -33,12 +33,18 @@ pub struct Layout {
     /// More flags for every node's daemon.
     pub node_flags: Vec<String>,
     /// Whether nodes keep traces for the checker, and have wall clocks that can be moved.
+    // Lets a checker judge each release. Off because traces cost time and disk, and gateways lose their
+    // offloads; that was not measured. Turn it on in a test that reads traces or moves clocks. See
+    // journal/campaign.md.
     pub instrumented: bool,
     /// The nodes that differ from this machine.
     pub oddities: BTreeMap<Machine, Oddity>,
     /// What each node's rebuilds may use, in bytes a second. By default, two fifths of its link.
     pub rebuild_rate: Option<u64>,
     /// Whether the controller waits only a second or two before it replaces replicas or evens out load.
+    // Shortens a test by waits of 8 and 30 s; the gain was not measured. Off because a short reboot then
+    // costs whole copies. Turn it on where those waits are not what is tested. The journal has no entry on
+    // it.
     pub impatient: bool,
 }
 

@@ -132,12 +132,18 @@ pub struct Plan {
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
     pub warm_up: Duration,
     /// Count it as a violation if a timed request waits longer, or any connection hears nothing for longer
+    // Checks the promise on stalls; its cost was not measured. Off because an overload or a lost majority may
+    // rightly take longer. Set it to 3 s where neither is expected. See
+    // journal/bug-stall-measured-as-silence.md.
     #[arg(long, value_parser = humantime::parse_duration)]
     pub max_stall: Option<Duration>,
     /// How long to wait for a silent service at the start and at the end
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     pub patience: Duration,
     /// Record every answer in this file, as lines of JSON
+    // Lets `--check-saved` and the campaign judge afterwards. Off because it writes a line for each answer;
+    // that cost was not measured. Turn it on before a fault that may end connections. See
+    // journal/campaign.md.
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
     /// Give each second of the timeline a histogram, so that any stretch's percentiles can be worked out

@@ -34,6 +34,8 @@ fn fixture(name: impl AsRef<Path>) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures").join(name)
 }
 
+// Records the newest formats anew; there is nothing to measure. Off because the tests would then pass any
+// change. `make fixtures` turns it on, for a version that was never released. See journal/upgrades.md.
 fn is_rewriting() -> bool {
     std::env::var_os("UNDERSTUDY_REWRITE_FIXTURES").is_some()
 }

@@ -53,6 +53,9 @@ pub struct Arguments {
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     calm: Duration,
     /// Have the controller wait only a second or two before it replaces replicas or evens out load
+    // Shortens a test by waits of 8 and 30 s; the gain was not measured. Off because a short reboot then
+    // costs whole copies. Turn it on where those waits are not what is tested. The journal has no entry on
+    // it.
     #[arg(long)]
     impatient: bool,
     /// Draw latency, unprotected services and rebuild traffic over time in this SVG file
