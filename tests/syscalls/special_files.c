@@ -81,6 +81,22 @@ TEST(a_process_can_read_about_itself) {
     CHECK(strstr(text_of("/proc/mounts"), " /proc proc "));
 }
 
+// A database that finds its log on the device of /dev/shm takes it for memory, and stops syncing it.
+TEST(shared_memory_is_on_a_device_of_its_own) {
+    struct stat root, folder, file;
+    struct statx extended;
+    CHECK(stat("/", &root) == 0 && stat("/dev/shm", &folder) == 0 && root.st_dev != folder.st_dev);
+    char name[] = "/dev/shm/test-XXXXXX";
+    int fd = mkstemp(name);
+    int linked = link(name, "/linked") ? errno : 0, moved = rename(name, "/moved") ? errno : 0;
+    CHECK_EQ(unlink(name), 0);
+    CHECK(linked == EXDEV && moved == EXDEV);
+    CHECK(fstat(fd, &file) == 0 && file.st_dev == folder.st_dev);
+    CHECK_EQ(statx(fd, "", AT_EMPTY_PATH, STATX_BASIC_STATS, &extended), 0);
+    CHECK_EQ(makedev(extended.stx_dev_major, extended.stx_dev_minor), folder.st_dev);
+    CHECK(strstr(text_of("/proc/mounts"), " /dev/shm tmpfs "));
+}
+
 static void *sleep_forever(void *unused) {
     for (;;) pause();
     return unused;

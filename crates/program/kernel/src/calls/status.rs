@@ -65,13 +65,13 @@ fn lstat(cx: &mut Call, path: GuestAddr, to: UserPtr<Stat>) -> Outcome {
 }
 
 fn fstat(cx: &mut Call, fd: Fd, to: UserPtr<Stat>) -> Outcome {
-    cx.write(to, &Node::of(cx.kernel, &cx.file_or_path(fd)?).stat(cx.kernel))?;
+    cx.write(to, &Node::of(cx.kernel, &cx.file_or_path(fd)?).shown_stat(cx.kernel))?;
     Ok(0)
 }
 
 fn newfstatat(cx: &mut Call, from: Fd, path: GuestAddr, to: UserPtr<Stat>, flags: u32) -> Outcome {
     require(flags & !STAT_FLAGS == 0, Errno::EINVAL)?;
-    let status = cx.find(from, path, flags)?.stat(cx.kernel);
+    let status = cx.find(from, path, flags)?.shown_stat(cx.kernel);
     cx.write(to, &status)?;
     Ok(0)
 }
@@ -100,7 +100,7 @@ fn statx(
         modified,
         changed,
         ..
-    } = cx.find(from, path, flags)?.stat(cx.kernel);
+    } = cx.find(from, path, flags)?.shown_stat(cx.kernel);
     let major_and_minor =
         |number: u64| [number >> 8 & 0xfff, number & 0xff | number >> 12 & 0xfff00].map(|part| part as u32);
     let extended = ExtendedStat {
@@ -172,7 +172,7 @@ fn describe_file_system(cx: &mut Call, node: Node, to: UserPtr<FileSystemStat>) 
     let mut status = FileSystemStat {
         magic: if matches!(node, Node::Proc(_)) { PROC_SUPER_MAGIC } else { TMPFS_MAGIC }.into(),
         block_size: PAGE_SIZE,
-        id: node.stat(cx.kernel).device,
+        id: node.shown_stat(cx.kernel).device,
         longest_name: NAME_MAX as u64,
         fragment_size: PAGE_SIZE,
         flags: FLAGS_ARE_VALID | RELATIVE_ACCESS_TIMES,

@@ -44,17 +44,14 @@ fn reserve(cx: &mut Call, id: InodeId, bytes: Range<u64>) -> Result<(), Errno> {
 
 /// Memory files and those in `/dev/shm` are. That is settled for good when a file first needs room.
 fn is_in_memory(cx: &mut Call, id: InodeId) -> bool {
-    let inodes = &mut cx.kernel.fs.tree.inodes;
-    if let Regular { data: Data::Zeros, allocated: 0, is_in_memory: false, seals, .. } = inodes[id].regular()
+    let tree = &mut cx.kernel.fs.tree;
+    if let Regular { data: Data::Zeros, allocated: 0, is_in_memory: false, seals, .. } =
+        tree.inodes[id].regular()
+        && (seals.is_some() || tree.is_shared_memory(tree.inodes[id].parent))
     {
-        let up = |id: InodeId, name: &[u8]| inodes.get(&id).filter(|it| it.name == name).map(|it| it.parent);
-        if seals.is_some()
-            || up(inodes[id].parent, b"shm").and_then(|it| up(it, b"dev")) == Some(InodeId::ROOT)
-        {
-            inodes[id].regular_mut().is_in_memory = true;
-        }
+        tree.inodes[id].regular_mut().is_in_memory = true;
     }
-    inodes[id].regular().is_in_memory
+    tree.inodes[id].regular().is_in_memory
 }
 
 /// Fills `into` from a range within an open file.

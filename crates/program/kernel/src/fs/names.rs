@@ -56,6 +56,8 @@ pub(super) fn create_nameless(
 pub(crate) fn link(cx: &mut Call, existing: Node, target: &Target) -> Result<(), Errno> {
     let directory = vacancy(cx, target, false)?;
     let Node::Inode(id) = existing else { return Err(Errno::EXDEV) };
+    let device = |node: Node| node.shown_stat(cx.kernel).device;
+    require(device(existing) == device(target.directory), Errno::EXDEV)?;
     require_room(cx)?;
     let inode = &mut cx.kernel.fs.tree.inodes[id];
     require(!inode.is_directory(), Errno::EPERM)?;
@@ -90,7 +92,7 @@ pub(crate) fn remove(cx: &mut Call, target: &Target, as_directory: bool) -> Resu
 }
 
 pub(crate) fn rename(cx: &mut Call, from: &Target, to: &Target, how: Renaming) -> Result<(), Errno> {
-    let device = |target: &Target| target.directory.stat(cx.kernel).device;
+    let device = |target: &Target| target.directory.shown_stat(cx.kernel).device;
     require(device(from) == device(to), Errno::EXDEV)?;
     require(from.is_ordinary(), Errno::EBUSY)?;
     require(from.node.is_some() && (to.node.is_some() || how != Renaming::Exchange), Errno::ENOENT)?;

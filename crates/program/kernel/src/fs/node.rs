@@ -11,6 +11,8 @@ use crate::Kernel;
 use crate::call::Call;
 use crate::file::{Body, FileId, OpenFile, OpenFlags, Stat};
 
+const SHARED_MEMORY_DEVICE: u64 = 5;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Node {
     Inode(InodeId),
@@ -59,6 +61,18 @@ impl Node {
                 let file = &kernel.files.open[file];
                 file.body.stat(kernel, file)
             }
+        }
+    }
+
+    /// What a program is told. `/dev/shm` is part of the one tree, and must not seem so: a program may take
+    /// whatever is on its device for memory, and not sync it.
+    pub fn shown_stat(self, kernel: &Kernel) -> Stat {
+        let status = self.stat(kernel);
+        match self {
+            Node::Inode(id) if kernel.fs.tree.ancestry(id).any(|it| kernel.fs.tree.is_shared_memory(it)) => {
+                Stat { device: SHARED_MEMORY_DEVICE, ..status }
+            }
+            _ => status,
         }
     }
 

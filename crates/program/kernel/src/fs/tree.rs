@@ -255,6 +255,12 @@ impl Tree {
         })
     }
 
+    /// Whether this is the directory `/dev/shm`.
+    pub(super) fn is_shared_memory(&self, id: InodeId) -> bool {
+        let up = |id, name: &[u8]| self.inodes.get(&id).filter(|it| it.name == name).map(|it| it.parent);
+        up(id, b"shm").and_then(|it| up(it, b"dev")) == Some(InodeId::ROOT)
+    }
+
     /// An inode's last known path, as seen from `root`.
     pub(super) fn path(&self, id: InodeId, root: InodeId) -> Vec<u8> {
         let below_root: Vec<_> =

@@ -166,10 +166,8 @@ impl<'c, 'a> Walk<'c, 'a> {
             (_, Node::Nameless(_)) => None,
         };
         if self.restrictions.contains(Restrictions::ONE_DEVICE) {
-            require(
-                child.is_none_or(|child| child.stat(self.cx.kernel).device == status.device),
-                Errno::EXDEV,
-            )?;
+            let device = |node: Node| node.shown_stat(self.cx.kernel).device;
+            require(child.is_none_or(|child| device(child) == device(directory)), Errno::EXDEV)?;
         }
         Ok(child)
     }

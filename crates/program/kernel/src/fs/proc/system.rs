@@ -26,6 +26,7 @@ pub(super) const MOUNT_TABLE: &str = "\
 understudy / tmpfs rw,relatime 0 0
 proc /proc proc rw,nosuid,nodev,noexec 0 0
 sysfs /sys sysfs ro,nosuid,nodev,noexec 0 0
+shm /dev/shm tmpfs rw,nosuid,nodev 0 0
 ";
 
 /// Saved state names these by their index, so a new one goes at the end.

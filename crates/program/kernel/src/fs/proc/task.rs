@@ -59,6 +59,7 @@ const MOUNT_INFO: &str = "\
 1 1 0:1 / / rw,relatime - tmpfs understudy rw
 2 1 0:4 / /proc rw,nosuid,nodev,noexec - proc proc rw
 3 1 0:4 / /sys ro,nosuid,nodev,noexec - sysfs sysfs ro
+4 1 0:5 / /dev/shm rw,nosuid,nodev - tmpfs shm rw
 ";
 
 /// By `RLIMIT_*` number, with their units.
@@ -197,7 +198,7 @@ fn maps(kernel: &Kernel, task: Task, details: fn(&Area) -> String) -> Vec<u8> {
         let (offset, device, inode, name) = match area.view {
             Some(view) => {
                 let file = &kernel.files.open[view.file];
-                let status = file.body.stat(kernel, file);
+                let status = crate::fs::Node::of(kernel, file).shown_stat(kernel);
                 (view.offset, status.device, status.inode, file.body.name(kernel, file))
             }
             None if overlaps(&space.stack) => (0, 0, 0, "[stack]".into()),

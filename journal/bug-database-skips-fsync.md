@@ -1,0 +1,9 @@
+# MariaDB never synced its commits
+
+- **Showed.** With `--durability memory`, 20 to 29 of 200 confirmed commits were gone after a power cut of all three machines. The server had made no `fsync` for them, and natively made 203.
+- **Found by** a tester of clients and real servers.
+- **Cause.** Every file had the same `st_dev`, `/dev/shm` too. InnoDB takes a log on that device for persistent memory: it maps it, and commits without a call.
+- **Fix.** A program sees `/dev/shm` and what is under it on a device of its own, and in the table of mounts (`Node::shown_stat`). Saved state, such as the keys of locks, keeps the old number.
+- **Test.** `life::updates::mariadb_syncs_each_commit`, and `syscalls::special_files::shared_memory_is_on_a_device_of_its_own`.
+- **Cost.** `rename` and `link` into or out of `/dev/shm` fail with `EXDEV`, as on Linux. A `stat` looks at the file's ancestors. A MariaDB that is already running keeps its mapping: restart it.
+- **Left as it is.** `statfs` calls the whole tree `tmpfs`. No server is known to skip `fsync` for that.
