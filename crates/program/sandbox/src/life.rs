@@ -142,9 +142,7 @@ impl Sandbox {
         self.wait_until(|sandbox| sandbox.launched.is_some())?;
         self.launched = None;
         self.post(&Mail::Restart(self.setup.launch()));
-        self.await_launch()?;
-        self.exit_status = None;
-        Ok(())
+        self.await_launch()
     }
 
     fn await_launch(&mut self) -> Result<(), Error> {

@@ -165,7 +165,13 @@ impl Sandbox {
                 }
             }
             Message::Fetch(key) => self.fetch(key)?,
-            Message::Launched(outcome) => self.launched = Some(outcome),
+            Message::Launched(outcome) => {
+                // An exit that was told before this is not the new program's.
+                if outcome.is_ok() {
+                    (self.exit_status, self.output.exit) = (None, None);
+                }
+                self.launched = Some(outcome);
+            }
 
             Message::Record(Record { key, .. }) if !KERNEL_KINDS.contains(&key.kind.0) => {
                 return Err(Error::lie("it wrote a record that is not its own"));

@@ -40,6 +40,7 @@ os.read(silent[0], 1)
 
 pub fn all() -> Vec<Trial> {
     crate::trials![
+        a_new_start_after_a_restore_is_not_given_the_old_exit,
         pages_that_only_a_copy_has_twice_do_not_count,
         threads_that_a_save_wakes_do_not_tear_its_cut
     ]
@@ -104,6 +105,26 @@ fn pages_that_only_a_copy_has_twice_do_not_count() {
     sandbox.give_input(b"x");
     run_until(&mut sandbox, |cut| cut.output.exit.is_some());
     assert_eq!(sandbox.exit_status(), Some(ExitStatus::Exited(0)));
+}
+
+fn a_new_start_after_a_restore_is_not_given_the_old_exit() {
+    let blobs = tempfile::tempdir().unwrap();
+    let script = "[ -e /tmp/ran ] || { : > /tmp/ran; exit 7; }; echo again; read line";
+    let mut sandbox = embedded::start(embedded::setup(&["sh", "-c", script], &[], blobs.path()));
+    run_until(&mut sandbox, |cut| cut.output.exit.is_some());
+
+    // The restored kernel tells of that exit again, and no cut comes between that and the start.
+    let (mut sandbox, start) = (sandbox.replace_image(Ok).unwrap(), Instant::now());
+    while sandbox.exit_status().is_none() {
+        assert!(start.elapsed() < PATIENCE);
+        sandbox.prepare_cut();
+        run_for(&mut sandbox, Duration::from_millis(20)).unwrap();
+    }
+    sandbox.restart().unwrap();
+    run_until(&mut sandbox, |cut| {
+        assert_eq!(cut.output.exit, None);
+        !cut.output.console.is_empty()
+    });
 }
 
 fn run_until(sandbox: &mut Sandbox, is_done: impl Fn(&sandbox::Cut) -> bool) {
