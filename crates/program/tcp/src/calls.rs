@@ -115,7 +115,7 @@ impl Stack {
         let (socket, buffers) = (&self.saved.sockets[id], &self.saved.buffers);
         match socket.protocol {
             Protocol::Tcp => {
-                buffers.limit(socket.options.send_buffer).saturating_sub(buffers.outgoing(id).len())
+                buffers.outgoing_limit(socket.options.send_buffer).saturating_sub(buffers.outgoing(id).len())
             }
             // One more than fits, so that a datagram cut to this length is still refused.
             Protocol::Udp => udp::LONGEST_DATAGRAM + 1,
@@ -281,7 +281,7 @@ impl Stack {
         let has_data =
             if is_tcp { buffers.is_readable(id, &socket.options) } else { !buffers.incoming(id).is_empty() };
         let has_room =
-            has_room_to_write(buffers.outgoing(id).len(), buffers.limit(socket.options.send_buffer));
+            has_room_to_write(buffers.outgoing(id).len(), buffers.outgoing_limit(socket.options.send_buffer));
         let mut ready = Ready::empty();
         ready.set(Ready::READ, read_shut || has_data);
         ready.set(Ready::URGENT, buffers.urgent_byte(id).is_ok());

@@ -287,7 +287,7 @@ impl Stack {
         let is_crowded = connections.len() > CROWD;
         let latest = connections.values().map(|connection| connection.last_active).max().unwrap_or_default();
         for (&id, connection) in connections.iter().filter(|(_, it)| !it.route.is_internal()) {
-            self.saved.provenance.resume(id, now);
+            self.saved.provenance.resume(id, now, latest);
             self.saved.provenance.note_progress(id, now, connection.progress());
         }
         let ids = Vec::from_iter(connections.keys().copied());

@@ -144,8 +144,9 @@ impl Stack {
         let mut connection =
             Connection::connecting(route, cookie, self.largest_segment(listener, route), now);
         connection.synchronize(syn);
-        connection
-            .note_syn_sent(self.saved.buffers.limit(self.saved.sockets[listener].options.receive_buffer));
+        connection.note_syn_sent(
+            self.saved.buffers.incoming_limit(self.saved.sockets[listener].options.receive_buffer),
+        );
         connection
     }
 

@@ -67,10 +67,10 @@ impl Provenance {
     }
 
     /// The clock may have jumped further than time has passed, which would make an old segment look recent.
-    /// So no time counts as having passed since the last milestone.
-    pub fn resume(&mut self, id: SocketId, now: Moment) {
+    /// So no time counts as having passed since `latest`, the last that the old primary is known to have seen.
+    pub fn resume(&mut self, id: SocketId, now: Moment, latest: Moment) {
         if let Some(Milestones { at, .. }) = self.milestones.get_mut(&id) {
-            let jump = now - at[MILESTONES - 1].unwrap_or(now);
+            let jump = now - at[MILESTONES - 1].unwrap_or(now).max(latest);
             *at = at.map(|at| at.map(|at| at + jump));
         }
     }

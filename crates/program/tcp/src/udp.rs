@@ -88,7 +88,8 @@ impl Stack {
     fn deliver_datagram(&mut self, route: Route, bytes: &[u8]) -> bool {
         let Some(id) = self.receiver(Protocol::Udp, route) else { return false };
         let buffers = &mut self.saved.buffers;
-        if buffers.incoming(id).len() >= buffers.limit(self.saved.sockets[id].options.receive_buffer) {
+        if buffers.incoming(id).len() >= buffers.incoming_limit(self.saved.sockets[id].options.receive_buffer)
+        {
             self.counters.overflowed += 1;
             return true;
         }

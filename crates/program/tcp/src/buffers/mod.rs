@@ -11,6 +11,8 @@ use crate::{MAX_BUFFER, Options, SocketId};
 
 /// Once all sockets together hold this much, each may grow only to [`TIGHT_BUFFER`].
 const PLENTY: usize = 256 << 20;
+/// Incoming bytes may always take this much, so that peers which don't read keep nobody from being heard.
+const KEPT_FOR_INCOMING: usize = 64 << 20;
 pub(crate) const TIGHT_BUFFER: usize = 32 << 10;
 /// What a piece beyond a gap takes besides its bytes: an entry here, and a record in each image.
 const PIECE_OVERHEAD: usize = 256;
@@ -33,6 +35,7 @@ state::saved! {
         total: usize,
         /// The part of `total` that early pieces take.
         early_total: usize,
+        outgoing_total: usize,
     }
 }
 
@@ -45,11 +48,18 @@ pub(crate) fn has_room_to_write(queued: usize, limit: usize) -> bool {
     queued + queued / 2 <= limit
 }
 
+/// How much a buffer may hold, given the size that its socket asks for.
+fn limit(asked: u32, is_tight: bool) -> usize {
+    let limit = asked.clamp(LEAST_BUFFER, MAX_BUFFER) as usize;
+    if is_tight { limit.min(TIGHT_BUFFER) } else { limit }
+}
+
 impl Buffers {
     /// Adds a loaded socket's bytes to the total.
     pub fn count(&mut self, id: SocketId) {
         let early: usize = self.early(id).map(|(_, length)| length + PIECE_OVERHEAD).sum();
         self.early_total += early;
+        self.outgoing_total += self.outgoing(id).len();
         self.total += self.outgoing(id).len() + self.incoming(id).len() + early;
     }
 
@@ -61,19 +71,22 @@ impl Buffers {
         self.early_total < MAX_EARLY
     }
 
-    pub fn are_tight(&self) -> bool {
-        self.total > PLENTY
+    pub fn is_incoming_tight(&self) -> bool {
+        self.total > PLENTY && self.total - self.outgoing_total > KEPT_FOR_INCOMING
     }
 
-    /// How much a buffer may hold, given the size that its socket asks for.
-    pub fn limit(&self, asked: u32) -> usize {
-        let limit = asked.clamp(LEAST_BUFFER, MAX_BUFFER) as usize;
-        if self.are_tight() { limit.min(TIGHT_BUFFER) } else { limit }
+    pub fn incoming_limit(&self, asked: u32) -> usize {
+        limit(asked, self.is_incoming_tight())
+    }
+
+    pub fn outgoing_limit(&self, asked: u32) -> usize {
+        limit(asked, self.total > PLENTY)
     }
 
     /// A low-water mark counts only up to half the buffer, which is sure to fill.
     pub fn is_readable(&self, id: SocketId, options: &Options) -> bool {
-        let enough = (options.receive_low_water as usize).clamp(1, self.limit(options.receive_buffer) / 2);
+        let enough =
+            (options.receive_low_water as usize).clamp(1, self.incoming_limit(options.receive_buffer) / 2);
         self.incoming(id).len() - self.passed_over(id, options) >= enough
     }
 
@@ -83,6 +96,7 @@ impl Buffers {
 
     pub fn push_outgoing(&mut self, id: SocketId, bytes: &[u8]) {
         self.total += bytes.len();
+        self.outgoing_total += bytes.len();
         self.outgoing.get_mut(id).push(bytes);
     }
 
@@ -90,6 +104,7 @@ impl Buffers {
         let count = count.min(self.outgoing(id).len());
         if count > 0 {
             self.total -= count;
+            self.outgoing_total -= count;
             self.outgoing.get_mut(id).consume(count);
         }
     }

@@ -46,7 +46,7 @@ impl Stream<'_> {
     pub(super) fn receive_limit(&self) -> usize {
         let options = &self.socket.options;
         let is_internal = self.connection.route.is_internal();
-        self.buffers.limit(if is_internal {
+        self.buffers.incoming_limit(if is_internal {
             options.receive_buffer
         } else {
             self.unsaved.autotuning.size(options)

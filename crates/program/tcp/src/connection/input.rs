@@ -164,10 +164,10 @@ impl Stream<'_> {
 
     fn free_outgoing(&mut self, count: usize) {
         // The limit may have been tight when the writer was turned away.
-        let least_limit = self.buffers.limit(self.socket.options.send_buffer).min(TIGHT_BUFFER);
+        let least_limit = self.buffers.outgoing_limit(self.socket.options.send_buffer).min(TIGHT_BUFFER);
         let writer_may_wait = !has_room_to_write(self.buffers.outgoing(self.id).len(), least_limit);
         self.buffers.consume_outgoing(self.id, count);
-        let limit = self.buffers.limit(self.socket.options.send_buffer);
+        let limit = self.buffers.outgoing_limit(self.socket.options.send_buffer);
         if count > 0 && writer_may_wait && has_room_to_write(self.buffers.outgoing(self.id).len(), limit) {
             self.news |= Ready::WRITE;
         }
@@ -224,7 +224,7 @@ impl Stream<'_> {
     /// A window once offered can't be taken back, so when memory is tight, data is dropped instead.
     fn has_memory_for(&self, offset: i64) -> bool {
         let ahead = (offset - self.connection.received) as usize;
-        !self.buffers.are_tight() || self.buffers.incoming(self.id).len() + ahead < TIGHT_BUFFER
+        !self.buffers.is_incoming_tight() || self.buffers.incoming(self.id).len() + ahead < TIGHT_BUFFER
     }
 
     fn input_in_order(&mut self, bytes: &[u8]) {

@@ -134,3 +134,18 @@ fn crumbs_beyond_a_gap_are_bounded_and_leave_room_for_others() {
     script.inject(". 1001:2001 ack 1");
     script.expect(&[". 1 ack 1 sack 1001:2001"]);
 }
+
+#[test]
+fn peers_that_do_not_read_leave_room_for_what_others_send() {
+    let (mut script, id) = Script::connected();
+    let (port, isn, bytes) = (script.peer_port, script.own_isn, vec![0; 1 << 20]);
+    for port in 1..=100 {
+        (script.peer_port, script.own_isn) = (port, 0);
+        let stuck = script.handshake();
+        while script.stack.send(script.now, stuck, &bytes, None).is_ok() {}
+        script.cut();
+    }
+    (script.peer_port, script.own_isn) = (port, isn);
+    (1..60_000).step_by(1000).for_each(|start| script.inject(&format!(". {start}:{} ack 1", start + 1000)));
+    assert_eq!(script.read(id).unwrap().len(), 60_000);
+}

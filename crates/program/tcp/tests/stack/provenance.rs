@@ -65,6 +65,39 @@ fn a_segment_from_before_the_numbers_came_round_is_not_taken_for_new() {
     assert_eq!(script.read(id), Ok(vec![3, 4]));
 }
 
+/// Whether a request that a gateway has kept through an outage of a minute is taken, on a connection that had
+/// moved its last gigabytes in less than that.
+fn is_replay_taken(mut between: impl FnMut(&mut Script)) -> bool {
+    let (mut script, id) = Script::connected();
+    let began = script.now;
+    upload_until_the_numbers_come_round(&mut script, id);
+    between(&mut script);
+    script.wait_ms(60_000);
+    let old = aged(script.now - began);
+    for _ in 0..2 {
+        script.take_over();
+        inject_after(&mut script, ". 1:101 ack 1", old);
+        assert_eq!(script.read(id), Err(Error::WouldBlock));
+        cut_and_release(&mut script);
+    }
+    inject_after(&mut script, ". 1:3 ack 1", aged(Duration::from_secs(60)));
+    script.read(id).is_ok()
+}
+
+#[test]
+fn a_replay_is_taken_after_an_outage_if_the_gigabytes_were_moved_long_before() {
+    assert!(is_replay_taken(|script| {
+        script.wait_ms(60_000);
+        script.inject(". 1 ack 1");
+    }));
+}
+
+#[test]
+fn a_replay_is_taken_after_an_outage_that_follows_the_gigabytes_at_once() {
+    let verdict = is_replay_taken(|_| ()).then_some(()).ok_or("the replay was dropped".to_owned());
+    known_bug::shows("replay-after-gigabytes", verdict);
+}
+
 #[test]
 fn an_ack_from_before_the_numbers_came_round_frees_nothing() {
     let (mut script, id) = Script::connected();
