@@ -153,6 +153,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [Stalls of over 3 s with no known cause](bug-unexplained-stalls.md).
 - [A Java server that has just started falls behind](bug-young-java.md).
 - [New clients once waited 60 s for a service that was protected](bug-late-second-load.md).
+- [After an outage, a connection that has just moved gigabytes waits for its own timer](bug-replay-after-gigabytes.md).
 
 ### Replication, and going on after a loss
 
@@ -218,6 +219,10 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [`dev down` left what `dev exec` had started](bug-down-leaves-commands.md).
 - [An update left out a file in `/etc`](bug-update-beside-settings.md).
 - [A removed service kept the address of a live one](bug-address-of-a-removed-service.md).
+- [A restart across a failover killed the program with no SIGTERM](bug-stop-forgotten-in-a-failover.md).
+- [A plain `start` cut short the grace of a stop](bug-default-grace-hurries-a-stop.md).
+- [`update --undo` after a new `--reserve` undid the update before that](bug-undo-of-a-reserve.md).
+- [A `start` just after a failover was given the old exit](bug-old-exit-after-a-start.md).
 
 ### TCP and gateways
 
@@ -243,6 +248,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A new primary repeated only some of a crowd's resets](bug-crowd-of-resets.md).
 - [A whole upload looked broken after a long outage](bug-error-after-the-end.md).
 - [Behind shared gateways, a second machine could end the first's connection](bug-port-clash.md).
+- [Clients that did not read made another's writes wait](bug-slow-readers-starve-writers.md).
 
 ### The kernel and memory
 
@@ -274,6 +280,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A FIFO's reader can see an end before its writer has begun](bug-fifo-ends-early.md).
 - [A few odd calls fail otherwise than on Linux](bug-odd-errors.md).
 - [`sendfile` to a pipe waits where Linux gives what fits](bug-sendfile-overfills-a-pipe.md).
+- [MariaDB never synced its commits](bug-database-skips-fsync.md).
 
 ### Security
 

@@ -24,9 +24,10 @@ pub struct Arguments {
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct Grace {
-    /// How long a program has between SIGTERM and SIGKILL; a bare number is in seconds
-    #[arg(long, short = 't', alias = "time", alias = "timeout", value_name = "DURATION", default_value = "10s", value_parser = parse_grace)]
-    pub grace: Duration,
+    /// How long a program has between SIGTERM and SIGKILL; a bare number is in seconds [default: 10s, or as
+    /// long as a stop that is under way has]
+    #[arg(long, short = 't', alias = "time", alias = "timeout", value_name = "DURATION", value_parser = parse_grace)]
+    pub grace: Option<Duration>,
 }
 
 pub fn main(home: &Home, change: Change, Arguments { names, grace }: Arguments) -> Result<()> {

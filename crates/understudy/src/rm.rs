@@ -42,7 +42,7 @@ pub fn main(home: &Home, Arguments { names, force, grace }: Arguments) -> Result
             })
         });
         let services = services.collect::<Result<Vec<_>>>()?;
-        cluster.retire(&fleet, &services, if force { Duration::ZERO } else { grace.grace }).await?;
+        cluster.retire(&fleet, &services, if force { Some(Duration::ZERO) } else { grace.grace }).await?;
         let deadline = Instant::now() + DELETION_TIMEOUT;
         for service in services {
             while Instant::now() < deadline && cluster.is_hosted(&fleet, service).await {

@@ -64,7 +64,8 @@ pub fn main(home: &Home, Arguments { name, undo, unset, grace, policies, program
         spec.program = listing::stow(spec.program, &blobs)?;
         policies.apply_to(&mut spec);
         keep_unchanged_files(cluster, fleet, service, &old, &mut spec, &blobs).await?;
-        let reserve = policies.reserve.unwrap_or(service.reserve);
+        let reserve = if undo { service.history.previous_reserve } else { policies.reserve };
+        let reserve = reserve.unwrap_or(service.reserve);
         let outcome = match () {
             () if (&spec, reserve) == (&old, service.reserve) => "has those options already",
             () if spec.same_program(&old) => "is updated",

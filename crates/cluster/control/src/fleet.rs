@@ -322,6 +322,9 @@ pub struct History {
     pub created: Time,
     /// The spec that `update --undo` goes back to.
     pub previous_spec: Option<SpecDigest>,
+    /// And the reserve that went with it, if that is on record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub previous_reserve: Option<u64>,
     /// Chosen by whoever made the latest revision, so that a repeated call is known for what it is.
     pub last_change: u64,
     /// It is to be removed once its program has stopped, or at this time.
@@ -350,7 +353,7 @@ impl Service {
     }
 
     pub fn specs(&self) -> impl Iterator<Item = &SpecDigest> {
-        self.history.previous_spec.iter().chain([&self.spec])
+        self.history.previous_spec.iter().filter(|it| **it != self.spec).chain([&self.spec])
     }
 
     pub fn known_as(&self) -> (ServiceName, Ipv4Addr) {

@@ -18,6 +18,7 @@ use crate::health::State;
 
 /// How long a primary may take, beyond the program's grace.
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(60);
+const USUAL_GRACE: Duration = Duration::from_secs(10);
 const LINES_SHOWN: usize = 15;
 
 impl Cluster {
@@ -32,7 +33,7 @@ impl Cluster {
         fleet: &Fleet,
         service: &Service,
         change: Change,
-        grace: Duration,
+        asked_grace: Option<Duration>,
         blobs: &BlobStore,
     ) -> Result<()> {
         fleet.require_latest(service)?;
@@ -60,6 +61,7 @@ impl Cluster {
             false => Stock { needed: &needed, blobs, nodes: BTreeSet::new() },
         };
         let log_end = self.logs(fleet, service, 0).await.map_or(0, |logs| logs.next);
+        let grace = grace_for(fleet, service, asked_grace);
         let revised = self.record(service, change.clone(), grace).await?;
         let intent = revised.with_context(|| format!("{name} has been removed"))?.intent;
         let has_started = intent.run > service.intent.run && !intent.stopped;
@@ -76,7 +78,8 @@ impl Cluster {
                 let reason = match health.program() {
                     // The control plane can't know that in time, so it leaves the start to this.
                     ProgramState::Exited(_) if was_to_start && service.intent == intent => {
-                        return Box::pin(self.change(fleet, service, Change::Restart, grace, blobs)).await;
+                        return Box::pin(self.change(fleet, service, Change::Restart, asked_grace, blobs))
+                            .await;
                     }
                     _ if !has_started || service.intent.revision > intent.revision => return Ok(()),
                     ProgramState::Exited(Exit { status: 0, .. }) => return Ok(()),
@@ -122,13 +125,14 @@ impl Cluster {
     }
 
     /// Ends programs as `stop` does, so that their clients learn of it, and then removes their services.
-    pub async fn retire(&self, fleet: &Fleet, services: &[&Service], grace: Duration) -> Result<()> {
+    pub async fn retire(&self, fleet: &Fleet, services: &[&Service], grace: Option<Duration>) -> Result<()> {
         let mut stopping = Vec::new();
         for service in services {
             let is_up = |fleet: &Fleet| fleet.health(service).is_serving();
             // Its primary may have lost only etcd.
             let fleet = if is_up(fleet) { fleet } else { &self.survey_patiently(service.name).await? };
             self.require_generation(service, fleet.health(service).latest_generation()).await?;
+            let grace = grace_for(fleet, service, grace);
             match fleet.health(service).state(service.started) {
                 State::Protected | State::Degraded => {
                     stopping.extend(self.record(service, Change::Remove, grace).await?)
@@ -198,4 +202,11 @@ impl Cluster {
             last => anyhow!("{name} {reason}. {advice} Its output was:\n  {}", last.join("\n  ")),
         }
     }
+}
+
+/// The sooner of two deadlines counts, so only a grace that was asked for may be less than that of a change
+/// which is still under way.
+fn grace_for(fleet: &Fleet, service: &Service, asked: Option<Duration>) -> Duration {
+    let is_under_way = fleet.health(service).revision() < service.intent.revision;
+    asked.unwrap_or(if is_under_way { service.intent.grace.max(USUAL_GRACE) } else { USUAL_GRACE })
 }

@@ -111,8 +111,9 @@ fn apply(
             [current, spec].into_iter().for_each(|spec| service.history.note_limits(spec));
             service.asked_cpu = spec.program.cpu_features.clone().or(service.asked_cpu);
             service.connect_to.clone_from(&spec.connect_to);
-            if service.spec != before.spec {
+            if (&service.spec, service.reserve) != (&before.spec, before.reserve) {
                 service.history.previous_spec = Some(before.spec.clone());
+                service.history.previous_reserve = Some(before.reserve);
                 changes.put_spec(&service.spec, spec).map_err(Failure::refused)?;
             }
         }

@@ -65,6 +65,7 @@ struct Ledger {
     has_spoken: bool,
     update: Option<updates::Update>,
     stopping: Option<updates::Stopping>,
+    is_stop_saved: bool,
     requests: operator::Requests,
     started_at: Instant,
     restart_at: Option<Instant>,
@@ -112,6 +113,7 @@ impl Program {
             has_spoken: records::has_spoken(&image),
             update: None,
             stopping: None,
+            is_stop_saved: false,
             requests: Default::default(),
             started_at: now,
             restart_at: None,
@@ -145,6 +147,7 @@ impl Program {
             is_warming_up: committed.state == ProgramState::Starting,
             committed,
         };
+        program.resume_stop(now, assignment);
         program.adopt(assignment);
         Ok(program)
     }
@@ -408,6 +411,7 @@ impl Ledger {
             records::set_program_state(image, &self.state);
             records::set_record(image, &self.record);
             self.save_spec(image);
+            self.save_stop(image);
         }
     }
 
@@ -433,7 +437,8 @@ impl Ledger {
     }
 
     fn exited(&mut self, image: &mut Image, status: ExitStatus) {
-        if matches!(self.state, ProgramState::Exited(_)) || self.restart_at.is_some() {
+        let has_stopped = self.stopping.as_ref().is_some_and(|stopping| stopping.ended.is_some());
+        if matches!(self.state, ProgramState::Exited(_)) || self.restart_at.is_some() || has_stopped {
             return;
         }
         let reason = match status {

@@ -7,6 +7,8 @@ use model::{ServiceId, ServiceSpec};
 use serde::{Deserialize, Serialize};
 use state::{Kind, RecordKey, RecordSink, RecordSource};
 
+use super::updates::Stopping;
+
 /// A log record holds the bytes from a multiple of this on. Only the last record ever grows.
 const CHUNK: u64 = 1024;
 const CHUNKS_KEPT: u64 = LOG_BYTES as u64 / CHUNK + 1;
@@ -19,6 +21,7 @@ const RECORD: RecordKey = RecordKey { kind: Kind(163), id: 0, part: 0 };
 const TIMES: Kind = Kind(164);
 /// It is empty, and is written with the first packet that says anything.
 const SPOKEN: RecordKey = RecordKey { kind: Kind(165), id: 0, part: 0 };
+const STOP: RecordKey = RecordKey { kind: Kind(170), id: 0, part: 0 };
 const MAX_TIMES_IN_A_CHUNK: usize = 128;
 const TIME_GRAIN_MS: u64 = 10;
 
@@ -60,6 +63,18 @@ pub(crate) fn spec(records: &dyn RecordSource) -> Option<ServiceSpec> {
 
 pub(crate) fn set_spec(records: &mut dyn RecordSink, spec: &ServiceSpec) {
     records.put(SPEC, &serde_json::to_vec(spec).expect("plain data serializes"));
+}
+
+/// It has a spec in it, and so is JSON too.
+pub(super) fn stop(records: &dyn RecordSource) -> Option<Stopping> {
+    serde_json::from_slice(records.records(STOP.kind).next()?.1).ok()
+}
+
+pub(super) fn set_stop(records: &mut dyn RecordSink, stop: Option<&Stopping>) {
+    match stop {
+        Some(stop) => records.put(STOP, &serde_json::to_vec(stop).expect("plain data serializes")),
+        None => records.delete(STOP),
+    }
 }
 
 pub(crate) fn program_state(records: &dyn RecordSource) -> ProgramState {

@@ -11,6 +11,7 @@ use image::listing::unstow;
 use model::{Assignment, Exit, Intent, ProgramState, ServiceSpec};
 use operations::{Listing, Operation, OperationId, Outcome};
 use sandbox::{Setup, Signal};
+use serde::{Deserialize, Serialize};
 
 use super::operator::Requester;
 use super::records;
@@ -23,14 +24,20 @@ pub(super) struct Update {
     setup: Setup,
 }
 
-/// The end of a program that an operator has asked for.
+/// The end of a program that an operator has asked for. It is saved with what is to follow it.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Stopping {
+    /// The revision for which the program got its `SIGTERM`.
+    begun_by: u64,
+    intent: Intent,
+    spec: ServiceSpec,
+    #[serde(skip)]
     kill_at: Option<Instant>,
     pub ended: Option<Exit>,
 }
 
 /// What the replica asks of the kernel on its own, at most once for each revision.
-#[derive(Clone, Copy, serde::Serialize)]
+#[derive(Clone, Copy, Serialize)]
 enum Step {
     Adopt,
     Terminate,
@@ -47,7 +54,23 @@ impl Program {
 
     /// Whether the spec in the image may not be committed.
     pub fn is_changing(&self) -> bool {
-        self.ledger.update.is_some() || self.committed.revision != self.ledger.record.revision
+        self.ledger.update.is_some()
+            || self.ledger.stopping.is_some()
+            || self.committed.revision != self.ledger.record.revision
+    }
+
+    /// What the program is being ended for, which an earlier primary may have heard and this node not.
+    pub fn stop_under_way(&self) -> Option<(Intent, &ServiceSpec)> {
+        self.ledger.stopping.as_ref().map(|stopping| (stopping.intent, &stopping.spec))
+    }
+
+    /// Goes on with the stop that the image is in the middle of. The grace begins again.
+    pub(super) fn resume_stop(&mut self, now: Instant, assignment: &Assignment) {
+        let saved: Option<Stopping> = records::stop(self.image());
+        self.ledger.is_stop_saved = saved.is_some();
+        if let Some(stopping) = saved.filter(|_| !self.ledger.record.is_of_another(assignment.service)) {
+            self.pursue(now, stopping);
+        }
     }
 
     /// Every blob that `setup` names must be on this node.
@@ -59,9 +82,9 @@ impl Program {
             setup.program.blobs().for_each(|blob| sandbox.image_mut().need_blob(blob));
             self.ledger.changed = true;
         }
-        if let Some(Stopping { kill_at: Some(kill_at), .. }) = &mut self.ledger.stopping {
-            *kill_at =
-                now.checked_add(assignment.intent.grace).map_or(*kill_at, |sooner| sooner.min(*kill_at));
+        if let Some(Stopping { intent, spec, kill_at, .. }) = &mut self.ledger.stopping {
+            (*intent, *spec, self.ledger.changed) = (assignment.intent, assignment.spec.clone(), true);
+            *kill_at = kill_at.map(|at| now.checked_add(intent.grace).map_or(at, |sooner| sooner.min(at)));
         }
         self.ledger.update = Some(Update { intent: assignment.intent, spec: assignment.spec.clone(), setup });
     }
@@ -75,7 +98,7 @@ impl Program {
             || intent.run > self.ledger.record.run
             || self.ledger.stopping.is_some()
             || !update.spec.same_program(&self.ledger.spec);
-        if self.ledger.requests.is_rebasing() || must_end && !self.end_program(now, intent) {
+        if self.ledger.requests.is_rebasing() || must_end && !self.end_program(now) {
             return Ok(());
         }
         if has_new_files && self.sandbox().is_some() {
@@ -86,6 +109,7 @@ impl Program {
 
     /// When [`Program::advance_update`] next has something to do.
     pub(super) fn update_deadline(&self) -> Option<Instant> {
+        self.ledger.update.as_ref()?;
         self.ledger.stopping.as_ref().filter(|stopping| stopping.ended.is_none())?.kill_at
     }
 
@@ -102,34 +126,38 @@ impl Program {
     }
 
     /// Says whether the program has ended.
-    fn end_program(&mut self, now: Instant, Intent { revision, grace, .. }: Intent) -> bool {
+    fn end_program(&mut self, now: Instant) -> bool {
         let ledger = &mut self.ledger;
-        let ended = match &ledger.state {
-            ProgramState::Exited(exit) => Some(exit.clone()),
-            _ => ledger.restart_at.take().map(|_| Exit { status: 0, reason: "was about to restart".into() }),
-        };
+        let Some(Update { intent, spec, .. }) = &ledger.update else { return false };
         match &mut ledger.stopping {
-            Some(Stopping { ended: Some(_), .. }) => return true,
-            Some(Stopping { kill_at, .. }) => {
+            Some(Stopping { ended: Some(_), .. }) => {}
+            Some(Stopping { kill_at, begun_by, .. }) => {
                 if kill_at.take_if(|at| *at <= now).is_some() {
+                    let revision = *begun_by;
                     self.take_step(None, revision, Step::Kill, Operation::KillAll);
                 }
             }
-            None if ended.is_some() => {
-                ledger.stopping = Some(Stopping { kill_at: None, ended });
-                return true;
-            }
             None => {
-                ledger.stopping = Some(Stopping { kill_at: now.checked_add(grace), ended: None });
-                self.take_step(
-                    None,
-                    revision,
-                    Step::Terminate,
-                    Operation::Signal(Signal::SIGTERM.number() as u8),
-                );
+                let unstarted = |_| Exit { status: 0, reason: "was about to restart".into() };
+                let ended = match &ledger.state {
+                    ProgramState::Exited(exit) => Some(exit.clone()),
+                    _ => ledger.restart_at.take().map(unstarted),
+                };
+                let (begun_by, intent, spec) = (intent.revision, *intent, spec.clone());
+                ledger.changed = true;
+                self.pursue(now, Stopping { begun_by, intent, spec, kill_at: None, ended });
             }
         }
-        false
+        self.ledger.stopping.as_ref().is_some_and(|stopping| stopping.ended.is_some())
+    }
+
+    fn pursue(&mut self, now: Instant, mut stopping: Stopping) {
+        if stopping.ended.is_none() {
+            stopping.kill_at = now.checked_add(stopping.intent.grace);
+            let terminate = Operation::Signal(Signal::SIGTERM.number() as u8);
+            self.take_step(None, stopping.begun_by, Step::Terminate, terminate);
+        }
+        self.ledger.stopping = Some(stopping);
     }
 
     fn rebase(&mut self, intent: Intent) -> Result<()> {
@@ -215,6 +243,12 @@ impl Ledger {
         (self.record.revision, self.stopping) = (intent.revision, None);
         let cause = if let Outcome::Refused(cause) = &outcome { cause } else { "its files were not updated" };
         self.could_not_start(image, &cause);
+    }
+
+    pub(super) fn save_stop(&mut self, image: &mut Image) {
+        if std::mem::replace(&mut self.is_stop_saved, self.stopping.is_some()) || self.is_stop_saved {
+            records::set_stop(image, self.stopping.as_ref());
+        }
     }
 
     pub(super) fn save_spec(&mut self, image: &mut Image) {

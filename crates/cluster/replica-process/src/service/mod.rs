@@ -147,6 +147,11 @@ impl Service {
             self.suspect.take_culprit(now).into_iter().for_each(|space| sandbox.quarantine(space));
         }
         program.arrive_on(self.node);
+        if let Some((intent, spec)) = program.stop_under_way()
+            && intent.revision > self.assignment.intent.revision
+        {
+            (self.assignment.spec, self.assignment.intent) = (spec.clone(), intent);
+        }
         program.upgrade_state(self.assignment.placement.state_version);
         self.role = Role::Primary(Box::new(program), term);
         Ok(())

@@ -9,6 +9,7 @@ use control::status::NodeState;
 use lab::dev::{DiskFault, Machine, Target};
 use wire::NodeId;
 
+use super::overlapping::{SLOW_TO_END, interrupt_after_sigterm};
 use super::three_nodes;
 use crate::harness::{TestCluster, await_value, machine};
 
@@ -45,6 +46,25 @@ fn start_starts_a_program_whose_exit_has_not_reached_etcd() {
     cluster.lab.heal_all().unwrap();
     assert!(start.wait().unwrap().success());
     assert_eq!(cluster.status("app").exit_status, None);
+}
+
+#[test]
+fn an_update_that_has_begun_is_finished_by_a_primary_that_has_not_heard_of_it() {
+    let cluster = three_nodes();
+    cluster.ok(&format!("run app --restart always -e V=old -- sh -c 'echo is $V; {SLOW_TO_END}'"));
+    let status = cluster.status("app");
+    cut_from_etcd(&cluster, &status.backups);
+    interrupt_after_sigterm(&cluster, "update app --grace 1h -e V=new");
+    cluster.ok(&format!("dev fault kill {}", status.primary.unwrap()));
+
+    // The program may end before this has.
+    let own_lines = || {
+        cluster.command("exec app -- touch /tmp/go").output().unwrap();
+        let log = String::from_utf8(cluster.command("logs app").output().unwrap().stdout).unwrap();
+        Vec::from_iter(log.lines().filter(|it| !it.contains(':')).map(str::to_owned))
+    };
+    let lines = await_value(own_lines, |lines| lines.len() >= 5);
+    assert_eq!(lines, ["is old", "ready", "got TERM", "is new", "ready"]);
 }
 
 #[test]

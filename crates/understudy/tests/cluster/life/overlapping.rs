@@ -11,8 +11,12 @@ use rustix::process::{Signal, kill_process};
 use super::three_nodes;
 use crate::harness::{TestCluster, await_value};
 
+/// After its `SIGTERM`, it ends when `/tmp/go` is there.
+pub(super) const SLOW_TO_END: &str =
+    "trap \"echo got TERM; told=1\" TERM; echo ready; until [ $told ] && [ -e /tmp/go ]; do sleep 0.1; done";
+
 /// Starts a command, and ends it once the program has said that it got its `SIGTERM`.
-fn interrupt_after_sigterm(cluster: &TestCluster, arguments: &str) {
+pub(super) fn interrupt_after_sigterm(cluster: &TestCluster, arguments: &str) {
     await_value(|| cluster.ok("logs app"), |log| log.contains("ready"));
     let mut command: Child = cluster.command(arguments).spawn().unwrap();
     await_value(|| cluster.ok("logs app"), |log| log.contains("got TERM"));
@@ -22,9 +26,8 @@ fn interrupt_after_sigterm(cluster: &TestCluster, arguments: &str) {
 #[test]
 fn an_interrupted_update_is_finished_by_a_primary_that_joined_after_it() {
     let cluster = TestCluster::with(Layout { nodes: 6, ..Layout::default() });
-    let program = "trap \"echo got TERM; told=1\" TERM; echo ready; until [ $told ] && [ -e /tmp/go ]; do sleep 0.1; done";
     fs::write(cluster.scratch("version"), "1").unwrap();
-    cluster.ok(&format!("run app --copy version:/version -- sh -c '{program}'"));
+    cluster.ok(&format!("run app --copy version:/version -- sh -c '{SLOW_TO_END}'"));
     fs::write(cluster.scratch("version"), "2").unwrap();
     interrupt_after_sigterm(&cluster, "update app --grace 1h --copy version:/version");
 
@@ -54,6 +57,23 @@ fn a_shorter_grace_hurries_a_stop_and_a_new_limit_does_not() {
 }
 
 #[test]
+fn a_command_that_names_no_grace_does_not_hurry_a_stop() {
+    let cluster = three_nodes();
+    cluster.ok(&format!("run app -- sh -c '{SLOW_TO_END}'"));
+    interrupt_after_sigterm(&cluster, "stop app --grace 1h");
+
+    let intent = || cluster.fleet().services.into_values().next().unwrap().intent;
+    for (revision, command) in
+        (2..).zip(["start app", "stop app", "restart app", "update app -e A=b", "rm app"])
+    {
+        let mut child = cluster.command(command).spawn().unwrap();
+        let grace = await_value(intent, |intent| intent.revision == revision).grace;
+        child.kill().and_then(|()| child.wait()).unwrap();
+        assert_eq!(grace, Duration::from_secs(3600), "{command}");
+    }
+}
+
+#[test]
 fn a_node_takes_a_new_replica_at_once_after_many_were_removed_behind_its_back() {
     let cluster = three_nodes();
     let names = Vec::from_iter((0..16).map(|number| format!("s{number}")));
@@ -68,7 +88,7 @@ fn a_node_takes_a_new_replica_at_once_after_many_were_removed_behind_its_back() 
     kill_process(daemon, Signal::STOP).unwrap();
     let fleet = cluster.fleet();
     cluster.as_operator(async |operator| {
-        operator.retire(&fleet, &Vec::from_iter(fleet.services.values()), Duration::ZERO).await
+        operator.retire(&fleet, &Vec::from_iter(fleet.services.values()), Some(Duration::ZERO)).await
     });
     kill_process(daemon, Signal::CONT).unwrap();
 

@@ -52,6 +52,28 @@ fn mariadb_starts_from_its_folder_and_keeps_its_rows_and_address_through_an_upda
 }
 
 #[test]
+fn mariadb_syncs_each_commit() {
+    let cluster = three_nodes();
+    let options = "--no-defaults --innodb-log-file-size=8M --innodb-buffer-pool-size=16M --user=root";
+    let setup = format!("mariadb-install-db {options} --datadir=$PWD/data >/dev/null");
+    prepare(&cluster, &setup);
+    let server = format!("mariadbd {options} --datadir=/data --socket=/tmp/socket --skip-grant-tables");
+    cluster.ok(&format!("run db --address 10.200.7.7 --durability memory --copy data:/data -- {server}"));
+    cluster.connect("db", 3306);
+    let query = |text: &str| {
+        cluster.ok(&format!("dev exec -- mariadb --no-defaults -h 10.200.7.7 -N test -e '{text}'"))
+    };
+    let syncs = || {
+        let row = query("show status like \"Innodb_data_fsyncs\"");
+        row.split_whitespace().last().unwrap().parse::<u32>().unwrap()
+    };
+    query("create table t (n int)");
+    let before = syncs();
+    query(&"insert into t values (1);".repeat(50));
+    assert!(syncs() >= before + 50);
+}
+
+#[test]
 fn a_new_image_replaces_only_what_the_program_has_left_alone() {
     let cluster = three_nodes();
     let script = r#"
@@ -110,6 +132,24 @@ fn programs_get_sigterm_and_their_grace_and_clients_learn_of_a_removal() {
     client.set_nonblocking(true).unwrap();
     assert_eq!(client.read(&mut [0]).map_err(|error| error.kind()), Ok(0));
     assert_eq!(cluster.services(), []);
+}
+
+#[test]
+fn undo_takes_back_a_new_reserve_and_nothing_before_it() {
+    let cluster = three_nodes();
+    cluster.ok("run app --reserve 50M -- sleep 600");
+    cluster.ok("update app -- sleep 601");
+    let service = || cluster.fleet().services.into_values().next().unwrap();
+    let before = service();
+    cluster.ok("update app --reserve 100M");
+    assert_eq!(cluster.ok("update app --undo"), "app is updated\n");
+    let after = service();
+    assert_eq!(
+        (after.spec, after.reserve, after.intent.run),
+        (before.spec, before.reserve, before.intent.run)
+    );
+    cluster.ok("update app --reserve 70M");
+    cluster.ok("rm app");
 }
 
 #[test]
