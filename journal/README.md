@@ -223,6 +223,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A plain `start` cut short the grace of a stop](bug-default-grace-hurries-a-stop.md).
 - [`update --undo` after a new `--reserve` undid the update before that](bug-undo-of-a-reserve.md).
 - [A `start` just after a failover was given the old exit](bug-old-exit-after-a-start.md).
+- [After `--memory` was lowered, no replica could load its store](bug-lowered-memory-limit.md).
 
 ### TCP and gateways
 

@@ -31,6 +31,9 @@ pub struct Intent {
     pub stopped: bool,
     /// How long the program has between `SIGTERM` and `SIGKILL`.
     pub grace: Duration,
+    /// The highest `--memory` of earlier specs. What replicas have stored may still take that much to load.
+    #[serde(default)]
+    pub earlier_memory: u64,
 }
 
 /// Where a service should be. Its primary moves the group towards this, one safe step at a time.

@@ -107,6 +107,7 @@ fn apply(
                 true => grace = intent.grace,
                 false => intent.run += 1,
             }
+            intent.earlier_memory = intent.earlier_memory.max(current.program.memory);
             (service.spec, service.reserve) = (SpecDigest::of(spec), *reserve);
             [current, spec].into_iter().for_each(|spec| service.history.note_limits(spec));
             service.asked_cpu = spec.program.cpu_features.clone().or(service.asked_cpu);

@@ -12,7 +12,7 @@ use hosting::folder::Folder;
 use hosting::{Config, REPLICA_EXECUTABLE};
 use image::Portion;
 use jail::{Cgroup, Cgroups, Jail, Limits, Share, User, Users};
-use model::{Assignment, ServiceSpec};
+use model::{Assignment, Intent, ServiceSpec};
 
 /// The same replica on a faulty disk. It is not installed with the package.
 const LAB_REPLICA: &str = "understudy-lab-replica";
@@ -78,8 +78,8 @@ impl Jailer {
 
     /// The service must have no process here.
     pub fn cell(&self, config: &Config, assignment: &Assignment, blobs: &Portion) -> Result<Cell<'_>> {
-        let Assignment { service, name, spec, .. } = assignment;
-        let mut cell = self.empty_cell(&format!("{name}-{service}"), limits(spec))?;
+        let Assignment { service, name, spec, intent, .. } = assignment;
+        let mut cell = self.empty_cell(&format!("{name}-{service}"), limits(intent, spec))?;
         let (outside, inside) = (Folder(config.data.clone()), Folder::in_jail());
         let folder = outside.replica(*service);
         let lent = cell.jail.user.lend(&folder, &outside.assignment(*service));
@@ -100,8 +100,8 @@ impl Jailer {
     }
 
     /// An update may have changed the limits.
-    pub fn follow_spec(&self, cell: &mut Cell, spec: &ServiceSpec) -> Result<()> {
-        if std::mem::replace(&mut cell.limits, limits(spec)) == cell.limits {
+    pub fn follow_spec(&self, cell: &mut Cell, intent: &Intent, spec: &ServiceSpec) -> Result<()> {
+        if std::mem::replace(&mut cell.limits, limits(intent, spec)) == cell.limits {
             return Ok(());
         }
         self.cgroups.change(&mut cell.cgroup, cell.limits).context("can't change the replica's limits")
@@ -123,7 +123,8 @@ impl Jailer {
     }
 }
 
-fn limits(spec: &ServiceSpec) -> Limits {
-    let memory = spec.program.memory.saturating_mul(COPIES_OF_MEMORY).saturating_add(OTHER_MEMORY);
+fn limits(intent: &Intent, spec: &ServiceSpec) -> Limits {
+    let memory = spec.program.memory.max(intent.earlier_memory);
+    let memory = memory.saturating_mul(COPIES_OF_MEMORY).saturating_add(OTHER_MEMORY);
     Limits { memory, millicores: spec.millicores }
 }

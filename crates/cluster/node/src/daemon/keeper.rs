@@ -124,8 +124,8 @@ impl Keeper {
         loop {
             let deadline = self.hosted.status().watchdog.deadline();
             if !channel.wait(deadline.map_or(Duration::MAX, |deadline| deadline - uptime())) {
-                let spec = self.hosted.status().wanted.1.clone();
-                self.daemon.jailer.follow_spec(cell, &spec)?;
+                let (intent, spec) = self.hosted.status().wanted.clone();
+                self.daemon.jailer.follow_spec(cell, &intent, &spec)?;
                 self.check_on(child)?;
                 continue;
             }

@@ -153,6 +153,24 @@ fn undo_takes_back_a_new_reserve_and_nothing_before_it() {
 }
 
 #[test]
+fn a_service_whose_memory_limit_was_lowered_still_loads_what_it_had_stored() {
+    let cluster = three_nodes();
+    cluster.ok("run app --memory 3G -- sleep 600");
+    let fill = "import mmap, os, time; heap = mmap.mmap(-1, 2400 << 20, mmap.MAP_PRIVATE); \
+                heap[::4096] = bytes([1]) * (600 << 10); open('/tmp/note', 'w').write('noted'); time.sleep(600)";
+    let mut hog = cluster.command(&format!("exec app -- python3 -S -c \"{fill}\"")).spawn().unwrap();
+    let has_note = || cluster.command("exec app -- cat /tmp/note").output().unwrap().stdout == b"noted";
+    await_value(has_note, |it| *it);
+    cluster.await_state("app", State::Protected);
+    for command in ["stop app", "update app --memory 32M", "start app", "dev fault restart nodes"] {
+        cluster.ok(command);
+    }
+    hog.kill().and_then(|()| hog.wait()).unwrap();
+    cluster.await_state("app", State::Protected);
+    await_value(has_note, |it| *it);
+}
+
+#[test]
 fn apply_updates_in_order_and_stops_at_the_first_failure() {
     let cluster = three_nodes();
     let write = |commands: [&str; 4]| {
