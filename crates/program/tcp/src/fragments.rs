@@ -73,19 +73,16 @@ impl Fragments {
 }
 
 impl Stack {
-    /// Queues a packet for the next cut, split if it is longer than the MTU.
+    /// Queues a packet for the next cut, split if it is longer than the MTU. A router may split it further.
     pub(crate) fn send_in_fragments(&mut self, now: Moment, packet: Vec<u8>) {
         let mtu = usize::from(self.saved.config.mtu);
-        if packet.len() <= mtu {
-            return self.outbox.push_packet(packet);
-        }
         if self.fragments.split == 0 {
             // Start elsewhere than the previous primary did, whose last fragments may still wait.
             self.fragments.split = self.unguessable(Default::default(), now) as u16;
         }
         self.fragments.split = self.fragments.split.wrapping_add(1);
         let (header, body) = packet.split_at(IP_HEADER);
-        let step = (mtu - IP_HEADER) / 8 * 8;
+        let step = if packet.len() <= mtu { mtu } else { (mtu - IP_HEADER) / 8 * 8 };
         for (index, piece) in body.chunks(step).enumerate() {
             let mut fragment = Ipv4Packet::new_unchecked([header, piece].concat());
             fragment.set_total_len((IP_HEADER + piece.len()) as u16);

@@ -179,6 +179,23 @@ fn datagrams_cross_in_fragments_and_keep_their_bounds() {
     assert_eq!(client.send(NOW, sender, &[0; 65_508], from), Err(Error::MessageTooLong));
 }
 
+/// No path's MTU is learnt for datagrams, so a router has to be free to split them.
+#[test]
+fn a_whole_datagram_may_be_split_on_its_way() {
+    let mut stack = new_stack(SERVICE, 1400);
+    let sender = stack.open(Protocol::Udp, Family::V4);
+    let mut idents = std::collections::BTreeSet::new();
+    for length in [1300, 1372] {
+        stack.send(NOW, sender, &vec![0; length], Some((CLIENT, 53).into())).unwrap();
+    }
+    stack.transmit(NOW, &mut |packet| {
+        let ip = smoltcp::wire::Ipv4Packet::new_checked(packet).unwrap();
+        assert!(!ip.dont_frag() && !ip.more_frags() && ip.verify_checksum());
+        idents.insert(ip.ident());
+    });
+    assert_eq!(idents.len(), 2);
+}
+
 #[test]
 fn a_connected_udp_socket_learns_that_nobody_listens() {
     let (mut service, mut client) = (new_stack(SERVICE, 1400), new_stack(CLIENT, 1400));
