@@ -224,6 +224,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [`update --undo` after a new `--reserve` undid the update before that](bug-undo-of-a-reserve.md).
 - [A `start` just after a failover was given the old exit](bug-old-exit-after-a-start.md).
 - [After `--memory` was lowered, no replica could load its store](bug-lowered-memory-limit.md).
+- [A program was killed for the time in which we had held it](bug-grace-runs-in-an-outage.md).
 
 ### TCP and gateways
 
@@ -250,6 +251,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A whole upload looked broken after a long outage](bug-error-after-the-end.md).
 - [Behind shared gateways, a second machine could end the first's connection](bug-port-clash.md).
 - [Clients that did not read made another's writes wait](bug-slow-readers-starve-writers.md).
+- [Datagrams just over a path's MTU never arrived](bug-datagram-over-a-path-mtu.md).
 
 ### The kernel and memory
 

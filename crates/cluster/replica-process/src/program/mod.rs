@@ -1,5 +1,6 @@
 //! The program, on a primary: runs it, cuts its epochs, and restarts it if its policy says so.
 
+mod grace;
 mod machines;
 mod operator;
 pub mod records;
@@ -46,8 +47,8 @@ pub(super) struct Visible {
 
 struct Uncommitted {
     index: u64,
-    /// When it was cut, if it has packets.
-    held_since: Option<Instant>,
+    cut_at: Instant,
+    has_packets: bool,
     mark: Option<sandbox::Mark>,
     visible: Visible,
 }
@@ -79,6 +80,8 @@ pub(super) struct Program {
     pub budget: Budget,
     /// Whether packets have been delivered since the program last ran.
     has_input: bool,
+    /// Whether it was kept from running when it last had its turn.
+    is_paused: bool,
     scrub: ScrubPace,
     /// When the cut began that the program has not yet resumed from.
     stopped_at: Option<Instant>,
@@ -141,6 +144,7 @@ impl Program {
             clock,
             budget: Budget::new(clock.moment(now), spec.epoch),
             has_input: false,
+            is_paused: false,
             scrub: ScrubPace::new(now),
             stopped_at: None,
             uncommitted: VecDeque::new(),
@@ -220,7 +224,8 @@ impl Program {
         }
         sandbox.set_dirty_mark(plan.dirty_mark);
         sandbox.set_most_unwatched(plan.most_unwatched);
-        sandbox.set_paused(plan.pauses || sandbox.image().is_backlogged());
+        self.is_paused = plan.pauses || sandbox.image().is_backlogged();
+        sandbox.set_paused(self.is_paused);
         let deadline = deadline.into_iter().chain(self.ledger.restart_at).min();
         let attention = sandbox.run(deadline, interrupt)?;
         self.is_warming_up = self.is_warming_up && !sandbox.is_asleep();
@@ -344,7 +349,7 @@ impl Program {
             revision: ledger.record.revision,
             disk,
         };
-        let held_since = (!epoch.output.is_empty()).then_some(began);
+        let has_packets = !epoch.output.is_empty();
         let cut = budget::Cut {
             index,
             began: self.clock.moment(began),
@@ -356,7 +361,7 @@ impl Program {
             packets: epoch.output.len(),
         };
         self.budget.note_cut(cut);
-        self.uncommitted.push_back(Uncommitted { index, held_since, mark, visible });
+        self.uncommitted.push_back(Uncommitted { index, cut_at: began, has_packets, mark, visible });
         counters.epochs += 1;
         counters.epoch_bytes += epoch.payload.len() as u64;
         Ok(epoch)
@@ -373,7 +378,9 @@ impl Program {
             if let (Some(sandbox), Some(mark)) = (self.sandbox(), epoch.mark) {
                 sandbox.released(mark);
             }
-            epoch.held_since.into_iter().for_each(|since| counters.hold.add(now - since));
+            if epoch.has_packets {
+                counters.hold.add(now - epoch.cut_at);
+            }
             self.committed = epoch.visible;
         }
     }

@@ -13,6 +13,7 @@ use operations::{Listing, Operation, OperationId, Outcome};
 use sandbox::{Setup, Signal};
 use serde::{Deserialize, Serialize};
 
+use super::grace::{Grace, OUTAGE};
 use super::operator::Requester;
 use super::records;
 use super::{FIRST_RESTART_DELAY, Ledger, Program, Run};
@@ -32,7 +33,7 @@ pub(super) struct Stopping {
     intent: Intent,
     spec: ServiceSpec,
     #[serde(skip)]
-    kill_at: Option<Instant>,
+    grace: Option<Grace>,
     pub ended: Option<Exit>,
 }
 
@@ -74,7 +75,7 @@ impl Program {
     }
 
     /// Every blob that `setup` names must be on this node.
-    pub fn intend(&mut self, now: Instant, assignment: &Assignment, setup: Setup) {
+    pub fn intend(&mut self, assignment: &Assignment, setup: Setup) {
         // Once the old program has been told to end, any replica must be able to start the new one.
         if let Run::Sandbox(sandbox) = &mut self.run
             && assignment.spec.program.listing != self.ledger.spec.program.listing
@@ -82,9 +83,9 @@ impl Program {
             setup.program.blobs().for_each(|blob| sandbox.image_mut().need_blob(blob));
             self.ledger.changed = true;
         }
-        if let Some(Stopping { intent, spec, kill_at, .. }) = &mut self.ledger.stopping {
+        if let Some(Stopping { intent, spec, grace, .. }) = &mut self.ledger.stopping {
             (*intent, *spec, self.ledger.changed) = (assignment.intent, assignment.spec.clone(), true);
-            *kill_at = kill_at.map(|at| now.checked_add(intent.grace).map_or(at, |sooner| sooner.min(at)));
+            grace.iter_mut().for_each(|grace| grace.shorten_to(intent.grace));
         }
         self.ledger.update = Some(Update { intent: assignment.intent, spec: assignment.spec.clone(), setup });
     }
@@ -110,7 +111,13 @@ impl Program {
     /// When [`Program::advance_update`] next has something to do.
     pub(super) fn update_deadline(&self) -> Option<Instant> {
         self.ledger.update.as_ref()?;
-        self.ledger.stopping.as_ref().filter(|stopping| stopping.ended.is_none())?.kill_at
+        self.ledger
+            .stopping
+            .as_ref()
+            .filter(|stopping| stopping.ended.is_none())?
+            .grace
+            .as_ref()
+            .map(Grace::next_look)
     }
 
     /// Makes an image that was imported the service's own.
@@ -127,12 +134,13 @@ impl Program {
 
     /// Says whether the program has ended.
     fn end_program(&mut self, now: Instant) -> bool {
+        let is_held = self.is_paused || self.uncommitted.front().is_some_and(|it| it.cut_at + OUTAGE < now);
         let ledger = &mut self.ledger;
         let Some(Update { intent, spec, .. }) = &ledger.update else { return false };
         match &mut ledger.stopping {
             Some(Stopping { ended: Some(_), .. }) => {}
-            Some(Stopping { kill_at, begun_by, .. }) => {
-                if kill_at.take_if(|at| *at <= now).is_some() {
+            Some(Stopping { grace, begun_by, .. }) => {
+                if grace.take_if(|grace| grace.count(now, is_held)).is_some() {
                     let revision = *begun_by;
                     self.take_step(None, revision, Step::Kill, Operation::KillAll);
                 }
@@ -145,7 +153,7 @@ impl Program {
                 };
                 let (begun_by, intent, spec) = (intent.revision, *intent, spec.clone());
                 ledger.changed = true;
-                self.pursue(now, Stopping { begun_by, intent, spec, kill_at: None, ended });
+                self.pursue(now, Stopping { begun_by, intent, spec, grace: None, ended });
             }
         }
         self.ledger.stopping.as_ref().is_some_and(|stopping| stopping.ended.is_some())
@@ -153,7 +161,7 @@ impl Program {
 
     fn pursue(&mut self, now: Instant, mut stopping: Stopping) {
         if stopping.ended.is_none() {
-            stopping.kill_at = now.checked_add(stopping.intent.grace);
+            stopping.grace = Some(Grace::new(now, stopping.intent.grace));
             let terminate = Operation::Signal(Signal::SIGTERM.number() as u8);
             self.take_step(None, stopping.begun_by, Step::Terminate, terminate);
         }

@@ -35,7 +35,7 @@ impl Service {
         let news = (is_behind && !self.lacks_files).then(|| self.complete_setup(&self.assignment.spec));
         let Some(program) = self.role.program_mut() else { return Ok(()) };
         match news {
-            Some(Ok(setup)) => program.intend(now, &self.assignment, setup),
+            Some(Ok(setup)) => program.intend(&self.assignment, setup),
             // The program goes on as it is, until they have come from the operator or from a peer.
             Some(Err(error)) => {
                 tracing::warn!("an update waits for its files: {error:#}");

@@ -74,6 +74,21 @@ fn a_command_that_names_no_grace_does_not_hurry_a_stop() {
 }
 
 #[test]
+fn time_without_a_majority_is_not_taken_from_the_grace() {
+    let cluster = three_nodes();
+    let program = "trap \"echo got TERM; told=1\" TERM; echo ready; until [ $told ]; do sleep 0.1; done; \
+                   for i in $(seq 30); do sleep 0.1; head -c 4M /dev/urandom > /tmp/$i; done; exit 5";
+    cluster.ok(&format!("run app -- sh -c '{program}'"));
+    let backups = String::from_iter(cluster.status("app").backups.iter().map(|node| format!(" {node}")));
+    interrupt_after_sigterm(&cluster, "stop app --grace 10s");
+    cluster.ok(&format!("dev fault pause{backups}"));
+    std::thread::sleep(Duration::from_secs(11));
+    cluster.ok(&format!("dev fault resume{backups}"));
+    let status = await_value(|| cluster.status("app").exit_status, Option::is_some);
+    assert_eq!(status, Some(5));
+}
+
+#[test]
 fn a_node_takes_a_new_replica_at_once_after_many_were_removed_behind_its_back() {
     let cluster = three_nodes();
     let names = Vec::from_iter((0..16).map(|number| format!("s{number}")));
