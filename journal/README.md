@@ -142,6 +142,8 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A stray write to our kernel can be committed](bug-stray-write.md).
 - [One client's fatal input holds the service for all](bug-fatal-input.md).
 - [After a move between Intel and AMD, `cpuid` misplaces the AVX-512 registers of a signal frame](bug-frames-after-a-move.md).
+- [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
+- [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
 - [A gateway's stolen key could hold any service](bug-false-witness.md).
 - [A failover beside a far backup that is copying takes over 3 s](bug-far-backup-that-copies.md).
 - [After a power cut, a busy service needs over 3 s for what has piled up](bug-backlog-after-outage.md).

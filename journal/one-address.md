@@ -18,7 +18,7 @@ So "ask more precisely" alone was not enough.
 A gateway remembers where each connection's numbers stood, not just its ports: ports are used again, and it may never have seen the end.
 
 **The price.** A client that has rebooted, and whose route has moved to another gateway meanwhile, resets in vain. The service gives that connection up
-after 15 minutes, as if the machine had vanished. Datagrams that a service sends unasked still go by address alone.
+after 15 minutes, as if the machine had vanished. [Later](bug-unheard-reset.md), `unique_clients` ended that. Datagrams that a service sends unasked still go by address alone.
 
 **`dev`'s blackhole route** was there, but was added a few milliseconds after forwarding was turned on. A SYN in that gap got "network unreachable".
 `gateways::a_connect_waits_while_every_gateway_restarts` failed on its first run before the two steps were swapped.

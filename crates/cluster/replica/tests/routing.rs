@@ -276,6 +276,84 @@ fn a_client_that_stays_silent_is_tried_through_the_other_shared_gateways() {
 }
 
 #[test]
+fn a_syn_that_is_repeated_is_tried_through_the_other_shared_gateways() {
+    for (scope, tries) in [(Scope::Unique, 1), (Scope::Unknown, 1), (Scope::Private, 0)] {
+        let (mut bench, syn) =
+            (Bench::new(scope), |start| vec![segment(SERVICE, CLIENT, SYN, start, 0, b"")]);
+        bench.client_sends(0, ACK, FAR, FAR);
+        assert_eq!(bench.service_cuts(syn(0), 1000), [1, 0]);
+        assert_eq!(bench.service_cuts(syn(0), 1000), [1, tries]);
+        // An answer ends the doubt, and shows the way for the next connection.
+        assert_eq!(bench.service_cuts(syn(0), 50), [1, 0]);
+        bench.client_sends(1, SYN | ACK, 0, 1);
+        assert_eq!(bench.service_cuts(syn(FAR), 1000), [0, 1]);
+    }
+}
+
+fn name_query() -> Bytes {
+    let mut query = datagram(SERVICE, CLIENT).to_vec();
+    query[23] = 53;
+    query.into()
+}
+
+#[test]
+fn a_name_query_with_no_answer_is_tried_through_the_other_shared_gateways() {
+    for (scope, tries) in [(Scope::Unique, 1), (Scope::Unknown, 1), (Scope::Private, 0)] {
+        let mut bench = Bench::new(scope);
+        bench.client_sends(0, ACK, 1, 1);
+        assert_eq!(bench.service_cuts(vec![name_query()], 50), [1, 0]);
+        let mut answer = datagram(CLIENT, SERVICE).to_vec();
+        answer[21] = 53;
+        bench.edge_says(0, InboundBody::Packet(answer.into()));
+        assert_eq!(bench.service_cuts(Vec::new(), 1000), [0, 0]);
+        assert_eq!(bench.service_cuts(vec![name_query()], 2000), [1, tries]);
+        assert_eq!(bench.delivered.len(), 2, "a slow name server was taken for unreachable");
+    }
+}
+
+#[test]
+fn other_datagrams_leave_a_gateway_that_has_lost_their_host() {
+    let mut bench = Bench::new(Scope::Unique);
+    bench.client_sends(0, ACK, 1, 1);
+    let moved = (0..10).any(|_| bench.service_cuts(vec![datagram(SERVICE, CLIENT)], 1000)[1] > 0);
+    known_bug::shows(
+        "calls-through-a-withdrawn-gateway",
+        moved.then_some(()).ok_or("all went one way".into()),
+    );
+}
+
+#[test]
+fn a_peer_that_has_lost_its_end_may_say_so_through_another_gateway() {
+    for scope in [Scope::Unique, Scope::Unknown, Scope::Private] {
+        let mut bench = Bench::new(scope);
+        bench.client_sends(0, ACK, 1, 1);
+        bench.service_sends(1, 1, b"request", 50);
+        assert_eq!(bench.client_sends(1, RESET, 1, 0), scope == Scope::Unique);
+    }
+}
+
+#[test]
+fn the_reset_of_a_connection_that_no_gateway_remembers_is_left_to_tcp_and_ends_no_search() {
+    for scope in [Scope::Unique, Scope::Unknown, Scope::Private] {
+        let mut bench = Bench::new(scope);
+        assert!(!bench.client_sends(0, RESET, 1, 0));
+        let guessed = bench.service_sends(1, 1, b"request", 50);
+        assert_eq!(guessed.iter().sum::<usize>(), 1);
+        assert!(bench.client_sends(guessed[1], RESET, 1, 0));
+        assert_eq!(bench.service_cuts(Vec::new(), 500), [guessed[1], guessed[0]]);
+    }
+}
+
+#[test]
+fn a_peer_may_reset_through_another_gateway_though_addresses_may_be_shared() {
+    let mut bench = Bench::new(Scope::Unknown);
+    bench.client_sends(0, ACK, 1, 1);
+    bench.service_sends(1, 1, b"request", 50);
+    let verdict = bench.client_sends(1, RESET, 1, 0).then_some(()).ok_or("it was dropped".into());
+    known_bug::shows("unheard-reset", verdict);
+}
+
+#[test]
 fn a_port_whose_reset_was_lost_can_be_used_again_through_another_shared_gateway() {
     for is_new_primary in [false, true] {
         let mut bench = Bench::new(Scope::Unique);

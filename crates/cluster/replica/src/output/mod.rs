@@ -21,7 +21,7 @@ use wire::{GatewayId, NodeId};
 use self::fence::Fence;
 use self::held::{Held, Released};
 use self::link::{Link, Step, Way};
-use self::routes::{Choice, LinkId, Routes, Via};
+use self::routes::{Choice, LinkId, Routes, Via, is_bare_reset};
 use self::search::Unrouted;
 use crate::Action;
 use crate::local::Local;
@@ -154,8 +154,13 @@ impl Output {
                 if journey.is_late() && self.routes.has_other_carrier(&headers, id) {
                     local.actions.push_back(Action::Deliver(packet, journey));
                 } else if self.routes.heard(now, &headers, via) {
-                    // A stream of datagrams would keep starting a connection's search afresh.
-                    if headers.tcp.is_some() || !self.unrouted.awaits_carrier(headers.inbound_flow()) {
+                    let shows_the_way = match headers.tcp {
+                        // TCP may yet find that it is another machine's.
+                        Some(segment) => !is_bare_reset(segment),
+                        // A stream of datagrams would keep starting a connection's search afresh.
+                        None => !self.unrouted.awaits_carrier(headers.inbound_flow()),
+                    };
+                    if shows_the_way {
                         self.stop_waiting(now, local, headers.inbound_flow(), id);
                     }
                     local.actions.push_back(Action::Deliver(packet, journey));
@@ -216,21 +221,23 @@ impl Output {
         let id = via.link;
         if let Some(position) = position {
             self.routes.claim_flow(flow, position, via);
-        } else if self.unrouted.awaits_carrier(flow) {
+        } else if self.unrouted.awaits_carrier(flow) || self.unrouted.is_doubted(flow) {
             if self.routes.is_contested(now, flow, id) {
                 return;
             }
             let packets = self.unrouted.guess(flow, via);
             return packets.into_iter().for_each(|packet| self.send_packet(now, local, id, packet));
         } else {
-            self.routes.claim_host(*flow.client.ip(), id);
+            self.routes.claim_host(*flow.client.ip(), via);
         }
         self.stop_waiting(now, local, flow, id);
     }
 
     /// The flow may have a route now, through `id`.
     fn stop_waiting(&mut self, now: Moment, local: &mut Local, flow: Flow, id: LinkId) {
-        let waiting = self.unrouted.take(flow);
+        // A SYN or a query that was doubted has now had its answer.
+        let is_answered = self.unrouted.is_doubted(flow) && !self.unrouted.awaits_carrier(flow);
+        let waiting = self.unrouted.take(flow).filter(|_| !is_answered);
         if let Some(waiting) = waiting.filter(|it| !it.guesses.contains(&id) && it.doubted != Some(id)) {
             self.route_again(now, local, waiting.packets);
         }

@@ -72,6 +72,8 @@ struct Route {
     handshake: Option<TcpSeqNumber>,
     /// The end of what was sent since the client was last heard, and when the last of it was.
     unanswered: Option<(TcpSeqNumber, Moment)>,
+    /// The last SYN with which the service has tried to open it.
+    own_syn: Option<TcpSeqNumber>,
 }
 
 #[derive(Clone, Copy)]
@@ -101,7 +103,8 @@ impl Opener {
 #[derive(Default)]
 pub(super) struct Choice {
     pub link: Option<LinkId>,
-    /// The service is asking a silent client again, or saying its last word, and other gateways may reach that client better.
+    /// The service is asking a silent peer again, asking a name server, or saying its last word, and other gateways may
+    /// reach that peer better.
     pub is_doubtful: bool,
     /// An opener that this packet shows to have come too late.
     pub too_late: Option<Opener>,
@@ -164,7 +167,15 @@ impl Route {
     fn believes_reset(&self, via: Via, start: TcpSeqNumber) -> bool {
         let mut carriers = [self.carrier, self.rival].into_iter().flatten();
         let is_one_client = self.opener.is_some_and(|it| it.via == via && it.may_succeed(self.carrier));
-        carriers.any(|it| it.via.link == via.link) || is_one_client || self.handshake == Some(start)
+        // A peer that has lost its end sends nothing else, so it can't show where it is now. If its gateway is
+        // forgotten, TCP still knows the realm.
+        let may_have_moved = self.opener.is_none()
+            && self.sent.is_some()
+            && self.carrier.is_none_or(|it| it.via.is_unique() && via.is_unique());
+        carriers.any(|it| it.via.link == via.link)
+            || is_one_client
+            || may_have_moved
+            || self.handshake == Some(start)
     }
 }
 
@@ -172,8 +183,8 @@ impl Route {
 pub(super) struct Routes {
     flows: Recent<Flow, Route, ROUTES>,
     /// Apart from connections, since the same ports may be another machine's.
-    datagrams: Recent<Flow, LinkId, ROUTES>,
-    hosts: Recent<Ipv4Addr, LinkId, ROUTES>,
+    datagrams: Recent<Flow, Via, ROUTES>,
+    hosts: Recent<Ipv4Addr, Via, ROUTES>,
 }
 
 /// Whether a service's packet belongs to a connection that some gateway should know.
@@ -181,17 +192,39 @@ pub(super) fn needs_carrier(headers: &Headers) -> bool {
     headers.tcp.is_some_and(|segment| !segment.syn)
 }
 
+fn is_name_query(datagram: &Headers) -> bool {
+    datagram.destination.port() == 53
+}
+
+/// This is how a machine answers a segment for a connection that it doesn't have.
+pub(super) fn is_bare_reset(segment: Segment) -> bool {
+    segment.reset && segment.ack.is_none()
+}
+
 impl Routes {
     pub fn choose(&mut self, now: Moment, headers: &Headers) -> Choice {
         let flow = headers.outbound_flow();
-        let choice = match headers.tcp {
-            Some(_) => self.flows.get_mut(&flow).map(|route| route.choose(now, headers)).unwrap_or_default(),
-            None => Choice { link: self.datagrams.get(&flow).copied(), ..Choice::default() },
+        let host = self.hosts.get(headers.destination.ip()).copied();
+        // A doubt sends the packet twice, so it is only for what may come twice and must be answered.
+        let by_address = |via: Option<Via>, is_doubtful: bool| Choice {
+            link: via.map(|it| it.link),
+            is_doubtful: is_doubtful && via.is_some_and(|it| !it.is_private()),
+            too_late: None,
         };
-        let host = || self.hosts.get(headers.destination.ip()).copied().filter(|_| !needs_carrier(headers));
-        // What the service opens is a new connection, whoever carried the last one between those ports.
-        let opens = headers.tcp.is_some_and(|segment| segment.opens());
-        Choice { link: choice.link.filter(|_| !opens).or_else(host), ..choice }
+        let Some(segment) = headers.tcp else {
+            return by_address(self.datagrams.get(&flow).copied().or(host), is_name_query(headers));
+        };
+        if segment.opens() {
+            // This is a new connection, whoever carried the last one between those ports.
+            let route = self.flows.entry(flow, Route::default);
+            let is_repeat = route.own_syn.replace(segment.start) == Some(segment.start);
+            return Choice { too_late: route.choose(now, headers).too_late, ..by_address(host, is_repeat) };
+        }
+        let choice = match segment.syn || segment.reset {
+            true => self.flows.get_mut(&flow).map(|route| route.choose(now, headers)).unwrap_or_default(),
+            false => self.flows.entry(flow, Route::default).choose(now, headers),
+        };
+        Choice { link: choice.link.or(host.filter(|_| segment.syn).map(|it| it.link)), ..choice }
     }
 
     /// Whether the service has since sent something far from this packet: much later, or of a new connection.
@@ -219,8 +252,7 @@ impl Routes {
     pub fn heard(&mut self, now: Moment, headers: &Headers, via: Via) -> bool {
         let flow = headers.inbound_flow();
         match headers.tcp {
-            // This is how a machine answers a segment for a connection that it doesn't have.
-            Some(segment) if segment.reset && segment.ack.is_none() => {
+            Some(segment) if is_bare_reset(segment) => {
                 return self.flows.get(&flow).is_some_and(|route| route.believes_reset(via, segment.start));
             }
             Some(segment) if segment.opens() => {
@@ -234,7 +266,7 @@ impl Routes {
             }
             // No stack sends this, and having no position it would be near to every connection.
             Some(segment) if segment.ack.is_none() => return true,
-            None => *self.datagrams.entry(flow, || via.link) = via.link,
+            None => *self.datagrams.entry(flow, || via) = via,
             Some(_) => {
                 let route = self.flows.entry(flow, Route::default);
                 route.carry(Carrier::new(via, Position::of_inbound(headers)));
@@ -242,7 +274,7 @@ impl Routes {
                 route.opener.iter_mut().for_each(|it| it.is_second = true);
             }
         }
-        *self.hosts.entry(*flow.client.ip(), || via.link) = via.link;
+        *self.hosts.entry(*flow.client.ip(), || via) = via;
         true
     }
 
@@ -253,13 +285,13 @@ impl Routes {
         }
     }
 
-    pub fn claim_host(&mut self, client: Ipv4Addr, link: LinkId) {
-        self.hosts.entry(client, || link);
+    pub fn claim_host(&mut self, client: Ipv4Addr, via: Via) {
+        self.hosts.entry(client, || via);
     }
 
     pub fn forget(&mut self, lost: LinkId) {
-        self.hosts.retain(|link| *link != lost);
-        self.datagrams.retain(|link| *link != lost);
+        self.hosts.retain(|via| via.link != lost);
+        self.datagrams.retain(|via| via.link != lost);
         self.flows.retain(|route| {
             route.carrier.iter_mut().chain(&mut route.rival).for_each(|it| it.is_lost |= it.via.link == lost);
             route.opener.take_if(|opener| opener.via.link == lost);

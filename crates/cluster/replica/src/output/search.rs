@@ -5,7 +5,8 @@
 //!
 //! A shared gateway may also confirm every packet, and have lost its link to the clients. So when the service asks a
 //! silent client again, and still nothing comes, the other shared gateways are tried in the same way. So they are
-//! with the reset of a connection that the service aborts, which it sends only once.
+//! with the reset of a connection that the service aborts, which it sends only once, with a SYN that it repeats, and
+//! with a query to a name server.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -72,7 +73,7 @@ impl Unrouted {
     /// Returns the gateways that are being tried for its flow.
     pub fn push(&mut self, now: Moment, packet: Released) -> Vec<LinkId> {
         let flow = packet.headers().outbound_flow();
-        if self.flows.get(&flow).is_some_and(|waiting| waiting.doubted.is_some()) {
+        if self.is_doubted(flow) {
             self.take(flow);
         }
         let searches = u32::from(!needs_carrier(packet.headers()));
@@ -107,6 +108,10 @@ impl Unrouted {
         Some(waiting)
     }
 
+    pub fn is_doubted(&self, flow: Flow) -> bool {
+        self.flows.get(&flow).is_some_and(|waiting| waiting.doubted.is_some())
+    }
+
     pub fn awaits_carrier(&self, flow: Flow) -> bool {
         let latest = self.flows.get(&flow).and_then(|waiting| waiting.packets.last());
         latest.is_some_and(|packet| needs_carrier(packet.headers()))
@@ -135,7 +140,7 @@ impl Unrouted {
         while let Some(&(due, flow)) = self.by_due.first().filter(|(due, _)| now >= *due) {
             let waiting = self.flows.get_mut(&flow).expect("what is due is waiting");
             // By now it has been sought both directly and through the backups.
-            if waiting.searches > 2 {
+            if waiting.searches > 2 && waiting.doubted.is_none() {
                 let refusal = waiting.packets.last().and_then(|it| wire::refusal::of_name_query(it.bytes()));
                 if let Some(refusal) = refusal {
                     search.refusals.push(refusal);
