@@ -179,6 +179,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A node's old list of gateways lost answers, and held a failover](bug-old-list-of-gateways.md).
 - [A gateway that missed a rally of two old disks accepted a history that had outgrown its record](bug-outgrown-record.md).
 - [Two old disks could forget a result that reached no gateway](bug-result-without-a-witness.md).
+- [A gateway that had lost its member of etcd vouched late, and the campaign excused it](bug-vouching-waits-for-one-member.md).
 - [A primary that heard slowly was elected again, twice over](bug-slow-primary-elected-again.md).
 
 ### Disks and files

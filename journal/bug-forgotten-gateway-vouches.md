@@ -7,6 +7,6 @@
   so that read is later than whatever an old disk has forgotten. A gateway that finds itself unlisted vouches for no service until it has a new grant, even once it is listed again.
 - **Test.** `scripts::a_forgotten_gateway_*`, in `simulator`, and the flaw `ForgottenGatewayVouches` of the model `rally`.
 - **Cost.** While etcd is down, a reboot beside a dead machine holds the service until etcd is back, or until `--trust-disks` (`scripts::a_reboot_beside_a_dead_machine_holds_only_*`). Failovers still need no etcd.
-  A gateway reads one key, up to ten times a second, while a service has no majority. The campaign's checker excuses that wait.
+  A gateway reads one key, up to ten times a second, while a service has no majority. The campaign's checker excuses that wait, [while etcd itself can't serve](bug-vouching-waits-for-one-member.md).
 - **Tried in vain.** On paper: letting only the old gateways or all voters witness a new list. A machine that dies with a copy and the only gateway would then hold its services for good,
   and any order that ended that hold would open the gap again.

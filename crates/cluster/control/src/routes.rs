@@ -25,14 +25,13 @@ use crate::home::{ClusterConfig, replace_file, second_port};
 use crate::provisional::{self, ProvisionalRoutes};
 use crate::route_table::{Table, Waiting};
 use crate::shown::{self, Shown};
-use crate::store::{Change, Session, keys};
+use crate::store::{Change, Session, Store, keys};
 use crate::unlisted::{self, Unlisted};
 use crate::{daemons, https, membership, metrics};
 
 /// Bounds the work that a stream of changes makes, since each hands over and saves the whole table.
 const BETWEEN_UPDATES: Duration = Duration::from_millis(20);
 const BETWEEN_SAVES: Duration = Duration::from_millis(200);
-const BETWEEN_LISTINGS: Duration = Duration::from_millis(100);
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub struct Config {
@@ -83,20 +82,13 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     };
     let (table, shown, gateway, identity) = (&table, &shown, &gateway, &config.credentials.identity());
     let (provisional, is_in_use) = (&provisional, || !table.borrow().is_empty());
-    let follow = membership::take_part(
-        &config.cluster,
-        &config.credentials,
-        is_in_use,
-        |session| async move {
-            let key = keys::GATEWAYS.key(identity.name());
-            tokio::select! {
-                outcome = follow(&session, identity.name(), config.listen, table, shown, provisional, gateway) => outcome,
-                outcome = confirm_listing(&session, &key, gateway) => outcome,
-            }
-        },
-    );
+    let follow =
+        membership::take_part(&config.cluster, &config.credentials, is_in_use, |session| async move {
+            follow(&session, identity.name(), config.listen, table, shown, provisional, gateway).await
+        });
     tokio::select! {
         dismissal = follow => Err(dismissal),
+        never = confirm_listing(&config, gateway) => Ok(never),
         outcome = keep_installed => outcome,
         outcome = keep_saved(to_save, file) => outcome,
         outcome = shown::follow(gateway, &config.credentials, table, shown) => outcome,
@@ -107,15 +99,15 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
 }
 
 /// A gateway that was forgotten while it was cut off doesn't know that, so it asks etcd before it vouches for a disk.
-async fn confirm_listing(session: &Session, key: &str, gateway: &Handle) -> Result<Infallible> {
-    loop {
-        if let Some(listed) = gateway.take_questioned()
-            && session.revision_of(key).await? != 0
-        {
+/// Clients are waiting meanwhile.
+async fn confirm_listing(config: &Config, gateway: &Handle) -> Infallible {
+    let key = keys::GATEWAYS.key(config.credentials.identity().name());
+    let hear = |listed, is_listed| {
+        if is_listed {
             gateway.update(listed);
         }
-        tokio::time::sleep(BETWEEN_LISTINGS).await;
-    }
+    };
+    Store::new(&config.cluster.etcd, &config.credentials).poll(&key, || gateway.take_questioned(), hear).await
 }
 
 async fn follow(

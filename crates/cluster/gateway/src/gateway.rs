@@ -173,7 +173,7 @@ impl Gateway {
             Update::Put(service) => self.put(service),
             Update::Remove(id) => self.remove(id),
             Update::Daemons(daemons) => self.shared.daemons = daemons,
-            Update::Listed(at) => self.shared.listed_at = Some(at),
+            Update::Listed(at) => self.shared.listed_at = self.shared.listed_at.max(Some(at)),
             Update::Forgotten => self.forwarders.values_mut().for_each(|it| it.witness.note_forgotten()),
             Update::Replace(services) => {
                 let mut stale: FxHashSet<_> = self.forwarders.keys().copied().collect();

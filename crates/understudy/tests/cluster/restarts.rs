@@ -1,8 +1,8 @@
 //! Restarts beside a machine that is lost for good, and failovers that bring no progress.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use control::health::State;
 use control::status::ServiceStatus;
@@ -81,6 +81,22 @@ fn beside_a_dead_machine_the_gateways_vouch_for_another_that_reboots() {
         load.outage_ends();
         load.wait_for_answers(500).unwrap();
     }
+    assert_unharmed(load);
+}
+
+/// A daemon tries the members in turn, so these are the two that it would take longest to give up.
+#[test]
+fn a_gateway_vouches_in_time_though_it_has_just_lost_its_member_of_etcd_and_the_next() {
+    let (cluster, load, [primary, _]) = lose_a_machine(busy_load());
+    let (gateway, members) = (Machine::Gateway(1), [1, 2, 3].map(Machine::Etcd));
+    let log = fs::read_to_string(cluster.lab.log(gateway)).unwrap();
+    let last = log.rsplit("connected to etcd member=").next().unwrap();
+    let own = members.iter().position(|it| last.starts_with(&format!("{}:", it.address()))).unwrap();
+    load.outage_begins();
+    cluster.lab.fault(Action::Restart, &[primary.into()]).unwrap();
+    load.outage_ends();
+    cluster.lab.partition(&[gateway.into()], &[own, own + 1].map(|it| members[it % 3].into())).unwrap();
+    load.wait_for_answers(500).unwrap();
     assert_unharmed(load);
 }
 

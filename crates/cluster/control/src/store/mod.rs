@@ -2,6 +2,7 @@
 //! tell it when to try the next member.
 
 pub mod keys;
+mod poll;
 mod watch;
 
 use std::convert::Infallible;

@@ -10,6 +10,7 @@ mod check;
 mod clients;
 mod command;
 mod draw;
+mod etcd;
 mod fault;
 mod host;
 mod record;

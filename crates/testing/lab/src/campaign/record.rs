@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::BufReader;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -40,6 +41,8 @@ pub struct Run {
     pub stuck_drains: Vec<Machine>,
     /// Commands that failed, and drains that were refused.
     pub refusals: Vec<Refusal>,
+    /// When no member of etcd answered a read.
+    pub etcd_silences: Vec<Range<Micros>>,
     /// How far apart the machines' true clocks may have been.
     pub clock_error_micros: Micros,
     /// Packets that the capture missed.

@@ -13,6 +13,7 @@ use wire::ServiceName;
 
 use super::cast::Program;
 use super::draw::{Kind, episode};
+use super::etcd::EtcdWatch;
 use super::host::Watch;
 use super::stage::{Loads, Stage, is_past_mending};
 use super::{Record, Run};
@@ -90,7 +91,7 @@ impl Round<'_> {
         let mut stage = Stage::new(lab, &loads, self.settings.mending.into(), self.seed)?;
         let mut random = StdRng::seed_from_u64(self.seed);
         let (mut services, mut mended) = stage.await_mending()?;
-        let watch = Watch::start(lab.scratch())?;
+        let (watch, etcd) = (Watch::start(lab.scratch())?, EtcdWatch::start(lab)?);
         while mended && stage.strikes.len() < self.faults {
             services.retain(|service| !is_past_mending(service));
             if services.is_empty() {
@@ -120,6 +121,7 @@ impl Round<'_> {
             services,
             stuck_drains,
             refusals: refusals.into_inner().expect("no step has panicked"),
+            etcd_silences: etcd.finish()?,
             clock_error_micros: 0,
             missed_packets: output.finish()?,
             host: watch.finish()?,

@@ -1,12 +1,12 @@
 //! Commands do what they say while a node is out of touch with etcd, or with the operator.
 
-use std::fs;
 use std::io::Read;
 use std::process::Stdio;
+use std::{fs, thread};
 
 use control::health::State;
 use control::status::NodeState;
-use lab::dev::{DiskFault, Machine, Target};
+use lab::dev::{DiskFault, Layout, Machine, Target};
 use wire::NodeId;
 
 use super::overlapping::{SLOW_TO_END, interrupt_after_sigterm};
@@ -121,4 +121,33 @@ fn cp_out_goes_on_when_the_primary_loses_power_before_it_answers() {
     set_disks(None);
     assert!(await_value(|| copy.try_wait().unwrap(), Option::is_some).unwrap().success());
     assert_eq!(fs::read_to_string(cluster.scratch("note")).unwrap(), "noted\n");
+}
+
+#[test]
+fn commands_outlast_the_loss_of_etcds_leader_or_of_a_control_daemon() {
+    let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    let faults = [("pause", "resume"), ("kill", "restart"), ("isolate", "heal")];
+    for (gigabytes, (fault, cure)) in (5..).zip(faults) {
+        let leader = await_value(|| cluster.lab.etcds_leader(), Result::is_ok).unwrap();
+        let drained = cluster.await_state("app", State::Protected).backups[0];
+        // Commands turn to the first daemon first.
+        for (number, action) in [fault, cure].into_iter().enumerate() {
+            let all = [
+                format!("cp /usr/bin/bash app:/tmp/{action}"),
+                "cp app:/tmp -".to_owned(),
+                "exec app -- true".to_owned(),
+                format!("export app {action}"),
+                format!("update app --memory {}M", gigabytes * 1000 + number),
+                format!("dev fault {action} {leader} c1"),
+            ];
+            let run = |words| {
+                let output = cluster.command(words).stdout(Stdio::null()).output().unwrap();
+                assert!(output.status.success(), "`{words}` beside `{action}`: {output:?}");
+            };
+            thread::scope(|scope| all.iter().for_each(|words| drop(scope.spawn(move || run(words)))));
+            let node = [drained];
+            cluster.as_operator(async |it| it.drain(&node).await.and(it.undrain(&node).await));
+        }
+    }
 }

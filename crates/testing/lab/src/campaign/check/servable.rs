@@ -24,7 +24,7 @@ const SOUND_SYNC_MS: u32 = 400;
 pub const AFTERMATH: Micros = 2 * SECOND;
 /// By then a service must have granted a lease to a gateway that has restarted.
 const WITNESS_AGAIN: Micros = 12 * SECOND;
-/// By then etcd has another leader, and a gateway has given up the member that failed.
+/// By then etcd must have another leader.
 const ETCD_FAILOVER: Micros = 4 * SECOND;
 
 pub struct Circumstances<'a> {
@@ -107,6 +107,7 @@ impl<'a> Circumstances<'a> {
         let faults = self.run.strikes.iter().flat_map(|Strike { micros, .. }| {
             [micros.start, micros.start + ETCD_FAILOVER, micros.end, micros.end.saturating_add(ETCD_FAILOVER)]
         });
+        let faults = faults.chain(self.run.etcd_silences.iter().flat_map(|it| [it.start, it.end]));
         let votes = self.testimony.witnesses.values().flat_map(|witness| &witness.votes);
         let changes: BTreeSet<_> =
             faults.chain(self.seats.keys().chain(votes).copied()).chain([Micros::MAX]).collect();
@@ -194,17 +195,15 @@ impl<'a> Circumstances<'a> {
         grants().any(|it| span.contains(&it.at) && is_new(it) && self.are_linked(it.primary, gateway, it.at))
     }
 
+    /// With a majority, etcd lacks a leader only just after a member has failed or returned, and only if that was seen.
     fn has_etcd(&self, at: Micros) -> bool {
-        let (mut lost, mut is_failing_over) = (BTreeSet::<&Machine>::new(), false);
-        for Strike { fault, micros } in &self.run.strikes {
-            for member in fault.machines().iter().filter(|it| matches!(it, Machine::Etcd(_))) {
-                is_failing_over |= (micros.start..micros.start + ETCD_FAILOVER).contains(&at);
-                lost.extend(
-                    (micros.start..micros.end.saturating_add(ETCD_FAILOVER)).contains(&at).then_some(member),
-                );
-            }
-        }
-        lost.len() < 2 && !is_failing_over
+        let is_member = |machine: &Machine| matches!(machine, Machine::Etcd(_));
+        let may_elect = self.run.strikes.iter().any(|Strike { fault, micros }| {
+            let is_recent = |change: Micros| (change..change.saturating_add(ETCD_FAILOVER)).contains(&at);
+            fault.machines().iter().any(is_member) && (is_recent(micros.start) || is_recent(micros.end))
+        });
+        let lost = BTreeSet::from_iter(self.faults(at).flat_map(Fault::machines).filter(|it| is_member(it)));
+        lost.len() < 2 && !(may_elect && self.run.etcd_silences.iter().any(|it| it.contains(&at)))
     }
 
     fn seats(&self, at: Micros) -> BTreeSet<Machine> {

@@ -262,11 +262,15 @@ fn a_gateways_restart_excuses_a_hold_only_until_it_has_had_a_lease() {
 }
 
 #[test]
-fn a_service_that_needs_its_gateways_word_may_wait_only_for_a_majority_of_etcd() {
-    for (members, second) in [(1, 20), (2, 34)] {
+fn a_service_that_needs_its_gateways_word_may_wait_only_while_etcd_can_not_serve() {
+    // A member fails just before the machines are back.
+    let cases =
+        [(1, 0..0, 20), (1, 19..21, 21), (1, 19..29, 23), (2, 0..0, 30), (2, 19..31, 31), (2, 19..40, 34)];
+    for (members, silence, second) in cases {
         let mut story = story_of_an_empty_disk();
+        story.run.etcd_silences.push(silence.start * SECOND..silence.end * SECOND);
         story.strike(
-            5 * SECOND..30 * SECOND,
+            19 * SECOND..30 * SECOND,
             Fault::Pause { machines: (1..=members).map(Machine::Etcd).collect() },
         );
         assert_eq!(story.outages(), [(10 * SECOND, second * SECOND)]);
