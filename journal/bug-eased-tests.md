@@ -22,4 +22,15 @@
 | A yielding thread had 96 yields, and once 15 on one CPU, which its test could not meet: it waited 48 times, for one thread each | 15 again, in a test that waits for all at once (`turns::*goes_behind_all*`) |
 | `whole-epochs` cited a simulation that shows only that nothing panics | It cites the tests of the image and of the ports. |
 
+**Later,** a review by someone who had written none of them found these:
+
+| Was | Is |
+|---|---|
+| `old_disks::a_backup_that_missed_a_drain_*` waited 90 s for its answer, and not 5 | 3 s. It takes 0.5 to 0.8. |
+| `lost_etcd::a_removed_service_does_not_keep_*` waited 90 s, and not 4 | 4 s. It takes 0.3. |
+| `impostors::no_gateway_or_node_keeps_*` revoked only a node | It revokes a gateway too, whose claim must go with it. |
+| A source that is cut off from all and comes back had been dropped for the one that stays away | Both (`reprotection::a_copy_whose_source_*`). |
+| Mended disks could break again before any answer had been timed | The test waits for answers in between (`disks::a_service_keeps_its_memory_*`). |
+| The campaign excused holds and failed commands beside any one member's fault | [Only what etcd itself can't serve](bug-vouching-waits-for-one-member.md). |
+
 **Not put back.** The pacing of a backlog went with its test, and [did not help](bug-backlog-after-outage.md) when it was tried again.

@@ -286,6 +286,7 @@ fn a_service_keeps_its_memory_and_connections_while_most_or_all_of_its_disks_are
             );
             set(None);
             scene.load.outage_ends();
+            scene.load.wait_for_answers(50).unwrap();
         }
         scene.await_protected();
         assert_eq!(scene.cluster.status("jobs").term, term);

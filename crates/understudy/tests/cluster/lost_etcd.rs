@@ -157,6 +157,7 @@ fn a_removed_service_does_not_keep_its_successors_address_at_gateways_with_empty
     await_value(|| cluster.lab.services().map_or(0, |all| all.len()), |count| *count == 2);
     await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 3);
     cluster.ok("dev fault wipe gateways");
+    client.set_read_timeout(Some(Duration::from_secs(4))).unwrap();
     client.write_all(PING).unwrap();
     assert_pong(&mut client);
 

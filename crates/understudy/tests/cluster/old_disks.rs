@@ -11,7 +11,7 @@ use control::health::State;
 use control::status::{NodeState, ServiceStatus};
 use lab::dev::{Action, DiskFault, Layout, Machine, Target};
 
-use crate::harness::{TestCluster, await_value, machine};
+use crate::harness::{PROMISED_STALL, TestCluster, await_value, machine};
 use crate::power::three_nodes;
 
 /// One connection to the service `kv`, which counts.
@@ -199,6 +199,7 @@ fn a_backup_that_missed_a_drain_goes_on_with_the_newcomer_alone() {
     cluster.lab.fault(Action::Kill, &[Target::Etcd, primary.into(), drained.into()]).unwrap();
     strike(&cluster, Action::Heal, [absent]);
     strike(&cluster, Action::Resume, [absent]);
+    counter.connection.get_ref().set_read_timeout(Some(PROMISED_STALL)).unwrap();
     counter.count(1);
 }
 

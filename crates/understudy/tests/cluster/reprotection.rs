@@ -110,6 +110,15 @@ fn a_replica_that_was_briefly_away_is_sent_only_what_changed() {
 
 #[test]
 fn a_copy_whose_source_is_lost_goes_on_from_another() {
+    lose_a_copys_source(false);
+}
+
+#[test]
+fn a_copy_whose_source_is_cut_off_from_all_for_a_while_goes_on() {
+    lose_a_copys_source(true);
+}
+
+fn lose_a_copys_source(comes_back: bool) {
     const HEAP: u64 = 96 << 20;
     let cluster = TestCluster::with(Layout { nodes: 3, rebuild_rate: Some(20_000_000), ..Layout::default() });
     let target = cluster.run_dispatch("depot", "", &format!("--heap {HEAP}"));
@@ -125,12 +134,22 @@ fn a_copy_whose_source_is_lost_goes_on_from_another() {
     let since_it_began = |log: &str| log.rsplit("copying source=").next().unwrap().to_owned();
     let (source, seen) = (since_it_began(&log())[..2].to_owned(), log().len());
 
-    // Only these two are parted, so the others remain a majority that can order a copy.
-    let ends = [source.parse::<Machine>().unwrap(), empty].map(|it| [Target::from(it)]);
-    cluster.lab.partition(&ends[0], &ends[1]).unwrap();
-    let done = await_value(log, |log| since_it_began(&log[seen..]).contains(" copied "));
-    assert_ne!(since_it_began(&done)[..2], source);
-    cluster.lab.heal_all().unwrap();
+    let await_copy = || await_value(log, |log| since_it_began(&log[seen..]).contains(" copied "));
+    if comes_back {
+        // With one disk empty, that leaves no majority.
+        load.outage_begins();
+        cluster.ok(&format!("dev fault isolate {source}"));
+        await_value(log, |log| log[seen..].contains(&format!("node={source} verdict=Suspected")));
+        cluster.ok(&format!("dev fault heal {source}"));
+        load.outage_ends();
+        await_copy();
+    } else {
+        // Only these two are parted, so the others remain a majority that can order a copy.
+        let ends = [source.parse::<Machine>().unwrap(), empty].map(|it| [Target::from(it)]);
+        cluster.lab.partition(&ends[0], &ends[1]).unwrap();
+        assert_ne!(since_it_began(&await_copy())[..2], source);
+        cluster.lab.heal_all().unwrap();
+    }
     let received = cluster.bytes_received(empty);
     assert!(received < HEAP / 10 * 14, "{received} bytes");
     cluster.await_state("depot", State::Protected);

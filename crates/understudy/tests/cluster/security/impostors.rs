@@ -118,9 +118,11 @@ fn no_gateway_or_node_keeps_an_address_from_run_by_its_bare_word() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     let all = Vec::from_iter(control::home::DEFAULT_SERVICE_NETWORK.hosts().map(|it| (ServiceId(1), it, 0)));
     let (some, most) = all.split_at(all.len() / 3);
+    // Both gateways claim its first.
+    let shared = &all[some.len() - 1..];
     let claims = [
         (credentials_of(&cluster, Machine::Gateway(2)), keys::UNLISTED, some),
-        (issue(&cluster, Role::Gateway), keys::UNLISTED, most),
+        (issue(&cluster, Role::Gateway), keys::UNLISTED, shared),
         (issue(&cluster, Role::Node), keys::REMEMBERED, &some[..1]),
     ];
     cluster.ok("dev fault kill g2");
@@ -137,10 +139,12 @@ fn no_gateway_or_node_keeps_an_address_from_run_by_its_bare_word() {
     assert_eq!(cluster.status("app").address, some[1].1);
     cluster.ok(&format!("run chosen --address {} -- sleep 600", most[0].1));
 
-    // Two are believed.
-    let take_the_first = format!("run other --address {} -- sleep 600", some[0].1);
-    cluster.refused(&take_the_first, "a gateway routes it");
-    cluster.ok("revoke node visitor");
-    cluster.ok("forget gateway g9 --unlisted");
-    cluster.ok(&take_the_first);
+    // Two are believed, until one of them is revoked.
+    for (role, address) in [("node", some[0].1), ("gateway", shared[0].1)] {
+        let take_it = format!("run after-{role} --address {address} -- sleep 600");
+        cluster.refused(&take_it, "a gateway routes it");
+        cluster.ok(&format!("revoke {role} visitor"));
+        cluster.ok("forget gateway g9 --unlisted");
+        cluster.ok(&take_it);
+    }
 }
