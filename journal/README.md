@@ -228,6 +228,9 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A `start` just after a failover was given the old exit](bug-old-exit-after-a-start.md).
 - [After `--memory` was lowered, no replica could load its store](bug-lowered-memory-limit.md).
 - [A program was killed for the time in which we had held it](bug-grace-runs-in-an-outage.md).
+- [`update` never changed `/etc/hosts`](bug-hosts-never-updated.md).
+- [`logs -f` ended in silence when nobody answered](bug-follower-takes-silence-for-removal.md).
+- [`cp NAME:FILE/. OUT` made an empty folder](bug-file-copied-as-a-folder.md).
 
 ### TCP and gateways
 

@@ -5,4 +5,5 @@
 - **Cause.** The grace was a deadline on the host's clock, and a program with no majority is soon paused.
 - **Fix.** The grace is counted down only while the program can go on: not while it is paused, a commit is a second overdue, or its replica stands still (`replica-process/src/program/grace.rs`).
 - **Test.** `life::overlapping::time_without_a_majority_is_not_taken_from_the_grace`, and that file's own.
+- **Left.** Time in which the machine is short of cores counts, as on Linux. On crowded ones the same save took 8 s, and once over 10.
 - **Cost.** A stop under back-pressure takes longer than its grace. A primary looks at the clock every 50 ms during one.

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use control::client::{Cluster, POLL};
+use control::client::{Cluster, POLL, Survey};
 use control::events::Time;
 use control::fleet::{Fleet, Scope, Service};
 use control::home::Home;
@@ -91,15 +91,9 @@ pub fn main(home: &Home, Arguments { name, follow, tail, since, timestamps }: Ar
     with_cluster(home, async |cluster| {
         let mut printer =
             Printer { tail, since: since.unwrap_or_default(), timestamps, ..Printer::default() };
-        let mut followed = None;
+        let mut survey = cluster.survey(Scope::Service(name)).await?;
         loop {
-            let survey = cluster.survey(Scope::Service(name)).await?;
-            let (fleet, service) = match (survey.service(name), followed) {
-                (Ok(service), _) if followed.is_none_or(|id| id == service.id) => (&survey.fleet, service),
-                (Err(unknown), None) => return Err(unknown),
-                _ => return Ok(()),
-            };
-            followed = Some(service.id);
+            let (fleet, service) = (&survey.fleet, survey.service(name)?);
             if !follow || matches!(fleet.health(service).program(), ProgramState::Exited(_)) {
                 return print_new(cluster, fleet, service, &mut printer).await?;
             }
@@ -109,8 +103,30 @@ pub fn main(home: &Home, Arguments { name, follow, tail, since, timestamps }: Ar
                 let _ = print_new(cluster, fleet, service, &mut printer).await?;
                 sleep(POLL).await;
             }
+            let Some(next) = find_again(cluster, service).await else { return Ok(()) };
+            survey = next;
         }
     })
+}
+
+/// Gives nothing if the service has been removed, which only the control plane can tell.
+async fn find_again(cluster: &Cluster, service: &Service) -> Option<Survey> {
+    let mut has_warned = false;
+    loop {
+        if let Ok(survey) = cluster.survey(Scope::Service(service.name)).await {
+            if survey.service(service.name).is_ok_and(|found| found.id == service.id) {
+                return Some(survey);
+            } else if survey.control_plane_trouble.is_none()
+                && !survey.fleet.services.contains_key(&service.id)
+            {
+                return None;
+            }
+        }
+        if !std::mem::replace(&mut has_warned, true) {
+            eprintln!("understudy: {} is out of reach: waiting for it", service.name);
+        }
+        sleep(LOOK_EVERY).await;
+    }
 }
 
 /// The outer error is standard output's, and the inner one the cluster's.

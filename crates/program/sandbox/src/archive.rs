@@ -41,6 +41,10 @@ impl Archive {
         let path = Path::new(setup.program.workdir.as_deref().unwrap_or("/")).join(path);
         let files = kernel.export_files(&mut base, path.as_os_str().as_bytes());
         let files = files.map_err(|errno| io::Error::other(format!("{}: {errno}", path.display())))?;
+        let is_folder = files.first().is_none_or(|it| matches!(it.kind, ExportedKind::Directory));
+        if top == Path::new(".") && !is_folder {
+            return Err(io::Error::other(format!("{}: it is not a folder", path.display())));
+        }
         Ok(Self { top: top.to_owned(), files, base })
     }
 

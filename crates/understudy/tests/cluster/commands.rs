@@ -99,6 +99,7 @@ fn an_exited_service_keeps_its_logs_and_files() {
         assert_eq!(fs::read_to_string(cluster.scratch(copy)).unwrap(), "COPIED IN\n");
     }
     cluster.refused("cp job:/no-such-file .", "no-such-file");
+    cluster.refused("cp job:/tmp/output/. contents", "not a folder");
 }
 
 #[test]

@@ -9,6 +9,7 @@ use linux_raw_sys::general::IN_CLOSE_WRITE;
 use operations::{Change, Content, File, Listing, MAX_LISTED};
 
 use super::inode::Data;
+use super::start::{HOSTS, add_own_name, own_name_alone};
 use super::tree::join;
 use super::{BaseEntry, BaseKind, Follow, Inode, InodeId, Kind, Node, Target, Walk};
 use super::{create, free_inodes, remove, report};
@@ -141,15 +142,19 @@ fn rebase_one(cx: &mut Call, change: &Change, existed: bool) -> Result<(), Errno
         };
     };
     let is_folder = cx.kernel.fs.tree.inodes[id].is_directory();
+    let own_name = (path.as_bytes() == HOSTS).then(|| own_name_alone(cx, id)).flatten();
     match file {
-        Some(File { content: Content::Directory, .. }) if is_folder => Ok(()),
-        _ if !(existed && is_as_in_base(cx, id, path.as_bytes())) => Err(Errno::EEXIST),
+        Some(File { content: Content::Directory, .. }) if is_folder => {}
+        _ if own_name.is_none() && !(existed && is_as_in_base(cx, id, path.as_bytes())) => {
+            return Err(Errno::EEXIST);
+        }
         Some(file) => {
             let file = with_own_rights(cx, id, path.as_bytes(), file);
-            put(cx, directory, name, &file).map(drop)
+            put(cx, directory, name, &file)?;
         }
-        None => take_away(cx, directory, name, id),
+        None => take_away(cx, directory, name, id)?,
     }
+    own_name.map_or(Ok(()), |line| add_own_name(cx, &line))
 }
 
 /// A new version of a file, with the mode, owner and group that the program has given the old one, if it has.

@@ -37,6 +37,8 @@ const STANDARD_LINKS: &[(&str, &str)] = &[
     ("/var/lock", "../run/lock"),
 ];
 
+pub(super) const HOSTS: &[u8] = b"/etc/hosts";
+const LOCALHOST: &str = "127.0.0.1\tlocalhost";
 const LONGEST_PASSWD: u64 = 4 << 20;
 
 const ROOT_USER: Identity = Identity { uid: 0, gid: 0, capabilities: CapabilitySet::all() };
@@ -82,23 +84,39 @@ fn furnish(cx: &mut Call, launch: &Launch) {
     for &(path, target) in STANDARD_LINKS {
         let _ = ensure(cx, path.as_bytes(), Kind::Symlink(target.into()), 0o777, ROOT_USER);
     }
-    let _ = add_own_name(cx, launch);
+    let _ = add_own_name(cx, &format!("\n{}\t{}\n", launch.address, launch.hostname));
     let _ = add_shadow(cx);
     let _ = add_system_log(cx);
 }
 
 /// Many servers look up their own host name as they start, and no name server knows this one.
-fn add_own_name(cx: &mut Call, launch: &Launch) -> Result<(), Errno> {
-    let hosts = ensure(cx, b"/etc/hosts", Kind::empty_file(), 0o644, ROOT_USER)?;
+pub(super) fn add_own_name(cx: &mut Call, line: &str) -> Result<(), Errno> {
+    let hosts = ensure(cx, HOSTS, Kind::empty_file(), 0o644, ROOT_USER)?;
     let (hosts, size) = pin(cx, hosts)?;
-    let localhost = if size == 0 { "127.0.0.1\tlocalhost" } else { "" };
-    let lines = format!("{localhost}\n{}\t{}\n", launch.address, launch.hostname);
-    contents::write_at(cx, hosts, size, lines.as_bytes())
+    let localhost = if size == 0 { LOCALHOST } else { "" };
+    contents::write_at(cx, hosts, size, [localhost, line].concat().as_bytes())
+}
+
+/// What [`add_own_name`] has added to the base's list of hosts, if nothing else has changed it.
+pub(super) fn own_name_alone(cx: &mut Call, hosts: InodeId) -> Option<String> {
+    let (hosts, size) = pin(cx, Node::Inode(hosts)).ok().filter(|(_, size)| *size <= contents::STEP)?;
+    let mut lines = vec![0; size as usize];
+    contents::read_at(cx, hosts, 0, &mut lines).ok()?;
+    let mut original = LOCALHOST.as_bytes().to_vec();
+    if let Ok(blob) = cx.host.base().pin(HOSTS)
+        && (1..size).contains(&blob.size)
+    {
+        original.resize(blob.size as usize, 0);
+        cx.host.read_blob(blob.hash, 0, &mut original).ok()?;
+    }
+    let added = str::from_utf8(lines.strip_prefix(&original[..])?).ok()?;
+    let names = added.strip_prefix(&format!("\n{}\t", cx.kernel.net.stack.address()))?.strip_suffix('\n')?;
+    (!names.contains('\n')).then(|| added.to_owned())
 }
 
 /// The names of a copied service lead to the copy, so that it doesn't take the original for itself.
 pub(crate) fn change_own_name(cx: &mut Call, old: Ipv4Addr, new: Ipv4Addr, name: &str) -> Result<(), Errno> {
-    let hosts = Walk::new(cx, Fd::WORKING_DIRECTORY).find(b"/etc/hosts", 0)?;
+    let hosts = Walk::new(cx, Fd::WORKING_DIRECTORY).find(HOSTS, 0)?;
     let (hosts, size) = pin(cx, hosts)?;
     require(size <= contents::STEP, Errno::EFBIG)?;
     let mut lines = vec![0; size as usize];

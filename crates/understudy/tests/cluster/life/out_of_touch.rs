@@ -101,6 +101,29 @@ fn cp_and_update_reach_a_primary_that_missed_their_files() {
 }
 
 #[test]
+fn a_follower_of_the_log_outlasts_the_silence_of_all_who_know_the_service() {
+    let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
+    cluster.ok("run app -- sh -c 'echo first; until [ -e /tmp/go ]; do sleep 0.1; done; echo last'");
+    let members = cluster.status("app").members.map(|node| node.to_string()).join(" ");
+    let mut follower = cluster.command("logs -f app").stdout(Stdio::piped()).spawn().unwrap();
+    let mut output = follower.stdout.take().unwrap();
+    output.read_exact(&mut [0; 6]).unwrap();
+
+    cluster.ok("dev fault kill control");
+    cluster.ok(&format!("dev fault pause {members}"));
+    // Each of these takes as long as one of the follower's looks.
+    (0..4).for_each(|_| assert!(!cluster.command("logs app").output().unwrap().status.success()));
+    cluster.ok(&format!("dev fault resume {members}"));
+    cluster.ok("dev fault restart control");
+    await_value(
+        || cluster.command("exec app -- touch /tmp/go").output().unwrap(),
+        |_| cluster.ok("logs app").contains("last"),
+    );
+    assert!(std::io::read_to_string(output).unwrap().contains("last"));
+    assert!(follower.wait().unwrap().success());
+}
+
+#[test]
 fn cp_out_goes_on_when_the_primary_loses_power_before_it_answers() {
     let cluster = three_nodes();
     cluster.ok("run app -- sleep 600");

@@ -100,6 +100,21 @@ fn an_update_keeps_the_modes_and_owners_that_the_program_has_set() {
 }
 
 #[test]
+fn an_update_replaces_the_list_of_hosts_unless_the_program_has_added_to_it() {
+    let cluster = three_nodes();
+    cluster.ok("run app --address 10.200.7.7 -- sleep 600");
+    let update = |line: &str| {
+        fs::write(cluster.scratch("hosts"), line).unwrap();
+        cluster.ok("update app --copy hosts:/etc/hosts");
+        cluster.ok("exec app -- cat /etc/hosts")
+    };
+    assert_eq!(update("10.1.1.1 db"), "10.1.1.1 db\n10.200.7.7\tapp\n");
+    assert_eq!(update("10.1.1.2 db"), "10.1.1.2 db\n10.200.7.7\tapp\n");
+    cluster.ok("exec app -- sh -c 'echo mine >> /etc/hosts'");
+    assert_eq!(update("10.1.1.3 db"), "10.1.1.2 db\n10.200.7.7\tapp\nmine\n");
+}
+
+#[test]
 fn run_keeps_a_service_that_has_served_and_then_failed() {
     let cluster = with_scribe();
     cut_off_a_backup(&cluster);
