@@ -150,6 +150,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A little loss on a long path stalls a busy service](bug-long-lossy-path.md).
 - [After seconds with no gateway, a client waits about as long again](bug-client-back-off.md).
 - [A slow disk beside a lost copy stalled Redis for 14 s](bug-slow-disk-window.md).
+- [A new primary's backlog waited for windows that had not opened](bug-first-backlog.md).
 - [A thousand connections stall a forking server](bug-forking-flood.md).
 - [A connection that a saving child holds ends late](bug-close-behind-a-child.md).
 - [Stalls of over 3 s with no known cause](bug-unexplained-stalls.md).

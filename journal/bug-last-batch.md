@@ -4,6 +4,7 @@
 - **Cause.** Only a later batch proved that an earlier one had been whole.
 - **Fix.** A batch of up to 256 kB is written twice in a row with one flush, so that either copy will do, and the [batch after next](bug-damage-beside-a-torn-write.md) overwrites one of them. A larger one counts as durable
   only once an empty batch has followed it, so that damage to it is noticed. The same goes for a last batch that a restart finds only once, as in a log of an earlier release.
+  A slow disk gets [larger batches twice](bug-first-backlog.md) too.
 - **Test.** `store::damage_to_the_last_synced_batch_is_mended_or_reported_and_never_taken_for_a_torn_write`, in `image`.
 - **Cost.** Small batches write twice the bytes, and large ones take a second flush. Neither was measured. An earlier release takes the double for damage, so there is no way back to it.
   A disk that loses both copies, or the whole end of a file, looks like an old disk, which only the other machines can notice.

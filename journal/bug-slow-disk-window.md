@@ -14,6 +14,10 @@
   With the later fixes the test waited 2.5 and 4.2 s on four cores, and 6.6 s while the machine's host took a third of its time. In the second run the busiest connection moved 28 kB in each round trip of 450 ms, about what it needed.
   After seven of those its client sent only 5 to 10 kB in each, though our window was open. That fits BBR, which goes by the shortest round trip of the last 10 s. Clients with Reno waited 2.7 and 4.3 s on cores that builds shared, which settles nothing.
   The check from outside that had seen 15 s, with the same seed, now saw 3.5 s, for a new connection, whose handshake and request each need a commit.
+- **What is left is the client's window.** On four free cores, with each client's TCP sampled, the first ACK came after 1.6 s and the first answers after 2.1 s. That is two flushes for the election, and two for answers, beside the one under way.
+  From then on our receive window was open and the program mostly idle. With BBR the longest wait was 2.5, 4.4 and 4.7 s. In the last, BBR still took the round trip for 1.6 ms, and cut its window to 10 segments, where the busiest connection needs 20 for each commit.
+  With CUBIC it was 2.8, 2.9 and 3.2 s, and with Reno 2.7 and 2.9 s. The client had timed out in the failover, and its window went 2, 4, 7, 7, 10, one step for each commit.
+  An earlier ACK would break the promise. TCP timestamps would let a client undo that timeout, but would not help BBR, and change the saved state. They were not built.
 - **Test.** `open_bugs::redis_keeps_up_beside_a_lost_machine_and_a_disk_that_is_400_ms_slow`, which excuses a wait of up to 7 s; the budget's `a_disk_that_says_how_slow_it_is_*` and `the_window_opens_at_once_*`;
   the image's `store::a_slow_disk_*`; and `replica`'s `epochs_are_not_spaced_out_for_the_only_backup`.
 - **Cost.** A new frame on links, twice the bytes for a slow disk, and an eighth more time for its flushes. A real heavy writer behind such a disk isn't made to give way until the disk recovers, and its output may be held for up to 1.6 s.

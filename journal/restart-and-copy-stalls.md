@@ -110,4 +110,4 @@ In the first of those a vote waited 0.8 s and output was not held, so a late vot
 The window is not the main limit: in the two traced runs that passed, the program was working through its backlog for most of that time, and seldom waiting for room.
 
 `lagging::a_backup_that_must_copy_saves_only_what_it_missed::full_size` waited 3.2 s once, in a whole run of the tests at 2518b60. The new primary began after 1.2 s, and was then held back by its only backup's disk.
-Six runs straight afterwards took 1.8 to 2.2 s. What made the difference is not known, and nothing was changed.
+Six runs straight afterwards took 1.8 to 2.2 s. Its likely causes [have since been mended](bug-first-backlog.md).

@@ -60,11 +60,17 @@ pub struct Path {
     pub round_trip: Duration,
     /// How much longer an epoch takes because the path loses packets, however few are sent.
     pub repair: Duration,
-    /// How long the disks that a commit needs take over a flush, if they are slow. Otherwise zero.
+    /// How long the disks that a commit needs take over a flush, if that is enough to matter. Otherwise zero.
     pub slow_flush: Duration,
     pub bottleneck: Bottleneck,
     /// The part of the primary's machine that has nothing to do.
     pub idle_share: f64,
+}
+
+impl Path {
+    fn has_slow_disk(&self) -> bool {
+        self.slow_flush >= settings::window::SLOW_FLUSH
+    }
 }
 
 /// An epoch that was just cut.
@@ -165,7 +171,7 @@ impl Budget {
         let newly_dirty = self.window.newly_dirty(cut.dirty_bytes);
         let is_bulk = newly_dirty >= settings::usage::BULK || cut.dirty_bytes >= self.window.full_epoch();
         // Behind a slow disk any server's epochs are full, and its packets few.
-        let is_bulk = is_bulk && (self.path.slow_flush.is_zero() || self.usage.standing.is_heavy);
+        let is_bulk = is_bulk && (!self.path.has_slow_disk() || self.usage.standing.is_heavy);
         self.usage.note_cut(if is_bulk { newly_dirty } else { 0 }, cut.packets, cut.was_busy);
         self.clients.note_cut(cut.began);
         self.interval.note_cut(cut.began, cut.pause, cut.packets);

@@ -76,11 +76,12 @@ pub mod window {
     /// Such a commit may have met a hiccup, and a busy program has no other to correct it.
     pub const UNLOADED_TRUSTED_FOR: Duration = ms(5000);
     pub const LONGEST_UNLOADED: Duration = ms(250);
-    /// Commits that wait for flushes as slow as this take longer than that, so the replicas tell of their disks.
+    /// Behind flushes as slow as this, any server's epochs are full, and a heavy one's window would all but stop it.
     pub const SLOW_FLUSH: Duration = ms(200);
     /// A flush may also be slow for its bytes, and a larger window would make that worse. This bounds how much.
     pub const SLOWEST_FLUSH: Duration = ms(500);
-    pub const FLUSH_STEP: Duration = ms(50);
+    /// A commit waits for up to two flushes, so from this on the replicas tell of their disks, in such steps.
+    pub const FLUSH_STEP: Duration = ms(25);
 }
 
 /// Slowing down for a backup that falls behind.

@@ -63,7 +63,7 @@ impl Window {
 
     pub fn note_path(&mut self, path: Path) {
         let first = first_size(path.round_trip + wait_for_disks(path), path);
-        let had_slow_disk = std::mem::replace(&mut self.has_slow_disk, !path.slow_flush.is_zero());
+        let had_slow_disk = std::mem::replace(&mut self.has_slow_disk, path.has_slow_disk());
         if self.adjusted_at.is_none() {
             self.size = first;
         } else if self.has_slow_disk && !had_slow_disk && bottleneck(path) == Bottleneck::Backups {
@@ -130,9 +130,14 @@ impl Window {
         }
         let aim = self.aim(now, path);
         let best_rate = std::mem::take(&mut self.best_rate);
+        // A commit that is in time says nothing against the first size, which a backlog may be about to fill.
+        let kept = match bottleneck(path) {
+            Bottleneck::Backups => self.size.min(first_size(path.round_trip + wait_for_disks(path), path)),
+            Bottleneck::Link | Bottleneck::Neighbours => 0,
+        };
         let (rate, least) = match took > aim {
             true => (queued as f64 / took.as_secs_f64(), self.size / 2),
-            false => (best_rate, self.size / 16 * 15),
+            false => (best_rate, (self.size / 16 * 15).max(kept)),
         };
         let fitting = (rate * aim.as_secs_f64()) as u64;
         let (smallest, largest) = match bottleneck(path) {
@@ -160,7 +165,7 @@ impl Window {
 /// which could then never show that it is light again.
 fn bottleneck(path: Path) -> Bottleneck {
     match path.bottleneck {
-        Bottleneck::Neighbours if !path.slow_flush.is_zero() => Bottleneck::Backups,
+        Bottleneck::Neighbours if path.has_slow_disk() => Bottleneck::Backups,
         other => other,
     }
 }
@@ -344,6 +349,30 @@ mod tests {
             window.commit_next(now, 1, NEAR);
         }
         assert!(window.size > 4 * USUAL);
+    }
+
+    /// Clients send most of their backlog only when they have had the first ACKs.
+    #[test]
+    fn a_far_backups_window_is_still_open_when_the_backlog_comes() {
+        let Pipe { mut window, mut now, .. } = Pipe::new();
+        let far = Path { round_trip: 200 * MS, ..NEAR };
+        window.note_path(far);
+        let first = window.size;
+        for _ in 0..3 {
+            window.note_cut(&cut(now, 1, 200_000, 200_000, 0));
+            now = now + far.round_trip;
+            window.commit_next(now, 1, far);
+        }
+        assert_eq!(window.size, first);
+    }
+
+    #[test]
+    fn a_disk_that_is_only_somewhat_slow_opens_the_window_but_not_a_heavy_services() {
+        let (mut pipe, path) = (Pipe::new(), Path { slow_flush: 50 * MS, ..NEAR });
+        pipe.window.note_path(path);
+        assert!(pipe.window.size > 2 * USUAL);
+        pipe.run(100e6, 75 * MS, Path { bottleneck: Bottleneck::Neighbours, ..path });
+        assert_eq!(pipe.window.size, USUAL);
     }
 
     #[test]

@@ -142,10 +142,9 @@ impl Disk {
         self.turns.has_come(now, need == Need::Due, peer_is_writing, rank) || need == Need::Overdue
     }
 
-    /// See [`budget::Path::slow_flush`]. It changes in steps, so that the peers are seldom told.
+    /// See [`budget::Path::slow_flush`].
     pub fn slow_flush(&self) -> Duration {
-        let steps = self.store.flush_time().min(SLOWEST_FLUSH).div_duration_f64(FLUSH_STEP) as u32;
-        Some(steps * FLUSH_STEP).filter(|flush| *flush >= SLOW_FLUSH).unwrap_or_default()
+        flush_to_tell(self.store.flush_time(), self.store.least_flush())
     }
 
     pub fn is_checkpointing(&self) -> bool {
@@ -245,6 +244,13 @@ impl Disk {
     }
 }
 
+/// Unless the disk is very slow, the time that its bytes take doesn't count: a larger window would only add to that.
+/// It changes in steps, so that the peers are seldom told.
+fn flush_to_tell(lately: Duration, least: Duration) -> Duration {
+    let flush = lately.min(if lately >= SLOW_FLUSH { SLOWEST_FLUSH } else { least });
+    FLUSH_STEP * flush.div_duration_f64(FLUSH_STEP) as u32
+}
+
 /// If the daemon has left a snapshot beside a new store, that becomes its first checkpoint.
 fn import(folder: &Path, store: &mut Store, image: &mut Image, mark: &mut store::Mark) -> Result<()> {
     let snapshot = folder.with_file_name(folder::IMPORT);
@@ -267,4 +273,17 @@ fn import(folder: &Path, store: &mut Store, image: &mut Image, mark: &mut store:
 
 fn stored(mark: Mark) -> store::Mark {
     store::Mark { index: mark.index, term: mark.term.0, note: mark.note }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peers_are_told_of_a_disk_that_is_somewhat_slow_unless_that_is_for_its_bytes() {
+        let told = [(3, 1), (60, 52), (60, 1), (410, 1), (900, 900)].map(|(lately, least)| {
+            flush_to_tell(Duration::from_millis(lately), Duration::from_millis(least)).as_millis()
+        });
+        assert_eq!(told, [0, 50, 0, 400, 500]);
+    }
 }

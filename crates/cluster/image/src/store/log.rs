@@ -6,7 +6,7 @@
 //!
 //! The last batch has none after it. So a small one is written twice in a row, with one flush.
 //! A large one is *exposed*, and counts as durable only once another has followed it.
-//! On a disk that is slow over any flush, a second one would cost more than the bytes, so all batches are doubled.
+//! The slower a disk is over any flush, the more bytes a second one is worth, and the larger the batches that are doubled.
 //!
 //! A double must outlast the next write, which may be torn. So batches take turns at a segment's two ends, and
 //! each overwrites the double of the one before last.
@@ -35,6 +35,9 @@ const ZEROS_AT_ONCE: u64 = 256 << 10;
 const LARGEST_DOUBLED: usize = 256 << 10;
 /// A disk that takes this long over a small batch is slow for its flushes, and not for their bytes.
 const SLOW_FLUSH: Duration = Duration::from_millis(100);
+/// From this on a flush is worth the bytes that a modest disk writes meanwhile, at this many in a second.
+const DEAR_FLUSH: Duration = Duration::from_millis(20);
+const MODEST_RATE: f64 = 100e6;
 /// How many spare segments are kept though a whole round of the log didn't need them.
 const SLACK: usize = 2;
 /// A log with fewer batches a second than this gains too little from spare segments to pay for their room.
@@ -80,11 +83,10 @@ impl Salt {
     const HEADER: usize = 32;
 
     /// The batch is the end of the buffer, from the start of a block in memory. The disk can take it from there.
-    /// There is capacity for its double, if it is small or `is_doubled` anyway.
-    fn seal(self, number: u64, records: &[Record], is_doubled: bool) -> (Vec<u8>, usize) {
+    /// There is capacity for its double, up to `largest_doubled`.
+    fn seal(self, number: u64, records: &[Record], largest_doubled: usize) -> (Vec<u8>, usize) {
         let size = records.iter().map(Record::size).sum::<u64>() as usize;
-        let double = if is_doubled { size } else { size.min(LARGEST_DOUBLED) };
-        let mut buffer = Vec::<u8>::with_capacity(4 * BLOCK + size + double);
+        let mut buffer = Vec::<u8>::with_capacity(4 * BLOCK + size + size.min(largest_doubled));
         let start = buffer.as_ptr().align_offset(BLOCK);
         buffer.resize(start + Self::HEADER, 0);
         records.iter().for_each(|record| envelope::push(&mut buffer, record));
@@ -159,6 +161,8 @@ pub struct Log {
     last_double: u64,
     /// What a flush takes whatever its size, as far as that is known.
     latency: Duration,
+    /// Of the last two small batches. A larger one counts only if it was quicker.
+    least_flushes: [Duration; 2],
     next_batch: u64,
     next_file: u64,
     /// Oldest first. The last is being written.
@@ -189,6 +193,7 @@ impl Log {
             last_was_in_front: false,
             last_double: 0,
             latency: Duration::ZERO,
+            least_flushes: [Duration::ZERO; 2],
             next_batch,
             next_file,
             live,
@@ -214,6 +219,19 @@ impl Log {
         Some(self.latency).filter(|latency| *latency >= SLOW_FLUSH)
     }
 
+    /// What even the smallest batch has lately taken, but for a single hiccup.
+    pub fn least_flush(&self) -> Duration {
+        self.least_flushes[0].min(self.least_flushes[1])
+    }
+
+    fn largest_doubled(&self) -> usize {
+        match self.least_flush() {
+            _ if self.latency >= SLOW_FLUSH => usize::MAX,
+            flush if flush >= DEAR_FLUSH => (flush.min(SLOW_FLUSH).as_secs_f64() * MODEST_RATE) as usize,
+            _ => LARGEST_DOUBLED,
+        }
+    }
+
     /// Whether records of about this size fit the segment that is being written, with their double.
     pub fn has_room(&self, bytes: u64) -> bool {
         self.fits(2 * Salt::room(bytes as usize) as u64)
@@ -228,10 +246,10 @@ impl Log {
     /// Makes the records durable, and returns the room that they took. After an error, the same records
     /// must be written next: the batch may have landed, and must not also turn up in another place.
     pub fn write(&mut self, records: &[Record]) -> io::Result<u64> {
-        let (mut buffer, start) = self.salt.seal(self.next_batch, records, self.latency >= SLOW_FLUSH);
+        let (mut buffer, start) = self.salt.seal(self.next_batch, records, self.largest_doubled());
         let room = (buffer.len() - start).next_multiple_of(BLOCK);
         let is_small = room <= LARGEST_DOUBLED;
-        let is_doubled = is_small || self.latency >= SLOW_FLUSH;
+        let is_doubled = room <= self.largest_doubled();
         if is_doubled {
             buffer.resize(start + room, 0);
             buffer.extend_from_within(start..);
@@ -249,7 +267,9 @@ impl Log {
         }
         let (began, is_in_front) = (Instant::now(), !self.last_was_in_front);
         file.save(if is_in_front { segment.gap.start } else { segment.gap.end - needed }, batch)?;
-        self.latency = match began.elapsed() {
+        let (took, [before, last]) = (began.elapsed(), self.least_flushes);
+        self.least_flushes = if is_small { [last, took] } else { [before, last.min(took)] };
+        self.latency = match took {
             took if is_small => took,
             // Its bytes were the larger part after all. The next small batch will tell.
             took if took > 2 * self.latency => Duration::ZERO,

@@ -163,6 +163,8 @@ struct Progress {
     checkpoint_size: AtomicU64,
     /// In microseconds, of the quicker of the log's last two flushes.
     flush_time: AtomicU64,
+    /// The same for its small batches alone.
+    least_flush: AtomicU64,
     checkpointing: AtomicBool,
     installs_gently: AtomicBool,
     awaits_blob: AtomicBool,
@@ -319,6 +321,11 @@ impl Store {
     /// What a flush of the log has lately taken, but for a single hiccup.
     pub fn flush_time(&self) -> Duration {
         Duration::from_micros(self.progress.flush_time.load(Ordering::Relaxed))
+    }
+
+    /// The part of that which any flush takes, however few its bytes.
+    pub fn least_flush(&self) -> Duration {
+        Duration::from_micros(self.progress.least_flush.load(Ordering::Relaxed))
     }
 
     /// The latest sync that is done. An error is for good, as when the store's files have been taken away.

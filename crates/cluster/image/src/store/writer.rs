@@ -200,6 +200,7 @@ impl Writer {
             let took = began.elapsed();
             let lately = took.min(std::mem::replace(&mut self.last_flush, took));
             self.progress.flush_time.store(lately.as_micros() as u64, Ordering::Relaxed);
+            self.progress.least_flush.store(self.log.least_flush().as_micros() as u64, Ordering::Relaxed);
             self.quick_flushes = if took < QUICK { quick_flushes.saturating_add(1) } else { 0 };
             self.progress.log_size.fetch_add(room, Ordering::Relaxed);
             self.progress.written.fetch_add(std::mem::take(&mut self.gathered_size), Ordering::Relaxed);

@@ -643,6 +643,29 @@ fn a_slow_disk_gets_a_large_batch_twice_and_not_a_second_flush() {
 }
 
 #[test]
+fn a_disk_that_is_somewhat_slow_gets_as_much_twice_as_a_flush_is_worth() {
+    const NAME: &[u8] = b"the last entry";
+    let machine = Machine::new();
+    let (mut running, _) = machine.start();
+    machine.set_fault("slow 30");
+    let large = Entry { bytes: [NAME, &vec![3; 2 << 20]].concat().into(), ..entry(3, 0) };
+    let entries = [entry(1, 100), entry(2, 100), large];
+    for entry in &entries {
+        running.store.append(entry.clone());
+        running.sync().unwrap();
+    }
+    assert!(running.store.least_flush() >= Duration::from_millis(30));
+    machine.set_fault("full");
+    drop(running);
+
+    let places = places_of(&machine, NAME);
+    assert_eq!(places.len(), 2);
+    let (path, at) = &places[0];
+    OpenOptions::new().write(true).open(path).unwrap().write_all_at(&[0; 512], *at).unwrap();
+    assert!(machine.start().1.entries == entries);
+}
+
+#[test]
 fn a_sector_of_the_log_or_the_checkpoint_that_cannot_be_read_is_damage() {
     let machine = Machine::new();
     let (mut running, recovered) = machine.start();

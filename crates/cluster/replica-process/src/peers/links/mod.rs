@@ -10,6 +10,8 @@ mod link;
 mod packing;
 mod peer;
 mod sockets;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{SocketAddr, TcpStream};
@@ -117,8 +119,13 @@ impl Links {
             // A process that is busy now and then must get to finish its handshake.
             Some(incarnation) if known_incarnation == Some(incarnation) => {}
             Some(incarnation) => peer.note_alive(now, incarnation, &mut self.sockets),
-            // An election may follow, and an idle link doesn't show whether it still works.
-            None => self.send_to_all(Header::Placement(self.placement.clone())),
+            // An election may follow, and an idle link doesn't show whether it still works. Nor has its window
+            // opened for what a new primary begins with: the end of its log, and its clients' backlog.
+            None => {
+                self.send_to_all(Header::Placement(self.placement.clone()));
+                let others = self.peers.values_mut().filter(|peer| !peer.suspected);
+                others.filter_map(|peer| peer.link.as_mut()).for_each(Link::hurry);
+            }
         }
     }
 
