@@ -1,10 +1,16 @@
-# Commands believe a node that has left a service, where nothing later is known
+# Commands believed a node that had left a service, where nothing later was known
 
-- **Showed.** A node is replaced while it is down. Then the control plane and the service's three nodes die, and that node comes back. `status` lists it as a member.
-  `cp` and `export` would take its old copy, with the warning that there is no majority. A node that lies could claim a majority, and would be sent what `exec` and `cp` send.
-- **Cause.** With no record, a command takes [the latest signed placement](bug-impostor-node.md) that a node shows. This one was true once, and nobody who answers knows a later one.
-  For the same reason, after etcd is wiped, a removed service's signed placement keeps its address from `run`, until that node is revoked, or the service is reclaimed and removed again.
-- **Open.** From the answers alone, this can't be told from a service's last survivor, which shows just the same. To ask for two nodes would shut out the salvage of a last copy while etcd is down, as when two machines of three have died.
-  Two things would narrow it, and have not been tried: the operator's machine could remember the latest placement that it has seen, and every node's roster could have each service's generation.
-- **Before.** The first release believed any node's claim to any service here, signed or not.
-- **Test.** `security::impostors::a_node_that_has_left_a_service_*`, which is expected to fail.
+- **Showed.** A node is replaced while it is down. Then the control plane and the service's three nodes die, and that node comes back. `status` listed it as a member.
+  `cp` and `export` took its old copy, with the warning that there is no majority, and `logs` with none. A node that lied would have been sent what `exec` and `cp` send. The same held after etcd was wiped.
+- **Found by** review of [an earlier fix](bug-impostor-node.md).
+- **Cause.** With no record, a command takes the latest signed placement that a node shows. This one was true once, and nobody who answers knows a later one.
+- **Fix.** A service moves only with the knowledge of most of its members. So a placement that is not etcd's counts only if two of its members answer (`control/src/client/last_seen.rs`).
+  Otherwise `status` says that it can't know, and all else is refused. A last survivor looks the same, so `cp`, `export` and `logs` take `--trust NODE`.
+  The operator's machine also remembers where it last saw each service, and a placement from before that is not shown at all.
+- **Test.** `security::impostors::a_node_that_has_left_a_service_*`.
+- **Cost.** With no control plane and one node of three, reading needs that flag, and `exec` fails at once where it used to wait for a minute. A file in the operator's cache, of 100 bytes for each name.
+- **Open.** `recover --accept-loss` moves a service without two of its members. If both come back while all else is silent, only that memory tells them from a service that has lost one node.
+  On a machine that has not seen the move, every answer is the same in both cases, and to refuse would end `cp` and `exec` for each service with a dead node while etcd is down.
+  The same goes for a former member that lies, beside another that left before it. `security::impostors::two_nodes_that_a_recovery_has_left_behind_*` asserts the memory's part, and is expected to fail without it.
+- **Left.** A restored etcd's own record is believed. After etcd is wiped, a removed service's signed placement keeps its address from `run`, until that node is revoked, or the service is reclaimed and removed again.
+- **Weighed.** Each service's generation in every node's roster would help only where some other node answers, and would have every move written to every node's disk.

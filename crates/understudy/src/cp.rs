@@ -16,7 +16,7 @@ use operations::{Change, Content, File, Listing, Operation, OperationId};
 use sandbox::base::{Owners, list_files};
 use wire::ServiceName;
 
-use crate::operator::with_cluster;
+use crate::operator::{Trust, with_cluster};
 use crate::program::scratch_blobs;
 use crate::unpack::unpack;
 
@@ -36,6 +36,8 @@ pub struct Arguments {
     // entry on it.
     #[arg(long, short = 'a', visible_alias = "archive")]
     keep_owners: bool,
+    #[command(flatten)]
+    trust: Trust,
     #[arg(value_name = "[NAME:]PATH", value_parser = parse_place)]
     source: Place,
     #[arg(value_name = "[NAME:]PATH", value_parser = parse_place)]
@@ -48,10 +50,10 @@ enum Place {
     Inside(ServiceName, String),
 }
 
-pub fn main(home: &Home, Arguments { keep_owners, source, destination }: Arguments) -> Result<()> {
+pub fn main(home: &Home, Arguments { keep_owners, trust, source, destination }: Arguments) -> Result<()> {
     with_cluster(home, async |cluster| match (source, destination) {
         (Place::Inside(name, path), Place::Here(to)) => {
-            copy_out(cluster, name, &path, &to, keep_owners).await
+            copy_out(&trust.apply_to(cluster), name, &path, &to, keep_owners).await
         }
         (Place::Here(from), Place::Inside(name, path)) => {
             copy_in(cluster, &from, name, &path, keep_owners).await

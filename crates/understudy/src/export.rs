@@ -11,7 +11,7 @@ use control::home::Home;
 use image::bundle;
 use wire::ServiceName;
 
-use crate::operator::{cell, with_cluster};
+use crate::operator::{Trust, cell, with_cluster};
 use crate::program::scratch_blobs;
 
 /// Write a whole service to a file, as it was at one instant: its memory, processes and files
@@ -25,6 +25,8 @@ pub struct ExportArguments {
     name: ServiceName,
     /// It appears only once it is whole and on disk
     file: PathBuf,
+    #[command(flatten)]
+    trust: Trust,
 }
 
 /// Make a new service that goes on from an export, with none of its connections
@@ -66,13 +68,14 @@ impl Write for Gently<'_> {
     }
 }
 
-pub fn export(home: &Home, ExportArguments { name, file }: ExportArguments) -> Result<()> {
+pub fn export(home: &Home, ExportArguments { name, file, trust }: ExportArguments) -> Result<()> {
     let cant_write = || format!("can't write {}", file.display());
     ensure!(!file.exists() || file.is_file(), "{}: name a regular file", cant_write());
     let folder = std::path::absolute(&file)?.with_file_name("");
     let temporary = tempfile::NamedTempFile::new_in(&folder).with_context(cant_write)?;
     let mut into = Gently { file: temporary.as_file(), unsynced: 0 };
     let (node, source) = with_cluster(home, async |cluster| {
+        let cluster = trust.apply_to(cluster);
         tokio::select! {
             outcome = cluster.export(name, &mut into) => outcome,
             _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted, and nothing is written"),

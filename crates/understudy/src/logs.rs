@@ -14,7 +14,7 @@ use node::ProgramState;
 use tokio::time::{Instant, sleep};
 use wire::ServiceName;
 
-use crate::operator::with_cluster;
+use crate::operator::{Trust, with_cluster};
 
 /// How long a follower reads from one replica before it looks at the service again.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -40,6 +40,8 @@ pub struct Arguments {
     /// Start each line with the time at which it was written
     #[arg(long, short)]
     timestamps: bool,
+    #[command(flatten)]
+    trust: Trust,
 }
 
 /// Turns stretches of a log into what is shown.
@@ -87,10 +89,14 @@ fn parse_since(text: &str) -> Result<Time, &'static str> {
     ago.or_else(|_| at()).map_err(|_| "give a duration, such as 10m, or a time, such as 2030-01-31T12:00:00Z")
 }
 
-pub fn main(home: &Home, Arguments { name, follow, tail, since, timestamps }: Arguments) -> Result<()> {
+pub fn main(
+    home: &Home,
+    Arguments { name, follow, tail, since, timestamps, trust }: Arguments,
+) -> Result<()> {
     with_cluster(home, async |cluster| {
         let mut printer =
             Printer { tail, since: since.unwrap_or_default(), timestamps, ..Printer::default() };
+        let cluster = &trust.apply_to(cluster);
         let mut survey = cluster.survey(Scope::Service(name)).await?;
         loop {
             let (fleet, service) = (&survey.fleet, survey.service(name)?);

@@ -11,6 +11,21 @@ use indicatif::{ProgressBar, ProgressStyle};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use serde::Serialize;
 use tabwriter::TabWriter;
+use wire::NodeId;
+
+#[derive(clap::Args)]
+pub struct Trust {
+    /// With no control plane, read from this node though no other of the service answers. If the service has left
+    /// it, its copy is an old one
+    #[arg(long, value_name = "NODE")]
+    trust: Option<NodeId>,
+}
+
+impl Trust {
+    pub fn apply_to(&self, cluster: &Cluster) -> Cluster {
+        cluster.trusting(Vec::from_iter(self.trust))
+    }
+}
 
 /// Does `work` with the cluster in `home`. If that names a network namespace, this process moves
 /// there for good.

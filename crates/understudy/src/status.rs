@@ -42,7 +42,7 @@ pub fn main(home: &Home, Arguments { name, json }: Arguments) -> Result<()> {
     let (survey, description) = with_cluster(home, async |cluster| {
         let survey = cluster.survey(name.map_or(Scope::All, Scope::Service)).await?;
         let description = match name {
-            Some(name) => Some(cluster.describe(&survey.fleet, survey.service(name)?).await),
+            Some(name) => Some(cluster.describe(&survey.fleet, survey.service_to_show(name)?).await),
             None => None,
         };
         let parts = match survey.control_plane_trouble {

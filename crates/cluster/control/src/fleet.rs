@@ -37,6 +37,9 @@ pub struct Fleet {
     /// In a survey: the nodes that have answered, and whose reports etcd lacks.
     #[serde(skip)]
     pub lacking_etcd: BTreeSet<NodeId>,
+    /// In a survey: the services that etcd doesn't place, and that may have left the few of their nodes that answer.
+    #[serde(skip)]
+    pub unconfirmed: BTreeSet<ServiceId>,
 }
 
 /// What one node says of its replicas.
@@ -55,6 +58,11 @@ pub enum Scope {
 impl Fleet {
     pub fn is_alive(&self, node: NodeId) -> bool {
         self.reports.contains_key(&node)
+    }
+
+    /// By that node's own word.
+    pub fn has_replica(&self, node: NodeId, service: ServiceId) -> bool {
+        self.reports.get(&node).is_some_and(|reports| reports.contains_key(&service))
     }
 
     pub fn service_named(&self, name: ServiceName) -> Option<&Service> {
@@ -91,6 +99,7 @@ impl Fleet {
             controller: self.controller.clone(),
             parts: self.parts.clone(),
             lacking_etcd: self.lacking_etcd.clone(),
+            unconfirmed: self.unconfirmed.clone(),
         }
     }
 

@@ -14,6 +14,9 @@ use crate::fleet::{COPIES, Fleet, Service};
 use crate::health::State;
 use crate::versions::Versions;
 
+pub(crate) const UNCONFIRMED: &str =
+    "without etcd's record or two of its members, nothing shows that it hasn't moved on to other nodes";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ServiceStatus {
     pub name: ServiceName,
@@ -151,6 +154,9 @@ impl ServiceStatus {
             reasons.push(
                 if service.intent.stopped { "stopping" } else { "being updated or restarted" }.to_owned(),
             );
+        }
+        if fleet.unconfirmed.contains(&service.id) {
+            reasons.insert(0, UNCONFIRMED.to_owned());
         }
         let reachable = !fleet.parts.has_no_gateway();
         if !reachable {

@@ -6,6 +6,7 @@
 mod blobs;
 mod claims;
 mod exports;
+mod last_seen;
 mod launch;
 mod page;
 mod primary;
@@ -53,12 +54,24 @@ pub struct Cluster {
     credentials: Credentials,
     /// How long a launch waits while no service gets any further.
     pub patience: Duration,
+    trusted: Vec<NodeId>,
 }
 
 impl Cluster {
     pub fn open(home: &Home) -> Result<Self> {
         let (config, credentials) = (home.cluster()?, home.credentials(Role::Admin)?);
-        Ok(Self { config, credentials, home: home.clone(), patience: launch::STUCK_AFTER })
+        Ok(Self {
+            config,
+            credentials,
+            home: home.clone(),
+            patience: launch::STUCK_AFTER,
+            trusted: Vec::new(),
+        })
+    }
+
+    /// Takes the word of any one of these nodes that it still belongs to a service.
+    pub fn trusting(&self, trusted: Vec<NodeId>) -> Self {
+        Self { trusted, ..self.clone() }
     }
 
     /// Only begins the drains: they go on in the control plane, whatever becomes of the caller.
@@ -111,7 +124,7 @@ impl Cluster {
     /// The fleet as the control plane has it, which is what its decisions go by.
     pub async fn fleet(&self, scope: Scope) -> Result<Fleet> {
         let fleet = self.decide(Method::POST, "/v1/fleet", &scope).await?;
-        self.remember_nodes(&fleet);
+        self.remember(&fleet);
         Ok(fleet)
     }
 

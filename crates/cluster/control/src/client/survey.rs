@@ -8,19 +8,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use axum::http::Method;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
-use wire::{NodeId, ServiceName};
+use wire::{NodeId, ServiceId, ServiceName};
 
 use super::claims::{is_borne_out, of_own_nodes, piece_together};
+use super::last_seen::LastSeen;
 use super::{Cluster, persist, within};
 use crate::agent::Holdings;
 use crate::fleet::{Fleet, Scope, Service};
 use crate::health::State;
 use crate::home::replace_file;
 use crate::https::{Failure, cut_to_size};
+use crate::status::UNCONFIRMED;
 
 const MAX_TO_ASK: usize = 32;
 const MAX_SECOND_LOOKS: usize = MAX_TO_ASK / 4;
@@ -46,7 +48,9 @@ impl Survey {
     }
 
     /// Takes over what a survey of one service has found.
-    fn amend(&mut self, Fleet { services, reports, .. }: Fleet) {
+    fn amend(&mut self, Fleet { services, reports, unconfirmed, .. }: Fleet) {
+        self.fleet.unconfirmed.retain(|id| !services.contains_key(id));
+        self.fleet.unconfirmed.extend(unconfirmed);
         for (id, service) in services {
             for (node, known) in &mut self.fleet.reports {
                 match reports.get(node).and_then(|newer| newer.get(&id)) {
@@ -58,7 +62,25 @@ impl Survey {
         }
     }
 
+    /// To read from, or to send to.
     pub fn service(&self, name: ServiceName) -> Result<&Service> {
+        let service = self.service_to_show(name)?;
+        if self.fleet.unconfirmed.contains(&service.id) {
+            let survivor = service.holders().find(|node| self.fleet.has_replica(*node, service.id));
+            let salvage = survivor.map(|node| {
+                format!(". If {node} has its last copy, `cp`, `export`, `logs` and `reclaim` take `--trust {node}`")
+            });
+            let members = service.placement.members.map(|node| node.to_string()).join(", ");
+            bail!(
+                "can't tell where {name} is: {UNCONFIRMED}. Bring back the control plane, or two of {members}{}",
+                salvage.unwrap_or_default()
+            );
+        }
+        Ok(service)
+    }
+
+    /// It may be [unconfirmed](Fleet::unconfirmed).
+    pub fn service_to_show(&self, name: ServiceName) -> Result<&Service> {
         self.fleet.service_named(name).with_context(|| match &self.control_plane_trouble {
             None => format!("there is no service named {name}: `understudy status` lists them"),
             Some(trouble) => format!(
@@ -109,8 +131,8 @@ impl Cluster {
     async fn survey_once(&self, scope: Scope, without_lease: Duration) -> Result<Survey, Failure> {
         match self.call::<Fleet>(Method::POST, "/v1/fleet", &scope).await {
             Ok(mut fleet) => {
-                self.remember_nodes(&fleet);
-                self.overlay_later_records(&mut fleet).await;
+                self.remember(&fleet);
+                let overlaid = self.overlay_later_records(&mut fleet).await;
                 let concerned: BTreeSet<_> = match scope {
                     Scope::All => fleet.nodes.keys().copied().collect(),
                     _ => fleet.services.values().flat_map(Service::holders).collect(),
@@ -130,6 +152,7 @@ impl Cluster {
                     fleet.reports =
                         answers.into_iter().map(|(node, holdings)| (node, holdings.reports)).collect();
                 }
+                self.check_nodes_word(&mut fleet, overlaid);
                 Ok(Survey { fleet, control_plane_trouble: None })
             }
             Err(trouble) => match self.survey_nodes().await {
@@ -143,8 +166,8 @@ impl Cluster {
     }
 
     /// Puts what the nodes remember in the place of the records that etcd is [behind](crate::ahead) on, so
-    /// that those services can be seen and reached.
-    async fn overlay_later_records(&self, fleet: &mut Fleet) {
+    /// that those services can be seen and reached. Returns those whose placement is so taken.
+    async fn overlay_later_records(&self, fleet: &mut Fleet) -> Vec<ServiceId> {
         let ahead = fleet.ahead.values().flat_map(|ahead| ahead.keys().copied()).collect();
         let answers = self.ask(fleet, ahead, |_| ANSWER_TIMEOUT).await;
         let mut claims = BTreeMap::<_, Vec<_>>::new();
@@ -155,6 +178,7 @@ impl Cluster {
                 .filter(|it| fleet.ahead.get(&it.id).is_some_and(|it| it.contains_key(node)));
             later.for_each(|service| claims.entry(service.id).or_default().push((*node, service)));
         }
+        let mut overlaid = Vec::new();
         for (id, claims) in claims {
             let claims = of_own_nodes(&self.credentials, fleet.services.get(&id), &claims);
             // One node's word must not turn commands away from a service that it has no part in.
@@ -171,11 +195,22 @@ impl Cluster {
             };
             let best = claims.iter().filter(is_credible).max_by_key(|(_, it)| it.placement.generation);
             let Some(&(_, later)) = best else { continue };
+            if fleet.services.get(&id).is_none_or(|known| !known.is_placed_like(later)) {
+                overlaid.push(id);
+            }
             let service = fleet.services.entry(id).or_insert_with(|| later.clone());
             (service.placement, service.intent) = (later.placement.clone(), later.intent);
             service.started |= later.started;
         }
         fleet.reports.extend(answers.into_iter().map(|(node, holdings)| (node, holdings.reports)));
+        overlaid
+    }
+
+    fn check_nodes_word(&self, fleet: &mut Fleet, services: Vec<ServiceId>) {
+        if !services.is_empty() {
+            let last_seen = LastSeen::load(&self.placements_file());
+            services.into_iter().for_each(|id| last_seen.check(fleet, id, &self.trusted));
+        }
     }
 
     /// Whether any of a service's nodes answers that it has a replica.
@@ -192,6 +227,8 @@ impl Cluster {
         let claims = answers.iter().flat_map(|(node, it)| it.services.iter().map(|service| (*node, service)));
         fleet.services = piece_together(&self.credentials, claims);
         fleet.reports.extend(answers.into_iter().map(|(node, holdings)| (node, holdings.reports)));
+        let services = fleet.services.keys().copied().collect();
+        self.check_nodes_word(&mut fleet, services);
         (!fleet.reports.is_empty()).then_some(fleet)
     }
 
@@ -215,7 +252,8 @@ impl Cluster {
         answers
     }
 
-    pub(super) fn remember_nodes(&self, fleet: &Fleet) {
+    pub(super) fn remember(&self, fleet: &Fleet) {
+        LastSeen::update(&self.placements_file(), fleet);
         let roster =
             Fleet { nodes: fleet.nodes.clone(), draining: fleet.draining.clone(), ..Fleet::default() };
         let roster = serde_json::to_vec(&roster).expect("a fleet is plain data");
@@ -223,6 +261,10 @@ impl Cluster {
             // A home that is read-only loses nothing but the fallback.
             let _ = replace_file(&self.roster_file(), &roster);
         }
+    }
+
+    fn placements_file(&self) -> PathBuf {
+        self.home.cache_folder().join("placements.json")
     }
 
     fn roster_file(&self) -> PathBuf {

@@ -1,14 +1,16 @@
 //! A node that says it holds a service which is placed elsewhere gets none of the operator's commands for it.
 
 use std::fs;
+use std::process::{Output, Stdio};
 
 use control::fleet::{Fleet, Service};
 use control::health::State;
+use control::status::NodeStatus;
 use control::store::keys;
 use hosting::folder::{self, Folder};
 use lab::dev::{Layout, Machine};
 use node::{Assignment, NodeAddress};
-use wire::{Role, ServiceId};
+use wire::{NodeId, Role, ServiceId};
 
 use super::doors::credentials_of;
 use super::rights::etcd_as;
@@ -92,25 +94,89 @@ fn a_node_can_not_pose_as_a_service_whose_nodes_are_silent() {
     cluster.refused("status app", "no node that answers holds app");
 }
 
-#[test]
-fn a_node_that_has_left_a_service_can_not_pose_as_it_while_its_nodes_are_silent() {
-    let cluster = TestCluster::with(Layout { nodes: 4, gateways: 1, ..Layout::default() });
-    cluster.ok("run app -- sleep 600");
-    let former = cluster.status("app").backups[0];
-    cluster.ok(&format!("dev fault kill {former}"));
-    cluster.as_operator(async |cluster| cluster.drain(&[former]).await);
-    let is_left = |fleet: &Fleet| fleet.services.values().all(|it| !it.is_held_by(former));
+/// Runs `app`, with a file and a log that say `old`.
+fn with_old_state(nodes: u16) -> TestCluster {
+    let cluster = TestCluster::with(Layout { nodes, gateways: 1, ..Layout::default() });
+    cluster.ok("run app -- sh -c 'echo old | tee /tmp/note; sleep 600'");
+    await_value(|| cluster.ok("logs app"), |logs| logs == "old\n");
+    cluster.await_state("app", State::Protected);
+    cluster
+}
+
+/// Once `app` has left the `former` nodes, kills its own and the control plane, and brings those back.
+fn leave_only(cluster: &TestCluster, former: &[NodeId]) {
+    let is_left =
+        |fleet: &Fleet| fleet.services.values().all(|it| former.iter().all(|node| !it.is_held_by(*node)));
     let fleet = await_value(|| cluster.fleet(), is_left);
     let own = Vec::from_iter(fleet.services.values().flat_map(Service::holders).map(|it| it.to_string()));
     cluster.ok(&format!("dev fault kill etcd control {}", own.join(" ")));
-    cluster.ok(&format!("dev fault restart {former}"));
-    let is_heard = |nodes: &Option<Vec<_>>| nodes.is_some();
-    await_value(|| cluster.lab.nodes().ok(), is_heard);
-    let verdict = match cluster.lab.status_of("app") {
-        Ok(status) if status.members.contains(&former) => Err(format!("commands would go to {former}")),
-        _ => Ok(()),
-    };
-    known_bug::shows("former-nodes-word", verdict);
+    former.iter().for_each(|node| drop(cluster.ok(&format!("dev fault restart {node}"))));
+    let has_replica = |node: &NodeStatus| former.contains(&node.name) && node.memory_used > 0;
+    let heard = || cluster.lab.nodes().unwrap_or_default().into_iter().filter(has_replica).count();
+    await_value(heard, |count| *count == former.len());
+}
+
+/// As if the commands were given on another machine.
+fn forget_placements(cluster: &TestCluster) {
+    fs::remove_file(cluster.lab.home().cache_folder().join("placements.json")).unwrap();
+}
+
+#[track_caller]
+fn assert_nothing_is_read_or_sent(cluster: &TestCluster) {
+    fs::write(cluster.scratch("secret"), "secret").unwrap();
+    // Each waits for the silent.
+    let commands =
+        ["cp app:/tmp/note note", "export app saved", "logs app", "exec app -- true", "cp secret app:/tmp/"];
+    let running = commands.map(|it| cluster.command(it).stderr(Stdio::piped()).spawn().unwrap());
+    assert!(cluster.status("app").reason.unwrap().contains("moved on"));
+    for Output { status, stderr, .. } in running.map(|it| it.wait_with_output().unwrap()) {
+        let said = String::from_utf8_lossy(&stderr);
+        assert!(!status.success() && said.contains("can't tell where app is"), "{said}");
+    }
+}
+
+#[test]
+fn a_node_that_has_left_a_service_can_not_pose_as_it_while_its_nodes_are_silent() {
+    let cluster = with_old_state(4);
+    let former = cluster.status("app").backups[0];
+    cluster.ok(&format!("dev fault kill {former}"));
+    cluster.as_operator(async |cluster| cluster.drain(&[former]).await);
+    leave_only(&cluster, &[former]);
+    assert!(!cluster.status("app").members.contains(&former));
+    assert_nothing_is_read_or_sent(&cluster);
+    cluster.refused(&format!("logs app --trust {former}"), "can't tell where app is");
+
+    // It now looks just like a last survivor.
+    forget_placements(&cluster);
+    assert_nothing_is_read_or_sent(&cluster);
+    cluster.ok(&format!("cp --trust {former} app:/tmp/note note"));
+    assert_eq!(fs::read_to_string(cluster.scratch("note")).unwrap(), "old\n");
+    cluster.ok(&format!("export --trust {former} app saved"));
+    cluster.ok(&format!("logs --trust {former} app"));
+
+    // Nor does an etcd that has no record bear it out.
+    cluster.ok("dev fault wipe etcd control");
+    await_value(|| cluster.command(&format!("undrain {former}")).output().unwrap(), |it| it.status.success());
+    await_value(|| cluster.fleet().unrecorded().count(), |services| *services == 1);
+    assert_nothing_is_read_or_sent(&cluster);
+}
+
+#[test]
+fn two_nodes_that_a_recovery_has_left_behind_can_not_pose_as_the_service() {
+    let cluster = with_old_state(5);
+    let former = cluster.status("app").backups;
+    cluster.ok(&format!("dev fault kill {} {}", former[0], former[1]));
+    cluster.await_state("app", State::Holding);
+    await_value(|| cluster.command("recover app --accept-loss").status().unwrap(), |it| it.success());
+    leave_only(&cluster, &former);
+    assert_nothing_is_read_or_sent(&cluster);
+
+    forget_placements(&cluster);
+    let is_believed = cluster.command("logs app").status().unwrap().success();
+    known_bug::shows(
+        "former-nodes-word",
+        if is_believed { Err("`logs` read theirs".into()) } else { Ok(()) },
+    );
 }
 
 #[test]

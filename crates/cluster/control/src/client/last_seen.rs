@@ -1,0 +1,68 @@
+//! Where each service was when a command on this machine last heard of it from the control plane.
+//!
+//! Nodes that have left a service still have a signed placement for it, and look like its survivors.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use wire::{NodeId, ServiceId, ServiceName};
+
+use crate::fleet::{COPIES, Fleet, Service};
+use crate::home::replace_file;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct LastSeen(BTreeMap<ServiceName, Seen>);
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Seen {
+    id: ServiceId,
+    generation: u64,
+    members: [NodeId; COPIES],
+}
+
+impl LastSeen {
+    pub fn load(file: &Path) -> Self {
+        std::fs::read(file).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()
+    }
+
+    /// `fleet` is as etcd has it.
+    pub fn update(file: &Path, fleet: &Fleet) {
+        let (mut all, mut has_changed) = (Self::load(file), false);
+        for Service { id, name, placement, .. } in fleet.services.values() {
+            let seen = Seen { id: *id, generation: placement.generation, members: placement.members };
+            if !fleet.is_behind_on(*id) && all.0.get(name) != Some(&seen) {
+                all.0.insert(*name, seen);
+                has_changed = true;
+            }
+        }
+        if has_changed {
+            // A home that is read-only loses nothing but this check.
+            let _ = replace_file(file, &serde_json::to_vec(&all).expect("it is plain data"));
+        }
+    }
+
+    /// For a service whose record is the nodes' word. It can't have moved on without most of its members, so unless
+    /// those answer, it is marked as unconfirmed, and shown where it is last known to have been.
+    pub fn check(&self, fleet: &mut Fleet, id: ServiceId, trusted: &[NodeId]) {
+        let Some(service) = fleet.services.get(&id) else { return };
+        let answers = |node: &NodeId| fleet.has_replica(*node, id);
+        let do_most_answer = |members: [NodeId; COPIES]| {
+            BTreeSet::from_iter(members.into_iter().filter(answers)).len() > COPIES / 2
+        };
+        let mut service = service.clone();
+        let placement = &mut service.placement;
+        let later =
+            self.0.get(&service.name).filter(|it| it.id == id && it.generation > placement.generation);
+        // Its nodes may just have missed the last change.
+        if let Some(later) = later.filter(|it| !do_most_answer(it.members)) {
+            (placement.generation, placement.members) = (later.generation, later.members);
+            placement.leaving.clear();
+        }
+        let is_vouched_for = trusted.iter().any(|node| service.is_held_by(*node) && answers(node));
+        if !do_most_answer(service.placement.members) && !is_vouched_for {
+            fleet.unconfirmed.insert(id);
+        }
+        fleet.services.insert(id, service);
+    }
+}
