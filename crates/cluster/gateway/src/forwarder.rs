@@ -10,7 +10,7 @@ use state::Moment;
 use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::refusal::{self, Reason};
 use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Scope, Sought, Source, Stamp};
-use wire::witness::{LISTING_LASTS, Purpose};
+use wire::witness::{LISTING_LASTS, Purpose, Question, Record};
 use wire::{NodeId, Term};
 
 use crate::Service;
@@ -20,7 +20,7 @@ use crate::fence::Fence;
 use crate::gateway::Shared;
 use crate::late::LateAcks;
 use crate::replay::{KEPT_FOR, Replay, Urgency};
-use crate::witness::{Lineage, Witness};
+use crate::witness::{Attestations, Lineage, Witness};
 
 /// With no grant for this long, the primary is asked for one. After as long again, all replicas are.
 const FIRST_ASK: Duration = Duration::from_millis(100);
@@ -55,6 +55,7 @@ pub(crate) struct Forwarder {
     pub service: Service,
     fence: Fence,
     pub witness: Witness,
+    attestations: Attestations,
     hop: Option<Hop>,
     admitted: Admitted,
     held: VecDeque<Held>,
@@ -126,6 +127,7 @@ impl Forwarder {
             service,
             fence: Fence::new(session),
             witness: Witness::default(),
+            attestations: Attestations::default(),
             hop: None,
             admitted: Admitted::default(),
             held: VecDeque::new(),
@@ -255,6 +257,7 @@ impl Forwarder {
             OutboundBody::Announce { .. } if !self.witness.is_complete() && self.wait.is_none() => {
                 self.send(now, shared, from, InboundBody::Ask)
             }
+            OutboundBody::Attestation(challenge, seal) => self.attestations.insert(challenge, seal),
             OutboundBody::Answer
             | OutboundBody::Placed(_)
             | OutboundBody::Announce { .. }
@@ -274,10 +277,11 @@ impl Forwarder {
         if let OutboundBody::Question(question) = message.body {
             shared.is_questioned = true;
             self.witness.consider(question.purpose);
-            if let Some(hop) = self.hop.filter(|_| question.purpose == Purpose::Recover) {
+            if let (Some(hop), Purpose::Recover(challenge)) = (self.hop, question.purpose) {
+                self.send(now, shared, hop.address, InboundBody::Challenge(challenge));
                 self.send(now, shared, hop.address, InboundBody::Ask);
             }
-            self.show_record(now, shared, from, Some(question.number));
+            self.show_record(now, shared, from, Some(question));
             return true;
         }
         let lineage = self.witness.hear(message);
@@ -292,9 +296,12 @@ impl Forwarder {
         is_answered
     }
 
-    fn show_record(&self, now: Moment, shared: &mut Shared, to: SocketAddr, question: Option<u64>) {
+    fn show_record(&self, now: Moment, shared: &mut Shared, to: SocketAddr, question: Option<Question>) {
         let is_listed = shared.listed_at.is_some_and(|at| now < at + LISTING_LASTS);
-        let record = self.witness.record(self.fence.was_open(now), is_listed).into();
+        let attestation = question.and_then(|it| self.attestations.get(it.purpose));
+        let record =
+            Record { attestation, ..self.witness.record(self.fence.was_open(now), is_listed) }.into();
+        let question = question.map(|it| it.number);
         self.send(now, shared, to, InboundBody::Witness { question, record });
     }
 
