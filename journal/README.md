@@ -311,6 +311,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A few dozen wordy replicas could make their node count as dead](bug-reports-too-large.md).
 - [A gateway's stolen key could hold any service](bug-false-witness.md).
 - [A program that forges its kernel's figures gets more memory with each restore](bug-forged-limit-grows.md).
+- [Another machine could take a connection's route by guessing its position](bug-guessed-position.md).
 
 ### Checks that could pass a bug
 

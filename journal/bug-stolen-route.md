@@ -7,6 +7,6 @@
 - **Test.** `a_segment_of_an_earlier_connection_takes_no_route`, in `replica`.
 - **Cost.** A route takes about three times the memory. Speed was not measured.
 - **Tried against it.** A segment with neither SYN nor ACK had no position, and so was near to every connection. Another machine with the client's address could take the route with one, and be sent the service's next bytes. It now takes none: `a_segment_that_acknowledges_nothing_takes_no_route`.
-  Such a machine can still guess a position: to within 8 MB on both sides, which is one chance in 65,000 for each segment.
+  Such a machine could still [guess a position](bug-guessed-position.md).
   A datagram between the same ports had no position either, and took the route in the same way: on a local cluster, a subscriber to Redis then got nothing more. Datagrams now have routes of their own:
   `datagrams_and_a_connection_between_the_same_ports_each_keep_their_route`.

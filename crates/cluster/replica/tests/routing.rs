@@ -226,6 +226,25 @@ fn a_segment_that_acknowledges_nothing_takes_no_route() {
 }
 
 #[test]
+fn a_segment_that_is_only_near_to_a_connection_takes_no_route() {
+    for scope in [Scope::Private, Scope::Unique, Scope::Unknown] {
+        let mut bench = Bench::new(scope);
+        bench.edges.iter_mut().for_each(|edge| edge.knows_connection = true);
+        bench.client_sends(1, ACK, 1, 1);
+        assert_eq!(bench.service_sends(1, 1, b"news", 50), [0, 1]);
+        bench.client_sends(1, ACK, 1, 5);
+        for step in [FAR / 2, FAR, 4 << 20] {
+            bench.client_sends(0, ACK, step, step);
+        }
+        assert_eq!(bench.service_sends(5, 1, b"secret", 50), [0, 1]);
+
+        // The client itself may change gateways.
+        bench.client_sends(0, ACK, 1, 8);
+        assert_eq!(bench.service_sends(11, 1, b"more", 50), [1, 0]);
+    }
+}
+
+#[test]
 fn datagrams_and_a_connection_between_the_same_ports_each_keep_their_route() {
     let mut bench = Bench::new(Scope::Private);
     bench.client_sends(1, ACK, 1, 1);

@@ -82,6 +82,18 @@ impl Position {
         self.service.wrapping_sub(end.0 as u32) <= LARGEST_WINDOW
     }
 
+    /// Whether the client has acknowledged what it had at `earlier`, or more up to `end`.
+    pub fn follows(self, earlier: Self, end: Option<TcpSeqNumber>) -> bool {
+        let in_flight = end.map(|end| (end.0 as u32).wrapping_sub(earlier.service));
+        self.service.wrapping_sub(earlier.service)
+            <= in_flight.filter(|it| *it <= LARGEST_WINDOW).unwrap_or(0)
+    }
+
+    /// The later of two ends of what the service has sent, if they are of one connection. Otherwise the new one.
+    pub fn furthest(old: TcpSeqNumber, new: TcpSeqNumber) -> TcpSeqNumber {
+        if old.0.wrapping_sub(new.0) as u32 <= LARGEST_WINDOW { old } else { new }
+    }
+
     pub fn is_near(self, other: Self) -> bool {
         let is_near =
             |one: u32, other: u32| (one.wrapping_sub(other) as i32).unsigned_abs() <= LARGEST_WINDOW;

@@ -66,6 +66,8 @@ struct Route {
     rival: Option<Carrier>,
     /// Where the service's last packet stood.
     sent: Option<Position>,
+    /// The end of all that it has sent.
+    furthest: Option<TcpSeqNumber>,
     /// A SYN takes no route from a connection that is there, until the service has answered it.
     opener: Option<Opener>,
     /// What the service's last packet acknowledged, if that was a SYN-ACK and its way was no mere guess.
@@ -113,7 +115,17 @@ pub(super) struct Choice {
 impl Route {
     fn carry(&mut self, carrier: Carrier) {
         let before = self.carrier.replace(carrier).filter(|before| !before.is_near(carrier.position));
-        self.rival = before.or(self.rival);
+        self.rival = [before, self.rival].into_iter().flatten().min_by_key(|it| !it.is_near(self.sent));
+    }
+
+    /// Whether a segment would take the connection from a gateway that is well, and doesn't acknowledge what only
+    /// its client can know. To be near takes another machine with that address just 65,000 tries.
+    fn is_guess(&self, via: Via, position: Position) -> bool {
+        let carriers = [self.carrier, self.rival].into_iter().flatten();
+        let others = carriers.filter(|it| it.via.link != via.link && !it.is_lost);
+        others
+            .filter_map(|it| it.position)
+            .any(|it| it.is_near(position) && !position.follows(it, self.furthest))
     }
 
     fn choose(&mut self, now: Moment, headers: &Headers) -> Choice {
@@ -126,6 +138,8 @@ impl Route {
         }
         if position.is_some() {
             self.sent = position;
+            let ends = self.furthest.into_iter().chain(headers.tcp.map(|it| it.end));
+            self.furthest = ends.reduce(Position::furthest);
             self.carrier =
                 [self.carrier, self.rival.take()].into_iter().flatten().find(|it| it.is_near(position));
         }
@@ -269,7 +283,11 @@ impl Routes {
             None => *self.datagrams.entry(flow, || via) = via,
             Some(_) => {
                 let route = self.flows.entry(flow, Route::default);
-                route.carry(Carrier::new(via, Position::of_inbound(headers)));
+                let position = Position::of_inbound(headers);
+                if position.is_some_and(|it| route.is_guess(via, it)) {
+                    return true;
+                }
+                route.carry(Carrier::new(via, position));
                 (route.handshake, route.unanswered) = (None, None);
                 route.opener.iter_mut().for_each(|it| it.is_second = true);
             }
