@@ -193,6 +193,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [Copies out of a service could kill its primary, or fill its node's disk](bug-copies-out.md).
 - [Many base files stalled clients, and rebuilds were given up](bug-many-base-files.md).
 - [A lost base file made a copy out or an export older than it said](bug-copy-out-past-a-lost-base-file.md).
+- [Damaged data that could not be deleted was in the way for good](bug-undeletable-damage.md).
 - [`cp` and `export` had the daemon parse a replica's files](bug-copy-out-reads-damaged-files.md).
 - [Damage to a log's last batch passed for a torn write if the next write was torn too](bug-damage-beside-a-torn-write.md).
 - [Several exports of a holding service could kill its best copy](bug-exports-at-once.md).

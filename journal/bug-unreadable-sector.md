@@ -6,6 +6,5 @@
   and a local power cut leaves base files untrusted, as a new boot id would.
 - **Test.** `store::a_sector_of_the_log_or_the_checkpoint_that_cannot_be_read_is_damage` and `blobs::a_blob_that_cannot_be_read_counts_as_missing_and_can_be_replaced`, in `image`.
 - **The same, elsewhere.** Such an error from opening `pages`, or from listing the folder, was still not damage, so that replica too ended at every start. Now it is.
-  The test is `store::a_file_or_the_folder_that_cannot_be_opened_is_damage`. A folder that can't be listed can't be deleted either. It stays as `store.damaged`, and until an operator
-  repairs the file system, a later store that is damaged on that node is deleted and not kept.
+  The test is `store::a_file_or_the_folder_that_cannot_be_opened_is_damage`. A folder that can't be listed [can't be deleted either](bug-undeletable-damage.md).
 - **Cost.** A read that fails only once costs the replica a copy.

@@ -4,9 +4,9 @@
 //! best that is left, and an operator who accepts the loss can go on from them.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
+use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -17,6 +17,8 @@ use replica::Entry;
 use state::ContentHash;
 use wire::Term;
 
+const RUBBISH: &str = "rubbish-";
+
 fn aside(store: &Path) -> PathBuf {
     store.with_extension("damaged")
 }
@@ -24,7 +26,7 @@ fn aside(store: &Path) -> PathBuf {
 /// If some files are kept already, what was written since was never a whole copy.
 pub fn set_aside(store: &Path, damage: anyhow::Error) -> anyhow::Error {
     let aside = aside(store);
-    let moved = if aside.exists() { fs::remove_dir_all(store) } else { fs::rename(store, &aside) };
+    let moved = if aside.exists() { throw_away(store) } else { fs::rename(store, &aside) };
     match moved.context("can't set damaged data aside") {
         Ok(()) => damage.context(format!("moved the replica's data to {}", aside.display())),
         Err(error) => error,
@@ -34,8 +36,21 @@ pub fn set_aside(store: &Path, damage: anyhow::Error) -> anyhow::Error {
 pub fn discard(store: &Path) {
     let aside = aside(store);
     if aside.exists() {
-        std::thread::spawn(|| fs::remove_dir_all(aside));
+        let _ = throw_away(&aside).inspect_err(|error| tracing::warn!("can't discard damaged data: {error}"));
     }
+}
+
+/// Frees the name at once. A folder that can't be listed can't be deleted, and one that is half deleted is no copy.
+fn throw_away(folder: &Path) -> io::Result<()> {
+    let rubbish = folder.with_extension(format!("{RUBBISH}{:016x}", rand::random::<u64>()));
+    fs::rename(folder, &rubbish)?;
+    // With what an earlier process had no time to delete.
+    let beside = rubbish.parent().and_then(|it| fs::read_dir(it).ok()).into_iter().flatten().flatten();
+    let is_rubbish =
+        |path: &PathBuf| path.extension().is_some_and(|it| it.to_string_lossy().starts_with(RUBBISH));
+    let all = Vec::from_iter(beside.map(|entry| entry.path()).filter(is_rubbish));
+    std::thread::spawn(|| all.into_iter().for_each(|it| drop(fs::remove_dir_all(it))));
+    Ok(())
 }
 
 pub fn entry(store::Entry { index, term, bytes }: store::Entry) -> Entry {
@@ -121,5 +136,27 @@ impl Salvage {
             woken.recv()?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A file in a folder's place can't be listed or deleted as one, not even by root.
+    #[test]
+    fn a_folder_that_cannot_be_deleted_is_in_the_way_of_no_later_store() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = folder.path().join("store");
+        for _ in 0..2 {
+            fs::write(&store, "").unwrap();
+            set_aside(&store, anyhow::anyhow!("it can't be listed"));
+            assert!(!store.exists(), "the next process would fail too");
+        }
+        discard(&store);
+
+        fs::create_dir_all(store.join("log")).unwrap();
+        set_aside(&store, anyhow::anyhow!("its log has a hole"));
+        assert!(aside(&store).join("log").exists(), "what `recover` could use is gone");
     }
 }
