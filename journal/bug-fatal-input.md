@@ -10,10 +10,12 @@
   the process's next step is the fatal one, and to skip it is to undo what a client was told or to end the process. Nor is anyone suspected for a failure over a packet or a timer,
   and a process that was forked after the last commit can't be stopped.
 - **Test.** `open_bugs::an_input_that_fails_the_sandbox_everywhere_holds_up_no_other_client`, and for what is open, `..._of_the_same_process`. Both end a host process: no test has the kernel itself fail.
-- **Cost.** Two stores for each call. A stopped process stays so until the operator acts, with any lock that it holds, and its clients wait while `status` says `protected`. Only `logs` tells why.
+- **Cost.** Two stores for each call. A stopped process stays so until the operator acts, with any lock that it holds, and its clients wait.
 - **Tried in vain.** Before that, a replica whose sandbox had failed twice took its clients one at a time, and committed whose turn it was before it delivered that client's packets. Its successor so knew whom to suspect,
   and after two such failures kept that client waiting. In two traced runs of three it named the client within 2 s, and in none of nine did the service go on: it still failed 2 ms after each promotion, with that client's packets held back.
   In one of them the client had its ACK, so the input was committed, and we take that for the cause in all. It was taken out again.
   To have a chance, no primary could cut between an input and the program's having dealt with it, from the first failure on. A busy server has no such moments.
 - **Later.** A failure was at first remembered for 40 s. Two passing faults half a minute apart would so have stopped a worker for good that ran well in between (`suspect::tests`, in `replica-process`).
-  By reading, a server's only worker is still stopped if its parent holds the listener too, or if that is a unix socket. Nobody is served then, as before, but `status` no longer says so.
+- **Later.** A server's only worker is stopped too, if its parent holds the listener or that is a unix socket. Nobody was served then, and `status` said only `protected`. Review found it.
+  Nothing tells such a parent from a worker that is busy. So `status` now names a stopped process, through failovers, until it is continued or killed. The state stays `protected`, which counts copies.
+  That took a record of a new kind, 59, and a field in reports. Test: `open_bugs::status_names_a_servers_only_worker_*`.

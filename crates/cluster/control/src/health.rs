@@ -200,6 +200,10 @@ impl<'a> Health<'a> {
         self.primarys_report().map_or(&[], |(_, report)| &report.foreign_files)
     }
 
+    pub fn stopped_process(&self) -> Option<i32> {
+        self.primarys_report()?.1.stopped_process
+    }
+
     pub fn is_warming_up(&self) -> bool {
         self.primarys_report().is_some_and(|(_, primary)| primary.warming_up)
     }

@@ -133,6 +133,9 @@ impl ServiceStatus {
                 "its program has yet to be started: if that was interrupted, `understudy rm {name}`"
             )];
         }
+        reasons.extend(health.stopped_process().map(|process| {
+            format!("process {process} is stopped, since it makes the sandbox fail, and its clients wait: see its log")
+        }));
         reasons.extend(service.no_room.iter().map(|why| format!("no room for another replica ({why})")));
         if racks < COPIES {
             reasons.push(format!("in only {racks} of {COPIES} racks"));

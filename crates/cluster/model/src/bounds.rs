@@ -111,6 +111,7 @@ impl Bounded for Report {
             term: _,
             primary: _,
             presses_machine: _,
+            stopped_process: _,
             warming_up: _,
             handed_over: _,
             recovering: _,

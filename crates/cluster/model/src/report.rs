@@ -48,6 +48,9 @@ pub struct Report {
     /// On a primary: the last few system files that the program took from other machines than its first.
     #[serde(default)]
     pub foreign_files: Vec<String>,
+    /// On a primary: a process that is stopped because the sandbox fails whenever it runs.
+    #[serde(default)]
+    pub stopped_process: Option<i32>,
     /// On a primary: whether the program has been busy ever since it was started, and so may not listen yet.
     pub warming_up: bool,
     /// On a primary: whether it came by a handover, and not by a failover.

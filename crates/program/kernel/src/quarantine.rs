@@ -29,12 +29,20 @@ impl Kernel {
             return;
         }
         self.stop_process(pid, Signal::SIGSTOP);
+        self.tasks.quarantined.insert(pid, ());
         let number = pid.0;
         let text = format!(
             "understudy: stopped process {number}, since the sandbox fails whenever it runs. Its clients wait. \
              With `understudy exec`, `kill -KILL {number}` ends it, and `kill -CONT {number}` tries again\n"
         );
         host.write_console(Stream::Error, text.as_bytes());
+    }
+
+    /// The first process that is still stopped so.
+    pub fn quarantined(&self) -> Option<i32> {
+        let is_stopped =
+            |pid: &&Pid| self.tasks.processes.get(pid).is_some_and(|it| it.life == Life::Stopped);
+        self.tasks.quarantined.iter().map(|(pid, ())| pid).find(is_stopped).map(|pid| pid.0)
     }
 
     fn files_of(&self, tid: Tid) -> impl Iterator<Item = FileId> + '_ {

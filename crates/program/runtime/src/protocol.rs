@@ -129,6 +129,7 @@ pub enum Message<'a> {
 
     // For people.
     Unsupported(Vec<String>),
+    Quarantined(Option<i32>),
     Log {
         is_trace: bool,
         text: &'a str,

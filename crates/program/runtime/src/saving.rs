@@ -20,6 +20,7 @@ const LARGEST_SAMPLE: u64 = 16 << 20;
 pub(crate) struct Outbox {
     pub has_told_exit: bool,
     unsupported_calls: usize,
+    quarantined: Option<i32>,
     /// Where a scrub is to start, and its budget.
     pub sample: Option<(RecordKey, u64)>,
 }
@@ -59,6 +60,10 @@ impl World {
         let unsupported = kernel.unsupported_calls();
         if std::mem::replace(&mut outbox.unsupported_calls, unsupported.len()) != unsupported.len() {
             link::tell(&Message::Unsupported(unsupported));
+        }
+        let quarantined = kernel.quarantined();
+        if std::mem::replace(&mut outbox.quarantined, quarantined) != quarantined {
+            link::tell(&Message::Quarantined(quarantined));
         }
         let exit = kernel.exit_status().filter(|_| !outbox.has_told_exit);
         outbox.has_told_exit |= exit.is_some();

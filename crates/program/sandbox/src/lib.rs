@@ -107,6 +107,7 @@ pub struct Sandbox {
     last_released: Mark,
     exit_status: Option<ExitStatus>,
     unsupported: Vec<String>,
+    quarantined: Option<i32>,
     warnings: u32,
     page_ins: u64,
     scrub: scrub::Scrub,
@@ -204,6 +205,11 @@ impl Sandbox {
     /// The names of the calls that the program has tried and that we lack.
     pub fn unsupported_calls(&self) -> Vec<String> {
         self.unsupported.clone()
+    }
+
+    /// A process that [`quarantine`](Self::quarantine) has stopped, as of the last cut.
+    pub fn quarantined(&self) -> Option<i32> {
+        self.quarantined
     }
 
     /// What the program's wall clock reads.

@@ -240,6 +240,7 @@ impl Sandbox {
             last_released: Default::default(),
             exit_status: None,
             unsupported: Vec::new(),
+            quarantined: None,
             warnings: 0,
             page_ins: 0,
             scrub: Default::default(),

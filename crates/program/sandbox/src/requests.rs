@@ -210,6 +210,7 @@ impl Sandbox {
                     .map(|call| printable(call, MOST_LETTERS_OF_A_CALL))
                     .collect();
             }
+            Message::Quarantined(process) => self.quarantined = process,
             Message::Log { is_trace: true, text } => {
                 tracing::trace!(target: "calls", "{}", printable(text, MAX_TEXT))
             }

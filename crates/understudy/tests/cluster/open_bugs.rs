@@ -216,14 +216,37 @@ fn an_input_that_fails_the_sandbox_everywhere_holds_up_no_other_client_of_the_sa
     known_bug::may_show("fatal-input", verdict);
 }
 
-/// Whether another client is served in time after the third failure, and stays so.
-fn verdict_beside_a_fatal_input(cluster: &TestCluster) -> Result<(), String> {
+#[test]
+fn status_names_a_servers_only_worker_for_as_long_as_it_is_stopped() {
+    let cluster = three_nodes();
+    prepare(&cluster, "cc -w -o reckless $PROGRAMS/reckless.c");
+    cluster.ok("run reckless --copy reckless:/reckless -- /reckless worker");
+    let _clients = send_a_fatal_input(&cluster);
+    let stopped = || {
+        let reason = cluster.status("reckless").reason?;
+        Some(reason.split_once("process ")?.1.split_once(" is stopped")?.0.to_owned())
+    };
+    let worker = await_value(stopped, Option::is_some).unwrap();
+    kill_the_primary(&cluster, "reckless");
+    cluster.ok("exec reckless -- true");
+    await_value(stopped, |it| it.as_ref() == Some(&worker));
+    cluster.ok(&format!("exec reckless -- sh -c 'kill -KILL {worker}'"));
+    await_value(stopped, Option::is_none);
+}
+
+/// Returns the client that sent it and another, after the third failure.
+fn send_a_fatal_input(cluster: &TestCluster) -> [TcpStream; 2] {
     let [mut culprit, mut other] = [(); 2].map(|()| cluster.connect("reckless", 7000));
     [&mut culprit, &mut other].into_iter().for_each(|it| assert_eq!(exchange(it, b'!').unwrap(), b'!'));
     let before = cluster.await_state("reckless", State::Protected).term;
     culprit.write_all(b"f").unwrap();
     await_value(|| cluster.status("reckless").term, |term| term.0 >= before.0 + 3);
+    [culprit, other]
+}
 
+/// Whether another client is served in time after the third failure, and stays so.
+fn verdict_beside_a_fatal_input(cluster: &TestCluster) -> Result<(), String> {
+    let [_culprit, mut other] = send_a_fatal_input(cluster);
     other.set_read_timeout(Some(PROMISED_STALL)).unwrap();
     let (began, mut longest) = (Instant::now(), Duration::ZERO);
     while began.elapsed() < 3 * PROMISED_STALL {

@@ -82,6 +82,7 @@ impl Daemon {
             },
             unsupported_calls: program.map_or_else(Vec::new, |program| program.unsupported_calls()),
             foreign_files: program.map_or_else(Vec::new, |program| program.foreign_files()),
+            stopped_process: program.and_then(|program| program.stopped_process()),
             warming_up: program.is_some_and(|program| program.is_warming_up),
             handed_over: status.handed_over,
             disk_warnings: program.map_or(0, |program| program.committed.disk.warnings),

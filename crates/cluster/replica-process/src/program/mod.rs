@@ -187,6 +187,10 @@ impl Program {
         }
     }
 
+    pub fn stopped_process(&self) -> Option<i32> {
+        if let Run::Sandbox(sandbox) = &self.run { sandbox.quarantined() } else { None }
+    }
+
     pub fn time_of_day(&self) -> Option<Duration> {
         if let Run::Sandbox(sandbox) = &self.run { Some(sandbox.time_of_day()) } else { None }
     }

@@ -226,6 +226,7 @@ impl Kernel {
             return;
         }
         self.tasks.processes[pid].life = Life::Running;
+        self.tasks.quarantined.remove(&pid);
         for tid in self.tasks.threads_of(pid).collect::<Vec<_>>() {
             self.nudge(tid);
         }

@@ -145,6 +145,8 @@ state::saved! {
         pub system: Single<System, 15>,
         /// What the program has asked for and can't have, for its operator to read.
         unsupported: Single<BTreeSet<String>, 16>,
+        /// Those that are stopped because the sandbox fails whenever they run.
+        pub quarantined: Table<Pid, (), 59>,
     }
     derived {
         /// The sum of `run_time` for each process that has threads.
