@@ -121,7 +121,7 @@ impl Fleet {
         );
         let reach = |cpu: &CpuFeatures| self.nodes.values().filter(|node| node.can_show(cpu)).count();
         let with_layout = |cpu: CpuFeatures| {
-            let needs_one = cpu.parts().1.is_none() && cpu.names().any(is_avx512);
+            let needs_one = cpu.lacks_layout();
             let choices = layouts.iter().filter(|_| needs_one).map(|&it| cpu.names().chain([it]).collect());
             choices.max_by_key(reach).unwrap_or(cpu)
         };
@@ -279,6 +279,10 @@ impl CpuFeatures {
             Some((instructions, last)) if last.starts_with(ZMM_LAYOUT) => (instructions, Some(last)),
             _ => (&self.0, None),
         }
+    }
+
+    pub(crate) fn lacks_layout(&self) -> bool {
+        self.parts().1.is_none() && self.names().any(is_avx512)
     }
 
     fn includes(&self, needed: &str) -> bool {

@@ -21,6 +21,8 @@ const MXCSR_MASK: usize = 28;
 const DESCRIPTION: usize = 464;
 const OPENING_MAGIC: u32 = 0x4650_5853;
 const CLOSING_MAGIC: u32 = 0x4650_5845;
+/// A word of the description that Linux leaves at zero, and what marks a frame there as in the adopted layout.
+const ADOPTED: (usize, u32) = (DESCRIPTION + 44, 0x4c41_5932);
 /// The header's first word: which components hold something other than their initial values.
 const IN_USE: usize = 512;
 const HEADER_END: usize = IN_USE + 64;
@@ -37,6 +39,14 @@ const COMPONENTS: [(u32, Range<usize>); 5] =
 /// Where a machine keeps each of `COMPONENTS`, if it has it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct XsaveLayout([Option<usize>; COMPONENTS.len()]);
+
+/// Where a program's signal frames have the registers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FrameLayouts {
+    pub first: XsaveLayout,
+    /// It has replaced the first for new frames. They are marked, since old ones may still be on stacks.
+    pub adopted: Option<XsaveLayout>,
+}
 
 /// The registers in this machine's own layout, as `xsave` writes them.
 #[derive(Clone)]
@@ -126,22 +136,27 @@ impl Fpu {
     pub const SIZE_IN_SIGNAL_FRAME: usize = FPU_SIZE + 4;
 
     /// As Linux shows it to a signal handler, between the two magic numbers that mark an XSAVE area.
-    pub fn to_signal_frame(&self, layout: XsaveLayout) -> Vec<u8> {
+    pub fn to_signal_frame(&self, layouts: FrameLayouts) -> Vec<u8> {
+        let layout = layouts.adopted.unwrap_or(layouts.first);
         let components = COMPONENTS.iter().fold(ALWAYS_IN_USE as u32, |all, (bit, _)| all | 1 << bit);
         let description = [OPENING_MAGIC, Self::SIZE_IN_SIGNAL_FRAME as u32, components, 0, FPU_SIZE as u32];
         let mut frame = [&[0; FPU_SIZE], CLOSING_MAGIC.as_bytes()].concat();
         frame[..HEADER_END].copy_from_slice(&self.0[..HEADER_END]);
         layout.components().for_each(|(_, place, to)| frame[to].copy_from_slice(&self.0[place]));
         frame[DESCRIPTION..][..size_of_val(&description)].copy_from_slice(description.as_bytes());
+        if layouts.adopted.is_some() {
+            frame[ADOPTED.0..][..4].copy_from_slice(ADOPTED.1.as_bytes());
+        }
         frame
     }
 
     /// Takes any bytes. Without the magic numbers, only the x87 and SSE registers count.
-    pub fn from_signal_frame(frame: &[u8], layout: XsaveLayout) -> Self {
+    pub fn from_signal_frame(frame: &[u8], layouts: FrameLayouts) -> Self {
         let holds = |offset: usize, magic: u32| frame.get(offset..offset + 4) == Some(magic.as_bytes());
         let mut fpu = Self::default();
         fpu.put(0, &frame[..frame.len().min(X87_AND_SSE.end)]);
         if holds(DESCRIPTION, OPENING_MAGIC) && holds(FPU_SIZE, CLOSING_MAGIC) {
+            let layout = layouts.adopted.filter(|_| holds(ADOPTED.0, ADOPTED.1)).unwrap_or(layouts.first);
             fpu.put(IN_USE, &frame[IN_USE..HEADER_END]);
             layout.components().for_each(|(_, place, from)| fpu.put(place.start, &frame[from]));
         }
@@ -191,4 +206,22 @@ pub(crate) fn describe_with_room_to_move(subleaf: u32, mut answer: [u32; 4]) -> 
         answer = [place.len() as u32, place.start as u32, 0, 0];
     }
     answer
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_from_before_a_layout_was_adopted_gives_back_its_registers() {
+        let amd = XsaveLayout([576, 832, 896, 1408, 2432].map(Some));
+        let before = FrameLayouts { first: XsaveLayout::standard(), adopted: None };
+        let after = FrameLayouts { adopted: Some(amd), ..before };
+        let mut fpu = Fpu::default();
+        COMPONENTS.into_iter().for_each(|(bit, place)| fpu.0[place].fill(bit as u8));
+        assert_eq!(fpu.to_signal_frame(after)[1408], 7);
+        assert!(
+            [before, after].iter().all(|it| Fpu::from_signal_frame(&fpu.to_signal_frame(*it), after) == fpu)
+        );
+    }
 }

@@ -44,7 +44,7 @@ pub use cpu::CpuFeatures;
 pub use error::{Error, Result};
 pub use events::{Deadline, GLANCE, MAX_GLANCES, Woken};
 pub use fault_log::{FAULTS_IN_A_TICK, FaultLog};
-pub use fpu::{FPU_SIZE, Fpu, XsaveArea, XsaveLayout};
+pub use fpu::{FPU_SIZE, Fpu, FrameLayouts, XsaveArea, XsaveLayout};
 pub use frame::{CODE_SEGMENT, Context, Fault, Information, STACK_SEGMENT, Stop, may_have_lost_pages};
 pub use heap::release_free_memory;
 pub use loader::{EntryPoints, executable_base};

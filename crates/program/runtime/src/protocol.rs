@@ -6,7 +6,7 @@ use std::time::Duration;
 use abi::Signal;
 use kernel::fs::{Blob, DiskUse};
 use kernel::{Backing, ExitStatus, Launch, LaunchError, Machine, Mapping, SpaceId, Stream};
-use platform::{CarrierId, ProcessId, XsaveLayout};
+use platform::{CarrierId, FrameLayouts, ProcessId, XsaveLayout};
 use serde::{Deserialize, Serialize};
 use state::{Moment, ObjectId, RecordKey};
 
@@ -176,7 +176,7 @@ pub struct Boot {
     /// The most that the supervisor lets the pages take beyond the memory limit.
     pub forgiven_pages: u64,
     pub xsave: XsaveLayout,
-    pub signal_frames: XsaveLayout,
+    pub signal_frames: FrameLayouts,
     pub most_processes: usize,
     pub patches_calls: bool,
     /// A deliberate bug, in test builds.

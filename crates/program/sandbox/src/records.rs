@@ -2,7 +2,7 @@
 //! limits and its machine's settings.
 
 use platform::layout::MAX_CPUS;
-use platform::{CpuFeatures, XsaveLayout};
+use platform::{CpuFeatures, FrameLayouts, XsaveLayout};
 use serde::{Deserialize, Serialize};
 use state::{ContentHash, RecordSource, Saved, Single, Table};
 
@@ -22,8 +22,9 @@ state::saved! {
     pub(crate) struct Records {
         pub processor: Single<Processor, 128>,
         pub clock: Single<Reading, 129>,
-        /// Each of these has at most one row, since an image may lack it.
+        /// Row 0 is from the launch. An image that had none has adopted row 1.
         signal_frames: Table<u8, XsaveLayout, 130>,
+        /// Each of these has at most one row, since an image may lack it.
         highest_disk_limit: Table<u8, u64, 131>,
         /// The bytes of pages that counted against the memory limit at the last cut.
         counted_pages: Table<u8, u64, 132>,
@@ -62,12 +63,17 @@ impl Records {
         if promised != promised.as_seen_here() {
             records.processor.features = promised.as_seen_here();
         }
+        if records.signal_frames.is_empty() {
+            records.signal_frames.insert(1, XsaveLayout::of_machine().for_signal_frames());
+        }
         Ok(records)
     }
 
-    /// It is the same for life, since a frame may be on a stack when the program moves.
-    pub fn signal_frames(&self) -> XsaveLayout {
-        self.signal_frames.get(&0).map_or_else(XsaveLayout::standard, |layout| layout.for_signal_frames())
+    /// They are the same for life, since a frame may be on a stack when the program moves.
+    pub fn signal_frames(&self) -> FrameLayouts {
+        let [first, adopted] =
+            [0, 1].map(|row| self.signal_frames.get(&row).map(|it| it.for_signal_frames()));
+        FrameLayouts { first: first.unwrap_or_else(XsaveLayout::standard), adopted }
     }
 
     /// Notes a disk limit, and gives the highest that the program has had. What its files take says nothing of

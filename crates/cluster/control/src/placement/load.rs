@@ -135,7 +135,7 @@ impl<'a> Load<'a> {
             Some(Obstacle::Memory)
         } else if self.node.disk.is_some_and(|room| self.disk.saturating_add(need.demand.disk) > room) {
             Some(Obstacle::Disk)
-        } else if !self.node.has_all(need.cpu) {
+        } else if !self.node.has_all(need.cpu) || need.zmm_layout.is_some_and(|it| !self.node.has(it)) {
             Some(Obstacle::LesserCpu)
         } else if !self.node.can_show(need.cpu) {
             Some(Obstacle::RicherCpu)

@@ -88,6 +88,8 @@ struct Need<'a> {
     service: ServiceId,
     demand: Demand,
     cpu: &'a CpuFeatures,
+    /// Where it must save the AVX-512 registers, if `cpu` doesn't say.
+    zmm_layout: Option<&'a str>,
     state_version: StateVersion,
     /// The members that it joins.
     beside: &'a [NodeId],
@@ -122,7 +124,8 @@ impl<'a> Planner<'a> {
     ) -> Result<Placement, Refusal> {
         let demand = Demand::for_use(reserve, 0, 0);
         let state_version = self.fleet.state_version();
-        let need = Need { service, demand, cpu, state_version, beside: &[], instead_of: None };
+        let need =
+            Need { service, demand, cpu, zmm_layout: None, state_version, beside: &[], instead_of: None };
         let no_room = || Refusal::NoRoom(ByteSize(demand.memory), self.obstacles(need));
         let primary = self
             .candidates(need)
@@ -232,11 +235,18 @@ impl<'a> Planner<'a> {
         Obstacles { nodes: self.loads.len(), counts, scarce_features }
     }
 
-    fn need<'n>(&self, service: &'n Service, beside: &'n [NodeId], instead_of: NodeId) -> Need<'n> {
+    fn need<'n>(&self, service: &'n Service, beside: &'n [NodeId], instead_of: NodeId) -> Need<'n>
+    where
+        'a: 'n,
+    {
+        // A service of the first release has no layout among its features, and keeps to that of its nodes.
+        let layout_of = |node: &NodeId| self.fleet.nodes.get(node)?.zmm_layout.as_deref();
+        let shared = beside.iter().map(layout_of).reduce(|one, other| one.filter(|_| one == other));
         Need {
             service: service.id,
             demand: Demand::of(service, &self.fleet.health(service)),
             cpu: &service.cpu,
+            zmm_layout: shared.flatten().filter(|_| service.cpu.lacks_layout()),
             state_version: service.placement.state_version,
             beside,
             instead_of: Some(instead_of),

@@ -480,6 +480,22 @@ fn a_service_with_avx512_never_moves_to_a_processor_that_saves_its_registers_els
 }
 
 #[test]
+fn a_service_of_the_first_release_keeps_to_the_layout_of_its_nodes() {
+    let mut world = World::new(8, 8);
+    world.cpu = ["avx512f", "sse2"].into_iter().collect();
+    world.fleet.nodes.values_mut().for_each(|record| record.cpu = world.cpu.clone());
+    world.run(1, GIB).unwrap();
+    let members = world.members();
+    for (id, record) in &mut world.fleet.nodes {
+        record.zmm_layout = Some(if members.contains(id) { "zmm16_at_1664" } else { "zmm16_at_1408" }.into());
+    }
+    assert!(Planner::new(&world.fleet).check_drain(&members[..1]).is_err());
+    let spare = world.fleet.nodes.iter_mut().find(|(id, _)| !members.contains(id)).unwrap().1;
+    spare.zmm_layout = Some("zmm16_at_1664".into());
+    assert!(Planner::new(&world.fleet).check_drain(&members[..1]).is_ok());
+}
+
+#[test]
 fn a_service_from_before_nodes_told_their_layout_stays_on_one_that_cannot_hide_features() {
     let mut record = World::new(1, 1).fleet.nodes.into_values().next().unwrap();
     let cpu: CpuFeatures = ["avx512f", "sse2"].into_iter().collect();

@@ -12,7 +12,7 @@ use std::time::Duration;
 use abi::{Errno, GuestAddr};
 use kernel::fs::{Base, BaseEntry, Blob};
 use kernel::{Backing, Machine, Stream, Tid};
-use platform::{LABELS, XsaveArea, XsaveLayout};
+use platform::{FrameLayouts, LABELS, XsaveArea, XsaveLayout};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::de::DeserializeOwned;
 use state::{ContentHash, Moment, ObjectId};
@@ -44,7 +44,7 @@ pub(crate) struct Host {
 
     pub floats: Floats,
     xsave: XsaveLayout,
-    signal_frames: XsaveLayout,
+    signal_frames: FrameLayouts,
     /// The vector registers of the threads that have run, and which of those are newer than `floats`.
     areas: FxHashMap<Tid, Box<XsaveArea>>,
     newer_areas: FxHashSet<Tid>,
