@@ -5,8 +5,11 @@
 - **Cause.** The log takes nothing after an entry until that entry's base files are durable. It stops waiting when the entry is replaced. But a replica must save its vote before it may say where
   its log differs, and an image is installed only once earlier syncs are done. Both were queued behind the wait. And its log in memory was the longest, so it voted for nobody.
 - **Fix.** A replica whose log has waited 3 s for a base file ends. The next process starts from the disk, which never got that entry, and has acknowledged no such entry as saved.
-  With `--durability memory` it ends only while it follows a primary, since its memory may otherwise be the only copy of an answer. Without a primary such a service waits for the file, or for its third node.
+  With `--durability memory` it ends only while it follows a primary, since its memory may otherwise be the only copy of an answer.
 - **Test.** `base_files::a_base_file_that_is_lost_before_its_epoch_is_committed_does_not_hold_two_replicas`, and `base_files::a_replica_whose_log_waits_for_a_base_file_that_no_node_has_comes_back`.
-- **Open.** That wait in `memory` mode. `base_files::nor_does_it_hold_two_replicas_in_memory_mode` shows it.
+- **Later.** That wait in `memory` mode. A base file that no other node has can only have come from this machine's system folders, since an operator's files go to all nodes first.
+  So a replica that has waited those 3 s and may not end takes it from there again, and checks its hash (`sandbox/src/base/sources.rs`). It remembers the last 4,096 paths for that.
+  Test: `base_files::nor_does_it_hold_two_replicas_in_memory_mode`.
+- **Open.** If the machine's own file has changed in those seconds too, the bytes are nowhere, and the service waits for its third node. `base_files::nor_does_it_hold_them_if_*` shows it.
 - **Cost.** A replica is restarted in vain if the file was on its way, but took longer.
 - **Not tried.** Writing a vote ahead of the waiting entries. Syncs would then end out of order, which the replica and its marker rely on not happening, and the longer log would still hold two replicas.

@@ -230,11 +230,16 @@ impl Disk {
         Ok(())
     }
 
+    /// Whether the log needs a base file that no other node has given.
+    pub fn has_waited_in_vain(&self, now: Instant) -> bool {
+        self.awaits_blob_since.is_some_and(|since| now >= since + LONGEST_WAIT_FOR_BLOB)
+    }
+
     /// An entry whose base file no node has would block the log for good, and with it the vote that the replica must
     /// save before that entry can be replaced. The next process starts from what the disk has, which is before it.
     fn check_wait_for_blob(&mut self, now: Instant, service: &Service, replica: &TimedReplica) -> Result<()> {
         self.awaits_blob_since = self.awaits_blob_since.or(Some(now)).filter(|_| self.store.awaits_blob());
-        if self.awaits_blob_since.is_some_and(|since| now >= since + LONGEST_WAIT_FOR_BLOB) {
+        if self.has_waited_in_vain(now) {
             let status = replica.status();
             let is_led = status.primary.is_some() && status.role != Role::Primary;
             let may_be_needed = service.assignment.spec.durability == Durability::Memory && !is_led;

@@ -221,6 +221,9 @@ impl Process {
         self.hear_peers(now)?;
         if self.disk.base_files.review(now, self.service.image()) {
             self.peers.seek_blobs(self.disk.base_files.lost(), &self.service.assignment.placement);
+            if self.disk.has_waited_in_vain(now) {
+                self.service.take_again(self.disk.base_files.lost());
+            }
         }
         self.disk.tell_progress(now, &self.service, &mut self.replica, &mut self.trace)?;
         self.act()?;

@@ -236,6 +236,10 @@ impl Sandbox {
         self.base.take_system_files()
     }
 
+    pub fn sources(&mut self) -> &mut base::Sources {
+        &mut self.base.sources
+    }
+
     /// Lines for the operator about the files that the program can't see.
     pub fn take_remarks(&mut self) -> Vec<String> {
         self.base.take_remarks()

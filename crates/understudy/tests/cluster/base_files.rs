@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use control::health::State;
-use lab::dev::{Action, DiskFault, Layout, Machine, Target};
+use lab::dev::{Action, DiskFault, Layout, Machine, Oddity, Target};
 use rand::RngCore;
 use rustix::process::{Signal, kill_process};
 
@@ -20,6 +20,8 @@ const TABLE_BYTES: usize = 3 << 20;
 struct Scene {
     log: Log,
     table: Vec<u8>,
+    /// A request that opens a system file for the first time, and its answer.
+    first_read: (String, &'static str),
     cluster: TestCluster,
 }
 
@@ -29,11 +31,15 @@ impl Scene {
     }
 
     fn with(options: &str) -> Self {
-        let (cluster, mut table) =
-            (TestCluster::with(Layout { nodes: 3, ..Layout::default() }), vec![0; TABLE_BYTES]);
+        Self::on(Layout { nodes: 3, ..Layout::default() }, options)
+    }
+
+    fn on(layout: Layout, options: &str) -> Self {
+        let (cluster, mut table) = (TestCluster::with(layout), vec![0; TABLE_BYTES]);
         seeded_random().fill_bytes(&mut table);
         fs::write(cluster.scratch("table"), &table).unwrap();
-        Self { log: Log::start(&cluster, &format!("--copy table:/table {options}")), table, cluster }
+        let log = Log::start(&cluster, &format!("--copy table:/table {options}"));
+        Self { log, table, first_read: ("read_some_file".into(), "True"), cluster }
     }
 
     /// The primary's machine, then the backups'.
@@ -84,14 +90,14 @@ impl Scene {
         let folders = self.links(primary).map(|link| link.parent().unwrap().to_owned());
         let names =
             || BTreeSet::from_iter(fs::read_dir(&folders[1]).unwrap().map(|it| it.unwrap().file_name()));
-        let Self { log, cluster, .. } = self;
+        let Self { log, cluster, first_read: (request, answer), .. } = self;
         // Its log gets no further than this answer, for now.
         cluster.lab.set_disk_fault(primary, Some(DiskFault::Full)).unwrap();
         assert_eq!(log.ask("append_plain 0"), "True");
         let before = names();
         cluster.lab.fault(Action::Pause, &[one.into(), other.into()]).unwrap();
         std::thread::scope(|scope| {
-            scope.spawn(|| assert_eq!(log.ask("read_some_file"), "True"));
+            scope.spawn(|| assert_eq!(log.ask(request), *answer));
             let new = await_value(|| &names() - &before, |new| !new.is_empty());
             // If the program has not read it by then, no epoch names it, and less is tested.
             std::thread::sleep(Duration::from_millis(500));
@@ -177,17 +183,37 @@ fn a_base_file_that_is_lost_before_its_epoch_is_committed_does_not_hold_two_repl
     });
 }
 
-#[test]
-fn nor_does_it_hold_two_replicas_in_memory_mode() {
-    Scene::with("--durability memory").strand_primary(|cluster, [_, one, other]| {
+/// Whether a stranded primary and one backup serve within 8 s.
+fn verdict_in_memory_mode(mut scene: Scene, meanwhile: impl FnOnce()) -> Result<(), String> {
+    let mut state = State::Holding;
+    scene.strand_primary(|cluster, [_, one, other]| {
+        meanwhile();
         cluster.lab.fault(Action::Resume, &[one.into()]).unwrap();
         let end = Instant::now() + Duration::from_secs(8);
         let look = || cluster.status("log").state;
-        let state = await_value(look, |state| *state == State::Degraded || Instant::now() > end);
-        let verdict = if state == State::Degraded { Ok(()) } else { Err(format!("{state:?} after 8 s")) };
+        state = await_value(look, |state| *state == State::Degraded || Instant::now() > end);
         cluster.lab.fault(Action::Resume, &[other.into()]).unwrap();
-        known_bug::may_show("log-waits-for-a-lost-base-file", verdict);
     });
+    if state == State::Degraded { Ok(()) } else { Err(format!("{state:?} after 8 s")) }
+}
+
+#[test]
+fn nor_does_it_hold_two_replicas_in_memory_mode() {
+    assert_eq!(verdict_in_memory_mode(Scene::with("--durability memory"), || {}), Ok(()));
+}
+
+#[test]
+fn nor_does_it_hold_them_if_the_machine_has_lost_that_file_too() {
+    const FILE: &str = "/usr/share/base-files/motd";
+    let stand_ins = tempfile::tempdir().unwrap();
+    let stand_in = stand_ins.path().join("motd");
+    fs::write(&stand_in, "as it was").unwrap();
+    let oddity = || Oddity { replaced_files: vec![(stand_in.clone(), FILE.into())], ..Oddity::default() };
+    let oddities = (1..=3).map(|number| (Machine::Node(number), oddity())).collect();
+    let scene = Scene::on(Layout { nodes: 3, oddities, ..Layout::default() }, "--durability memory");
+    let scene = Scene { first_read: (format!("read_byte {FILE} 0"), "97"), ..scene };
+    let verdict = verdict_in_memory_mode(scene, || fs::write(&stand_in, "after an upgrade").unwrap());
+    known_bug::may_show("log-waits-for-a-lost-base-file", verdict);
 }
 
 /// After two elections, a replica has to vote and answer before it is sent what replaces its entries.

@@ -8,15 +8,16 @@ mod questions;
 mod suspect;
 mod whole_log;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use image::{BlobStore, Image, Region};
 use model::{Assignment, Placement, ProgramState};
 use replica::Start;
-use sandbox::base::LargeFile;
+use sandbox::base::{LargeFile, Sources};
 use sandbox::{NotStarted, Setup};
+use state::ContentHash;
 use wire::{NodeId, Term};
 
 use self::exports::CommitRequest;
@@ -51,6 +52,8 @@ pub(crate) struct Service {
     lacks_files: bool,
     pub missing_files: MissingFiles,
     blobs: BlobStore,
+    /// They outlast the sandbox, as the log does.
+    sources: Sources,
     pub role: Role,
     /// Why the sandbox last failed here.
     pub program_error: String,
@@ -70,6 +73,7 @@ impl Service {
             lacks_files,
             missing_files,
             blobs,
+            sources: Sources::default(),
             role,
             program_error,
             suspect,
@@ -162,7 +166,20 @@ impl Service {
         self.suspect.note_failure(Instant::now(), space);
     }
 
+    /// For base files that no other node may have.
+    pub fn take_again(&mut self, lost: &BTreeSet<ContentHash>) {
+        self.note_sources();
+        self.sources.take_again(lost, &self.blobs);
+    }
+
+    fn note_sources(&mut self) {
+        if let Some(sandbox) = self.role.program_mut().and_then(Program::sandbox) {
+            self.sources.take_over(sandbox.sources());
+        }
+    }
+
     pub fn demote(&mut self) {
+        self.note_sources();
         self.role = match std::mem::replace(&mut self.role, Role::Changing) {
             Role::Primary(program, term) => {
                 tracing::info!(%term, "demoted");

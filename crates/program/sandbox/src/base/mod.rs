@@ -8,6 +8,7 @@ mod large;
 mod manifest;
 mod oci;
 mod settings;
+mod sources;
 mod system;
 #[cfg(test)]
 mod tests;
@@ -28,6 +29,7 @@ use self::large::LargeFiles;
 use self::manifest::Manifest;
 pub use self::oci::{ImageError, OciImage};
 use self::settings::Settings;
+pub use self::sources::Sources;
 use self::system::SystemFolders;
 
 const MAX_PRIVATE_FILES_TOLD: usize = 16;
@@ -52,6 +54,7 @@ pub struct BaseFiles {
     private: BTreeMap<Vec<u8>, bool>,
     /// The last few that were pinned, and not yet told of.
     system_files: Vec<String>,
+    pub(crate) sources: Sources,
 }
 
 impl BaseFiles {
@@ -67,6 +70,7 @@ impl BaseFiles {
             failure: None,
             private: BTreeMap::new(),
             system_files: Vec::new(),
+            sources: Sources::default(),
         }
     }
 
@@ -216,6 +220,7 @@ impl Base for BaseFiles {
 
     fn pin(&mut self, path: &[u8]) -> io::Result<Blob> {
         let copied = str::from_utf8(path).ok().and_then(|path| self.manifest.get(path));
+        let is_machines = copied.is_none();
         let (hash, size) = match copied.map(|file| &file.content) {
             Some(&CopiedContent::File { hash, size }) => (hash, size),
             Some(_) => return Err(io::ErrorKind::NotFound.into()),
@@ -231,6 +236,9 @@ impl Base for BaseFiles {
                 }
             },
         };
+        if is_machines {
+            self.sources.note(hash, path);
+        }
         self.pinned.push(hash);
         Ok(Blob { hash, size })
     }
