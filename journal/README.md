@@ -136,8 +136,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 
 - [A log that waited for a lost base file never got on](bug-log-waits-for-a-lost-base-file.md).
 - [`run` can pick the address of a service that the control plane has not heard of](bug-address-of-an-unheard-service.md).
-- [A gateway that heard nothing of a move drops the route when the old record is removed](bug-route-after-a-blind-removal.md).
-- [Commands believe a node that has left a service, where nothing later is known](bug-former-nodes-word.md).
+- [Commands believed a node that had left a service, where nothing later was known](bug-former-nodes-word.md).
 - [A system file that is first opened after a move comes from the new machine](bug-late-system-file.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).
 - [One client's fatal input holds the service for all](bug-fatal-input.md).
@@ -232,6 +231,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [`update` never changed `/etc/hosts`](bug-hosts-never-updated.md).
 - [`logs -f` ended in silence when nobody answered](bug-follower-takes-silence-for-removal.md).
 - [`cp NAME:FILE/. OUT` made an empty folder](bug-file-copied-as-a-folder.md).
+- [A gateway that heard nothing of a move dropped the route when the old record was removed](bug-route-after-a-blind-removal.md).
 
 ### TCP and gateways
 

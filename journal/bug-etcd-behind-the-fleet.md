@@ -13,6 +13,6 @@
 - **A daemon that was away since the backup** can't see that etcd went back, and made that same move. Nor do ten seconds do if etcd elects another leader, which renews the old leases. So nodes now answer each daemon's roll call, by writing their reports again.
   No service is placed while one of its nodes has only an earlier report, for up to a minute, and a command waits up to five seconds for the answers. That costs a write from each node whenever a control daemon connects. Test: `lost_etcd::a_controller_that_was_away_*`. The second election has no test.
 - **What a blind removal still took.** A later replica whose assignment was damaged counted as of generation 0, and a gateway compared only etcd's record, not the placement that nodes had shown it. The gateway now takes the later of the two.
-  The replica goes only once a control daemon has heard every listed node and gateway, and none has the service. So it stays while any machine is down. A gateway that has heard nothing of the move [still drops the route](bug-route-after-a-blind-removal.md).
+  The replica goes only once a control daemon has heard every listed node and gateway, and none has the service. So it stays while any machine is down. A gateway that has heard nothing of the move [drops the route until its nodes show that](bug-route-after-a-blind-removal.md).
   Tests: `lost_etcd::the_removal_of_an_old_record_*`, `strays::a_removed_services_replica_*`.
 - **Left.** [One case](bug-address-of-an-unheard-service.md) in which `run` still picks an address that is in use.

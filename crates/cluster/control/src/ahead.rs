@@ -55,7 +55,11 @@ impl Tombstone {
 
     /// Whether a replica or a route of this generation is to go.
     pub fn covers(self, held: u64) -> bool {
-        !matches!(self, Self::UpTo { generation } if held > generation)
+        held <= self.generation()
+    }
+
+    pub fn generation(self) -> u64 {
+        if let Self::UpTo { generation } = self { generation } else { u64::MAX }
     }
 }
 

@@ -29,6 +29,7 @@ pub mod overview;
 pub mod parts;
 pub mod placement;
 mod provisional;
+mod removed_routes;
 mod route_table;
 pub mod routes;
 mod runtime;

@@ -28,7 +28,7 @@ pub fn add_to(routes: &mut Vec<gateway::Service>, provisional: &ProvisionalRoute
     routes.iter().for_each(|route| drop(added.remove(&route.address)));
     routes.extend(added.into_iter().map(|(address, Provisional { id, placement, connect_to, .. })| {
         let nodes = placement.nodes().map(|it| (it.node, it.address)).collect();
-        gateway::Service { id, address, nodes, connect_to }
+        gateway::Service { id, address, nodes, connect_to, is_removed: false }
     }));
 }
 
@@ -40,8 +40,13 @@ mod tests {
     fn a_provisional_route_displaces_only_the_service_that_it_names() {
         let (address, id) = (Ipv4Addr::new(10, 200, 0, 9), ServiceId(2));
         let routed = |known: Option<u64>, instead_of: Option<u64>| {
-            let route =
-                |id| gateway::Service { id, address, nodes: Default::default(), connect_to: Vec::new() };
+            let route = |id| gateway::Service {
+                id,
+                address,
+                nodes: Default::default(),
+                connect_to: Vec::new(),
+                is_removed: false,
+            };
             let mut routes = Vec::from_iter(known.map(ServiceId).map(route));
             let (placement, connect_to) = Default::default();
             let provisional =

@@ -23,6 +23,7 @@ use crate::ahead::Tombstone;
 use crate::fleet::Service;
 use crate::home::{ClusterConfig, replace_file, second_port};
 use crate::provisional::{self, ProvisionalRoutes};
+use crate::removed_routes::RemovedRoutes;
 use crate::route_table::{Table, Waiting};
 use crate::shown::{self, Shown};
 use crate::store::{Change, Session, Store, keys};
@@ -57,6 +58,8 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     let provisional_file = config.data.join("provisional.json");
     let (provisional, mut newly_provided) =
         watch::channel::<ProvisionalRoutes>(load(&provisional_file).unwrap_or_default());
+    let removed_file = config.data.join("removed.json");
+    let (removed, _) = watch::channel::<RemovedRoutes>(load(&removed_file).unwrap_or_default());
 
     let keep_installed = async {
         loop {
@@ -76,22 +79,25 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
                 config.listen,
                 &nodes,
             )));
+            removed.borrow().add_to(&mut services);
             gateway.update(Update::Replace(services));
             tokio::time::sleep(BETWEEN_UPDATES).await;
         }
     };
     let (table, shown, gateway, identity) = (&table, &shown, &gateway, &config.credentials.identity());
-    let (provisional, is_in_use) = (&provisional, || !table.borrow().is_empty());
+    let (provisional, removed, is_in_use) = (&provisional, &removed, || !table.borrow().is_empty());
     let follow =
         membership::take_part(&config.cluster, &config.credentials, is_in_use, |session| async move {
-            follow(&session, identity.name(), config.listen, table, shown, provisional, gateway).await
+            follow(&session, identity.name(), config.listen, (table, removed), shown, provisional, gateway)
+                .await
         });
     tokio::select! {
         dismissal = follow => Err(dismissal),
         never = confirm_listing(&config, gateway) => Ok(never),
         outcome = keep_installed => outcome,
         outcome = keep_saved(to_save, file) => outcome,
-        outcome = shown::follow(gateway, &config.credentials, table, shown) => outcome,
+        outcome = shown::follow(gateway, &config.credentials, table, shown, removed) => outcome,
+        outcome = keep_saved(removed.subscribe(), removed_file) => outcome,
         outcome = keep_saved(shown.subscribe(), shown_file) => outcome,
         outcome = keep_saved(provisional.subscribe(), provisional_file) => outcome,
         never = serve_counters(health, &config.credentials, gateway.clone()) => Ok(never),
@@ -114,7 +120,7 @@ async fn follow(
     session: &Session,
     name: &str,
     listen: SocketAddr,
-    table: &watch::Sender<Table>,
+    (table, removed): (&watch::Sender<Table>, &watch::Sender<RemovedRoutes>),
     shown: &watch::Sender<Shown>,
     provisional: &watch::Sender<ProvisionalRoutes>,
     gateway: &Handle,
@@ -130,6 +136,12 @@ async fn follow(
             .then(|| Unlisted::placed(service.id, service.known_as(), placement, service.connect_to.clone()))
     };
 
+    let note_removal = |id, generation| {
+        let service = table.borrow().get(&id).cloned();
+        service.into_iter().for_each(|it| removed.send_modify(|removed| removed.insert(it, generation)));
+    };
+    let mut revivals = removed.subscribe();
+
     // A service that etcd has forgotten, and not removed, is still running.
     let mut listed =
         BTreeMap::from_iter(batch.iter().flat_map(|(_, it)| it).map(|it| (it.id, it.placement.generation)));
@@ -138,7 +150,10 @@ async fn follow(
     let mut unlisted = BTreeMap::new();
     for route @ Unlisted(id, _, generation, ..) in lacking {
         match session.get::<Tombstone>(&keys::REMOVED.key(id)).await? {
-            Some(tombstone) if tombstone.covers(generation) => batch.insert(0, (id, None)),
+            Some(tombstone) if tombstone.covers(generation) => {
+                note_removal(id, tombstone.generation());
+                batch.insert(0, (id, None));
+            }
             _ => drop(unlisted.insert(id, route)),
         }
     }
@@ -152,6 +167,9 @@ async fn follow(
     session.register(&listing, &listen).await?;
     let mut waiting = Waiting::default();
     loop {
+        for service in batch.iter().flat_map(|(_, record)| record) {
+            removed.send_if_modified(|removed| removed.forget_at(service));
+        }
         table.send_modify(|table| {
             batch.into_iter().for_each(|(id, record)| waiting.take_in(table, id, record))
         });
@@ -163,6 +181,16 @@ async fn follow(
             tokio::select! {
                 changes = changes.next() => break records(changes?, &mut provided)?,
                 call = roll_calls.next() => call?,
+                // A route that has come back is judged as if it were removed only now.
+                _ = revivals.changed() => {
+                    let is_back = |id: &ServiceId| !listed.contains_key(id) && !unlisted.contains_key(id);
+                    let back = Vec::from_iter(table.borrow().keys().copied().filter(is_back));
+                    for id in &back {
+                        let tombstone = session.get::<Tombstone>(&keys::REMOVED.key(id)).await?;
+                        listed.extend(tombstone.map(|it| (*id, it.generation())));
+                    }
+                    break back.into_iter().map(|id| (id, None)).collect();
+                }
             };
             session
                 .transact(Vec::new(), vec![session.put_while_alive(&keys::PRESENT.key(name), &())])
@@ -175,8 +203,10 @@ async fn follow(
                 listed.insert(*id, service.placement.generation);
                 return true;
             }
-            let removed = listed.remove(id);
-            let Some(later) = table.borrow().get(id).and_then(|it| later_than(it, removed)) else {
+            let recorded = listed.remove(id);
+            let Some(later) = table.borrow().get(id).and_then(|it| later_than(it, recorded)) else {
+                note_removal(*id, recorded.unwrap_or(u64::MAX));
+                unlisted.remove(id);
                 return true;
             };
             unlisted.insert(*id, later);
@@ -221,6 +251,7 @@ fn route(service: &Service, shown: &Shown) -> gateway::Service {
         address: service.address,
         nodes,
         connect_to: service.connect_to.clone(),
+        is_removed: false,
     }
 }
 

@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use wire::{Credentials, Placement, ServiceId};
 
 use crate::fleet::Service;
+use crate::removed_routes::RemovedRoutes;
 
 /// Bounds the share of a core that forgeries can take.
 const BETWEEN_CHECKS: Duration = Duration::from_millis(10);
@@ -27,12 +28,15 @@ pub async fn follow(
     credentials: &Credentials,
     table: &watch::Sender<BTreeMap<ServiceId, Service>>,
     shown: &watch::Sender<Shown>,
+    removed: &watch::Sender<RemovedRoutes>,
 ) -> Result<Infallible> {
     let mut forgeries = 0u64;
     loop {
         let waiting = gateway.clone();
         for ((node, id), placement) in tokio::task::spawn_blocking(move || waiting.await_shown()).await? {
             let known = table.borrow().get(&id).map(|service| latest(service, &shown.borrow()).generation);
+            let dropped = removed.borrow().get(id).cloned().filter(|_| known.is_none());
+            let known = known.or(dropped.as_ref().map(|(_, generation)| *generation));
             if known.is_none_or(|known| placement.generation <= known) {
                 continue;
             }
@@ -45,6 +49,12 @@ pub async fn follow(
                     });
                     shown.insert(id, placement);
                 });
+                if let Some((service, _)) = dropped {
+                    removed.send_if_modified(|removed| removed.forget_at(&service));
+                    if table.borrow().values().all(|other| other.address != service.address) {
+                        table.send_modify(|table| drop(table.insert(id, service)));
+                    }
+                }
             } else {
                 gateway.count_rejection();
                 forgeries += 1;

@@ -69,6 +69,7 @@ pub(crate) struct Forwarder {
     wait: Option<Wait>,
     /// How many of its packets were for where it may not connect.
     forbidden: u64,
+    next_ask_to_show: Moment,
     /// When the gateway will next call `advance`.
     pub timer: Option<Moment>,
 }
@@ -138,6 +139,7 @@ impl Forwarder {
             replay: Replay::default(),
             wait: None,
             forbidden: 0,
+            next_ask_to_show: Moment::default(),
             timer: None,
         }
     }
@@ -314,10 +316,22 @@ impl Forwarder {
                 self.service.address
             );
         }
+        self.ask_to_show(shared, from);
+    }
+
+    /// A service that is idle says nothing unasked.
+    pub fn ask_all_to_show(&mut self, now: Moment, shared: &mut Shared) {
+        if now >= self.next_ask_to_show {
+            self.next_ask_to_show = now + FIRST_ASK;
+            self.service.nodes.values().for_each(|node| self.ask_to_show(shared, *node));
+        }
+    }
+
+    pub fn ask_to_show(&self, shared: &mut Shared, to: SocketAddr) {
         let (term, admitted, stamp) =
             (Term::default(), Admitted::default(), Stamp { session: 0, nanos: 0, lease_millis: 0 });
         shared.outbox.push_back((
-            from,
+            to,
             Inbound {
                 service: self.service.id,
                 term,

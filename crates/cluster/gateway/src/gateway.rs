@@ -31,6 +31,8 @@ pub struct Service {
     pub nodes: BTreeMap<NodeId, SocketAddr>,
     /// Where it may connect to. With none named, anywhere but to the cluster's own daemons.
     pub connect_to: Vec<Destination>,
+    /// It carries nothing. Its nodes are only asked to show their placement, which may be later than the removed one.
+    pub is_removed: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -123,6 +125,8 @@ impl Shared {
 pub struct Gateway {
     session: u64,
     forwarders: FxHashMap<ServiceId, Forwarder>,
+    /// The addresses of those that are [removed](Service::is_removed).
+    removed: FxHashMap<Ipv4Addr, ServiceId>,
     /// At most one for each service, and never later than it needs.
     timers: BTreeSet<(Moment, ServiceId)>,
     /// Services that may have a packet to admit.
@@ -148,8 +152,8 @@ impl Gateway {
             is_questioned: false,
             addresses: FxHashMap::default(),
         };
-        let (forwarders, timers, ready, refusals) = Default::default();
-        Self { session, forwarders, timers, ready, refusals, shared }
+        let (forwarders, removed, timers, ready, refusals) = Default::default();
+        Self { session, forwarders, removed, timers, ready, refusals, shared }
     }
 
     /// Says what each client's address means at the other gateways.
@@ -207,6 +211,9 @@ impl Gateway {
         };
         let Some(id) = self.shared.addresses.get(headers.destination.ip()).copied() else {
             self.shared.counters.unknown_service += 1;
+            if let Some(&id) = self.removed.get(headers.destination.ip()) {
+                self.with(id, |forwarder, shared| forwarder.ask_all_to_show(now, shared));
+            }
             return;
         };
         if self.shared.clients.is_taken(id, &headers) {
@@ -228,7 +235,10 @@ impl Gateway {
     pub fn handle_replica(&mut self, now: Moment, node: NodeId, from: SocketAddr, message: Outbound) {
         let id = message.service;
         let has_output = self.with(id, |forwarder, shared| {
-            if forwarder.service.nodes.contains_key(&node) {
+            if forwarder.service.is_removed {
+                shared.counters.unknown_service += 1;
+                forwarder.ask_to_show(shared, from);
+            } else if forwarder.service.nodes.contains_key(&node) {
                 forwarder.on_replica_message(now, shared, from, message);
             } else {
                 forwarder.on_stranger(shared, node, from);
@@ -318,22 +328,27 @@ impl Gateway {
     }
 
     fn put(&mut self, service: Service) {
-        if let Some(forwarder) =
-            self.forwarders.get_mut(&service.id).filter(|known| known.service.address == service.address)
+        let is_same =
+            |known: &Service| (known.address, known.is_removed) == (service.address, service.is_removed);
+        if let Some(forwarder) = self.forwarders.get_mut(&service.id).filter(|known| is_same(&known.service))
         {
             forwarder.service = service;
             return;
         }
         self.remove(service.id);
-        if let Some(former) = self.shared.addresses.get(&service.address) {
+        if let Some(former) =
+            self.shared.addresses.get(&service.address).or(self.removed.get(&service.address))
+        {
             self.remove(*former);
         }
-        self.shared.addresses.insert(service.address, service.id);
+        let addresses = if service.is_removed { &mut self.removed } else { &mut self.shared.addresses };
+        addresses.insert(service.address, service.id);
         self.forwarders.insert(service.id, Forwarder::new(service, self.session));
     }
 
     fn remove(&mut self, id: ServiceId) {
         let Some(forwarder) = self.forwarders.remove(&id) else { return };
+        self.removed.remove(&forwarder.service.address);
         self.shared.addresses.remove(&forwarder.service.address);
         self.shared.replay_bytes -= forwarder.replay.bytes();
         self.shared.late_services -= u32::from(forwarder.is_late());

@@ -46,6 +46,7 @@ impl Bench {
             address: SERVICE.into(),
             nodes: [(node(), replica(0))].into(),
             connect_to: Vec::new(),
+            is_removed: false,
         }));
         Self { gateway, now: Moment::default() }
     }
@@ -104,6 +105,26 @@ fn a_new_term_ends_the_old_ones_lease_and_lends_it_none() {
 }
 
 #[test]
+fn a_removed_route_carries_nothing_and_only_asks_for_the_placement() {
+    let mut bench = Bench::new(1);
+    let (stamp, nodes) = (bench.stamp(1), [(node(), replica(0))].into());
+    let (id, address) = (ServiceId(1), SERVICE.into());
+    bench.gateway.update(Update::Put(Service {
+        id,
+        address,
+        nodes,
+        connect_to: Vec::new(),
+        is_removed: true,
+    }));
+    assert!(!bench.output(1, stamp, 0));
+    (0..2).for_each(|_| {
+        bench.gateway.handle_client(bench.now, segment(CLIENT, SERVICE, ACK, 0, 0, b"request"))
+    });
+    let sent = Vec::from_iter(bench.sent().into_iter().map(|(to, message)| (to, message.body)));
+    assert_eq!(sent, [(replica(1), InboundBody::Stranger), (replica(0), InboundBody::Stranger)]);
+}
+
+#[test]
 fn a_restarted_gateway_honours_no_earlier_stamp() {
     let stamp = Bench::new(1).stamp(1);
     assert!(!Bench::new(2).output(1, stamp, 0));
@@ -129,6 +150,7 @@ fn a_service_opens_connections_only_to_where_it_may() {
             address: SERVICE.into(),
             nodes,
             connect_to,
+            is_removed: false,
         }));
         let listeners = vec!["10.9.0.1:80".parse().unwrap()];
         bench.gateway.update(Update::Daemons(Daemons { listeners, services: None }));
@@ -161,7 +183,8 @@ fn a_service_answers_a_datagram_only_at_the_port_that_it_came_from() {
     let reaches = |(protocol, heard): (u8, [u8; 8]), port: u8| {
         let mut bench = Bench::new(1);
         let (nodes, connect_to) = ([(node(), replica(0))].into(), vec!["10.1.0.1:1".parse().unwrap()]);
-        let service = Service { id: ServiceId(1), address: SERVICE.into(), nodes, connect_to };
+        let service =
+            Service { id: ServiceId(1), address: SERVICE.into(), nodes, connect_to, is_removed: false };
         bench.gateway.update(Update::Put(service));
         bench.gateway.handle_client(bench.now, packet(CLIENT, SERVICE, protocol, heard));
         let (stamp, packet) = (bench.stamp(1), packet(SERVICE, CLIENT, UDP, [0, 9, 0, port, 0, 8, 0, 0]));
@@ -314,7 +337,13 @@ fn the_more_services_are_late_the_more_seldom_each_is_asked() {
         for number in 1..=services {
             let address = Ipv4Addr::from_bits(Ipv4Addr::from(SERVICE).to_bits() + u32::from(number));
             let (id, nodes) = (ServiceId(number.into()), [(node(), replica(0))].into());
-            gateway.update(Update::Put(Service { id, address, nodes, connect_to: Vec::new() }));
+            gateway.update(Update::Put(Service {
+                id,
+                address,
+                nodes,
+                connect_to: Vec::new(),
+                is_removed: false,
+            }));
             gateway.handle_client(now, segment(CLIENT, address.octets(), SYN, 0, 0, b""));
         }
         for _ in 0..200 {

@@ -149,7 +149,7 @@ impl Gateways {
         }
     }
 
-    fn show_again(&mut self, to: GatewayId) {
+    pub fn show_again(&mut self, to: GatewayId) {
         let Some(master) = self.masters.get(&to).and_then(VecDeque::back) else { return };
         let Some(key) = self.keys.get_mut(master) else { return };
         key.shown.take_if(|at| at.elapsed() >= SHOW_AGAIN_AFTER);

@@ -52,7 +52,7 @@ use model::{Assignment, Counters};
 use replica::{Holding, Input, Limits, Replica, ReplicaId};
 use sandbox::Attention;
 use state::Moment;
-use wire::traffic::Inbound;
+use wire::traffic::{Inbound, InboundBody};
 use wire::{Credentials, Revoked, ServiceId};
 
 use self::clock::Clock;
@@ -275,11 +275,11 @@ impl Process {
             Order::Gateways(all) => replica.tell(Input::Gateways(all.iter().map(|it| it.gateway).collect())),
             Order::ForgottenGateways(all) => replica.tell(Input::ForgottenGateways(all)),
             Order::Tickets(tickets) => gateways.take_tickets(now, tickets),
-            Order::FromGateway(from, bytes) => {
-                if let Some(message) = Inbound::decode(&bytes) {
-                    replica.tell(Input::Gateway { from, message });
-                }
-            }
+            Order::FromGateway(from, bytes) => match Inbound::decode(&bytes) {
+                Some(Inbound { body: InboundBody::Stranger, .. }) => gateways.show_again(from),
+                Some(message) => replica.tell(Input::Gateway { from, message }),
+                None => {}
+            },
 
             Order::Peer { node, verdict } => peers.judge(now, node, verdict, replica),
             Order::Accept => file.into_iter().for_each(|socket| peers.links.accept(socket.into())),

@@ -106,6 +106,7 @@ impl World {
                 address: *SERVICE.ip(),
                 nodes,
                 connect_to: Vec::new(),
+                is_removed: false,
             }));
         }
     }

@@ -190,13 +190,15 @@ fn a_gateway_that_heard_nothing_of_a_move_keeps_the_route_when_the_old_record_is
     cluster.ok("dev fault resume nodes");
 
     client.write_all(PING).unwrap();
-    client.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
-    let verdict = client.peek(&mut [0]).map(drop).map_err(|error| format!("no answer: {error}"));
-    // The route comes back by itself once its nodes have etcd.
-    cluster.lab.heal_all().unwrap();
-    client.set_read_timeout(Some(PATIENCE)).unwrap();
     assert_pong(&mut client);
-    known_bug::shows("route-after-a-blind-removal", verdict);
+    await_value(is_routed, |routed| *routed);
+    cluster.lab.heal_all().unwrap();
+    await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 3);
+    cluster.ok("reclaim");
+    client.write_all(PING).unwrap();
+    assert_pong(&mut client);
+    cluster.ok("rm kv");
+    await_value(is_routed, |routed| !routed);
 }
 
 #[test]

@@ -77,6 +77,8 @@ pub(super) struct Handshakes {
     common: Arc<Common>,
     /// The daemons in the table, once there is one.
     nodes: Option<BTreeSet<SocketAddr>>,
+    /// Of removed services only. Nothing waits for them.
+    former_nodes: BTreeSet<SocketAddr>,
     last_progress: Instant,
     next_round: Instant,
     has_met_nodes: bool,
@@ -98,6 +100,7 @@ impl Handshakes {
             inbox,
             common,
             nodes: None,
+            former_nodes: BTreeSet::new(),
             last_progress: now,
             next_round: now,
             has_met_nodes: false,
@@ -144,7 +147,12 @@ impl Handshakes {
     fn follow_table(&mut self, now: Instant) {
         for request in self.inbox.requests.try_iter() {
             let Request::Update(Update::Replace(services)) = request else { continue };
-            let nodes = BTreeSet::from_iter(services.iter().flat_map(|it| it.nodes.values().copied()));
+            let nodes_of = |is_removed| {
+                let some = services.iter().filter(|it| it.is_removed == is_removed);
+                BTreeSet::from_iter(some.flat_map(|it| it.nodes.values().copied()))
+            };
+            let nodes = nodes_of(false);
+            self.former_nodes = &nodes_of(true) - &nodes;
             if self.nodes.as_ref().is_none_or(|known| !nodes.is_subset(known)) {
                 (self.last_progress, self.next_round) = (now, now);
             }
@@ -155,7 +163,7 @@ impl Handshakes {
     fn greet_nodes(&mut self, now: Instant) {
         self.common.masters.expire(now);
         if let Some(nodes) = &self.nodes {
-            nodes.iter().for_each(|node| self.tunnel.prepare(now, *node));
+            nodes.iter().chain(&self.former_nodes).for_each(|node| self.tunnel.prepare(now, *node));
             self.has_met_nodes |=
                 nodes.iter().all(|node| self.tunnel.is_open(*node)) || now > self.last_progress + STRAGGLERS;
             self.silent_rounds = self.silent_rounds.filter(|_| !nodes.is_empty());
