@@ -311,6 +311,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [Commands followed any node's claim to a service](bug-impostor-node.md).
 - [A few dozen wordy replicas could make their node count as dead](bug-reports-too-large.md).
 - [A gateway's stolen key could hold any service](bug-false-witness.md).
+- [Placements' signatures expired with a certificate that had been renewed](bug-expired-signatures.md).
 - [A program that forges its kernel's figures gets more memory with each restore](bug-forged-limit-grows.md).
 - [Another machine could take a connection's route by guessing its position](bug-guessed-position.md).
 

@@ -424,10 +424,14 @@ impl Placement {
         gist(self) == gist(other)
     }
 
-    /// Whether it is later than the one that a node has, or is the same and brings its signature.
+    /// Whether it is later than the one that a node has, or is the same and brings another signer's signature.
     pub fn supersedes(&self, held: &model::Placement) -> bool {
+        let [signer, held_signer] =
+            [&self.signature, &held.signature].map(|it| wire::signers_certificate(it.as_ref()));
         self.generation > held.generation
-            || self.signature.is_some() && model::Placement { signature: None, ..self.located() } == *held
+            || signer.is_some()
+                && signer != held_signer
+                && model::Placement { signature: held.signature.clone(), ..self.located() } == *held
     }
 }
 

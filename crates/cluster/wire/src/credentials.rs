@@ -169,6 +169,13 @@ impl Credentials {
         self.0.signer.sign(message).map_err(damaged)
     }
 
+    /// When a certificate expires, unless it counts for nothing already.
+    pub(crate) fn good_until(&self, certificate: &[u8]) -> Option<SystemTime> {
+        let certificate = CertificateDer::from(certificate);
+        verify_certificate(&self.0.roots.roots, &certificate, UnixTime::now()).ok()?;
+        Some(SystemTime::UNIX_EPOCH + Duration::from_secs(expiry_of(&certificate).ok()?.as_secs()))
+    }
+
     /// Who signed `message`, if it was a member of this cluster, or a replica of this holder's own service.
     pub(crate) fn signer_of(&self, message: &[u8], chain: &[&[u8]], signature: &[u8]) -> Option<Identity> {
         let chain = Vec::from_iter(chain.iter().copied().map(CertificateDer::from));

@@ -2,6 +2,7 @@
 //! fails over while some of them have no etcd. Whoever carries one is not believed: the control daemon that made it is.
 
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
 use model::{Placement, Signature};
 
@@ -13,7 +14,21 @@ const PURPOSE: &str = "understudy placement";
 /// A hash of a service's name and address. It travels in the signature, so that one who knows neither can check the rest.
 type Label = [u8; 16];
 
+/// Certificates that were issued together end within this of each other.
+const SAME_ISSUE: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// The certificate of whoever claims to have signed it. The signature counts only while that does.
+pub fn signers_certificate(placement_signature: Option<&Signature>) -> Option<&[u8]> {
+    postcard::take_from_bytes(&placement_signature?.0).ok().map(|(certificate, _)| certificate)
+}
+
 impl Credentials {
+    /// Whether this holder's signature would count for longer than one with that certificate.
+    pub fn outlasts(&self, certificate: &[u8]) -> bool {
+        certificate != self.chain()[0]
+            && self.good_until(certificate).is_none_or(|expiry| expiry + SAME_ISSUE < self.expiry())
+    }
+
     pub fn sign_placement(
         &self,
         service: ServiceId,
@@ -106,6 +121,18 @@ mod tests {
             assert_eq!(judge.can_trace(SERVICE, &signed_by(&issue(&authority, role))), role == Role::Control);
             assert!(!judge.can_trace(SERVICE, &signed_by(&issue(&other, role))));
         }
+    }
+
+    #[test]
+    fn only_a_renewed_certificate_outlasts_a_sound_one() {
+        let authority = Authority::generate().unwrap();
+        let [one, other] = [(); 2].map(|()| issue(&authority, Role::Control));
+        let old = authority.issue_until(one.identity(), &[], one.expiry() - 2 * SAME_ISSUE).unwrap();
+        let outlasts = |own: &Credentials, signer| {
+            own.outlasts(signers_certificate(signed_by(signer).signature.as_ref()).unwrap())
+        };
+        assert!(outlasts(&one, &old) && !outlasts(&old, &one));
+        assert!(!outlasts(&one, &one) && !outlasts(&one, &other) && !outlasts(&other, &one));
     }
 
     #[test]

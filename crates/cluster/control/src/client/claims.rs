@@ -61,7 +61,7 @@ pub(super) fn piece_together<'a>(
     by_name.into_values().map(|claim| (claim.id, claim.clone())).collect()
 }
 
-pub(super) fn is_signed(credentials: &Credentials, record: &Service) -> bool {
+fn is_signed(credentials: &Credentials, record: &Service) -> bool {
     credentials.can_trace_as(record.id, record.known_as(), &record.placement.located())
 }
 

@@ -5,7 +5,7 @@ use axum::http::Method;
 use futures::future::join_all;
 use wire::{NodeId, ServiceId};
 
-use super::claims::{is_signed, of_own_nodes};
+use super::claims::of_own_nodes;
 use super::{CALL_TIMEOUT, Cluster, within};
 use crate::agent::Founding;
 use crate::fleet::Fleet;
@@ -13,7 +13,8 @@ use crate::https::cut_to_size;
 
 impl Cluster {
     /// The latest placement, and the latest intent and spec, each need the word of two nodes or of a `trusted`
-    /// one. A single node may be lying, or may have been away when its service was removed.
+    /// one. A single node may be lying, or may have been away when its service was removed. A signature that
+    /// doesn't hold is as good as none: its signer may have expired.
     pub async fn reclaim(&self, fleet: &Fleet, id: ServiceId, trusted: &[NodeId]) -> Result<()> {
         let ask = async |&node: &NodeId| {
             let path = format!("/v1/replicas/{id}/record");
@@ -21,10 +22,6 @@ impl Cluster {
                 within(CALL_TIMEOUT, async { self.agent(fleet, node).await?.get(&path).await }).await;
             let record: Founding = cut_to_size(node, record.with_context(|| format!("can't ask {node}"))?);
             ensure!(record.service.id == id, "{node} has answered for another service");
-            ensure!(
-                record.service.placement.signature.is_none() || is_signed(&self.credentials, &record.service),
-                "{node} has a placement that no control daemon signed: revoke that node"
-            );
             Ok((node, record))
         };
         let answers = join_all(fleet.ahead.get(&id).into_iter().flat_map(|it| it.keys()).map(ask)).await;

@@ -1,13 +1,16 @@
 //! The election, and the loop that the winner runs: look at the fleet, write what should change.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tokio::time::{sleep, timeout};
+use wire::{Credentials, signers_certificate};
 
 use super::revisions;
 use super::view::{Mirror, View};
+use crate::fleet::{Fleet, Service};
 use crate::placement::{Timeouts, Timers, reconcile};
 use crate::store::{self, keys};
 
@@ -47,10 +50,9 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
                 let mut services = if may_place { reconcile(&mirror.fleet, &timers) } else { Vec::new() };
                 services.retain(|service| !mirror.awaits_answers_on(service.id));
                 services.iter().for_each(|service| changes.put_service(&mirror.fleet, service));
-                // A record may be from before placements were signed. Its generation stays, since nothing moves.
-                let unsigned = mirror.fleet.services.values().filter(|it| it.placement.signature.is_none());
-                for service in
-                    unsigned.filter(|it| is_elected(mirror) && services.iter().all(|new| new.id != it.id))
+                // Its generation stays, since nothing moves.
+                for service in due_a_signature(&mirror.fleet, &view.credentials)
+                    .filter(|it| is_elected(mirror) && services.iter().all(|new| new.id != it.id))
                 {
                     changes.put_service(&mirror.fleet, service);
                 }
@@ -64,4 +66,13 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
             timeout(TICK, mirror.changed()).await.unwrap_or(Ok(()))?;
         }
     }
+}
+
+/// Records from before placements were signed, and those whose signer has since been renewed.
+fn due_a_signature<'a>(fleet: &'a Fleet, own: &'a Credentials) -> impl Iterator<Item = &'a Service> {
+    let mut verdicts = BTreeMap::new();
+    fleet.services.values().filter(move |service| {
+        signers_certificate(service.placement.signature.as_ref())
+            .is_none_or(|signer| *verdicts.entry(signer).or_insert_with(|| own.outlasts(signer)))
+    })
 }

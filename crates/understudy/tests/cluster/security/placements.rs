@@ -4,10 +4,11 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use control::fleet::Service;
 use control::health::State;
+use control::home::Home;
 use control::store::{self, keys};
 use etcd_client::Txn;
 use hosting::channel::Notice;
@@ -17,7 +18,7 @@ use lab::load::Load;
 use node::{Assignment, NodeAddress, Placement};
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use wire::traffic::OutboundBody;
-use wire::{Credentials, ServiceId, Term};
+use wire::{Authority, Credentials, ServiceId, Term, signers_certificate};
 
 use super::doors::{credentials_of, gateway_counters};
 use super::insiders::tell_gateway;
@@ -210,4 +211,72 @@ fn unsigned_placements_in_etcd_and_on_disks_go_on_and_are_signed_in_place() {
     for node in nodes {
         await_value(|| placement_on(&cluster, node, id), |it| control.can_trace(id, it));
     }
+}
+
+/// Those of a control daemon, which expire after `life`.
+fn old_credentials(cluster: &TestCluster, daemon: Machine, life: Duration) -> Credentials {
+    let authority = Authority::open(&cluster.lab.home().path().join("authority")).unwrap();
+    let (holder, expiry) = (credentials_of(cluster, daemon).identity(), SystemTime::now() + life);
+    authority.issue_until(holder, &[daemon.address().into()], expiry).unwrap()
+}
+
+#[test]
+fn placements_are_signed_anew_when_their_signer_is_renewed() {
+    let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
+    let daemons = [1, 2, 3].map(Machine::Control);
+    let restart_control = || {
+        cluster.ok("dev fault restart control");
+        await_value(|| cluster.command("undrain n1").status().unwrap(), |status| status.success());
+    };
+    for daemon in daemons {
+        let folder = Home::new(cluster.lab.folder(daemon)).unwrap().credentials_folder();
+        old_credentials(&cluster, daemon, Duration::from_secs(3600)).save(&folder).unwrap();
+    }
+    restart_control();
+    cluster.ok("run app -- sleep 600");
+    // From then on, nothing else has its record written.
+    let Service { id, placement, .. } = await_value(|| record(&cluster, "app"), |it| it.started);
+    for node in [1, 2, 3].map(Machine::Node) {
+        await_value(|| placement_on(&cluster, node, id).generation, |it| *it >= placement.generation);
+    }
+    let signers = || {
+        let signatures = [1, 2, 3].map(|node| placement_on(&cluster, Machine::Node(node), id).signature);
+        let has_signed = |daemon: &Machine| {
+            let own = credentials_of(&cluster, *daemon);
+            let sample =
+                own.sign_placement(id, ("app".parse().unwrap(), Ipv4Addr::LOCALHOST), &Placement::default());
+            let own = signers_certificate(sample.as_ref().ok());
+            signatures.iter().all(|it| signers_certificate(it.as_ref()) == own)
+        };
+        daemons.into_iter().find(has_signed)
+    };
+    await_value(signers, Option::is_some);
+
+    daemons.iter().for_each(|it| drop(cluster.ok(&format!("renew {}", cluster.lab.folder(*it).display()))));
+    restart_control();
+    await_value(signers, Option::is_some);
+}
+
+#[test]
+fn a_service_whose_signer_has_expired_is_reclaimed() {
+    let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
+    let address = run_redis_with_a_value(&cluster);
+    let (service, judge) = (record(&cluster, "kv"), credentials_of(&cluster, GATEWAY));
+    let signer = old_credentials(&cluster, Machine::Control(1), Duration::from_secs(5));
+    cluster.ok("dev fault kill nodes");
+    for file in [1, 2, 3].map(|node| assignment_file(&cluster, Machine::Node(node), service.id)) {
+        let mut assignment: Assignment = folder::load(&file).unwrap();
+        let signature = signer.sign_placement(service.id, service.known_as(), &assignment.placement);
+        assignment.placement.signature = Some(signature.unwrap());
+        folder::save(&file, &assignment).unwrap();
+    }
+    cluster.ok("dev fault wipe etcd gateways");
+    let is_good = || judge.can_trace(service.id, &placement_on(&cluster, Machine::Node(1), service.id));
+    await_value(is_good, |is_good| !is_good);
+    cluster.ok("dev fault restart nodes");
+    await_value(|| cluster.command("undrain n1").status().unwrap(), |status| status.success());
+    await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 3);
+    assert_eq!(cluster.ok("reclaim"), "kv is reclaimed\n");
+    assert_has_the_value(&cluster, address);
+    await_value(is_good, |is_good| *is_good);
 }
