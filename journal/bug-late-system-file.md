@@ -24,3 +24,7 @@
 - **Later.** Setting a time on a system file copies it first, which stopped the whole service for 0.5 s at 117 MB. It now waits for the copy as `open` does. That has no test.
 - **Later.** A time that the first release had let a program set on an unopened file gave way to the machine's when the file was opened. In a service which that release began, a file whose
   attributes were changed now keeps its time, unless its size differs. Record 53 marks all other services. Test: `fs::tree::tests::a_time_that_the_first_release_set_on_an_unopened_file_is_kept`, in `kernel`.
+- **Measured again,** for a check that would fail loudly at the first opening. An index of names, sizes and times takes 0.9 s of processor time at each launch, and 1.8 MB, for 138,000 files.
+  But 22,000 of those, mostly `.pyc`, are made at installation, so their times differ between machines with the very same packages. Sizes alone miss the test's own file, and contents are 8 GB to read.
+  And any such check fails a sound fleet: after a week's patching no machine has the first one's files, so every older service would lose each changed program and library that it had yet to open.
+  Linux gives a running program the new file then, as we do. So the first machine's bytes must be copied beforehand, which is `--copy`, or the two cases can't be told apart.

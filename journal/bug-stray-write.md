@@ -16,3 +16,5 @@
   | A checksum on each record, checked at the cut | It misses a write to a record that the kernel then changes, and whatever was already read from it. Not built. |
   | Protection keys | The one sound way, at a few nanoseconds for each thread. `pkey_alloc` fails on the machines that we have, so it could not be tried, and it would not help on such machines. |
   | The kernel in a process of its own | That was the first design, at 11 to 14 µs for each call. |
+
+  `pkey_alloc` was tried again on an AMD EPYC under Linux 7.3, and fails with `ENOSPC`: that virtual machine has no keys either.
