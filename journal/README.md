@@ -285,6 +285,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A forking server's open connections waited for a lock that was behind a crowd](bug-lock-behind-a-crowd.md).
 - [A long copy between files could be torn, or made twice](bug-torn-long-copies.md).
 - [On a slow machine, a program under `sandbox --restore-every` never ended](bug-restores-outrun-the-program.md).
+- [On crowded cores, a restore at every call came near the tests' deadline](bug-restores-wait-for-threads.md).
 - [A program stayed behind for good](bug-behind-for-good.md).
 - [A thread that takes both of another's bases gets that one's results](bug-both-bases-borrowed.md).
 - [A FIFO's reader can see an end before its writer has begun](bug-fifo-ends-early.md).

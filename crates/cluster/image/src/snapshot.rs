@@ -12,6 +12,8 @@ use crate::{Error, Export, Image};
 const MAGIC: &[u8] = b"understudy snapshot\n";
 /// Enough to keep the image busy during one large read.
 const CHUNKS_AHEAD: usize = 32;
+/// A smaller file is read in less time than a new thread may wait for a busy core.
+const WORTH_A_THREAD: u64 = 16 << 20;
 
 pub fn write(path: &Path, export: Export) -> Result<(), Error> {
     let written = File::create(path).map_err(Error::from).and_then(|mut file| write_to(&mut file, export));
@@ -35,10 +37,14 @@ pub fn load(chain: &[impl AsRef<Path>]) -> Result<Image, Error> {
 pub fn load_into(image: &mut Image, path: &Path) -> Result<(), Error> {
     let mut load = || {
         let mut file = BufReader::new(File::open(path)?);
+        let is_small = file.get_ref().metadata()?.len() < WORTH_A_THREAD;
         if read_exactly(&mut file, MAGIC.len())? != MAGIC {
             return Err(Error::Damaged("it is not a snapshot"));
         }
-        read_chunks(&mut file, image)
+        match is_small {
+            true => import_all(std::iter::repeat_with(|| read_sized(&mut file)), image),
+            false => read_chunks(&mut file, image),
+        }
     };
     load().map_err(|cause| in_file(path, cause))
 }
@@ -63,15 +69,19 @@ pub(crate) fn read_chunks(from: &mut (impl Read + Send), image: &mut Image) -> R
                 chunk = read_sized(from);
             }
         })?;
-        for chunk in chunks {
-            let chunk = chunk.inspect_err(|_| image.abandon_import())?;
-            if image.import(&chunk)?.is_some() {
-                return Ok(());
-            }
-            image.await_disk()?;
-        }
-        unreachable!("the last chunk ends the import, one way or the other")
+        import_all(chunks.into_iter(), image)
     })
+}
+
+fn import_all(chunks: impl Iterator<Item = Result<Vec<u8>, Error>>, image: &mut Image) -> Result<(), Error> {
+    for chunk in chunks {
+        let chunk = chunk.inspect_err(|_| image.abandon_import())?;
+        if image.import(&chunk)?.is_some() {
+            return Ok(());
+        }
+        image.await_disk()?;
+    }
+    unreachable!("the last chunk ends the import, one way or the other")
 }
 
 /// Reads a length, and then that many bytes.
