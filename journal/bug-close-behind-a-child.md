@@ -12,6 +12,14 @@
   | And with a crash in the middle of the save | 7.6 | 5.7 | |
 
   The runs before were on a busier machine. The test's close took 3.6 and 3.9 s on four cores, and had taken 9.9 on four busy ones.
-- **Open.** It is still over 3 s, of which Linux's own part is over 2. A new primary doesn't know which closes were held, and hurries only from the next one on.
+- **Second fix.** The check of the promises still saw 3.9 to 5.7 s. Timing the supervisor showed three causes.
+  - A close that the server began, as after `QUIT`, did not count as held: 4.8 s. It does now, if the process that closes was the last to send, since the last `fork`. So a parent that hands a connection to its child doesn't count.
+  - A new primary didn't know which closes were held: 5.3 to 5.7 s. It now takes those that clients have closed for held, if two processes have the same open connection.
+  - Each time that the parent fell idle the kernel told the supervisor, and the child waited until that had sent its epoch. A program that is behind no longer says so. This was not measured alone.
+
+  In one pair of runs of the development build on eight cores, the longest close took 2.8 s before and 2.4 s after; across a crash 3.8 and 2.3 s. Linux took 2.1 and 1.8 s.
+- **Open.** The child still stands still for about a fifth of the time, so a save that takes Linux over 2 s can take over 3. A new primary doesn't see a held close that the server began.
 - **Test.** `open_bugs::a_connection_that_a_saving_child_holds_ends_in_time`. For the fix, the sandbox's `turns::a_program_is_behind_*`.
+  For the second, `turns::a_close_that_the_server_began_*` and `turns::a_new_primary_sees_*`. Its last part has no test of its own.
 - **Cost.** While such a close waits and some thread runs, other clients wait up to 120 ms longer, so one that waits for each answer gets about ten a second. That [ends after 10 s](bug-behind-for-good.md).
+  They may also wait for nothing: after a failover, if a server whose processes share a connection neglects one that its client has closed, or until a process that was sent a connection first uses it.

@@ -23,7 +23,17 @@
   | **And 60 ms** | 3 | 8 | 1.1, 1.6, 1.4, with the crash | 3.1, 3.2, 3.0 |
 
   The crowd's last close took 1.8 to 2.6 s. With no crowd, in one run each, the longest wait was 0.9 s after a crash, and 2.8 s after a power cut of 3 s.
-- **Open.** The last of the crowd still waits for about 3 s, and so does a client that comes just behind it.
+- **Second fix.** The check of the promises still saw 3 to 8 s. Counting the supervisor's requests showed two wastes. Some 100 processes were made for children that needed one turn, at 8 ms each with their first faults.
+  And a child took the process that had been idle for longest, whose control thread was parked and whose pages were cold.
+  Now, while over 40 spaces are in line, one that has never had a process takes that of the child which has just done its work, unless that waits for a lock. None is made for it if there is such a one.
+  One that comes back does the same only if the line is longer than there are processes, so busy children still settle in their own.
+
+  | Development build, eight cores, run by turns; s | The crowd's first answer | Its last close, across a crash |
+  |---|---|---|
+  | Before | 2.8, 3.0, and 5.1 in an earlier run | 1.8, 1.6, and 2.7 |
+  | After | 2.1, 1.7, and 1.6 in an earlier run | 2.1, 1.4, and 1.8 |
+
+- **Open.** That is under 3 s, but not on a machine that is half as fast. A child still costs 1 to 2 ms in series to start, and as much to end, with a flat profile. A client that comes just behind the crowd waits as long as its last.
   On a virtual machine whose host took a third of its time, an earlier form of this fix still took 18 s, and the server fell behind with no crowd: a scan of a process that had run on another core then took 1 ms.
   Untried: keeping shared mappings for the next child, and keeping a crowd's processes on one core.
 - **With no crowd.** In [one check from outside](../docs/promise-checks.md#the-runs), with 200 MB at 4,000 requests a second, it waited 3.4 s after its primary's crash, on cores that were 77% busy.
@@ -31,5 +41,7 @@
 - **Test.** `open_bugs::a_forking_server_takes_and_ends_a_thousand_connections_in_time` now mostly passes, but not with a margin of two.
   In the sandbox, `turns::a_crowd_of_children_*` counts host processes: 400 children had 402, and now have 70. `racing::children_that_pass_host_processes_on_*` checks their memory across cuts and failovers.
   `turns::a_program_is_behind_*` and the budget's `a_program_that_is_behind_*` have the second part. The third has no test of its own.
+  For the second fix, `turns::a_crowd_that_needs_one_turn_each_*`.
 - **Cost.** While a program is behind, its other clients wait up to 120 ms longer. If hundreds of new children all stay busy, they share host processes, slowly, until each has one: 1,000 take 50 s, where they used to stall for 10.
+  A child of a crowd that turns out to be busy maps its memory once more.
   A page or so stays allocated for each host process that there has been.

@@ -9,7 +9,7 @@ use kernel::Kernel;
 use state::Moment;
 
 /// More spaces and connections than this, waiting for their turns, take several epochs to serve.
-const CROWD: usize = 40;
+pub(crate) const CROWD: usize = 40;
 /// A close that has waited this long for another process is not waiting for a brief job.
 const LATE_CLOSE: Duration = Duration::from_millis(250);
 const LONGEST_SPELL: Duration = Duration::from_secs(10);

@@ -204,7 +204,7 @@ impl World {
         let Some(tid) = self.host.scheduler.own_thread() else { return };
         self.charge(tid);
         let now = self.host.clock.now();
-        self.host.scheduler.end_turn((next == Next::Leave).then(|| self.kernel.sleep_of(tid, now)), now);
+        self.host.end_turn((next == Next::Leave).then(|| self.kernel.sleep_of(tid, now)));
     }
 
     pub fn charge(&mut self, tid: Tid) {
@@ -242,8 +242,11 @@ impl World {
     fn announce_lull(&mut self) {
         if self.host.scheduler.note_lull(self.host.clock.now()) {
             self.publish();
-            link::tell(&Message::Lull);
-            link::flush();
+            // While it is behind no cut would follow, and the long work would wait until the supervisor listened.
+            if status().from_kernel.has_arrears.load(Relaxed) == 0 {
+                link::tell(&Message::Lull);
+                link::flush();
+            }
         }
     }
 

@@ -4,6 +4,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use libtest_mimic::Trial;
+use sandbox::Sandbox;
 
 use crate::embedded::{self, run_for};
 use crate::programs::{PATIENCE, Running, cases_of, compile, folder, sandbox_with};
@@ -31,7 +32,10 @@ pub fn all() -> Vec<Trial> {
     }
     trials.extend(crate::trials![
         a_crowd_of_children_does_not_wait_for_a_host_process_each,
+        a_crowd_that_needs_one_turn_each_passes_a_few_host_processes_on,
         a_program_is_behind_only_while_a_crowd_or_a_close_waits_for_it,
+        a_close_that_the_server_began_waits_for_a_child_too,
+        a_new_primary_sees_that_a_close_waits_for_a_child,
         a_program_is_not_behind_for_good
     ]);
     trials
@@ -50,6 +54,130 @@ fn a_crowd_of_children_does_not_wait_for_a_host_process_each() {
     assert!((2..=most).contains(&made), "{made} host processes in {:?}", began.elapsed());
     drop(crowd.child.stdin.take());
     crowd.finish().expect_success();
+}
+
+/// After a restore none has a process.
+fn a_crowd_that_needs_one_turn_each_passes_a_few_host_processes_on() {
+    let (program, blobs) = (compile(&folder("sandbox/one_turn.c")), tempfile::tempdir().unwrap());
+    let mut setup = embedded::setup(&["/crowd"], &[(&program, "/crowd")], blobs.path());
+    setup.program.cpus = Some(2);
+    let mut sandbox = embedded::start(setup);
+    let began = Instant::now();
+    let await_line = |sandbox: &mut Sandbox| {
+        while sandbox.take_output().unwrap().console.is_empty() {
+            assert!(began.elapsed() < PATIENCE);
+            run_for(sandbox, Duration::from_millis(10)).unwrap();
+        }
+    };
+    await_line(&mut sandbox);
+    sandbox.cut(1).unwrap();
+    sandbox.image_mut().settle(1);
+    let host_processes =
+        || std::fs::read_to_string("/proc/thread-self/children").unwrap().split_whitespace().count();
+    let mut sandbox = sandbox.replace_image(Ok).unwrap();
+    let before = host_processes();
+    sandbox.signal(abi::Signal::SIGUSR1);
+    await_line(&mut sandbox);
+    let made = host_processes().saturating_sub(before);
+    assert!(made <= 20, "{made} host processes for the first 100 of 200");
+}
+
+/// A script that goes from each `wait()` to the next when it is told, and is busy meanwhile.
+struct Steps {
+    sandbox: Sandbox,
+    _blobs: tempfile::TempDir,
+}
+
+impl Steps {
+    fn start(script: &str) -> Self {
+        const START: &str = "import os, signal, socket, time
+def wait():
+    for _ in range(200): os.getppid()
+    print('next', flush=True)
+    while signal.sigtimedwait([signal.SIGUSR1], 0) is None: pass
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1, signal.SIGUSR2])
+listener = socket.create_server(('', 7000), backlog=100)
+def connect(): return socket.create_connection(('127.0.0.1', 7000))
+";
+        let (blobs, script) = (tempfile::tempdir().unwrap(), format!("{START}{script}"));
+        let mut setup = embedded::setup(&["python3", "-c", &script], &[], blobs.path());
+        setup.program.cpus = Some(2);
+        Self { sandbox: embedded::start(setup), _blobs: blobs }
+    }
+
+    /// Runs until the script waits, and then until it is behind, or isn't.
+    #[track_caller]
+    fn reach(&mut self, is_behind: bool) {
+        let (began, mut said) = (Instant::now(), Vec::new());
+        while !said.ends_with(b"next\n") || is_behind && !self.sandbox.is_behind() {
+            assert!(began.elapsed() < PATIENCE, "{}", String::from_utf8_lossy(&said));
+            run_for(&mut self.sandbox, Duration::from_millis(10)).unwrap();
+            said.extend(self.sandbox.take_output().unwrap().console.into_iter().flat_map(|(_, text)| text));
+        }
+        assert_eq!(self.sandbox.is_behind(), is_behind);
+    }
+
+    fn go_on(&mut self) {
+        self.sandbox.signal(abi::Signal::SIGUSR1);
+    }
+
+    fn fail_over(mut self) -> Self {
+        let index = self.sandbox.image().index() + 1;
+        self.sandbox.cut(index).unwrap();
+        self.sandbox.image_mut().settle(index);
+        Self { sandbox: self.sandbox.replace_image(Ok).unwrap(), ..self }
+    }
+}
+
+fn a_close_that_the_server_began_waits_for_a_child_too() {
+    let mut steps = Steps::start(
+        "client, served = connect(), listener.accept()[0]
+served.send(b'hello')
+os.fork() or signal.pause()
+served.close()
+time.sleep(0.3)
+wait()
+client, served = connect(), listener.accept()[0]
+child = os.fork() or signal.pause()
+served.send(b'hello')
+served.dup().close()
+time.sleep(0.3)
+wait()
+served.close()
+wait()
+os.kill(child, signal.SIGKILL)
+os.wait()
+wait()",
+    );
+    // It hands a connection to a child, closes one of two descriptors, closes the other, and ends the holder.
+    for is_behind in [false, false, true, false] {
+        steps.reach(is_behind);
+        steps.go_on();
+    }
+}
+
+fn a_new_primary_sees_that_a_close_waits_for_a_child() {
+    let mut steps = Steps::start(
+        "os.fork() or signal.pause()
+pairs = [(connect(), listener.accept()[0]) for _ in range(2)]
+pairs[0][0].shutdown(socket.SHUT_WR)
+pairs[0][1].recv(1)
+wait()
+time.sleep(0.3)
+wait()
+os.fork() or signal.pause()
+pairs[0][1].close()
+wait()
+wait()",
+    );
+    // A connection that its only holder neglects waits for no child.
+    for is_behind in [false, true] {
+        steps.reach(is_behind);
+        steps = steps.fail_over();
+        steps.go_on();
+        steps.reach(is_behind);
+        steps.go_on();
+    }
 }
 
 fn a_program_is_behind_only_while_a_crowd_or_a_close_waits_for_it() {

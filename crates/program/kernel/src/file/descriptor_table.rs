@@ -101,6 +101,10 @@ impl Descriptors {
         all.filter(move |(fd, _)| fds.contains(fd))
     }
 
+    pub fn tables(&self) -> impl ExactSizeIterator<Item = TableId> {
+        self.tables.keys().copied()
+    }
+
     pub fn highest(&self, table: TableId) -> Option<Fd> {
         let index = self.tables.get(&table)?.blocks.len().checked_sub(1)?;
         Some(descriptor_at(index, self.block(table, index)?.open.ilog2() as usize))

@@ -7,7 +7,6 @@ use linux_raw_sys::general::RLIMIT_NOFILE;
 
 use super::{Body, Descriptors, FileId, OpenFile, OpenFlags, TableId};
 use crate::call::{Call, Outcome, require};
-use crate::net::Socket;
 use crate::turn::cost;
 
 state::id! {
@@ -93,11 +92,7 @@ impl Call<'_> {
         let old = self.descriptor(fd)?;
         self.replace_descriptor(fd, None);
         self.discard(old);
-        if let Some(Body::Socket(Socket::Inet(held))) =
-            self.kernel.files.open.get(&old.file).map(|it| it.body)
-        {
-            self.kernel.net.note_partial_close(held.id, || self.host.now());
-        }
+        self.note_partial_close(old.file);
         Ok(())
     }
 
@@ -182,6 +177,7 @@ impl Call<'_> {
         }
         let copy = TableId(self.kernel.fresh_id());
         self.kernel.files.descriptors.create(copy, Some(own));
+        self.kernel.net.held_closes.note_fork();
         copy
     }
 

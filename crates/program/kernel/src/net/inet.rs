@@ -71,6 +71,7 @@ impl Inet {
             Protocol::Udp if buffer.remaining() >= STEP => return fail(Errno::EMSGSIZE),
             Protocol::Udp => buffer.remaining(),
         };
+        cx.note_sending(self.id);
         let mut scratch = std::mem::take(&mut cx.kernel.net.scratch);
         scratch.resize(len.max(scratch.len()), 0);
         let taken = buffer.take(&mut cx.guest(), &mut scratch[..len])?;
@@ -81,6 +82,7 @@ impl Inet {
     }
 
     fn receive_stream(&self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received> {
+        cx.kernel.net.held_closes.note_use(self.id);
         let unread = cx.kernel.net.stack.unread(self.id);
         let available = unread[0].len() + unread[1].len();
         if available == 0 {
@@ -230,7 +232,7 @@ impl Transport for Inet {
             cx.kernel.operator.note_listener_change();
         }
         cx.kernel.net.open_sockets -= 1;
-        cx.kernel.net.held_closes.remove(&self.id);
+        cx.kernel.net.held_closes.forget(self.id);
         cx.kernel.with_stack(|stack| stack.close(now, self.id));
     }
 }

@@ -6,6 +6,7 @@
 pub(crate) mod control;
 mod cork;
 mod garbage;
+mod held_closes;
 mod inbox;
 mod inet;
 mod inet_address;
@@ -19,7 +20,6 @@ mod socket;
 mod transport;
 mod unix;
 
-use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
 use state::{Map, Moment, Table};
@@ -50,8 +50,7 @@ state::saved! {
         scratch: Vec<u8>,
         /// How many of the stack's sockets the program has open.
         open_sockets: u64,
-        /// Since when each connection has been closed by its peer and by a process, while another holds it.
-        held_closes: BTreeMap<tcp::SocketId, Moment>,
+        pub held_closes: held_closes::HeldCloses,
     }
 }
 
@@ -66,7 +65,7 @@ impl Network {
             netlink_ports: Table::default(),
             scratch: Vec::new(),
             open_sockets: 0,
-            held_closes: BTreeMap::new(),
+            held_closes: Default::default(),
         }
     }
 
@@ -80,13 +79,6 @@ impl Network {
     pub fn open_sockets_footprint(&self) -> u64 {
         const CONNECTED_SOCKET: u64 = 1536;
         self.open_sockets * CONNECTED_SOCKET
-    }
-
-    /// A descriptor for the socket has been closed, and was not the last.
-    pub fn note_partial_close(&mut self, id: tcp::SocketId, now: impl FnOnce() -> Moment) {
-        if self.stack.info(id).state == tcp::State::CloseWait {
-            self.held_closes.entry(id).or_insert_with(now);
-        }
     }
 
     /// The bytes that wait in unix and netlink sockets.
@@ -124,13 +116,6 @@ impl Kernel {
         self.net.stack.unaccepted()
     }
 
-    /// Since when a client has waited for the end of a connection that one process has closed, and another holds.
-    pub fn oldest_held_close(&self) -> Option<Moment> {
-        let is_awaited = |info: tcp::Info| info.state == tcp::State::CloseWait && info.unacknowledged == 0;
-        let mut held = self.net.held_closes.iter();
-        held.find(|&(&id, _)| is_awaited(self.net.stack.info(id))).map(|(_, &since)| since)
-    }
-
     /// Makes every IP packet that is due. Call it just before saving, and hold the packets.
     pub fn transmit(&mut self, now: Moment, emit: &mut dyn FnMut(&[u8])) -> Mark {
         self.with_stack(|stack| stack.transmit(now, emit))
@@ -144,6 +129,7 @@ impl Kernel {
     /// After a restore that may have lost packets: sends again whatever a peer may have missed.
     pub fn resume_after_takeover(&mut self, now: Moment) {
         self.with_stack(|stack| stack.resume_after_takeover(now));
+        self.guess_held_closes(now);
     }
 
     /// Resets every connection with the outside. Listeners stay.

@@ -11,12 +11,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use abi::GuestAddr;
-use kernel::{Backing, Kernel, Mapping, SpaceId, Tid};
+use kernel::{Backing, Kernel, Mapping, Sleep, SpaceId, Tid};
 use platform::{CarrierId, ProcessId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use state::Moment;
 
 use super::Host;
+use crate::arrears::CROWD;
 use crate::carrier::Carrier;
 use crate::link;
 use crate::patches::Patches;
@@ -46,6 +47,8 @@ pub(crate) struct Process {
     pub page_ins: u64,
     turns: u64,
     last_turn: Moment,
+    /// Whether its last turn ended in a wait on a futex.
+    awaits_lock: bool,
     /// Where the mappings start that it has windows in, or that its last space had.
     shown: BTreeSet<GuestAddr>,
 }
@@ -65,6 +68,8 @@ pub(crate) struct Processes {
     is_short_until: Moment,
     /// How many have gone before the spaces that have no process, since one of those had its turn.
     heirs_in_a_row: u32,
+    /// The spaces that have had to give up their processes.
+    displaced: FxHashSet<SpaceId>,
 }
 
 impl Processes {
@@ -80,6 +85,7 @@ impl Processes {
             paced_until: Moment(0),
             is_short_until: Moment(0),
             heirs_in_a_row: 0,
+            displaced: FxHashSet::default(),
         }
     }
 
@@ -109,6 +115,13 @@ impl Host {
         }
         self.announce_running();
         Some(tid)
+    }
+
+    /// Without a sleep, the carrier's thread waits for another turn.
+    pub fn end_turn(&mut self, sleep: Option<Sleep>) {
+        let process = self.processes.get_mut(self.scheduler.own_carrier().process());
+        process.awaits_lock = sleep == Some(Sleep::OnFutex);
+        self.scheduler.end_turn(sleep, self.clock.now());
     }
 
     /// A turn counts from a young process's last fault. Else it would mostly lose its CPU at one, perhaps with a lock
@@ -176,7 +189,7 @@ impl Host {
             return Some(process);
         }
         let began = self.clock.now();
-        let process = self.processes.spare.last().copied().unwrap_or_else(|| self.make_spare());
+        let process = self.processes.spare.last().copied().unwrap_or_else(|| self.make_spare(space));
         self.bind(kernel, process, space);
         self.settle();
         self.clock.forget();
@@ -184,15 +197,20 @@ impl Host {
         (!self.scheduler.is_awake_in(process)).then_some(process)
     }
 
-    fn make_spare(&mut self) -> ProcessId {
+    fn make_spare(&mut self, taker: SpaceId) -> ProcessId {
         self.remove_spent();
         let now = self.clock.now();
         let is_early = self.processes.paced_until > now + BETWEEN_NEW_PROCESSES * NEW_AT_ONCE;
-        if is_early {
+        // Most of a crowd need only one turn, and no process is made for that. Nor could one that comes back
+        // keep its process until the line has gone round.
+        let (line, is_back) = (self.scheduler.ready_count(), self.processes.displaced.contains(&taker));
+        let is_passing = if is_back { is_early && line > self.processes.all.len() } else { line > CROWD };
+        if is_early || is_passing {
             self.processes.is_short_until = now + BETWEEN_NEW_PROCESSES * NEW_AT_ONCE;
         }
         let is_full = self.processes.all.len() >= self.processes.most;
-        let shared = is_early.then(|| self.process_to_share()).flatten();
+        let shared = is_passing.then(|| self.process_to_pass_on()).flatten();
+        let shared = shared.or_else(|| is_early.then(|| self.process_to_share()).flatten());
         if let Some((id, space)) = shared.or_else(|| is_full.then(|| self.process_to_take()).flatten()) {
             self.processes.last_taken = id;
             self.unbind(space, true);
@@ -206,15 +224,26 @@ impl Host {
         first.process()
     }
 
-    /// Of the spaces that lose little with their process, the idle one that is least likely to need it soon.
-    fn process_to_share(&self) -> Option<(ProcessId, SpaceId)> {
+    /// The processes of the idle spaces that lose little with them.
+    fn light_and_idle(&self) -> impl Iterator<Item = (&Process, (ProcessId, SpaceId))> {
         let ready = FxHashSet::from_iter(self.scheduler.ready_spaces());
         let light = self.processes.all.iter().filter(|(_, process)| process.page_ins <= FEW_PAGE_INS);
-        let idle = light.filter_map(|(&id, process)| {
+        light.filter_map(move |(&id, process)| {
             let space = process.space.filter(|it| !ready.contains(it) && !self.scheduler.is_awake_in(id))?;
-            Some(((process.turns > FEW_TURNS, process.last_turn), id, space))
-        });
-        idle.min().map(|(_, id, space)| (id, space))
+            Some((process, (id, space)))
+        })
+    }
+
+    /// Of those, the one that is least likely to be needed soon.
+    fn process_to_share(&self) -> Option<(ProcessId, SpaceId)> {
+        let need = |process: &Process| (process.turns > FEW_TURNS, process.last_turn);
+        self.light_and_idle().min_by_key(|(process, _)| need(process)).map(|(_, choice)| choice)
+    }
+
+    /// Or the one whose space has just done its work, since the host still has it in its caches.
+    fn process_to_pass_on(&self) -> Option<(ProcessId, SpaceId)> {
+        let done = self.light_and_idle().filter(|(it, _)| it.turns <= FEW_TURNS && !it.awaits_lock);
+        done.max_by_key(|(process, _)| process.last_turn).map(|(_, choice)| choice)
     }
 
     /// Spaces that are ready run in turn. If they gave way in turn too, each would spend all of its turns on
@@ -232,6 +261,7 @@ impl Host {
     fn bind(&mut self, kernel: &Kernel, process: ProcessId, space: SpaceId) {
         self.processes.spare.retain(|&spare| spare != process);
         self.processes.get_mut(process).space = Some(space);
+        self.processes.displaced.remove(&space);
         self.processes.of_space.insert(space, process);
         self.scheduler.note_binding(process, Some(space));
         let shown = &mut self.processes.get_mut(process).shown;
@@ -248,7 +278,9 @@ impl Host {
 
     /// No thread is running in the space.
     pub fn unbind(&mut self, space: SpaceId, is_needed: bool) {
+        self.processes.displaced.remove(&space);
         let Some(id) = self.processes.of_space.remove(&space) else { return };
+        self.processes.displaced.extend(is_needed.then_some(space));
         let Processes { all, spare, spent, .. } = &mut self.processes;
         let process = all.get_mut(&id).expect("the process exists");
         let is_spent = !is_needed && (process.page_ins > MANY_PAGE_INS || spare.len() >= MAX_SPARE);

@@ -1,0 +1,27 @@
+/* Says when it has 200 children, and wakes them all at a SIGUSR1. The hundredth to run says so. */
+#include <signal.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+enum { CHILDREN = 200 };
+
+int main(void) {
+    _Atomic int *counts = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    sigset_t set;
+    int signal;
+    sigemptyset(&set);
+    sigaddset(&set, SIGUSR1);
+    sigprocmask(SIG_BLOCK, &set, NULL);
+    for (int child = 0; child < CHILDREN; child++) {
+        if (fork() != 0) continue;
+        counts[0]++;
+        sigwait(&set, &signal);
+        if (++counts[1] == CHILDREN / 2) write(1, "half\n", 5);
+        pause();
+    }
+    while (counts[0] < CHILDREN) usleep(10000);
+    write(1, "ready\n", 6);
+    sigwait(&set, &signal);
+    kill(-1, SIGUSR1);
+    pause();
+}
