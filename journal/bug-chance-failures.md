@@ -10,3 +10,7 @@
   and `lagging::a_primary_that_goes_deaf_during_a_copy_*` 1.7 to 2.9 s in 7. The longest was each time a connection's silence. [Pacing the backlog](bug-backlog-after-outage.md) changed little.
   Of some twenty other tests with long waits, none passed 2.2 s.
 - **Later.** `store::the_sync_of_a_large_entry_*` took any write with one byte of 7 for its entry. The empty batch that now follows a large one has such a byte in its checksums in 6% of runs. It looks for a thousand in a row.
+- **Measured again,** with no change to any of them. On four cores beside two busy loops, in seven runs each, the longest wait was 1.6 to 1.8 s for `zombies::a_woken_gateway_*`, 1.1 to 1.5 s for `gateways::either_gateway_*::full_size`
+  and 0.7 to 1.3 s for `shortages::the_only_gateway_*::full_size`. The first leaves its clients with no gateway for a moment, and they seem to wait for their own retransmission at 1.4 s; the next is at 3 s.
+  Beside eight loops it failed in four runs of four, at 3.4 to 5.3 s, and so did `restarts::a_gateway_vouches_in_time_*`, at 3.7 to 4.7 s. That one takes 1.3 to 1.4 s otherwise.
+  The three tests of `base_files` that strand a primary passed 54 times of 54 beside eight loops. If the program is over 500 ms late with its read, they test less, and nothing says so.
