@@ -31,9 +31,12 @@
   | Development build, eight cores, run by turns; s | The crowd's first answer | Its last close, across a crash |
   |---|---|---|
   | Before | 2.8, 3.0, and 5.1 in an earlier run | 1.8, 1.6, and 2.7 |
-  | After | 2.1, 1.7, and 1.6 in an earlier run | 2.1, 1.4, and 1.8 |
+  | After | 2.1, 1.7, and 1.6, 2.3 and 3.7 in other runs | 2.1, 1.4, and 1.8, 2.4 and 2.2 |
 
-- **Open.** That is under 3 s, but not on a machine that is half as fast. A child still costs 1 to 2 ms in series to start, and as much to end, with a flat profile. A client that comes just behind the crowd waits as long as its last.
+  In the run of 3.7 s, the load's first second was twice as slow too. With 100 to 1,000 children that all stay busy, in the sandbox alone, the waits are about as they were.
+  Counting unaccepted connections as part of that line gave 2.0 and 1.7 s, and no gain in the sandbox alone. That is within the noise, and it was not kept.
+
+- **Open.** That is mostly under 3 s, but not on a machine that is half as fast. A child still costs 1 to 2 ms in series to start, and as much to end, with a flat profile. A client that comes just behind the crowd waits as long as its last.
   On a virtual machine whose host took a third of its time, an earlier form of this fix still took 18 s, and the server fell behind with no crowd: a scan of a process that had run on another core then took 1 ms.
   Untried: keeping shared mappings for the next child, and keeping a crowd's processes on one core.
 - **With no crowd.** In [one check from outside](../docs/promise-checks.md#the-runs), with 200 MB at 4,000 requests a second, it waited 3.4 s after its primary's crash, on cores that were 77% busy.
