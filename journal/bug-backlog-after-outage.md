@@ -3,6 +3,8 @@
 - **Showed.** Two services in `disk` mode at the reference load each, with the whole cluster on eight busy cores: requests waited up to 3.5 s after the machines' return. Campaigns at 200 MB have seen 3.3 to 11.6 s.
 - **Cause.** The images are loaded and old leases run out before anything is answered. The program then has every request of the outage before it, beside the new ones.
 - **Open.** Nothing has helped since [loading was made faster](restart-and-copy-stalls.md#loading).
+  In a trace of three services after 15 s without power, on eight free cores, the window was never full. Nine replicas loaded from one disk in 1.4 to 1.6 s, and were promoted by 2.2 s.
+  The threaded server then needed 1.1 s more, Redis 2.1 s and the forking server 4 s, each busy at nearly every cut. The second test below answers about 55,000 requests a second there, and waits 5.8 s.
 - **Test.** `shipped::the_release_build_survives_a_crash_a_drain_and_a_power_cut::full_size`. It excuses a wait of up to 20 s after its power cut, and nothing else. Its twin `small` excuses nothing.
   `open_bugs::the_backlog_of_a_power_cut_is_served_in_time` has 200 MB, and the requests of a minute's outage, which it sends in 6 s. It excuses 60 s more, and sees 5 to 12.
 - **Cost.** Time only: no connection or answer is lost.
