@@ -6,3 +6,5 @@
 - **Fix.** A command without `--grace` takes that of a change which is still under way, if it is longer (`control/src/client/revisions.rs`). That goes for `start`, `stop`, `restart`, `update`, `apply` and `rm`.
 - **Test.** `life::overlapping::a_command_that_names_no_grace_does_not_hurry_a_stop`.
 - **Cost.** To hurry a stop, a second command must now name its grace.
+- **Then,** a second tester gave `stop` while all nodes were down. It took a finished command for one under way, and so its grace of an hour. It now judges by the nodes' answers.
+  Test: `life::overlapping::a_stop_that_waits_for_a_reboot_takes_no_grace_from_a_finished_command`.

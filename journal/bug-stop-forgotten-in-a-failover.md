@@ -7,3 +7,5 @@
 - **Fix.** The image has the stop, with the intent and the spec that are to follow it, from the epoch of the signal on (`replica-process/src/program/updates.rs`). A new primary finishes it, whatever its node has heard.
 - **Test.** `life::out_of_touch::an_update_that_has_begun_is_finished_by_a_primary_that_has_not_heard_of_it`.
 - **Cost.** A new kind of record, 170, which exists only during a stop.
+- **Then,** a second tester had a build from before this fix finish such a stop. It left the record behind, which later killed the program at a mere new limit. A record now counts only for its own service, and until its revision is made.
+  Test: `a_saved_stop_counts_only_for_its_own_service_and_until_its_revision_is_made`, in `replica-process`.

@@ -97,6 +97,16 @@ TEST(shared_memory_is_on_a_device_of_its_own) {
     CHECK(strstr(text_of("/proc/mounts"), " /dev/shm tmpfs "));
 }
 
+TEST(a_file_of_shared_memory_keeps_its_device_when_its_folder_goes) {
+    char folder[] = "/dev/shm/test-XXXXXX";
+    struct stat before, after;
+    CHECK(mkdtemp(folder));
+    sprintf(bytes, "%s/file", folder);
+    int fd = open(bytes, O_CREAT | O_RDWR, 0600);
+    CHECK(fstat(fd, &before) == 0 && unlink(bytes) == 0 && rmdir(folder) == 0);
+    CHECK(fstat(fd, &after) == 0 && after.st_dev == before.st_dev);
+}
+
 static void *sleep_forever(void *unused) {
     for (;;) pause();
     return unused;

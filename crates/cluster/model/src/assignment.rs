@@ -31,6 +31,9 @@ pub struct Intent {
     pub stopped: bool,
     /// How long the program has between `SIGTERM` and `SIGKILL`.
     pub grace: Duration,
+    /// Whether the service is deleted once it has stopped.
+    #[serde(default)]
+    pub is_removal: bool,
     /// The highest `--memory` of earlier specs. What replicas have stored may still take that much to load.
     #[serde(default)]
     pub earlier_memory: u64,

@@ -37,8 +37,10 @@ impl Cluster {
         blobs: &BlobStore,
     ) -> Result<()> {
         fleet.require_latest(service)?;
-        let made = match fleet.health(service) {
-            health if health.is_serving() => health.latest_revision().unwrap_or(health.revision()),
+        let (made, finished) = match fleet.health(service) {
+            health if health.is_serving() => {
+                (health.latest_revision().unwrap_or(health.revision()), health.revision())
+            }
             _ => self.await_latest_revision(service).await?,
         };
         // Nodes that are out of touch with an etcd that has gone back would take this change for one of those.
@@ -61,7 +63,7 @@ impl Cluster {
             false => Stock { needed: &needed, blobs, nodes: BTreeSet::new() },
         };
         let log_end = self.logs(fleet, service, 0).await.map_or(0, |logs| logs.next);
-        let grace = grace_for(fleet, service, asked_grace);
+        let grace = grace_for(service, finished, asked_grace);
         let revised = self.record(service, change.clone(), grace).await?;
         let intent = revised.with_context(|| format!("{name} has been removed"))?.intent;
         let has_started = intent.run > service.intent.run && !intent.stopped;
@@ -106,15 +108,17 @@ impl Cluster {
 
     /// Only its nodes know whether etcd has a service's latest record. A change to an older one would get a
     /// revision that has been used, and be skipped; or a later one, and undo all that came between.
-    async fn await_latest_revision(&self, service: &Service) -> Result<u64> {
+    /// Gives the latest that they know of, and the latest that is finished.
+    async fn await_latest_revision(&self, service: &Service) -> Result<(u64, u64)> {
         let (name, began) = (service.name, Instant::now());
         loop {
             let fleet = self.survey_patiently(name).await?;
             fleet.require_latest(service)?;
             let now = fleet.services.get(&service.id).with_context(|| format!("{name} has been removed"))?;
+            let finished = fleet.health(now).revision();
             match fleet.health(now).latest_revision() {
-                Some(revision) => return Ok(revision),
-                None if !now.started => return Ok(fleet.health(now).revision()),
+                Some(revision) => return Ok((revision, finished)),
+                None if !now.started => return Ok((finished, finished)),
                 None => ensure!(
                     began.elapsed() < UPDATE_TIMEOUT,
                     "nothing is changed, since no two copies of {name} answer: see `understudy status {name}`"
@@ -132,7 +136,7 @@ impl Cluster {
             // Its primary may have lost only etcd.
             let fleet = if is_up(fleet) { fleet } else { &self.survey_patiently(service.name).await? };
             self.require_generation(service, fleet.health(service).latest_generation()).await?;
-            let grace = grace_for(fleet, service, grace);
+            let grace = grace_for(service, fleet.health(service).revision(), grace);
             match fleet.health(service).state(service.started) {
                 State::Protected | State::Degraded => {
                     stopping.extend(self.record(service, Change::Remove, grace).await?)
@@ -206,7 +210,7 @@ impl Cluster {
 
 /// The sooner of two deadlines counts, so only a grace that was asked for may be less than that of a change
 /// which is still under way.
-fn grace_for(fleet: &Fleet, service: &Service, asked: Option<Duration>) -> Duration {
-    let is_under_way = fleet.health(service).revision() < service.intent.revision;
+fn grace_for(service: &Service, finished: u64, asked: Option<Duration>) -> Duration {
+    let is_under_way = finished < service.intent.revision;
     asked.unwrap_or(if is_under_way { service.intent.grace.max(USUAL_GRACE) } else { USUAL_GRACE })
 }

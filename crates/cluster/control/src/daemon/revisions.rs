@@ -81,6 +81,7 @@ fn apply(
         return Err(Failure::Refused(format!("{name} has just been changed by another command: try again")));
     }
     let intent = &mut service.intent;
+    intent.is_removal = is_removal;
     match &revision.change {
         // Whether it has exited is for the caller to find out, from the nodes: reports are late.
         Change::Start if !intent.stopped => return Ok(service),

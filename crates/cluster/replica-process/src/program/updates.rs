@@ -8,7 +8,7 @@ use std::time::{Instant, SystemTime};
 use anyhow::Result;
 use image::Image;
 use image::listing::unstow;
-use model::{Assignment, Exit, Intent, ProgramState, ServiceSpec};
+use model::{Assignment, Exit, Intent, ProgramState, ServiceId, ServiceSpec};
 use operations::{Listing, Operation, OperationId, Outcome};
 use sandbox::{Setup, Signal};
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,7 @@ pub(super) struct Update {
 /// The end of a program that an operator has asked for. It is saved with what is to follow it.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Stopping {
+    service: Option<ServiceId>,
     /// The revision for which the program got its `SIGTERM`.
     begun_by: u64,
     intent: Intent,
@@ -35,6 +36,13 @@ pub(super) struct Stopping {
     #[serde(skip)]
     grace: Option<Grace>,
     pub ended: Option<Exit>,
+}
+
+impl Stopping {
+    /// It may have come with an import, or been left by a release that finishes a stop without knowing this record.
+    fn is_owed(&self, service: ServiceId, done: u64) -> bool {
+        self.service == Some(service) && self.intent.revision > done
+    }
 }
 
 /// What the replica asks of the kernel on its own, at most once for each revision.
@@ -69,7 +77,8 @@ impl Program {
     pub(super) fn resume_stop(&mut self, now: Instant, assignment: &Assignment) {
         let saved: Option<Stopping> = records::stop(self.image());
         self.ledger.is_stop_saved = saved.is_some();
-        if let Some(stopping) = saved.filter(|_| !self.ledger.record.is_of_another(assignment.service)) {
+        let done = self.ledger.record.revision;
+        if let Some(stopping) = saved.filter(|it| it.is_owed(assignment.service, done)) {
             self.pursue(now, stopping);
         }
     }
@@ -140,7 +149,8 @@ impl Program {
         match &mut ledger.stopping {
             Some(Stopping { ended: Some(_), .. }) => {}
             Some(Stopping { grace, begun_by, .. }) => {
-                if grace.take_if(|grace| grace.count(now, is_held)).is_some() {
+                // A removal has a deadline of its own, and keeps nothing that the program saves.
+                if grace.take_if(|grace| grace.count(now, is_held && !intent.is_removal)).is_some() {
                     let revision = *begun_by;
                     self.take_step(None, revision, Step::Kill, Operation::KillAll);
                 }
@@ -152,8 +162,9 @@ impl Program {
                     _ => ledger.restart_at.take().map(unstarted),
                 };
                 let (begun_by, intent, spec) = (intent.revision, *intent, spec.clone());
+                let service = ledger.record.service;
                 ledger.changed = true;
-                self.pursue(now, Stopping { begun_by, intent, spec, grace: None, ended });
+                self.pursue(now, Stopping { service, begun_by, intent, spec, grace: None, ended });
             }
         }
         self.ledger.stopping.as_ref().is_some_and(|stopping| stopping.ended.is_some())
@@ -263,5 +274,18 @@ impl Ledger {
         if std::mem::take(&mut self.spec_changed) {
             records::set_spec(image, &self.spec);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_saved_stop_counts_only_for_its_own_service_and_until_its_revision_is_made() {
+        let (own, intent) = (ServiceId(1), Intent { revision: 4, ..Intent::default() });
+        let (service, spec) = (Some(own), ServiceSpec::default());
+        let stop = Stopping { service, begun_by: 4, intent, spec, grace: None, ended: None };
+        assert!(stop.is_owed(own, 3) && !stop.is_owed(own, 4) && !stop.is_owed(ServiceId(2), 3));
     }
 }

@@ -208,7 +208,15 @@ fn attach(cx: &mut Call, directory: InodeId, name: &[u8], id: InodeId) {
 }
 
 fn detach(cx: &mut Call, directory: InodeId, name: &[u8], id: InodeId) {
-    cx.kernel.fs.tree.detach(directory, name);
+    let tree = &mut cx.kernel.fs.tree;
+    tree.detach(directory, name);
+    // Its device is told from its ancestors, and that directory may now go.
+    let top = tree.ancestry(directory).find(|it| tree.is_shared_memory(*it));
+    if let Some(top) = top
+        && !tree.is_at_home(id)
+    {
+        tree.inodes[id].parent = top;
+    }
     stamp(cx, directory, id);
 }
 

@@ -71,7 +71,13 @@ impl Buffers {
         self.early_total < MAX_EARLY
     }
 
-    pub fn is_incoming_tight(&self) -> bool {
+    /// Whether a window that was offered can still be honoured. Peers that don't read are the first to lose theirs.
+    pub fn honours_window(&self, id: SocketId) -> bool {
+        !self.is_incoming_tight()
+            || self.outgoing(id).len() < TIGHT_BUFFER && self.total < PLENTY + 2 * KEPT_FOR_INCOMING
+    }
+
+    fn is_incoming_tight(&self) -> bool {
         self.total > PLENTY && self.total - self.outgoing_total > KEPT_FOR_INCOMING
     }
 

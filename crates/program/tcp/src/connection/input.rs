@@ -224,7 +224,7 @@ impl Stream<'_> {
     /// A window once offered can't be taken back, so when memory is tight, data is dropped instead.
     fn has_memory_for(&self, offset: i64) -> bool {
         let ahead = (offset - self.connection.received) as usize;
-        !self.buffers.is_incoming_tight() || self.buffers.incoming(self.id).len() + ahead < TIGHT_BUFFER
+        self.buffers.honours_window(self.id) || self.buffers.incoming(self.id).len() + ahead < TIGHT_BUFFER
     }
 
     fn input_in_order(&mut self, bytes: &[u8]) {

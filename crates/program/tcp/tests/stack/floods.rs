@@ -137,11 +137,26 @@ fn crumbs_beyond_a_gap_are_bounded_and_leave_room_for_others() {
 
 #[test]
 fn peers_that_do_not_read_leave_room_for_what_others_send() {
+    assert_room_beside_stuck_peers(0);
+}
+
+/// A server that can't write stops reading too.
+#[test]
+fn so_do_those_that_have_filled_both_their_buffers() {
+    assert_room_beside_stuck_peers(1 << 20);
+}
+
+fn assert_room_beside_stuck_peers(unread: usize) {
     let (mut script, id) = Script::connected();
     let (port, isn, bytes) = (script.peer_port, script.own_isn, vec![0; 1 << 20]);
     for port in 1..=100 {
         (script.peer_port, script.own_isn) = (port, 0);
         let stuck = script.handshake();
+        script.set(stuck, |options| options.receive_buffer = 2 << 20);
+        for start in (1..unread).step_by(50_000) {
+            script.inject(&format!(". {start}:{} ack 1", start + 50_000));
+            script.cut();
+        }
         while script.stack.send(script.now, stuck, &bytes, None).is_ok() {}
         script.cut();
     }

@@ -5,11 +5,12 @@ use std::io::Read;
 use std::process::Child;
 use std::time::{Duration, Instant};
 
-use lab::dev::{Layout, Machine};
+use control::health::State;
+use lab::dev::{DiskFault, Layout, Machine};
 use rustix::process::{Signal, kill_process};
 
 use super::three_nodes;
-use crate::harness::{TestCluster, await_value};
+use crate::harness::{TestCluster, await_value, machine};
 
 /// After its `SIGTERM`, it ends when `/tmp/go` is there.
 pub(super) const SLOW_TO_END: &str =
@@ -76,16 +77,49 @@ fn a_command_that_names_no_grace_does_not_hurry_a_stop() {
 #[test]
 fn time_without_a_majority_is_not_taken_from_the_grace() {
     let cluster = three_nodes();
-    let program = "trap \"echo got TERM; told=1\" TERM; echo ready; until [ $told ]; do sleep 0.1; done; \
-                   for i in $(seq 30); do sleep 0.1; head -c 4M /dev/urandom > /tmp/$i; done; exit 5";
+    let program =
+        "trap \"echo got TERM\" TERM; echo ready; until [ -e /tmp/go ]; do echo; sleep 0.1; done; exit 5";
     cluster.ok(&format!("run app -- sh -c '{program}'"));
     let backups = String::from_iter(cluster.status("app").backups.iter().map(|node| format!(" {node}")));
     interrupt_after_sigterm(&cluster, "stop app --grace 10s");
     cluster.ok(&format!("dev fault pause{backups}"));
     std::thread::sleep(Duration::from_secs(11));
     cluster.ok(&format!("dev fault resume{backups}"));
-    let status = await_value(|| cluster.status("app").exit_status, Option::is_some);
-    assert_eq!(status, Some(5));
+    let end =
+        || cluster.command("exec app -- touch /tmp/go").output().map(|_| cluster.status("app").exit_status);
+    assert_eq!(await_value(|| end().unwrap(), Option::is_some), Some(5));
+}
+
+#[test]
+fn a_removal_ends_its_connections_though_the_program_is_held_back() {
+    let cluster = three_nodes();
+    let program = "import signal, socket, time; signal.signal(15, lambda *_: print('got TERM', flush=True)); \
+                   door = socket.create_server(('', 9)); print('ready', flush=True); \
+                   [(print(flush=True), time.sleep(0.1)) for _ in range(6000)]";
+    cluster.ok(&format!("run app -- /usr/bin/python3 -c \"{program}\""));
+    let mut client = cluster.connect("app", 9);
+    // No commit then comes in time, as for a program that writes more than its links can take.
+    let members = cluster.status("app").members;
+    interrupt_after_sigterm(&cluster, "rm app --grace 10s");
+    members
+        .iter()
+        .for_each(|node| cluster.lab.set_disk_fault(machine(*node), Some(DiskFault::Slow(1200))).unwrap());
+    client.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    assert_eq!(client.read(&mut [0]).map_err(|error| error.kind()), Err(std::io::ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn a_stop_that_waits_for_a_reboot_takes_no_grace_from_a_finished_command() {
+    let cluster = three_nodes();
+    cluster.ok("run app -- sleep 600");
+    cluster.ok("restart app --grace 1h");
+    cluster.ok("dev fault kill nodes");
+    await_value(|| cluster.fleet().reports.len(), |alive| *alive == 0);
+    let mut stop = cluster.command("stop app").spawn().unwrap();
+    await_value(|| cluster.status("app").state, |state| *state == State::Holding);
+    cluster.ok("dev fault restart nodes");
+    assert!(stop.wait().unwrap().success());
+    assert_eq!(cluster.fleet().services.into_values().next().unwrap().intent.grace, Duration::from_secs(10));
 }
 
 #[test]
