@@ -39,10 +39,11 @@ pub struct Arguments {
     local: bool,
     /// No two clients' machines share an address, among all gateways that are told so
     // Lets a port whose reset was lost with its gateway connect again through another, after 2 s, has a
-    // rebooted peer's reset believed through any of them, and saves a record for each connection. Off because
-    // a gateway can't tell whether it is true, and if it is not, one machine can end another's connection.
-    // Turn it on if no two clients' machines share an address, as containers or NAT may. See
-    // journal/bug-port-clash.md and journal/bug-unheard-reset.md.
+    // rebooted peer's reset believed through any of them, takes a service's calls off one that has lost its
+    // link, and saves a record for each connection. Off because a gateway can't tell whether it is true, and
+    // if it is not, one machine can end another's connection. Turn it on if no two clients' machines share an
+    // address, as containers or NAT may. See journal/bug-port-clash.md, journal/bug-unheard-reset.md and
+    // journal/bug-calls-through-a-withdrawn-gateway.md.
     #[arg(long, conflicts_with = "local")]
     unique_clients: bool,
     /// The name of the TUN device to make

@@ -72,10 +72,11 @@ pub struct MachineConfig {
     pub clients: Option<Vec<Ipv4Net>>,
     /// Whether no two of those clients' machines share an address, among all gateways that have this set.
     // Lets a port whose reset was lost with its gateway connect again through another, after 2 s, has a
-    // rebooted peer's reset believed through any of them, and saves a record for each connection. Off because
-    // a gateway can't tell whether it is true, and if it is not, one machine can end another's connection.
-    // Turn it on if no two clients' machines share an address, as containers or NAT may. See
-    // journal/bug-port-clash.md and journal/bug-unheard-reset.md.
+    // rebooted peer's reset believed through any of them, takes a service's calls off one that has lost its
+    // link, and saves a record for each connection. Off because a gateway can't tell whether it is true, and
+    // if it is not, one machine can end another's connection. Turn it on if no two clients' machines share an
+    // address, as containers or NAT may. See journal/bug-port-clash.md, journal/bug-unheard-reset.md and
+    // journal/bug-calls-through-a-withdrawn-gateway.md.
     pub unique_clients: Option<bool>,
 }
 

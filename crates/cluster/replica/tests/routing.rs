@@ -295,18 +295,36 @@ fn a_client_that_stays_silent_is_tried_through_the_other_shared_gateways() {
 }
 
 #[test]
-fn a_syn_that_is_repeated_is_tried_through_the_other_shared_gateways() {
-    for (scope, tries) in [(Scope::Unique, 1), (Scope::Unknown, 1), (Scope::Private, 0)] {
-        let (mut bench, syn) =
-            (Bench::new(scope), |start| vec![segment(SERVICE, CLIENT, SYN, start, 0, b"")]);
+fn a_syn_with_no_answer_is_tried_through_other_gateways_only_if_addresses_are_unique() {
+    for [first, second] in
+        SHARED.into_iter().chain([Scope::Private]).flat_map(|it| SHARED.map(|other| [it, other]))
+    {
+        let (mut bench, tries) = (Bench::new(first), usize::from([first, second] == [Scope::Unique; 2]));
         bench.client_sends(0, ACK, FAR, FAR);
-        assert_eq!(bench.service_cuts(syn(0), 1000), [1, 0]);
+        bench.scope = second;
+        assert_eq!(bench.service_cuts(syn(0), 1000), [1, tries]);
         assert_eq!(bench.service_cuts(syn(0), 1000), [1, tries]);
         // An answer ends the doubt, and shows the way for the next connection.
         assert_eq!(bench.service_cuts(syn(0), 50), [1, 0]);
         bench.client_sends(1, SYN | ACK, 0, 1);
-        assert_eq!(bench.service_cuts(syn(FAR), 1000), [0, 1]);
+        assert_eq!(bench.service_cuts(Vec::new(), 1000), [0, 0]);
+        assert_eq!(bench.service_cuts(syn(FAR), 50), [0, 1]);
     }
+}
+
+fn syn(start: u32) -> Vec<Bytes> {
+    vec![segment(SERVICE, CLIENT, SYN, start, 0, b"")]
+}
+
+#[test]
+fn calls_leave_a_gateway_that_has_lost_their_host_though_addresses_may_be_shared() {
+    let mut bench = Bench::new(Scope::Unknown);
+    bench.client_sends(0, ACK, FAR, FAR);
+    let moved = (0..10).any(|_| bench.service_cuts(syn(0), 1000)[1] > 0);
+    known_bug::shows(
+        "calls-through-a-withdrawn-gateway",
+        moved.then_some(()).ok_or("all went one way".into()),
+    );
 }
 
 fn name_query() -> Bytes {
@@ -316,8 +334,8 @@ fn name_query() -> Bytes {
 }
 
 #[test]
-fn a_name_query_with_no_answer_is_tried_through_the_other_shared_gateways() {
-    for (scope, tries) in [(Scope::Unique, 1), (Scope::Unknown, 1), (Scope::Private, 0)] {
+fn a_name_query_with_no_answer_is_tried_through_other_gateways_only_if_addresses_are_unique() {
+    for (scope, tries) in [(Scope::Unique, 1), (Scope::Unknown, 0), (Scope::Private, 0)] {
         let mut bench = Bench::new(scope);
         bench.client_sends(0, ACK, 1, 1);
         assert_eq!(bench.service_cuts(vec![name_query()], 50), [1, 0]);

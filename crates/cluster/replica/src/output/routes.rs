@@ -74,8 +74,6 @@ struct Route {
     handshake: Option<TcpSeqNumber>,
     /// The end of what was sent since the client was last heard, and when the last of it was.
     unanswered: Option<(TcpSeqNumber, Moment)>,
-    /// The last SYN with which the service has tried to open it.
-    own_syn: Option<TcpSeqNumber>,
 }
 
 #[derive(Clone, Copy)]
@@ -105,7 +103,7 @@ impl Opener {
 #[derive(Default)]
 pub(super) struct Choice {
     pub link: Option<LinkId>,
-    /// The service is asking a silent peer again, asking a name server, or saying its last word, and other gateways may
+    /// The service is asking a silent peer again, calling one, or saying its last word, and other gateways may
     /// reach that peer better.
     pub is_doubtful: bool,
     /// An opener that this packet shows to have come too late.
@@ -219,25 +217,24 @@ impl Routes {
     pub fn choose(&mut self, now: Moment, headers: &Headers) -> Choice {
         let flow = headers.outbound_flow();
         let host = self.hosts.get(headers.destination.ip()).copied();
-        // A doubt sends the packet twice, so it is only for what may come twice and must be answered.
+        // A doubt sends the packet twice, so it is only for what may come twice and must be answered. And unless
+        // addresses are unique, another machine could answer in its host's place.
         let by_address = |via: Option<Via>, is_doubtful: bool| Choice {
             link: via.map(|it| it.link),
-            is_doubtful: is_doubtful && via.is_some_and(|it| !it.is_private()),
+            is_doubtful: is_doubtful && via.is_some_and(Via::is_unique),
             too_late: None,
         };
         let Some(segment) = headers.tcp else {
             return by_address(self.datagrams.get(&flow).copied().or(host), is_name_query(headers));
         };
-        if segment.opens() {
-            // This is a new connection, whoever carried the last one between those ports.
-            let route = self.flows.entry(flow, Route::default);
-            let is_repeat = route.own_syn.replace(segment.start) == Some(segment.start);
-            return Choice { too_late: route.choose(now, headers).too_late, ..by_address(host, is_repeat) };
-        }
         let choice = match segment.syn || segment.reset {
             true => self.flows.get_mut(&flow).map(|route| route.choose(now, headers)).unwrap_or_default(),
             false => self.flows.entry(flow, Route::default).choose(now, headers),
         };
+        if segment.opens() {
+            // This is a new connection, whoever carried the last one between those ports.
+            return Choice { too_late: choice.too_late, ..by_address(host, true) };
+        }
         Choice { link: choice.link.or(host.filter(|_| segment.syn).map(|it| it.link)), ..choice }
     }
 

@@ -5,8 +5,8 @@
 //!
 //! A shared gateway may also confirm every packet, and have lost its link to the clients. So when the service asks a
 //! silent client again, and still nothing comes, the other shared gateways are tried in the same way. So they are
-//! with the reset of a connection that the service aborts, which it sends only once, with a SYN that it repeats, and
-//! with a query to a name server.
+//! with the reset of a connection that the service aborts, which it sends only once. And where addresses are unique,
+//! with a SYN or a query to a name server.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -120,8 +120,10 @@ impl Unrouted {
     /// A gateway can reach the flow's address. Returns the packets to try through it, which go on waiting.
     pub fn guess(&mut self, flow: Flow, via: Via) -> Vec<Released> {
         let link = via.link;
+        // What goes by address alone would be taken by any machine that has it.
+        let is_fit = if self.awaits_carrier(flow) { !via.is_private() } else { via.is_unique() };
         let is_wanted = |it: &&mut Waiting| {
-            let may_reach = it.doubted.is_none_or(|carrier| carrier != link && !via.is_private());
+            let may_reach = it.doubted.is_none_or(|carrier| carrier != link && is_fit);
             may_reach && (it.guesses.is_empty() || (it.tries_all && !it.guesses.contains(&link)))
         };
         let Some(waiting) = self.flows.get_mut(&flow).filter(is_wanted) else { return Vec::new() };
