@@ -180,6 +180,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [Two old disks could forget a result that reached no gateway](bug-result-without-a-witness.md).
 - [A gateway that had lost its member of etcd vouched late, and the campaign excused it](bug-vouching-waits-for-one-member.md).
 - [A primary that heard slowly was elected again, twice over](bug-slow-primary-elected-again.md).
+- [A recovery went ahead beside a majority that the gateways heard](bug-asker-evicts-the-primary.md).
 
 ### Disks and files
 

@@ -1,9 +1,11 @@
 //! `recover --accept-loss` with one copy left: it works, and does only what it was told.
 
 use std::process::Stdio;
+use std::thread;
+use std::time::Duration;
 
 use control::health::State;
-use lab::dev::{Action, Layout};
+use lab::dev::{Action, Layout, Machine, Target};
 
 use crate::harness::{TestCluster, await_value};
 use crate::old_disks::{Counter, await_hold, strike};
@@ -51,4 +53,21 @@ fn an_order_to_recover_ends_with_its_command() {
     await_value(|| cluster.status("kv").reason.unwrap_or_default(), |why| !why.contains("recovery needs"));
     strike(&cluster, Action::Restart, [one, other]);
     counter.count(1);
+}
+
+#[test]
+fn an_order_to_recover_waits_beside_a_majority_that_only_the_gateways_reach() {
+    let cluster = TestCluster::with(Layout { nodes: 5, ..Layout::default() });
+    let (mut counter, [primary, backup, _]) = Counter::start(&cluster);
+    let nodes = (1..=5).map(Machine::Node).filter(|it| ![primary, backup].contains(it));
+    let others = nodes.chain([Machine::Clients]).map(Target::from).chain([Target::Etcd, Target::Control]);
+    cluster.lab.partition(&[primary.into(), backup.into()], &Vec::from_iter(others)).unwrap();
+    await_value(|| cluster.fleet().reports.len(), |alive| *alive == 3);
+    let mut command = cluster.command("recover kv --accept-loss").stdout(Stdio::null()).spawn().unwrap();
+    await_hold(&cluster, "still hears from a primary");
+    // For longer than a gateway's bare word counts. Only the order's own questions keep an idle service's lease.
+    thread::sleep(Duration::from_secs(15));
+    counter.count(1);
+    assert!(command.try_wait().unwrap().is_none());
+    command.kill().and_then(|()| command.wait()).unwrap();
 }

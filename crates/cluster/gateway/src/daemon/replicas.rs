@@ -81,7 +81,11 @@ impl Replicas {
         }
         let addresses = self.addresses.entry(holder.service).or_default();
         if addresses.last() != Some(&(from, key)) {
-            addresses.retain(|(address, (_, known))| *address != from && *known != holder);
+            // Each node numbers its own processes, so another node's may have the same holder.
+            let is_same_process = |known: &Key| {
+                known.1 == holder && self.sessions.get(known).is_none_or(|it| it.node.node() == Some(node))
+            };
+            addresses.retain(|(address, known)| *address != from && !is_same_process(known));
             addresses.drain(..addresses.len().saturating_sub(ADDRESSES_PER_SERVICE));
             addresses.push((from, key));
         }
