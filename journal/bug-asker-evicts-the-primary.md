@@ -8,3 +8,5 @@
 - **Fix.** It compares the node too (`gateway/src/daemon/replicas.rs`).
 - **Test.** `recoveries::an_order_to_recover_waits_beside_a_majority_that_only_the_gateways_reach`.
 - **Cost.** None.
+- **The same, elsewhere.** The same tester had it go ahead beside an idle primary that gateways could reach only through its backup: a gateway asked only by the way that it had used last.
+  It now asks every node of the service too (`gateway/src/forwarder.rs`), at six more datagrams for each question. Test: `recoveries::an_order_to_recover_waits_beside_an_idle_primary_*`.

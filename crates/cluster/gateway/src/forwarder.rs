@@ -279,9 +279,14 @@ impl Forwarder {
         if let OutboundBody::Question(question) = message.body {
             shared.is_questioned = true;
             self.witness.consider(question.purpose);
-            if let (Some(hop), Purpose::Recover(challenge)) = (self.hop, question.purpose) {
-                self.send(now, shared, hop.address, InboundBody::Challenge(challenge));
-                self.send(now, shared, hop.address, InboundBody::Ask);
+            if let Purpose::Recover(challenge) = question.purpose {
+                // While a service is idle, nothing shows that the hop has become the wrong way.
+                for to in
+                    self.hop.map(|hop| hop.address).into_iter().chain(self.service.nodes.values().copied())
+                {
+                    self.send(now, shared, to, InboundBody::Challenge(challenge));
+                    self.send(now, shared, to, InboundBody::Ask);
+                }
             }
             self.show_record(now, shared, from, Some(question));
             return true;

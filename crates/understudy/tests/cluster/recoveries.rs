@@ -57,12 +57,25 @@ fn an_order_to_recover_ends_with_its_command() {
 
 #[test]
 fn an_order_to_recover_waits_beside_a_majority_that_only_the_gateways_reach() {
+    assert_recovery_waits(|_, _| {});
+}
+
+#[test]
+fn an_order_to_recover_waits_beside_an_idle_primary_that_they_reach_only_through_its_backup() {
+    assert_recovery_waits(|cluster, primary| {
+        cluster.lab.partition(&[primary.into()], &[Target::Gateways]).unwrap()
+    });
+}
+
+/// The primary and one backup are cut off from all but the gateways.
+fn assert_recovery_waits(then: fn(&TestCluster, Machine)) {
     let cluster = TestCluster::with(Layout { nodes: 5, ..Layout::default() });
     let (mut counter, [primary, backup, _]) = Counter::start(&cluster);
     let nodes = (1..=5).map(Machine::Node).filter(|it| ![primary, backup].contains(it));
     let others = nodes.chain([Machine::Clients]).map(Target::from).chain([Target::Etcd, Target::Control]);
     cluster.lab.partition(&[primary.into(), backup.into()], &Vec::from_iter(others)).unwrap();
     await_value(|| cluster.fleet().reports.len(), |alive| *alive == 3);
+    then(&cluster, primary);
     let mut command = cluster.command("recover kv --accept-loss").stdout(Stdio::null()).spawn().unwrap();
     await_hold(&cluster, "still hears from a primary");
     // For longer than a gateway's bare word counts. Only the order's own questions keep an idle service's lease.
