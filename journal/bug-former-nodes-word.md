@@ -7,6 +7,7 @@
 - **Fix.** A service moves only with the knowledge of most of its members. So a placement that is not etcd's counts only if two of its members answer (`control/src/client/last_seen.rs`).
   Otherwise `status` says that it can't know, and all else is refused. A last survivor looks the same, so `cp`, `export` and `logs` take `--trust NODE`.
   The operator's machine also remembers where it last saw each service, and a placement from before that is not shown at all.
+  That memory at first overruled `--trust`, and so kept the last copy that was left from an operator who wanted it. A tester found that.
 - **Test.** `security::impostors::a_node_that_has_left_a_service_*`.
 - **Cost.** With no control plane and one node of three, reading needs that flag, and `exec` fails at once where it used to wait for a minute. A file in the operator's cache, of 100 bytes for each name.
 - **Open.** `recover --accept-loss` moves a service without two of its members. If both come back while all else is silent, only that memory tells them from a service that has lost one node.

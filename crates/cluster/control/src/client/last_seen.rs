@@ -50,6 +50,9 @@ impl LastSeen {
         let do_most_answer = |members: [NodeId; COPIES]| {
             BTreeSet::from_iter(members.into_iter().filter(answers)).len() > COPIES / 2
         };
+        if trusted.iter().any(|node| service.is_held_by(*node) && answers(node)) {
+            return;
+        }
         let mut service = service.clone();
         let placement = &mut service.placement;
         let later =
@@ -59,8 +62,7 @@ impl LastSeen {
             (placement.generation, placement.members) = (later.generation, later.members);
             placement.leaving.clear();
         }
-        let is_vouched_for = trusted.iter().any(|node| service.is_held_by(*node) && answers(node));
-        if !do_most_answer(service.placement.members) && !is_vouched_for {
+        if !do_most_answer(service.placement.members) {
             fleet.unconfirmed.insert(id);
         }
         fleet.services.insert(id, service);

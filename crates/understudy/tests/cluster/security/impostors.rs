@@ -144,7 +144,7 @@ fn a_node_that_has_left_a_service_can_not_pose_as_it_while_its_nodes_are_silent(
     leave_only(&cluster, &[former]);
     assert!(!cluster.status("app").members.contains(&former));
     assert_nothing_is_read_or_sent(&cluster);
-    cluster.refused(&format!("logs app --trust {former}"), "can't tell where app is");
+    assert_eq!(cluster.ok(&format!("cp --trust {former} app:/tmp/note known")), "");
 
     // It now looks just like a last survivor.
     forget_placements(&cluster);
