@@ -195,15 +195,19 @@ impl<'a> Circumstances<'a> {
         grants().any(|it| span.contains(&it.at) && is_new(it) && self.are_linked(it.primary, gateway, it.at))
     }
 
-    /// With a majority, etcd lacks a leader only just after a member has failed or returned, and only if that was seen.
+    /// With a majority, etcd lacks a leader only just after a member has failed or that majority is back, and only if that was seen.
     fn has_etcd(&self, at: Micros) -> bool {
         let is_member = |machine: &Machine| matches!(machine, Machine::Etcd(_));
+        let has_majority = |at| {
+            BTreeSet::from_iter(self.faults(at).flat_map(Fault::machines).filter(|it| is_member(it))).len()
+                < 2
+        };
         let may_elect = self.run.strikes.iter().any(|Strike { fault, micros }| {
             let is_recent = |change: Micros| (change..change.saturating_add(ETCD_FAILOVER)).contains(&at);
-            fault.machines().iter().any(is_member) && (is_recent(micros.start) || is_recent(micros.end))
+            let has_regained = is_recent(micros.end) && !has_majority(micros.end.saturating_sub(1));
+            fault.machines().iter().any(is_member) && (is_recent(micros.start) || has_regained)
         });
-        let lost = BTreeSet::from_iter(self.faults(at).flat_map(Fault::machines).filter(|it| is_member(it)));
-        lost.len() < 2 && !(may_elect && self.run.etcd_silences.iter().any(|it| it.contains(&at)))
+        has_majority(at) && !(may_elect && self.run.etcd_silences.iter().any(|it| it.contains(&at)))
     }
 
     fn seats(&self, at: Micros) -> BTreeSet<Machine> {
