@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use control::health::State;
+use lab::dev::Machine;
 
 use super::{three_nodes, with_a_failover};
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, await_value, machine};
 use crate::moves::Steady;
 
 const KEYS: usize = 5000;
@@ -72,4 +73,33 @@ fn an_export_under_load_goes_on_elsewhere_from_one_instant_and_a_damaged_one_is_
     assert!(marks.into_iter().eq(last.saturating_sub(KEYS) + 1..=last), "the data is not of one instant");
     assert_eq!(other.ok("exec copy -- sh -c 'cat /tmp/file; hostname -i'"), "written\n10.200.3.3\n");
     other.ok("restart copy");
+}
+
+#[test]
+fn an_import_goes_on_when_its_first_node_reboots_before_the_others_have_joined() {
+    let cluster = three_nodes();
+    for command in ["run app -- sleep 600", "exec app -- touch /tmp/note", "export app app.export", "rm app"]
+    {
+        cluster.ok(command);
+    }
+    for (one, other) in [(1, 2), (1, 3), (2, 3)] {
+        cluster.lab.partition(&[Machine::Node(one).into()], &[Machine::Node(other).into()]).unwrap();
+    }
+    let mut import = cluster.command("import twin app.export").spawn().unwrap();
+    let has_image = |fleet: &control::fleet::Fleet| {
+        fleet.services.values().any(|it| *fleet.health(it).program() != model::ProgramState::Starting)
+    };
+    let founder =
+        await_value(|| cluster.fleet(), has_image).services.values().next().unwrap().placement.members[0];
+    cluster.ok(&format!("dev fault restart {}", machine(founder)));
+    cluster.lab.heal_all().unwrap();
+
+    let blames_disks =
+        |reason: &Option<String>| reason.as_ref().is_some_and(|it| it.contains("lost or rolled back"));
+    let status =
+        await_value(|| cluster.status("twin"), |it| it.state == State::Protected || blames_disks(&it.reason));
+    import.kill().and_then(|()| import.wait()).unwrap();
+    known_bug::shows("import-cut-short", status.reason.map_or(Ok(()), Err));
+    cluster.ok("recover twin --accept-loss");
+    cluster.ok("exec twin -- test -e /tmp/note");
 }
