@@ -143,6 +143,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [After a move between Intel and AMD, `cpuid` misplaces the AVX-512 registers of a signal frame](bug-frames-after-a-move.md).
 - [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
+- [A gateway's stolen key could hold any service](bug-false-witness.md).
 - [A failover beside a far backup that is copying takes over 3 s](bug-far-backup-that-copies.md).
 - [After a power cut, a busy service needs over 3 s for what has piled up](bug-backlog-after-outage.md).
 - [A little loss on a long path stalls a busy service](bug-long-lossy-path.md).
@@ -313,7 +314,6 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [A replica could have its daemon read any named pipe](bug-daemon-reads-private-pipe.md).
 - [Commands followed any node's claim to a service](bug-impostor-node.md).
 - [A few dozen wordy replicas could make their node count as dead](bug-reports-too-large.md).
-- [A gateway's stolen key could hold any service](bug-false-witness.md).
 - [Placements' signatures expired with a certificate that had been renewed](bug-expired-signatures.md).
 - [A program that forges its kernel's figures gets more memory with each restore](bug-forged-limit-grows.md).
 - [Another machine could take a connection's route by guessing its position](bug-guessed-position.md).

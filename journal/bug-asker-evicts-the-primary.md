@@ -1,10 +1,10 @@
 # A recovery went ahead beside a majority that the gateways heard
 
 - **Showed.** Two replicas reached only each other and the gateways, and served. `recover --accept-loss` on the third was carried out all the same, and confirmed answers were lost.
-  Beside an idle service that took 1.5 s. Once a gateway's word [needed an attestation](bug-false-witness.md), it happened beside a busy one too, after 11 s.
+  Beside an idle service that took 1.5 s. While a gateway's word [needed an attestation](bug-false-witness.md), it happened beside a busy one too, after 11 s.
 - **Found by** a tester of that fix. The simulator has no such table.
 - **Cause.** A gateway keeps one address for each replica process, and told them apart by their numbers, which each node counts for itself. So the asker's question pushed out the primary's address,
-  and the ask and the challenge that follow it at once were lost.
+  and the ask that follows it at once was lost.
 - **Fix.** It compares the node too (`gateway/src/daemon/replicas.rs`).
 - **Test.** `recoveries::an_order_to_recover_waits_beside_a_majority_that_only_the_gateways_reach`.
 - **Cost.** None.

@@ -14,11 +14,9 @@
   so no disk can have another, and one from before believes as before. A gateway could also use up all terms, by claiming to have backed a rally for the last one, so that even `--trust-disks` did nothing. Candidacies are now sealed too.
   Tests, in `replica`: `a_group_of_the_first_release_is_not_held_*`, `a_group_that_is_recovered_from_a_copy_with_no_membership_*`, `a_gateway_that_claims_to_have_backed_*`.
 - **Left.** By silence a gateway can make a majority wait for `--trust-disks`, as a dead one must. If two old disks go back to before the secret and make another, a gateway that missed their rally still lets nothing out, but is not believed when it says why.
-- **Later.** A gateway that claimed a lease put off `recover --accept-loss` until it was revoked. Review found it. The recovering replica now sends a challenge, which gateways pass to their primary.
-  That seals it once a majority has confirmed a later round, just as it grants a lease. A gateway's bare word counts for 10 s in all between two such attestations (`replica/src/inquiry.rs`).
-  An honest one claims a lease for only 2.4 s after the last grant, so a majority that is changing primaries is waited for as before. A copy with no secret believes as before.
-  Tests: `a_gateway_that_claims_a_lease_*` and `an_attestation_puts_off_a_recovery_only_once`, in `replica`, and the simulator's `a_recovery_waits_for_as_long_as_a_majority_attests`.
-  The first used to wait for the group to serve, which its bench, that makes no copies, can't after any recovery. It now waits for the order to be carried out.
-- **Its cost.** Two new messages and two new fields in protocol 3. A liar still delays a recovery by 11 s. A copy whose secret is not the living group's, as when that was recovered from a copy with no membership,
-  takes an honest gateway for a liar. If it reaches none of that group, the operator's order is then carried out beside it.
-- **Weighed and not built.** A signature for each term proves no index, so a forger could still claim one entry more than the next primary has.
+- **Open.** A gateway that claims a lease puts off `recover --accept-loss` until it is revoked. `status` names it, and nothing is lost. `a_gateway_that_claims_a_lease_*` is expected to fail.
+- **Tried in vain.** Weighed and not built: a signature for each term proves no index, so a forger could still claim one entry more than the next primary has.
+  A living primary could seal a number of the recovering replica's choice. But a majority that is changing primaries can seal nothing, and a copy from before the secret can check nothing, so a recovery would go ahead beside them and lose answers.
+- **Built, and taken out.** The recovering replica sent a challenge, which only a primary with a majority could seal, and a gateway's bare word counted for 10 s between two such seals. That ended the delay.
+  But a copy whose secret is not the living group's, as after a recovery from a copy with no membership, then took an honest gateway for a liar, and was recovered beside that group.
+  Any [fault on the challenge's way](bug-asker-evicts-the-primary.md) did the same. To believe what can't be checked gives the liar its way back. Lost answers are worse than a wait that `revoke` ends.

@@ -10,7 +10,7 @@ use state::Moment;
 use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::refusal::{self, Reason};
 use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Scope, Sought, Source, Stamp};
-use wire::witness::{LISTING_LASTS, Purpose, Question, Record};
+use wire::witness::{LISTING_LASTS, Purpose};
 use wire::{NodeId, Term};
 
 use crate::Service;
@@ -20,7 +20,7 @@ use crate::fence::Fence;
 use crate::gateway::Shared;
 use crate::late::LateAcks;
 use crate::replay::{KEPT_FOR, Replay, Urgency};
-use crate::witness::{Attestations, Lineage, Witness};
+use crate::witness::{Lineage, Witness};
 
 /// With no grant for this long, the primary is asked for one. After as long again, all replicas are.
 const FIRST_ASK: Duration = Duration::from_millis(100);
@@ -55,7 +55,6 @@ pub(crate) struct Forwarder {
     pub service: Service,
     fence: Fence,
     pub witness: Witness,
-    attestations: Attestations,
     hop: Option<Hop>,
     admitted: Admitted,
     held: VecDeque<Held>,
@@ -128,7 +127,6 @@ impl Forwarder {
             service,
             fence: Fence::new(session),
             witness: Witness::default(),
-            attestations: Attestations::default(),
             hop: None,
             admitted: Admitted::default(),
             held: VecDeque::new(),
@@ -259,7 +257,6 @@ impl Forwarder {
             OutboundBody::Announce { .. } if !self.witness.is_complete() && self.wait.is_none() => {
                 self.send(now, shared, from, InboundBody::Ask)
             }
-            OutboundBody::Attestation(challenge, seal) => self.attestations.insert(challenge, seal),
             OutboundBody::Answer
             | OutboundBody::Placed(_)
             | OutboundBody::Announce { .. }
@@ -279,16 +276,15 @@ impl Forwarder {
         if let OutboundBody::Question(question) = message.body {
             shared.is_questioned = true;
             self.witness.consider(question.purpose);
-            if let Purpose::Recover(challenge) = question.purpose {
+            if question.purpose == Purpose::Recover {
                 // While a service is idle, nothing shows that the hop has become the wrong way.
                 for to in
                     self.hop.map(|hop| hop.address).into_iter().chain(self.service.nodes.values().copied())
                 {
-                    self.send(now, shared, to, InboundBody::Challenge(challenge));
                     self.send(now, shared, to, InboundBody::Ask);
                 }
             }
-            self.show_record(now, shared, from, Some(question));
+            self.show_record(now, shared, from, Some(question.number));
             return true;
         }
         let lineage = self.witness.hear(message);
@@ -303,12 +299,9 @@ impl Forwarder {
         is_answered
     }
 
-    fn show_record(&self, now: Moment, shared: &mut Shared, to: SocketAddr, question: Option<Question>) {
+    fn show_record(&self, now: Moment, shared: &mut Shared, to: SocketAddr, question: Option<u64>) {
         let is_listed = shared.listed_at.is_some_and(|at| now < at + LISTING_LASTS);
-        let attestation = question.and_then(|it| self.attestations.get(it.purpose));
-        let record =
-            Record { attestation, ..self.witness.record(self.fence.was_open(now), is_listed) }.into();
-        let question = question.map(|it| it.number);
+        let record = self.witness.record(self.fence.was_open(now), is_listed).into();
         self.send(now, shared, to, InboundBody::Witness { question, record });
     }
 

@@ -1,10 +1,8 @@
 //! The gateway as a witness: how far a service's log is known to be committed, and who may go on from there.
 
-use std::collections::VecDeque;
-
 use sabotage::Bug;
 use wire::traffic::Outbound;
-use wire::witness::{Challenge, Gap, MOST_CHALLENGES, Position, Proof, Purpose, Record, Seal};
+use wire::witness::{Gap, Position, Proof, Purpose, Record};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Lineage {
@@ -14,22 +12,6 @@ pub(crate) enum Lineage {
     Unknown,
     /// It lacks something that clients may have seen.
     Forked,
-}
-
-/// The latest that primaries have given.
-#[derive(Default)]
-pub(crate) struct Attestations(VecDeque<(Challenge, Seal)>);
-
-impl Attestations {
-    pub fn insert(&mut self, challenge: Challenge, seal: Seal) {
-        self.0.retain(|(known, _)| *known != challenge);
-        self.0.truncate(MOST_CHALLENGES - 1);
-        self.0.push_front((challenge, seal));
-    }
-
-    pub fn get(&self, purpose: Purpose) -> Option<Seal> {
-        self.0.iter().find(|(challenge, _)| purpose == Purpose::Recover(*challenge)).map(|(_, seal)| *seal)
-    }
 }
 
 #[derive(Default)]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use state::Moment;
 use wire::traffic::LONGEST_LEASE;
+use wire::witness::Purpose;
 use wire::{NodeId, Term};
 
 use crate::entry::Timeline;
@@ -24,7 +25,7 @@ pub(crate) enum Founding {
         at_least: Timeline,
         until: Moment,
         /// Whether the old group lives on out of this replica's reach.
-        inquiry: Box<Inquiry>,
+        inquiry: Inquiry,
     },
 }
 
@@ -62,7 +63,7 @@ impl Replica {
     pub fn recover(&mut self, now: Moment, unix_seconds: u64) -> Result<(), Refusal> {
         self.check_recovery(now)?;
         let (at_least, until) = (Timeline::of_time(unix_seconds), now + ORDER_LASTS);
-        let inquiry = Box::new(Inquiry::before_recovery(now, &mut self.local));
+        let inquiry = Inquiry::new(now, &mut self.local, Purpose::Recover);
         self.found(now, Founding::Recovery { at_least, until, inquiry })?;
         self.order_ended = None;
         Ok(())

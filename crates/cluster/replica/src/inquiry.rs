@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use state::Moment;
 use wire::traffic::{Outbound, OutboundBody};
-use wire::witness::{Candidacy, Challenge, Purpose, Question, Record};
+use wire::witness::{Candidacy, Purpose, Question, Record};
 use wire::{GatewayId, Term};
 
 use crate::Action;
@@ -16,9 +16,6 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const FIRST_INTERVAL: Duration = Duration::from_millis(50);
 const LAST_INTERVAL: Duration = Duration::from_millis(400);
 const ANSWER_LASTS: Duration = Duration::from_millis(1500);
-/// How long a gateway's bare word of a lease is taken, in all. An honest one gives it for 2.4 s after the last grant,
-/// and a primary that grants also attests. The rest is for messages that are lost.
-const UNATTESTED: Duration = Duration::from_secs(10);
 
 /// One question, repeated for as long as the answers matter.
 pub(crate) struct Inquiry {
@@ -28,21 +25,13 @@ pub(crate) struct Inquiry {
     answers: BTreeMap<GatewayId, (Moment, Record)>,
     /// The last answer that told of a lease. Later ones don't undo it: a majority has none while it changes primaries.
     leased: Option<(Moment, GatewayId)>,
-    /// Since the last attestation: when each gateway last told of a lease, and for how long that has counted.
-    unattested: BTreeMap<GatewayId, (Moment, Duration)>,
 }
 
 impl Inquiry {
     pub fn new(now: Moment, local: &mut Local, purpose: Purpose) -> Self {
         local.last_question = local.last_question.wrapping_add(1);
         let question = Question { number: local.last_question, purpose };
-        let (answers, unattested) = Default::default();
-        Self { question, since: now, next_try: now, answers, leased: None, unattested }
-    }
-
-    pub fn before_recovery(now: Moment, local: &mut Local) -> Self {
-        let purpose = Purpose::Recover(new_challenge(local));
-        Self::new(now, local, purpose)
+        Self { question, since: now, next_try: now, answers: BTreeMap::new(), leased: None }
     }
 
     pub fn advance(&mut self, now: Moment, local: &mut Local) {
@@ -81,32 +70,7 @@ impl Inquiry {
         if local.hear_record(gateway, record) {
             self.answers.insert(gateway, (now, record));
         }
-        if self.believes_lease(now, local, gateway, &record) {
-            self.leased = Some((now, gateway));
-        }
-    }
-
-    /// A majority that is changing primaries can attest nothing, so a bare word counts for a while. A copy with no
-    /// secret can check nothing, and takes it for ever.
-    fn believes_lease(
-        &mut self,
-        now: Moment,
-        local: &mut Local,
-        gateway: GatewayId,
-        record: &Record,
-    ) -> bool {
-        let (Purpose::Recover(challenge), Some(secret)) = (self.question.purpose, local.sure_secret()) else {
-            return record.is_leased;
-        };
-        if record.attestation == Some(secret.attest(local.config.service, challenge)) {
-            self.question.purpose = Purpose::Recover(new_challenge(local));
-            self.unattested.clear();
-        }
-        record.is_leased && {
-            let (last, counted) = self.unattested.entry(gateway).or_insert((now, Duration::ZERO));
-            (*last, *counted) = (now, *counted + (now - *last).min(ANSWER_LASTS));
-            *counted < UNATTESTED
-        }
+        self.leased = record.is_leased.then_some((now, gateway)).or(self.leased);
     }
 
     pub fn has_waited(&self, now: Moment) -> bool {
@@ -144,11 +108,6 @@ impl Inquiry {
     pub fn leased(&self) -> Option<GatewayId> {
         self.leased.map(|(_, gateway)| gateway)
     }
-}
-
-fn new_challenge(local: &mut Local) -> Challenge {
-    local.last_question = local.last_question.wrapping_add(1);
-    local.config.secret.challenge(local.last_question)
 }
 
 fn known_gateways(local: &Local) -> Vec<GatewayId> {

@@ -325,7 +325,7 @@ impl Replica {
         if let InboundBody::Witness { question: Some(question), record } = &message.body {
             let (question, record) = (*question, **record);
             let of_recovery = match &mut self.founding {
-                Some(Founding::Recovery { inquiry, .. }) => Some(&mut **inquiry),
+                Some(Founding::Recovery { inquiry, .. }) => Some(inquiry),
                 _ => None,
             };
             let of_rally = self.rally.as_mut().and_then(|rally| rally.inquiry.as_mut());

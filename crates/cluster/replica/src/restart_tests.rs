@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody, Stamp};
-use wire::witness::{Candidacy, Challenge, Purpose, Question, Record, TERMS_SKIPPED};
+use wire::witness::{Candidacy, Purpose, Record, TERMS_SKIPPED};
 use wire::{Durability, GatewayId, NodeId, ServiceId, Term};
 
 use crate::entry::{Kind, encode};
@@ -30,8 +30,6 @@ struct Group {
     gateway: Option<GatewayId>,
     /// What it answers questions with instead.
     lie: Option<Record>,
-    /// Those that it was sent.
-    challenges: Vec<Challenge>,
     /// The disk that ends no sync.
     full: Option<usize>,
 }
@@ -155,12 +153,6 @@ impl Group {
                         }
                         Action::ToGateway { message, .. } => {
                             self.told = self.told.max(message.committed);
-                            if let OutboundBody::Question(Question {
-                                purpose: Purpose::Recover(it), ..
-                            }) = message.body
-                            {
-                                self.challenges.push(it);
-                            }
                             let answer = self.gateway.and_then(|gateway| vouch(gateway, &message, self.lie));
                             inputs.extend(answer.map(|answer| (node(index), answer)));
                         }
@@ -442,39 +434,18 @@ fn a_gateway_that_claims_to_have_backed_the_last_term_does_not_put_off_an_operat
     assert!(group.has_primary());
 }
 
-/// Orders a recovery beside a gateway that gives these answers, each for a second. Returns how many it waited for.
-fn seconds_put_off(answer: impl Fn(&Group, usize) -> Record) -> usize {
+#[test]
+fn a_gateway_that_claims_a_lease_does_not_put_off_a_recovery() {
     let mut group = Group::with_gateway();
-    group.lie = Some(answer(&group, 0));
+    group.lie = Some(Record { is_leased: true, ..Record::default() });
     group.cut_power(2);
     group.reboot(&[0, 1]);
     group.replicas[0].as_mut().unwrap().recover(group.now, 1_800_000_000).unwrap();
-    let waits = |second: &usize| {
-        group.lie = Some(answer(&group, *second));
+    for _ in 0..30 {
         group.wait(Duration::from_secs(1));
         group.replicas[0].as_mut().unwrap().prolong_recovery(group.now, crate::ORDER_LASTS).unwrap();
-        // An order that has ended in vain could not have been prolonged.
-        matches!(group.holding(0), Some(Holding::StillServed(_) | Holding::Recovering))
-    };
-    (0..60).take_while(waits).count()
-}
-
-#[test]
-fn a_gateway_that_claims_a_lease_does_not_put_off_a_recovery() {
-    let claim = |is_leased| Record { is_leased, ..Record::default() };
-    assert!(seconds_put_off(|_, _| claim(true)) < 15);
-    assert!(seconds_put_off(|_, second| claim(second % 2 == 0)) < 15);
-}
-
-#[test]
-fn an_attestation_puts_off_a_recovery_only_once() {
-    let attest = |group: &Group, challenge: Option<&Challenge>| {
-        let secret = group.replicas[0].as_ref().unwrap().local.sure_secret().unwrap();
-        let attestation = challenge.map(|it| secret.attest(ServiceId(1), *it));
-        Record { is_leased: true, attestation, ..Record::default() }
-    };
-    assert_eq!(seconds_put_off(|group, _| attest(group, group.challenges.last())), 60);
-    assert!(seconds_put_off(|group, _| attest(group, group.challenges.first())) < 15);
+    }
+    known_bug::shows("false-witness", group.holding(0).map_or(Ok(()), |it| Err(format!("{it:?}"))));
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use wire::witness::{Candidacy, Challenge, Position, Proof, Record, Seal};
+use wire::witness::{Candidacy, Position, Proof, Record, Seal};
 use wire::{ServiceId, Term};
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,15 +26,6 @@ impl Secret {
 
     pub(crate) fn candidacy(&self, service: ServiceId, term: Term, candidate: u64) -> Candidacy {
         Candidacy { term, candidate, seal: self.on([service.0, term.0, candidate]) }
-    }
-
-    pub(crate) fn challenge(&self, number: u64) -> Challenge {
-        let hash = blake3::keyed_hash(&self.0, &number.to_le_bytes());
-        Challenge(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
-    }
-
-    pub(crate) fn attest(&self, service: ServiceId, challenge: Challenge) -> Seal {
-        self.on([service.0, challenge.0])
     }
 
     fn on<const N: usize>(&self, words: [u64; N]) -> Seal {

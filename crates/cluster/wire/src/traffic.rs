@@ -6,7 +6,7 @@ use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
 use crate::packet::{Flow, Headers, TcpSeqNumber};
-use crate::witness::{self, Challenge, Gap, Proof, Question, Record, Seal};
+use crate::witness::{self, Gap, Proof, Question, Record, Seal};
 use crate::{Placement, ServiceId, Term};
 
 /// The largest IP packet that fits one tunnel message, and so one 1500-byte datagram.
@@ -166,8 +166,6 @@ pub enum InboundBody {
     Stranger,
     /// Answers the question of this number, or else a primary.
     Witness { question: Option<u64>, record: Box<Record> },
-    /// From a replica that is told to recover. Wants an `Attestation`.
-    Challenge(Challenge),
 }
 
 /// From a primary to a gateway.
@@ -229,8 +227,6 @@ pub enum OutboundBody {
     Record { follows: witness::Position, gaps: Vec<Gap> },
     /// Wants a `Witness`, and changes neither the fence nor the way to the primary.
     Question(Question),
-    /// A majority followed this primary at some moment after it received this challenge.
-    Attestation(Challenge, Seal),
 }
 
 macro_rules! encodings {

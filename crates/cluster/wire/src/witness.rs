@@ -61,13 +61,6 @@ impl Candidacy {
     }
 }
 
-/// What no gateway can foresee, so that a primary's seal on it is a new one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Challenge(pub u64);
-
-/// How many challenges a gateway or a primary keeps. Each replica has one at a time.
-pub const MOST_CHALLENGES: usize = 8;
-
 /// From a replica that has no primary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Question {
@@ -79,9 +72,8 @@ pub struct Question {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     Look,
-    /// Before a recovery: the gateway also asks its primary for a lease, to see whether that still has a majority,
-    /// and to attest that for this challenge.
-    Recover(Challenge),
+    /// Before a recovery: the gateway also asks its primary for a lease, to see whether that still has a majority.
+    Recover,
     /// The gateway backs this candidacy, unless it knows of something after `last`, or of a rival.
     Rally {
         candidacy: Candidacy,
@@ -100,8 +92,6 @@ pub struct Record {
     pub contradiction: Option<(Position, Proof)>,
     /// Whether some primary has had a majority in the last second or two.
     pub is_leased: bool,
-    /// A primary's seal on the question's challenge.
-    pub attestation: Option<Seal>,
     /// The last rally that it has backed.
     pub backs: Candidacy,
 }

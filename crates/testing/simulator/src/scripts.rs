@@ -486,21 +486,6 @@ fn a_recovery_waits_while_a_living_majority_changes_its_primary() {
     });
 }
 
-/// Far longer than a gateway's bare word counts.
-#[test]
-fn a_recovery_waits_for_as_long_as_a_majority_attests() {
-    with_one_left_behind(|world, machines @ [.., stale]| {
-        world.recover_beside_a_majority(machines);
-        (0..5).for_each(|_| world.assert_recovery_waits(stale));
-        for _ in 0..5 {
-            world.restore_time = 2 * SECOND;
-            let primary = (0..2).find(|it| world.machines[*it].status().unwrap().role == Role::Primary);
-            world.strike(primary.map(Fault::KillProgram));
-            world.assert_recovery_waits(stale);
-        }
-    });
-}
-
 #[test]
 fn a_backups_full_disk_does_not_hold_a_service_whose_primary_has_rebooted() {
     with_one_left_behind(|world, [primary, backup, lagging]| {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use state::{Moment, Realm};
 use wire::traffic::{Admitted, OutboundBody, Stamp};
-use wire::witness::{Challenge, MOST_CHALLENGES};
 use wire::{GatewayId, NodeId};
 
 use super::age::GatewayClock;
@@ -50,7 +49,6 @@ pub(super) struct Link {
     stamps: VecDeque<(u64, Stamp)>,
     pub grant: Option<Stamp>,
     asks: Vec<(u64, Way)>,
-    challenges: Vec<(u64, Way, Challenge)>,
     /// No grant of this term lasts beyond this.
     pub leased_until: Moment,
 
@@ -71,7 +69,6 @@ impl Link {
             stamps: VecDeque::new(),
             grant: None,
             asks: Vec::new(),
-            challenges: Vec::new(),
             leased_until: Moment::default(),
             serial: 0,
             unconfirmed: VecDeque::new(),
@@ -97,22 +94,6 @@ impl Link {
             self.asks.push((round, way));
         }
         is_repeat
-    }
-
-    pub fn note_challenge(&mut self, round: u64, way: Way, challenge: Challenge) {
-        let is_repeat = self.challenges.iter().any(|waiting| (waiting.1, waiting.2) == (way, challenge));
-        if !is_repeat {
-            self.challenges.truncate(MOST_CHALLENGES - 1);
-            self.challenges.insert(0, (round, way, challenge));
-        }
-    }
-
-    /// Those that came before a round which a majority has confirmed.
-    pub fn take_challenges(&mut self, confirmed: u64) -> Vec<(Way, Challenge)> {
-        self.challenges
-            .extract_if(.., |(round, ..)| *round <= confirmed)
-            .map(|(_, way, it)| (way, it))
-            .collect()
     }
 
     /// Grants what a majority has confirmed, and returns the ways by which an answer is due.

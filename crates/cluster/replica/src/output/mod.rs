@@ -131,7 +131,7 @@ impl Output {
             self.fence.note_current(gateway);
             let known = link.note_admitted(now, message.admitted).unwrap_or(self.began);
             age = now - link.clock.earliest(message.stamp, known);
-            if !matches!(message.body, InboundBody::Ask | InboundBody::Challenge(_)) {
+            if message.body != InboundBody::Ask {
                 link.way = way;
             }
         } else {
@@ -176,7 +176,6 @@ impl Output {
                 }
                 claimed.into_iter().for_each(|sought| self.on_claim(now, local, via, sought));
             }
-            InboundBody::Challenge(challenge) => link.note_challenge(self.round, way, challenge),
             InboundBody::Witness { .. } => {}
         }
     }
@@ -193,11 +192,6 @@ impl Output {
         for link in &mut self.links {
             for way in link.confirm_round(confirmed) {
                 send(local, [link.gateway], way, link.grant, OutboundBody::Answer);
-            }
-            for (way, challenge) in link.take_challenges(confirmed) {
-                let Some(secret) = local.membership().secret else { continue };
-                let seal = secret.attest(local.config.service, challenge);
-                send(local, [link.gateway], way, None, OutboundBody::Attestation(challenge, seal));
             }
         }
         if !local.is_due(now, self.fence.passes_at()) && !sabotage::is(Bug::IgnoreOldLeases) {
