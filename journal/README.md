@@ -327,3 +327,4 @@ Each says how it showed, its cause, its fix, its test and what it cost. See also
 - [The simulator and the models never tried two bad disks, deletions, or a recovery with machines gone](bug-gaps-in-the-simulator.md).
 - [Tests that had been eased, or did not check what they were cited for](bug-eased-tests.md).
 - [Tests that failed by chance, or could hang](bug-chance-failures.md).
+- [The campaign took a repeated SYN for an ACK](bug-repeated-syn-judged.md).

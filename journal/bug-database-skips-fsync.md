@@ -7,5 +7,5 @@
 - **Test.** `life::updates::mariadb_syncs_each_commit`, and `syscalls::special_files::shared_memory_is_on_a_device_of_its_own`.
 - **Cost.** `rename` and `link` into or out of `/dev/shm` fail with `EXDEV`, as on Linux. A `stat` looks at the file's ancestors. A MariaDB that is already running keeps its mapping: restart it.
 - **Left as it is.** `statfs` calls the whole tree `tmpfs`. No server is known to skip `fsync` for that.
-- **Then,** a second tester removed a folder in `/dev/shm`, and its open and linked files changed device. Such a file now remembers `/dev/shm` itself as its folder.
+- **Then,** a second tester removed a folder in `/dev/shm`, and its open and linked files changed device. Such a file now remembers `/dev/shm` itself as its folder, and `/proc` names it so. At first a removed folder did too, which bent its `..`, as a third tester found.
   Test: `syscalls::special_files::a_file_of_shared_memory_keeps_its_device_when_its_folder_goes`.

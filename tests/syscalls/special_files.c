@@ -103,6 +103,9 @@ TEST(a_file_of_shared_memory_keeps_its_device_when_its_folder_goes) {
     CHECK(mkdtemp(folder));
     sprintf(bytes, "%s/file", folder);
     int fd = open(bytes, O_CREAT | O_RDWR, 0600);
+    struct stat outer, above;
+    CHECK(chdir(folder) == 0 && mkdir("inner", 0700) == 0 && chdir("inner") == 0 && rmdir("../inner") == 0);
+    CHECK(stat(folder, &outer) == 0 && stat("..", &above) == 0 && above.st_ino == outer.st_ino && chdir("/") == 0);
     CHECK(fstat(fd, &before) == 0 && unlink(bytes) == 0 && rmdir(folder) == 0);
     CHECK(fstat(fd, &after) == 0 && after.st_dev == before.st_dev);
 }

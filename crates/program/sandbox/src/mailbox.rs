@@ -199,11 +199,11 @@ while True: os.write(1, client.recv(100))";
         pair.send(socket, b"first ");
         pair.run_until(|it| it.printed.ends_with(b"first "));
 
-        // These spare the test 3 GiB. A restore counts them all as passed just then.
-        let before_milestones = Instant::now();
+        // These spare the test 3 GiB. Nothing has happened since them, so a restore counts them as passed just then.
+        let (before_milestones, passed) = (Instant::now(), pair.sandbox.clock.now());
         let planted = pair.sandbox.replace_image(|mut image| {
             let (key, _) = image.records(REALMS).next().unwrap();
-            let milestones = postcard::to_stdvec(&(3_u64, [Some(Moment(0)); 3])).unwrap();
+            let milestones = postcard::to_stdvec(&(3_u64, [Some(passed); 3])).unwrap();
             image.put(RecordKey { kind: MILESTONES, ..key }, &milestones);
             Ok(image)
         });

@@ -78,7 +78,8 @@ fn follow(
     }
     stream.has_fin |= segment.fin();
     stream.add_bytes(offset, segment.payload())?;
-    epoch.map_or(Ok(()), |epoch| {
+    // A SYN that is repeated acknowledges nothing, whatever its field holds.
+    epoch.filter(|_| segment.ack()).map_or(Ok(()), |epoch| {
         stream.add_knowledge(Knowledge { epoch, ack: segment.ack_number(), timestamp: timestamp(segment) })
     })
 }
@@ -141,4 +142,26 @@ fn timestamp(segment: &TcpPacket<&[u8]>) -> Option<u32> {
 
 fn breach_if(is_broken: bool, promise: Promise, detail: impl fmt::Display) -> Result<(), Breach> {
     if is_broken { Err((promise, detail.to_string())) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_ack_may_not_go_back_but_a_repeated_syn_has_none() {
+        let (mut streams, far) = (Vec::new(), i32::MIN + 9);
+        let mut is_sound = |index, ack: Option<i32>| {
+            let mut segment = TcpPacket::new_unchecked([0; 20]);
+            segment.set_header_len(20);
+            segment.set_syn(ack.is_none());
+            segment.set_ack(ack.is_some());
+            segment.set_seq_number(TcpSeqNumber(ack.is_some().into()));
+            segment.set_ack_number(TcpSeqNumber(ack.unwrap_or(0)));
+            let epoch = EpochId { term: wire::Term(1), index };
+            follow(&mut streams, &TcpPacket::new_unchecked(segment.as_ref()), Some(epoch)).is_ok()
+        };
+        assert!(is_sound(1, None) && is_sound(1, None) && is_sound(2, Some(far)));
+        assert!(!is_sound(3, Some(far - 1)));
+    }
 }
