@@ -130,7 +130,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 
 ## Single bugs
 
-Each says how it showed, its cause, its fix, its test and what it cost. See also [what they cost together](cost-of-the-fixes.md).
+Each says how it showed, its cause, its fix, its test and what it cost. One that names no finder is from before testers were called in, and came from the review of 803c1e8 or from the work on its bugs. See also [what they cost together](cost-of-the-fixes.md).
 
 ### Still open
 

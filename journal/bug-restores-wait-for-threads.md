@@ -1,6 +1,7 @@
 # On crowded cores, a restore at every call came near the tests' deadline
 
 - **Showed.** In a run of the whole suite on a slow day, `a_long_chain_of_sockets_in_flight_closes::restored` took 50 to 100 s of its 120. It has 800 restores, which take 6 s on free cores.
+- **Found by** `make test`.
 - **Cause.** A restore is a row of handovers between threads, and on crowded cores each waits for one. It read up to eight small snapshots, and started a thread to read ahead in each. Those were nearly half of its waiting.
 - **Fix.** A snapshot of under 16 MB is read by the thread that loads it. Beside six busy loops on four cores the case took 15.6 s, and 23.0 before. On free cores it takes as long as it did.
 - **Test.** None of its own: only the time differs.
