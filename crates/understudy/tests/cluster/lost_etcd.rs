@@ -189,6 +189,7 @@ fn a_gateway_that_heard_nothing_of_a_move_keeps_the_route_when_the_old_record_is
     await_value(is_routed, |routed| !routed || began.elapsed() > PATIENCE / 3);
     cluster.ok("dev fault resume nodes");
 
+    client.set_read_timeout(Some(crate::harness::PROMISED_STALL)).unwrap();
     client.write_all(PING).unwrap();
     assert_pong(&mut client);
     await_value(is_routed, |routed| *routed);

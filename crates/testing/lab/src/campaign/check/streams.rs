@@ -79,7 +79,7 @@ fn follow(
     stream.has_fin |= segment.fin();
     stream.add_bytes(offset, segment.payload())?;
     // A SYN that is repeated acknowledges nothing, whatever its field holds.
-    epoch.filter(|_| segment.ack()).map_or(Ok(()), |epoch| {
+    epoch.filter(|_| segment.ack() || !segment.syn()).map_or(Ok(()), |epoch| {
         stream.add_knowledge(Knowledge { epoch, ack: segment.ack_number(), timestamp: timestamp(segment) })
     })
 }
