@@ -85,6 +85,7 @@ fn time_without_a_majority_is_not_taken_from_the_grace() {
     cluster.ok(&format!("dev fault pause{backups}"));
     std::thread::sleep(Duration::from_secs(11));
     cluster.ok(&format!("dev fault resume{backups}"));
+    std::thread::sleep(Duration::from_secs(3));
     let end =
         || cluster.command("exec app -- touch /tmp/go").output().map(|_| cluster.status("app").exit_status);
     assert_eq!(await_value(|| end().unwrap(), Option::is_some), Some(5));
