@@ -164,38 +164,3 @@ fn a_long_path_that_loses_a_little_still_carries_much() {
     assert_eq!(pair.ends[1].frames.len(), 10_000);
     assert!(pair.ends[0].link.is_lossy() && !Pair::established().ends[0].link.is_lossy());
 }
-
-/// Sends frames `gap` apart. Returns how long one took on average, and the runs of datagrams for each.
-fn stream(pair: &mut Pair, count: usize, gap: Duration) -> (Duration, f64) {
-    let ([_, End { frames, wake_ups, .. }], mut took) = (&mut pair.ends, Duration::ZERO);
-    (*frames, *wake_ups) = Default::default();
-    for sent in 1..=count {
-        pair.ends[0].link.send(Lane::Bulk, &[vec![0; 1000].into()]);
-        pair.run(gap).unwrap();
-        took += gap * (sent - pair.ends[1].frames.len()) as u32;
-    }
-    let runs = pair.ends[1].wake_ups as f64 / count as f64;
-    pair.run(20_000 * MS).unwrap();
-    assert_eq!(pair.ends[1].frames.len(), count);
-    (took / count as u32, runs)
-}
-
-#[test]
-fn frames_on_a_long_and_lossy_path_seldom_wait_for_a_repair() {
-    let mut pair = Pair::established();
-    (pair.delay, pair.loss) = (100 * MS, 0.05);
-    let (took, _) = stream(&mut pair, 30_000, MS);
-    assert!(took < 300 * MS, "{took:?}");
-}
-
-#[test]
-fn nothing_is_sent_twice_on_a_path_that_is_short_or_congested_or_no_longer_lossy() {
-    for (delay, loss, later_loss) in [(5 * MS, 0.05, 0.05), (100 * MS, 0.2, 0.2), (100 * MS, 0.05, 0.0)] {
-        let mut pair = Pair::established();
-        (pair.delay, pair.loss) = (delay, loss);
-        stream(&mut pair, 3000, 5 * MS);
-        pair.loss = later_loss;
-        let (_, runs) = stream(&mut pair, 3000, 5 * MS);
-        assert!(runs < 1.7, "{delay:?}, {loss}: {runs}");
-    }
-}

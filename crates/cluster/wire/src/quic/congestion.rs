@@ -4,11 +4,8 @@
 //! primary's budget bounds how long its epochs wait. So this window only has to answer real loss. It must not
 //! take long to open, since the link that a failover needs has been idle, nor close for a path that reorders,
 //! or for one that loses a few packets whatever is sent: on a long path the smallest window carries very little.
-//!
-//! On such a path nearly every epoch would also wait for a repair, so its datagrams go twice while it has room.
 
 use std::any::Any;
-use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -33,12 +30,6 @@ const REMEMBERED: u64 = 2 << 20;
 const QUEUED: f64 = 1.5;
 /// The shortest is forgotten after one or two of these, since a path may become longer for good.
 const PERIOD: Duration = Duration::from_millis(500);
-/// From this round trip on, repairs take so long that clients fall behind.
-const LONG: Duration = Duration::from_millis(80);
-/// Doubling hides most of the loss that calls for it, so it goes on for this long after any.
-const DOUBLED_FOR: Duration = Duration::from_secs(10);
-/// A datagram of up to this many bytes, such as a backup's answer, costs so little that one loss is reason enough.
-const SMALL: usize = 256;
 
 /// Shared with the link, which so learns what quinn doesn't tell.
 #[derive(Clone)]
@@ -52,10 +43,6 @@ pub(super) struct State {
     has_queue: bool,
     /// The shortest round trip of the last period and of this one, and when this one began.
     shortest: Option<([Duration; 2], Instant)>,
-    is_long: bool,
-    /// When all datagrams go twice, and until when small ones do.
-    doubled: Option<Range<Instant>>,
-    small_doubled_until: Option<Instant>,
     /// Room for probes, until the next acknowledgement.
     pub extra: u64,
     /// Since when the peer has owed an acknowledgement, and given none.
@@ -82,31 +69,6 @@ impl State {
         }
         *this = round_trip.min(*this);
         self.has_queue = round_trip > (*last).min(*this).mul_f64(QUEUED);
-        self.is_long = round_trip >= LONG;
-        self.doubled.take_if(|span| now >= span.end || self.has_queue || !self.is_long);
-    }
-
-    fn note_loss(&mut self, now: Instant, sent: Instant, lost: u64) {
-        // A path that loses one datagram in ten loses both copies of one in a hundred.
-        let was_doubled = self.is_doubled(sent);
-        self.count(0, if was_doubled { lost * STRAY_LOSS } else { lost });
-        self.small_doubled_until = Some(now + DOUBLED_FOR);
-        if self.is_congested() {
-            self.doubled = None;
-        } else if self.is_long && self.is_lossy() {
-            let since = self.doubled.as_ref().map_or(now, |span| span.start);
-            self.doubled = Some(since..now + DOUBLED_FOR);
-        }
-    }
-
-    fn is_doubled(&self, at: Instant) -> bool {
-        self.doubled.as_ref().is_some_and(|span| span.contains(&at))
-    }
-
-    /// Whether a run of datagrams of this size should be sent twice.
-    pub fn doubles(&self, now: Instant, size: usize) -> bool {
-        self.is_doubled(now)
-            || size <= SMALL && self.is_long && self.small_doubled_until.is_some_and(|until| now < until)
     }
 
     /// Opens the window, unless the path has ever been found full.
@@ -116,10 +78,10 @@ impl State {
         }
     }
 
-    /// Whether the path loses so much by itself that nearly every large frame, sent once, must wait for a repair.
+    /// Whether the path loses so much by itself that nearly every large frame must wait for a repair.
     pub fn is_lossy(&self) -> bool {
         let (acknowledged, lost) = self.fates;
-        self.doubled.is_some() || lost * LOSSY > acknowledged + lost && !self.is_congested()
+        lost * LOSSY > acknowledged + lost && !self.is_congested()
     }
 
     fn is_congested(&self) -> bool {
@@ -136,9 +98,6 @@ impl Congestion {
             fates: (FIRST_WINDOW, 0),
             has_queue: false,
             shortest: None,
-            is_long: false,
-            doubled: None,
-            small_doubled_until: None,
             extra: 0,
             owed_since: None,
             has_work: false,
@@ -174,7 +133,7 @@ impl Controller for Congestion {
         let mut state = self.state();
         state.has_work = true;
         state.owed_since.get_or_insert(now);
-        state.note_loss(now, sent, lost);
+        state.count(0, lost);
         if state.is_congested() && state.lost_at.is_none_or(|at| sent > at) {
             state.window = SMALLEST_WINDOW.max((state.window as f64 * AFTER_LOSS) as u64);
             state.lost_at = Some(now);
