@@ -17,6 +17,9 @@ use wire::NodeId;
 pub struct Trust {
     /// With no control plane, read from this node though no other of the service answers. If the service has left
     /// it, its copy is an old one
+    // Gets a last copy out while the control plane is down; there is no figure to measure. Off because one node
+    // can't show that the service is still there. Turn it on if you know that the others are gone for good.
+    // See journal/bug-former-nodes-word.md.
     #[arg(long, value_name = "NODE")]
     trust: Option<NodeId>,
 }
