@@ -86,7 +86,7 @@ pub mod replica {
     pub const OVERDUE: Duration = ms(1000);
     /// A backup gives up on a primary that says nothing for this long, after someone has had doubts.
     pub const UNANSWERED: Duration = ms(1500);
-    /// Or on one that still says that it hears no majority, this long after it first did.
+    /// Or on one that still says that it hears no majority, this long after it first did. Or that has failed for this long to give a base file.
     pub const ISOLATED: Duration = ms(300);
     /// Verdicts travel apart from a replica's own messages, and either may be ahead by this much.
     pub const SKEW: Duration = ms(200);

@@ -1,5 +1,7 @@
 //! Following a primary: taking its entries, acknowledging them, and deciding whether to trust it still.
 
+use std::time::Duration;
+
 use budget::settings::batches;
 use detector::settings::replica::{ISOLATED, UNANSWERED};
 use state::Moment;
@@ -23,6 +25,8 @@ pub(crate) struct Following {
     pub expected_by: Option<Moment>,
     /// When the leader first and last said that it hears no majority, unless it has since said that it does.
     isolated: Option<(Moment, Moment)>,
+    /// When the leader first failed to give a blob for the entry after `matched`, and for how long it has failed.
+    unfetched: Option<(Moment, Duration)>,
     /// This log is the leader's up to here.
     pub matched: u64,
     round: u64,
@@ -44,6 +48,7 @@ impl Following {
             gone: Gone::default(),
             expected_by: Some(by),
             isolated: None,
+            unfetched: None,
             matched: 0,
             round: 0,
             floor: 0,
@@ -72,6 +77,16 @@ impl Following {
         self.expected_by = self.expected_by.map(|_| now + UNANSWERED);
     }
 
+    pub fn note_unfetched(&mut self, now: Moment, took: Duration) {
+        let first = self.unfetched.map_or(now, |(first, _)| first);
+        self.unfetched = Some((first, (now - first).saturating_add(took)));
+    }
+
+    /// It may answer every probe, and yet it can commit nothing more with this replica.
+    fn withholds_blobs(&self) -> bool {
+        self.unfetched.is_some_and(|(_, span)| span >= ISOLATED)
+    }
+
     /// One that has just woken thinks itself isolated until it has read its backups' answers, and then says so no more.
     fn is_isolated(&self) -> bool {
         self.isolated.is_some_and(|(first, last)| last >= first + ISOLATED)
@@ -85,6 +100,7 @@ impl Replica {
             !following.gone.is_believed()
                 && !self.local.suspects(following.leader.node)
                 && !following.is_isolated()
+                && !following.withholds_blobs()
                 && (following.expected_by.is_none_or(|by| now < by)
                     || self.local.busy.contains(&following.leader.node))
         })
@@ -105,7 +121,12 @@ impl Replica {
         if leader_state.term == term && self.primary.is_some() {
             return None;
         }
-        self.local.consensus.follow(leader_state.term);
+        // It answers each call for pre-votes, and would end the campaign before the other backup's answer came.
+        let is_failing =
+            |it: &Following| (it.leader, it.term) == (from, leader_state.term) && it.withholds_blobs();
+        if !self.following.as_ref().is_some_and(is_failing) {
+            self.local.consensus.follow(leader_state.term);
+        }
         self.shed_old_roles();
         let local = &mut self.local;
         if local.log().last().index == 0 {
@@ -193,7 +214,9 @@ impl Replica {
                 let end = previous.index + entries.len() as u64;
                 let outcome = self.append(previous, entries);
                 let following = self.following.as_mut()?;
-                following.matched = following.matched.max(if outcome.is_ok() { end } else { 0 });
+                if outcome.is_ok() && end > following.matched {
+                    (following.matched, following.unfetched) = (end, None);
+                }
                 Some(outcome)
             }
             _ => None,

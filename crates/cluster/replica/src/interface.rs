@@ -113,6 +113,11 @@ pub enum Input {
     Busy(NodeId),
     /// This service's process on that machine has ended. A false alarm can cost a failover, and no more.
     Gone(NodeId),
+    /// Entries from that node were dropped, since it did not give the blobs that they need. The fetch took this long.
+    Unfetched {
+        from: NodeId,
+        took: Duration,
+    },
     Desired(Desired),
     /// This machine is about to stop. From now on a primary hands over as soon as a backup is fit.
     Resign,

@@ -103,6 +103,10 @@ impl Replica {
                 self.note_gone(now, node);
                 self.abort_copy_from(node);
             }
+            Input::Unfetched { from, took } => {
+                let following = self.following.as_mut().filter(|it| it.leader.node == from);
+                following.into_iter().for_each(|following| following.note_unfetched(now, took));
+            }
             Input::Desired(desired) => {
                 if self.local.learn_desired(desired)
                     && let Some(following) = &self.following

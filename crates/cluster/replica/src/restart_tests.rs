@@ -415,6 +415,22 @@ fn a_group_of_the_first_release_is_not_held_by_a_gateways_bare_word() {
 }
 
 #[test]
+fn a_primary_is_replaced_only_while_neither_backup_can_fetch_from_it() {
+    let fail = |group: &mut Group, backup: usize, millis| {
+        let input = Input::Unfetched { from: node(0), took: Duration::from_millis(millis) };
+        group.replicas[backup].as_mut().unwrap().handle(group.now, input);
+        group.wait(Duration::from_secs(1));
+        group.replicas[0].as_ref().unwrap().status().role != Role::Primary
+    };
+    let mut group = Group::of_three();
+    // One brief failure is not enough, nor is one backup.
+    assert!(!fail(&mut group, 1, 1) && !fail(&mut group, 2, 1) && !fail(&mut group, 1, 1));
+    group.work(1);
+    assert!(!fail(&mut group, 2, 3000));
+    assert!(fail(&mut group, 1, 3000) && group.is_serving());
+}
+
+#[test]
 fn a_group_that_is_recovered_from_a_copy_with_no_membership_has_a_secret() {
     let mut group = Group::start(vec![Saved::default(); 3]);
     group.replicas[0].as_mut().unwrap().recover(group.now, 1_800_000_000).unwrap();

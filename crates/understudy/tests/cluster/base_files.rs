@@ -12,7 +12,7 @@ use rand::RngCore;
 use rustix::process::{Signal, kill_process};
 
 use crate::files::Log;
-use crate::harness::{TestCluster, await_value, machine, seeded_random};
+use crate::harness::{PROMISED_STALL, TestCluster, await_value, machine, seeded_random};
 
 const TABLE_BYTES: usize = 3 << 20;
 
@@ -110,6 +110,22 @@ impl Scene {
         });
     }
 
+    /// The primary's daemon gives these nodes no base file, as if it could not read its disk. All else still works.
+    fn refuse_fetches(&self, primary: Machine, from: &[Machine]) {
+        let sources = Vec::from_iter(from.iter().map(|node| node.address().to_string())).join(",");
+        let rule = format!("ip saddr {{ {sources} }} tcp flags syn / syn,ack reject with tcp reset");
+        let table =
+            format!("table ip refuse {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}");
+        self.cluster.ok(&format!("dev exec --on {primary} -- nft '{table}'"));
+    }
+
+    /// Has the program open a system file for the first time.
+    fn assert_first_read_in_time(&mut self) {
+        let (began, (request, answer)) = (Instant::now(), &self.first_read);
+        assert_eq!(self.log.ask(request), *answer);
+        assert!(began.elapsed() <= PROMISED_STALL, "it took {:?}", began.elapsed());
+    }
+
     #[track_caller]
     fn assert_byte(&mut self, command: &str, at: usize) {
         assert_eq!(
@@ -181,6 +197,23 @@ fn a_base_file_that_is_lost_before_its_epoch_is_committed_does_not_hold_two_repl
         cluster.lab.fault(Action::Resume, &[one.into()]).unwrap();
         cluster.await_state("log", State::Degraded);
     });
+}
+
+#[test]
+fn a_primary_that_gives_no_backup_a_new_base_file_is_replaced() {
+    let mut scene = Scene::new();
+    let [primary, backups @ ..] = scene.await_protected();
+    scene.refuse_fetches(primary, &backups);
+    scene.assert_first_read_in_time();
+}
+
+#[test]
+fn a_backup_fetches_from_the_other_what_a_primary_with_a_bad_disk_gave_only_to_that() {
+    let mut scene = Scene::new();
+    let [primary, late, _] = scene.await_protected();
+    scene.cluster.lab.set_disk_fault(primary, Some(DiskFault::Full)).unwrap();
+    scene.refuse_fetches(primary, &[late]);
+    scene.assert_first_read_in_time();
 }
 
 /// Whether a stranded primary and one backup serve within 8 s.

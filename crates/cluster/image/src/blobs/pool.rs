@@ -30,6 +30,7 @@ const TIME_GRAIN: Duration = Duration::from_secs(2);
 const MODE: u32 = 0o555;
 /// The sticky bit means nothing on a file. Here it marks a copy of a file that any user of some machine could read.
 const PUBLIC_MODE: u32 = MODE | 0o1000;
+const PORTION_MODE: u32 = 0o755;
 
 #[derive(Clone, Debug)]
 pub struct Pool(pub(super) Arc<Folders>);
@@ -79,10 +80,13 @@ impl Pool {
         Portion { pool: self.clone(), folder: self.0.blobs.as_path().into() }
     }
 
+    /// One that exists is not written to, so that a disk which takes no writes can still be read.
     pub fn portion(&self, user: &str) -> io::Result<Portion> {
         let folder = self.0.portions.join(user);
-        fs::create_dir_all(&folder)?;
-        fs::set_permissions(&folder, Permissions::from_mode(0o755))?;
+        if !fs::metadata(&folder).is_ok_and(|found| found.is_dir() && found.mode() & 0o7777 == PORTION_MODE) {
+            fs::create_dir_all(&folder)?;
+            fs::set_permissions(&folder, Permissions::from_mode(PORTION_MODE))?;
+        }
         Ok(Portion { pool: self.clone(), folder: folder.into() })
     }
 

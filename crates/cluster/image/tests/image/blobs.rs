@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant, SystemTime};
@@ -276,4 +276,18 @@ fn after_a_reboot_one_slow_blob_does_not_keep_the_others_from_being_checked() {
     }
     drop(File::options().write(true).open(slow).unwrap());
     granting.join().unwrap();
+}
+
+/// Even a change of mode fails on a file system that has turned read-only, and waits on one that hangs.
+#[test]
+fn a_portion_that_exists_is_opened_with_no_write() {
+    let scratch = tempfile::tempdir().unwrap();
+    let pool = Pool::open(scratch.path()).unwrap();
+    let changed = || {
+        let found = fs::metadata(pool.portion("kv").unwrap().folder()).unwrap();
+        (found.ctime(), found.ctime_nsec())
+    };
+    let before = changed();
+    std::thread::sleep(Duration::from_millis(20));
+    assert_eq!(changed(), before);
 }

@@ -1,6 +1,7 @@
 //! A replica acknowledges nothing whose base files it lacks, so epochs wait here while those are fetched.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hosting::channel::MAX_BLOBS;
@@ -12,10 +13,18 @@ use wire::NodeId;
 /// Messages beyond this many from one peer are dropped. It sends them again.
 const MAX_WAITING: usize = 4096;
 
+/// A fetch that has not brought everything.
+pub(super) struct Failure {
+    pub missing: Vec<ContentHash>,
+    pub took: Duration,
+    /// Whether messages waited for it. They have been dropped.
+    pub was_awaited: bool,
+}
+
 pub(super) struct BlobGate {
     store: BlobStore,
-    /// At most one fetch from each node.
-    fetching: BTreeMap<NodeId, Vec<ContentHash>>,
+    /// At most one fetch from each node, with its start.
+    fetching: BTreeMap<NodeId, (Vec<ContentHash>, Instant)>,
     /// Fetches that the daemon has yet to be asked for.
     pub to_fetch: Vec<(NodeId, Vec<ContentHash>)>,
     waiting: BTreeMap<NodeId, VecDeque<(Message, Vec<ContentHash>)>>,
@@ -61,18 +70,18 @@ impl BlobGate {
         if missing.is_empty() {
             return true;
         }
-        self.fetching.insert(source, missing.clone());
+        self.fetching.insert(source, (missing.clone(), Instant::now()));
         self.to_fetch.push((source, missing));
         false
     }
 
-    /// Ends a fetch, and says whether it brought everything. If not, what waited for it is dropped.
-    pub fn fetched(&mut self, source: NodeId) -> bool {
-        let asked = self.fetching.remove(&source).unwrap_or_default();
-        let complete = asked.into_iter().all(|blob| self.store.contains(blob));
-        if !complete {
-            self.waiting.remove(&source);
-        }
-        complete
+    /// Ends a fetch.
+    pub fn fetched(&mut self, source: NodeId) -> Option<Failure> {
+        let (mut missing, began) = self.fetching.remove(&source)?;
+        missing.retain(|blob| !self.store.contains(*blob));
+        (!missing.is_empty()).then(|| {
+            let was_awaited = self.waiting.remove(&source).is_some_and(|messages| !messages.is_empty());
+            Failure { missing, took: began.elapsed(), was_awaited }
+        })
     }
 }

@@ -24,7 +24,7 @@ use state::ContentHash;
 use wire::NodeId;
 use wire::tls::Connection;
 
-use self::blobs::BlobGate;
+use self::blobs::{BlobGate, Failure};
 pub use self::copies::Offer;
 use self::copies::{Copies, CopyRequest, Progress};
 use self::far_copies::{Step, Transfer};
@@ -150,7 +150,14 @@ impl Peers {
     }
 
     pub fn blobs_fetched(&mut self, from: NodeId, replica: &mut TimedReplica) {
-        if !self.blob_gate.fetched(from) {
+        if let Some(Failure { missing, took, was_awaited }) = self.blob_gate.fetched(from) {
+            if was_awaited {
+                replica.tell(Input::Unfetched { from, took });
+                // Another backup may have been in time. The primary sends its entries again.
+                for other in self.links.alive().filter(|node| *node != from) {
+                    self.blob_gate.has_all(other, &missing);
+                }
+            }
             self.copies
                 .import
                 .iter_mut()
@@ -171,7 +178,7 @@ impl Peers {
     pub fn review_copies(&self, status: &Status) -> (Copying, usize) {
         // Others estimate: of the live replicas, all but the one that is being copied to.
         let copies =
-            if status.role == Role::Primary { status.current_voters() } else { self.links.count_alive() };
+            if status.role == Role::Primary { status.current_voters() } else { self.links.alive().count() };
         (self.copies.review(copies as u8), copies)
     }
 

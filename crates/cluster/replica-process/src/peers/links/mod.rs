@@ -129,8 +129,8 @@ impl Links {
         }
     }
 
-    pub fn count_alive(&self) -> usize {
-        self.peers.values().filter(|peer| !peer.suspected).count()
+    pub fn alive(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(|(_, peer)| !peer.suspected).map(|(node, _)| *node)
     }
 
     /// The incarnation of the process at the other end of a node's link.
