@@ -197,7 +197,10 @@ impl Replica {
         let is_outdone = self.heirs(now).any(|(_, its)| its.last > self.last())
             || self.local.evidence.knows_better(self.last()).is_some();
         let has_better_proof = rally.proof != Proof::AllDisks && self.has_all_disks(now);
-        rally.term == self.local.term() && now < rally.ends && !is_outdone && !has_better_proof
+        // One that has gone on to a later term can never pledge.
+        let is_in_vain =
+            self.heirs(now).any(|(heir, its)| its.term > rally.term && rally.awaited.contains(&heir));
+        rally.term == self.local.term() && now < rally.ends && !is_outdone && !has_better_proof && !is_in_vain
     }
 
     fn start_rally(&mut self, now: Moment, proof: Proof) {
@@ -284,15 +287,15 @@ impl Replica {
     }
 
     pub(crate) fn on_rally(&mut self, now: Moment, from: Member, term: Term, last: Position) {
+        self.regroup.note_rally(from, term, last);
         // Word of the term may have come ahead of the rally.
         if self.local.consensus.may_pledge(term) && last >= self.last() {
             self.pledge(now, term, from);
             self.following = Some(Following::awaiting(from, term, now + CANDIDACY));
         }
-        // Each may be the best of its own membership. A later term settles it.
-        if (last, from.id) > (self.last(), self.local.config.id) {
-            self.rally.take_if(|rally| rally.term == term);
-        }
+        // Each may be the best of its own membership, or the sender's pledge was needed. A later term settles it.
+        let is_better = (last, from.id) > (self.last(), self.local.config.id);
+        self.rally.take_if(|rally| rally.term == term && (is_better || rally.awaited.contains(&from)));
         if (self.local.term(), self.local.consensus.vote()) == (term, Some(from.id)) {
             self.local.send(from, Body::Rallied { term, leases: self.local.leases_until - now });
         }

@@ -13,7 +13,7 @@ use crate::backup::Following;
 use crate::inquiry::Inquiry;
 use crate::membership::Member;
 use crate::message::{Hello, PeerState};
-use crate::{Holding, Replica, ReplicaId};
+use crate::{Holding, Position, Replica, ReplicaId};
 
 const HELLO_INTERVAL: Duration = Duration::from_millis(250);
 /// Of a stream of messages for this replica's predecessor, one in this long is answered.
@@ -52,6 +52,14 @@ impl Regroup {
 
     pub fn forget(&mut self, node: NodeId) {
         self.heard.remove(&node);
+    }
+
+    /// A primary's log grows between its hellos. Its rally says where that has ended.
+    pub fn note_rally(&mut self, from: Member, term: Term, last: Position) {
+        let heard = self.heard.get_mut(&from.node).filter(|(_, id, its)| *id == from.id && its.term <= term);
+        if let Some((.., its)) = heard {
+            (its.term, its.last) = (term, last);
+        }
     }
 
     /// It may still be suspected, and must have its time before anyone rallies without it.

@@ -32,6 +32,10 @@ struct Group {
     lie: Option<Record>,
     /// The disk that ends no sync.
     full: Option<usize>,
+    /// Until it rallies, the hellos of this one lack its last entry, like those of a primary that is still at work.
+    outgrows_its_word: Option<usize>,
+    /// Whether it then says hello at once.
+    corrects_its_word: bool,
 }
 
 fn node(index: usize) -> NodeId {
@@ -76,8 +80,12 @@ fn vouch(gateway: GatewayId, message: &Outbound, lie: Option<Record>) -> Option<
 
 impl Group {
     fn start(disks: Vec<Saved>) -> Self {
+        Self::default().start_from(disks)
+    }
+
+    fn start_from(self, disks: Vec<Saved>) -> Self {
         let replicas = disks.iter().map(|_| None).collect();
-        let mut group = Self { disks, replicas, ..Self::default() };
+        let mut group = Self { disks, replicas, ..self };
         (0..group.disks.len()).for_each(|index| group.restart_process(index));
         group.wait(Duration::from_secs(1));
         group
@@ -148,7 +156,17 @@ impl Group {
                 while let Some(action) = replica.as_mut().and_then(|it| it.poll(self.now)) {
                     match action {
                         Action::Send { to, message } => {
-                            let message = Message::decode(message.encode().concat().into()).unwrap();
+                            let mut message = Message::decode(message.encode().concat().into()).unwrap();
+                            match &mut message.body {
+                                _ if self.outgrows_its_word != Some(index) => {}
+                                Body::Hello(hello) => hello.peer_state.last.index -= 1,
+                                Body::Rally { .. } => {
+                                    self.outgrows_its_word = None;
+                                    let honest = replica.iter_mut().filter(|_| self.corrects_its_word);
+                                    honest.for_each(|it| it.local.greet(node(0), false));
+                                }
+                                _ => {}
+                            }
                             inputs.push_back((to, Input::Peer { from: node(index), message }));
                         }
                         Action::ToGateway { message, .. } => {
@@ -217,6 +235,18 @@ fn two_that_are_each_the_best_of_their_own_membership_do_not_rally_against_each_
     let mut disks = vec![disk_of_first_release(&entries[..1]); 4];
     disks[0] = disk_of_first_release(&entries);
     assert!(Group::start(disks).has_primary());
+}
+
+#[test]
+fn a_rally_does_not_wait_for_a_voter_that_has_spent_its_pledge_on_a_rally_of_its_own() {
+    let entries = [membership(1, 1, &[0, 1, 2], &[]), membership(1, 2, &[0, 1, 2], &[])];
+    let mut disks = vec![disk_of_first_release(&entries[..1]); 3];
+    disks[1] = disk_of_first_release(&entries);
+    let goes_on = |corrects_its_word| {
+        let group = Group { outgrows_its_word: Some(1), corrects_its_word, ..Group::default() };
+        group.start_from(disks.clone()).has_primary()
+    };
+    assert_eq!([false, true].map(goes_on), [true; 2]);
 }
 
 #[test]

@@ -36,6 +36,12 @@ fn every_promise_holds_while_images_lag_behind_logs_and_base_files_are_lost() {
     }
 }
 
+/// Beside a lost machine, the primary and a backup that had rebooted began to rally at the same moment.
+#[test]
+fn two_rallies_that_cross_cost_no_stall() {
+    passing(520_014_240..520_014_241, Options::default());
+}
+
 #[test]
 fn a_seed_replays_its_run() {
     for seed in 0..10 {
