@@ -185,6 +185,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A gateway that had lost its member of etcd vouched late, and the campaign excused it](bug-vouching-waits-for-one-member.md).
 - [A primary that heard slowly was elected again, twice over](bug-slow-primary-elected-again.md).
 - [A recovery went ahead beside a majority that the gateways heard](bug-asker-evicts-the-primary.md).
+- [A recovery went ahead before the gateways could have heard from a majority](bug-recovery-too-soon.md).
 
 ### Disks and files
 

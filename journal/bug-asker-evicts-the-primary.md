@@ -10,5 +10,5 @@
 - **Cost.** None.
 - **The same, elsewhere.** The same tester had it go ahead beside an idle primary that gateways could reach only through its backup: a gateway asked only by the way that it had used last.
   It now asks every node of the service too (`gateway/src/forwarder.rs`), at six more datagrams for each question. Test: `recoveries::an_order_to_recover_waits_beside_an_idle_primary_*`.
-- **A lead.** With 200 ms between all machines, on crowded cores, a tester once saw a recovery go ahead beside an idle majority. That was 1 run of 5 before the last change here, and none of 5 after it, and its logs were not kept.
-  The order waits only 1 s for word of a lease, which may be too little there.
+- **Later.** Nine restarts of one replica pushed out an idle primary's address too, since the oldest went first. Now an address goes first if its node has a later one. Review found that.
+  Test: `the_restarts_of_one_replica_do_not_push_out_*`, in `gateway`. With 200 ms between all machines, the order also [went ahead too soon](bug-recovery-too-soon.md).

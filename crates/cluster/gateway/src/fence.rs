@@ -15,7 +15,7 @@ pub(crate) struct Fence {
     session: u64,
     term: Term,
     open_until: Moment,
-    /// The end of the last lease of any term.
+    /// The end of the last lease of any term, or a later sign of life.
     was_open_until: Option<Moment>,
     /// The lease to ask for. It must outlast the time that a grant takes to come.
     lease: Duration,
@@ -43,6 +43,11 @@ impl Fence {
     /// Whether the last lease ran until lately, so that nothing shows the service to have lost its majority.
     pub fn was_open(&self, now: Moment) -> bool {
         self.was_open_until.is_some_and(|end| now < end + LONGEST_LEASE)
+    }
+
+    /// A replica says that its primary has a majority. That opens nothing.
+    pub fn note_sign_of_life(&mut self, now: Moment) {
+        self.was_open_until = self.was_open_until.max(Some(now));
     }
 
     pub fn stamp(&self, now: Moment) -> Stamp {

@@ -273,6 +273,10 @@ impl Forwarder {
         from: SocketAddr,
         message: &Outbound,
     ) -> bool {
+        if message.is_sign_of_life() {
+            self.fence.note_sign_of_life(now);
+            return true;
+        }
         if let OutboundBody::Question(question) = message.body {
             shared.is_questioned = true;
             self.witness.consider(question.purpose);
@@ -282,6 +286,9 @@ impl Forwarder {
                     self.hop.map(|hop| hop.address).into_iter().chain(self.service.nodes.values().copied())
                 {
                     self.send(now, shared, to, InboundBody::Ask);
+                }
+                for to in self.service.nodes.values() {
+                    self.show_record(now, shared, *to, Some(question.number));
                 }
             }
             self.show_record(now, shared, from, Some(question.number));

@@ -30,12 +30,12 @@ pub(crate) enum Founding {
 }
 
 impl Founding {
-    pub fn holding(&self) -> Option<Holding> {
+    pub fn holding(&self, now: Moment) -> Option<Holding> {
         match self {
             Self::Creation => None,
             Self::Import => Some(Holding::Recovering),
             Self::Recovery { inquiry, .. } => {
-                Some(inquiry.leased().map_or(Holding::Recovering, Holding::StillServed))
+                Some(inquiry.lookout.finder(now).map_or(Holding::Recovering, Holding::StillServed))
             }
         }
     }
@@ -131,7 +131,7 @@ impl Replica {
         };
         if let Some(Founding::Recovery { inquiry, .. }) = &mut self.founding {
             inquiry.advance(now, &mut self.local);
-            if !inquiry.has_waited(now) || inquiry.leased().is_some() {
+            if !inquiry.lookout.has_found_nothing(now) {
                 return;
             }
         }

@@ -10,6 +10,7 @@ use wire::{GatewayId, Term};
 
 use crate::Action;
 use crate::local::Local;
+use crate::lookout::{self, Lookout};
 
 /// How long a gateway that may be dead is waited for, by those who can do without it.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -23,27 +24,28 @@ pub(crate) struct Inquiry {
     since: Moment,
     next_try: Moment,
     answers: BTreeMap<GatewayId, (Moment, Record)>,
-    /// The last answer that told of a lease. Later ones don't undo it: a majority has none while it changes primaries.
-    leased: Option<(Moment, GatewayId)>,
+    /// What the answers mean for a recovery.
+    pub lookout: Lookout,
 }
 
 impl Inquiry {
     pub fn new(now: Moment, local: &mut Local, purpose: Purpose) -> Self {
         local.last_question = local.last_question.wrapping_add(1);
         let question = Question { number: local.last_question, purpose };
-        Self { question, since: now, next_try: now, answers: BTreeMap::new(), leased: None }
+        Self { question, since: now, next_try: now, answers: BTreeMap::new(), lookout: Lookout::new(now) }
     }
 
     pub fn advance(&mut self, now: Moment, local: &mut Local) {
         // While this replica was held up, it asked nothing and read nothing. That time counts against no gateway.
         let late = now - self.next_try;
         let answered = self.answers.values_mut().map(|(at, _)| at);
-        let leased = self.leased.iter_mut().map(|(at, _)| at);
-        answered.chain(leased).chain([&mut self.since]).for_each(|at| *at = *at + late);
-        self.leased.take_if(|(at, _)| now >= *at + ANSWER_LASTS);
+        answered.chain([&mut self.since]).for_each(|at| *at = *at + late);
+        self.lookout.excuse(late);
         self.answers.retain(|_, (at, _)| now < *at + ANSWER_LASTS);
         if now >= self.next_try {
-            self.next_try = now + ((now - self.since) / 4).clamp(FIRST_INTERVAL, LAST_INTERVAL);
+            let longest =
+                if self.question.purpose == Purpose::Recover { lookout::INTERVAL } else { LAST_INTERVAL };
+            self.next_try = now + ((now - self.since) / 4).clamp(FIRST_INTERVAL, longest);
             let (service, body) = (local.config.service, OutboundBody::Question(self.question));
             let message = Outbound::plain(service, Term::default(), body);
             for to in known_gateways(local) {
@@ -70,16 +72,12 @@ impl Inquiry {
         if local.hear_record(gateway, record) {
             self.answers.insert(gateway, (now, record));
         }
-        self.leased = record.is_leased.then_some((now, gateway)).or(self.leased);
-    }
-
-    pub fn has_waited(&self, now: Moment) -> bool {
-        now >= self.since + PATIENCE
+        self.lookout.on_answer(now, gateway, record.is_leased);
     }
 
     /// Whether every gateway has answered, or has had its time.
     pub fn is_done(&self, now: Moment, local: &Local) -> bool {
-        self.has_waited(now) || self.has_all_answers(local)
+        now >= self.since + PATIENCE || self.has_all_answers(local)
     }
 
     pub fn has_all_answers(&self, local: &Local) -> bool {
@@ -102,11 +100,6 @@ impl Inquiry {
 
     pub fn backed(&self) -> impl Iterator<Item = Candidacy> {
         self.answers.values().map(|(_, record)| record.backs)
-    }
-
-    /// A gateway whose primary has a majority.
-    pub fn leased(&self) -> Option<GatewayId> {
-        self.leased.map(|(_, gateway)| gateway)
     }
 }
 

@@ -10,7 +10,7 @@
 //! | a lost primary is replaced | `election`, `backoff` |
 //! | replicas are added, copied and removed | `primary/reconfiguration`, `copy` |
 //! | a replica keeps its vote through a restart | `marker` |
-//! | a group starts, survives a power cut, or is recovered | `regroup`, `rally`, `founding` |
+//! | a group starts, survives a power cut, or is recovered | `regroup`, `rally`, `founding`, `lookout` |
 //! | an old disk is noticed | `evidence`, `inquiry`, `primary/witness`, `secret` |
 
 #![forbid(unsafe_code)]
@@ -29,6 +29,7 @@ mod inquiry;
 mod interface;
 mod local;
 mod log;
+mod lookout;
 mod marker;
 mod membership;
 mod message;

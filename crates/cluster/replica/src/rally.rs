@@ -141,7 +141,7 @@ impl Replica {
 
     /// Why neither an election nor a rally can succeed, if that is known.
     pub(crate) fn obstacle(&self, now: Moment) -> Option<Holding> {
-        let recovering = self.founding.as_ref().and_then(|founding| founding.holding());
+        let recovering = self.founding.as_ref().and_then(|founding| founding.holding(now));
         recovering.or_else(|| self.plan(now, self.regroup.trusts_disks(now)).err())
     }
 

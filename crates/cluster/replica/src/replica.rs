@@ -246,7 +246,7 @@ impl Replica {
             (None, None) => Role::Waiting,
         };
         let holding = match (&self.primary, leader) {
-            _ if self.founding.as_ref().is_some_and(|it| it.holding().is_some()) => {
+            _ if self.founding.as_ref().is_some_and(|it| it.holding(self.latest).is_some()) => {
                 self.obstacle(self.latest)
             }
             _ if local.forked => Some(Holding::Forked),
@@ -328,6 +328,9 @@ impl Replica {
         }
         if let InboundBody::Witness { question: Some(question), record } = &message.body {
             let (question, record) = (*question, **record);
+            if question != self.local.last_question {
+                self.speak_for_group(now, gateway, message.term);
+            }
             let of_recovery = match &mut self.founding {
                 Some(Founding::Recovery { inquiry, .. }) => Some(inquiry),
                 _ => None,
@@ -340,6 +343,14 @@ impl Replica {
         match &mut self.primary {
             Some(primary) => primary.on_gateway(now, &mut self.local, gateway, None, message),
             None => self.relay_to_primary(now, gateway, message),
+        }
+    }
+
+    /// A gateway shows every node its answer to one that would recover. The primary may be too busy to grant a lease.
+    fn speak_for_group(&mut self, now: Moment, to: GatewayId, term: Term) {
+        if self.has_primary(now) && term <= self.local.term() && self.local.overtaken().is_none() {
+            let message = Outbound::sign_of_life(self.local.config.service);
+            self.local.actions.push_back(Action::ToGateway { to, message });
         }
     }
 

@@ -164,7 +164,8 @@ pub enum InboundBody {
     Claim(Vec<Sought>),
     /// It knows of no replica on the receiver's node, and has dropped what came from there. Wants `Placed`.
     Stranger,
-    /// Answers the question of this number, or else a primary.
+    /// Answers the question of this number, or else a primary. Before a recovery it goes to all of the service's
+    /// nodes, and wants a [sign of life](Outbound::sign_of_life).
     Witness { question: Option<u64>, record: Box<Record> },
 }
 
@@ -188,6 +189,15 @@ impl Outbound {
     /// A message that grants nothing, and says nothing of the log.
     pub fn plain(service: ServiceId, term: Term, body: OutboundBody) -> Self {
         Self { service, term, relayed: false, grant: None, committed: 0, seal: Seal::default(), body }
+    }
+
+    /// From any replica whose primary has a majority. It is in no term, so it passes no fence.
+    pub fn sign_of_life(service: ServiceId) -> Self {
+        Self::plain(service, Term::default(), OutboundBody::Answer)
+    }
+
+    pub fn is_sign_of_life(&self) -> bool {
+        self.term == Term::default() && self.body == OutboundBody::Answer
     }
 
     pub fn gaps(&self) -> &[Gap] {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use detector::ThreadState;
 use replica::{Holding, Input, Mark, Refusal, Role};
 use sabotage::Bug;
 use wire::traffic::{Inbound, InboundBody, Stamp};
@@ -12,7 +13,7 @@ use crate::edge::SERVICE_ID;
 use crate::faults::{Damage, Fault, isolation};
 use crate::machine::{Happening, MACHINES, secret_of};
 use crate::oracle::EpochId;
-use crate::world::World;
+use crate::world::{Event, World};
 use crate::{Mix, Options};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -65,11 +66,20 @@ impl World {
     }
 
     /// The service is idle, and the stale copy reaches only the gateways and the spare machines.
-    fn recover_beside_a_majority(&mut self, [primary, backup, stale]: [usize; 3]) {
+    fn recover_beside_a_majority(&mut self, machines: [usize; 3]) {
+        self.recover_beside_a_majority_after(machines, |_| {});
+    }
+
+    fn recover_beside_a_majority_after(
+        &mut self,
+        [primary, backup, stale]: [usize; 3],
+        trouble: impl Fn(&mut Self),
+    ) {
         self.is_loaded = false;
         let across = |near| [stale, 3, 4].into_iter().flat_map(move |far| [(near, far), (far, near)]);
         self.strike([Fault::Cut([primary, backup].into_iter().flat_map(across).collect())]);
         self.boot_and_wait(&[stale]);
+        trouble(self);
         self.order_recovery(stale).unwrap();
         // It has a second machine, with which it could go on.
         self.strike([Fault::Drain(primary)]);
@@ -173,6 +183,40 @@ fn a_recovery_waits_while_a_gateway_hears_from_a_majority_even_of_an_idle_servic
         world.recover_beside_a_majority(machines);
         world.run_for(replica::ORDER_LASTS + SECOND).unwrap();
         assert_eq!(world.insist(stale, SECOND), Ok(Err(Refusal::Lapsed)));
+    });
+}
+
+#[test]
+fn a_recovery_waits_beside_an_idle_majority_that_is_far_away() {
+    with_one_left_behind(|world, machines| {
+        world.recover_beside_a_majority_after(machines, |world| {
+            // Each message takes up to twice this. The failure detector gets used to it by and by.
+            for millis in 1..=30 {
+                world.setup.latency = Duration::from_millis(5 * millis);
+                world.run_for(SECOND / 2).unwrap();
+            }
+            world.run_for(5 * SECOND).unwrap();
+        });
+    });
+}
+
+#[test]
+fn a_recovery_waits_for_gateways_that_are_slow_to_answer() {
+    with_one_left_behind(|world, machines| {
+        world.recover_beside_a_majority_after(machines, |world| {
+            let pauses = world.strike([Fault::Pause(MACHINES), Fault::Pause(MACHINES + 1)]);
+            pauses.into_iter().for_each(|pause| world.after(2 * SECOND, Event::Repair(pause)));
+        });
+    });
+}
+
+#[test]
+fn a_recovery_waits_beside_a_majority_whose_primary_is_busy_for_long() {
+    with_one_left_behind(|world, machines @ [primary, _, stale]| {
+        world.recover_beside_a_majority_after(machines, |world| {
+            world.strike([Fault::Hang(primary, ThreadState::Runnable)]);
+        });
+        (0..3).for_each(|_| world.assert_recovery_waits(stale));
     });
 }
 

@@ -22,6 +22,14 @@ struct Replica {
     node: Identity,
 }
 
+/// Where a replica's process was last heard.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Way {
+    address: SocketAddr,
+    key: Key,
+    node: NodeId,
+}
+
 /// What a datagram turned out to be.
 pub(super) enum Heard {
     Message(NodeId, Outbound),
@@ -35,7 +43,7 @@ pub(super) struct Replicas {
     /// Each stays for as long as its master does: made anew, it would take recordings, and use nonces twice.
     sessions: FxHashMap<Key, Replica>,
     /// By service, since a replica of another may come to have the port. The one heard last is at the end.
-    addresses: FxHashMap<ServiceId, Vec<(SocketAddr, Key)>>,
+    addresses: FxHashMap<ServiceId, Vec<Way>>,
     queued: Vec<(Key, SocketAddr)>,
     /// Answers to datagrams under masters that this gateway doesn't know.
     unknown: Vec<(MasterId, SocketAddr)>,
@@ -45,6 +53,21 @@ pub(super) struct Replicas {
 fn derive(master: &Arc<Master>, holder: Holder) -> Replica {
     let session = Session::new(&master.ticket(holder), Role::Gateway);
     Replica { session, master: Arc::downgrade(master), node: master.peer.identity }
+}
+
+fn note_way(ways: &mut Vec<Way>, new: Way) {
+    if ways.last() == Some(&new) {
+        return;
+    }
+    // Each node numbers its own processes, so another node's may have the same holder.
+    ways.retain(|way| way.address != new.address && (way.node, way.key.1) != (new.node, new.key.1));
+    ways.push(new);
+    if ways.len() > ADDRESSES_PER_SERVICE {
+        // An idle primary is silent, and must outlast any number of another node's processes.
+        let is_replaced = |at: &usize| ways[at + 1..].iter().any(|later| later.node == ways[*at].node);
+        let oldest = (0..ways.len()).find(is_replaced).unwrap_or(0);
+        ways.remove(oldest);
+    }
 }
 
 impl Replicas {
@@ -79,16 +102,7 @@ impl Replicas {
         if opened.is_none() {
             return hear(Heard::Rejected);
         }
-        let addresses = self.addresses.entry(holder.service).or_default();
-        if addresses.last() != Some(&(from, key)) {
-            // Each node numbers its own processes, so another node's may have the same holder.
-            let is_same_process = |known: &Key| {
-                known.1 == holder && self.sessions.get(known).is_none_or(|it| it.node.node() == Some(node))
-            };
-            addresses.retain(|(address, known)| *address != from && !is_same_process(known));
-            addresses.drain(..addresses.len().saturating_sub(ADDRESSES_PER_SERVICE));
-            addresses.push((from, key));
-        }
+        note_way(self.addresses.entry(holder.service).or_default(), Way { address: from, key, node });
         if let Some(new) = new {
             self.insert(key, new);
         }
@@ -98,7 +112,7 @@ impl Replicas {
         self.sessions.insert(key, replica);
         if self.sessions.len() > 2 * self.after_sweep {
             // One that is still the way to an address stays, to be renewed.
-            let ways = FxHashSet::from_iter(self.addresses.values().flatten().map(|(_, key)| *key));
+            let ways = FxHashSet::from_iter(self.addresses.values().flatten().map(|way| way.key));
             self.sessions.retain(|key, replica| replica.master.strong_count() > 0 || ways.contains(key));
             self.after_sweep = self.sessions.len();
         }
@@ -107,7 +121,7 @@ impl Replicas {
     /// Returns `false` if no replica of the service was ever heard at that address.
     pub fn queue(&mut self, masters: &Masters, service: ServiceId, to: SocketAddr, message: &[u8]) -> bool {
         let mut addresses = self.addresses.get_mut(&service).into_iter().flatten();
-        let Some((_, key)) = addresses.rfind(|(address, _)| *address == to) else { return false };
+        let Some(Way { key, .. }) = addresses.rfind(|way| way.address == to) else { return false };
         let Some(replica) = self.sessions.get(key) else { return false };
         if replica.master.strong_count() == 0 {
             // The replica has been silent for a master's life. It has a ticket from the latest all the same.
@@ -131,5 +145,23 @@ impl Replicas {
             self.sessions.get_mut(&key).into_iter().for_each(|it| port.send(to, &it.session.seal()));
         }
         self.unknown.drain(..).for_each(|(master, to)| port.send(to, &ticket::unknown(master)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_restarts_of_one_replica_do_not_push_out_the_address_of_another() {
+        let way = |node: u8, number: u16| Way {
+            address: ([10, 0, 0, node], number).into(),
+            key: (node.into(), Holder { service: ServiceId(1), lane: 0, number: number.into() }),
+            node: format!("n{node}").parse().unwrap(),
+        };
+        let mut ways = vec![way(1, 1)];
+        (1..=20).for_each(|number| note_way(&mut ways, way(2, number)));
+        assert!(ways.contains(&way(1, 1)) && ways.contains(&way(2, 20)));
+        assert_eq!(ways.len(), ADDRESSES_PER_SERVICE);
     }
 }
