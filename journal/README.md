@@ -157,7 +157,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A Java server that has just started falls behind](bug-young-java.md).
 - [New clients once waited 60 s for a service that was protected](bug-late-second-load.md).
 - [After an outage, a connection that has just moved gigabytes waits for its own timer](bug-replay-after-gigabytes.md).
-- [An `import` whose first node reboots never finishes](bug-import-cut-short.md).
+- [A `run` or `import` whose first node failed never finished](bug-import-cut-short.md).
 
 ### Replication, and going on after a loss
 

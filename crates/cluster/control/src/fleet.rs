@@ -172,6 +172,15 @@ impl Fleet {
         assigned.max(self.reports.get(&node).map_or(0, Reports::len))
     }
 
+    /// Whether the process that `founder` told to found the service has ended, and nothing is known to have come of it.
+    pub fn has_lost_founder(&self, service: &Service, founder: NodeId) -> bool {
+        let is_lost = match self.reports.get(&founder) {
+            Some(reports) => reports.get(&service.id).is_none_or(|it| it.replica.lacks_order),
+            None => !self.is_alive(founder),
+        };
+        is_lost && !service.started && !self.is_behind_on(service.id) && !self.health(service).has_begun()
+    }
+
     /// Whether a service has been placed, and its nodes all say that its program was never started.
     pub fn awaits_founding(&self, service: &Service) -> bool {
         let founder_has_nothing =

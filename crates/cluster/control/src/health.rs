@@ -141,6 +141,12 @@ impl<'a> Health<'a> {
         self.replicas().any(|(_, replica)| replica.recovering)
     }
 
+    /// Whether a replica tells of a primary, or of a program that has run in this service.
+    pub fn has_begun(&self) -> bool {
+        let has_run = |it: &model::Report| it.program != ProgramState::Starting && !it.import_cut_short;
+        self.replicas().any(|(_, replica)| replica.primary.is_some() || has_run(replica))
+    }
+
     pub fn is_forked(&self, node: NodeId) -> bool {
         self.replicas().any(|(from, replica)| from == node && replica.forked)
     }

@@ -132,6 +132,15 @@ impl ServiceStatus {
             reasons = vec![format!(
                 "its program has yet to be started: if that was interrupted, `understudy rm {name}`"
             )];
+        } else if let Some(founder) = service.founder().filter(|it| fleet.has_lost_founder(service, *it))
+            && fleet.reports.get(&founder).is_none_or(|its| its.contains_key(&service.id))
+            && health.term() == Term::default()
+        {
+            reasons.push(format!(
+                "{founder} has failed before it could start the program: unless the command still runs, \
+                 `understudy rm {}` and give it again",
+                service.name
+            ));
         }
         reasons.extend(health.stopped_process().map(|process| {
             format!("process {process} is stopped, since it makes the sandbox fail, and its clients wait: see its log")

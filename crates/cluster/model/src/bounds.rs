@@ -115,6 +115,8 @@ impl Bounded for Report {
             warming_up: _,
             handed_over: _,
             recovering: _,
+            lacks_order: _,
+            import_cut_short: _,
             forked: _,
             changing: _,
             disk_warnings: _,

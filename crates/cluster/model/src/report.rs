@@ -29,6 +29,12 @@ pub struct Report {
     /// Whether an operator's order stands to go on from this copy, which waits for a second machine.
     #[serde(default)]
     pub recovering: bool,
+    /// Whether it waits for a group, and its process was not told to found one. Its daemon fills this in.
+    #[serde(default)]
+    pub lacks_order: bool,
+    /// Whether it holds with nothing but an imported image, and knows of no answer that was given since.
+    #[serde(default)]
+    pub import_cut_short: bool,
     /// Whether its copy has epochs that the service went on without. Only an operator gives those up.
     #[serde(default)]
     pub forked: bool,

@@ -209,6 +209,11 @@ impl Replica {
         self.local.log().last()
     }
 
+    /// Whether a gateway or a replica has told of a commit beyond this copy's log.
+    pub fn is_known_to_be_behind(&self) -> bool {
+        self.local.evidence.knows_better(self.last()).is_some()
+    }
+
     /// The epochs in the log that come after [`mark`](Self::mark), with their indexes. Some may be committed.
     pub fn unsettled_epochs(&self) -> impl Iterator<Item = (u64, bytes::Bytes)> {
         let later = self.local.settled.position.index + 1..=self.last().index;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{Take, Write};
+use std::io::{Read, Seek, SeekFrom, Take, Write};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -19,7 +19,8 @@ use wire::witness::Position;
 use wire::{NodeId, ServiceId, ServiceName};
 
 use super::blobs::{SLOWEST_UPLOAD, upload_missing};
-use super::launch::unprotected;
+use super::false_starts::FalseStarts;
+use super::launch::{ATTEMPTS, false_start, unprotected};
 use super::replicas::{MOST_TRIES, SLOW_TIMEOUT};
 use super::{CALL_TIMEOUT, Cluster, POLL, Source, within};
 use crate::agent::Founding;
@@ -145,29 +146,41 @@ impl Cluster {
             self.remove(abandoned.id).await?;
         }
 
-        let wanted =
-            Wanted { id: ServiceId(rand::random()), name, spec: SpecDigest::of(spec), reserve, address };
-        let admission =
-            Admission { specs: [(wanted.spec.clone(), spec.clone())].into(), services: vec![wanted] };
-        let [service]: [Service; 1] = self.decide(Method::POST, "/v1/services", &admission).await?;
-        match self.send_import(&fleet, &service, header, snapshot, blobs).await {
-            Err(error) if self.withdraw(&service).await? => Err(error),
-            _ => self.await_import(name).await,
+        let (start, length) = (snapshot.get_ref().stream_position()?, snapshot.limit());
+        for _ in 0..ATTEMPTS {
+            let wanted =
+                Wanted { id: ServiceId(rand::random()), name, spec: SpecDigest::of(spec), reserve, address };
+            let admission =
+                Admission { specs: [(wanted.spec.clone(), spec.clone())].into(), services: vec![wanted] };
+            let [service]: [Service; 1] = self.decide(Method::POST, "/v1/services", &admission).await?;
+            let mut file = snapshot.get_ref().try_clone()?;
+            file.seek(SeekFrom::Start(start))?;
+            let fleet = self.fleet(Scope::Service(name)).await?;
+            if let Err(error) =
+                self.send_import(&fleet, &service, &header, Read::take(file, length), blobs).await
+                && self.withdraw(&service).await?
+            {
+                return Err(error);
+            }
+            if let Some(status) = self.await_import(&service).await? {
+                return Ok(status);
+            }
         }
+        Err(false_start(name))
     }
 
     async fn send_import(
         &self,
         fleet: &Fleet,
         service: &Service,
-        header: Header,
+        header: &Header,
         snapshot: Take<File>,
         blobs: &BlobStore,
     ) -> Result<()> {
         let mut founder = self.agent(fleet, service.placement.members[0]).await?;
         let needed = BTreeSet::from_iter(header.blobs.iter().map(|(blob, _)| *blob));
         upload_missing(&mut founder, &needed, blobs).await?;
-        let founding = Founding { service: service.clone(), spec: header.spec };
+        let founding = Founding { service: service.clone(), spec: header.spec.clone() };
         let first_line = Bytes::from(serde_json::to_string(&(founding, needed))? + "\n");
         let length = snapshot.limit();
         let rest = ReaderStream::with_capacity(
@@ -179,14 +192,19 @@ impl Cluster {
         Ok(within(limit, founder.upload("/v1/imports", body)).await?)
     }
 
-    async fn await_import(&self, name: ServiceName) -> Result<ServiceStatus> {
+    /// `None` if it was removed after a false start.
+    async fn await_import(&self, admitted: &Service) -> Result<Option<ServiceStatus>> {
+        let (name, mut false_starts, mut has_served) = (admitted.name, FalseStarts::default(), false);
         let (mut percent, mut since) = (0, Instant::now());
         loop {
             let survey = self.survey(Scope::Service(name)).await?;
             let (fleet, service) = (&survey.fleet, survey.service(name)?);
             let (health, status) = (fleet.health(service), ServiceStatus::of(fleet, service));
+            has_served |= health.primary().is_some();
             if health.is_serving() && health.copies().len() >= COPIES {
-                return Ok(status);
+                return Ok(Some(status));
+            } else if !has_served && false_starts.withdraw(self, fleet, admitted).await? {
+                return Ok(None);
             } else if std::mem::replace(&mut percent, fleet.copied_percent(service)) != percent {
                 since = Instant::now();
             }

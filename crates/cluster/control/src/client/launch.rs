@@ -12,6 +12,7 @@ use model::{Exit, ProgramState};
 use tokio::time::{Instant, sleep};
 use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
 
+use super::false_starts::FalseStarts;
 use super::{CALL_TIMEOUT, Cluster, POLL, within};
 use crate::agent::Founding;
 use crate::daemon::{Admission, Wanted};
@@ -22,7 +23,7 @@ use crate::status::ServiceStatus;
 
 const NODES_AT_ONCE: usize = 16;
 /// A node that has just died is still given services, until its lease runs out.
-const ATTEMPTS: usize = 6;
+pub(super) const ATTEMPTS: usize = 6;
 /// How long a program must have run before it counts as started. One with a bad flag is gone by then.
 pub(super) const PROBATION: Duration = Duration::from_millis(500);
 /// Or this long, if it has not waited for anything yet: a server listens before it first waits.
@@ -60,7 +61,7 @@ impl Cluster {
                 address: *address,
             });
         }
-        let mut founded = Vec::new();
+        let (all, mut founded) = (admission.services.clone(), Vec::new());
         for attempt in 1..=ATTEMPTS {
             // A service whose founding may have failed is never founded again: it starts over under a new id.
             admission.services.iter_mut().for_each(|wanted| wanted.id = ServiceId(rand::random()));
@@ -79,11 +80,21 @@ impl Cluster {
                 admission.services.retain(|wanted| wanted.name != name);
             }
             if admission.services.is_empty() {
+                for Service { name, .. } in
+                    self.await_protection(std::mem::take(&mut founded), &mut done).await?
+                {
+                    if attempt == ATTEMPTS {
+                        done((name, Err(false_start(name))));
+                    }
+                    admission.services.extend(all.iter().find(|wanted| wanted.name == name).cloned());
+                }
+            }
+            if admission.services.is_empty() {
                 break;
             }
             sleep(Duration::from_secs(1)).await;
         }
-        self.await_protection(founded, done).await
+        Ok(())
     }
 
     /// Removes a service whose founding has failed, and says whether it has. Only the answer may have been
@@ -138,11 +149,13 @@ impl Cluster {
         Ok(stream::iter(by_founder).map(found_on).buffer_unordered(NODES_AT_ONCE).concat().await)
     }
 
+    /// Returns those that were removed after a false start, and for which `done` has not been called.
     async fn await_protection(
         &self,
         mut waiting: Vec<Service>,
         mut done: impl FnMut(Launched),
-    ) -> Result<()> {
+    ) -> Result<Vec<Service>> {
+        let (mut false_starts, mut withdrawn) = (FalseStarts::default(), Vec::new());
         let mut running_since = BTreeMap::new();
         let mut last_progress = Instant::now();
         while let Some(first) = waiting.first() {
@@ -154,6 +167,12 @@ impl Cluster {
                     done((asked.name, Err(anyhow!("{} was removed while it was starting", asked.name))));
                     continue;
                 };
+                if !running_since.contains_key(&asked.id)
+                    && false_starts.withdraw(self, &fleet, &asked).await?
+                {
+                    withdrawn.push(asked);
+                    continue;
+                }
                 let (status, program) = (ServiceStatus::of(&fleet, service), fleet.health(service).program());
                 let probation =
                     if fleet.health(service).is_warming_up() { LONGEST_WARM_UP } else { PROBATION };
@@ -176,7 +195,7 @@ impl Cluster {
                 sleep(POLL).await;
             }
         }
-        Ok(())
+        Ok(withdrawn)
     }
 
     /// Explains why a service did not start, with the program's own words. It is removed only if it is known
@@ -204,6 +223,13 @@ impl Cluster {
             output => anyhow!("{name} {reason}. {advice} Its output was:{output}"),
         }
     }
+}
+
+pub(super) fn false_start(name: ServiceName) -> anyhow::Error {
+    anyhow!(
+        "{name} could not be started: its first node failed each time before another had joined it. See \
+         `understudy nodes`, and the nodes' logs"
+    )
 }
 
 /// For a new service that is waited for no longer. It may be serving with two copies, so it stays.

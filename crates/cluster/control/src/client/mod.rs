@@ -6,6 +6,7 @@
 mod blobs;
 mod claims;
 mod exports;
+mod false_starts;
 mod last_seen;
 mod launch;
 mod page;

@@ -60,7 +60,12 @@ impl Keeper {
             let Err(cause) = outcome else { return };
             tracing::warn!(service = %name, "restarting the replica: {cause:#}");
             let holding = Some(format!("the replica on {} is restarting: {cause:#}", self.daemon.name));
-            self.publish(Report { service: self.hosted.service, holding, ..Report::default() });
+            self.publish(Report {
+                service: self.hosted.service,
+                holding,
+                lacks_order: !found_group,
+                ..Report::default()
+            });
             self.aside(|daemon, hosted| {
                 let _changing = daemon.changing.lock();
                 hosted.mend_assignment(&daemon.folder)
@@ -130,7 +135,10 @@ impl Keeper {
                 continue;
             }
             let Ok(Some((notice, file))) = channel.try_receive() else { return Ok(()) };
-            let (Received(notice), was_cut) = Received(notice).bounded();
+            let (Received(mut notice), was_cut) = Received(notice).bounded();
+            if let Notice::Report(report) = &mut notice {
+                report.lacks_order = !found_group && report.role == ReplicaRole::Waiting;
+            }
             if was_cut {
                 self.daemon.count_rejections(1);
                 cuts += 1;

@@ -16,6 +16,8 @@ use wire::witness::Position;
 
 use super::{Node, cpu_time};
 
+const SYNCED_AT_ONCE: u64 = 4 << 20;
+
 impl Node {
     /// After an error, the operation may or may not have been carried out.
     pub fn operate(&self, service: ServiceId, id: OperationId, operation: Operation) -> Result<Outcome> {
@@ -57,11 +59,16 @@ impl Node {
         mut snapshot: impl Read,
     ) -> Result<()> {
         let mut temporary = tempfile::NamedTempFile::new_in(&self.0.folder.0)?;
-        std::io::copy(&mut snapshot, &mut temporary)?;
         temporary.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
+        // Other replicas' logs would wait for one sync of gigabytes.
+        while std::io::copy(&mut snapshot.by_ref().take(SYNCED_AT_ONCE), &mut temporary)? > 0 {
+            temporary.as_file().sync_all()?;
+        }
         ensure!(self.0.hosted(assignment.service).is_err(), "the service already has a replica here");
         folder::save(&self.0.folder.assignment(assignment.service), &assignment)?;
-        temporary.persist(self.0.folder.replica(assignment.service).join(folder::IMPORT))?;
+        let replica = self.0.folder.replica(assignment.service);
+        temporary.persist(replica.join(folder::IMPORT))?;
+        File::open(replica)?.sync_all()?;
         self.grant(assignment.service, blobs)?;
         self.create(assignment)
     }

@@ -60,6 +60,14 @@ impl Daemon {
     ) -> Result<()> {
         let (reported, program) = (&mut self.reported, service.program());
         reported.copied.retain(|node, _| status.members.iter().any(|it| it.node == *node && it.copying));
+        let lacks_proof = matches!(
+            status.holding,
+            Some(Holding::DisksLost(_) | Holding::AwaitingReturn(_) | Holding::MemoryLost)
+        );
+        let import_cut_short = lacks_proof
+            && service.is_imported()
+            && replica.unsettled_epochs().next().is_none()
+            && !replica.is_known_to_be_behind();
         let report = Report {
             service: service.assignment.service,
             generation: status.generation,
@@ -88,11 +96,18 @@ impl Daemon {
             disk_warnings: program.map_or(0, |program| program.committed.disk.warnings),
             differences: reported.differences,
             holding: status.holding.as_ref().map(|why| match why {
+                _ if import_cut_short => format!(
+                    "{} has only the imported image, as after an import that was cut short: unless `understudy import` \
+                     still runs, see `understudy recover`",
+                    service.node
+                ),
                 Holding::ProgramFails(_) => format!("on {}, {why}: {}", service.node, service.program_error),
                 Holding::Forked => format!("on {}, {why}", service.node),
                 _ => why.to_string(),
             }),
             recovering: status.holding == Some(Holding::Recovering),
+            lacks_order: false,
+            import_cut_short,
             forked: status.holding == Some(Holding::Forked),
             changing: status.is_changing,
             disk_error: disk.trouble(),

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
+use std::process::Child;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -75,8 +76,8 @@ fn an_export_under_load_goes_on_elsewhere_from_one_instant_and_a_damaged_one_is_
     other.ok("restart copy");
 }
 
-#[test]
-fn an_import_goes_on_when_its_first_node_reboots_before_the_others_have_joined() {
+/// The first node of an import reboots before the others have joined it. They are still cut off from it.
+fn import_cut_short() -> (TestCluster, Child) {
     let cluster = three_nodes();
     for command in ["run app -- sleep 600", "exec app -- touch /tmp/note", "export app app.export", "rm app"]
     {
@@ -85,21 +86,34 @@ fn an_import_goes_on_when_its_first_node_reboots_before_the_others_have_joined()
     for (one, other) in [(1, 2), (1, 3), (2, 3)] {
         cluster.lab.partition(&[Machine::Node(one).into()], &[Machine::Node(other).into()]).unwrap();
     }
-    let mut import = cluster.command("import twin app.export").spawn().unwrap();
+    let import = cluster.command("import twin app.export").spawn().unwrap();
     let has_image = |fleet: &control::fleet::Fleet| {
         fleet.services.values().any(|it| *fleet.health(it).program() != model::ProgramState::Starting)
     };
     let founder =
         await_value(|| cluster.fleet(), has_image).services.values().next().unwrap().placement.members[0];
     cluster.ok(&format!("dev fault restart {}", machine(founder)));
-    cluster.lab.heal_all().unwrap();
+    (cluster, import)
+}
 
-    let blames_disks =
-        |reason: &Option<String>| reason.as_ref().is_some_and(|it| it.contains("lost or rolled back"));
-    let status =
-        await_value(|| cluster.status("twin"), |it| it.state == State::Protected || blames_disks(&it.reason));
+#[test]
+fn an_import_goes_on_when_its_first_node_reboots_before_the_others_have_joined() {
+    let (cluster, mut import) = import_cut_short();
+    cluster.lab.heal_all().unwrap();
+    assert!(await_value(|| import.try_wait().unwrap(), Option::is_some).unwrap().success());
+    cluster.await_state("twin", State::Protected);
+    cluster.ok("exec twin -- test -e /tmp/note");
+}
+
+#[test]
+fn status_says_that_an_import_was_cut_short_if_its_command_has_ended_too() {
+    let (cluster, mut import) = import_cut_short();
     import.kill().and_then(|()| import.wait()).unwrap();
-    known_bug::shows("import-cut-short", status.reason.map_or(Ok(()), Err));
+    cluster.lab.heal_all().unwrap();
+    await_value(
+        || cluster.status("twin").reason.unwrap_or_default(),
+        |why| why.contains("import that was cut short"),
+    );
     cluster.ok("recover twin --accept-loss");
     cluster.ok("exec twin -- test -e /tmp/note");
 }

@@ -1,6 +1,7 @@
 //! A service's life: changing it, looking inside it, and backing it up.
 
 mod exports;
+mod false_starts;
 mod inside;
 mod joining;
 mod out_of_touch;

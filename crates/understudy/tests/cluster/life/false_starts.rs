@@ -1,0 +1,56 @@
+//! `run`, when its first node fails before the others have joined it.
+
+use std::process::Child;
+
+use control::health::State;
+use lab::dev::{Layout, Machine};
+use rustix::process::{Signal, kill_process};
+use wire::NodeId;
+
+use crate::harness::{TestCluster, await_value, machine};
+
+/// The nodes are cut off from each other, and the first has taken the order.
+fn begin(nodes: u16) -> (TestCluster, Child, NodeId) {
+    let cluster = TestCluster::with(Layout { nodes, ..Layout::default() });
+    for (one, other) in (1..=nodes).flat_map(|one| (1..one).map(move |other| (one, other))) {
+        cluster.lab.partition(&[Machine::Node(one).into()], &[Machine::Node(other).into()]).unwrap();
+    }
+    let run = cluster.command("run app -- sleep 600").spawn().unwrap();
+    let founder = || {
+        let fleet = cluster.fleet();
+        let service = fleet.services.values().next()?;
+        let founder = service.placement.members[0];
+        fleet.reports.get(&founder)?.get(&service.id)?.replica.holding.is_some().then_some(founder)
+    };
+    let founder = await_value(founder, Option::is_some).unwrap();
+    (cluster, run, founder)
+}
+
+fn assert_starts_over(cluster: &TestCluster, mut run: Child) {
+    cluster.lab.heal_all().unwrap();
+    assert!(await_value(|| run.try_wait().unwrap(), Option::is_some).unwrap().success());
+    cluster.await_state("app", State::Protected);
+}
+
+#[test]
+fn run_starts_over_when_its_first_replicas_process_fails() {
+    let (cluster, run, founder) = begin(3);
+    kill_process(cluster.supervisor("app", founder), Signal::KILL).unwrap();
+    assert_starts_over(&cluster, run);
+}
+
+#[test]
+fn run_starts_over_elsewhere_when_its_first_node_dies() {
+    let (cluster, run, founder) = begin(4);
+    cluster.ok(&format!("dev fault kill {}", machine(founder)));
+    assert_starts_over(&cluster, run);
+}
+
+#[test]
+fn status_says_that_the_first_node_has_rebooted_if_the_command_has_ended_too() {
+    let (cluster, mut run, founder) = begin(3);
+    run.kill().and_then(|()| run.wait()).unwrap();
+    cluster.ok(&format!("dev fault restart {}", machine(founder)));
+    cluster.lab.heal_all().unwrap();
+    await_value(|| cluster.status("app").reason.unwrap_or_default(), |why| why.contains("understudy rm app"));
+}
