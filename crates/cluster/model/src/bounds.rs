@@ -112,6 +112,7 @@ impl Bounded for Report {
             primary: _,
             presses_machine: _,
             stopped_process: _,
+            lacks_memory: _,
             warming_up: _,
             handed_over: _,
             recovering: _,

@@ -44,6 +44,9 @@ pub struct Report {
     /// Why its disk takes no writes. The replica keeps what it has in memory, and can't vote meanwhile.
     #[serde(default)]
     pub disk_error: Option<String>,
+    /// Whether its process was killed for want of memory, and no later one has loaded a copy. The daemon says this.
+    #[serde(default)]
+    pub lacks_memory: bool,
     /// Why the program is being slowed down.
     pub throttled: Option<String>,
     /// Whether that is because it wants more of its machine's link or cores than there is.
@@ -107,6 +110,11 @@ pub struct Exit {
     pub status: i32,
     /// For people: "exited with status 1", "could not start: ...".
     pub reason: String,
+}
+
+impl Exit {
+    /// How the reason begins if an update's files were refused.
+    pub const NOT_UPDATED: &str = "could not take its new files";
 }
 
 /// A stretch of what the program wrote to its standard output and error. Only the last part is kept.

@@ -83,6 +83,12 @@ impl Cluster {
                         return Box::pin(self.change(fleet, service, Change::Restart, asked_grace, blobs))
                             .await;
                     }
+                    ProgramState::Exited(exit)
+                        if matches!(change, Change::Update { .. })
+                            && exit.reason.starts_with(Exit::NOT_UPDATED) =>
+                    {
+                        Some(exit.reason.as_str())
+                    }
                     _ if !has_started || service.intent.revision > intent.revision => return Ok(()),
                     ProgramState::Exited(Exit { status: 0, .. }) => return Ok(()),
                     ProgramState::Exited(exit) => Some(exit.reason.as_str()),

@@ -111,6 +111,7 @@ impl Daemon {
             forked: status.holding == Some(Holding::Forked),
             changing: status.is_changing,
             disk_error: disk.trouble(),
+            lacks_memory: false,
             throttled: standing.complaint(),
             presses_machine: standing.presses_machine(),
         };

@@ -441,7 +441,10 @@ impl Ledger {
     }
 
     fn could_not_start(&mut self, image: &mut Image, cause: &dyn std::fmt::Display) {
-        let mut reason = format!("could not start: {cause}");
+        self.fail(image, format!("could not start: {cause}"));
+    }
+
+    fn fail(&mut self, image: &mut Image, mut reason: String) {
         records::shorten(&mut reason);
         self.remark(image, &reason);
         self.set(ProgramState::Exited(Exit { status: 127, reason }));

@@ -184,7 +184,9 @@ impl Program {
             return Ok(());
         };
         let blobs = &update.setup.blobs;
-        let old = Setup { program: unstow(&self.ledger.spec.program, blobs)?, ..update.setup.clone() };
+        let mut old = Setup { program: unstow(&self.ledger.spec.program, blobs)?, ..update.setup.clone() };
+        // The new files may need the new limit.
+        old.program.memory = old.program.memory.max(update.spec.program.memory);
         let changes = sandbox::base::changes(&old.program, &update.setup.program, sandbox.settings(), blobs)?;
         let (hash, size) = blobs.ingest(&postcard::to_stdvec(&changes)?[..], None)?;
         let needed = update.setup.program.blobs().chain(operations::blobs_of(&changes)).chain([hash]);
@@ -260,8 +262,8 @@ impl Ledger {
         }
         let Some(Update { intent, .. }) = self.update.take() else { return };
         (self.record.revision, self.stopping) = (intent.revision, None);
-        let cause = if let Outcome::Refused(cause) = &outcome { cause } else { "its files were not updated" };
-        self.could_not_start(image, &cause);
+        let cause = if let Outcome::Refused(cause) = &outcome { cause } else { "its sandbox gave no reason" };
+        self.fail(image, format!("{}: {cause}", Exit::NOT_UPDATED));
     }
 
     pub(super) fn save_stop(&mut self, image: &mut Image) {

@@ -1,18 +1,20 @@
 //! Changing a service's files from outside, as `understudy cp` and `understudy update` do.
 //!
 //! Contents arrive as blobs, so a change of any size is a few records, and happens within one epoch.
+//! The memory that it takes is reckoned beforehand, so that it never stops halfway.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use abi::Errno;
 use linux_raw_sys::general::IN_CLOSE_WRITE;
 use operations::{Change, Content, File, Listing, MAX_LISTED};
 
 use super::inode::Data;
+use super::names::put_new;
 use super::start::{HOSTS, add_own_name, own_name_alone};
-use super::tree::join;
+use super::tree::{file_footprint, join};
 use super::{BaseEntry, BaseKind, Follow, Inode, InodeId, Kind, Node, Target, Walk};
-use super::{create, free_inodes, remove, report};
+use super::{remove, report};
 use crate::call::{Call, require};
 use crate::file::Fd;
 
@@ -27,6 +29,8 @@ pub(crate) fn copy_in(
     destination: &str,
 ) -> Result<(), String> {
     let changes = read(cx, listing)?;
+    // One that takes the place of a file of the base is counted too, which the first round brings in.
+    require_room(cx, changes.iter().map(footprint).sum())?;
     let is_folder = |file: &File| file.content == Content::Directory;
     let top_is_folder = changes.first().and_then(|top| top.file.as_ref()).is_some_and(is_folder);
     let (directory, name) =
@@ -95,7 +99,9 @@ fn copy_one(
 /// Returns the paths of some of the files that were left as the program had them.
 pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Vec<String>, String> {
     let changes = read(cx, listing)?;
-    fix_moved_files(cx).map_err(|errno| errno.to_string())?;
+    let needed = footprint_of_rebase(cx, &changes).map_err(|errno| errno.to_string())?;
+    require_room(cx, needed)?;
+    fix_moved_files(cx, needed)?;
     let is_folder =
         |change: &&Change| change.file.as_ref().is_some_and(|it| it.content == Content::Directory);
     // A folder must be empty before it can go, or make way for a file.
@@ -111,6 +117,34 @@ pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Vec<String>, Str
         }
     }
     Ok(kept)
+}
+
+/// That of the new files, and of all that the old base has beside any changed one.
+fn footprint_of_rebase(cx: &mut Call, changes: &[Change]) -> Result<u64, Errno> {
+    let mut needed = changes.iter().filter(|it| !it.existed).map(footprint).sum();
+    let above = BTreeSet::from_iter(changes.iter().map(|it| it.path.rsplit_once('/').unwrap_or_default().0));
+    for path in above {
+        let mut names = path.split('/').filter(|name| is_name(name));
+        if let Some(id) = names.try_fold(InodeId::ROOT, |id, name| child(cx, id, name.as_bytes()).ok()?) {
+            needed += cx.kernel.fs.tree.footprint_to_come(cx.host.base(), id)?;
+        }
+    }
+    Ok(needed)
+}
+
+fn footprint(Change { path, file, .. }: &Change) -> u64 {
+    let name = path.rsplit('/').next().unwrap_or_default().as_bytes();
+    file.as_ref().map_or(0, |file| match &file.content {
+        Content::Symlink { target } => file_footprint(name, target.as_bytes()),
+        _ => file_footprint(name, b""),
+    })
+}
+
+fn require_room(cx: &Call, bytes: u64) -> Result<(), String> {
+    match bytes.saturating_sub(cx.room_for_names()).div_ceil(1 << 20) {
+        0 => Ok(()),
+        lack => Err(format!("it lacks {lack} MiB for the names of these files: raise its --memory")),
+    }
 }
 
 /// Fails if what the program did is in the way.
@@ -130,7 +164,7 @@ fn rebase_one(cx: &mut Call, change: &Change, existed: bool) -> Result<(), Errno
         directory = match child(cx, directory, name)? {
             Some(id) => id,
             None if existed => return stay_deleted(cx),
-            None => create(cx, &target(directory, name, None), Kind::EMPTY_DIRECTORY, 0o755)?,
+            None => put_new(cx, directory, name, Kind::EMPTY_DIRECTORY, 0o755)?,
         };
     }
     // The old base may be asked once more, for the last time: the new one would bring its own names.
@@ -144,6 +178,13 @@ fn rebase_one(cx: &mut Call, change: &Change, existed: bool) -> Result<(), Errno
     let is_folder = cx.kernel.fs.tree.inodes[id].is_directory();
     let own_name = (path.as_bytes() == HOSTS).then(|| own_name_alone(cx, id)).flatten();
     match file {
+        Some(file @ File { content: Content::Directory, .. })
+            if is_folder && is_as_in_base(cx, id, path.as_bytes()) =>
+        {
+            let File { mode, uid, gid, .. } = with_own_rights(cx, id, path.as_bytes(), file);
+            let inode = &mut cx.kernel.fs.tree.inodes[id];
+            (inode.permissions, inode.uid, inode.gid) = (mode & 0o7777, uid, gid);
+        }
         Some(File { content: Content::Directory, .. }) if is_folder => {}
         _ if own_name.is_none() && !(existed && is_as_in_base(cx, id, path.as_bytes())) => {
             return Err(Errno::EEXIST);
@@ -162,7 +203,10 @@ fn rebase_one(cx: &mut Call, change: &Change, existed: bool) -> Result<(), Errno
 fn with_own_rights(cx: &mut Call, id: InodeId, path: &[u8], new: &File) -> File {
     let (mut file, entry) = (new.clone(), cx.host.base().entry(path));
     let own = &cx.kernel.fs.tree.inodes[id];
-    if let (Ok(Some(old)), Kind::Regular(_), Content::File { .. }) = (entry, &own.kind, &new.content) {
+    if let Ok(Some(old)) = entry
+        && let (Kind::Regular(_), Content::File { .. }) | (Kind::Directory { .. }, Content::Directory) =
+            (&own.kind, &new.content)
+    {
         let pick = |own: u32, old: u32, new: u32| if own == old { new } else { own };
         file.mode = pick(own.permissions, old.permissions, new.mode);
         (file.uid, file.gid) = (pick(own.uid, old.uid, new.uid), pick(own.gid, old.gid, new.gid));
@@ -188,29 +232,31 @@ fn is_as_in_base(cx: &mut Call, id: InodeId, path: &[u8]) -> bool {
 }
 
 /// Files of the base that were renamed, or whose folders were, still name their old paths in it.
-fn fix_moved_files(cx: &mut Call) -> Result<(), Errno> {
-    let tree = &mut cx.kernel.fs.tree;
+/// This changes nothing that a program sees, and leaves `spare` bytes of room.
+fn fix_moved_files(cx: &mut Call, spare: u64) -> Result<(), String> {
+    let failed = |errno: Errno| errno.to_string();
     let mut remaining = vec![(b"/".to_vec(), InodeId::ROOT)];
     while let Some((path, id)) = remaining.pop() {
+        let tree = &mut cx.kernel.fs.tree;
         match &tree.inodes[id].kind {
             Kind::Directory { origin: Some(origin) } if *origin != path => {
-                tree.complete(cx.host.base(), id)?
+                let needed = tree.footprint_to_come(cx.host.base(), id).map_err(failed)?;
+                require_room(cx, needed + spare)?;
+                cx.kernel.fs.tree.complete(cx.host.base(), id).map_err(failed)?
             }
             Kind::Regular(file) if matches!(&file.data, Data::Unpinned(origin) if *origin != path) => {
-                tree.pin(cx.host.base(), id)?
+                tree.pin(cx.host.base(), id).map_err(failed)?
             }
             _ => {}
         }
-        remaining.extend(tree.entries_from(id, 0).map(|(_, entry)| (join(&path, &entry.name), entry.inode)));
+        let entries = cx.kernel.fs.tree.entries_from(id, 0);
+        remaining.extend(entries.map(|(_, entry)| (join(&path, &entry.name), entry.inode)));
     }
     Ok(())
 }
 
-/// Puts a file in the place of whatever has its name. Whoever has the old one open keeps it.
+/// Puts a file in the place of whatever has its name, which must have been looked up. Whoever has the old one open keeps it.
 fn put(cx: &mut Call, directory: InodeId, name: &[u8], file: &File) -> Result<InodeId, Errno> {
-    if let Some(old) = child(cx, directory, name)? {
-        take_away(cx, directory, name, old)?;
-    }
     let (kind, base_kind) = match &file.content {
         Content::Directory => (Kind::EMPTY_DIRECTORY, BaseKind::Directory),
         Content::Symlink { target } => (Kind::Symlink(target.clone().into()), BaseKind::Directory),
@@ -219,7 +265,7 @@ fn put(cx: &mut Call, directory: InodeId, name: &[u8], file: &File) -> Result<In
     let File { mode, uid, gid, modified, .. } = *file;
     let model =
         Inode::from_base(Vec::new(), BaseEntry { kind: base_kind, permissions: mode, uid, gid, modified });
-    let id = create(cx, &target(directory, name, None), kind, mode)?;
+    let id = put_new(cx, directory, name, kind, mode)?;
     let inode = &mut cx.kernel.fs.tree.inodes[id];
     (inode.permissions, inode.uid, inode.gid, inode.modified) = (mode & 0o7777, uid, gid, model.modified);
     if let Content::File { hash, .. } = file.content {
@@ -232,16 +278,8 @@ fn put(cx: &mut Call, directory: InodeId, name: &[u8], file: &File) -> Result<In
 
 fn take_away(cx: &mut Call, directory: InodeId, name: &[u8], id: InodeId) -> Result<(), Errno> {
     let is_directory = cx.kernel.fs.tree.inodes[id].is_directory();
-    remove(cx, &target(directory, name, Some(id)), is_directory)
-}
-
-fn target(directory: InodeId, name: &[u8], id: Option<InodeId>) -> Target {
-    Target {
-        directory: Node::Inode(directory),
-        name: name.to_vec(),
-        ends_in_slash: false,
-        node: id.map(Node::Inode),
-    }
+    let (directory, node) = (Node::Inode(directory), Some(Node::Inode(id)));
+    remove(cx, &Target { directory, name: name.to_vec(), ends_in_slash: false, node }, is_directory)
 }
 
 fn child(cx: &mut Call, directory: InodeId, name: &[u8]) -> Result<Option<InodeId>, Errno> {
@@ -256,9 +294,5 @@ fn is_name(name: &str) -> bool {
 fn read(cx: &mut Call, Listing { hash, size }: Listing) -> Result<Vec<Change>, String> {
     let mut bytes = vec![0; size.min(LARGEST_LISTING) as usize];
     cx.host.read_blob(hash, 0, &mut bytes).map_err(|errno| errno.to_string())?;
-    let changes: Vec<Change> = postcard::from_bytes(&bytes).map_err(|_| "the list of files is damaged")?;
-    if changes.len() as u64 >= free_inodes(cx) {
-        return Err(format!("it has no room for {} more files: raise its limits", changes.len()));
-    }
-    Ok(changes)
+    postcard::from_bytes(&bytes).map_err(|_| "the list of files is damaged".to_owned())
 }

@@ -20,9 +20,26 @@ pub(crate) enum Renaming {
 /// Makes a new file at `target`. The umask is applied to `permissions`.
 pub(crate) fn create(cx: &mut Call, target: &Target, kind: Kind, permissions: u32) -> Result<InodeId, Errno> {
     let directory = vacancy(cx, target, matches!(kind, Kind::Directory { .. }))?;
-    let id = create_nameless(cx, directory, kind, permissions)?;
-    attach(cx, directory, &target.name, id);
-    report_entry(cx, directory, &target.name, id, IN_CREATE, 0);
+    require_room(cx)?;
+    put_new(cx, directory, &target.name, kind, permissions)
+}
+
+/// Makes a new file, in the place of any known one of that name. The caller has seen to rights and room.
+/// No name goes away, so the directory needn't be complete.
+pub(super) fn put_new(
+    cx: &mut Call,
+    directory: InodeId,
+    name: &[u8],
+    kind: Kind,
+    permissions: u32,
+) -> Result<InodeId, Errno> {
+    if let Some(old) = cx.kernel.fs.tree.known_child(directory, name) {
+        let is_directory = cx.kernel.fs.tree.inodes[old].is_directory();
+        unname(cx, directory, name, old, is_directory)?;
+    }
+    let id = new_inode(cx, directory, kind, permissions);
+    attach(cx, directory, name, id);
+    report_entry(cx, directory, name, id, IN_CREATE, 0);
     Ok(id)
 }
 
@@ -33,7 +50,10 @@ pub(super) fn create_nameless(
     kind: Kind,
     permissions: u32,
 ) -> Result<InodeId, Errno> {
-    require_room(cx)?;
+    require_room(cx).map(|()| new_inode(cx, directory, kind, permissions))
+}
+
+fn new_inode(cx: &mut Call, directory: InodeId, kind: Kind, permissions: u32) -> InodeId {
     let identity @ Identity { uid, gid, .. } = Identity::effective(cx);
     let runs_as_group = permissions & (S_ISGID | S_IXGRP) == S_ISGID | S_IXGRP;
     let permissions =
@@ -50,7 +70,7 @@ pub(super) fn create_nameless(
             inode.permissions &= !S_ISGID;
         }
     }
-    Ok(cx.kernel.fs.tree.add(inode))
+    cx.kernel.fs.tree.add(inode)
 }
 
 pub(crate) fn link(cx: &mut Call, existing: Node, target: &Target) -> Result<(), Errno> {
@@ -81,12 +101,22 @@ pub(crate) fn remove(cx: &mut Call, target: &Target, as_directory: bool) -> Resu
         _ => {}
     }
     let (directory, id) = removable(cx, target)?;
+    unname(cx, directory, &target.name, id, as_directory)
+}
+
+fn unname(
+    cx: &mut Call,
+    directory: InodeId,
+    name: &[u8],
+    id: InodeId,
+    as_directory: bool,
+) -> Result<(), Errno> {
     require_replaceable(cx, id, as_directory)?;
-    detach(cx, directory, &target.name, id);
+    detach(cx, directory, name, id);
     if !as_directory {
         report_self(cx, id, IN_ATTRIB);
     }
-    report_entry(cx, directory, &target.name, id, IN_DELETE, 0);
+    report_entry(cx, directory, name, id, IN_DELETE, 0);
     free_if_unused(cx, id);
     Ok(())
 }

@@ -64,6 +64,11 @@ fn inode_footprint(inode: &Inode) -> u64 {
     INODE_FOOTPRINT + if let Kind::Symlink(target) = &inode.kind { 2 * target.len() as u64 } else { 0 }
 }
 
+/// What a new file would take. Only a symbolic link has a `target`.
+pub(super) fn file_footprint(name: &[u8], target: &[u8]) -> u64 {
+    INODE_FOOTPRINT + 2 * target.len() as u64 + name_footprint(name)
+}
+
 /// A name is in its entry, in the inode that remembers it, and in the records of both.
 fn name_footprint(name: &[u8]) -> u64 {
     NAME_FOOTPRINT + 4 * name.len() as u64
@@ -165,6 +170,16 @@ impl Tree {
         Ok(())
     }
 
+    /// What [`complete`](Self::complete) would add to the footprint.
+    pub(super) fn footprint_to_come(&self, base: &mut dyn Base, directory: InodeId) -> Result<u64, Errno> {
+        let Kind::Directory { origin: Some(origin) } = &self.inodes[directory].kind else { return Ok(0) };
+        let entries = base.list(origin).map_err(base_failure)?.into_iter();
+        let unknown = entries.filter(|(name, _)| self.known_child(directory, name).is_none());
+        let each = unknown
+            .map(|(name, it)| name_footprint(&name) + inode_footprint(&Inode::from_base(Vec::new(), it)));
+        Ok(each.sum())
+    }
+
     pub fn is_preparing(&self, base: &mut dyn Base, file: InodeId) -> bool {
         matches!(&self.inodes[file].regular().data, Data::Unpinned(path) if base.is_preparing(path))
     }
@@ -224,7 +239,7 @@ impl Tree {
         }
     }
 
-    /// Takes a name from a complete directory. The inode stays, even with no links.
+    /// Takes a name from a complete directory, or to give it to another. The inode stays, even with no links.
     pub(super) fn detach(&mut self, directory: InodeId, name: &[u8]) {
         let key = self.find(directory, name).map(|(key, _)| key);
         if let Some(entry) = key.and_then(|key| self.entries.remove(&key)) {

@@ -92,6 +92,7 @@ impl Kernel {
             cx.end_process(ExitStatus::Exited(127));
             return outcome;
         }
+        self.tasks.outsiders.insert(pid, ());
         self.operator.sessions.open.insert(id, session);
         self.operator.sessions.expiry.insert(id, host.now() + ABANDONED_AFTER);
         Outcome::Done
@@ -178,10 +179,11 @@ impl Kernel {
         }
     }
 
-    /// Whether a process is one of an operator's, and so not the program's.
-    pub(crate) fn is_in_operators_session(&self, pid: Pid) -> bool {
+    /// Whether a process is one of an operator's, and so not the program's. The first release marked none.
+    pub(crate) fn is_outsider(&self, pid: Pid) -> bool {
         let leader = self.tasks.processes[pid].session;
-        self.operator.sessions.open.values().any(|session| session.pid == leader)
+        self.tasks.outsiders.contains_key(&pid)
+            || self.operator.sessions.open.values().any(|session| session.pid == leader)
     }
 
     /// Notes the end of a process, which may be a command's. Commands don't outlive the program.
@@ -191,9 +193,9 @@ impl Kernel {
         {
             open[id].exit = Some(status.code());
         }
-        if !open.is_empty()
+        if !(open.is_empty() && self.tasks.outsiders.is_empty())
             && self.tasks.system.first_exit.is_some()
-            && self.tasks.threads.values().all(|thread| self.is_in_operators_session(thread.pid))
+            && self.tasks.threads.values().all(|thread| self.is_outsider(thread.pid))
         {
             self.kill_all();
         }

@@ -103,7 +103,7 @@ impl Kernel {
     /// Sends a signal from outside to the program, or to the daemons that it left.
     pub fn signal_program(&mut self, signal: Signal) {
         let running = self.tasks.system.first_exit.is_none();
-        let is_daemon = |pid: &Pid| !self.is_in_operators_session(*pid);
+        let is_daemon = |pid: &Pid| !self.is_outsider(*pid);
         let targets: Vec<_> = if running {
             vec![Pid::FIRST]
         } else {

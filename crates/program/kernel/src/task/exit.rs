@@ -167,6 +167,7 @@ impl Kernel {
         let Some(child) = self.tasks.processes.remove(&pid) else { return };
         self.tasks.children.remove(&(child.parent, pid));
         self.tasks.traffic.remove(&pid);
+        self.tasks.outsiders.remove(&pid);
         if let Some(parent) = self.tasks.processes.get_mut(&child.parent) {
             parent.children_run_time += child.past_run_time + child.children_run_time;
             parent.children_peak = parent.children_peak.max(child.peak.resident).max(child.children_peak);

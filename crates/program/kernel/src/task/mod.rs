@@ -147,6 +147,8 @@ state::saved! {
         unsupported: Single<BTreeSet<String>, 16>,
         /// Those that are stopped because the sandbox fails whenever they run.
         pub quarantined: Table<Pid, (), 59>,
+        /// Those that an operator has started, and their descendants.
+        pub outsiders: Table<Pid, (), 123>,
     }
     derived {
         /// The sum of `run_time` for each process that has threads.

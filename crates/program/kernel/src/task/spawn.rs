@@ -185,6 +185,9 @@ impl Call<'_> {
             ..Process::default()
         };
         self.kernel.add_process(pid, process);
+        if self.kernel.tasks.outsiders.contains_key(&self.pid) {
+            self.kernel.tasks.outsiders.insert(pid, ());
+        }
         self.kernel.enforce_cpu_limit(pid, self.host.now());
         for (signal, action) in self.kernel.signals.actions_of(self.pid) {
             self.kernel.signals.set_action(pid, signal, action);

@@ -258,3 +258,14 @@ fn what_a_program_cannot_reach_or_see_fails_at_once_or_is_named() {
     }
     cluster.refused("run small -m 512 -- true", "512 bytes");
 }
+
+#[test]
+fn what_a_command_has_left_running_does_not_pass_for_the_program() {
+    let cluster = three_nodes();
+    cluster.ok("run app -- sh -c 'until [ -e /tmp/end ]; do sleep 0.1; done'");
+    cluster.ok("exec app -- sh -c 'sleep 600 & setsid sleep 600 &'");
+    with_a_failover(&cluster, "app", |kill| kill());
+    fs::write(cluster.scratch("end"), "").unwrap();
+    cluster.ok("cp end app:/tmp/end");
+    assert_eq!(cluster.await_state("app", State::Exited).exit_status, Some(0));
+}

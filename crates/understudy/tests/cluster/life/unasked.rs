@@ -225,3 +225,50 @@ fn cp_and_export_of_a_holding_service_have_all_that_it_confirmed() {
 fn target(node: NodeId) -> lab::dev::Target {
     node.as_str().parse().unwrap()
 }
+
+/// Runs `app` with a copied folder of more names than its memory would hold, and of a file called `version`.
+fn with_a_crowded_folder() -> TestCluster {
+    let cluster = three_nodes();
+    fs::create_dir(cluster.scratch("app")).unwrap();
+    (0..14_000).for_each(|number| fs::write(cluster.scratch(&format!("app/{number:0250}")), "").unwrap());
+    fs::write(cluster.scratch("app/version"), "1").unwrap();
+    cluster.ok("run app --memory 16M --copy app:/app -- sleep 600");
+    fs::write(cluster.scratch("app/version"), "2").unwrap();
+    cluster
+}
+
+fn version(cluster: &TestCluster) -> String {
+    cluster.ok("cp app:/app/version found");
+    fs::read_to_string(cluster.scratch("found")).unwrap()
+}
+
+#[test]
+fn a_copy_near_the_memory_limit_is_made_whole_or_not_at_all() {
+    let cluster = with_a_crowded_folder();
+    cluster.ok("cp app/version app:/app/version");
+    assert_eq!(version(&cluster), "2");
+    cluster.refused("cp app app:/tmp/", "raise its --memory");
+    assert_eq!(cluster.ok("exec app -- ls /tmp"), "");
+}
+
+#[test]
+fn an_update_that_lacks_memory_changes_no_file_and_is_made_once_it_has_that() {
+    let cluster = with_a_crowded_folder();
+    cluster.refused("update app --copy app:/app", "raise its --memory");
+    assert_eq!(version(&cluster), "1");
+    cluster.refused("update app --memory 17M", "raise its --memory");
+    cluster.ok("update app --memory 64M");
+    cluster.await_state("app", State::Protected);
+    assert_eq!(version(&cluster), "2");
+}
+
+#[test]
+fn an_update_gives_a_folder_its_new_rights_unless_the_program_has_set_them() {
+    let cluster = three_nodes();
+    prepare(&cluster, "mkdir -p app/keys app/own; chmod 755 app/*");
+    cluster.ok("run app --copy app:/app -- sleep 600");
+    cluster.ok("exec app -- chmod 711 /app/own");
+    prepare(&cluster, "chmod 700 app/*");
+    cluster.ok("update app --user 33 --copy app:/app");
+    assert_eq!(cluster.ok("exec app -- stat -c %a,%u /app/keys /app/own"), "700,33\n711,33\n");
+}
