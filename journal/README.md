@@ -207,6 +207,9 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [`cp` out of a file in `/dev/shm` could give bytes from after its instant](bug-copy-out-of-moving-pages.md).
 - [A copy with a damaged page of a file could keep `recover` from working](bug-salvage-with-a-damaged-page.md).
 - [`recover` passed over the newest copy for want of a base file](bug-salvage-without-a-base-file.md).
+- [A flipped bit in a file system's own records was never repaired](bug-damaged-file-system.md).
+- [A node with no free block could not start after a reboot](bug-no-start-on-a-full-disk.md).
+- [A node went on saving beneath a volume that was mounted late](bug-volume-mounted-late.md).
 
 ### Commands and control
 
@@ -238,6 +241,13 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [`logs -f` ended in silence when nobody answered](bug-follower-takes-silence-for-removal.md).
 - [`cp NAME:FILE/. OUT` made an empty folder](bug-file-copied-as-a-folder.md).
 - [A gateway that heard nothing of a move dropped the route when the old record was removed](bug-route-after-a-blind-removal.md).
+- [Near the memory limit, `cp` and `update` stopped halfway, and deleted the old file](bug-copy-made-by-half.md).
+- [An update that lacked memory could not be given any](bug-update-without-room.md).
+- [`update` never changed a folder's mode or owner](bug-update-skips-folders-rights.md).
+- [What an `exec` had left running kept a dead service `protected`](bug-leftover-of-an-exec.md).
+- [Expired certificates could not be renewed one daemon at a time](bug-renewal-after-expiry.md).
+- [A service that was too large to load could not be given more memory](bug-too-large-to-load.md).
+- [`logs -f` took a wiped etcd for a removal](bug-follower-and-a-wiped-etcd.md).
 
 ### TCP and gateways
 

@@ -6,4 +6,4 @@
 - **Fix.** The intent carries the highest earlier limit to the nodes, with the spec that lowers it, and a group is sized by the higher of the two.
 - **Test.** `life::updates::a_service_whose_memory_limit_was_lowered_still_loads_what_it_had_stored`.
 - **Cost.** A new field in assignments. A replica's control group stays as large as its service's highest limit needed. The program itself is held to the new one.
-- **Left.** A limit that was lowered before this release is not on record. Raise it again before the upgrade.
+- **Left.** A limit that was lowered before this release is not on record. Raise it again, before the upgrade or [when `status` says so](bug-too-large-to-load.md).

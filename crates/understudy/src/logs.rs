@@ -115,20 +115,24 @@ pub fn main(
     })
 }
 
-/// Gives nothing if the service has been removed, which only the control plane can tell.
+/// Gives nothing if the service has been removed. That takes the control plane's word, and that of one of the
+/// service's nodes, since etcd may have lost it.
 async fn find_again(cluster: &Cluster, service: &Service) -> Option<Survey> {
-    let mut has_warned = false;
+    let mut looks = 0;
     loop {
         if let Ok(survey) = cluster.survey(Scope::Service(service.name)).await {
             if survey.service(service.name).is_ok_and(|found| found.id == service.id) {
                 return Some(survey);
             } else if survey.control_plane_trouble.is_none()
                 && !survey.fleet.services.contains_key(&service.id)
+                && let Ok(fleet) = cluster.fleet(Scope::Service(service.name)).await
+                && cluster.is_hosted(&fleet, service).await == Some(false)
             {
                 return None;
             }
         }
-        if !std::mem::replace(&mut has_warned, true) {
+        looks += 1;
+        if looks == 2 {
             eprintln!("understudy: {} is out of reach: waiting for it", service.name);
         }
         sleep(LOOK_EVERY).await;

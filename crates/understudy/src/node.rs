@@ -56,7 +56,7 @@ pub struct Arguments {
 }
 
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
-    let Setup { cluster, credentials, machine, data } = arguments.daemon.set_up(home, Role::Node)?;
+    let Setup { cluster, machine, data, .. } = arguments.daemon.set_up(home, Role::Node)?;
     let rack = arguments.rack.or(machine.rack).context("say which rack this node is in, with --rack")?;
     let mut node = node::Config::new(home.credentials_folder(), data, machine.listen);
     node.link_mbit = arguments.link_mbit.or(machine.link_mbit).unwrap_or(node.link_mbit);
@@ -71,12 +71,5 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         hidden_cpu_features.is_empty() || node::can_hide_cpu_features(),
         "this processor can't trap cpuid, so it can hide no feature: leave out --hide-cpu-features"
     );
-    control::block_on(agent::run(agent::Config {
-        cluster,
-        credentials,
-        node,
-        rack,
-        memory,
-        hidden_cpu_features,
-    }))
+    control::block_on(agent::run(agent::Config { cluster, node, rack, memory, hidden_cpu_features }))
 }

@@ -45,7 +45,7 @@ pub fn main(home: &Home, Arguments { names, force, grace }: Arguments) -> Result
         cluster.retire(&fleet, &services, if force { Some(Duration::ZERO) } else { grace.grace }).await?;
         let deadline = Instant::now() + DELETION_TIMEOUT;
         for service in services {
-            while Instant::now() < deadline && cluster.is_hosted(&fleet, service).await {
+            while Instant::now() < deadline && cluster.is_hosted(&fleet, service).await == Some(true) {
                 sleep(POLL).await;
             }
             println!("{} is removed", service.name);

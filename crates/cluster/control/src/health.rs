@@ -177,9 +177,10 @@ impl<'a> Health<'a> {
     }
 
     /// The latest revision that the service's nodes have been given, if enough of them answer to tell. A replica
-    /// with no copy doesn't count: a restored etcd may just have brought it back.
+    /// with no copy doesn't count: a restored etcd may just have brought it back. One that is too large to load does.
     pub fn latest_revision(&self) -> Option<u64> {
-        let copies = self.replicas().filter(|(_, it)| it.program != ProgramState::Starting).count();
+        let has_copy = |it: &model::Report| it.program != ProgramState::Starting || it.lacks_memory;
+        let copies = self.replicas().filter(|(_, it)| has_copy(it)).count();
         let given = self.reports.iter().filter_map(|(_, report)| Some(report.held?.revision));
         (copies > COPIES / 2).then(|| given.fold(self.revision(), u64::max))
     }
@@ -259,7 +260,8 @@ impl<'a> Health<'a> {
     /// Whether most of `members` are waiting for a group, and no replica that answers has ever seen the program run.
     /// A member that is silent may have a copy, but could not go on alone.
     pub fn are_most_empty(&self, members: &[NodeId]) -> bool {
-        let waits = |node: &&NodeId| self.replicas().any(|(from, it)| from == **node && it.holding.is_some());
+        let is_empty = |it: &model::Report| it.holding.is_some() && !it.lacks_memory;
+        let waits = |node: &&NodeId| self.replicas().any(|(from, it)| from == **node && is_empty(it));
         members.iter().filter(waits).count() > members.len() / 2 && *self.program() == ProgramState::Starting
     }
 
@@ -272,6 +274,9 @@ impl<'a> Health<'a> {
             };
             if let Some(error) = &replica.disk_error {
                 return Some(format!("on {node}, {error}"));
+            } else if replica.lacks_memory {
+                let advice = "free some there, or raise its limit with `understudy update --memory`";
+                return Some(format!("the replica on {node} ran out of memory: {advice}"));
             }
             let copied = self.member(node).and_then(|member| member.copied_percent);
             match (copied, &replica.holding, self.primary()) {

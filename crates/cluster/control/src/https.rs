@@ -122,11 +122,11 @@ pub struct Routes {
 
 /// A handler can take its caller's [`Identity`] as an [`Extension`].
 pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Routes) -> Infallible {
-    let acceptor = TlsAcceptor::from(credentials.server_config());
     let Routes { for_operators, for_onlookers, for_members } = routes;
     let all = for_operators.merge(for_onlookers.clone()).layer(DefaultBodyLimit::max(LARGEST_JSON));
     accept_all(listener, |stream| {
-        let (acceptor, all, for_onlookers) = (acceptor.clone(), all.clone(), for_onlookers.clone());
+        let acceptor = TlsAcceptor::from(credentials.server_config());
+        let (all, for_onlookers) = (all.clone(), for_onlookers.clone());
         let (for_members, list) = (for_members.clone(), credentials.revoked().clone());
         async move {
             let from = stream.peer_addr();

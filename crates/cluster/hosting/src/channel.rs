@@ -89,6 +89,8 @@ pub enum Order {
         id: u64,
         question: Question,
     },
+    /// Takes the place of the credentials that came with `Start`.
+    Renew(Delegation),
 }
 
 /// From a replica process, which may have been taken over: nothing here may reach beyond its own service.

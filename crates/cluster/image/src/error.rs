@@ -34,6 +34,6 @@ pub enum Error {
 }
 
 /// Whether an error from a read says that the data is lost. Want of memory or of descriptors says nothing of it.
-pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+pub fn is_unreadable(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }

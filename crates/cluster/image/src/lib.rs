@@ -43,7 +43,7 @@ pub use bitmap::Bitmap;
 pub use blobs::{Blob, BlobStore, BlobWriter, OpenBlobs, Pool, Portion, failing_blobs};
 pub use cores::on_cores;
 pub use epoch::{Encoding, blobs_needed};
-pub use error::Error;
+pub use error::{Error, is_unreadable};
 pub use export::Export;
 pub use image::{Image, Layout, Region};
 pub use resume::ResumePoint;

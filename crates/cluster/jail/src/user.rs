@@ -5,7 +5,7 @@ use std::fs::{self, Permissions};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
@@ -54,27 +54,31 @@ impl Users {
 impl User {
     /// Lets this user work in `folder`, and own all that is there but `kept`, which it can only read. No process
     /// may be using the folder, except to replace `kept` with a file whose name begins with its own.
-    pub fn lend(self, folder: &Path, kept: &Path) -> io::Result<()> {
+    ///
+    /// Returns each thing in `folder` that could not be lent whole, and why.
+    pub fn lend(self, folder: &Path, kept: &Path) -> io::Result<Vec<(PathBuf, io::Error)>> {
         // In a sticky folder, nobody but root can remove or replace a file of root's.
         lchown(folder, Some(0), Some(self.0))?;
         fs::set_permissions(folder, Permissions::from_mode(0o1770))?;
-        self.take_over_contents(folder, kept)
+        let mut failures = Vec::new();
+        for entry in fs::read_dir(folder)? {
+            let path = entry?.path();
+            if !path.as_os_str().as_encoded_bytes().starts_with(kept.as_os_str().as_encoded_bytes()) {
+                failures.extend(self.take_over(&path).err().map(|error| (path, error)));
+            }
+        }
+        Ok(failures)
     }
 
-    fn take_over_contents(self, folder: &Path, kept: &Path) -> io::Result<()> {
-        let mut folders = vec![folder.to_owned()];
-        while let Some(folder) = folders.pop() {
-            for entry in fs::read_dir(folder)? {
-                let entry = entry?;
-                let path = entry.path();
-                if path.as_os_str().as_encoded_bytes().starts_with(kept.as_os_str().as_encoded_bytes()) {
-                    continue;
-                }
-                let found = entry.metadata()?;
-                if found.uid() != self.0 {
-                    lchown(&path, Some(self.0), Some(self.0))?;
-                }
-                folders.extend(found.is_dir().then_some(path));
+    fn take_over(self, top: &Path) -> io::Result<()> {
+        let mut remaining = vec![top.to_owned()];
+        while let Some(path) = remaining.pop() {
+            let found = fs::symlink_metadata(&path)?;
+            if found.uid() != self.0 {
+                lchown(&path, Some(self.0), Some(self.0))?;
+            }
+            for entry in found.is_dir().then(|| fs::read_dir(&path)).transpose()?.into_iter().flatten() {
+                remaining.push(entry?.path());
             }
         }
         Ok(())

@@ -80,6 +80,7 @@ struct Process {
     service: Service,
     peers: Peers,
     disk: Disk,
+    credentials: Credentials,
 
     sharing: Sharing,
     timekeeper: Timekeeper,
@@ -191,7 +192,7 @@ impl Process {
         };
         let replica = Replica::new(Moment(0), replica_config, saved)
             .map_err(|damage| set_aside(&folder.store(service), damage.into()))?;
-        let own = Own { node: name, incarnation, service, credentials, uplink };
+        let own = Own { node: name, incarnation, service, credentials: credentials.clone(), uplink };
         Ok(Self {
             daemon: Daemon::new(daemon),
             gateways,
@@ -205,6 +206,7 @@ impl Process {
             )?,
             service: Service::new(name, assignment, blobs, image),
             disk,
+            credentials,
             sharing,
             timekeeper: Timekeeper::default(),
             heap_trim: HeapTrim::new(Instant::now()),
@@ -263,6 +265,7 @@ impl Process {
             Order::Start { .. } | Order::Marker | Order::TryJail(_) => bail!("told to start twice"),
             Order::Enclosed => bail!("an order came without its file"),
             Order::Found => replica.found(now, service.is_imported())?,
+            Order::Renew(delegation) => _ = delegation.succeed(&self.credentials),
             Order::Resign => replica.tell(Input::Resign),
             Order::Reload => service.reload_assignment(file.context("no assignment")?.into())?,
             Order::Place(placement) => {

@@ -4,7 +4,8 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::thread;
 use std::time::{Duration, SystemTime};
 
 use rustls::crypto::CryptoProvider;
@@ -18,6 +19,8 @@ use webpki::{EndEntityCert, KeyUsage};
 
 use crate::delegation::{ReplicaVerifier, verify_chain};
 use crate::{Identity, Revoked, ServiceId};
+
+const LOOK_FOR_RENEWAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 pub enum CredentialsError {
@@ -60,6 +63,7 @@ struct Parts {
     signer: Box<dyn Signer>,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
+    successor: OnceLock<Credentials>,
 }
 
 impl Credentials {
@@ -124,8 +128,41 @@ impl Credentials {
             signer,
             client: Arc::new(client),
             server: Arc::new(server),
+            successor: OnceLock::new(),
         };
         Ok(Self(Arc::new(parts), Revoked::default()))
+    }
+
+    /// Once these have expired, takes renewed ones from `folder` as soon as they are there, and then calls `renewed`.
+    /// A restart would do that too, but could not be made one daemon at a time: no expired one can be joined.
+    pub fn follow_renewals(&self, folder: PathBuf, renewed: impl Fn() + Send + 'static) -> io::Result<()> {
+        let own = self.clone();
+        let follow = move || {
+            loop {
+                let left = own.latest().expiry().duration_since(SystemTime::now());
+                // The clock may be set meanwhile.
+                thread::sleep(
+                    left.clone().unwrap_or_default().clamp(LOOK_FOR_RENEWAL, 10 * LOOK_FOR_RENEWAL),
+                );
+                if left.is_err() && Self::load(&folder).is_ok_and(|new| own.renew(new)) {
+                    renewed();
+                }
+            }
+        };
+        thread::Builder::new().name("renewals".into()).spawn(follow).map(drop)
+    }
+
+    /// Has all clones shake hands with `new` from now on, if those are the same holder's and last longer.
+    pub fn renew(&self, new: Self) -> bool {
+        let (old, parts) = (&self.latest().0, &new.0);
+        (old.identity, old.service, &old.authority_pem)
+            == (parts.identity, parts.service, &parts.authority_pem)
+            && old.expiry < parts.expiry
+            && old.successor.set(new).is_ok()
+    }
+
+    pub(crate) fn latest(&self) -> &Self {
+        self.0.successor.get().map_or(self, Self::latest)
     }
 
     pub fn identity(&self) -> Identity {
@@ -153,12 +190,12 @@ impl Credentials {
     }
 
     pub fn client_config(&self) -> Arc<ClientConfig> {
-        self.0.client.clone()
+        self.latest().0.client.clone()
     }
 
     /// Admits any holder of this cluster's credentials. The caller checks the role, and [`Self::revoked`].
     pub fn server_config(&self) -> Arc<ServerConfig> {
-        self.0.server.clone()
+        self.latest().0.server.clone()
     }
 
     pub(crate) fn chain(&self) -> Vec<&[u8]> {

@@ -33,20 +33,26 @@ pub struct Delegation {
 impl Credentials {
     /// A new key, with which a replica speaks for this node in one service, and in nothing else.
     pub fn delegate(&self, service: ServiceId) -> Result<Delegation, CredentialsError> {
-        let (node, key) = (self.identity(), KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?);
+        let own = self.latest();
+        let (node, key) = (own.identity(), KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?);
         let issuer =
-            Issuer::new(params(&node.common_name(), self.expiry()), KeyPair::from_pem(self.key_pem())?);
+            Issuer::new(params(&node.common_name(), own.expiry()), KeyPair::from_pem(own.key_pem())?);
         let name = format!("{service}{SERVICES}");
-        let certificate = holder_params(&name, [node.dns_name(), name.clone()], self.expiry())?;
+        let certificate = holder_params(&name, [node.dns_name(), name.clone()], own.expiry())?;
         Ok(Delegation {
-            authority_pem: self.authority_pem().to_owned(),
-            chain_pem: certificate.signed_by(&key, &issuer)?.pem() + self.certificate_pem(),
+            authority_pem: own.authority_pem().to_owned(),
+            chain_pem: certificate.signed_by(&key, &issuer)?.pem() + own.certificate_pem(),
             key_pem: key.serialize_pem(),
         })
     }
 }
 
 impl Delegation {
+    /// Says whether it has [taken the place](Credentials::renew) of `old`.
+    pub fn succeed(self, old: &Credentials) -> bool {
+        self.into_credentials(old.revoked().clone()).is_ok_and(|new| old.renew(new))
+    }
+
     pub fn into_credentials(self, revoked: Revoked) -> Result<Credentials, CredentialsError> {
         Ok(Credentials::from_pem(self.authority_pem, self.chain_pem, self.key_pem)?.following(revoked))
     }

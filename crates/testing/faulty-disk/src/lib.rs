@@ -65,9 +65,16 @@ pub fn forget_boot(pool: &Path) -> io::Result<()> {
         |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     let folders = entries(&pool.join("portions")).chain([pool.join("blobs")]);
     for blob in folders.flat_map(|folder| entries(&folder)) {
-        File::open(blob)?.set_modified(SystemTime::UNIX_EPOCH)?;
+        match File::open(blob) {
+            Err(error) if image::is_unreadable(&error) => {}
+            file => file?.set_modified(SystemTime::UNIX_EPOCH)?,
+        }
     }
-    entries(&pool.join("notes")).try_for_each(fs::remove_dir_all)
+    // They keep their room, which a full disk doesn't have twice.
+    let notes = Vec::from_iter(entries(&pool.join("notes")));
+    notes
+        .iter()
+        .try_for_each(|it| fs::rename(it, it.with_file_name(format!("boot-{}", it.metadata()?.ino()))))
 }
 
 #[derive(Default)]

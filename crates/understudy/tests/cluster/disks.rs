@@ -422,24 +422,32 @@ fn a_primary_whose_daemon_cannot_save_its_assignment_can_be_stopped_started_and_
 
 fn with_small_disks(test: fn(&TestCluster)) {
     let cluster = TestCluster::with(lab::dev::Layout { nodes: 4, racks: 4, ..Default::default() });
-    let on_small_disks = || {
+    let mount_one = |disk: &Path| mount("none", disk, "tmpfs", MountFlags::empty(), c"size=100M").unwrap();
+    with_mounted_disks(&cluster, &[1, 2, 3, 4].map(Machine::Node), mount_one, test);
+}
+
+pub fn with_mounted_disks(
+    cluster: &TestCluster,
+    nodes: &[Machine],
+    mount_one: impl Fn(&Path) + Sync,
+    test: impl Fn(&TestCluster) + Sync,
+) {
+    let on_own_disks = || {
         // SAFETY: only `FILES` can invalidate descriptors that other threads hold, and it is not set.
         unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
         mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC).unwrap();
         cluster.lab.fault(Action::Kill, &[Target::Nodes]).unwrap();
-        for disk in (1..=4).map(|number| cluster.lab.disk(Machine::Node(number))) {
-            mount("none", disk, "tmpfs", MountFlags::empty(), c"size=100M").unwrap();
-        }
+        nodes.iter().for_each(|node| mount_one(&cluster.lab.disk(*node)));
         cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
         await_value(|| cluster.lab.nodes().unwrap(), |all| all.iter().all(|it| it.state == NodeState::Up));
 
-        test(&cluster);
+        test(cluster);
     };
     // The nodes inherit that thread's mounts, and nothing else sees them.
-    std::thread::scope(|scope| scope.spawn(on_small_disks).join().unwrap());
+    std::thread::scope(|scope| scope.spawn(on_own_disks).join().unwrap());
 }
 
-fn fill_disk(cluster: &TestCluster, node: NodeId) {
+pub fn fill_disk(cluster: &TestCluster, node: NodeId) {
     let path = cluster.lab.disk(machine(node)).join("filler");
     let mut filler = OpenOptions::new().create(true).append(true).open(path).unwrap();
     assert_eq!(io::copy(&mut io::repeat(0), &mut filler).unwrap_err().kind(), io::ErrorKind::StorageFull);

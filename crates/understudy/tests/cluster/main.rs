@@ -13,6 +13,7 @@ mod disks;
 mod drains;
 mod exits;
 mod failover;
+mod file_systems;
 mod files;
 mod fleet;
 mod gateways;

@@ -213,11 +213,11 @@ impl Cluster {
         }
     }
 
-    /// Whether any of a service's nodes answers that it has a replica.
-    pub async fn is_hosted(&self, fleet: &Fleet, service: &Service) -> bool {
+    /// Whether any of a service's nodes answers that it has a replica, or nothing if none answers.
+    pub async fn is_hosted(&self, fleet: &Fleet, service: &Service) -> Option<bool> {
         let alive = service.holders().filter(|node| fleet.is_alive(*node)).collect();
         let answers = self.ask(fleet, alive, |_| ANSWER_TIMEOUT).await;
-        answers.values().any(|holdings| holdings.reports.contains_key(&service.id))
+        answers.values().map(|holdings| holdings.reports.contains_key(&service.id)).max()
     }
 
     /// Pieces the fleet together from the nodes that an earlier command heard of, if any of them answers.

@@ -184,6 +184,7 @@ impl Daemon {
     /// Makes the device and its route, and binds the tunnel. The table starts empty.
     pub fn start(config: Config) -> anyhow::Result<(Daemon, Handle)> {
         let credentials = Credentials::load(&config.credentials)?;
+        credentials.follow_renewals(config.credentials.clone(), || {})?;
         let (sockets, for_handshakes) = steering::bind(config.listen, config.threads)
             .with_context(|| format!("can't listen on {}", config.listen))?;
         let tunnel = tunnel::Socket::new(for_handshakes, credentials, &[Role::Node])?;

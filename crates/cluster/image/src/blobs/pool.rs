@@ -23,6 +23,7 @@ use state::ContentHash;
 
 use super::sums::{SMALL, Sums};
 use super::{BlobStore, BlobWriter, boot_id, failing_blobs, stamp_of, unless_missing};
+use crate::is_unreadable;
 
 /// A file changed more recently than this could change again without its times showing it.
 const TIME_GRAIN: Duration = Duration::from_secs(2);
@@ -69,9 +70,9 @@ impl Pool {
         let notes = folder.join("notes").join(&boot);
         let [blobs, incoming, portions, synced] =
             ["blobs", "incoming", "portions", "synced"].map(|name| folder.join(name));
-        for folder in [&blobs, &incoming, &notes, &portions, &synced] {
-            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        }
+        [&blobs, &incoming, &portions, &synced].into_iter().try_for_each(|it| create_private(it))?;
+        // A full disk must not keep a node from starting.
+        let _ = create_private(&notes);
         let (stamp, never_synced) = (stamp_of(&boot), Mutex::default());
         Ok(Self(Arc::new(Folders { stamp, blobs, portions, incoming, notes, synced, flush, never_synced })))
     }
@@ -88,6 +89,27 @@ impl Pool {
             fs::set_permissions(&folder, Permissions::from_mode(PORTION_MODE))?;
         }
         Ok(Portion { pool: self.clone(), folder: folder.into() })
+    }
+
+    /// Makes anew each folder that `user` needs, and whose names or inodes are damaged. What can't be carried over
+    /// is then lost like any other blob. No process may be working in that user's folder.
+    pub fn replace_unreadable(&self, user: &str) -> io::Result<()> {
+        let look = |folder: &Path| fs::read_dir(folder)?.try_for_each(|entry| entry?.metadata().map(drop));
+        let is_damaged = |folder: &Path| look(folder).is_err_and(|error| is_unreadable(&error));
+        let portion = self.0.portions.join(user);
+        for folder in [&self.0.blobs, &self.0.synced, &portion].into_iter().filter(|it| is_damaged(it)) {
+            let new = self.new_incoming();
+            create_private(&new)?;
+            for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+                unless_missing(unless_damaged(fs::hard_link(entry.path(), new.join(entry.file_name()))))?;
+            }
+            // A folder whose names are damaged can't leave its parent.
+            let old = folder.with_extension(new.file_name().unwrap_or_default());
+            fs::rename(folder, &old)?;
+            fs::rename(&new, folder)?;
+            let _ = fs::rename(old, new);
+        }
+        Ok(())
     }
 
     /// Whether the pool has the blob. If so, its time as garbage starts afresh.
@@ -111,7 +133,7 @@ impl Pool {
         for entry in fs::read_dir(&self.0.portions)? {
             let entry = entry?;
             if !users.contains(&*entry.file_name().to_string_lossy()) {
-                fs::rename(entry.path(), self.0.incoming.join(format!("{:x}", rand::random::<u64>())))?;
+                unless_damaged(fs::rename(entry.path(), self.new_incoming()))?;
             }
         }
         Ok(())
@@ -122,7 +144,7 @@ impl Pool {
         for entry in fs::read_dir(&self.0.incoming)? {
             let path = entry?.path();
             match unless_missing(fs::metadata(&path))? {
-                Some(found) if found.is_dir() => fs::remove_dir_all(path)?,
+                Some(found) if found.is_dir() => unless_damaged(fs::remove_dir_all(path))?,
                 Some(found) if age(&found) >= grace => unless_missing(fs::remove_file(path)).map(drop)?,
                 _ => {}
             }
@@ -144,17 +166,22 @@ impl Pool {
         self.remove_stale_notes().map(|()| freed)
     }
 
+    fn new_incoming(&self) -> PathBuf {
+        self.0.incoming.join(format!("{:x}", rand::random::<u64>()))
+    }
+
     fn remove_stale_notes(&self) -> io::Result<()> {
-        for entry in fs::read_dir(&self.0.notes)? {
-            let note = entry?.path();
-            if read_note(&note).is_none_or(|blob| !self.whole().path(blob).exists()) {
-                unless_missing(fs::remove_file(note))?;
-            }
-        }
         for entry in fs::read_dir(self.0.notes.parent().expect("notes are kept by boot"))? {
             let notes = entry?.path();
             if notes != self.0.notes {
                 unless_missing(fs::remove_dir_all(notes))?;
+            }
+        }
+        create_private(&self.0.notes)?;
+        for entry in fs::read_dir(&self.0.notes)? {
+            let note = entry?.path();
+            if read_note(&note).is_none_or(|blob| !self.whole().path(blob).exists()) {
+                unless_missing(fs::remove_file(note))?;
             }
         }
         Ok(())
@@ -233,7 +260,7 @@ impl Portion {
         let found = match unless_missing(File::open(self.path(blob))) {
             Ok(None) => return Ok(false),
             Ok(Some(file)) => Sums::of_blob(&file, blob)?.map(|sums| (file, sums)),
-            Err(error) if crate::error::is_unreadable(&error) => None,
+            Err(error) if is_unreadable(&error) => None,
             Err(error) => return Err(error),
         };
         let Some((file, sums)) = found else { return self.condemn(blob).map(|()| false) };
@@ -309,6 +336,15 @@ impl BlobWriter for Portion {
     fn make_durable(&self, blobs: &[ContentHash]) -> io::Result<()> {
         self.sync(blobs)
     }
+}
+
+fn create_private(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)
+}
+
+/// What the file system has damaged can be neither used nor removed.
+fn unless_damaged(outcome: io::Result<()>) -> io::Result<()> {
+    outcome.or_else(|error| if is_unreadable(&error) { Ok(()) } else { Err(error) })
 }
 
 fn read_note(note: &Path) -> Option<ContentHash> {

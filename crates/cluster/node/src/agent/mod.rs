@@ -32,7 +32,6 @@ use self::roster::Roster;
 
 pub struct Config {
     pub cluster: ClusterConfig,
-    pub credentials: Credentials,
     pub node: crate::Config,
     pub rack: String,
     /// What to offer to replicas, in bytes. By default, all but an eighth of the machine's memory.
@@ -49,6 +48,7 @@ pub async fn run(config: Config) -> Result<()> {
     let reports_changed = Arc::new(Notify::new());
     let notify = reports_changed.clone();
     let folder = config.node.data.clone();
+    let covered = stopping::watch_folder(folder.clone())?;
     let roster = &Roster::load(hosting::folder::Folder(folder.clone()).roster());
     let node = crate::Node::start(config.node, move |_| notify.notify_one())?;
     let record = fleet::Node {
@@ -70,12 +70,12 @@ pub async fn run(config: Config) -> Result<()> {
         versions: Versions::of_this_build(),
         unlisted_gateway: None,
     };
-    let credentials = config.credentials.clone();
+    let credentials = &node.credentials();
     let control = config.cluster.control.as_slice().into();
     let agent = Agent {
         name: node.name(),
         node,
-        credentials,
+        credentials: credentials.clone(),
         control,
         reports_changed,
         founded: Arc::default(),
@@ -83,24 +83,24 @@ pub async fn run(config: Config) -> Result<()> {
     };
 
     let (agent, record, is_in_use) = (&agent, &record, || !agent.node.reports().is_empty());
-    let follow =
-        membership::take_part(&config.cluster, &config.credentials, is_in_use, |session| async move {
-            await_own_name(&session, agent.name, record).await?;
-            let mut gateways = Gateways::load(agent, &session).await?;
-            gateways.register(&session, agent.name, record).await?;
-            let roster = roster.compare(agent, &session).await?;
-            tokio::select! {
-                outcome = roster.follow(&session) => outcome,
-                outcome = reports::publish(agent, &session) => outcome,
-                outcome = gateways.follow(agent, &session, record) => outcome,
-                outcome = assignments::follow(agent, &session) => outcome,
-            }
-        });
+    let follow = membership::take_part(&config.cluster, credentials, is_in_use, |session| async move {
+        await_own_name(&session, agent.name, record).await?;
+        let mut gateways = Gateways::load(agent, &session).await?;
+        gateways.register(&session, agent.name, record).await?;
+        let roster = roster.compare(agent, &session).await?;
+        tokio::select! {
+            outcome = roster.follow(&session) => outcome,
+            outcome = reports::publish(agent, &session) => outcome,
+            outcome = gateways.follow(agent, &session, record) => outcome,
+            outcome = assignments::follow(agent, &session) => outcome,
+        }
+    });
     tokio::pin!(follow);
     let stop = async {
         let outcome = tokio::select! {
             _ = told_to_stop.recv() => Ok(()),
             dismissal = &mut follow => Err(dismissal),
+            Ok(cause) = covered => Err(cause),
         };
         // Reports go on meanwhile, so that the handovers are seen for what they are.
         tokio::select! {
@@ -112,7 +112,7 @@ pub async fn run(config: Config) -> Result<()> {
         outcome = stop => outcome,
         never = roster.keep_saved() => match never {},
         never = samples::keep(agent) => match never {},
-        never = https::serve(listener, &config.credentials, api::routes(agent.clone())) => match never {},
+        never = https::serve(listener, credentials, api::routes(agent.clone())) => match never {},
     }
 }
 

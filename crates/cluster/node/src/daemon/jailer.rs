@@ -9,10 +9,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use hosting::channel::{Channel, Notice, Order};
 use hosting::folder::Folder;
-use hosting::{Config, REPLICA_EXECUTABLE};
+use hosting::{Config, REPLICA_EXECUTABLE, damage};
 use image::Portion;
 use jail::{Cgroup, Cgroups, Jail, Limits, Share, User, Users};
-use model::{Assignment, Intent, ServiceSpec};
+use model::{Assignment, Intent, ServiceId, ServiceSpec};
 
 /// The same replica on a faulty disk. It is not installed with the package.
 const LAB_REPLICA: &str = "understudy-lab-replica";
@@ -82,7 +82,7 @@ impl Jailer {
         let mut cell = self.empty_cell(&format!("{name}-{service}"), limits(intent, spec))?;
         let (outside, inside) = (Folder(config.data.clone()), Folder::in_jail());
         let folder = outside.replica(*service);
-        let lent = cell.jail.user.lend(&folder, &outside.assignment(*service));
+        let lent = lend(cell.jail.user, &outside, *service);
         lent.with_context(|| format!("can't lend {} to the replica", folder.display()))?;
         cell.jail.shares = vec![
             Share { outside: folder, inside: inside.replica(*service), writable: true },
@@ -121,6 +121,19 @@ impl Jailer {
         let log = super::replica_log::open(name)?;
         jail::spawn(command.stdin(channel).stdout(log.try_clone()?).stderr(log))
     }
+}
+
+/// The replica could not start on a store that its file system has damaged, so the daemon sets that aside for it.
+fn lend(user: User, data: &Folder, service: ServiceId) -> Result<()> {
+    let store = data.store(service);
+    for (path, error) in user.lend(&data.replica(service), &data.assignment(service))? {
+        if !image::is_unreadable(&error) {
+            return Err(error.into());
+        } else if path == store {
+            return Err(damage::set_aside(&store, error.into()));
+        }
+    }
+    Ok(())
 }
 
 fn limits(intent: &Intent, spec: &ServiceSpec) -> Limits {

@@ -27,7 +27,7 @@ use super::hosted::{Hosted, Line, Process};
 use super::jailer::Cell;
 use super::main_thread;
 use super::notices::{self, COSTLY_NOTICES, Received};
-use crate::{Counters, Placement, ReplicaRole, Report};
+use crate::{Counters, Placement, ProgramState, ReplicaRole, Report};
 
 const MOST_ERRANDS: usize = 1024;
 
@@ -71,6 +71,13 @@ impl Keeper {
                 hosted.mend_assignment(&daemon.folder)
             });
             let crashing = started.elapsed() < STEADY;
+            // Not after a single failure, since this looks at every base file of the node.
+            if backoff > FIRST_BACKOFF
+                && let Err(error) =
+                    self.daemon.blobs.pool.replace_unreadable(&self.hosted.service.to_string())
+            {
+                tracing::warn!(service = %name, "can't replace a damaged folder of base files: {error}");
+            }
             backoff = if crashing { (backoff * 2).min(LONGEST_BACKOFF) } else { FIRST_BACKOFF };
             self.hosted.changed.wait_while_for(&mut self.hosted.status(), |status| !status.ended, backoff);
         }
@@ -101,6 +108,7 @@ impl Keeper {
         let incarnation = status.process.take().map_or(Incarnation(0), |process| process.incarnation);
         status.watchdog.note_ended(incarnation);
         status.counters = Counters::default();
+        status.report.lacks_memory |= ran_out_of_memory;
         if status.ended {
             return Ok(());
         }
@@ -314,8 +322,11 @@ impl Keeper {
         }
     }
 
-    fn publish(&self, report: Report) {
-        self.hosted.status().report = report.clone();
+    fn publish(&self, mut report: Report) {
+        let mut status = self.hosted.status();
+        report.lacks_memory = status.report.lacks_memory && report.program == ProgramState::Starting;
+        status.report = report.clone();
+        drop(status);
         self.daemon.early_tick.beat_now();
         (self.daemon.on_report.lock())(&report);
     }

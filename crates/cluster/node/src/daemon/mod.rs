@@ -82,6 +82,11 @@ struct Daemon {
 type ReportHandler = Box<dyn Fn(&Report) + Send>;
 
 impl Node {
+    /// They follow a renewal.
+    pub(crate) fn credentials(&self) -> Credentials {
+        self.0.credentials.clone()
+    }
+
     /// Starts the daemon, and the replicas that it remembers. `on_report` is called on one of the daemon's
     /// threads whenever a replica's report changes, and must not block or call the node.
     pub fn start(config: Config, on_report: impl Fn(&Report) + Send + 'static) -> Result<Self> {
@@ -126,6 +131,9 @@ impl Node {
             folder,
             config,
         });
+        let living = Arc::downgrade(&daemon);
+        let pass_on = move || living.upgrade().iter().for_each(|daemon| daemon.pass_on_renewal());
+        daemon.credentials.follow_renewals(daemon.config.credentials.clone(), pass_on)?;
         let listening = || format!("can't listen on {}", daemon.config.listen);
         listener::start(daemon.clone()).with_context(listening)?;
         heartbeat::start(daemon.clone()).with_context(listening)?;
@@ -313,6 +321,16 @@ impl Node {
 }
 
 impl Daemon {
+    fn pass_on_renewal(&self) {
+        tracing::info!("taking the renewed credentials, since the old ones have expired");
+        for hosted in Vec::from_iter(self.replicas.lock().values().cloned()) {
+            match self.credentials.delegate(hosted.service) {
+                Ok(credentials) => hosted.tell(&Order::Renew(credentials)),
+                Err(error) => tracing::warn!(service = %hosted.original.name, "{error}"),
+            }
+        }
+    }
+
     fn host(self: &Arc<Self>, assignment: Assignment, found_group: bool) -> Result<()> {
         let hosted = Arc::new(Hosted::new(assignment));
         keeper::start(self.clone(), hosted.clone(), found_group)?;

@@ -36,7 +36,8 @@ pub(super) struct Handshaker {
     credentials: Credentials,
     roles: &'static [Role],
     private_key: Vec<u8>,
-    signature: Vec<u8>,
+    /// What the holder signs to vouch for that key.
+    statement: Vec<u8>,
 }
 
 fn builder<'a>() -> Builder<'a> {
@@ -46,8 +47,9 @@ fn builder<'a>() -> Builder<'a> {
 impl Handshaker {
     pub fn new(credentials: Credentials, roles: &'static [Role]) -> Result<Self, CredentialsError> {
         let key = builder().generate_keypair().expect("the system has randomness");
-        let signature = credentials.sign(&[CONTEXT, &key.public].concat())?;
-        Ok(Self { credentials, roles, private_key: key.private, signature })
+        let statement = [CONTEXT, &key.public].concat();
+        credentials.sign(&statement)?;
+        Ok(Self { credentials, roles, private_key: key.private, statement })
     }
 
     pub fn role(&self) -> Role {
@@ -68,11 +70,12 @@ impl Handshaker {
 
     /// This end's handshake message.
     pub fn write(&self, state: &mut HandshakeState, session: SessionId) -> Option<Vec<u8>> {
+        let credentials = self.credentials.latest();
         let introduction = Introduction {
             version: Protocol::newest().version,
             session,
-            chain: self.credentials.chain(),
-            signature: &self.signature,
+            chain: credentials.chain(),
+            signature: &credentials.sign(&self.statement).ok()?,
         };
         let mut message = vec![0; MAX_DATAGRAM];
         let length = state.write_message(&postcard::to_stdvec(&introduction).ok()?, &mut message).ok()?;

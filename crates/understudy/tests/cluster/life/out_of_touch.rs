@@ -2,6 +2,7 @@
 
 use std::io::Read;
 use std::process::Stdio;
+use std::time::Duration;
 use std::{fs, thread};
 
 use control::health::State;
@@ -121,6 +122,27 @@ fn a_follower_of_the_log_outlasts_the_silence_of_all_who_know_the_service() {
     );
     assert!(std::io::read_to_string(output).unwrap().contains("last"));
     assert!(follower.wait().unwrap().success());
+}
+
+#[test]
+fn a_follower_of_the_log_ends_with_a_removal_and_not_because_etcd_has_lost_the_service() {
+    let cluster = three_nodes();
+    cluster.ok("run app -- sh -c 'echo first; sleep 600'");
+    let mut follower = cluster.command("logs -f app").stdout(Stdio::piped()).spawn().unwrap();
+    follower.stdout.as_mut().unwrap().read_exact(&mut [0; 6]).unwrap();
+
+    cluster.ok("dev fault kill nodes");
+    cluster.ok("dev fault wipe etcd control");
+    let answer = || cluster.command("status app").output().unwrap().stderr;
+    await_value(answer, |it| String::from_utf8_lossy(it).contains("there is no service named app"));
+    // The follower looks once a second.
+    thread::sleep(Duration::from_secs(4));
+    assert_eq!(follower.try_wait().unwrap(), None);
+
+    cluster.ok("dev fault restart nodes");
+    await_value(|| cluster.command("reclaim").status().unwrap(), |_| cluster.fleet().services.len() == 1);
+    await_value(|| cluster.command("rm app").status().unwrap(), |status| status.success());
+    assert!(await_value(|| follower.try_wait().unwrap(), Option::is_some).unwrap().success());
 }
 
 #[test]

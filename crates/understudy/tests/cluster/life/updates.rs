@@ -4,9 +4,11 @@ use std::fs;
 use std::io::Read;
 
 use control::health::State;
+use hosting::folder::{self, Folder};
+use model::Assignment;
 
 use super::{three_nodes, through_a_failover};
-use crate::harness::await_value;
+use crate::harness::{TestCluster, await_value, machine};
 use crate::moves::prepare;
 
 #[test]
@@ -152,22 +154,50 @@ fn undo_takes_back_a_new_reserve_and_nothing_before_it() {
     cluster.ok("rm app");
 }
 
-#[test]
-fn a_service_whose_memory_limit_was_lowered_still_loads_what_it_had_stored() {
+fn await_note(cluster: &TestCluster) {
+    let note = || cluster.command("exec app -- cat /tmp/note").output().unwrap().stdout;
+    await_value(note, |it| it == b"noted");
+}
+
+/// Lowers the limit of a service far below what its replicas have stored, and then gives `fault`.
+fn shrunk(fault: &str) -> TestCluster {
     let cluster = three_nodes();
     cluster.ok("run app --memory 3G -- sleep 600");
     let fill = "import mmap, os, time; heap = mmap.mmap(-1, 2400 << 20, mmap.MAP_PRIVATE); \
                 heap[::4096] = bytes([1]) * (600 << 10); open('/tmp/note', 'w').write('noted'); time.sleep(600)";
     let mut hog = cluster.command(&format!("exec app -- python3 -S -c \"{fill}\"")).spawn().unwrap();
-    let has_note = || cluster.command("exec app -- cat /tmp/note").output().unwrap().stdout == b"noted";
-    await_value(has_note, |it| *it);
+    await_note(&cluster);
     cluster.await_state("app", State::Protected);
-    for command in ["stop app", "update app --memory 32M", "start app", "dev fault restart nodes"] {
+    for command in ["stop app", "update app --memory 32M", "start app", fault] {
         cluster.ok(command);
     }
     hog.kill().and_then(|()| hog.wait()).unwrap();
+    cluster
+}
+
+#[test]
+fn a_service_whose_memory_limit_was_lowered_still_loads_what_it_had_stored() {
+    let cluster = shrunk("dev fault restart nodes");
     cluster.await_state("app", State::Protected);
-    await_value(has_note, |it| *it);
+    await_note(&cluster);
+}
+
+#[test]
+fn a_service_that_is_too_large_to_load_says_so_and_takes_a_higher_limit() {
+    let cluster = shrunk("dev fault kill nodes");
+    // The first release kept no earlier limit.
+    for node in cluster.status("app").members {
+        let folder = Folder(cluster.lab.disk(machine(node)));
+        let path = folder.assignment(folder.services().unwrap()[0]);
+        let mut assignment: Assignment = folder::load(&path).unwrap();
+        assignment.intent.earlier_memory = 0;
+        folder::save(&path, &assignment).unwrap();
+    }
+    cluster.ok("dev fault restart nodes");
+    await_value(|| cluster.ok("status app"), |said| said.matches("ran out of memory").count() >= 2);
+    cluster.ok("update app --memory 3G");
+    cluster.await_state("app", State::Protected);
+    await_note(&cluster);
 }
 
 #[test]

@@ -213,7 +213,7 @@ fn unsigned_placements_in_etcd_and_on_disks_go_on_and_are_signed_in_place() {
     }
 }
 
-/// Those of a control daemon, which expire after `life`.
+/// Those of a daemon, which expire after `life`.
 fn old_credentials(cluster: &TestCluster, daemon: Machine, life: Duration) -> Credentials {
     let authority = Authority::open(&cluster.lab.home().path().join("authority")).unwrap();
     let (holder, expiry) = (credentials_of(cluster, daemon).identity(), SystemTime::now() + life);
@@ -279,4 +279,26 @@ fn a_service_whose_signer_has_expired_is_reclaimed() {
     assert_eq!(cluster.ok("reclaim"), "kv is reclaimed\n");
     assert_has_the_value(&cluster, address);
     await_value(is_good, |is_good| *is_good);
+}
+
+#[test]
+fn a_service_in_memory_serves_on_while_expired_daemons_are_renewed_one_at_a_time() {
+    let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
+    let daemons = [GATEWAY, Machine::Node(1), Machine::Node(2), Machine::Node(3)];
+    let briefs = daemons.map(|daemon| old_credentials(&cluster, daemon, Duration::from_secs(20)));
+    for (daemon, brief) in daemons.iter().zip(&briefs) {
+        brief.save(&Home::new(cluster.lab.folder(*daemon)).unwrap().credentials_folder()).unwrap();
+    }
+    cluster.ok("dev fault restart nodes gateways");
+    let load = cluster.load(&[cluster.run_redis("kv", "--durability memory")], light_load());
+    load.wait_for_answers(100).unwrap();
+    await_value(SystemTime::now, |now| *now > briefs[3].expiry() + Duration::from_secs(1));
+
+    daemons.iter().for_each(|it| drop(cluster.ok(&format!("renew {}", cluster.lab.folder(*it).display()))));
+    for daemon in daemons {
+        cluster.ok(&format!("dev fault restart {daemon}"));
+        load.wait_for_answers(500).unwrap();
+        cluster.await_state("kv", State::Protected);
+    }
+    assert_unharmed(load);
 }

@@ -1,0 +1,135 @@
+//! One node has a real file system, which comes late, is full, or has damaged its own records.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use control::health::State;
+use hosting::folder::Folder;
+use lab::dev::Machine;
+
+use crate::disks::{fill_disk, with_mounted_disks};
+use crate::files::Log;
+use crate::harness::{TestCluster, assert_went_well, await_value};
+use crate::power::three_nodes;
+
+const NODE: Machine = Machine::Node(3);
+const BLOCK: u64 = 4096;
+
+fn run(program: &str, flags: &[&str], paths: &[&Path]) -> String {
+    assert_went_well(Command::new(program).args(flags).args(paths).output().unwrap())
+}
+
+fn image_of(disk: &Path) -> PathBuf {
+    disk.with_extension("ext4")
+}
+
+fn mount(disk: &Path) {
+    run("mount", &["-o", "loop"], &[&image_of(disk), disk]);
+}
+
+fn make_and_mount(disk: &Path) {
+    File::create(image_of(disk)).unwrap().set_len(200 << 20).unwrap();
+    run("mkfs.ext4", &["-q", "-m0", "-b4096", "-Ometadata_csum", "-Enodiscard"], &[&image_of(disk)]);
+    mount(disk);
+}
+
+/// Gives `meanwhile` the node's folder during a power cut, after which the service must have all that it saved.
+fn through_a_power_cut(meanwhile: impl Fn(&TestCluster, &Folder) + Sync, is_mended: bool) {
+    with_mounted_disks(&three_nodes(), &[NODE], make_and_mount, |cluster| {
+        let mut log = Log::start(cluster, "");
+        log.each("append", 0..3);
+        cluster.await_state("log", State::Protected);
+        cluster.ok("dev fault kill nodes");
+        meanwhile(cluster, &Folder(cluster.lab.disk(NODE)));
+        cluster.ok("dev fault restart nodes");
+        log.each("check", 0..3);
+        if is_mended {
+            cluster.await_state("log", State::Protected);
+        }
+    });
+}
+
+#[derive(Clone, Copy)]
+enum Part {
+    Inode,
+    Names,
+}
+
+fn flip_a_bit(Folder(disk): &Folder, path: &Path, part: Part) {
+    let image = image_of(disk);
+    await_value(|| Command::new("umount").arg(disk).status().unwrap(), |status| status.success());
+    await_value(|| run("losetup", &["-j"], &[&image]), String::is_empty);
+    let inside = path.strip_prefix(disk).unwrap().display();
+    let ask = |question: &str| run("debugfs", &["-R", &format!("{question} /{inside}")], &[&image]);
+    let start = match part {
+        Part::Names => ask("blocks").split(' ').next().unwrap().parse::<u64>().unwrap() * BLOCK,
+        Part::Inode => {
+            let answer = ask("imap");
+            let (block, offset) =
+                answer.split_once("at block ").unwrap().1.split_once(", offset 0x").unwrap();
+            block.parse::<u64>().unwrap() * BLOCK + u64::from_str_radix(offset.trim(), 16).unwrap()
+        }
+    };
+    let (file, mut byte) = (File::options().read(true).write(true).open(&image).unwrap(), [0]);
+    file.read_exact_at(&mut byte, start + 9).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], start + 9).unwrap();
+    mount(disk);
+}
+
+fn damaging(part: Part, path: fn(&Folder) -> PathBuf) {
+    through_a_power_cut(|_, folder| flip_a_bit(folder, &path(folder), part), true);
+}
+
+fn store(folder: &Folder) -> PathBuf {
+    folder.store(folder.services().unwrap()[0])
+}
+
+fn portion(folder: &Folder) -> PathBuf {
+    first_in(&folder.blobs().join("portions"))
+}
+
+fn first_in(folder: &Path) -> PathBuf {
+    fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).min().unwrap()
+}
+
+#[test]
+fn a_store_that_can_not_be_listed_is_copied_anew() {
+    damaging(Part::Names, store);
+}
+
+#[test]
+fn a_store_with_a_damaged_inode_is_copied_anew() {
+    damaging(Part::Inode, |folder| first_in(&store(folder)));
+}
+
+#[test]
+fn base_files_that_can_not_be_listed_are_fetched_anew() {
+    damaging(Part::Names, portion);
+}
+
+#[test]
+fn a_base_file_with_a_damaged_inode_is_fetched_anew() {
+    damaging(Part::Inode, |folder| first_in(&portion(folder)));
+}
+
+#[test]
+fn a_node_with_no_free_block_starts_after_a_power_cut() {
+    through_a_power_cut(|cluster, _| fill_disk(cluster, "n3".parse().unwrap()), false);
+}
+
+#[test]
+fn a_node_whose_volume_is_mounted_late_does_not_go_on_saving_beneath_it() {
+    with_mounted_disks(&three_nodes(), &[], make_and_mount, |cluster| {
+        let mut log = Log::start(cluster, "");
+        log.each("append", 0..3);
+        make_and_mount(&cluster.lab.disk(NODE));
+        await_value(|| cluster.lab.is_running(NODE), |is_running| !is_running);
+        log.each("append", 3..6);
+        cluster.ok("dev fault restart n3");
+        cluster.await_state("log", State::Protected);
+        assert!(store(&Folder(cluster.lab.disk(NODE))).exists());
+        log.each("check", 0..6);
+    });
+}
