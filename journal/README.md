@@ -248,6 +248,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [Expired certificates could not be renewed one daemon at a time](bug-renewal-after-expiry.md).
 - [A service that was too large to load could not be given more memory](bug-too-large-to-load.md).
 - [`logs -f` took a wiped etcd for a removal](bug-follower-and-a-wiped-etcd.md).
+- [`cp` out changed the targets of symbolic links](bug-copied-link-is-tidied.md).
 
 ### TCP and gateways
 

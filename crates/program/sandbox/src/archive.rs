@@ -76,7 +76,8 @@ impl Archive {
                 }
                 ExportedKind::Symlink { target } => {
                     header.set_entry_type(EntryType::Symlink);
-                    archive.append_link(&mut header, name, OsStr::from_bytes(&target))?;
+                    set_target(&mut archive, &mut header, &target)?;
+                    archive.append_data(&mut header, name, io::empty())?;
                 }
                 ExportedKind::File { size, backing } => {
                     header.set_size(size);
@@ -87,6 +88,18 @@ impl Archive {
         }
         archive.finish()
     }
+}
+
+/// The library's own way would tidy it, as if it were a path. One that is too long goes in an entry before `header`.
+fn set_target(archive: &mut tar::Builder<impl Write>, header: &mut Header, target: &[u8]) -> io::Result<()> {
+    let room = header.as_old().linkname.len();
+    if target.len() > room {
+        let mut long = Header::new_gnu();
+        long.set_entry_type(EntryType::GNULongLink);
+        long.set_size(target.len() as u64 + 1);
+        archive.append_data(&mut long, "@LongLink", target.chain(&[0][..]))?;
+    }
+    header.set_link_name_literal(&target[..target.len().min(room)])
 }
 
 /// A file's bytes, and then zeros without end.

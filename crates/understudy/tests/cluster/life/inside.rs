@@ -269,3 +269,16 @@ fn what_a_command_has_left_running_does_not_pass_for_the_program() {
     cluster.ok("cp end app:/tmp/end");
     assert_eq!(cluster.await_state("app", State::Exited).exit_status, Some(0));
 }
+
+#[test]
+fn a_link_that_is_copied_out_keeps_every_byte_of_its_target() {
+    let cluster = three_nodes();
+    cluster.ok("run app -- sleep 600");
+    for (number, target) in
+        ["/", "http://host/./x/", &"a//".repeat(40), &"b".repeat(100)].into_iter().enumerate()
+    {
+        cluster.ok(&format!("exec app -- ln -s {target} /tmp/{number}"));
+        cluster.ok("cp app:/tmp .");
+        assert_eq!(fs::read_link(cluster.scratch(&format!("tmp/{number}"))).unwrap().as_os_str(), target);
+    }
+}
