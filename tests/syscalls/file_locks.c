@@ -54,6 +54,14 @@ TEST(a_process_loses_its_locks_when_it_closes_any_descriptor) {
     CHECK_EQ(first_conflict(fd, F_GETLK, 0).l_type, F_UNLCK);
 }
 
+// The C library opens one for `lchmod`.
+TEST(closing_a_descriptor_of_a_path_ends_no_lock) {
+    int fd = make_file("f", "");
+    CHECK_EQ(lock(fd, F_SETLK, F_WRLCK, 0, 0), 0);
+    CHECK_EQ(close(open("f", O_PATH)), 0);
+    await_child(IN_CHILD(CHECK_ERRNO(lock(fd, F_SETLK, F_WRLCK, 0, 0), EAGAIN)));
+}
+
 TEST(a_waiter_gets_the_lock_when_its_holder_exits) {
     int fd = make_file("f", ""), ends[2];
     CHECK_EQ(pipe(ends), 0);

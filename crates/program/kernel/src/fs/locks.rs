@@ -10,7 +10,7 @@ use state::Table;
 use super::Node;
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
-use crate::file::{FileId, OpenFile, Ready, Stat};
+use crate::file::{FileId, OpenFile, OpenFlags, Ready, Stat};
 use crate::task::{Pid, Tid};
 use crate::wait::{Channel, Wait};
 
@@ -148,9 +148,9 @@ pub(crate) fn has_locks(kernel: &Kernel) -> bool {
     !kernel.fs.locks.held.is_empty()
 }
 
-/// The caller has closed a descriptor of the file.
+/// The caller has closed a descriptor of the file. One of only its path does not count.
 pub(crate) fn drop_process_locks(cx: &mut Call, file: FileId) {
-    if has_locks(cx.kernel) {
+    if has_locks(cx.kernel) && !cx.kernel.files.open[file].flags.contains(OpenFlags::PATH) {
         let target = Lockable::of(cx.kernel, &cx.kernel.files.open[file]);
         release(cx, target, Owner::Process(cx.pid), EVERYTHING);
     }
