@@ -1,5 +1,6 @@
 /* System V shared memory, semaphores and message queues. */
 #include "check.h"
+#include <fcntl.h>
 #include <sys/msg.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
@@ -101,4 +102,25 @@ TEST(copying_a_message_leaves_it_in_its_queue) {
     CHECK_EQ(msgrcv(queue, &message, 4, 1, MSG_COPY | IPC_NOWAIT), -1);
     CHECK_EQ(msgrcv(queue, &message, 4, 0, IPC_NOWAIT), 4);
     CHECK_EQ(msgctl(queue, IPC_RMID, NULL), 0);
+}
+
+static int is_asleep_in_msgrcv(pid_t child) {
+    char path[32], text[256] = "";
+    sprintf(path, "/proc/%d/stat", child);
+    int fd = open(path, O_RDONLY);
+    CHECK(read(fd, text, sizeof text - 1) > 0 && close(fd) == 0);
+    return strstr(text, ") S ") != NULL;
+}
+
+TEST(a_message_is_its_sleeping_receivers_as_soon_as_it_is_sent) {
+    struct { long kind; char text[8]; } message = {1, "last"};
+    for (int round = 0; round < 5; round++) {
+        int queue = msgget(IPC_PRIVATE, 0600);
+        pid_t child = IN_CHILD(CHECK_EQ(msgrcv(queue, &message, 8, 0, 0), 8));
+        while (!is_asleep_in_msgrcv(child)) usleep(1000);
+        CHECK_EQ(msgsnd(queue, &message, 8, 0), 0);
+        if (round % 2) CHECK_ERRNO(msgrcv(queue, &message, 8, 0, IPC_NOWAIT), ENOMSG);
+        CHECK_EQ(msgctl(queue, IPC_RMID, NULL), 0);
+        CHECK_EQ(outcome_of(child), 0);
+    }
 }

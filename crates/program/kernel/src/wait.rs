@@ -42,8 +42,8 @@ pub(crate) enum Channel {
     Terminal(crate::terminal::TerminalFile),
 
     /// Nothing is announced on these two. A thread also waits on one in order to be counted: as held up by one
-    /// semaphore of a set, or as receiving from a POSIX message queue.
-    Semaphore(crate::system_v::IpcId, u16),
+    /// semaphore of a set, or as receiving from a message queue, System V's or POSIX's.
+    SystemV(crate::system_v::IpcId, u16),
     Receiving(crate::posix_queue::QueueId),
     /// Any notification, for a call with more channels than it could join in a turn.
     Everything,
@@ -180,7 +180,7 @@ impl Waits {
 
     pub fn is_at_rendezvous(&self, tid: Tid) -> bool {
         let is_one = |channel| {
-            matches!(channel, Channel::FifoOpening(_) | Channel::Semaphore(..) | Channel::Receiving(_))
+            matches!(channel, Channel::FifoOpening(_) | Channel::SystemV(..) | Channel::Receiving(_))
         };
         self.calls.get(&tid).is_some_and(|call| call.channels.iter().any(|&(channel, _)| is_one(channel)))
     }

@@ -49,7 +49,7 @@ fn msgsnd(cx: &mut Call, id: IpcId, from: UserPtr<i64>, len: usize, flags: u32) 
     let queue = cx.kernel.system_v.messages.queues[id];
     let (bytes, count) = (queue.bytes + len as u64, queue.count + 1);
     if bytes.max(count) > queue.capacity {
-        return wait(channel, Ready::WRITE, flags, Errno::EAGAIN);
+        return wait(Wait::default().or(channel, Ready::WRITE), flags, Errno::EAGAIN);
     }
     if bytes.max(count) > DEFAULT_CAPACITY {
         let loads = cx
@@ -87,7 +87,8 @@ fn msgrcv(cx: &mut Call, id: IpcId, to: UserPtr<i64>, room: i64, wanted: i64, fl
             .min_by_key(|(_, message)| message.kind),
     };
     let Some((&key, Message { kind, text })) = found.map(|(key, message)| (key, message.clone())) else {
-        return wait(channel, Ready::READ, flags, Errno::ENOMSG);
+        let rendezvous = Wait::default().or(channel, Ready::READ).or(Channel::SystemV(id, 0), Ready::READ);
+        return wait(rendezvous, flags, Errno::ENOMSG);
     };
     require(text.len() <= room || flags & TRUNCATE != 0, Errno::E2BIG)?;
     let len = text.len().min(room);
@@ -105,9 +106,9 @@ fn msgrcv(cx: &mut Call, id: IpcId, to: UserPtr<i64>, room: i64, wanted: i64, fl
     Ok(len as u64)
 }
 
-fn wait(channel: Channel, events: Ready, flags: u32, if_impatient: Errno) -> Outcome {
+fn wait(wait: Wait, flags: u32, if_impatient: Errno) -> Outcome {
     require(flags & NO_WAIT == 0, if_impatient)?;
-    Wait::default().or(channel, events).on_signal(OnSignal::Interrupt).block()
+    wait.on_signal(OnSignal::Interrupt).block()
 }
 
 fn msgctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome {

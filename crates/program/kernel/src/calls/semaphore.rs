@@ -91,7 +91,7 @@ fn semtimedop(
                 Errno::EAGAIN,
             )?;
             let events = if change == 0 { FOR_ZERO } else { FOR_INCREASE };
-            let wait = Wait::default().or(channel, events).or(Channel::Semaphore(id, member), events);
+            let wait = Wait::default().or(channel, events).or(Channel::SystemV(id, member), events);
             return wait.until(deadline).on_signal(OnSignal::Interrupt).block();
         }
     }
@@ -163,7 +163,7 @@ fn control_set(cx: &mut Call, id: IpcId, member: i32, command: u32, argument: Gu
     let set = semaphores.sets[id];
     let member = u16::try_from(member).ok().filter(|&member| member < set.size).ok_or(Errno::EINVAL);
     let waiting = |member, events: Ready| {
-        cx.kernel.waits.waiters(Channel::Semaphore(id, member), events.bits()).count() as u64
+        cx.kernel.waits.waiters(Channel::SystemV(id, member), events.bits()).count() as u64
     };
     match command {
         GET_PID => return Ok(semaphores.members[(id, member?)].last_user.0 as u64),
