@@ -1,8 +1,10 @@
 /* The memory map. */
 #include "check.h"
+#include <linux/magic.h>
 #include <setjmp.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/vfs.h>
 
 #define PAGE 4096L
 #define RW (PROT_READ | PROT_WRITE)
@@ -216,6 +218,10 @@ TEST(a_mapping_that_needs_no_syncing_is_refused) {
     int fd = open("f", O_RDWR | O_CREAT, 0600);
     CHECK_ERRNO(mmap(NULL, PAGE, RW, MAP_SHARED_VALIDATE | MAP_SYNC, fd, 0), EOPNOTSUPP);
     CHECK(mmap(NULL, PAGE, RW, MAP_SHARED_VALIDATE | MAP_POPULATE, fd, 0) != MAP_FAILED);
+    // Unless it is to validate, Linux leaves that to the file system.
+    struct statfs system;
+    CHECK_EQ(fstatfs(fd, &system), 0);
+    if (system.f_type == EXT4_SUPER_MAGIC) CHECK_ERRNO(mmap(NULL, PAGE, RW, MAP_SHARED | MAP_SYNC, fd, 0), EOPNOTSUPP);
 }
 
 TEST(a_protection_key_that_was_never_given_cannot_be_freed) {

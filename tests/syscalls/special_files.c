@@ -1,6 +1,7 @@
 // /dev, /proc and /sys.
 #include "files.h"
 
+#include <linux/magic.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -9,6 +10,8 @@
 #include <sys/socket.h>
 #include <sys/sysmacros.h>
 #include <sys/un.h>
+#include <sys/utsname.h>
+#include <sys/vfs.h>
 
 static char bytes[4096];
 
@@ -108,6 +111,34 @@ TEST(a_file_of_shared_memory_keeps_its_device_when_its_folder_goes) {
     CHECK(stat(folder, &outer) == 0 && stat("..", &above) == 0 && above.st_ino == outer.st_ino && chdir("/") == 0);
     CHECK(fstat(fd, &before) == 0 && unlink(bytes) == 0 && rmdir(folder) == 0);
     CHECK(fstat(fd, &after) == 0 && after.st_dev == before.st_dev);
+}
+
+TEST(a_nameless_file_of_shared_memory_keeps_its_device_when_its_folder_goes) {
+    char folder[] = "/dev/shm/test-XXXXXX";
+    struct stat top, file;
+    CHECK(mkdtemp(folder));
+    int fd = open(folder, O_TMPFILE | O_RDWR, 0600);
+    CHECK(rmdir(folder) == 0 && stat("/dev/shm", &top) == 0 && fstat(fd, &file) == 0);
+    CHECK_EQ(file.st_dev, top.st_dev);
+}
+
+// A program may skip `fsync` for what it takes for memory.
+TEST(only_memory_passes_for_memory) {
+    struct statfs system;
+    struct stat root, file;
+    struct utsname kernel;
+    int memory = memfd_create("memory", 0);
+    CHECK(statfs("/dev/shm", &system) == 0 && system.f_type == TMPFS_MAGIC);
+    CHECK(fstatfs(memory, &system) == 0 && system.f_type == TMPFS_MAGIC);
+    CHECK(stat("/", &root) == 0 && fstat(memory, &file) == 0 && file.st_dev != root.st_dev);
+    // What Linux keeps the test's files on is up to the machine.
+    CHECK_EQ(uname(&kernel), 0);
+    if (!strstr(kernel.release, "understudy")) return;
+    int fd = make_file("file", "x");
+    CHECK(statfs("/", &system) == 0 && system.f_type == EXT4_SUPER_MAGIC);
+    CHECK(fstatfs(fd, &system) == 0 && system.f_type == EXT4_SUPER_MAGIC);
+    CHECK(strstr(text_of("/proc/mounts"), " / ext4 "));
+    CHECK(strstr(text_of("/proc/self/mountinfo"), " / / rw,relatime - ext4 "));
 }
 
 static void *sleep_forever(void *unused) {

@@ -7,7 +7,8 @@ use linux_raw_sys::general::*;
 
 use super::calls;
 use crate::call::{Call, Outcome, Stop, fail, require};
-use crate::file::{Body, Contents, Fd, OpenFlags};
+use crate::file::{Body, Contents, Fd, OpenFile, OpenFlags};
+use crate::fs::Node;
 use crate::memory::{Area, Backing, OnFork, Placement, SharedMemory, Sharing, View, page_range};
 
 calls![
@@ -64,6 +65,9 @@ fn mmap(
     // A program that is granted `MAP_SYNC` never syncs its stores.
     const NEWER_FLAGS: u32 = MAP_SYNC | 0x3e0_0600;
     require(flags & MAP_TYPE != MAP_SHARED_VALIDATE || flags & NEWER_FLAGS == 0, Errno::EOPNOTSUPP)?;
+    let is_on_disk =
+        |file: OpenFile| matches!(file.body, Body::Regular(it) if Node::Inode(it.0).is_on_disk(cx.kernel));
+    require(flags & MAP_SYNC == 0 || !file.is_some_and(is_on_disk), Errno::EOPNOTSUPP)?;
     require(len > 0, Errno::EINVAL)?;
     require(flags & MAP_HUGETLB == 0, Errno::ENOMEM)?;
     let placement = match flags {

@@ -2,8 +2,8 @@
 
 use abi::{Errno, GuestAddr, PAGE_SIZE, TimeSpec, UserPtr};
 use linux_raw_sys::general::{
-    AT_EACCESS, AT_EMPTY_PATH, AT_NO_AUTOMOUNT, AT_STATX_SYNC_TYPE, AT_SYMLINK_NOFOLLOW, PROC_SUPER_MAGIC,
-    STATX__RESERVED, STATX_BASIC_STATS, TMPFS_MAGIC,
+    AT_EACCESS, AT_EMPTY_PATH, AT_NO_AUTOMOUNT, AT_STATX_SYNC_TYPE, AT_SYMLINK_NOFOLLOW, EXT4_SUPER_MAGIC,
+    PROC_SUPER_MAGIC, STATX__RESERVED, STATX_BASIC_STATS, TMPFS_MAGIC,
 };
 
 use super::calls;
@@ -169,8 +169,14 @@ fn fstatfs(cx: &mut Call, fd: Fd, to: UserPtr<FileSystemStat>) -> Outcome {
 fn describe_file_system(cx: &mut Call, node: Node, to: UserPtr<FileSystemStat>) -> Outcome {
     const FLAGS_ARE_VALID: u64 = 0x20;
     const RELATIVE_ACCESS_TIMES: u64 = 0x1000;
+    let magic = match node {
+        Node::Proc(_) => PROC_SUPER_MAGIC,
+        // Of the kinds that need syncing, no program mistrusts this one.
+        _ if node.is_on_disk(cx.kernel) => EXT4_SUPER_MAGIC,
+        _ => TMPFS_MAGIC,
+    };
     let mut status = FileSystemStat {
-        magic: if matches!(node, Node::Proc(_)) { PROC_SUPER_MAGIC } else { TMPFS_MAGIC }.into(),
+        magic: magic.into(),
         block_size: PAGE_SIZE,
         id: node.shown_stat(cx.kernel).device,
         longest_name: NAME_MAX as u64,

@@ -67,6 +67,7 @@ fn fallocate(cx: &mut Call, fd: Fd, mode: u32, offset: i64, len: i64) -> Outcome
         (true, false) => fs::punch_hole(cx, regular.0, bytes)?,
         (false, _) => {}
     }
+    fs::sync_if_asked(cx, &file);
     Ok(0)
 }
 
@@ -87,13 +88,14 @@ fn syncfs(cx: &mut Call, fd: Fd) -> Outcome {
     sync(cx)
 }
 
-/// It promises no durability: see its manual page.
+/// It promises no durability, but a program that has waited for it may believe in that.
 fn sync_file_range(cx: &mut Call, fd: Fd, offset: i64, len: i64, flags: u32) -> Outcome {
     const KNOWN_FLAGS: u32 = 0x7;
+    const WAITS_BEFORE_OR_AFTER: u32 = 0x5;
     let file = cx.file(fd)?;
     require(flags & !KNOWN_FLAGS == 0 && offset >= 0 && len >= 0, Errno::EINVAL)?;
     require(matches!(file.body, Body::Regular(_) | Body::Directory(_)), Errno::ESPIPE)?;
-    Ok(0)
+    if flags & WAITS_BEFORE_OR_AFTER != 0 { sync(cx) } else { Ok(0) }
 }
 
 fn fadvise64(cx: &mut Call, fd: Fd, _offset: i64, len: i64, advice: u32) -> Outcome {

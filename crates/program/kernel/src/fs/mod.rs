@@ -50,7 +50,7 @@ pub(crate) use self::open::{
 };
 pub(crate) use self::permission::{Access, Identity};
 pub(crate) use self::proc::ProcFile;
-pub(crate) use self::regular::RegularFile;
+pub(crate) use self::regular::{RegularFile, sync_if_asked};
 pub use self::space::DiskUse;
 pub use self::start::is_standard_directory;
 pub(crate) use self::start::{change_own_name, start};

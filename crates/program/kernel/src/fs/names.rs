@@ -240,13 +240,8 @@ fn attach(cx: &mut Call, directory: InodeId, name: &[u8], id: InodeId) {
 fn detach(cx: &mut Call, directory: InodeId, name: &[u8], id: InodeId) {
     let tree = &mut cx.kernel.fs.tree;
     tree.detach(directory, name);
-    // A file's device is told from its ancestors, and that directory may now go.
-    let top = tree.ancestry(directory).find(|it| tree.is_shared_memory(*it));
-    if let Some(top) = top
-        && !tree.is_at_home(id)
-        && !tree.inodes[id].is_directory()
-    {
-        tree.inodes[id].parent = top;
+    if !tree.is_at_home(id) && !tree.inodes[id].is_directory() {
+        tree.keep_device(id);
     }
     stamp(cx, directory, id);
 }

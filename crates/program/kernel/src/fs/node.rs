@@ -12,6 +12,7 @@ use crate::call::Call;
 use crate::file::{Body, FileId, OpenFile, OpenFlags, Stat};
 
 const SHARED_MEMORY_DEVICE: u64 = 5;
+const MEMORY_FILE_DEVICE: u64 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Node {
@@ -64,15 +65,23 @@ impl Node {
         }
     }
 
-    /// What a program is told. `/dev/shm` is part of the one tree, and must not seem so: a program may take
-    /// whatever is on its device for memory, and not sync it.
+    /// What a program is told. `/dev/shm` and memory files are part of the one tree, and must not seem so:
+    /// a program may take whatever is on their device for memory, and not sync it.
     pub fn shown_stat(self, kernel: &Kernel) -> Stat {
         let status = self.stat(kernel);
-        match self {
-            Node::Inode(id) if kernel.fs.tree.ancestry(id).any(|it| kernel.fs.tree.is_shared_memory(it)) => {
-                Stat { device: SHARED_MEMORY_DEVICE, ..status }
-            }
-            _ => status,
+        Stat { device: self.memory_device(kernel).unwrap_or(status.device), ..status }
+    }
+
+    /// Whether a program is to think that it needs syncing.
+    pub fn is_on_disk(self, kernel: &Kernel) -> bool {
+        matches!(self, Node::Inode(_)) && self.memory_device(kernel).is_none()
+    }
+
+    fn memory_device(self, kernel: &Kernel) -> Option<u64> {
+        let (Node::Inode(id), tree) = (self, &kernel.fs.tree) else { return None };
+        match &tree.inodes[id].kind {
+            Kind::Regular(file) if file.seals.is_some() => Some(MEMORY_FILE_DEVICE),
+            _ => tree.shared_memory_above(id).map(|_| SHARED_MEMORY_DEVICE),
         }
     }
 

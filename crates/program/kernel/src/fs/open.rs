@@ -205,6 +205,7 @@ fn open_temporary(cx: &mut Call, directory: Node, flags: OpenFlags, mode: u32) -
     let regular = Regular { awaits_name: !flags.contains(OpenFlags::EXCLUSIVE), ..Regular::default() };
     let id = create_nameless(cx, directory, Kind::Regular(regular), mode)?;
     cx.kernel.fs.tree.inodes[id].name = format!("#{}", id.0).into_bytes();
+    cx.kernel.fs.tree.keep_device(id);
     install(cx, Node::Inode(id), Body::Regular(RegularFile(id)), flags)
 }
 

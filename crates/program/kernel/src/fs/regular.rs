@@ -39,6 +39,13 @@ impl RegularFile {
     }
 }
 
+/// For a change through an open file. `O_DIRECT` promises less, but is enough on many disks, and programs count on that.
+pub(crate) fn sync_if_asked(cx: &mut Call, file: &OpenFile) {
+    if file.flags.intersects(OpenFlags::DATA_SYNC | OpenFlags::FILE_SYNC | OpenFlags::DIRECT) {
+        cx.host.require_disk();
+    }
+}
+
 /// Moves up to `len` bytes at `start`, a chunk at a time. `copy` returns how much of a chunk it moved.
 fn transfer(
     cx: &mut Call,
@@ -120,9 +127,7 @@ impl FileOps for RegularFile {
             contents::write_at(cx, self.0, offset, &chunk[..count]).map(|()| count)
         })?;
         contents::note_change(cx, self.0);
-        if file.flags.intersects(OpenFlags::DATA_SYNC | OpenFlags::FILE_SYNC) {
-            cx.host.require_disk();
-        }
+        sync_if_asked(cx, file);
         finish_step(cx, file, how, start, moved, buffer, claim)
     }
 

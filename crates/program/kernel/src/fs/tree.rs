@@ -276,6 +276,19 @@ impl Tree {
         up(id, b"shm").and_then(|it| up(it, b"dev")) == Some(InodeId::ROOT)
     }
 
+    /// `/dev/shm`, if it is that or an inode beneath.
+    pub(super) fn shared_memory_above(&self, id: InodeId) -> Option<InodeId> {
+        self.ancestry(id).find(|it| self.is_shared_memory(*it))
+    }
+
+    /// For a file that has no name in the directory which it remembers. Its device is told from its ancestors, and
+    /// that directory may go.
+    pub(super) fn keep_device(&mut self, id: InodeId) {
+        if let Some(top) = self.shared_memory_above(id) {
+            self.inodes[id].parent = top;
+        }
+    }
+
     /// An inode's last known path, as seen from `root`.
     pub(super) fn path(&self, id: InodeId, root: InodeId) -> Vec<u8> {
         let below_root: Vec<_> =

@@ -23,7 +23,7 @@ pub(super) enum Item {
 }
 
 pub(super) const MOUNT_TABLE: &str = "\
-understudy / tmpfs rw,relatime 0 0
+understudy / ext4 rw,relatime 0 0
 proc /proc proc rw,nosuid,nodev,noexec 0 0
 sysfs /sys sysfs ro,nosuid,nodev,noexec 0 0
 shm /dev/shm tmpfs rw,nosuid,nodev 0 0
@@ -37,7 +37,7 @@ pub(super) const ITEMS: &[(&str, Item)] = &[
     ("/proc/mounts", Link(|_| "self/mounts".to_owned())),
     ("/proc/cmdline", Text("\n")),
     ("/proc/cpuinfo", Computed(cpuinfo)),
-    ("/proc/filesystems", Text("nodev\tproc\nnodev\tsysfs\nnodev\ttmpfs\n")),
+    ("/proc/filesystems", Text("nodev\tproc\nnodev\tsysfs\nnodev\ttmpfs\n\text4\n")),
     ("/proc/loadavg", Computed(loadavg)),
     ("/proc/meminfo", Computed(meminfo)),
     ("/proc/stat", Computed(stat)),

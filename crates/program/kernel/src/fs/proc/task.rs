@@ -56,7 +56,7 @@ pub(super) const FILES: &[(&str, u32, Generator)] = &[
 ];
 
 const MOUNT_INFO: &str = "\
-1 1 0:1 / / rw,relatime - tmpfs understudy rw
+1 1 0:1 / / rw,relatime - ext4 understudy rw
 2 1 0:4 / /proc rw,nosuid,nodev,noexec - proc proc rw
 3 1 0:4 / /sys ro,nosuid,nodev,noexec - sysfs sysfs ro
 4 1 0:5 / /dev/shm rw,nosuid,nodev - tmpfs shm rw
