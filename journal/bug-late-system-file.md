@@ -21,10 +21,16 @@
   A fingerprint at the service's start was measured, by a script on a busy machine with 133,000 files and 8 GB. Names, sizes and times took 7 s, and a fiftieth of the contents 1.3 s.
   With one, a service could refuse a machine that differs, or hold at a file that does. But all machines differ, in `/etc/hostname` if nowhere else, so it would refuse every failover.
   And a hold would last for ever once the first machine was dead or upgraded, for a file such as `/etc/hosts`. Neither was built.
-- **Later.** Setting a time on a system file copies it first, which stopped the whole service for 0.5 s at 117 MB. It now waits for the copy as `open` does. That has no test.
+- **Later.** Setting a time on a system file copies it first, which stopped the whole service for 0.5 s at 117 MB. It now waits for the copy as `open` does. Test: `pinning::setting_a_large_files_time_holds_up_nothing_else`, in `sandbox`.
 - **Later.** A time that the first release had let a program set on an unopened file gave way to the machine's when the file was opened. In a service which that release began, a file whose
   attributes were changed now keeps its time, unless its size differs. Record 53 marks all other services. Test: `fs::tree::tests::a_time_that_the_first_release_set_on_an_unopened_file_is_kept`, in `kernel`.
 - **Measured again,** for a check that would fail loudly at the first opening. An index of names, sizes and times takes 0.9 s of processor time at each launch, and 1.8 MB, for 138,000 files.
   But 22,000 of those, mostly `.pyc`, are made at installation, so their times differ between machines with the very same packages. Sizes alone miss the test's own file, and contents are 8 GB to read.
   And any such check fails a sound fleet: after a week's patching no machine has the first one's files, so every older service would lose each changed program and library that it had yet to open.
   Linux gives a running program the new file then, as we do. So the first machine's bytes must be copied beforehand, which is `--copy`, or the two cases can't be told apart.
+- **Tried, and too slow to be the rule.** To have every service take all of its machine's files along, by `--copy`, on four nodes that share four cores and a busy disk. A plain `run` took 1.1 s.
+  With `/usr/include` (8,000 files, 132 MB) it took 27 s, and 34 s for a second service with the same files. With `/usr/share` (60,000 files, 1.1 GB) the service was not yet serving after 150 s, and its primary took 61 MB where it takes 2.
+  All of `/usr` has 133,000 files and 6.6 GB, and each replica that is rebuilt would need them too.
+- **Why nothing less will do.** A client chooses which file the program opens, and the first machine may die at any time after the first answer. So each of its files must be on another machine before that answer, or be known to be the same there,
+  which takes reading both, and keeping it through every patch. A copy in the background leaves the bug as it is until it ends, and to hold at a file that has not come is to hold for ever. A store of each machine's files, shared by its services, would make
+  later starts cheap. It would need a new kind of base, a new transfer and its own collection of garbage, and was not built.

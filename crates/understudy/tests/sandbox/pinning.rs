@@ -17,7 +17,8 @@ pub fn all() -> Vec<Trial> {
     crate::trials![
         a_failing_disk_is_never_shown_to_the_program,
         a_failed_look_up_is_never_shown_to_the_program,
-        executing_a_large_file_holds_up_nothing_else
+        executing_a_large_file_holds_up_nothing_else,
+        setting_a_large_files_time_holds_up_nothing_else
     ]
 }
 
@@ -68,9 +69,17 @@ fn a_failed_look_up_is_never_shown_to_the_program() {
 }
 
 fn executing_a_large_file_holds_up_nothing_else() {
+    assert_waits_alone("/usr/bin/etcdctl version >/dev/null");
+}
+
+/// With `-c`, `touch` opens nothing.
+fn setting_a_large_files_time_holds_up_nothing_else() {
+    assert_waits_alone("touch -c -d @7 /usr/bin/etcdctl");
+}
+
+fn assert_waits_alone(command: &str) {
     let folder = tempfile::tempdir().unwrap();
-    let mut sandbox =
-        start("/usr/bin/etcdctl version >/dev/null & read go; echo alive; wait $!", folder.path());
+    let mut sandbox = start(&format!("{command} & read go; echo alive; wait $!"), folder.path());
     let (wanted, preparing) = mpsc::channel();
     sandbox.prepare_large_files(move |large| drop(wanted.send(large)));
     let mut large = None;

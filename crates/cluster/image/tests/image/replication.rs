@@ -300,3 +300,27 @@ fn a_chain_of_snapshot_files_restores_each_state() {
     std::fs::write(&chain[0], [0; 100]).unwrap();
     assert!(error(&chain).ends_with("it is not a snapshot"));
 }
+
+#[test]
+fn only_a_large_snapshot_is_read_by_a_second_thread() {
+    let read_by_this_thread = || -> u64 {
+        let figures = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        figures.split_whitespace().nth(1).unwrap().parse().unwrap()
+    };
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("snapshot");
+    for (bytes, is_small) in [(1 << 20, true), (20 << 20, false)] {
+        let mut primary = Primary::new(0);
+        primary.fill(bytes);
+        primary.epoch();
+        primary.image.settle(u64::MAX);
+        snapshot::write(&path, primary.image.export(0)).unwrap();
+        let (whole, before) = (std::fs::read(&path).unwrap(), read_by_this_thread());
+        let loaded = snapshot::load(&[&path]).unwrap();
+        assert_eq!(read_by_this_thread() - before >= whole.len() as u64, is_small);
+        primary.model.assert_matches(&loaded);
+
+        std::fs::write(&path, &whole[..whole.len() - 1]).unwrap();
+        assert!(snapshot::load(&[&path]).err().unwrap().to_string().ends_with("it ends too soon"));
+    }
+}
