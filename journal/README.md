@@ -141,7 +141,6 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A system file that is first opened after a move comes from the new machine](bug-late-system-file.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).
 - [One client's fatal input holds the service for all](bug-fatal-input.md).
-- [After a move between Intel and AMD, `cpuid` misplaces the AVX-512 registers of a signal frame](bug-frames-after-a-move.md).
 - [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
 - [A gateway's stolen key could hold any service](bug-false-witness.md).
@@ -285,6 +284,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [Other threads saw a private mapping of a file half made](bug-half-made-mappings.md).
 - [A patched call could bring back old vector registers](bug-stale-vector-registers.md).
 - [On AMD a handler found the AVX-512 registers in the wrong place](bug-signal-frame-layout.md).
+- [After a move between Intel and AMD, `cpuid` misplaces the AVX-512 registers of a signal frame](bug-frames-after-a-move.md).
 - [A program that put its gs base back entered the kernel as another carrier](bug-borrowed-gs-base.md).
 - [A stack could grow over a trampoline](bug-trampoline-in-stack.md).
 - [`rdtsc` could raise `SIGSEGV`](bug-rdtsc-faults.md).
@@ -309,6 +309,9 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A few odd calls fail otherwise than on Linux](bug-odd-errors.md).
 - [`sendfile` to a pipe waits where Linux gives what fits](bug-sendfile-overfills-a-pipe.md).
 - [MariaDB never synced its commits](bug-database-skips-fsync.md).
+- [Four ways in which a program could believe that data was on disk](bug-believed-syncs.md).
+- [Closing an `O_PATH` descriptor ended the process's locks](bug-path-descriptor-ends-locks.md).
+- [A System V message for a sleeping receiver could be lost or stolen](bug-last-message-lost.md).
 
 ### Security
 

@@ -109,6 +109,10 @@ impl CpuFeatures {
         can_trap_cpuid()
     }
 
+    pub fn has_avx512(self) -> bool {
+        self.names().contains(&"avx512f")
+    }
+
     pub fn without(self, other: Self) -> Self {
         Self(std::array::from_fn(|index| self.0[index] & !other.0[index]))
     }

@@ -48,6 +48,13 @@ pub struct FrameLayouts {
     pub adopted: Option<XsaveLayout>,
 }
 
+impl FrameLayouts {
+    /// That of new frames.
+    pub fn current(self) -> XsaveLayout {
+        self.adopted.unwrap_or(self.first)
+    }
+}
+
 /// The registers in this machine's own layout, as `xsave` writes them.
 #[derive(Clone)]
 #[repr(C, align(64))]
@@ -137,7 +144,7 @@ impl Fpu {
 
     /// As Linux shows it to a signal handler, between the two magic numbers that mark an XSAVE area.
     pub fn to_signal_frame(&self, layouts: FrameLayouts) -> Vec<u8> {
-        let layout = layouts.adopted.unwrap_or(layouts.first);
+        let layout = layouts.current();
         let components = COMPONENTS.iter().fold(ALWAYS_IN_USE as u32, |all, (bit, _)| all | 1 << bit);
         let description = [OPENING_MAGIC, Self::SIZE_IN_SIGNAL_FRAME as u32, components, 0, FPU_SIZE as u32];
         let mut frame = [&[0; FPU_SIZE], CLOSING_MAGIC.as_bytes()].concat();

@@ -35,7 +35,8 @@ impl World {
             Mail::Operate(request) => kernel.operate(host, request),
             Mail::ResetConnections => kernel.reset_connections(host.now()),
             Mail::Quarantine(space) => kernel.quarantine(host, space),
-            Mail::Restart(launch) => {
+            Mail::Restart(launch, signal_frames) => {
+                host.signal_frames = signal_frames;
                 let launched = kernel.restart(host, &launch);
                 self.outbox.has_told_exit &= launched.is_err();
                 link::tell(&Message::Launched(launched));

@@ -199,7 +199,7 @@ pub enum Mail<'a> {
     ResetConnections,
     Quarantine(SpaceId),
     /// Answered with [`Message::Launched`].
-    Restart(Launch),
+    Restart(Launch, FrameLayouts),
     Limits(Machine),
     /// The space has taken the service past its memory limit.
     OutOfMemory(SpaceId),

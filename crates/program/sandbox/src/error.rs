@@ -12,6 +12,11 @@ pub enum Error {
     Launch(#[from] kernel::LaunchError),
     #[error("this machine's processor lacks {0}, which the program may be using")]
     MissingFeatures(String),
+    #[error(
+        "the program is used to another maker's layout of the AVX-512 registers: bring back a machine of that \
+         maker, or restart the program"
+    )]
+    OtherLayout,
     #[error("can't read the base file {0}: {1}")]
     Blob(ContentHash, io::Error),
     #[error("can't read or keep a copy of the system file {0}")]

@@ -29,7 +29,9 @@ pub use abi::Signal;
 use image::Image;
 pub use kernel::fs::DiskUse;
 pub use kernel::{ExitStatus, LaunchError, SpaceId, Stream};
-pub use platform::{CpuFeatures, FaultLog, host_wall_clock, release_free_memory, run_in_real_time};
+pub use platform::{
+    CpuFeatures, FaultLog, XsaveLayout, host_wall_clock, release_free_memory, run_in_real_time,
+};
 use platform::{Platform, Tracking};
 use runtime::protocol::{Boot, Mail};
 use state::Format;
@@ -41,7 +43,7 @@ use crate::clock::Clock;
 pub use crate::clock::wall_clock;
 pub use crate::cut::Cut;
 pub use crate::error::{Error, NotStarted};
-pub use crate::life::{Setup, environment};
+pub use crate::life::{Purpose, Setup, environment};
 use crate::mailbox::Mailbox;
 use crate::memory::Memory;
 pub use crate::output::Output;

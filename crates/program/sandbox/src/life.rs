@@ -37,6 +37,16 @@ pub struct Setup {
     pub known_time: Option<(Instant, Duration)>,
 }
 
+/// What an image is restored for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    GoOn,
+    /// The program has ended, or its operator has told it to. Any maker's processor will do for that.
+    End,
+    /// Its operator accepts a loss, so that it goes on at all. It adopts this processor's layout.
+    Recover,
+}
+
 /// What a program starts with, each as `KEY=VALUE`.
 pub fn environment(program: &ProgramSpec) -> impl Iterator<Item = &str> {
     let default_path = (!program.env.iter().any(|pair| pair.starts_with("PATH="))).then_some(DEFAULT_PATH);
@@ -101,7 +111,11 @@ impl Sandbox {
     /// Goes on from the image's last epoch, and sends again whatever peers may have missed.
     /// The kernel loads its records by itself, so if they are damaged, it is `run` that fails.
     pub fn restore(setup: Setup, image: Image) -> Result<Self, NotStarted> {
-        Self::restore_on(None, setup, image)
+        Self::restore_for(Purpose::GoOn, setup, image)
+    }
+
+    pub fn restore_for(purpose: Purpose, setup: Setup, image: Image) -> Result<Self, NotStarted> {
+        Self::restore_on(None, purpose, setup, image)
     }
 
     /// Destroys the program's processes and kernel, and restores the image that `exchange` gives for
@@ -113,7 +127,8 @@ impl Sandbox {
     ) -> Result<Self, Error> {
         let has_returned = self.memory.platform.status().from_kernel.has_stepped_at_return.load(SeqCst) != 0;
         let (platform, live, image) = self.memory.clear()?;
-        let mut sandbox = Self::restore_on(Some((platform, live)), self.setup, exchange(image)?)?;
+        let mut sandbox =
+            Self::restore_on(Some((platform, live)), Purpose::GoOn, self.setup, exchange(image)?)?;
         sandbox.follows_return = has_returned;
         sandbox.await_launch()?;
         Ok(sandbox)
@@ -141,7 +156,8 @@ impl Sandbox {
         // The word that the first launch or the restore has ended comes first.
         self.wait_until(|sandbox| sandbox.launched.is_some())?;
         self.launched = None;
-        self.post(&Mail::Restart(self.setup.launch()));
+        self.records.take_machines_layout();
+        self.post(&Mail::Restart(self.setup.launch(), self.records.signal_frames()));
         self.await_launch()
     }
 
@@ -155,13 +171,14 @@ impl Sandbox {
 
     fn restore_on(
         kept: Option<(Platform, LivePages)>,
+        purpose: Purpose,
         setup: Setup,
         image: Image,
     ) -> Result<Self, NotStarted> {
         let load = || -> Result<_, Error> {
             let format = Format::of(&image)?;
             let (records, unsent) =
-                format.read(&image, |saved| (Records::for_restore(saved), runs_of(saved)));
+                format.read(&image, |saved| (Records::for_restore(saved, purpose), runs_of(saved)));
             if let Some(blob) = image.blobs().find(|&blob| !setup.blobs.contains(blob)) {
                 return Err(Error::Blob(blob, io::ErrorKind::NotFound.into()));
             }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use state::{ContentHash, RecordSource, Saved, Single, Table};
 
 use crate::clock::{Clock, Reading};
-use crate::{Error, Setup};
+use crate::{Error, Purpose, Setup};
 
 /// How many of a program's threads run at once, unless its spec says, or the machine has fewer cores.
 const USUAL_CPUS: usize = 4;
@@ -22,7 +22,7 @@ state::saved! {
     pub(crate) struct Records {
         pub processor: Single<Processor, 128>,
         pub clock: Single<Reading, 129>,
-        /// Row 0 is from the launch. An image that had none has adopted row 1.
+        /// Row 0 is from the program's start. An image that had none has adopted row 1.
         signal_frames: Table<u8, XsaveLayout, 130>,
         /// Each of these has at most one row, since an image may lack it.
         highest_disk_limit: Table<u8, u64, 131>,
@@ -49,11 +49,17 @@ impl Records {
             processor: Single::new(Processor { cpus, features: features.as_seen_here() }),
             clock: Single::new(Clock::start(setup.time_of_day()).reading()),
         };
-        records.signal_frames.insert(0, XsaveLayout::of_machine().for_signal_frames());
+        records.take_machines_layout();
         records
     }
 
-    pub fn for_restore(saved: &dyn RecordSource) -> Result<Self, Error> {
+    /// For a program that is about to start, and so has learned nothing yet.
+    pub fn take_machines_layout(&mut self) {
+        self.signal_frames.insert(0, XsaveLayout::of_machine().for_signal_frames());
+        self.signal_frames.remove(&1);
+    }
+
+    pub fn for_restore(saved: &dyn RecordSource, purpose: Purpose) -> Result<Self, Error> {
         let mut records = Self::load(saved)?;
         let promised = records.processor.features;
         let missing = promised.without(CpuFeatures::of_machine()).names();
@@ -63,13 +69,23 @@ impl Records {
         if promised != promised.as_seen_here() {
             records.processor.features = promised.as_seen_here();
         }
-        if records.signal_frames.is_empty() {
-            records.signal_frames.insert(1, XsaveLayout::of_machine().for_signal_frames());
+        let own = XsaveLayout::of_machine().for_signal_frames();
+        let gains_avx512 = !promised.has_avx512() && records.processor.features.has_avx512();
+        let differs = records.signal_frames().current().place_of_zmm16() != own.place_of_zmm16();
+        let is_foreign = differs && promised.has_avx512();
+        if records.signal_frames.is_empty()
+            || differs && gains_avx512
+            || is_foreign && purpose == Purpose::Recover
+        {
+            records.signal_frames.insert(1, own);
+        } else if is_foreign && purpose == Purpose::GoOn {
+            // What the program has learned from `cpuid` is in its own memory, and would be wrong here.
+            return Err(Error::OtherLayout);
         }
         Ok(records)
     }
 
-    /// They are the same for life, since a frame may be on a stack when the program moves.
+    /// They are the same for a program's life, since a frame may be on a stack when the program moves.
     pub fn signal_frames(&self) -> FrameLayouts {
         let [first, adopted] =
             [0, 1].map(|row| self.signal_frames.get(&row).map(|it| it.for_signal_frames()));

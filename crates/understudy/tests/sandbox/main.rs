@@ -7,7 +7,7 @@ mod embedded;
 mod epoch_size;
 mod files;
 mod increments;
-mod open_bugs;
+mod makers;
 mod patches;
 mod pinning;
 mod programs;
@@ -45,7 +45,7 @@ fn main() {
         epoch_size::all(),
         files::all(),
         increments::all(),
-        open_bugs::all(),
+        makers::all(),
         patches::all(),
         pinning::all(),
         racing::all(),

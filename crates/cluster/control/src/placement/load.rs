@@ -122,6 +122,11 @@ impl<'a> Load<'a> {
         self.obstacle(Need { demand, ..need }).is_none()
     }
 
+    /// Whether it saves the AVX-512 registers in this layout, if one is needed.
+    pub fn has(&self, layout: Option<&str>) -> bool {
+        layout.is_none_or(|it| self.node.has(it))
+    }
+
     pub fn obstacle(&self, need: Need) -> Option<Obstacle> {
         if need.beside.contains(&self.id) || need.instead_of == Some(self.id) {
             Some(Obstacle::Member)
@@ -135,7 +140,7 @@ impl<'a> Load<'a> {
             Some(Obstacle::Memory)
         } else if self.node.disk.is_some_and(|room| self.disk.saturating_add(need.demand.disk) > room) {
             Some(Obstacle::Disk)
-        } else if !self.node.has_all(need.cpu) || need.zmm_layout.is_some_and(|it| !self.node.has(it)) {
+        } else if !self.node.has_all(need.cpu) || !self.has(need.zmm_layout) {
             Some(Obstacle::LesserCpu)
         } else if !self.node.can_show(need.cpu) {
             Some(Obstacle::RicherCpu)

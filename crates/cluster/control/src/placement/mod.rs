@@ -3,6 +3,7 @@
 //! [`Planner`] places new services and vets drains; [`reconcile()`] decides what should move.
 
 mod headroom;
+mod layout;
 mod load;
 mod reconcile;
 mod room;
@@ -239,14 +240,12 @@ impl<'a> Planner<'a> {
     where
         'a: 'n,
     {
-        // A service of the first release has no layout among its features, and keeps to that of its nodes.
-        let layout_of = |node: &NodeId| self.fleet.nodes.get(node)?.zmm_layout.as_deref();
-        let shared = beside.iter().map(layout_of).reduce(|one, other| one.filter(|_| one == other));
+        let health = self.fleet.health(service);
         Need {
             service: service.id,
-            demand: Demand::of(service, &self.fleet.health(service)),
+            demand: Demand::of(service, &health),
             cpu: &service.cpu,
-            zmm_layout: shared.flatten().filter(|_| service.cpu.lacks_layout()),
+            zmm_layout: self.layout_for_newcomer(service, &health, beside, instead_of),
             state_version: service.placement.state_version,
             beside,
             instead_of: Some(instead_of),
@@ -276,6 +275,7 @@ impl<'a> Planner<'a> {
     fn replace(&mut self, service: &mut Service, old: NodeId, new: NodeId) {
         let health = self.fleet.health(service);
         let demand = Demand::of(service, &health);
+        let layout = self.layout_in_use(service, &health);
         let placement = &mut service.placement;
         let mut primary = placement.hand_to.or(health.primary());
         self.count(placement, primary, demand, -1);
@@ -283,8 +283,9 @@ impl<'a> Planner<'a> {
         placement.leaving.remove(&new);
         placement.leaving.insert(old);
         if primary == Some(old) {
-            primary = (self.least_busy(&placement.members, |load| load.stays_cool(health.millicores())))
-                .or_else(|| self.least_busy(&placement.members, |_| true));
+            let is_cool = |load: &Load| load.stays_cool(health.millicores());
+            primary = (self.least_busy(&placement.members, |load| load.has(layout) && is_cool(load)))
+                .or_else(|| self.least_busy(&placement.members, |load| load.has(layout)));
             placement.hand_to = primary;
         }
         self.count(placement, primary, demand, 1);

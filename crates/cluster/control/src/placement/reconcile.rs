@@ -138,8 +138,11 @@ impl Pass<'_> {
             |primary| self.timers.is_lost(service.id, primary) || health.revision() < service.intent.revision;
         let is_silent = |primary| !self.planner.fleet.is_alive(primary) && is_due(primary);
         let followers = health.followers().filter(|(_, primary)| is_silent(*primary));
-        let heirs: Vec<_> =
-            followers.map(|(backup, _)| backup).filter(|it| service.placement.members.contains(it)).collect();
+        let heirs: Vec<_> = followers
+            .filter(|(backup, primary)| self.planner.can_follow(service, *backup, *primary))
+            .map(|(backup, _)| backup)
+            .filter(|it| service.placement.members.contains(it))
+            .collect();
         if !heirs.is_empty() && service.placement.hand_to.is_none_or(|heir| !heirs.contains(&heir)) {
             service.placement.hand_to = Some(heirs[0]);
         }
@@ -163,7 +166,7 @@ impl Pass<'_> {
     }
 
     /// A member that is lost; or else, unless a move is already under way, one that is being drained, or
-    /// whose release could not take over.
+    /// whose release or processor could not take over.
     fn member_to_replace(&self, service: &Service, health: &Health) -> Option<NodeId> {
         let members = service.placement.members;
         // A node that has lost only etcd is still a good backup, and its primary knows it.
@@ -173,8 +176,11 @@ impl Pass<'_> {
             fleet.nodes.get(node).is_some_and(|it| !it.versions.reads(service.placement.state_version))
         };
         let is_unwanted = |node: &NodeId| fleet.draining.contains(node) || is_outdated(node);
+        let layout = self.planner.layout_to_gather_on(service, health, &members);
+        let is_foreign = |node: &NodeId| self.planner.loads.get(node).is_some_and(|load| !load.has(layout));
         let may_leave = |node: &NodeId| service.placement.leaving.is_empty() || !health.is_vouched_for(*node);
-        members.into_iter().find(is_lost).or(members.into_iter().filter(is_unwanted).find(may_leave))
+        let leavers = members.into_iter().filter(is_unwanted).chain(members.into_iter().filter(is_foreign));
+        members.into_iter().find(is_lost).or(leavers.into_iter().find(may_leave))
     }
 
     /// The most replicas that a node may have without giving any to another. `None` if no node could take one.
@@ -204,7 +210,9 @@ impl Pass<'_> {
         }
         let Some(primary) = health.primary() else { return };
         let millicores = health.millicores();
-        let is_fit = |load: &Load| timers.may_lead(load.id) && load.stays_cool(millicores);
+        let layout = self.planner.layout_in_use(service, health);
+        let is_fit =
+            |load: &Load| timers.may_lead(load.id) && load.stays_cool(millicores) && load.has(layout);
         let heir = self.planner.least_busy(&members, is_fit).filter(|heir| *heir != primary);
         let loads = &mut self.planner.loads;
         let Some(source) = loads.get(&primary) else { return };

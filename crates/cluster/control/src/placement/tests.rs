@@ -495,6 +495,59 @@ fn a_service_of_the_first_release_keeps_to_the_layout_of_its_nodes() {
     assert!(Planner::new(&world.fleet).check_drain(&members[..1]).is_ok());
 }
 
+/// Services of the first release, placed when no node told its layout. The first `intels` nodes have one, and the rest another.
+fn spread_over_two_makers(nodes: usize, intels: usize, services: usize) -> World {
+    let mut world = World::new(nodes, 3);
+    world.cpu = ["avx512f", "sse2"].into_iter().collect();
+    world.fleet.nodes.values_mut().for_each(|record| record.cpu = world.cpu.clone());
+    world.run(services, GIB).unwrap();
+    for (id, record) in &mut world.fleet.nodes {
+        record.zmm_layout = Some(if *id <= node(intels) { "zmm16_at_1664" } else { "zmm16_at_1408" }.into());
+    }
+    world
+}
+
+/// Checks at each step that no program has changed maker. Gives the fewest members that any could go on at.
+fn fewest_heirs_after(world: &mut World, seconds: u64) -> usize {
+    let layout_on = |fleet: &Fleet, node| fleet.nodes[&node].zmm_layout.clone();
+    let in_use = |fleet: &Fleet| {
+        Vec::from_iter(
+            fleet.services.values().map(|it| layout_on(fleet, fleet.health(it).primary().unwrap())),
+        )
+    };
+    let before = in_use(&world.fleet);
+    for _ in 0..seconds {
+        world.pass(1);
+        assert_eq!(in_use(&world.fleet), before);
+    }
+    let heirs = |(service, layout): (&Service, _)| {
+        service.placement.members.iter().filter(|it| layout_on(&world.fleet, **it) == layout).count()
+    };
+    world.fleet.services.values().zip(before).map(heirs).min().unwrap()
+}
+
+#[test]
+fn services_of_the_first_release_gather_on_the_maker_of_their_primary() {
+    for (nodes, intels, heirs) in [(12, 6, 3), (12, 3, 3), (9, 4, 3), (6, 2, 2), (4, 1, 1)] {
+        let mut world = spread_over_two_makers(nodes, intels, 24);
+        assert_eq!(fewest_heirs_after(&mut world, 600), heirs, "{intels} of {nodes}");
+        let copies_made = world.copies_made;
+        fewest_heirs_after(&mut world, 100);
+        assert_eq!(world.copies_made, copies_made, "{intels} of {nodes} never came to rest");
+        let is_settled = |it: &Service| it.no_room.is_none() && it.placement.leaving.is_empty();
+        assert!(world.fleet.services.values().all(is_settled));
+    }
+}
+
+#[test]
+fn a_drain_hands_no_program_to_the_other_maker() {
+    let mut world = spread_over_two_makers(8, 4, 24);
+    world.fleet.draining.insert(node(1));
+    assert_eq!(fewest_heirs_after(&mut world, 600), 3);
+    assert_eq!(world.fleet.replicas_on(node(1)), 0);
+    assert!(Planner::new(&spread_over_two_makers(5, 1, 5).fleet).check_drain(&[node(1)]).is_err());
+}
+
 #[test]
 fn a_service_from_before_nodes_told_their_layout_stays_on_one_that_cannot_hide_features() {
     let mut record = World::new(1, 1).fleet.nodes.into_values().next().unwrap();

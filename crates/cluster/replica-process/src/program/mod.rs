@@ -16,7 +16,7 @@ use budget::{Budget, Group, Open, Plan, Standing};
 use image::{Encoding, Image};
 use model::{Counters, Exit, ProgramState};
 use replica::{Epoch, Start};
-use sandbox::{Attention, DiskUse, ExitStatus, NotStarted, Sandbox, Setup};
+use sandbox::{Attention, DiskUse, ExitStatus, NotStarted, Purpose, Sandbox, Setup};
 use state::StateVersion;
 use wire::packet::Headers;
 use wire::{RestartPolicy, ServiceSpec};
@@ -123,7 +123,12 @@ impl Program {
             restart_delay: FIRST_RESTART_DELAY,
         };
         let run = if Sandbox::can_restore(&image) {
-            let mut sandbox = Sandbox::restore(setup, image)?;
+            let purpose = match start {
+                _ if ledger.is_to_end(assignment) => Purpose::End,
+                Start::Recovered => Purpose::Recover,
+                _ => Purpose::GoOn,
+            };
+            let mut sandbox = Sandbox::restore_for(purpose, setup, image)?;
             if ledger.record.is_of_another(assignment.service) {
                 ledger.remark(sandbox.image_mut(), &format!("imported as {}", assignment.name));
             } else if start == Start::Recovered {
@@ -509,6 +514,23 @@ mod tests {
         let assignment = model::Assignment { service, name, address, spec, placement, intent };
         Program::promote(Instant::now(), setup, &assignment, Image::new()?, Start::Fresh)
             .map_err(|failed| failed.error.into())
+    }
+
+    #[test]
+    fn a_program_is_to_end_only_if_it_has_or_a_new_revision_asks_for_that() {
+        let mut ledger = launch_command("/no/such/program").unwrap().ledger;
+        (ledger.record.service, ledger.record.revision, ledger.record.run) = (Some(Default::default()), 4, 2);
+        let is_to_end = |ledger: &Ledger, revision, run, stopped| {
+            let (service, spec, placement) = Default::default();
+            let (name, address) = ("test".parse().unwrap(), Ipv4Addr::UNSPECIFIED);
+            let intent = model::Intent { revision, run, stopped, ..Default::default() };
+            ledger.is_to_end(&model::Assignment { service, name, address, spec, placement, intent })
+        };
+        assert!(is_to_end(&ledger, 4, 2, false));
+        ledger.state = ProgramState::Running { restarts: 0 };
+        assert!(is_to_end(&ledger, 5, 3, false) && is_to_end(&ledger, 5, 2, true));
+        assert!(!is_to_end(&ledger, 4, 2, false) && !is_to_end(&ledger, 5, 2, false));
+        assert!(!is_to_end(&ledger, 3, 1, true), "this node has not heard that it was started again");
     }
 
     #[test]

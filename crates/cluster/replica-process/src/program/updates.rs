@@ -236,6 +236,13 @@ impl Program {
 }
 
 impl Ledger {
+    /// Whether the program that the image has is over, or an operator wants it to be.
+    pub(super) fn is_to_end(&self, Assignment { service, intent, .. }: &Assignment) -> bool {
+        let run = if self.record.is_of_another(*service) { 0 } else { self.record.run };
+        let is_news = intent.revision > self.record.revision_for(*service);
+        matches!(self.state, ProgramState::Exited(_)) || is_news && (intent.stopped || intent.run > run)
+    }
+
     pub(super) fn set_spec(&mut self, spec: ServiceSpec) {
         (self.spec, self.spec_changed, self.changed) = (spec, true, true);
     }

@@ -44,7 +44,7 @@ pub(crate) struct Host {
 
     pub floats: Floats,
     xsave: XsaveLayout,
-    signal_frames: FrameLayouts,
+    pub signal_frames: FrameLayouts,
     /// The vector registers of the threads that have run, and which of those are newer than `floats`.
     areas: FxHashMap<Tid, Box<XsaveArea>>,
     newer_areas: FxHashSet<Tid>,
