@@ -2,10 +2,12 @@
 
 - **Showed.** A program changes one byte of a pipe's buffer in the kernel's heap. The next epoch has it, and after a failover the pipe gives the wrong byte.
 - **Cause.** The kernel [lives in the program's address space](kernel-in-place.md), and its heap is writable while the program runs.
-- **Open.** What guards it is distance: a few megabytes in use, at a random place in 128 TB, to which the program has no pointer. The test's program has to work the address out.
+- **Fix.** For the bytes that clients would see, which are most of a busy heap. Each 2 KB of a pipe's, socket's or terminal's queue has a sum, checked before they are read, sent or saved (`state/src/queues.rs`).
+  A difference ends the sandbox, which goes on from its last commit. Each page in the cache of files has one too, and is fetched again if it differs.
+- **Open.** All other records, such as names and sequence numbers, and bytes that another thread hits in the instant between a check and a copy. What guards them is distance: a few megabytes in use, at a random place in 128 TB, to which the program has no pointer. The test's program has to work the address out.
   A write that makes the kernel fail is never committed, and the scrub reports one to a record that the kernel has not changed since.
-- **Test.** `open_bugs::a_stray_write_to_the_kernel_is_not_committed`.
-- **Cost.** None.
+- **Test.** `open_bugs::a_stray_write_to_the_kernel_is_not_committed`, which hits the target of a symbolic link. For what is mended, `strays::*`, in `sandbox`.
+- **Cost.** On a noisy machine, about 0.2 µs for a small read or write, and 1 to 2 µs for 32 KB through a pipe or socket. A program that makes the same stray write at each try now [holds its service](bug-fatal-input.md).
 - **Tried in vain.** To the host, the program's store and the kernel's are the same thread's store to the same page. So the two can be told apart only at each entry and exit, where a call now takes 0.33 µs.
   The figures are processor time on a busy machine, for a heap of 1 and of 4 MB.
 

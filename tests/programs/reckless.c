@@ -1,5 +1,6 @@
 /* Damages its own sandbox on request. It answers each letter on its input with one letter. */
 #define _GNU_SOURCE
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <string.h>
@@ -30,6 +31,23 @@ static void stray_onto(const char *text) {
     while ((at = memmem(at, end - at, text, strlen(text)))) *at = '?';
 }
 
+/* Has the kernel keep a text in a pipe, a TCP socket or its cache of files. Gives what to read it from. */
+static int entrust(char place, const char *text) {
+    struct sockaddr_in address = {AF_INET, htons(7001), {htonl(INADDR_LOOPBACK)}};
+    int ends[2];
+    if (place == 'p' && pipe(ends)) _exit(1);
+    if (place == 'c') ends[1] = creat("/kept", 0600), ends[0] = open("/kept", O_RDONLY);
+    if (place == 't') {
+        int listener = socket(AF_INET, SOCK_STREAM, 0);
+        if (bind(listener, (struct sockaddr *)&address, sizeof address) || listen(listener, 1)) _exit(1);
+        if (connect(ends[1] = socket(AF_INET, SOCK_STREAM, 0), (struct sockaddr *)&address, sizeof address)) _exit(1);
+        ends[0] = accept(listener, NULL, NULL);
+    }
+    if (write(ends[1], text, strlen(text)) < 0 || poll(&(struct pollfd){ends[0], POLLIN}, 1, -1) != 1) _exit(1);
+    if (place == 'c' && pread(ends[0], &place, 1, 0) != 1) _exit(1);
+    return ends[0];
+}
+
 /* Serves two clients of port 7000 in one process. A worker's parent keeps the listener, and does nothing with it. */
 static int serve_alone(int is_worker, void (*end_the_host_process)(void)) {
     struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(7000)};
@@ -48,14 +66,15 @@ static int serve_alone(int is_worker, void (*end_the_host_process)(void)) {
 }
 
 int main(int count, char **arguments) {
-    static const char kept[] = "kept in a pipe, by the kernel";
+    static const char kept[] = "kept for the program, by the kernel";
     void (*end_the_host_process)(void) = way_out();
     if (count > 1) return serve_alone(!strcmp(arguments[1], "worker"), end_the_host_process);
-    int ends[2];
-    if (pipe(ends)) return 1;
+    int source = -1;
     for (char letter; read(0, &letter, 1) == 1; write(1, &letter, 1)) {
         if (letter == 'f') end_the_host_process();
-        if (letter == 's' && write(ends[1], kept, sizeof kept) > 0) stray_onto(kept);
-        if (letter == 'r') read(ends[0], &letter, 1);
+        if (letter == 'p' || letter == 't' || letter == 'c') source = entrust(letter, kept), stray_onto(kept);
+        /* A record is saved whole at its next change. */
+        if (letter == 's' && symlink(kept, "/link") == 0) stray_onto(kept), lchown("/link", 0, 0);
+        if (letter == 'r' && (source < 0 ? readlink("/link", &letter, 1) : read(source, &letter, 1)) != 1) return 1;
     }
 }

@@ -13,6 +13,7 @@ mod queues;
 mod record;
 mod rows;
 mod sample;
+mod sum;
 mod table;
 mod time;
 mod weighed;
@@ -29,6 +30,7 @@ pub use record::{
     is_deferred,
 };
 pub use sample::{Sample, Sampler};
+pub use sum::sum_at;
 pub use table::{Map, Single, Table};
 pub use time::Moment;
 pub use weighed::{Weighed, WeighedMap, Weight};

@@ -2,15 +2,18 @@
 //!
 //! A queue's bytes are numbered from its creation, and saved in records that each cover one aligned
 //! chunk of those numbers. A record starts with the position of its first byte within the chunk.
+//!
+//! The program can write over these bytes, so each chunk has a sum, which is checked before any of it is read or saved.
 
 use std::collections::VecDeque;
+use std::num::Wrapping;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-use crate::Sampler;
 use crate::record::{Key, Kind, LoadError, RecordKey, RecordSink, RecordSource, Saved};
 use crate::table::Changed;
+use crate::{Sampler, sum_at};
 
 const CHUNK: u64 = 2048;
 
@@ -21,11 +24,17 @@ pub struct ByteQueue {
     head: u64,
     /// The numbers of the bytes that records hold.
     saved: Range<u64>,
+    /// Of the bytes that are held, by chunk.
+    sums: VecDeque<Wrapping<u64>>,
 }
 
-static EMPTY: ByteQueue = ByteQueue { bytes: VecDeque::new(), head: 0, saved: 0..0 };
+static EMPTY: ByteQueue = ByteQueue::starting_at(0);
 
 impl ByteQueue {
+    const fn starting_at(head: u64) -> Self {
+        Self { bytes: VecDeque::new(), head, saved: head..head, sums: VecDeque::new() }
+    }
+
     pub fn len(&self) -> usize {
         self.bytes.len()
     }
@@ -35,18 +44,52 @@ impl ByteQueue {
     }
 
     pub fn push(&mut self, bytes: &[u8]) {
+        let start = self.held().end;
         self.bytes.extend(bytes);
+        self.sums.resize(chunks(&self.held()).count(), Wrapping(0));
+        // The copy is summed, since the original may be the program's, and change.
+        let added = start..self.held().end;
+        for chunk in chunks(&added) {
+            let sum = self.sum_within(chunk, &added);
+            self.sums[(chunk - self.head / CHUNK) as usize] += sum;
+        }
     }
 
     /// Drops up to `count` bytes from the front.
     pub fn consume(&mut self, count: usize) {
         let count = count.min(self.len());
+        let dropped = self.head..self.head + count as u64;
+        let left = chunks(&(dropped.end..self.held().end));
+        self.sums.drain(..self.sums.len() - left.clone().count());
+        if !left.is_empty() {
+            let sum = self.sum_within(left.start, &dropped);
+            self.sums[0] -= sum;
+        }
         self.bytes.drain(..count);
-        self.head += count as u64;
+        self.head = dropped.end;
     }
 
     /// Up to `count` bytes from `offset` on, in two pieces.
     pub fn slices(&self, offset: usize, count: usize) -> [&[u8]; 2] {
+        let held = self.held();
+        let [start, end] =
+            [offset, offset.saturating_add(count)].map(|at| self.head + at.min(self.len()) as u64);
+        for chunk in chunks(&(start..end)) {
+            let is_intact = self.sum_within(chunk, &held) == self.sums[(chunk - self.head / CHUNK) as usize];
+            assert!(is_intact, "the bytes of a pipe or socket have been written over");
+        }
+        self.unchecked_slices(offset, count)
+    }
+
+    /// Of those of the `bytes`, which must be held, that are in `chunk`.
+    fn sum_within(&self, chunk: u64, bytes: &Range<u64>) -> Wrapping<u64> {
+        let (start, end) = (bytes.start.max(chunk * CHUNK), bytes.end.min((chunk + 1) * CHUNK));
+        let [front, back] =
+            self.unchecked_slices((start - self.head) as usize, end.saturating_sub(start) as usize);
+        sum_at(start, front) + sum_at(start + front.len() as u64, back)
+    }
+
+    fn unchecked_slices(&self, offset: usize, count: usize) -> [&[u8]; 2] {
         let (front, back) = self.bytes.as_slices();
         let (start, end) = (offset.min(self.len()), offset.saturating_add(count).min(self.len()));
         let split = front.len();
@@ -77,6 +120,7 @@ impl ByteQueue {
         // Or a reader that leaves one byte would make the queue keep the most that it ever held.
         if self.bytes.capacity() > 8 * self.len().max(CHUNK as usize) && !self.is_empty() {
             self.bytes.shrink_to(2 * self.len());
+            self.sums.shrink_to(2 * self.sums.len());
         }
     }
 
@@ -182,7 +226,7 @@ impl<K: Key, const KIND: u8> Saved for Queues<K, KIND> {
                 return Err(damaged());
             }
             let start = key.part * CHUNK + position;
-            let first = || ByteQueue { bytes: VecDeque::new(), head: start, saved: start..start };
+            let first = || ByteQueue::starting_at(start);
             let queue = loaded.queues.entry(K::unpack(key.id, 0)).or_insert_with(first);
             if queue.saved.end != start {
                 return Err(damaged());
@@ -197,5 +241,28 @@ impl<K: Key, const KIND: u8> Saved for Queues<K, KIND> {
     /// The bytes are in a queue and in its records.
     fn footprint(&self) -> u64 {
         2 * self.total() as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::catch_unwind;
+
+    use super::*;
+
+    #[test]
+    fn only_a_chunk_that_has_been_written_over_is_refused() {
+        let (mut queue, sizes) = (ByteQueue::default(), [0, 1, 7, 2040, 2048, 2049, 5000]);
+        for (pushed, consumed) in sizes.iter().flat_map(|&one| sizes.map(|other| (one, other))) {
+            queue.push(&Vec::from_iter((0..pushed).map(|at| (at % 251) as u8)));
+            queue.consume(consumed);
+            queue.slices(0, usize::MAX);
+        }
+        queue.push(&[1; 3 * CHUNK as usize]);
+        let last = queue.len() - 1;
+        queue.bytes[last] = 2;
+        queue.consume(5);
+        queue.slices(0, CHUNK as usize);
+        assert!(catch_unwind(|| queue.slices(last - 5, 1)).is_err());
     }
 }

@@ -29,7 +29,7 @@ impl Stack {
         (socket.owner, socket.read_shut, socket.write_shut) = (Owner::Nobody, true, true);
         self.orphans += 1;
         // RFC 2525, 2.17: the peer must learn that its data was never read.
-        let unread = self.saved.buffers.readable(id, &socket.options).iter().any(|piece| !piece.is_empty());
+        let unread = self.saved.buffers.readable(id, &socket.options) > 0;
         let abrupt = unread || socket.options.linger == Some(Duration::ZERO) || self.orphans > MAX_ORPHANS;
         let connected = self.drive(id, now, |stream, _| {
             if abrupt || stream.connection.state.is_opening() {
@@ -132,13 +132,14 @@ impl Stack {
         Ok(received)
     }
 
-    /// What a TCP socket has to read, in place. If there is nothing, `peek` tells why.
-    pub fn unread(&self, id: SocketId) -> [&[u8]; 2] {
-        self.saved.buffers.readable(id, self.options(id))
+    /// Up to `most` of what a TCP socket has to read, in place. If there is nothing, `peek` tells why.
+    pub fn unread(&self, id: SocketId, most: usize) -> [&[u8]; 2] {
+        let buffers = &self.saved.buffers;
+        buffers.incoming(id).slices(buffers.passed_over(id, self.options(id)), self.unread_len(id).min(most))
     }
 
     fn unread_len(&self, id: SocketId) -> usize {
-        self.unread(id).iter().map(|piece| piece.len()).sum()
+        self.saved.buffers.readable(id, self.options(id))
     }
 
     /// `recv` with `MSG_OOB`, which never waits.

@@ -272,7 +272,7 @@ fn a_stray_write_to_the_kernel_is_not_committed() {
     kill_the_primary(&cluster, "reckless");
     let verdict = match char::from(exchange(&mut client, b'r').unwrap()) {
         'k' => Ok(()),
-        '?' => Err("a pipe gave '?' for 'k'".into()),
+        '?' => Err("a link gave '?' for 'k'".into()),
         other => panic!("nobody wrote {other:?}"),
     };
     known_bug::may_show("stray-write", verdict);

@@ -14,6 +14,7 @@ mod programs;
 mod racing;
 mod restoring;
 mod servers;
+mod strays;
 mod syncing;
 mod syscalls;
 mod turns;
@@ -51,6 +52,7 @@ fn main() {
         racing::all(),
         restoring::all(),
         servers::all(),
+        strays::all(),
         syncing::all(),
         syscalls::all(),
         turns::all(),

@@ -83,7 +83,7 @@ impl Inet {
 
     fn receive_stream(&self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received> {
         cx.kernel.net.held_closes.note_use(self.id);
-        let unread = cx.kernel.net.stack.unread(self.id);
+        let unread = cx.kernel.net.stack.unread(self.id, buffer.remaining().max(1));
         let available = unread[0].len() + unread[1].len();
         if available == 0 {
             let end = cx.kernel.net.stack.peek(self.id, &mut []);

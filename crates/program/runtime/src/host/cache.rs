@@ -1,10 +1,13 @@
-//! Pages of files that have been read lately. The supervisor has all that they hold, so any can be dropped.
+//! Pages of files that have been read lately. The supervisor has all that they hold, so any can be dropped, as one is
+//! that the program has written over.
 
 use std::collections::BTreeMap;
+use std::num::Wrapping;
 use std::ops::Range;
 
 use abi::PAGE_SIZE;
 use kernel::Backing;
+use state::sum_at;
 
 use crate::link;
 use crate::protocol::{MAX_TRANSFER, Message};
@@ -14,10 +17,15 @@ const MAX_PAGES: usize = (32 << 20) / PAGE;
 /// How many pages a miss fetches at least, if the page before it is here.
 const READ_AHEAD: u64 = 16;
 
+struct Page {
+    /// Without the zeros at its end.
+    bytes: Vec<u8>,
+    sum: Wrapping<u64>,
+}
+
 #[derive(Default)]
 pub(super) struct Cache {
-    /// Each without the zeros at its end.
-    pages: BTreeMap<(Backing, u64), Vec<u8>>,
+    pages: BTreeMap<(Backing, u64), Page>,
     /// Pages are dropped in turn, from here.
     next_to_go: Option<(Backing, u64)>,
 }
@@ -51,8 +59,8 @@ impl Cache {
         let end = (offset + into.len() as u64).div_ceil(PAGE_SIZE);
         for (page, within, part) in pieces(offset, into.len()) {
             let bytes = match self.pages.get(&(from, page)) {
-                Some(bytes) => bytes,
-                None => self.fill(from, page..end),
+                Some(Page { bytes, sum }) if sum_at(0, bytes) == *sum => bytes,
+                _ => self.fill(from, page..end),
             };
             copy_padded(bytes.get(within..).unwrap_or_default(), &mut into[part]);
         }
@@ -72,21 +80,23 @@ impl Cache {
             &Message::Read { from, offset: wanted.start * PAGE_SIZE, length: count * PAGE },
             |bytes| {
                 let pages = bytes.chunks(PAGE).chain(std::iter::repeat(&[][..])).take(count);
-                self.pages
-                    .extend(pages.zip(wanted.start..).map(|(bytes, page)| ((from, page), bytes.to_vec())));
+                let pages = pages.map(|bytes| Page { bytes: bytes.to_vec(), sum: sum_at(0, bytes) });
+                self.pages.extend((wanted.start..).map(|page| (from, page)).zip(pages));
             },
         );
-        &self.pages[&(from, wanted.start)]
+        &self.pages[&(from, wanted.start)].bytes
     }
 
     /// Keeps up with a write that the supervisor is told of.
     pub fn write(&mut self, to: Backing, offset: u64, bytes: &[u8]) {
         for (page, within, part) in pieces(offset, bytes.len()) {
-            if let Some(cached) = self.pages.get_mut(&(to, page)) {
+            if let Some(Page { bytes: cached, sum }) = self.pages.get_mut(&(to, page)) {
                 let end = within + part.len();
                 cached.reserve_exact(end.next_power_of_two().saturating_sub(cached.len()));
                 cached.resize(end.max(cached.len()), 0);
+                *sum -= sum_at(within as u64, &cached[within..end]);
                 cached[within..end].copy_from_slice(&bytes[part]);
+                *sum += sum_at(within as u64, &cached[within..end]);
             }
         }
     }

@@ -42,9 +42,9 @@ impl Buffers {
     }
 
     /// All that the next read can have.
-    pub fn readable(&self, id: SocketId, options: &Options) -> [&[u8]; 2] {
+    pub fn readable(&self, id: SocketId, options: &Options) -> usize {
         let mark = self.marks.get(&id).map(|mark| mark.ahead).filter(|&ahead| ahead > 0);
-        self.incoming(id).slices(self.passed_over(id, options), mark.unwrap_or(usize::MAX))
+        self.incoming(id).len().saturating_sub(self.passed_over(id, options)).min(mark.unwrap_or(usize::MAX))
     }
 
     pub fn urgent_byte(&self, id: SocketId) -> Result<u8> {

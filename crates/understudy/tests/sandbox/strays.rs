@@ -1,0 +1,54 @@
+//! A program's wild write onto bytes that the kernel keeps for it reaches nobody.
+
+use std::time::{Duration, Instant};
+
+use libtest_mimic::Trial;
+use sandbox::{Error, Sandbox};
+
+use crate::embedded::{self, run_for};
+use crate::programs::{PATIENCE, compile, folder};
+
+pub fn all() -> Vec<Trial> {
+    crate::trials![
+        a_stray_write_to_a_pipe_ends_the_sandbox,
+        a_stray_write_to_a_socket_ends_the_sandbox,
+        a_stray_write_to_a_cached_file_is_undone
+    ]
+}
+
+fn a_stray_write_to_a_pipe_ends_the_sandbox() {
+    let outcome = answer_after(b'p');
+    assert!(matches!(&outcome, Err(Error::Kernel(why)) if why.contains("written over")), "{outcome:?}");
+}
+
+fn a_stray_write_to_a_socket_ends_the_sandbox() {
+    let outcome = answer_after(b't');
+    assert!(matches!(&outcome, Err(Error::Kernel(why)) if why.contains("written over")), "{outcome:?}");
+}
+
+fn a_stray_write_to_a_cached_file_is_undone() {
+    assert_eq!(answer_after(b'c').unwrap(), 'k');
+}
+
+/// What `reckless.c` reads back from the place that `letter` names.
+fn answer_after(letter: u8) -> Result<char, Error> {
+    let (blobs, program) = (tempfile::tempdir().unwrap(), compile(&folder("programs/reckless.c")));
+    let mut sandbox =
+        embedded::start(embedded::setup(&["/reckless"], &[(&program, "/reckless")], blobs.path()));
+    exchange(&mut sandbox, letter)?;
+    exchange(&mut sandbox, b'r')
+}
+
+fn exchange(sandbox: &mut Sandbox, letter: u8) -> Result<char, Error> {
+    sandbox.give_input(&[letter]);
+    let start = Instant::now();
+    loop {
+        assert!(start.elapsed() < PATIENCE);
+        run_for(sandbox, Duration::from_millis(10))?;
+        let output = sandbox.cut(sandbox.image().index() + 1)?.output;
+        assert_eq!(output.exit, None);
+        if let Some((_, said)) = output.console.first() {
+            return Ok(said[0].into());
+        }
+    }
+}
