@@ -257,6 +257,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A reset looked like a clean end](bug-reset-reads-as-end.md).
 - [Output went for ever to a gateway that had lost its clients](bug-withdrawn-gateway.md).
 - [A reset that was committed and not released was never sent](bug-lost-reset.md).
+- [A failover turned an answer into a bare reset](bug-answer-before-a-reset.md).
 - [A port whose reset died with a gateway could not connect again](bug-refused-port.md).
 - [A service could open only 28,232 connections a minute to one server](bug-outbound-ports.md).
 - [A path MTU under 576 hung a download](bug-small-path-mtu.md).

@@ -2,7 +2,7 @@
 
 - **Showed.** A server closed 2,000 idle clients with resets while its primary failed. Up to 23 of them heard nothing, and waited for good.
 - **Cause.** An aborted connection left no record. Its reset was only in output that is not saved.
-- **Fix.** An abort is remembered in TIME-WAIT. A new primary sends the last minute's resets again, and their connections' segments are answered with resets. The last bytes before such a reset can still be lost, as on Linux.
+- **Fix.** An abort is remembered in TIME-WAIT. A new primary sends the last minute's resets again, and their connections' segments are answered with resets. The last bytes before such a reset are [another matter](bug-answer-before-a-reset.md).
 - **Test.** `a_reset_that_may_not_have_been_released_is_sent_again`, in `tcp`.
 - **Cost.** Two records for each abort, one of a new kind, and [up to 65,536](bug-crowd-of-resets.md) more packets at a takeover.
 

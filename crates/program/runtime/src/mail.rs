@@ -34,6 +34,7 @@ impl World {
             Mail::Signal(signal) => kernel.signal_program(signal),
             Mail::Operate(request) => kernel.operate(host, request),
             Mail::ResetConnections => kernel.reset_connections(host.now()),
+            Mail::SendOwedResets => kernel.send_owed_resets(host.now()),
             Mail::Quarantine(space) => kernel.quarantine(host, space),
             Mail::Restart(launch, signal_frames) => {
                 host.signal_frames = signal_frames;

@@ -197,6 +197,7 @@ pub enum Mail<'a> {
     Signal(Signal),
     Operate(operations::Request),
     ResetConnections,
+    SendOwedResets,
     Quarantine(SpaceId),
     /// Answered with [`Message::Launched`].
     Restart(Launch, FrameLayouts),

@@ -160,6 +160,11 @@ impl Sandbox {
         self.post(&Mail::ResetConnections);
     }
 
+    /// For a service that is about to go: the resets that wait for clients' ACKs are in the next cut.
+    pub fn send_owed_resets(&mut self) {
+        self.post(&Mail::SendOwedResets);
+    }
+
     /// How many bytes [`Sandbox::give_input`] should be given at most.
     pub fn room_for_input(&self) -> usize {
         let platform = &self.memory.platform;

@@ -20,7 +20,7 @@ impl Stack {
         self.add_socket(Socket::new(protocol, family))
     }
 
-    /// Gives up the id. The connection goes on alone until it has ended in order.
+    /// Gives up the id. The connection goes on alone until it has ended in order, or its reset is due.
     pub fn close(&mut self, now: Moment, id: SocketId) {
         if self.saved.sockets[id].is_listening() {
             self.stop_listening(now, id);
@@ -28,13 +28,11 @@ impl Stack {
         let socket = &mut self.saved.sockets[id];
         (socket.owner, socket.read_shut, socket.write_shut) = (Owner::Nobody, true, true);
         self.orphans += 1;
-        // RFC 2525, 2.17: the peer must learn that its data was never read.
-        let unread = self.saved.buffers.readable(id, &socket.options) > 0;
-        let abrupt = unread || socket.options.linger == Some(Duration::ZERO) || self.orphans > MAX_ORPHANS;
+        let is_crowded = self.orphans > MAX_ORPHANS;
         let connected = self.drive(id, now, |stream, _| {
-            if abrupt || stream.connection.state.is_opening() {
+            if is_crowded || stream.connection.state.is_opening() {
                 stream.abort(Error::ConnectionAborted);
-            } else {
+            } else if !stream.owes_reset() {
                 stream.connection.last_active = now;
                 stream.finish();
             }
@@ -43,6 +41,17 @@ impl Stack {
             self.remove_socket(id);
         }
         self.loop_back(now);
+    }
+
+    /// Sends the resets that wait for peers' ACKs, for a stack that is about to go.
+    pub fn send_owed_resets(&mut self, now: Moment) {
+        for id in Vec::from_iter(self.saved.connections.keys().copied()) {
+            self.drive(id, now, |stream, _| {
+                if stream.owes_reset() {
+                    stream.abort(Error::ConnectionAborted);
+                }
+            });
+        }
     }
 
     /// After `close`: whether written data is still unacknowledged. A `HANGUP` event tells when that ends.

@@ -209,6 +209,9 @@ impl Program {
         let ended = ledger.stopping.take().and_then(|stopping| stopping.ended);
         (ledger.record.revision, ledger.record.run, ledger.changed) = (intent.revision, intent.run, true);
         let Run::Sandbox(sandbox) = &mut self.run else { return Ok(()) };
+        if intent.is_removal {
+            sandbox.send_owed_resets();
+        }
         sandbox.reconfigure(setup);
         ledger.set_spec(spec);
         match ended.filter(|_| has_ended) {

@@ -137,6 +137,11 @@ impl Kernel {
         self.with_stack(|stack| stack.abort_all(now));
     }
 
+    /// Has no reset wait any longer for its peer to take what came before.
+    pub fn send_owed_resets(&mut self, now: Moment) {
+        self.with_stack(|stack| stack.send_owed_resets(now));
+    }
+
     /// Every change to the stack goes through here, so that none of its events is left unannounced.
     pub(crate) fn with_stack<T>(&mut self, change: impl FnOnce(&mut tcp::Stack) -> T) -> T {
         let result = change(&mut self.net.stack);

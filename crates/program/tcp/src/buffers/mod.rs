@@ -81,12 +81,16 @@ impl Buffers {
         self.total > PLENTY && self.total - self.outgoing_total > KEPT_FOR_INCOMING
     }
 
+    pub fn is_outgoing_tight(&self) -> bool {
+        self.total > PLENTY
+    }
+
     pub fn incoming_limit(&self, asked: u32) -> usize {
         limit(asked, self.is_incoming_tight())
     }
 
     pub fn outgoing_limit(&self, asked: u32) -> usize {
-        limit(asked, self.total > PLENTY)
+        limit(asked, self.is_outgoing_tight())
     }
 
     /// A low-water mark counts only up to half the buffer, which is sure to fill.

@@ -41,7 +41,7 @@ impl Buffers {
         usize::from(self.is_at_mark(id) && !options.urgent_inline && !self.incoming(id).is_empty())
     }
 
-    /// All that the next read can have.
+    /// How many bytes the next read can have.
     pub fn readable(&self, id: SocketId, options: &Options) -> usize {
         let mark = self.marks.get(&id).map(|mark| mark.ahead).filter(|&ahead| ahead > 0);
         self.incoming(id).len().saturating_sub(self.passed_over(id, options)).min(mark.unwrap_or(usize::MAX))

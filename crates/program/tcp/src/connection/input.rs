@@ -195,12 +195,17 @@ impl Stream<'_> {
     }
 
     fn input_data(&mut self, start: i64, segment: &Segment) {
-        let connection = &mut self.connection;
         let end = start + segment.payload.len() as i64;
-        let nobody_reads = self.socket.read_shut && connection.state != State::Established;
-        if nobody_reads && end > start.max(connection.received) {
-            return self.abort(Error::ConnectionReset);
+        let nobody_reads = self.socket.read_shut && self.connection.state != State::Established
+            || self.socket.owner == Owner::Nobody;
+        if nobody_reads && end > start.max(self.connection.received) {
+            // Otherwise it gets no ACK, and so comes again.
+            if !self.has_last_words() {
+                self.abort(Error::ConnectionReset);
+            }
+            return;
         }
+        let connection = &mut self.connection;
         if segment.control == Control::Fin && end <= connection.edge {
             connection.peer_fin = Some(end);
         }

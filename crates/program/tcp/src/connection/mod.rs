@@ -7,6 +7,7 @@ mod autotuning;
 mod congestion;
 mod flight;
 mod input;
+mod last_words;
 mod output;
 mod reassembly;
 mod timers;

@@ -67,7 +67,7 @@ impl Stream<'_> {
     }
 
     /// The next segment that has never been sent, if the windows allow one.
-    fn next_new(&self) -> Option<Range<i64>> {
+    pub(super) fn next_new(&self) -> Option<Range<i64>> {
         let (connection, flight) = (&self.connection, &self.unsaved.flight);
         let full = connection.sent + i64::from(connection.segment_size);
         let stream_end = self.stream_end();

@@ -238,5 +238,8 @@ impl Stream<'_> {
         if retries.silence >= self.socket.options.user_timeout.unwrap_or(usual) {
             self.ending = Some(Ending::Abandoned(Error::TimedOut));
         }
+        if (self.ending.is_some() || self.unsaved.retries.silence >= LONGEST_OUTAGE) && self.owes_reset() {
+            self.abort(Error::TimedOut);
+        }
     }
 }

@@ -3,6 +3,7 @@
 mod calls;
 mod floods;
 mod fuzz;
+mod last_words;
 mod linux;
 mod lossy;
 mod provenance;

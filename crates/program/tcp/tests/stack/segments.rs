@@ -327,7 +327,9 @@ fn closing_with_unread_data_resets_after_what_was_written() {
     script.inject(". 1:4 ack 1");
     script.write(id, 5);
     script.stack.close(script.now, id);
-    script.expect(&[". 1:6 ack 4", "R. 6 ack 4"]);
+    script.expect(&[". 1:6 ack 4"]);
+    script.inject(". 4 ack 6");
+    script.expect(&["R. 6 ack 4"]);
 }
 
 #[test]

@@ -191,13 +191,15 @@ fn a_reset_that_may_not_have_been_released_is_sent_again() {
     script.write(id, 3);
     // With data unread, that is a reset.
     script.stack.close(script.now, id);
-    assert_eq!(script.cut(), [". 1:4 ack 3", "R. 4 ack 3"]);
+    script.expect(&[". 1:4 ack 3"]);
+    script.inject(". 3 ack 4");
+    assert_eq!(script.cut(), ["R. 4 ack 3"]);
     for _ in 0..2 {
         script.wait_ms(100_000);
         script.take_over();
         script.expect(&["R. 4 ack 3"]);
     }
-    // The client has missed the last bytes, so it asks whether that was meant.
+    // Whatever else comes from that client is refused.
     script.inject(". 3 ack 1");
     script.expect(&["R 1"]);
 }
