@@ -7,15 +7,19 @@ use std::process::Command;
 
 use control::health::State;
 use hosting::folder::Folder;
-use lab::dev::Machine;
+use lab::dev::{Layout, Machine};
 
 use crate::disks::{fill_disk, with_mounted_disks};
 use crate::files::Log;
 use crate::harness::{TestCluster, assert_went_well, await_value};
-use crate::power::three_nodes;
 
 const NODE: Machine = Machine::Node(3);
 const BLOCK: u64 = 4096;
+
+/// With faulty disks a reboot would lose files, and so make room.
+fn three_nodes() -> TestCluster {
+    TestCluster::with(Layout { nodes: 3, volatile_disks: false, ..Layout::default() })
+}
 
 fn run(program: &str, flags: &[&str], paths: &[&Path]) -> String {
     assert_went_well(Command::new(program).args(flags).args(paths).output().unwrap())
@@ -116,7 +120,13 @@ fn a_base_file_with_a_damaged_inode_is_fetched_anew() {
 
 #[test]
 fn a_node_with_no_free_block_starts_after_a_power_cut() {
-    through_a_power_cut(|cluster, _| fill_disk(cluster, "n3".parse().unwrap()), false);
+    let fill = |cluster: &TestCluster, Folder(disk): &Folder| {
+        fill_disk(cluster, "n3".parse().unwrap());
+        // Writing back frees blocks that were only reserved.
+        run("sync", &["-f"], &[disk]);
+        (0..).find(|number| fs::create_dir(disk.join(format!("filler-{number}"))).is_err());
+    };
+    through_a_power_cut(fill, false);
 }
 
 #[test]
