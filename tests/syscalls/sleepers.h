@@ -30,6 +30,13 @@ static inline struct caller *start_call(long (*call)(void)) {
     return caller;
 }
 
+// Returns once a process's first thread waits for something.
+static inline void await_sleep(pid_t process) {
+    char path[32];
+    sprintf(path, "/proc/%d/stat", process);
+    for (int seen = 0; seen < 3; usleep(2000)) seen = strstr(text_of(path), ") S") ? seen + 1 : 0;
+}
+
 // Returns once the call waits for something.
 static inline struct caller *start_sleeper(long (*call)(void)) {
     struct caller *caller = start_call(call);

@@ -1,5 +1,5 @@
 /* Threads, futexes and clocks. */
-#include "check.h"
+#include "sleepers.h"
 #include <linux/futex.h>
 #include <linux/membarrier.h>
 #include <pthread.h>
@@ -195,4 +195,28 @@ TEST(a_sleep_on_the_process_clock_lasts_until_others_have_run_so_long) {
     CHECK_EQ(clock_nanosleep(CLOCK_PROCESS_CPUTIME_ID, 0, &(struct timespec){0, 20000000}, NULL), 0);
     CHECK_EQ(clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &after), 0);
     CHECK((after.tv_sec - before.tv_sec) * 1000000000 + after.tv_nsec - before.tv_nsec >= 20000000);
+}
+
+static sem_t *shared_semaphore;
+static long take_shared_semaphore(void) { return sem_wait(shared_semaphore); }
+
+TEST(a_stopped_process_keeps_no_wake_up_from_another) {
+    int ends[2], status;
+    shared_semaphore = mmap(NULL, sizeof(sem_t), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    CHECK(sem_init(shared_semaphore, 1, 0) == 0 && pipe(ends) == 0);
+    pid_t first = IN_CHILD({
+        struct caller *waiter = start_sleeper(take_shared_semaphore);
+        put(ends[1], "asleep");
+        CHECK_EQ(result_of(waiter), 0);
+    });
+    expect(ends[0], "asleep");
+    pid_t second = IN_CHILD(alarm(10); CHECK_EQ(take_shared_semaphore(), 0));
+    await_sleep(second);
+    CHECK(kill(first, SIGSTOP) == 0 && waitpid(first, &status, WUNTRACED) == first);
+    CHECK_EQ(sem_post(shared_semaphore), 0);
+    int outcome = outcome_of(second);
+    // Nor does it miss one that nobody else wants.
+    CHECK(sem_post(shared_semaphore) == 0 && kill(first, SIGCONT) == 0);
+    reap(first);
+    CHECK_EQ(outcome, 0);
 }

@@ -159,9 +159,12 @@ impl Kernel {
 
     /// A thread of a stopped process first finishes a call that others wait for.
     pub(crate) fn is_held_back(&self, tid: Tid) -> bool {
-        let is_stopped = self.tasks.processes[self.tasks.threads[tid].pid].life == Life::Stopped;
-        is_stopped && !self.fs.has_claim(tid) && !self.memory.is_replacing(tid)
+        self.is_stopped(tid) && !self.fs.has_claim(tid) && !self.memory.is_replacing(tid)
             || self.awaits_replacement(tid)
+    }
+
+    pub(crate) fn is_stopped(&self, tid: Tid) -> bool {
+        self.tasks.processes[self.tasks.threads[tid].pid].life == Life::Stopped
     }
 
     /// [`poll_woken`](Self::poll_woken) and [`resume`](Self::resume), for a host that has no address spaces.

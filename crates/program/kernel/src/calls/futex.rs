@@ -87,7 +87,7 @@ fn requeue(cx: &mut Call, from: GuestAddr, to_wake: i32, to: GuestAddr, to_move:
     require(to_wake >= 0 && to_move >= 0, Errno::EINVAL)?;
     let (from, to) = (cx.futex_channel(from)?, cx.futex_channel(to)?);
     let woken = cx.wake_futex(from, to_wake as usize, ANY_WAITER);
-    let moved: Vec<Tid> = cx.kernel.waits.waiters(from, ANY_WAITER).take(to_move as usize).collect();
+    let moved: Vec<Tid> = cx.futex_waiters(from, ANY_WAITER).take(to_move as usize).collect();
     moved.iter().for_each(|&tid| cx.kernel.waits.requeue(tid, to));
     Ok(woken + moved.len() as u64)
 }

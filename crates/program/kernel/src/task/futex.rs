@@ -38,9 +38,14 @@ impl Call<'_> {
         })
     }
 
+    /// Those of a stopped process would keep a wake-up from others. They look at the word again when it continues.
+    pub fn futex_waiters(&self, channel: Channel, bits: u32) -> impl Iterator<Item = Tid> + '_ {
+        self.kernel.waits.waiters(channel, bits).filter(|&tid| !self.kernel.is_stopped(tid))
+    }
+
     /// Wakes up to `count` waiters whose bitset meets `bits`, and returns how many.
     pub fn wake_futex(&mut self, channel: Channel, count: usize, bits: u32) -> u64 {
-        let waiters: SmallVec<[Tid; 4]> = self.kernel.waits.waiters(channel, bits).take(count).collect();
+        let waiters: SmallVec<[Tid; 4]> = self.futex_waiters(channel, bits).take(count).collect();
         waiters.into_iter().filter(|&tid| self.kernel.wake(tid, true)).count() as u64
     }
 
