@@ -91,6 +91,26 @@ TEST(waiters_are_counted_for_each_semaphore) {
     CHECK_EQ(outcome_of(waiter), 0);
 }
 
+TEST(a_waiter_for_zero_sees_it_though_an_earlier_waiter_ends_it) {
+    for (int is_handed_on = 0; is_handed_on < 2; is_handed_on++) {
+        int id = semget(IPC_PRIVATE, 1, 0600);
+        struct sembuf lock[2] = {{0, 0, 0}, {0, 1, 0}};
+        CHECK_EQ(semctl(id, 0, SETVAL, 1), 0);
+        // The zero comes from this process, or from a third waiter.
+        pid_t taker = IN_CHILD(if (is_handed_on) CHECK_EQ(semop(id, &(struct sembuf){0, -2, 0}, 1), 0));
+        while (semctl(id, 0, GETNCNT) < is_handed_on) usleep(1000);
+        pid_t locker = IN_CHILD(CHECK_EQ(semop(id, lock, 2), 0));
+        while (semctl(id, 0, GETZCNT) < 1) usleep(1000);
+        pid_t watcher = IN_CHILD(CHECK_EQ(semop(id, lock, 1), 0));
+        while (semctl(id, 0, GETZCNT) < 2) usleep(1000);
+        CHECK_EQ(semop(id, &(struct sembuf){0, is_handed_on ? 1 : -1, 0}, 1), 0);
+        CHECK_EQ(outcome_of(taker) | outcome_of(locker), 0);
+        int still_waiting = semctl(id, 0, GETZCNT);
+        CHECK_EQ(semctl(id, 0, IPC_RMID), 0);
+        CHECK_EQ(outcome_of(watcher) | still_waiting, 0);
+    }
+}
+
 TEST(copying_a_message_leaves_it_in_its_queue) {
     struct {
         long kind;

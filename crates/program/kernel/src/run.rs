@@ -66,6 +66,10 @@ impl Scheduler {
         self.ready.push_back(tid);
     }
 
+    pub fn put_first(&mut self, tid: Tid) {
+        self.ready.push_front(tid);
+    }
+
     /// Brings a thread into the kernel, if the host has it.
     pub fn interrupt(&mut self, tid: Tid) {
         if self.running.contains(&tid) && !self.to_interrupt.contains(&tid) {

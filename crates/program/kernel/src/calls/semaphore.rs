@@ -9,7 +9,7 @@ use super::calls;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::Ready;
 use crate::system_v::semaphores::{
-    LARGEST_SET, LARGEST_VALUE, MAX_OPERATIONS, MAX_SEMAPHORES, Semaphore, Set,
+    LARGEST_SET, LARGEST_VALUE, MAX_OPERATIONS, MAX_SEMAPHORES, ONLY_LOOKS, Semaphore, Set,
 };
 use crate::system_v::{
     Family, Found, INFO, IpcId, MAX_RESOURCES, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE,
@@ -91,7 +91,8 @@ fn semtimedop(
                 Errno::EAGAIN,
             )?;
             let events = if change == 0 { FOR_ZERO } else { FOR_INCREASE };
-            let wait = Wait::default().or(channel, events).or(Channel::SystemV(id, member), events);
+            let marked = if alters { events } else { events | ONLY_LOOKS };
+            let wait = Wait::default().or(channel, marked).or(Channel::SystemV(id, member), events);
             return wait.until(deadline).on_signal(OnSignal::Interrupt).block();
         }
     }
@@ -107,7 +108,7 @@ fn semtimedop(
         *total = total.saturating_sub(operation.change.into());
         semaphores.undo.insert((cx.pid, id), undo);
     }
-    cx.kernel.notify(channel, FOR_INCREASE | FOR_ZERO);
+    cx.kernel.announce_semaphores(id);
     Ok(0)
 }
 
@@ -211,6 +212,6 @@ fn set_values(cx: &mut Call, id: IpcId, first: u16, values: &[u16]) -> Result<()
     for (member, &value) in members.zip(values) {
         semaphores.members[(id, member)] = Semaphore { value, last_user: cx.pid };
     }
-    cx.kernel.notify(cx.kernel.system_v.resources[id].channel, FOR_INCREASE | FOR_ZERO);
+    cx.kernel.announce_semaphores(id);
     Ok(())
 }

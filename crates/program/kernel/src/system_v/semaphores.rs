@@ -12,6 +12,9 @@ pub(crate) const MAX_SEMAPHORES: usize = 1 << 20;
 pub(crate) const MAX_OPERATIONS: usize = 500;
 pub(crate) const LARGEST_VALUE: i32 = 32767;
 
+/// Marks the wait of an operation that changes no value.
+pub(crate) const ONLY_LOOKS: Ready = Ready::PRIORITY;
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Semaphore {
     pub value: u16,
@@ -48,6 +51,16 @@ impl Semaphores {
 }
 
 impl Kernel {
+    /// Has a set's waiters try again. Those that only wait for zero go first, before another can end it.
+    pub(crate) fn announce_semaphores(&mut self, id: IpcId) {
+        let channel = self.system_v.resources[id].channel;
+        for tid in Vec::from_iter(self.waits.waiters(channel, ONLY_LOOKS.bits())) {
+            self.wake(tid, true);
+            self.scheduler.put_first(tid);
+        }
+        self.notify(channel, Ready::all());
+    }
+
     pub(crate) fn undo_semaphores(&mut self, pid: Pid) {
         for ((_, id), changes) in
             self.system_v.semaphores.undo.remove_range((pid, IpcId(0))..=(pid, IpcId(i32::MAX)))
@@ -57,7 +70,7 @@ impl Kernel {
                 let value = i32::from(semaphore.value).saturating_add(change).clamp(0, LARGEST_VALUE) as u16;
                 *semaphore = Semaphore { value, last_user: pid };
             }
-            self.notify(self.system_v.resources[id].channel, Ready::all());
+            self.announce_semaphores(id);
         }
     }
 }
