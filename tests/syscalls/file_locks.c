@@ -1,6 +1,8 @@
 // flock, and record locks owned by a process or by an open file.
 #include "files.h"
 
+#include <pthread.h>
+#include <sched.h>
 #include <signal.h>
 #include <sys/file.h>
 #include <sys/time.h>
@@ -28,6 +30,22 @@ TEST(flock_belongs_to_the_open_file) {
     close(copy);
     CHECK_EQ(flock(b, LOCK_EX | LOCK_NB), 0);
     CHECK_ERRNO(flock(b, 0), EINVAL);
+}
+
+static void *close_own_copy(void *fd) {
+    CHECK_EQ(unshare(CLONE_FILES), 0);
+    CHECK_EQ(close(dup(*(int *)fd)), 0);
+    return NULL;
+}
+
+TEST(a_thread_with_its_own_descriptors_ends_no_lock_of_its_process) {
+    int fd = make_file("f", "");
+    pthread_t thread;
+    CHECK_EQ(lock(fd, F_SETLK, F_WRLCK, 0, 0), 0);
+    CHECK(pthread_create(&thread, NULL, close_own_copy, &fd) == 0 && pthread_join(thread, NULL) == 0);
+    CHECK_EQ(outcome_of(IN_CHILD(CHECK_ERRNO(lock(fd, F_SETLK, F_WRLCK, 0, 0), EAGAIN))), 0);
+    close(dup(fd));
+    CHECK_EQ(outcome_of(IN_CHILD(CHECK_EQ(lock(fd, F_SETLK, F_WRLCK, 0, 0), 0))), 0);
 }
 
 TEST(ranges_split_and_merge) {

@@ -10,7 +10,7 @@ use state::Table;
 use super::Node;
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
-use crate::file::{FileId, OpenFile, OpenFlags, Ready, Stat};
+use crate::file::{Descriptors, FileId, OpenFile, OpenFlags, Ready, Stat};
 use crate::task::{Pid, Tid};
 use crate::wait::{Channel, Wait};
 
@@ -152,8 +152,26 @@ pub(crate) fn has_locks(kernel: &Kernel) -> bool {
 pub(crate) fn drop_process_locks(cx: &mut Call, file: FileId) {
     if has_locks(cx.kernel) && !cx.kernel.files.open[file].flags.contains(OpenFlags::PATH) {
         let target = Lockable::of(cx.kernel, &cx.kernel.files.open[file]);
-        release(cx, target, Owner::Process(cx.pid), EVERYTHING);
+        if !is_open_in_main_table(cx, target) {
+            release(cx, target, Owner::Process(cx.pid), EVERYTHING);
+        }
     }
+}
+
+/// Whether the caller has descriptors of its own, and its process's first thread has the file open among others.
+/// On Linux a lock belongs to a table of descriptors, so such a thread can't end the first one's.
+fn is_open_in_main_table(cx: &Call, target: Lockable) -> bool {
+    let (files, leader) = (&cx.kernel.files, cx.kernel.tasks.leader(cx.pid));
+    let is_target =
+        |file: &OpenFile| !file.flags.contains(OpenFlags::PATH) && Lockable::of(cx.kernel, file) == target;
+    leader.is_some_and(|leader| {
+        leader.files != cx.thread().files
+            && held(cx, target).any(|(_, lock)| lock.owner == Owner::Process(cx.pid))
+            && files
+                .descriptors
+                .list(leader.files, Descriptors::ALL)
+                .any(|(_, it)| is_target(&files.open[it.file]))
+    })
 }
 
 /// The file's body is about to be closed.
