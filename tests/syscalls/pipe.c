@@ -20,6 +20,19 @@ TEST(bytes_arrive_in_order_and_then_the_end) {
     expect(ends[0], "");
 }
 
+TEST(a_new_reader_of_a_fifo_is_not_told_of_an_earlier_writers_end) {
+    CHECK_EQ(mkfifo("fifo", 0600), 0);
+    int old = open("fifo", O_RDONLY | O_NONBLOCK);
+    close(open("fifo", O_WRONLY));
+    int new = open("fifo", O_RDONLY | O_NONBLOCK);
+    CHECK_EQ(events_now(new), 0);
+    CHECK_EQ(events_now(old), POLLHUP);
+    close(old);
+    CHECK_EQ(events_now(new), 0);
+    close(open("fifo", O_WRONLY));
+    CHECK_EQ(events_now(new), POLLHUP);
+}
+
 TEST(bad_arguments_are_refused) {
     CHECK_ERRNO(pipe(unmapped), EFAULT);
     CHECK_ERRNO(pipe2(ends, O_APPEND), EINVAL);

@@ -17,6 +17,8 @@ const ATOMIC_WRITE: usize = 4096;
 const DEFAULT_CAPACITY: usize = 64 << 10;
 /// Like `fs.pipe-max-size`.
 const LARGEST_CAPACITY: u64 = 1 << 20;
+/// A pipe has no position. This one marks a FIFO's reader that came after the last writer had gone.
+pub(crate) const CAME_AFTER_HANG_UP: u64 = 1;
 
 state::id! {
     struct PipeId(u64);
@@ -93,6 +95,16 @@ impl Pipe {
         }
         cx.kernel.notify(meeting, own);
         Ok(pipe.reopen(cx, flags))
+    }
+
+    pub fn has_hung_up(self, kernel: &Kernel) -> bool {
+        kernel.pipes.shared.get(&self.0).is_some_and(|shared| shared.writers == 0 && shared.had_writer)
+    }
+
+    /// Whether one writer is all that has joined its readers.
+    pub fn has_first_writer(self, kernel: &Kernel) -> bool {
+        let shared = &kernel.pipes.shared[self.0];
+        shared.writers == 1 && shared.readers > 0
     }
 
     fn changes(self) -> Channel {
@@ -217,7 +229,7 @@ impl FileOps for Pipe {
         let mut ready = Ready::empty();
         if file.flags.readable() {
             ready.set(Ready::READ, !kernel.pipes.bytes.get(self.0).is_empty());
-            ready.set(Ready::HANG_UP, shared.writers == 0 && shared.had_writer);
+            ready.set(Ready::HANG_UP, self.has_hung_up(kernel) && file.position != CAME_AFTER_HANG_UP);
         }
         if file.flags.writable() {
             ready.set(Ready::WRITE, self.room(kernel) >= ATOMIC_WRITE);

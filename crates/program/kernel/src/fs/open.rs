@@ -14,7 +14,7 @@ use super::{
 use crate::Kernel;
 use crate::call::{Call, Outcome, Stop, fail, require};
 use crate::file::{Body, Fd, FileId, FileOps, OpenFile, OpenFlags, Stat};
-use crate::pipe::Pipe;
+use crate::pipe::{CAME_AFTER_HANG_UP, Pipe};
 use crate::terminal::TerminalFile;
 use crate::wait::{OnSignal, Wait};
 
@@ -179,7 +179,20 @@ fn open_fifo(cx: &mut Call, id: InodeId, flags: OpenFlags) -> Outcome<Fd> {
     if let Err(Stop::Block(_)) = opened {
         cx.keep_node(Node::Inode(id));
     }
-    install_special(cx, id, Body::Pipe(opened?), flags)
+    let pipe = opened?;
+    let fd = install_special(cx, id, Body::Pipe(pipe), flags)?;
+    // A reader that did not wait for a writer is told only of the end of one that it has met.
+    if flags.contains(OpenFlags::NONBLOCK) && pipe.has_hung_up(cx.kernel) {
+        let file = cx.descriptor(fd)?.file;
+        cx.kernel.files.open[file].position = CAME_AFTER_HANG_UP;
+    } else if flags.writable() && pipe.has_first_writer(cx.kernel) {
+        for (&file, _) in cx.kernel.fs.special_files.iter().filter(|&(_, &inode)| inode == id) {
+            if cx.kernel.files.open.get(&file).is_some_and(|file| file.position == CAME_AFTER_HANG_UP) {
+                cx.kernel.files.open[file].position = 0;
+            }
+        }
+    }
+    Ok(fd)
 }
 
 fn install_special(cx: &mut Call, id: InodeId, body: Body, flags: OpenFlags) -> Outcome<Fd> {
