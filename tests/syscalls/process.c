@@ -29,6 +29,27 @@ TEST(a_child_has_its_own_id_and_memory) {
     CHECK_ERRNO(wait(NULL), ECHILD);
 }
 
+TEST(a_stopped_group_is_hung_up_on_when_it_becomes_an_orphan) {
+    int status;
+    CHECK_EQ(prctl(PR_SET_CHILD_SUBREAPER, 1), 0);
+    for (int has_own_group = 0; has_own_group < 2; has_own_group++) {
+        int ends[2];
+        pid_t stopped;
+        CHECK_EQ(pipe(ends), 0);
+        CHECK_EQ(outcome_of(IN_CHILD({
+            CHECK(setsid() > 0);
+            signal(SIGHUP, SIG_DFL);
+            stopped = IN_CHILD(if (has_own_group) setpgid(0, 0); raise(SIGSTOP); _exit(7));
+            CHECK_EQ(waitpid(stopped, &status, WUNTRACED), stopped);
+            CHECK_EQ(write(ends[1], &stopped, sizeof stopped), sizeof stopped);
+        })), 0);
+        CHECK_EQ(read(ends[0], &stopped, sizeof stopped), sizeof stopped);
+        kill(stopped, SIGCONT);
+        // The session leader's own group was an orphan from the start.
+        CHECK_EQ(outcome_of(stopped), has_own_group ? -SIGHUP : 7);
+    }
+}
+
 TEST(a_child_keeps_memory_as_it_was_at_the_fork) {
     static volatile int value = 1;
     int go[2];

@@ -102,7 +102,9 @@ impl Kernel {
         self.undo_semaphores(pid);
         self.tasks.processes[pid].life = Life::Zombie(status);
         self.release_terminal(pid);
+        let groups = self.groups_tied_by(pid);
         self.hand_on_children(pid);
+        self.hang_up_on_orphans(groups);
         self.notify(Channel::Departure(pid), Ready::READ);
         self.report_end(pid, status);
 

@@ -5,6 +5,7 @@ mod credentials;
 mod exit;
 mod futex;
 mod limits;
+mod orphans;
 mod spawn;
 mod usage;
 
