@@ -57,6 +57,21 @@ TEST(a_stream_merges_writes_and_half_closes) {
     CHECK_EQ(events_now(ends[0]), POLLIN | POLLOUT | POLLRDHUP | POLLHUP);
 }
 
+TEST(a_timeout_for_sending_counts_from_the_last_progress) {
+    enum { PIECE = 1 << 16, PIECES = 16 };
+    pair(SOCK_STREAM);
+    set_option(ends[0], SOL_SOCKET, SO_SNDBUF, PIECE / 4);
+    CHECK_EQ(setsockopt(ends[0], SOL_SOCKET, SO_SNDTIMEO, &(struct timeval){2, 0}, sizeof(struct timeval)), 0);
+    pid_t reader = IN_CHILD({
+        close(ends[0]);
+        do usleep(150000);
+        while (recv(ends[1], buffer, PIECE, MSG_WAITALL) > 0);
+    });
+    CHECK_EQ(write(ends[0], buffer, PIECE * PIECES), PIECE * PIECES);
+    close(ends[0]);
+    reap(reader);
+}
+
 TEST(closing_with_unread_data_resets_the_peer) {
     pair(SOCK_STREAM);
     catch_signal(SIGPIPE, 0);

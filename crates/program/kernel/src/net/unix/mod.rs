@@ -300,6 +300,8 @@ impl Transport for Unix {
             receiver.inbox.push(cx, &bytes[..taken], envelope, is_stream)?;
             cx.kernel.notify(receiver.changes(), Ready::READ);
         }
+        // As on Linux, a timeout counts from the last progress.
+        cx.progress.deadline = None;
         Ok(taken)
     }
 
