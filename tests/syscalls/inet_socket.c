@@ -32,6 +32,19 @@ TEST(a_connection_knows_both_names) {
     CHECK(S_ISSOCK(status.st_mode));
 }
 
+TEST(a_message_is_cut_into_datagrams_of_the_size_that_it_names) {
+    int receiver = bound_socket(SOCK_DGRAM, &address), sender = socket(AF_INET, SOCK_DGRAM, 0);
+    struct {
+        struct cmsghdr header;
+        uint16_t size;
+    } control = {{CMSG_LEN(sizeof(uint16_t)), SOL_UDP, UDP_SEGMENT}, 3};
+    struct iovec data = {"onetwo3", 7};
+    CHECK_EQ(sendmsg(sender, &(struct msghdr){&address, sizeof address, &data, 1, &control, sizeof control, 0}, 0), 7);
+    expect(receiver, "one");
+    expect(receiver, "two");
+    expect(receiver, "3");
+}
+
 TEST(a_nonblocking_connect_reports_through_so_error) {
     int listener = tcp_listener(&address);
     for (int expected = 0; expected <= ECONNREFUSED; expected += ECONNREFUSED) {

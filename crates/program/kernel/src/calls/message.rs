@@ -8,7 +8,7 @@ use super::socket::{LONGEST_NAME, read_name, write_name};
 use super::{Argument, calls};
 use crate::call::{Call, Outcome, Stop, require};
 use crate::file::{Buffer, Fd};
-use crate::net::control::{self, Delivery};
+use crate::net::control::{self, Delivery, Requests};
 use crate::net::{Envelope, Flags, Received};
 
 calls![
@@ -84,8 +84,8 @@ fn sendmsg(cx: &mut Call, fd: Fd, message: UserPtr<Header>, flags: Flags) -> Out
     let mut envelope = Envelope { name: read_name(cx, header.name, name_len)?, ..Envelope::default() };
     require(header.control_len <= LONGEST_CONTROL, Errno::ENOBUFS)?;
     let control = cx.read_array(header.control.cast(), header.control_len)?;
-    let passed = control::parse(cx, &control, &mut envelope)?;
-    cx.keeping(&passed, |cx| socket.send(cx, &mut buffer, envelope, flags))
+    let Requests { passed, segment } = control::parse(cx, &control, &mut envelope)?;
+    cx.keeping(&passed, |cx| socket.send_segments(cx, &mut buffer, envelope, flags, segment.into()))
 }
 
 /// With `MSG_TRUNC`, a datagram's whole length.

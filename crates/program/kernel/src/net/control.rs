@@ -4,6 +4,7 @@ use abi::Errno;
 use linux_raw_sys::net::{SCM_CREDENTIALS, SCM_RIGHTS, SOL_SOCKET};
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::segments::UDP_SEGMENT;
 use super::transport::{Envelope, Flags, OptionName, PeerCredentials};
 use super::{OpenSocket, packet_reports};
 use crate::call::{Call, require};
@@ -23,10 +24,18 @@ abi::user_struct! {
     }
 }
 
-/// Adds what a sender's control messages say to an envelope. It takes no references to the files,
-/// and gives their descriptors.
-pub(crate) fn parse(cx: &Call, mut bytes: &[u8], envelope: &mut Envelope) -> Result<Vec<Fd>, Errno> {
-    let mut passed = Vec::new();
+/// What a sender's control messages say besides the envelope.
+#[derive(Default)]
+pub(crate) struct Requests {
+    /// The descriptors of the envelope's files.
+    pub passed: Vec<Fd>,
+    /// The length of the UDP datagrams that the message is to be cut into, unless it is zero.
+    pub segment: u16,
+}
+
+/// Adds what a sender's control messages say to an envelope. It takes no references to the files.
+pub(crate) fn parse(cx: &Call, mut bytes: &[u8], envelope: &mut Envelope) -> Result<Requests, Errno> {
+    let mut requests = Requests::default();
     while let Ok((header, _)) = Header::read_from_prefix(bytes) {
         let data = bytes.get(size_of::<Header>()..header.len).ok_or(Errno::EINVAL)?;
         match (header.level, header.kind) {
@@ -35,16 +44,17 @@ pub(crate) fn parse(cx: &Call, mut bytes: &[u8], envelope: &mut Envelope) -> Res
                 require(envelope.files.len() + fds.len() <= MAX_FILES, Errno::EINVAL)?;
                 for fd in fds.iter().map(|&fd| Fd(i32::from_le_bytes(fd))) {
                     envelope.files.push(cx.file_id(fd)?);
-                    passed.push(fd);
+                    requests.passed.push(fd);
                 }
             }
             (SOL_SOCKET, SCM_CREDENTIALS) => envelope.credentials = Some(claimed_credentials(cx, data)?),
             (SOL_SOCKET, _) => return Err(Errno::EINVAL),
+            UDP_SEGMENT => requests.segment = u16::read_from_bytes(data).map_err(|_| Errno::EINVAL)?,
             _ => {}
         }
         bytes = bytes.get(header.len.next_multiple_of(ALIGNMENT)..).unwrap_or_default();
     }
-    Ok(passed)
+    Ok(requests)
 }
 
 fn claimed_credentials(cx: &Call, data: &[u8]) -> Result<PeerCredentials, Errno> {

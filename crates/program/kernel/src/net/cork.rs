@@ -11,7 +11,7 @@ use crate::file::Buffer;
 
 pub(super) const SOL_UDP: u32 = 17;
 pub(super) const UDP_CORK: OptionName = (SOL_UDP, 1);
-const LONGEST_DATAGRAM: usize = 65_507;
+pub(super) const LONGEST_DATAGRAM: usize = 65_507;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Corked {

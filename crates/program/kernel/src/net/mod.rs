@@ -16,6 +16,7 @@ pub(crate) mod listing;
 mod netlink;
 pub(crate) mod options;
 mod packet_reports;
+mod segments;
 mod socket;
 mod transport;
 mod unix;
