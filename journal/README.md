@@ -316,6 +316,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A stopped process group that lost its parent stayed for ever](bug-stopped-orphans.md).
 - [A long write to a unix stream timed out while its reader kept up](bug-send-timeout-despite-progress.md).
 - [Datagrams that were sent with `UDP_SEGMENT` left as one](bug-joined-datagrams.md).
+- [An address whose family was left zero was refused](bug-address-without-family.md).
 - [MariaDB never synced its commits](bug-database-skips-fsync.md).
 - [Four ways in which a program could believe that data was on disk](bug-believed-syncs.md).
 - [Closing an `O_PATH` descriptor ended the process's locks](bug-path-descriptor-ends-locks.md).

@@ -32,6 +32,16 @@ TEST(a_connection_knows_both_names) {
     CHECK(S_ISSOCK(status.st_mode));
 }
 
+TEST(an_address_without_a_family_will_do_for_binding_to_any_and_for_a_datagram) {
+    int receiver = bound_socket(SOCK_DGRAM, &address), sender = socket(AF_INET, SOCK_DGRAM, 0);
+    struct sockaddr_in any = {0};
+    address.sin_family = AF_UNSPEC;
+    CHECK_ERRNO(bind(sender, ADDRESS(address)), EAFNOSUPPORT);
+    CHECK_EQ(bind(sender, ADDRESS(any)), 0);
+    CHECK_EQ(sendto(sender, "old", 3, 0, ADDRESS(address)), 3);
+    expect(receiver, "old");
+}
+
 TEST(a_message_is_cut_into_datagrams_of_the_size_that_it_names) {
     int receiver = bound_socket(SOCK_DGRAM, &address), sender = socket(AF_INET, SOCK_DGRAM, 0);
     struct {

@@ -135,7 +135,7 @@ impl Transport for Inet {
     }
 
     fn bind(&self, cx: &mut Call, name: &[u8]) -> Result<(), Errno> {
-        let address = inet_address::from_name(self.family, name)?;
+        let address = inet_address::local(self.family, name)?;
         cx.kernel.with_stack(|stack| stack.bind(self.id, address)).map_err(errno)
     }
 

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use abi::Errno;
-use linux_raw_sys::net::{AF_INET, AF_INET6};
+use linux_raw_sys::net::{AF_INET, AF_INET6, AF_UNSPEC};
 use tcp::{Family, Protocol};
 use zerocopy::big_endian::U16;
 use zerocopy::{FromBytes, IntoBytes};
@@ -43,8 +43,23 @@ pub(super) fn from_name(family: Family, name: &[u8]) -> Result<SocketAddr, Errno
     Ok(address)
 }
 
+/// An IPv4 address whose family was left zero. Linux takes some of them, for old programs' sake.
+fn without_family(family: Family, name: &[u8]) -> Option<SocketAddr> {
+    let (v4, _) = V4::read_from_prefix(name).ok()?;
+    (family == Family::V4 && u32::from(v4.family) == AF_UNSPEC).then(|| (v4.address, v4.port.get()).into())
+}
+
+/// As `from_name`, for `bind`.
+pub(super) fn local(family: Family, name: &[u8]) -> Result<SocketAddr, Errno> {
+    let any = without_family(family, name).filter(|address| address.ip().is_unspecified());
+    any.map_or_else(|| from_name(family, name), Ok)
+}
+
 /// As `from_name`, but an IPv6 UDP socket may also be pointed at a plain IPv4 address.
 pub(super) fn destination(socket: &Inet, name: &[u8]) -> Result<SocketAddr, Errno> {
+    if let Some(address) = without_family(socket.family, name) {
+        return Ok(address);
+    }
     if (socket.family, socket.protocol, family_of(name)?) == (Family::V6, Protocol::Udp, AF_INET)
         && let SocketAddr::V4(address) = from_name(Family::V4, name)?
     {
