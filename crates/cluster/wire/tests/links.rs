@@ -19,6 +19,8 @@ struct End {
     wake_ups: usize,
     /// What is on its way here, and when each arrives.
     path: VecDeque<(Instant, Datagrams)>,
+    /// When the queue of that path will be empty.
+    drained_at: Instant,
 }
 
 struct Pair {
@@ -26,6 +28,8 @@ struct Pair {
     ends: [End; 2],
     loss: f64,
     delay: Duration,
+    /// For how long a run of datagrams occupies the path.
+    time_for_each: Duration,
     random: rand::rngs::StdRng,
 }
 
@@ -57,8 +61,10 @@ impl Pair {
             frames: Vec::new(),
             wake_ups: 0,
             path: VecDeque::new(),
+            drained_at: now,
         });
-        Self { now, ends, loss: 0.0, delay: Duration::ZERO, random: SeedableRng::seed_from_u64(1) }
+        let (delay, time_for_each) = Default::default();
+        Self { now, ends, loss: 0.0, delay, time_for_each, random: SeedableRng::seed_from_u64(1) }
     }
 
     fn established() -> Self {
@@ -71,11 +77,13 @@ impl Pair {
     fn run(&mut self, span: Duration) -> Result<(), Error> {
         for _ in 0..span.as_millis() {
             self.now += MS;
-            for End { socket, link, frames, wake_ups, path } in &mut self.ends {
+            for End { socket, link, frames, wake_ups, path, drained_at } in &mut self.ends {
                 while socket.receive(|datagrams| {
                     *wake_ups += 1;
+                    *drained_at = self.now.max(*drained_at) + self.time_for_each;
                     path.extend(
-                        (!self.random.random_bool(self.loss)).then_some((self.now + self.delay, datagrams)),
+                        (!self.random.random_bool(self.loss))
+                            .then_some((*drained_at + self.delay, datagrams)),
                     );
                 }) {}
                 while let Some((_, datagrams)) = path.pop_front_if(|(at, _)| *at <= self.now) {
@@ -163,4 +171,55 @@ fn a_long_path_that_loses_a_little_still_carries_much() {
     pair.run(3000 * MS).unwrap();
     assert_eq!(pair.ends[1].frames.len(), 10_000);
     assert!(pair.ends[0].link.is_lossy() && !Pair::established().ends[0].link.is_lossy());
+}
+
+/// Sends frames `gap` apart. Returns how long one took on average, and the runs of datagrams for each.
+fn stream(pair: &mut Pair, count: usize, gap: Duration) -> (Duration, f64) {
+    let ([_, End { frames, wake_ups, .. }], mut took) = (&mut pair.ends, Duration::ZERO);
+    (*frames, *wake_ups) = Default::default();
+    for sent in 1..=count {
+        pair.ends[0].link.send(Lane::Bulk, &[vec![0; 1000].into()]);
+        pair.run(gap).unwrap();
+        took += gap * (sent - pair.ends[1].frames.len()) as u32;
+    }
+    let runs = pair.ends[1].wake_ups as f64 / count as f64;
+    pair.run(20_000 * MS).unwrap();
+    assert_eq!(pair.ends[1].frames.len(), count);
+    (took / count as u32, runs)
+}
+
+#[test]
+fn frames_on_a_long_and_lossy_path_seldom_wait_for_a_repair() {
+    let mut pair = Pair::established();
+    (pair.delay, pair.loss) = (100 * MS, 0.05);
+    let (took, _) = stream(&mut pair, 30_000, MS);
+    assert!(took < 300 * MS, "{took:?}");
+}
+
+#[test]
+fn nothing_is_sent_twice_on_a_path_that_is_short_or_congested_or_no_longer_lossy() {
+    for (delay, loss, later_loss) in [(5 * MS, 0.05, 0.05), (100 * MS, 0.2, 0.2), (100 * MS, 0.05, 0.0)] {
+        let mut pair = Pair::established();
+        (pair.delay, pair.loss) = (delay, loss);
+        stream(&mut pair, 3000, 5 * MS);
+        pair.loss = later_loss;
+        let (_, runs) = stream(&mut pair, 3000, 5 * MS);
+        assert!(runs < 1.7, "{delay:?}, {loss}: {runs}");
+    }
+}
+
+#[test]
+fn a_long_and_lossy_path_with_room_for_one_copy_is_not_filled_by_two() {
+    // From a queue that grows at once to one that grows by a fiftieth of the time.
+    for micros in [3600, 2600, 2200, 2040] {
+        let mut pair = Pair::established();
+        (pair.delay, pair.loss, pair.time_for_each) = (45 * MS, 0.01, Duration::from_micros(micros));
+        let mut longest = Duration::ZERO;
+        for _ in 0..10_000 {
+            pair.ends[0].link.send(Lane::Bulk, &[vec![0; 1000].into()]);
+            pair.run(4 * MS).unwrap();
+            longest = longest.max(pair.ends[1].drained_at.saturating_duration_since(pair.now));
+        }
+        assert!(longest < 400 * MS, "{micros}: a queue of {longest:?}");
+    }
 }

@@ -12,6 +12,8 @@ use std::time::{Duration, Instant};
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 
+use super::doubling::Doubling;
+
 const FIRST_WINDOW: u64 = 1 << 20;
 /// For a transfer that clients may be waiting for. Growing to this would take five round trips.
 const HURRIED_WINDOW: u64 = 8 << 20;
@@ -43,6 +45,7 @@ pub(super) struct State {
     has_queue: bool,
     /// The shortest round trip of the last period and of this one, and when this one began.
     shortest: Option<([Duration; 2], Instant)>,
+    pub doubling: Doubling,
     /// Room for probes, until the next acknowledgement.
     pub extra: u64,
     /// Since when the peer has owed an acknowledgement, and given none.
@@ -71,6 +74,15 @@ impl State {
         self.has_queue = round_trip > (*last).min(*this).mul_f64(QUEUED);
     }
 
+    fn note_loss(&mut self, now: Instant, sent: Instant, lost: u64) {
+        // A path that loses one datagram in ten loses both copies of one in a hundred.
+        self.count(0, if self.doubling.was_on(sent) { lost * STRAY_LOSS } else { lost });
+        if self.loses_one_in(STRAY_LOSS) {
+            self.doubling.give_up(now);
+        }
+        self.doubling.note_loss(now, self.is_lossy());
+    }
+
     /// Opens the window, unless the path has ever been found full.
     pub fn hurry(&mut self) {
         if self.lost_at.is_none() {
@@ -78,15 +90,18 @@ impl State {
         }
     }
 
-    /// Whether the path loses so much by itself that nearly every large frame must wait for a repair.
+    /// Whether the path loses so much by itself that nearly every large frame, sent once, must wait for a repair.
     pub fn is_lossy(&self) -> bool {
-        let (acknowledged, lost) = self.fates;
-        lost * LOSSY > acknowledged + lost && !self.is_congested()
+        self.doubling.is_on() || self.loses_one_in(LOSSY) && !self.is_congested()
     }
 
     fn is_congested(&self) -> bool {
+        self.has_queue || self.loses_one_in(STRAY_LOSS)
+    }
+
+    fn loses_one_in(&self, parts: u64) -> bool {
         let (acknowledged, lost) = self.fates;
-        self.has_queue || lost * STRAY_LOSS > acknowledged + lost
+        lost * parts > acknowledged + lost
     }
 }
 
@@ -98,6 +113,7 @@ impl Congestion {
             fates: (FIRST_WINDOW, 0),
             has_queue: false,
             shortest: None,
+            doubling: Doubling::default(),
             extra: 0,
             owed_since: None,
             has_work: false,
@@ -111,10 +127,11 @@ impl Congestion {
 }
 
 impl Controller for Congestion {
-    fn on_ack(&mut self, now: Instant, _: Instant, bytes: u64, app_limited: bool, rtt: &RttEstimator) {
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, app_limited: bool, rtt: &RttEstimator) {
         let mut state = self.state();
         state.was_acknowledged = true;
         state.note_round_trip(now, rtt.get());
+        state.doubling.note_round_trip(now, now.saturating_duration_since(sent));
         state.count(bytes, 0);
         if !app_limited && state.lost_at.is_none_or(|at| now >= at + rtt.get() * CAREFUL_ROUND_TRIPS) {
             state.window = LARGEST_WINDOW.min(state.window + bytes);
@@ -133,7 +150,7 @@ impl Controller for Congestion {
         let mut state = self.state();
         state.has_work = true;
         state.owed_since.get_or_insert(now);
-        state.count(0, lost);
+        state.note_loss(now, sent, lost);
         if state.is_congested() && state.lost_at.is_none_or(|at| sent > at) {
             state.window = SMALLEST_WINDOW.max((state.window as f64 * AFTER_LOSS) as u64);
             state.lost_at = Some(now);

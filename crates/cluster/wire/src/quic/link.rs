@@ -8,7 +8,8 @@ use bytes::Bytes;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
     ClientConfig, Connection, ConnectionError, ConnectionHandle, DatagramEvent, Dir, Endpoint,
-    EndpointConfig, EndpointEvent, Event, MtuDiscoveryConfig, ServerConfig, StreamId, TransportConfig,
+    EndpointConfig, EndpointEvent, Event, MtuDiscoveryConfig, ServerConfig, StreamId, Transmit,
+    TransportConfig,
 };
 use rustls::pki_types::CertificateDer;
 
@@ -312,7 +313,7 @@ impl Link {
         }
         if is_due || probes || (acknowledges && !only_frames) {
             self.unanswered = None;
-            send_all(now, connection, socket, &mut self.datagrams);
+            send_all(now, connection, &self.congestion, socket, &mut self.datagrams);
         }
         self.quic_deadline = connection.poll_timeout();
     }
@@ -321,15 +322,24 @@ impl Link {
     pub fn close(mut self, now: Instant, socket: &Socket) {
         if let Some((_, connection)) = &mut self.connection {
             connection.close(now, 0u32.into(), Bytes::new());
-            send_all(now, connection, socket, &mut self.datagrams);
+            send_all(now, connection, &self.congestion, socket, &mut self.datagrams);
         }
     }
 }
 
-fn send_all(now: Instant, connection: &mut Connection, socket: &Socket, buffer: &mut Vec<u8>) {
+fn send_all(
+    now: Instant,
+    connection: &mut Connection,
+    congestion: &Congestion,
+    socket: &Socket,
+    buffer: &mut Vec<u8>,
+) {
     loop {
         let run_length = socket.run_length(connection.current_mtu());
         let Some(transmit) = connection.poll_transmit(now, run_length, buffer) else { return };
+        if congestion.state().doubling.doubles(now, transmit.size) {
+            socket.send(Transmit { ..transmit }, buffer);
+        }
         socket.send(transmit, buffer);
         buffer.clear();
     }

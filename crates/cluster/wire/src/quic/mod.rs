@@ -8,6 +8,7 @@
 //! `journal/quic.md` says why.
 
 mod congestion;
+mod doubling;
 mod lane;
 mod link;
 mod socket;
