@@ -89,6 +89,60 @@ TEST(receive_flags) {
     CHECK_EQ(recv(ends[1], buffer, 9, MSG_WAITALL), 2);
 }
 
+TEST(waiting_for_all_outlasts_a_small_receive_buffer) {
+    int listener = tcp_listener(&address), client = socket(AF_INET, SOCK_STREAM, 0);
+    set_option(client, SOL_SOCKET, SO_RCVBUF, 16384);
+    CHECK_EQ(connect(client, ADDRESS(address)), 0);
+    int server = accept(listener, NULL, NULL);
+    pid_t writer = IN_CHILD(for (int record = 0; record < 5; record++) {
+        memset(buffer, record, sizeof buffer);
+        CHECK_EQ(write(server, buffer, sizeof buffer), sizeof buffer);
+    });
+    for (int record = 0; record < 5; record++) {
+        CHECK_EQ(recv(client, buffer, sizeof buffer, MSG_WAITALL), sizeof buffer);
+        CHECK(buffer[0] == record && !memcmp(buffer, buffer + 1, sizeof buffer - 1));
+    }
+    reap(writer);
+}
+
+TEST(waiting_for_all_stops_at_the_urgent_byte) {
+    tcp_pair(ends);
+    set_option(ends[1], SOL_SOCKET, SO_OOBINLINE, 1);
+    CHECK_EQ(send(ends[0], "abc", 3, MSG_OOB), 3);
+    await_events(ends[1], POLLPRI);
+    CHECK_EQ(recv(ends[1], buffer, 9, MSG_WAITALL), 2);
+}
+
+TEST(a_blocking_read_waits_for_the_low_water_mark) {
+    for (int is_unix = 0; is_unix < 2; is_unix++) {
+        if (is_unix) CHECK_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends), 0);
+        else tcp_pair(ends);
+        put(ends[0], "ab");
+        await_events(ends[1], POLLIN);
+        set_option(ends[1], SOL_SOCKET, SO_RCVLOWAT, 4);
+        CHECK_EQ(recv(ends[1], buffer, 9, MSG_PEEK | MSG_DONTWAIT), 2);
+        CHECK_EQ(read(ends[1], buffer, 1), 1);
+        pid_t writer = IN_CHILD(usleep(50000), put(ends[0], "cdef"));
+        expect(ends[1], "bcdef");
+        reap(writer);
+
+        // A timeout, a signal and the end each give what there is.
+        put(ends[0], "g");
+        CHECK_EQ(setsockopt(ends[1], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 20000}, sizeof(struct timeval)), 0);
+        while (!int_ioctl(ends[1], FIONREAD)) usleep(1000);
+        expect(ends[1], "g");
+        CHECK_EQ(setsockopt(ends[1], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0}, sizeof(struct timeval)), 0);
+        put(ends[0], "h");
+        keep_interrupting(SA_RESTART);
+        expect(ends[1], "h");
+        CHECK_EQ(setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL), 0);
+        put(ends[0], "i");
+        CHECK_EQ(shutdown(ends[0], SHUT_WR), 0);
+        expect(ends[1], "i");
+        expect(ends[1], "");
+    }
+}
+
 TEST(vectors_and_files_go_out) {
     int file = open("file", O_RDWR | O_CREAT, 0600);
     put(file, "..file");

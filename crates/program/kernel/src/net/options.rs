@@ -99,6 +99,17 @@ fn default_of((level, name): OptionName) -> Result<i32, Errno> {
     at_level.copied().find(|(known, _)| *known == name).map(|(_, default)| default).ok_or(Errno::ENOPROTOOPT)
 }
 
+/// `SO_RCVLOWAT`: how many bytes of a stream a blocking read waits for.
+pub(super) fn low_water(kernel: &Kernel, open: OpenSocket) -> usize {
+    if let Socket::Inet(inet) = open.socket {
+        return kernel.net.stack.options(inet.id).receive_low_water as usize;
+    }
+    let set =
+        kernel.net.settings.get(&open.file).and_then(|it| it.remembered.get(&(SOL_SOCKET, SO_RCVLOWAT)));
+    // Less than zero means the most.
+    set.map_or(1, |bytes| *bytes as u32 as usize)
+}
+
 pub(crate) fn get(kernel: &mut Kernel, open: OpenSocket, option: OptionName) -> Result<Vec<u8>, Errno> {
     require(has_level(open.socket, option.0), Errno::EOPNOTSUPP)?;
     if let Some(value) = open.socket.option(kernel, option) {

@@ -8,7 +8,7 @@ use linux_raw_sys::ioctl::{FIOGETOWN, FIONREAD, FIOSETOWN, SIOCATMARK, SIOCGPGRP
 use serde::{Deserialize, Serialize};
 
 use super::transport::{Envelope, Flags, Kind, Name, Received, Transport};
-use super::{Inet, Netlink, Unix, interfaces};
+use super::{Inet, Netlink, Unix, interfaces, options};
 use crate::Kernel;
 use crate::call::{Call, Outcome, Stop, require};
 use crate::file::{Body, Buffer, Fd, FileId, FileOps, OpenFile, OpenFlags, Ready, Stat, Target, Transfer};
@@ -32,6 +32,13 @@ impl Deref for Socket {
             Socket::Unix(unix) => unix,
             Socket::Netlink(netlink) => netlink,
         }
+    }
+}
+
+impl Socket {
+    /// Whether all before the urgent byte has been read.
+    fn is_at_mark(&self, kernel: &Kernel) -> bool {
+        matches!(self, Socket::Inet(it) if kernel.net.stack.is_at_mark(it.id))
     }
 }
 
@@ -126,7 +133,14 @@ impl OpenSocket {
             return self.receive_in_turns(cx, buffer, flags);
         }
         if is_stream && flags.contains(Flags::WAIT_ALL) {
-            return self.with(flags).receive_all(cx, buffer, flags);
+            return self.with(flags).receive_at_least(cx, buffer, flags, usize::MAX);
+        }
+        // `splice` takes no notice of the mark.
+        if is_stream && !self.with(flags).nonblocking && !buffer.is_the_kernels() {
+            let least = options::low_water(cx.kernel, self);
+            if least > before.max(1) {
+                return self.receive_at_least(cx, buffer, flags, least);
+            }
         }
         if is_stream && before > 0 {
             buffer.skip(before);
@@ -159,25 +173,37 @@ impl OpenSocket {
         }
     }
 
-    /// Fills the buffer, unless the stream ends, fails, times out or brings descriptors first.
-    fn receive_all(self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received> {
+    /// Takes `least` bytes or fills the buffer, unless the stream ends, fails, times out or brings descriptors first.
+    fn receive_at_least(
+        self,
+        cx: &mut Call,
+        buffer: &mut Buffer,
+        flags: Flags,
+        least: usize,
+    ) -> Outcome<Received> {
         let before = cx.progress.done as usize;
         buffer.skip(before);
         if before > 0 && self.has_only_error(cx.kernel) {
             return Ok(Received::default().after(before));
         }
         let is_ending = (*self.socket).readiness(cx.kernel).intersects(Ready::READ_HANG_UP | Ready::ERROR);
+        let queued = self.socket.queued(cx.kernel).0;
         let received = match self.socket.receive(cx, buffer, flags) {
             Ok(received) => received,
             Err(Stop::Block(_)) => Received::default(),
             Err(_) if before > 0 => Received::default(),
             Err(stop) => return Err(stop),
         };
-        let received = received.after(before);
+        let has_more = !flags.contains(Flags::PEEK) && self.socket.queued(cx.kernel).0 > 0;
         let was_cut_short = !received.envelope.files.is_empty()
-            || !flags.contains(Flags::PEEK) && self.socket.queued(cx.kernel).0 > 0;
-        if buffer.remaining() == 0 || is_ending || was_cut_short {
+            || has_more && (received.copied < queued || self.socket.is_at_mark(cx.kernel));
+        let received = received.after(before);
+        if buffer.remaining() == 0 || received.copied >= least || is_ending || was_cut_short {
             return Ok(received);
+        }
+        // Over the loopback, the read itself makes room for more, which comes at once.
+        if has_more {
+            return cx.pause(received.copied as u64);
         }
         match self.limit_wait(cx, Ready::READ, Stop::Block(self.socket.wait_for(Ready::READ))) {
             Stop::Fail(_) if received.copied > 0 => Ok(received),
@@ -266,7 +292,7 @@ impl FileOps for Socket {
                 cx.kernel.change_file(file.id, |file| file.owner.target = target);
                 return Ok(0);
             }
-            SIOCATMARK => matches!(self, Socket::Inet(it) if cx.kernel.net.stack.is_at_mark(it.id)).into(),
+            SIOCATMARK => self.is_at_mark(cx.kernel).into(),
             _ => return interfaces::ioctl(cx, request, argument),
         };
         cx.write(argument.cast(), &answer)?;
