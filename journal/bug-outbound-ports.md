@@ -5,3 +5,5 @@
 - **Fix.** It passes over 64 such ports, and then takes the next. The new connection starts ahead of the old one's numbers.
 - **Test.** `connections_to_one_server_do_not_run_out_of_ports`, in `tcp`.
 - **Cost.** None known.
+- **Then,** a review found that each connection still had a port to itself. So a service could have only 28,232 open to all servers together, and `connect` grew slow as they ran out: 5,000 took 0.1 s, and 28,232 took 5 s.
+  As on Linux, connections to different peers now share ports. Test: `connections_to_different_servers_share_ports_*`. No saved form changes.

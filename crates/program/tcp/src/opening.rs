@@ -59,7 +59,7 @@ impl Stack {
             (_, Role::Unused) if self.is_taken(id, socket) => return Err(Error::AddressInUse),
             _ => {}
         }
-        self.ensure_port(id, |_, _| true).ok_or(Error::AddressInUse)?;
+        self.ensure_port(id).ok_or(Error::AddressInUse)?;
         self.saved.sockets[id].role = Role::Listening { backlog: backlog.min(LONGEST_BACKLOG) };
         Ok(())
     }
@@ -210,12 +210,13 @@ impl Stack {
         let is_fresh = |stack: &Self, route| stack.saved.time_wait.get(route, now, stack.resumed).is_none();
         // A route that was used lately will do, since the new connection starts ahead of the old one's numbers.
         let tries = Cell::new(0);
-        let port = self.ensure_port(id, |stack, port| {
+        let port = self.ensure_shared_port(id, |stack, port| {
             let route = from_port(port);
             is_free(stack, route)
                 && (tries.replace(tries.get() + 1) >= FRESH_PORT_TRIES || is_fresh(stack, route))
         });
-        let port = port.or_else(|| self.ensure_port(id, |stack, port| is_free(stack, from_port(port))));
+        let port =
+            port.or_else(|| self.ensure_shared_port(id, |stack, port| is_free(stack, from_port(port))));
         let route = port.map(from_port).filter(|route| !self.routes.contains_key(route));
         let route = route.ok_or(Error::AddressNotAvailable)?;
 

@@ -8,7 +8,7 @@ use rustc_hash::FxBuildHasher;
 use state::Moment;
 
 use crate::packet::Route;
-use crate::socket::Socket;
+use crate::socket::{Role, Socket};
 use crate::{Error, Protocol, Result, SocketId, Stack};
 
 const EPHEMERAL: Range<u16> = 32768..61000;
@@ -19,6 +19,12 @@ fn conflict(new: &Socket, old: &Socket) -> bool {
     let reuse_address = new.options.reuse_address && old.options.reuse_address && !old.is_listening();
     let reuse_port = new.options.reuse_port && old.options.reuse_port;
     overlap && !reuse_address && !reuse_port
+}
+
+/// Whether the socket needs its port only towards one peer, so that connections to others may have it too.
+fn shares_port(socket: &Socket) -> bool {
+    let is_connection = matches!(socket.role, Role::Connecting | Role::Connected);
+    socket.protocol == Protocol::Tcp && is_connection && socket.requested.port() == 0
 }
 
 impl Stack {
@@ -33,7 +39,7 @@ impl Stack {
             return Err(Error::AddressNotAvailable);
         }
         let port = match address.port() {
-            0 => self.free_port(id, |_| true).ok_or(Error::AddressInUse)?,
+            0 => self.find_port(id, |port| self.is_unheld(id, port)).ok_or(Error::AddressInUse)?,
             _ if self.is_taken(id, &Socket { local: address, ..socket.clone() }) => {
                 return Err(Error::AddressInUse);
             }
@@ -56,17 +62,34 @@ impl Stack {
             .any(|(other, old)| other != id && conflict(socket, old))
     }
 
-    fn free_port(&self, id: SocketId, suits: impl Fn(u16) -> bool) -> Option<u16> {
-        let protocol = self.saved.sockets[id].protocol;
-        let first = EPHEMERAL.start + (self.unguessable(id, Moment(0)) as usize % EPHEMERAL.len()) as u16;
-        let mut ports = (first..EPHEMERAL.end).chain(EPHEMERAL.start..first);
-        ports.find(|port| self.holders(protocol, *port).next().is_none() && suits(*port))
+    fn is_unheld(&self, id: SocketId, port: u16) -> bool {
+        self.holders(self.saved.sockets[id].protocol, port).next().is_none()
     }
 
-    /// Gives a socket a port that suits, unless it has one. Returns the port.
-    pub(crate) fn ensure_port(&mut self, id: SocketId, suits: impl Fn(&Self, u16) -> bool) -> Option<u16> {
+    fn find_port(&self, id: SocketId, suits: impl Fn(u16) -> bool) -> Option<u16> {
+        let first = EPHEMERAL.start + (self.unguessable(id, Moment(0)) as usize % EPHEMERAL.len()) as u16;
+        (first..EPHEMERAL.end).chain(EPHEMERAL.start..first).find(|port| suits(*port))
+    }
+
+    /// Gives a socket a port of its own, unless it has one. Returns the port.
+    pub(crate) fn ensure_port(&mut self, id: SocketId) -> Option<u16> {
+        self.ensure_port_that(id, |stack, port| stack.is_unheld(id, port))
+    }
+
+    /// The same for a TCP socket that is about to connect, whose port need only suit its peer.
+    pub(crate) fn ensure_shared_port(
+        &mut self,
+        id: SocketId,
+        suits: impl Fn(&Self, u16) -> bool,
+    ) -> Option<u16> {
+        self.ensure_port_that(id, |stack, port| {
+            stack.holders(Protocol::Tcp, port).all(|(_, socket)| shares_port(socket)) && suits(stack, port)
+        })
+    }
+
+    fn ensure_port_that(&mut self, id: SocketId, suits: impl Fn(&Self, u16) -> bool) -> Option<u16> {
         let port = match self.saved.sockets[id].local.port() {
-            0 => self.free_port(id, |port| suits(self, port))?,
+            0 => self.find_port(id, |port| suits(self, port))?,
             port => return Some(port),
         };
         self.hold_port(id, port);

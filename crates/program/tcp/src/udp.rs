@@ -16,7 +16,7 @@ const QUEUED_HEADER: usize = 2 + 2 + 16;
 impl Stack {
     pub(crate) fn connect_udp(&mut self, id: SocketId, to: SocketAddr) -> Result<()> {
         let route = self.route_to(id, to)?;
-        self.ensure_port(id, |_, _| true).ok_or(Error::WouldBlock)?;
+        self.ensure_port(id).ok_or(Error::WouldBlock)?;
         let socket = &mut self.saved.sockets[id];
         socket.local.set_ip(route.local.ip());
         socket.peer = Some(route.peer);
@@ -42,7 +42,7 @@ impl Stack {
             return Err(Error::BrokenPipe);
         }
         let mut route = self.route_to(id, to)?;
-        route.local.set_port(self.ensure_port(id, |_, _| true).ok_or(Error::WouldBlock)?);
+        route.local.set_port(self.ensure_port(id).ok_or(Error::WouldBlock)?);
         if !route.is_internal() {
             self.send_udp_packet(now, route, bytes);
         } else if !self.deliver_datagram(route.reversed(), bytes) {

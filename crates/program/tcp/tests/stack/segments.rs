@@ -461,6 +461,21 @@ fn connections_to_one_server_do_not_run_out_of_ports() {
 }
 
 #[test]
+fn connections_to_different_servers_share_ports_but_not_with_a_listener() {
+    let mut script = Script::listening();
+    let mut open = || script.stack.open(tcp::Protocol::Tcp, tcp::Family::V4);
+    let (listener, ids) = (open(), Vec::from_iter((0..40_000).map(|_| open())));
+    script.stack.listen(listener, 1).unwrap();
+    let mut routes = std::collections::BTreeSet::new();
+    for (id, port) in ids.into_iter().zip((1..5).cycle()) {
+        let server = (crate::CLIENT, port).into();
+        assert_eq!(script.stack.connect(script.now, id, server), Err(tcp::Error::InProgress));
+        let own = script.stack.local_address(id).port();
+        assert!(routes.insert((own, port)) && own != script.stack.local_address(listener).port());
+    }
+}
+
+#[test]
 fn an_outage_is_not_taken_for_the_length_of_a_round_trip() {
     let (mut script, id) = Script::connected();
     script.write(id, 8000);
