@@ -9,5 +9,12 @@
 - **Test.** `a_peer_that_has_lost_its_end_may_say_so_*` and `the_reset_of_a_connection_that_no_gateway_remembers_*`, in `replica`.
 - **Cost.** If `unique_clients` is set wrongly, a machine that is shown another's packet, after that one has been silent, now ends its connection. So may a client of those gateways, if it has the address of one behind
   a gateway of its own, whose connection has carried no byte since the first release and so has no realm. A new primary keeps a route for each connection that it sends on.
-- **Open.** Without `unique_clients`, a reset through another gateway is still dropped. It is the very packet that [another machine with that address](one-address.md) would send while the true peer is cut off,
-  and to believe it would reset a living connection. `a_peer_may_reset_through_another_gateway_*` is expected to fail.
+- **Mended later, without `unique_clients`.** The router may only have moved the peer, while its gateway still delivers. A reset repeats the number that the segment which drew it acknowledged.
+  If only the carrier was given that number, the reset is from the machine that the carrier reaches, and counts as the carrier's. It must have come 5 s or more into this primary's term, since an earlier one may have tried other gateways.
+  Tests: `a_peer_may_reset_through_another_gateway_*` and `no_reset_is_believed_that_*`. It costs one more lookup for each segment that leaves, which was not measured.
+- **Open.** Once that number has been tried through another gateway, its reset is still dropped. `a_peer_may_reset_when_its_gateway_is_gone_*` is expected to fail.
+- **Why no fix is possible when the carrier is gone.** Take two networks. In one, both gateways reach the peer, which has rebooted. In the other, the peer lives on behind the dead gateway, and the second reaches
+  [another machine with its address](one-address.md). Neither the rebooted peer nor that machine knows the connection, so both answer every segment alike, and nothing passes the dead gateway.
+  The primary sees the same in both for as long as it waits. To end the connection in the first is to reset a living one in the second. Only the operator knows which network it is.
+- **Weighed.** While the carrier lives, a segment with a made-up ACK could go through it alone, and its reset would prove the way at any time.
+  But a firewall, or a peer whose handshake is not complete, answers such a segment with a reset though the connection is sound.

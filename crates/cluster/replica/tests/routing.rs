@@ -12,6 +12,7 @@ use wire::{Durability, GatewayId, NodeId, ServiceId, Term};
 
 const SERVICE: [u8; 4] = [10, 200, 0, 1];
 const CLIENT: [u8; 4] = [10, 1, 0, 1];
+const ICMP: u8 = 1;
 const SYN: u8 = 0x02;
 const RESET: u8 = 0x04;
 const ACK: u8 = 0x10;
@@ -47,8 +48,11 @@ struct Edge {
     heard: Option<Position>,
     /// Whether the test, and not the bench, says when it lets packets out.
     is_slow: bool,
+    is_dead: bool,
     admitted: Admitted,
     packets: usize,
+    /// These are not among the packets.
+    pings: usize,
     was_told_taken: bool,
 }
 
@@ -121,9 +125,10 @@ impl Bench {
     fn edge_hears(&mut self, index: usize, body: OutboundBody) {
         let edge = &mut self.edges[index];
         match body {
+            _ if edge.is_dead => {}
             OutboundBody::Packet { .. } if edge.is_slow => edge.packets += 1,
-            OutboundBody::Packet { serial, .. } => {
-                edge.packets += 1;
+            OutboundBody::Packet { serial, packet } => {
+                *(if packet[9] == ICMP { &mut edge.pings } else { &mut edge.packets }) += 1;
                 edge.admitted.insert(serial);
             }
             OutboundBody::Locate(mut sought) => {
@@ -348,8 +353,55 @@ fn a_name_query_with_no_answer_is_tried_through_other_gateways_only_if_addresses
     }
 }
 
+/// The host answers pings only through the second gateway. Returns where each of ten datagrams went.
+fn datagrams_beside_a_lost_link(bench: &mut Bench) -> Vec<[usize; 2]> {
+    let send = |_| {
+        let went = bench.service_cuts(vec![datagram(SERVICE, CLIENT)], 1000);
+        if std::mem::take(&mut bench.edges[1].pings) > 0 {
+            let mut answer = datagram(CLIENT, SERVICE).to_vec();
+            (answer[9], answer[20]) = (ICMP, 0);
+            bench.edge_says(1, InboundBody::Packet(answer.into()));
+        }
+        went
+    };
+    (0..10).map(send).collect()
+}
+
 #[test]
-fn other_datagrams_leave_a_gateway_that_has_lost_their_host() {
+fn other_datagrams_go_the_way_by_which_their_host_answers_a_ping() {
+    for has_written in [false, true] {
+        let mut bench = Bench::new(Scope::Unique);
+        bench.client_sends(0, ACK, 1, 1);
+        if has_written {
+            bench.edge_says(0, InboundBody::Packet(datagram(CLIENT, SERVICE)));
+        }
+        assert_eq!(datagrams_beside_a_lost_link(&mut bench), [&[[1, 0]; 2][..], &[[0, 1]; 8]].concat());
+    }
+}
+
+#[test]
+fn a_ping_goes_only_through_gateways_whose_addresses_are_unique() {
+    for scopes in [[Scope::Unknown; 2], [Scope::Private; 2], [Scope::Unique, Scope::Unknown]] {
+        let mut bench = Bench::new(scopes[0]);
+        bench.client_sends(0, ACK, 1, 1);
+        bench.scope = scopes[1];
+        assert_eq!(datagrams_beside_a_lost_link(&mut bench), [[1, 0]; 10]);
+        assert_eq!(bench.edges[0].pings > 0, scopes[0] == Scope::Unique);
+    }
+}
+
+#[test]
+fn a_host_that_answers_no_ping_is_seldom_pinged_and_gets_each_datagram_once() {
+    let mut bench = Bench::new(Scope::Unique);
+    bench.client_sends(0, ACK, 1, 1);
+    for _ in 0..200 {
+        assert_eq!(bench.service_cuts(vec![datagram(SERVICE, CLIENT)], 500).iter().sum::<usize>(), 1);
+    }
+    assert!(bench.edges.iter().all(|edge| (10..25).contains(&edge.pings)));
+}
+
+#[test]
+fn datagrams_leave_a_gateway_that_has_lost_their_host_though_it_answers_no_ping() {
     let mut bench = Bench::new(Scope::Unique);
     bench.client_sends(0, ACK, 1, 1);
     let moved = (0..10).any(|_| bench.service_cuts(vec![datagram(SERVICE, CLIENT)], 1000)[1] > 0);
@@ -381,11 +433,59 @@ fn the_reset_of_a_connection_that_no_gateway_remembers_is_left_to_tcp_and_ends_n
     }
 }
 
+/// A connection through the first gateway, under a primary that has been there for a while.
+fn settled(scope: Scope) -> Bench {
+    let mut bench = Bench::new(scope);
+    (0..2).for_each(|index| bench.edge_says(index, InboundBody::Ask));
+    bench.wait_ms(10_000);
+    bench.client_sends(0, ACK, 1, 1);
+    bench
+}
+
 #[test]
 fn a_peer_may_reset_through_another_gateway_though_addresses_may_be_shared() {
-    let mut bench = Bench::new(Scope::Unknown);
-    bench.client_sends(0, ACK, 1, 1);
+    let mut bench = settled(Scope::Unknown);
+    assert_eq!(bench.service_sends(1, 1, b"request", 50), [1, 0]);
+    assert!(!bench.client_sends(1, RESET, 2, 0) && bench.client_sends(1, RESET, 1, 0));
+    assert_eq!(bench.delivered[0].realm, bench.delivered[1].realm);
+}
+
+#[test]
+fn no_reset_is_believed_that_another_gateways_packet_may_have_drawn() {
+    // The peer is only cut off. Its segment is tried through the other gateway, and later ones are not.
+    let mut bench = settled(Scope::Unknown);
+    let went = [1000, 1000, 50].map(|then_ms| bench.service_sends(1, 1, b"request", then_ms));
+    assert_eq!(went, [[1, 0], [1, 1], [1, 0]]);
+    assert!(!bench.client_sends(1, RESET, 1, 0));
+    bench.service_sends(8, 0, b"from before", 50);
+    bench.client_sends(0, ACK, 1, 8);
+    bench.service_sends(8, 1, b"more", 50);
+    assert!(!bench.client_sends(1, RESET, 1, 0));
+
+    // An earlier primary has tried that, and the gateway has kept the reset.
+    for waited in [0, 10] {
+        let mut bench = Bench::new(Scope::Unknown);
+        bench.edge_says(1, InboundBody::Ask);
+        bench.client_sends(0, ACK, 1, 1);
+        let reset = InboundBody::Packet(segment(CLIENT, SERVICE, RESET, 1, 0, b""));
+        let message = bench.message(1, Duration::ZERO, reset);
+        bench.service_sends(1, 1, b"request", 50 + waited * 1000);
+        bench.replicas[0].handle(bench.now, message);
+        bench.wait_ms(1);
+        assert_eq!(bench.delivered.len(), 1);
+    }
+
+    let mut bench = settled(Scope::Private);
     bench.service_sends(1, 1, b"request", 50);
+    assert!(!bench.client_sends(1, RESET, 1, 0));
+}
+
+/// The steps are the same if the peer lives on behind the first gateway, and the reset is another machine's.
+#[test]
+fn a_peer_may_reset_when_its_gateway_is_gone_though_addresses_may_be_shared() {
+    let mut bench = settled(Scope::Unknown);
+    bench.edges[0].is_dead = true;
+    assert_eq!(bench.service_sends(1, 1, b"request", 1000)[1], 1);
     let verdict = bench.client_sends(1, RESET, 1, 0).then_some(()).ok_or("it was dropped".into());
     known_bug::shows("unheard-reset", verdict);
 }

@@ -8,6 +8,7 @@ mod delegation;
 mod frame;
 mod identity;
 pub mod packet;
+pub mod ping;
 mod placement;
 mod protocol;
 pub mod quic;

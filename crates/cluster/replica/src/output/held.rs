@@ -24,6 +24,12 @@ impl Released {
     pub fn headers(&self) -> &Headers {
         &self.headers
     }
+
+    /// A ping to the same host, which tells nothing of the service's state.
+    pub fn ping(&self) -> Option<Self> {
+        let bytes = wire::ping::beside(&self.headers);
+        Some(Self { headers: Headers::of(&bytes)?, bytes })
+    }
 }
 
 /// Packets in order, each with the index of its epoch.

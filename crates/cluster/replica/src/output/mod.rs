@@ -4,6 +4,7 @@
 mod age;
 mod fence;
 mod held;
+mod hosts;
 mod link;
 mod routes;
 mod search;
@@ -62,7 +63,7 @@ impl Output {
             next_announcement: now,
             links: Vec::new(),
             link_ids: FxHashMap::default(),
-            routes: Routes::default(),
+            routes: Routes::new(now),
             unrouted: Unrouted::default(),
             round: 0,
             granted_until: now,
@@ -148,8 +149,15 @@ impl Output {
             }
             InboundBody::Packet(packet) => {
                 let Some(headers) = Headers::of(&packet) else { return };
-                let realm = if via.is_unique() { Realm::Shared } else { link.realm };
-                let journey = Journey { waited, age: age.saturating_add(age::at_most(waited)), realm };
+                let age = age.saturating_add(age::at_most(waited));
+                let mut journey = Journey { waited, age, ..Journey::default() };
+                let may_be_another_way = !via.is_private() && !journey.is_late();
+                let via = self
+                    .routes
+                    .cause_of_reset(now, &headers, age)
+                    .filter(|_| may_be_another_way)
+                    .unwrap_or(via);
+                journey.realm = if via.is_unique() { Realm::Shared } else { self.links[via.link.0].realm };
                 // What has lain in a gateway says nothing of the way to its client now.
                 if journey.is_late() && self.routes.has_other_carrier(&headers, id) {
                     local.actions.push_back(Action::Deliver(packet, journey));
@@ -228,7 +236,7 @@ impl Output {
             let packets = self.unrouted.guess(flow, via);
             return packets.into_iter().for_each(|packet| self.send_packet(now, local, id, packet));
         } else {
-            self.routes.claim_host(*flow.client.ip(), via);
+            self.routes.claim_host(now, *flow.client.ip(), via);
         }
         self.stop_waiting(now, local, flow, id);
     }
@@ -253,7 +261,8 @@ impl Output {
     }
 
     fn route(&mut self, now: Moment, local: &mut Local, packet: Released) {
-        let Choice { link: chosen, is_doubtful, too_late } = self.routes.choose(now, packet.headers());
+        let Choice { link: chosen, is_doubtful, too_late, wants_ping } =
+            self.routes.choose(now, packet.headers());
         if let Some(opener) = too_late {
             let (link, flow) = (&self.links[opener.via.link.0], packet.headers().outbound_flow());
             send(
@@ -263,6 +272,12 @@ impl Output {
                 None,
                 OutboundBody::Taken { flow, syn: opener.syn.0 as u32 },
             );
+        }
+        if let Some(id) = chosen.filter(|_| wants_ping)
+            && let Some(ping) = packet.ping()
+        {
+            let guesses = self.unrouted.push_doubtful(now, ping.clone(), id);
+            [id].into_iter().chain(guesses).for_each(|id| self.send_packet(now, local, id, ping.clone()));
         }
         let guesses = match chosen {
             Some(id) if !is_doubtful => return self.send_packet(now, local, id, packet),
@@ -275,6 +290,7 @@ impl Output {
     }
 
     fn send_packet(&mut self, now: Moment, local: &mut Local, id: LinkId, packet: Released) {
+        self.routes.note_shown(now, packet.headers(), id);
         let link = &mut self.links[id.0];
         let body = link.number(now, packet);
         // One that has been taken off is given up like a dead one.

@@ -12,12 +12,17 @@ use wire::Recent;
 use wire::packet::{Flow, Headers, Segment, TcpSeqNumber};
 use wire::traffic::{Position, Scope};
 
-const ROUTES: usize = 1 << 16;
+use super::hosts::Hosts;
+
+pub(super) const ROUTES: usize = 1 << 16;
 /// Bare ACKs that are closer together than this are one answer.
 const ONE_ANSWER: Duration = Duration::from_millis(100);
 /// For this long a connection's client may answer before another's SYN is shown anything. The gateway repeats that
 /// SYN, each copy draws a probe, and Linux answers one of those in 500 ms. The SYN's own timer takes a second.
 const TIME_TO_ANSWER: Duration = Duration::from_millis(900);
+/// What an earlier primary has sent draws no reset after this long: its lease has ended, and Linux keeps a packet for
+/// 3 s while it seeks the next hop.
+const LATEST_RESET: Duration = Duration::from_secs(5);
 
 /// A gateway's place among the primary's links.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,6 +79,8 @@ struct Route {
     handshake: Option<TcpSeqNumber>,
     /// The end of what was sent since the client was last heard, and when the last of it was.
     unanswered: Option<(TcpSeqNumber, Moment)>,
+    /// The furthest that the service has acknowledged, and the gateway that was given that, if only one was.
+    shown: Option<(TcpSeqNumber, Option<LinkId>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -108,6 +115,8 @@ pub(super) struct Choice {
     pub is_doubtful: bool,
     /// An opener that this packet shows to have come too late.
     pub too_late: Option<Opener>,
+    /// It is a datagram, and its host has been silent for long.
+    pub wants_ping: bool,
 }
 
 impl Route {
@@ -159,7 +168,8 @@ impl Route {
             headers.tcp.filter(|it| !it.syn && !it.reset).is_some_and(|it| self.note_sent(now, it));
         // Any other reset answers a segment, which its client will send again.
         let is_abort = answered.is_none() && headers.tcp.is_some_and(|it| it.reset && it.ack.is_some());
-        Choice { link: Some(via.link), is_doubtful: (is_repeat || is_abort) && !via.is_private(), too_late }
+        let is_doubtful = (is_repeat || is_abort) && !via.is_private();
+        Choice { link: Some(via.link), is_doubtful, too_late, wants_ping: false }
     }
 
     /// Returns whether it is a retransmission or a probe, with nothing from the client in between.
@@ -196,7 +206,9 @@ pub(super) struct Routes {
     flows: Recent<Flow, Route, ROUTES>,
     /// Apart from connections, since the same ports may be another machine's.
     datagrams: Recent<Flow, Via, ROUTES>,
-    hosts: Recent<Ipv4Addr, Via, ROUTES>,
+    hosts: Hosts,
+    /// Until then, segments may have gone out of which no route knows.
+    unwatched_until: Moment,
 }
 
 /// Whether a service's packet belongs to a connection that some gateway should know.
@@ -214,18 +226,26 @@ pub(super) fn is_bare_reset(segment: Segment) -> bool {
 }
 
 impl Routes {
+    pub fn new(now: Moment) -> Self {
+        Self { unwatched_until: now, ..Self::default() }
+    }
+
     pub fn choose(&mut self, now: Moment, headers: &Headers) -> Choice {
         let flow = headers.outbound_flow();
-        let host = self.hosts.get(headers.destination.ip()).copied();
+        let host = self.hosts.way_to(*headers.destination.ip());
         // A doubt sends the packet twice, so it is only for what may come twice and must be answered. And unless
         // addresses are unique, another machine could answer in its host's place.
         let by_address = |via: Option<Via>, is_doubtful: bool| Choice {
             link: via.map(|it| it.link),
             is_doubtful: is_doubtful && via.is_some_and(Via::is_unique),
-            too_late: None,
+            ..Choice::default()
         };
         let Some(segment) = headers.tcp else {
-            return by_address(self.datagrams.get(&flow).copied().or(host), is_name_query(headers));
+            let own = self.datagrams.get(&flow).copied();
+            let via = host.filter(|it| it.is_unique() && own.is_some_and(Via::is_unique)).or(own).or(host);
+            let is_query = is_name_query(headers);
+            let wants_ping = !is_query && via == host && self.hosts.take_ping(now, *headers.destination.ip());
+            return Choice { wants_ping, ..by_address(via, is_query) };
         };
         let choice = match segment.syn || segment.reset {
             true => self.flows.get_mut(&flow).map(|route| route.choose(now, headers)).unwrap_or_default(),
@@ -236,6 +256,32 @@ impl Routes {
             return Choice { too_late: choice.too_late, ..by_address(host, true) };
         }
         Choice { link: choice.link.or(host.filter(|_| segment.syn).map(|it| it.link)), ..choice }
+    }
+
+    /// The service's packet is being sent through `link`.
+    pub fn note_shown(&mut self, now: Moment, headers: &Headers, link: LinkId) {
+        let Some(ack) = headers.tcp.filter(|it| !it.reset).and_then(|it| it.ack) else { return };
+        let Some(route) = self.flows.get_mut(&headers.outbound_flow()) else {
+            self.unwatched_until = now;
+            return;
+        };
+        route.shown = Some(match route.shown {
+            Some((before, only)) if before == ack => (ack, only.filter(|it| *it == link)),
+            Some((before, only)) if Position::furthest(before, ack) == before => (before, only),
+            // Packets of two connections may come in turns.
+            Some((before, _)) if Position::furthest(ack, before) != ack => (ack, None),
+            _ => (ack, Some(link)),
+        });
+    }
+
+    /// A reset without an ACK repeats what the segment that drew it acknowledged. If only the carrier was given
+    /// that, it is from the machine which the carrier reaches, whichever gateway brings it. Returns the carrier.
+    pub fn cause_of_reset(&self, now: Moment, headers: &Headers, age: Duration) -> Option<Via> {
+        let reset = headers.tcp.filter(|it| is_bare_reset(*it))?;
+        let route = self.flows.get(&headers.inbound_flow())?;
+        let via = route.carrier?.via;
+        let is_watched = now - self.unwatched_until >= age.saturating_add(LATEST_RESET);
+        (is_watched && !via.is_private() && route.shown == Some((reset.start, Some(via.link)))).then_some(via)
     }
 
     /// Whether the service has since sent something far from this packet: much later, or of a new connection.
@@ -289,7 +335,7 @@ impl Routes {
                 route.opener.iter_mut().for_each(|it| it.is_second = true);
             }
         }
-        *self.hosts.entry(*flow.client.ip(), || via) = via;
+        self.hosts.heard(now, *flow.client.ip(), via);
         true
     }
 
@@ -300,12 +346,12 @@ impl Routes {
         }
     }
 
-    pub fn claim_host(&mut self, client: Ipv4Addr, via: Via) {
-        self.hosts.entry(client, || via);
+    pub fn claim_host(&mut self, now: Moment, client: Ipv4Addr, via: Via) {
+        self.hosts.claim(now, client, via);
     }
 
     pub fn forget(&mut self, lost: LinkId) {
-        self.hosts.retain(|via| via.link != lost);
+        self.hosts.forget(lost);
         self.datagrams.retain(|via| via.link != lost);
         self.flows.retain(|route| {
             route.carrier.iter_mut().chain(&mut route.rival).for_each(|it| it.is_lost |= it.via.link == lost);

@@ -6,7 +6,7 @@
 //! A shared gateway may also confirm every packet, and have lost its link to the clients. So when the service asks a
 //! silent client again, and still nothing comes, the other shared gateways are tried in the same way. So they are
 //! with the reset of a connection that the service aborts, which it sends only once. And where addresses are unique,
-//! with a SYN or a query to a name server.
+//! with a SYN, a query to a name server, or the ping of a [silent host](super::hosts).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
