@@ -276,6 +276,8 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [Behind shared gateways, a second machine could end the first's connection](bug-port-clash.md).
 - [Clients that did not read made another's writes wait](bug-slow-readers-starve-writers.md).
 - [Datagrams just over a path's MTU never arrived](bug-datagram-over-a-path-mtu.md).
+- [A blocking read returned fewer bytes than it had asked to wait for](bug-short-reads.md).
+- [Clients that stopped reading could have a primary killed](bug-room-of-half-read-queues.md).
 
 ### The kernel and memory
 

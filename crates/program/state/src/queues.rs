@@ -16,6 +16,8 @@ use crate::table::Changed;
 use crate::{Sampler, sum_at};
 
 const CHUNK: u64 = 2048;
+/// Limits count a queue's bytes, and not its room. A queue that has just grown has 200.
+const MOST_ROOM_PERCENT: usize = 250;
 
 #[derive(Debug, Default)]
 pub struct ByteQueue {
@@ -118,8 +120,13 @@ impl ByteQueue {
         }
         self.saved = held;
         // Or a reader that leaves one byte would make the queue keep the most that it ever held.
-        if self.bytes.capacity() > 8 * self.len().max(CHUNK as usize) && !self.is_empty() {
-            self.bytes.shrink_to(2 * self.len());
+        if self.bytes.capacity() > self.len().max(2 * CHUNK as usize) * MOST_ROOM_PERCENT / 100
+            && !self.is_empty()
+        {
+            // Not in place: the rest of the old room would be just too small for the next queue of its size.
+            let mut smaller = VecDeque::with_capacity(self.len() + self.len() / 2);
+            smaller.append(&mut self.bytes);
+            self.bytes = smaller;
             self.sums.shrink_to(2 * self.sums.len());
         }
     }
@@ -249,6 +256,7 @@ mod tests {
     use std::panic::catch_unwind;
 
     use super::*;
+    use crate::MemoryRecords;
 
     #[test]
     fn only_a_chunk_that_has_been_written_over_is_refused() {
@@ -264,5 +272,18 @@ mod tests {
         queue.consume(5);
         queue.slices(0, CHUNK as usize);
         assert!(catch_unwind(|| queue.slices(last - 5, 1)).is_err());
+    }
+
+    #[test]
+    fn a_queue_that_is_read_in_part_gives_up_most_of_its_room() {
+        let (mut queues, mut records) = (Queues::<u64, 1>::default(), MemoryRecords::default());
+        let bytes = Vec::from_iter((0..4 << 20).map(|place| (place % 251) as u8));
+        queues.get_mut(1).push(&bytes);
+        for left in (1..64).rev().map(|parts| parts << 16) {
+            queues.get_mut(1).consume(1 << 16);
+            queues.save_changes(&mut records);
+            assert!(queues.get(1).bytes.capacity() <= left * 5 / 2);
+            assert!(queues.get(1).slices(0, left).concat() == bytes[bytes.len() - left..]);
+        }
     }
 }
