@@ -6,3 +6,4 @@
 - **Test.** `returning_gateways::a_client_goes_on_soon_after_seconds_with_no_gateway`, which asserts the bound for the first, and may fail for the second.
 - **Cost.** None.
 - **Tried in vain.** [No segment hurries](client-timers.md) a client that has backed off. ICMP does, but shows some clients an error.
+- **Weighed.** A gateway's device could keep its queue while the process restarts. That would not help when its machine is off or cut off, as in the test: then no machine of ours ever had the request.

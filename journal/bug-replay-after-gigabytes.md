@@ -6,3 +6,5 @@
 - **Mended in part.** The time until the last activity that the old primary saw, on any connection, now counts. What is left takes an outage longer than that time and those 2 GiB together.
 - **Test.** In `tcp`, `a_replay_is_taken_after_an_outage_if_the_gigabytes_were_moved_long_before`, and `..._that_follows_the_gigabytes_at_once`, which is expected to fail.
 - **Weighed.** To count the outage itself means to believe clocks that may all be ahead after a power cut. A mistake there gives the program wrong bytes, so the wait stays.
+  A backup's own monotonic clock could bound an outage that it has lived through, but not a power cut. Nor can the gateway's: one that was cut off while the upload went on through another has seen just the same.
+  What would do is an order that needs no clock: each packet names the last commit that its gateway had heard of, and each milestone its epoch. That changes both the gateways' messages and the saved state, and was not built.

@@ -15,6 +15,7 @@ use super::routes::{LinkId, ROUTES, Via};
 const FIRST_PING: Duration = Duration::from_secs(1);
 const LAST_PING: Duration = Duration::from_secs(30);
 
+#[derive(Clone, Copy)]
 struct Host {
     via: Via,
     /// When it was last heard, or else was claimed.
@@ -32,8 +33,8 @@ impl Hosts {
     }
 
     pub fn heard(&mut self, now: Moment, address: Ipv4Addr, via: Via) {
-        let host = || Host { via, heard: now, pinged: None };
-        *self.0.entry(address, host) = host();
+        let host = Host { via, heard: now, pinged: None };
+        *self.0.entry(address, || host) = host;
     }
 
     pub fn claim(&mut self, now: Moment, address: Ipv4Addr, via: Via) {
