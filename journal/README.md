@@ -277,6 +277,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [Clients that did not read made another's writes wait](bug-slow-readers-starve-writers.md).
 - [Datagrams just over a path's MTU never arrived](bug-datagram-over-a-path-mtu.md).
 - [A blocking read returned fewer bytes than it had asked to wait for](bug-short-reads.md).
+- [A gateway that was out of touch took clients to a program that had been replaced](bug-unaware-gateway.md).
 - [Clients that stopped reading could have a primary killed](bug-room-of-half-read-queues.md).
 
 ### The kernel and memory

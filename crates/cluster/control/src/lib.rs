@@ -15,6 +15,7 @@ pub mod agent;
 pub mod ahead;
 mod audit;
 pub mod client;
+mod contact;
 pub mod daemon;
 mod daemons;
 pub mod events;

@@ -16,17 +16,18 @@ use gateway::{Counters, Handle, Update};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use wire::{Credentials, ServiceId};
 
 use crate::ahead::Tombstone;
+use crate::contact::Contact;
 use crate::fleet::Service;
 use crate::home::{ClusterConfig, replace_file, second_port};
 use crate::provisional::{self, ProvisionalRoutes};
 use crate::removed_routes::RemovedRoutes;
 use crate::route_table::{Table, Waiting};
 use crate::shown::{self, Shown};
-use crate::store::{Change, Session, Store, keys};
+use crate::store::{Change, Revision, Session, Store, keys};
 use crate::unlisted::{self, Unlisted};
 use crate::{daemons, https, membership, metrics};
 
@@ -61,6 +62,9 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     let removed_file = config.data.join("removed.json");
     let (removed, _) = watch::channel::<RemovedRoutes>(load(&removed_file).unwrap_or_default());
 
+    let contact = &Contact::default();
+    gateway.update(Update::Followed(Default::default()));
+
     let keep_installed = async {
         loop {
             tokio::select! {
@@ -86,17 +90,25 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     };
     let (table, shown, gateway, identity) = (&table, &shown, &gateway, &config.credentials.identity());
     let (provisional, removed, is_in_use) = (&provisional, &removed, || !table.borrow().is_empty());
-    let follow =
-        membership::take_part(&config.cluster, &config.credentials, is_in_use, |session| async move {
-            follow(&session, identity.name(), config.listen, (table, removed), shown, provisional, gateway)
-                .await
-        });
+    let follow = membership::take_part(
+        &config.cluster,
+        &config.credentials,
+        is_in_use,
+        |session| async move {
+            let (name, has_table) = (identity.name(), Notify::new());
+            let tables = (table, removed, &has_table);
+            tokio::select! {
+                outcome = follow(&session, name, config.listen, tables, shown, provisional, gateway) => outcome,
+                never = contact.keep_up(&session, &has_table, gateway) => Ok(never),
+            }
+        },
+    );
     tokio::select! {
         dismissal = follow => Err(dismissal),
         never = confirm_listing(&config, gateway) => Ok(never),
         outcome = keep_installed => outcome,
         outcome = keep_saved(to_save, file) => outcome,
-        outcome = shown::follow(gateway, &config.credentials, table, shown, removed) => outcome,
+        outcome = shown::follow(gateway, &config.credentials, table, shown, removed, contact) => outcome,
         outcome = keep_saved(removed.subscribe(), removed_file) => outcome,
         outcome = keep_saved(shown.subscribe(), shown_file) => outcome,
         outcome = keep_saved(provisional.subscribe(), provisional_file) => outcome,
@@ -120,7 +132,7 @@ async fn follow(
     session: &Session,
     name: &str,
     listen: SocketAddr,
-    (table, removed): (&watch::Sender<Table>, &watch::Sender<RemovedRoutes>),
+    (table, removed, has_table): (&watch::Sender<Table>, &watch::Sender<RemovedRoutes>, &Notify),
     shown: &watch::Sender<Shown>,
     provisional: &watch::Sender<ProvisionalRoutes>,
     gateway: &Handle,
@@ -166,6 +178,12 @@ async fn follow(
     }
     session.register(&listing, &listen).await?;
     let mut waiting = Waiting::default();
+    let answer = async |revision: Revision| {
+        let present = session.put_while_alive(&keys::PRESENT.key(name), &revision);
+        session.transact(Vec::new(), vec![present]).await
+    };
+    // Its address is given out again only after an answer.
+    let mut has_removal = false;
     loop {
         for service in batch.iter().flat_map(|(_, record)| record) {
             removed.send_if_modified(|removed| removed.forget_at(service));
@@ -176,6 +194,10 @@ async fn follow(
         // Only now, or a service that is reclaimed would be without a route for a moment.
         if *provisional.borrow() != provided {
             provisional.send_replace(provided.clone());
+        }
+        has_table.notify_one();
+        if has_removal {
+            answer(changes.revision()).await?;
         }
         batch = loop {
             tokio::select! {
@@ -192,10 +214,9 @@ async fn follow(
                     break back.into_iter().map(|id| (id, None)).collect();
                 }
             };
-            session
-                .transact(Vec::new(), vec![session.put_while_alive(&keys::PRESENT.key(name), &())])
-                .await?;
+            answer(changes.revision()).await?;
         };
+        has_removal = batch.iter().any(|(_, record)| record.is_none());
         // So is one that has moved on from the record that was removed.
         let mut has_news = false;
         batch.retain(|(id, record)| {

@@ -9,6 +9,7 @@ use gateway::Handle;
 use tokio::sync::watch;
 use wire::{Credentials, Placement, ServiceId};
 
+use crate::contact::Contact;
 use crate::fleet::Service;
 use crate::removed_routes::RemovedRoutes;
 
@@ -29,6 +30,7 @@ pub async fn follow(
     table: &watch::Sender<BTreeMap<ServiceId, Service>>,
     shown: &watch::Sender<Shown>,
     removed: &watch::Sender<RemovedRoutes>,
+    contact: &Contact,
 ) -> Result<Infallible> {
     let mut forgeries = 0u64;
     loop {
@@ -41,6 +43,10 @@ pub async fn follow(
                 continue;
             }
             if credentials.can_trace(id, &placement) {
+                // Only etcd can tell that a removed service's address has not been given out again.
+                if dropped.is_some() && !(contact.is_there().await && removed.borrow().get(id).is_some()) {
+                    continue;
+                }
                 tracing::info!(service = %id, placement.generation, "{node} has shown a later placement");
                 shown.send_modify(|shown| {
                     let table = table.borrow();

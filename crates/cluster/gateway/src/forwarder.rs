@@ -20,6 +20,7 @@ use crate::fence::Fence;
 use crate::gateway::Shared;
 use crate::late::LateAcks;
 use crate::replay::{KEPT_FOR, Replay, Urgency};
+use crate::reunion::Reunion;
 use crate::witness::{Lineage, Witness};
 
 /// With no grant for this long, the primary is asked for one. After as long again, all replicas are.
@@ -55,6 +56,7 @@ pub(crate) struct Forwarder {
     pub service: Service,
     fence: Fence,
     pub witness: Witness,
+    pub reunion: Reunion,
     hop: Option<Hop>,
     admitted: Admitted,
     held: VecDeque<Held>,
@@ -127,6 +129,7 @@ impl Forwarder {
             service,
             fence: Fence::new(session),
             witness: Witness::default(),
+            reunion: Reunion::default(),
             hop: None,
             admitted: Admitted::default(),
             held: VecDeque::new(),
@@ -149,6 +152,7 @@ impl Forwarder {
         headers: &Headers,
         packet: ClientPacket,
     ) {
+        self.reunion.note_input(now);
         let room = MAX_REPLAY_BYTES.min(shared.replay_room()).max(LEAST_REPLAY_BYTES);
         let urgency = self.replay.note_inbound(now, headers, &packet, room);
         if self.hop.is_none() && headers.tcp.is_none() {
@@ -243,7 +247,7 @@ impl Forwarder {
             OutboundBody::Packet { serial, packet } => self.hold(now, shared, serial, packet),
             // A gateway that can't get a lease is no way to a client.
             OutboundBody::Locate(_) | OutboundBody::Probe
-                if self.has_output() && !self.fence.is_open(now) => {}
+                if self.has_output() && (!self.fence.is_open(now) || self.reunion.is_waiting()) => {}
             OutboundBody::Locate(mut sought) => {
                 sought.retain(|sought| shared.can_claim(self.service.id, *sought));
                 if !sought.is_empty() {
@@ -369,6 +373,10 @@ impl Forwarder {
             self.need_at_once(now, shared);
             return None;
         }
+        if self.reunion.holds(now, shared.followed_at, self.service.nodes.keys()) {
+            self.look_round(now, shared);
+            return None;
+        }
         let Held { serial, headers, packet, .. } = self.held.pop_front()?;
         self.admitted.insert(serial);
         self.replay.note_outbound(&headers);
@@ -377,6 +385,12 @@ impl Forwarder {
             shared.clients.note_accepted(self.service.id, headers.outbound_flow());
         }
         Some((*headers.destination.ip(), packet))
+    }
+
+    fn look_round(&mut self, now: Moment, shared: &mut Shared) {
+        if self.reunion.advance(now) {
+            self.ask_everyone(now, shared);
+        }
     }
 
     /// Whether its primary has let the time for a grant pass.
@@ -390,6 +404,7 @@ impl Forwarder {
             self.replay.deadline(),
             self.late_acks.deadline(),
             self.idle_acks_due,
+            self.reunion.deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -398,6 +413,7 @@ impl Forwarder {
         if self.idle_acks_due.is_some_and(|due| now >= due) {
             self.send_idle_acks(now, shared);
         }
+        self.look_round(now, shared);
         self.replay.trim(now, MAX_REPLAY_BYTES);
         self.late_acks.advance(now, &mut self.held);
         self.wait.take_if(|wait| now >= wait.last_need + KEPT_FOR);

@@ -16,6 +16,7 @@ use wire::{Destination, NodeId, ServiceId};
 use crate::clients::Clients;
 use crate::egress::Daemons;
 use crate::forwarder::Forwarder;
+use crate::reunion::lacks_etcd;
 
 /// For all of one thread's services together.
 const MAX_REPLAY_BYTES: usize = 512 << 20;
@@ -44,7 +45,9 @@ pub enum Update {
     Daemons(Daemons),
     /// etcd has listed this gateway at some time since then.
     Listed(Moment),
-    /// etcd does not, or did not. This comes before the gateway has itself listed again.
+    /// The table has been etcd's at some time since then. With no such update, it is always taken to be.
+    Followed(Moment),
+    /// etcd does not list it, or did not. This comes before the gateway has itself listed again.
     Forgotten,
 }
 
@@ -105,6 +108,8 @@ pub(crate) struct Shared {
     pub behind_until: Moment,
     /// See [`Update::Listed`].
     pub listed_at: Option<Moment>,
+    /// See [`Update::Followed`].
+    pub followed_at: Option<Moment>,
     pub is_questioned: bool,
     addresses: FxHashMap<Ipv4Addr, ServiceId>,
 }
@@ -133,6 +138,8 @@ pub struct Gateway {
     ready: VecDeque<ServiceId>,
     /// For clients, from the gateway itself.
     refusals: VecDeque<Bytes>,
+    /// Since etcd last answered: whether a client has called a service that the table lacks, and a node spoken for one.
+    has_missed: [bool; 2],
     shared: Shared,
 }
 
@@ -149,11 +156,12 @@ impl Gateway {
             queued_since: None,
             behind_until: Moment::default(),
             listed_at: None,
+            followed_at: None,
             is_questioned: false,
             addresses: FxHashMap::default(),
         };
-        let (forwarders, removed, timers, ready, refusals) = Default::default();
-        Self { session, forwarders, removed, timers, ready, refusals, shared }
+        let (forwarders, removed, timers, ready, refusals, has_missed) = Default::default();
+        Self { session, forwarders, removed, timers, ready, refusals, has_missed, shared }
     }
 
     /// Says what each client's address means at the other gateways.
@@ -178,6 +186,7 @@ impl Gateway {
             Update::Remove(id) => self.remove(id),
             Update::Daemons(daemons) => self.shared.daemons = daemons,
             Update::Listed(at) => self.shared.listed_at = self.shared.listed_at.max(Some(at)),
+            Update::Followed(at) => (self.shared.followed_at, self.has_missed) = (Some(at), [false; 2]),
             Update::Forgotten => self.forwarders.values_mut().for_each(|it| it.witness.note_forgotten()),
             Update::Replace(services) => {
                 let mut stale: FxHashSet<_> = self.forwarders.keys().copied().collect();
@@ -193,6 +202,11 @@ impl Gateway {
     /// Whether it has been asked as a witness since the last call, and so needs an [`Update::Listed`].
     pub fn take_questioned(&mut self) -> bool {
         std::mem::take(&mut self.shared.is_questioned)
+    }
+
+    /// Whether it has no etcd, and loses the clients of a service that was run since. Other gateways may know that.
+    pub fn has_old_table(&self, now: Moment) -> bool {
+        self.has_missed == [true; 2] && lacks_etcd(self.shared.followed_at, now)
     }
 
     pub fn counters(&self) -> Counters {
@@ -211,6 +225,7 @@ impl Gateway {
         };
         let Some(id) = self.shared.addresses.get(headers.destination.ip()).copied() else {
             self.shared.counters.unknown_service += 1;
+            self.has_missed[0] = true;
             if let Some(&id) = self.removed.get(headers.destination.ip()) {
                 self.with(id, |forwarder, shared| forwarder.ask_all_to_show(now, shared));
             }
@@ -239,6 +254,7 @@ impl Gateway {
                 shared.counters.unknown_service += 1;
                 forwarder.ask_to_show(shared, from);
             } else if forwarder.service.nodes.contains_key(&node) {
+                forwarder.reunion.note_heard(node);
                 forwarder.on_replica_message(now, shared, from, message);
             } else {
                 forwarder.on_stranger(shared, node, from);
@@ -248,7 +264,10 @@ impl Gateway {
         match has_output {
             Some(true) if self.ready.back() != Some(&id) => self.ready.push_back(id),
             Some(_) => {}
-            None => self.shared.counters.unknown_service += 1,
+            None => {
+                self.shared.counters.unknown_service += 1;
+                self.has_missed[1] = true;
+            }
         }
     }
 

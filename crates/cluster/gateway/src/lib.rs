@@ -13,9 +13,11 @@ mod forwarder;
 mod gateway;
 mod late;
 mod replay;
+mod reunion;
 mod witness;
 
 pub use daemon::{Config, Daemon, Handle};
 pub use egress::Daemons;
 pub use gateway::{Counters, Gateway, Service, Update};
 pub use ipnet::Ipv4Net;
+pub use reunion::TABLE_LASTS;

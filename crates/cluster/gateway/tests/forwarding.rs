@@ -510,3 +510,64 @@ fn a_crowds_resets_all_wait_for_a_lease() {
     assert_eq!(resets.len(), 30_000);
     assert!(answers.len() <= 4096);
 }
+
+/// Two of three nodes have a majority, and the gateway has heard from no client for a while.
+fn after_a_silence(has_etcd: bool) -> (Bench, [wire::NodeId; 2]) {
+    let (mut bench, others) = (Bench::new(1), ["n2", "n3"].map(|it| it.parse().unwrap()));
+    let nodes = [(node(), replica(0)), (others[0], replica(20)), (others[1], replica(30))].into();
+    let (id, address) = (ServiceId(1), SERVICE.into());
+    bench.gateway.update(Update::Put(Service {
+        id,
+        address,
+        nodes,
+        connect_to: Vec::new(),
+        is_removed: false,
+    }));
+    bench.gateway.update(Update::Followed(bench.now));
+    for _ in 0..10 {
+        let stamp = bench.stamp(1);
+        assert!(bench.output(1, stamp, 0), "the service's own output was held");
+        bench.now = bench.now + Duration::from_secs(1);
+    }
+    if has_etcd {
+        bench.gateway.update(Update::Followed(bench.now));
+    }
+    bench.gateway.handle_client(bench.now, segment(CLIENT, SERVICE, SYN, 0, 0, b""));
+    (bench, others)
+}
+
+#[test]
+fn after_a_silence_without_etcd_output_waits_for_a_node_that_may_have_gone_on() {
+    for (term, is_let_out) in [(1, true), (2, false)] {
+        let (mut bench, others) = after_a_silence(false);
+        let stamp = bench.stamp(1);
+        assert!(!bench.output(1, stamp, 1));
+        assert!(bench.sent().iter().any(|(to, it)| (*to, &it.body) == (replica(30), &InboundBody::Ask)));
+        for (node, term) in [(node(), 1), (others[0], 1), (others[1], term)] {
+            assert_eq!(bench.gateway.admit(bench.now), None);
+            bench.gateway.handle_replica(
+                bench.now,
+                node,
+                replica(term),
+                from_primary(term, None, OutboundBody::Answer),
+            );
+        }
+        assert_eq!(bench.gateway.admit(bench.now).is_some(), is_let_out);
+    }
+}
+
+#[test]
+fn it_waits_only_a_second_for_a_dead_node_and_not_at_all_with_etcd() {
+    for (has_etcd, tenths) in [(false, 10), (true, 0)] {
+        let (mut bench, _) = after_a_silence(has_etcd);
+        let mut stamp = bench.stamp(1);
+        let waited = (0..20).position(|_| {
+            let is_let_out = bench.output(1, stamp, 1);
+            bench.now = bench.now + Duration::from_millis(100);
+            bench.gateway.advance(bench.now);
+            stamp = bench.sent().pop().map(|(_, message)| message.stamp).or(stamp);
+            is_let_out
+        });
+        assert_eq!(waited, Some(tenths));
+    }
+}

@@ -20,19 +20,19 @@ use crate::oversize::with_etcd;
 const ADVICE: &str = "understudy reclaim";
 const PING: &[u8] = b"PING\r\n";
 
-fn back_up(cluster: &TestCluster) {
+pub fn back_up(cluster: &TestCluster) {
     cluster.ok("dev fault pause etcd");
     (1..=3).for_each(|member| cluster.lab.save_disk(Machine::Etcd(member)).unwrap());
     cluster.ok("dev fault resume etcd");
 }
 
-fn restore(cluster: &TestCluster) {
+pub fn restore(cluster: &TestCluster) {
     cluster.ok("dev fault kill etcd");
     (1..=3).for_each(|member| cluster.lab.roll_back_disk(Machine::Etcd(member)).unwrap());
     cluster.ok("dev fault restart etcd");
 }
 
-fn routes_at(cluster: &TestCluster, gateway: u16, file: &str) -> String {
+pub fn routes_at(cluster: &TestCluster, gateway: u16, file: &str) -> String {
     fs::read_to_string(cluster.lab.disk(Machine::Gateway(gateway)).join(file)).unwrap_or_default()
 }
 

@@ -45,5 +45,6 @@ mod shortages;
 mod sizes;
 mod strays;
 mod turns;
+mod unaware_gateways;
 mod unlike;
 mod zombies;

@@ -24,9 +24,12 @@ use crate::fleet::{Fleet, History, Scope, Service, SpecDigest};
 use crate::home::second_port;
 use crate::https::{self, Failure};
 use crate::placement::Planner;
+use crate::store::{self, keys};
 
 /// How long a gateway that is to be forgotten has to show that it still runs.
 const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
+/// How long a new service waits for the gateways to hear that its address is free, before and after a roll call.
+const NEWS_OF_REMOVAL: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
 
 /// New services. If one of them is refused, none is admitted.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -107,10 +110,28 @@ async fn admit(
     while !view.has_only_fresh_reports() && awaited(&view.mirror.borrow()).is_some() {
         sleep(POLL).await;
     }
+    await_vacancies(&view, &admission, api.service_network).await?;
     let admitted = view.change(None, |mirror, changes| {
         place(&admission, mirror, awaited(mirror), api.service_network, &view.credentials, changes)
     });
     admitted.await.map(Json)
+}
+
+async fn await_vacancies(view: &View, admission: &Admission, network: Ipv4Net) -> anyhow::Result<()> {
+    let is_clear = |Mirror { fleet, vacated, .. }: &Mirror| {
+        let routed = vacated.still_routed(fleet);
+        let has_others =
+            fleet.services.len() + routed.len() + admission.services.len() <= network.hosts().count();
+        let mut choices = admission.services.iter().map(|wanted| wanted.address);
+        routed.is_empty() || choices.all(|choice| choice.map_or(has_others, |it| !routed.contains_key(&it)))
+    };
+    let mut mirror = view.mirror.clone();
+    if timeout(NEWS_OF_REMOVAL[0], mirror.wait_for(is_clear)).await.is_err() {
+        // A gateway of an earlier release says nothing unasked.
+        view.session.transact(Vec::new(), vec![store::put(keys::ECHO, &())]).await?;
+        let _ = timeout(NEWS_OF_REMOVAL[1], mirror.wait_for(is_clear)).await.is_ok();
+    }
+    Ok(())
 }
 
 fn place(
@@ -135,7 +156,11 @@ fn place(
     };
     // A claim that is not believed may yet be true, so its address goes last.
     let doubtful = free().filter(|it| claims.contains_key(it) && believed(it).is_none());
-    let mut addresses = free().filter(|it| !claims.contains_key(it)).chain(doubtful);
+    let routed = mirror.vacated.still_routed(fleet);
+    let is_spare = |it: &Ipv4Addr| !claims.contains_key(it) && !routed.contains_key(it);
+    // The last are only for the refusal that names their gateway.
+    let mut addresses = (free().filter(is_spare).chain(doubtful.filter(|it| !routed.contains_key(it))))
+        .chain(free().filter(|it| routed.contains_key(it)));
     let mut admit_one = |Wanted { id, name, spec, reserve, address: choice }: &'_ Wanted| {
         if let Some(earlier) = fleet.services.get(id) {
             return Ok(earlier.clone());
@@ -173,6 +198,11 @@ fn place(
             return refuse(format!("{holder} has it. Choose another address, or remove {holder}"));
         } else if let Some(claims) = believed(&address) {
             return refuse(claims.explain(address));
+        } else if let Some(gateway) = routed.get(&address) {
+            return refuse(format!(
+                "gateway {gateway} has not heard that the last service there was removed, and may still send clients \
+                 to it. Bring it back in touch, or stop it for good and run `understudy forget gateway {gateway}`"
+            ));
         } else if !network.contains(&address)
             || network.prefix_len() < 31 && [network.network(), network.broadcast()].contains(&address)
         {

@@ -52,6 +52,7 @@ impl Changes {
             store::delete(&keys::SERVICES.key(service.id)),
             store::put(&keys::REMOVED.key(service.id), &Tombstone::of(service)),
             store::delete(&keys::ROSTER.key(service.id)),
+            store::put(&keys::VACATED.key(service.id), &service.address),
         ];
         writes.extend(service.holders().map(|node| store::delete(&keys::assignment(node, service.id))));
         self.step(writes);

@@ -1,4 +1,5 @@
-//! Which [provisional](crate::provisional) routes the controller gives to gateways.
+//! Which [provisional](crate::provisional) routes the controller gives to gateways. It also strikes off the
+//! [vacated](super::vacated) addresses that they have all dropped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -26,7 +27,11 @@ pub async fn publish(view: &View) -> Result<Infallible> {
     let (session, mut mirror) = (&view.session, view.mirror.clone());
     loop {
         let writes = match &*mirror.borrow_and_update() {
-            mirror if mirror.controllers_lease == Some(session.lease()) => writes(mirror, &view.credentials),
+            mirror if mirror.controllers_lease == Some(session.lease()) => {
+                let settled =
+                    mirror.vacated.settled(&mirror.fleet).map(|id| store::delete(&keys::VACATED.key(id)));
+                writes(mirror, &view.credentials).into_iter().chain(settled).take(MAX_WRITES).collect()
+            }
             _ => Vec::new(),
         };
         if !writes.is_empty() {

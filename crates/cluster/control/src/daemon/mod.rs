@@ -17,6 +17,7 @@ mod probes;
 mod reclaiming;
 mod revisions;
 mod upkeep;
+mod vacated;
 mod view;
 
 use std::cell::{Cell, RefCell};

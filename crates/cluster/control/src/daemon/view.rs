@@ -15,6 +15,7 @@ use wire::{Credentials, NodeId, ServiceId};
 
 use super::addresses::Addresses;
 use super::changes::Changes;
+use super::vacated::Vacated;
 use crate::ahead::{Tombstone, Tombstones};
 use crate::fleet::{Fleet, Service};
 use crate::https::Failure;
@@ -57,6 +58,7 @@ pub struct Mirror {
     unanswered: BTreeSet<NodeId>,
     answers_due: Option<Instant>,
     pub addresses: Addresses,
+    pub vacated: Vacated,
     pub provisional: ProvisionalRoutes,
 }
 
@@ -66,6 +68,7 @@ impl Mirror {
         change.apply_claim(keys::NODES.0, &mut fleet.nodes);
         change.apply_claim(keys::GATEWAYS.0, &mut fleet.gateways);
         self.addresses.apply(change);
+        self.vacated.apply(change);
         change.apply(keys::PROVISIONAL.0, &mut self.provisional)?;
         if let Some(id) = change.name(keys::SERVICES.0) {
             if let Some(service) = change.value()? {

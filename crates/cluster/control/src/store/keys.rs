@@ -28,8 +28,10 @@ pub const DRAINS: Folder = Folder("understudy/fleet/drains/");
 pub const GATEWAYS: Folder = Folder("understudy/fleet/gateways/");
 /// The services that each gateway routes to, and that etcd has lacked since it last connected.
 pub const UNLISTED: Folder = Folder("understudy/fleet/unlisted/");
-/// Under its lease, each gateway's word that this list is up to date.
+/// Under its lease, each gateway's word that this list is up to date, with the revision up to which its table is.
 pub const PRESENT: Folder = Folder("understudy/fleet/present/");
+/// The addresses of removed services, by their ids, until every gateway has heard of the removal.
+pub const VACATED: Folder = Folder("understudy/fleet/vacated/");
 /// The address of each service, by its id. Every node keeps a copy.
 pub const ROSTER: Folder = Folder("understudy/fleet/roster/");
 /// What each node's copy had, when it last connected, that etcd lacked.

@@ -14,6 +14,7 @@ use crate::https;
 pub struct Watch {
     at_first: Option<Vec<Change>>,
     stream: WatchStream,
+    revision: Revision,
 }
 
 impl Session {
@@ -24,11 +25,16 @@ impl Session {
         let mut watches = self.client.watch_client().max_decoding_message_size(usize::MAX);
         let stream = watches.watch(prefix, Some(options)).await?;
         let at_first = listing.take_kvs().into_iter().map(|entry| Change { entry, deleted: false }).collect();
-        Ok(Watch { at_first: Some(at_first), stream })
+        Ok(Watch { at_first: Some(at_first), stream, revision: listed_at })
     }
 }
 
 impl Watch {
+    /// Up to which all has been given, once `next` has returned.
+    pub fn revision(&self) -> Revision {
+        self.revision
+    }
+
     /// Everything under the prefix the first time, and after that whole transactions. Safe to cancel.
     pub async fn next(&mut self) -> Result<Vec<Change>> {
         if let Some(everything) = self.at_first.take() {
@@ -41,7 +47,9 @@ impl Watch {
                 Some(Change { entry: event.kv()?.clone(), deleted: event.event_type() == EventType::Delete })
             });
             if !response.events().is_empty() {
-                return Ok(changes.collect());
+                let changes = Vec::from_iter(changes);
+                self.revision = changes.iter().map(Change::revision).fold(self.revision, Revision::max);
+                return Ok(changes);
             }
         }
     }

@@ -1,4 +1,4 @@
-//! A gateway that has just started, stood still or starved is not healthy again at once.
+//! A gateway that has just started, stood still, starved or lacked a service is not healthy again at once.
 //!
 //! It holds what clients sent meanwhile, and they have backed off. If it drew their next tries too and then failed
 //! again, as flapping machines do, each would wait twice as long.
@@ -62,7 +62,7 @@ impl HoldDown {
         Ok(hold_down)
     }
 
-    pub fn note_starved(&self) {
+    pub fn note_unfit(&self) {
         let now = Instant::now();
         self.0.lock().unwrap_or_else(PoisonError::into_inner).hold(now, now);
     }

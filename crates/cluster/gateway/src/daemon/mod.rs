@@ -151,6 +151,11 @@ impl Handle {
         self.0.is_questioned.swap(false, Ordering::Relaxed).then(|| Update::Listed(shard::now()))
     }
 
+    /// What to tell it once etcd has answered a question that is asked now.
+    pub fn followed_now(&self) -> Update {
+        Update::Followed(shard::now())
+    }
+
     /// For a placement that was forged.
     pub fn count_rejection(&self) {
         self.0.rejected_placements.fetch_add(1, Ordering::Relaxed);

@@ -107,8 +107,8 @@ impl Shard {
             from_clients = (from_clients || is_due(&self.in_device))
                 && self.read_device().context("can't read the TUN device")?;
             let lag = began - self.in_device.since().min(self.in_tunnel.since());
-            if self.starvation.is_starved(began, lag, cpu_time) {
-                self.common.hold_down.note_starved();
+            if self.starvation.is_starved(began, lag, cpu_time) || self.gateway.has_old_table(began) {
+                self.common.hold_down.note_unfit();
             }
             self.gateway.advance(now());
             self.write_device();

@@ -1,0 +1,104 @@
+//! A gateway that was out of touch sends no client to a program that has been replaced meanwhile, or to none.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use control::health::State;
+use lab::dev::{Layout, Machine, Target};
+
+use crate::harness::{PATIENCE, TestCluster, await_value, machine};
+use crate::lost_etcd::{back_up, restore, routes_at};
+use crate::old_disks::{Counter, await_hold};
+
+const FIRST: Target = Target::Machine(Machine::Gateway(1));
+
+#[test]
+fn an_address_is_not_given_out_again_until_every_gateway_has_heard_that_it_is_free() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let run = |name, host| format!("run {name} --address 10.200.0.{host} -- sleep 600");
+    for (name, host) in [("early", 7), ("old", 8), ("older", 9)] {
+        cluster.ok(&run(name, host));
+    }
+    cluster.ok("rm early");
+    await_value(|| routes_at(&cluster, 1, "routes.json"), |it| it.contains("older") && !it.contains("early"));
+    cluster.lab.partition(&[FIRST], &[Target::Etcd]).unwrap();
+    cluster.ok("rm old");
+    cluster.refused(&run("new", 8), "gateway g1 has not heard");
+    cluster.ok(&run("late", 7));
+    cluster.lab.heal_all().unwrap();
+    await_value(|| routes_at(&cluster, 1, "routes.json"), |it| it.contains("late"));
+    cluster.ok(&run("new", 8));
+
+    cluster.ok("dev fault kill g1");
+    cluster.ok("rm older");
+    cluster.ok("forget gateway g1");
+    cluster.ok(&run("newer", 9));
+}
+
+#[test]
+fn a_gateway_that_returns_with_the_old_majority_takes_new_clients_to_the_recovered_service() {
+    let cluster = TestCluster::with(Layout { nodes: 5, ..Layout::default() });
+    let (mut counter, [primary, backup, _]) = Counter::start(&cluster);
+    counter.count_without(&cluster, backup, 5);
+    let old = [primary, backup].map(Target::from);
+    let nodes = (1..=5).map(Machine::Node).filter(|it| ![primary, backup].contains(it));
+    let near = Vec::from_iter(nodes.chain([Machine::Clients]).map(Target::from));
+    let far = [Target::Etcd, Target::Control, Machine::Gateway(2).into()];
+    for (one, other) in [(&[FIRST][..], &far[..]), (&[FIRST], &near), (&old, &far), (&old, &near)] {
+        cluster.lab.partition(one, other).unwrap();
+    }
+    await_hold(&cluster, "understudy recover");
+    cluster.ok("recover kv --accept-loss");
+    cluster.await_state("kv", State::Protected);
+    Counter::resume(&cluster, 10).count(5);
+
+    cluster.ok("dev fault kill g2");
+    cluster.lab.stop_dropping_packets(&[FIRST], &near).unwrap();
+    cluster.lab.stop_dropping_packets(&near, &[FIRST]).unwrap();
+    cluster.await_route_via(&[1]);
+    Counter::resume(&cluster, 15).count(5);
+}
+
+#[test]
+fn a_gateway_without_etcd_brings_back_no_removed_route_over_a_new_service() {
+    let cluster = TestCluster::with(Layout { nodes: 7, gateways: 1, ..Layout::default() });
+    cluster.run_redis("old", "--address 10.200.0.9");
+    let mut client = cluster.connect("old", 6379);
+    let (id, leaver) = (cluster.fleet().services.pop_first().unwrap().0, cluster.status("old").backups[0]);
+    let is_routed = |name: &str| routes_at(&cluster, 1, "routes.json").contains(&format!("\"{name}\""));
+    await_value(|| is_routed("old"), |routed| *routed);
+    back_up(&cluster);
+    cluster.ok("dev fault kill g1");
+    cluster.ok(&format!("drain {leaver}"));
+    let members = cluster.status("old").members;
+    let (names, nodes) = (members.map(|it| it.to_string()).join(" "), members.map(|it| machine(it).into()));
+    cluster.ok(&format!("dev fault pause {names}"));
+    cluster.lab.partition(&nodes, &[Target::Etcd]).unwrap();
+    restore(&cluster);
+    cluster.as_operator(async |cluster| cluster.remove(id).await);
+    cluster.ok("dev fault restart g1");
+    await_value(|| is_routed("old"), |routed| !routed);
+    await_value(|| cluster.fleet().reports.len(), |alive| *alive == 4);
+
+    cluster.lab.partition(&[FIRST], &[Target::Etcd]).unwrap();
+    cluster.ok("run new --address 10.200.0.9 -- sleep 600");
+    cluster.ok(&format!("dev fault resume {names}"));
+    client.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+    client.write_all(b"PING\r\n").unwrap();
+    assert!(client.read(&mut [0]).is_err(), "the removed service has answered");
+    cluster.lab.heal_all().unwrap();
+    await_value(|| is_routed("new"), |routed| *routed);
+}
+
+#[test]
+fn a_gateway_without_etcd_leaves_the_route_once_it_loses_a_new_services_clients() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.await_route_via(&[1, 2]);
+    cluster.lab.partition(&[FIRST], &[Target::Etcd]).unwrap();
+    let address = cluster.run_redis("kv", "").address;
+    let connect = || TcpStream::connect_timeout(&address, PATIENCE / 9).is_ok();
+    assert!(cluster.among_clients(|| (0..20).all(|_| connect())));
+    cluster.lab.heal_all().unwrap();
+    cluster.await_route_via(&[1, 2]);
+}
