@@ -147,11 +147,12 @@ impl Cluster {
         }
 
         let (start, length) = (snapshot.get_ref().stream_position()?, snapshot.limit());
+        let mut admission = Admission { specs: [(SpecDigest::of(spec), spec.clone())].into(), ..Admission::default() };
         for _ in 0..ATTEMPTS {
             let wanted =
                 Wanted { id: ServiceId(rand::random()), name, spec: SpecDigest::of(spec), reserve, address };
-            let admission =
-                Admission { specs: [(wanted.spec.clone(), spec.clone())].into(), services: vec![wanted] };
+            admission.false_starts.insert(wanted.id);
+            admission.services = vec![wanted];
             let [service]: [Service; 1] = self.decide(Method::POST, "/v1/services", &admission).await?;
             let mut file = snapshot.get_ref().try_clone()?;
             file.seek(SeekFrom::Start(start))?;

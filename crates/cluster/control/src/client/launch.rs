@@ -65,6 +65,7 @@ impl Cluster {
         for attempt in 1..=ATTEMPTS {
             // A service whose founding may have failed is never founded again: it starts over under a new id.
             admission.services.iter_mut().for_each(|wanted| wanted.id = ServiceId(rand::random()));
+            admission.false_starts.extend(admission.services.iter().map(|wanted| wanted.id));
             let admitted = self.decide(Method::POST, "/v1/services", &admission).await?;
             for (service, outcome) in self.found_all(admitted, &admission.specs, blobs).await? {
                 let outcome = match outcome {

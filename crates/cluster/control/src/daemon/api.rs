@@ -36,6 +36,9 @@ const NEWS_OF_REMOVAL: [Duration; 2] = [Duration::from_secs(1), Duration::from_s
 pub struct Admission {
     pub specs: BTreeMap<SpecDigest, ServiceSpec>,
     pub services: Vec<Wanted>,
+    /// The caller's tries at these. Any that is gone has never served, so no gateway need know of its removal.
+    #[serde(default)]
+    pub false_starts: BTreeSet<ServiceId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,7 +122,7 @@ async fn admit(
 
 async fn await_vacancies(view: &View, admission: &Admission, network: Ipv4Net) -> anyhow::Result<()> {
     let is_clear = |Mirror { fleet, vacated, .. }: &Mirror| {
-        let routed = vacated.still_routed(fleet);
+        let routed = vacated.still_routed(fleet, &admission.false_starts);
         let has_others =
             fleet.services.len() + routed.len() + admission.services.len() <= network.hosts().count();
         let mut choices = admission.services.iter().map(|wanted| wanted.address);
@@ -156,7 +159,7 @@ fn place(
     };
     // A claim that is not believed may yet be true, so its address goes last.
     let doubtful = free().filter(|it| claims.contains_key(it) && believed(it).is_none());
-    let routed = mirror.vacated.still_routed(fleet);
+    let routed = mirror.vacated.still_routed(fleet, &admission.false_starts);
     let is_spare = |it: &Ipv4Addr| !claims.contains_key(it) && !routed.contains_key(it);
     // The last are only for the refusal that names their gateway.
     let mut addresses = (free().filter(is_spare).chain(doubtful.filter(|it| !routed.contains_key(it))))

@@ -3,7 +3,7 @@
 //! A removed service's nodes may have been cut off with that gateway, and would answer its successor's clients.
 //! So an address is not given out again until every listed gateway has heard of the removal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
 use wire::{GatewayId, ServiceId};
@@ -36,9 +36,9 @@ impl Vacated {
     }
 
     /// Each with a gateway that may still route it.
-    pub fn still_routed(&self, fleet: &Fleet) -> BTreeMap<Ipv4Addr, GatewayId> {
+    pub fn still_routed(&self, fleet: &Fleet, harmless: &BTreeSet<ServiceId>) -> BTreeMap<Ipv4Addr, GatewayId> {
         let unaware = |&(address, removal): &_| Some((address, self.unaware_of(removal, fleet)?));
-        self.removals.values().filter_map(unaware).collect()
+        self.removals.iter().filter(|(id, _)| !harmless.contains(id)).map(|(_, it)| it).filter_map(unaware).collect()
     }
 
     /// The removals that every gateway has heard of.
