@@ -143,7 +143,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [One client's fatal input holds the service for all](bug-fatal-input.md).
 - [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
-- [A gateway enforces `--connect-to` by what it knows, which may be too little](bug-what-a-gateway-forbids.md).
+- [A gateway without etcd keeps the old `--connect-to`](bug-old-connect-to.md).
 - [A gateway's stolen key could hold any service](bug-false-witness.md).
 - [A failover beside a far backup that is copying takes over 3 s](bug-far-backup-that-copies.md).
 - [After a power cut, a busy service needs over 3 s for what has piled up](bug-backlog-after-outage.md).

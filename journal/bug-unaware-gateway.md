@@ -10,6 +10,7 @@
 - **Cause.** Nothing asked whether a gateway's table was still etcd's. The fence is for one service, and needs word of the later term.
 - **Fix.**
   1. A removal leaves its address in etcd until every listed gateway has said that its table is later (`control/src/daemon/vacated.rs`). Until then `run` and `import` pass it over, or wait 5 s and refuse it, naming the gateway.
+     A command that starts over may keep its address, since its first try has served nobody.
   2. A gateway asks etcd each second (`control/src/contact.rs`). With no answer for 2.5 s, it holds the output of a service that has had no client's packet or no output for 3 s, until all of its nodes have been heard, or for 1 s (`gateway/src/reunion.rs`). The recovered node then shows its term.
   3. A removed route comes back only if etcd answers at that moment.
 

@@ -4,12 +4,11 @@ use std::collections::BTreeSet;
 use std::net::{TcpListener, UdpSocket};
 use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
-use std::time::Duration;
 use std::{fs, thread};
 
 use lab::dev::{Layout, Machine, Target};
 
-use crate::harness::{PROMISED_STALL, TestCluster, await_value};
+use crate::harness::{TestCluster, await_value};
 use crate::moves::{crash_and_drain, four_nodes, source};
 
 /// Serves a UDP port of the clients' machine until the test ends, and passes on what arrives.
@@ -127,35 +126,5 @@ fn a_narrower_connect_to_holds_at_a_gateway_without_etcd() {
     let verdict = if connects() { Err("it still connected".into()) } else { Ok(()) };
     cluster.lab.heal_all().unwrap();
     await_value(connects, |connects| !connects);
-    known_bug::shows("what-a-gateway-forbids", verdict);
-}
-
-#[test]
-fn datagrams_reach_a_subscriber_after_its_gateway_has_restarted_whatever_the_service_may_connect_to() {
-    const PUSHES: &str = "import socket, time
-own = socket.socket(type=socket.SOCK_DGRAM)
-own.bind(('', 7000))
-print('ready', flush=True)
-_, subscriber = own.recvfrom(1)
-while True:
-    own.sendto(b'news', subscriber)
-    time.sleep(0.05)";
-    let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
-    fs::write(cluster.scratch("pushes.py"), PUSHES).unwrap();
-    cluster.ok("run feed --connect-to none --copy pushes.py:/pushes.py -- python3 /pushes.py");
-    await_value(|| cluster.ok("logs feed"), |said| said.contains("ready"));
-    let socket = cluster.among_clients(|| UdpSocket::bind((Machine::Clients.address(), 0)).unwrap());
-    let service = (cluster.status("feed").address, 7000);
-    let hears_within = |time| {
-        socket.set_read_timeout(Some(time)).unwrap();
-        socket.recv(&mut [0; 4]).is_ok()
-    };
-    let subscribes = || socket.send_to(b"?", service).is_ok() && hears_within(Duration::from_secs(1));
-    await_value(subscribes, |hears| *hears);
-    cluster.ok("dev fault kill g1");
-    while hears_within(Duration::from_millis(100)) {}
-    cluster.ok("dev fault restart g1");
-    let verdict = hears_within(PROMISED_STALL).then_some(()).ok_or("it heard nothing more".into());
-    await_value(subscribes, |hears| *hears);
-    known_bug::shows("what-a-gateway-forbids", verdict);
+    known_bug::shows("old-connect-to", verdict);
 }

@@ -147,7 +147,8 @@ impl Cluster {
         }
 
         let (start, length) = (snapshot.get_ref().stream_position()?, snapshot.limit());
-        let mut admission = Admission { specs: [(SpecDigest::of(spec), spec.clone())].into(), ..Admission::default() };
+        let mut admission =
+            Admission { specs: [(SpecDigest::of(spec), spec.clone())].into(), ..Admission::default() };
         for _ in 0..ATTEMPTS {
             let wanted =
                 Wanted { id: ServiceId(rand::random()), name, spec: SpecDigest::of(spec), reserve, address };

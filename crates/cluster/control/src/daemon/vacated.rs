@@ -36,9 +36,18 @@ impl Vacated {
     }
 
     /// Each with a gateway that may still route it.
-    pub fn still_routed(&self, fleet: &Fleet, harmless: &BTreeSet<ServiceId>) -> BTreeMap<Ipv4Addr, GatewayId> {
+    pub fn still_routed(
+        &self,
+        fleet: &Fleet,
+        harmless: &BTreeSet<ServiceId>,
+    ) -> BTreeMap<Ipv4Addr, GatewayId> {
         let unaware = |&(address, removal): &_| Some((address, self.unaware_of(removal, fleet)?));
-        self.removals.iter().filter(|(id, _)| !harmless.contains(id)).map(|(_, it)| it).filter_map(unaware).collect()
+        self.removals
+            .iter()
+            .filter(|(id, _)| !harmless.contains(id))
+            .map(|(_, it)| it)
+            .filter_map(unaware)
+            .collect()
     }
 
     /// The removals that every gateway has heard of.

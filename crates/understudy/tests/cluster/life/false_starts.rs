@@ -11,11 +11,15 @@ use crate::harness::{TestCluster, await_value, machine};
 
 /// The nodes are cut off from each other, and the first has taken the order.
 fn begin(nodes: u16) -> (TestCluster, Child, NodeId) {
+    begin_with(nodes, "")
+}
+
+fn begin_with(nodes: u16, options: &str) -> (TestCluster, Child, NodeId) {
     let cluster = TestCluster::with(Layout { nodes, ..Layout::default() });
     for (one, other) in (1..=nodes).flat_map(|one| (1..one).map(move |other| (one, other))) {
         cluster.lab.partition(&[Machine::Node(one).into()], &[Machine::Node(other).into()]).unwrap();
     }
-    let run = cluster.command("run app -- sleep 600").spawn().unwrap();
+    let run = cluster.command(&format!("run app {options} -- sleep 600")).spawn().unwrap();
     let founder = || {
         let fleet = cluster.fleet();
         let service = fleet.services.values().next()?;
@@ -35,6 +39,14 @@ fn assert_starts_over(cluster: &TestCluster, mut run: Child) {
 #[test]
 fn run_starts_over_when_its_first_replicas_process_fails() {
     let (cluster, run, founder) = begin(3);
+    kill_process(cluster.supervisor("app", founder), Signal::KILL).unwrap();
+    assert_starts_over(&cluster, run);
+}
+
+#[test]
+fn run_starts_over_at_its_address_though_a_gateway_is_down() {
+    let (cluster, run, founder) = begin_with(3, "--address 10.200.0.9");
+    cluster.ok("dev fault kill g1");
     kill_process(cluster.supervisor("app", founder), Signal::KILL).unwrap();
     assert_starts_over(&cluster, run);
 }
