@@ -186,6 +186,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A primary that heard slowly was elected again, twice over](bug-slow-primary-elected-again.md).
 - [A recovery went ahead beside a majority that the gateways heard](bug-asker-evicts-the-primary.md).
 - [A recovery went ahead before the gateways could have heard from a majority](bug-recovery-too-soon.md).
+- [A recovery that had come to nothing wiped out the service later](bug-recovery-that-strikes-later.md).
 
 ### Disks and files
 

@@ -67,7 +67,7 @@ pub fn main(home: &Home, Arguments { name, accept_loss, trust_disks }: Arguments
         let usable = copies.iter().filter_map(|(node, copy)| Some(((*copy.as_ref().ok()?)?, *node)));
         let (_, best) = usable
             .clone()
-            .max()
+            .max_by_key(|(copy, node)| (*copy, !health.has_disk_error(*node), *node))
             .with_context(|| format!("no usable copy of {name} answers: bring its nodes back"))?;
         let sound = Vec::from_iter(usable.filter(|(copy, _)| !copy.was_set_aside).map(|(_, node)| node));
         if trust_disks {

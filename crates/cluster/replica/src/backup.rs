@@ -125,6 +125,7 @@ impl Replica {
         let is_failing =
             |it: &Following| (it.leader, it.term) == (from, leader_state.term) && it.withholds_blobs();
         if !self.following.as_ref().is_some_and(is_failing) {
+            self.note_leader_for_trial(now, leader_state);
             self.local.consensus.follow(leader_state.term);
         }
         self.shed_old_roles();

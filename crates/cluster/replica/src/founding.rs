@@ -10,7 +10,8 @@ use wire::{NodeId, Term};
 use crate::entry::Timeline;
 use crate::inquiry::Inquiry;
 use crate::membership::{Member, Membership};
-use crate::{Holding, ORDER_LASTS, Refusal, Replica, ReplicaId};
+use crate::message::PeerState;
+use crate::{Holding, ORDER_LASTS, Position, Refusal, Replica, ReplicaId};
 
 /// In seconds. A timeline that is further in the future is a lie, and following it might leave no terms.
 const WORST_CLOCK: u64 = 10 * 365 * 86_400;
@@ -30,7 +31,7 @@ pub(crate) enum Founding {
 }
 
 impl Founding {
-    pub fn holding(&self, now: Moment) -> Option<Holding> {
+    fn holding(&self, now: Moment) -> Option<Holding> {
         match self {
             Self::Creation => None,
             Self::Import => Some(Holding::Recovering),
@@ -42,6 +43,10 @@ impl Founding {
 }
 
 impl Replica {
+    pub(crate) fn holding_for_founding(&self, now: Moment) -> Option<Holding> {
+        self.founding.as_ref().filter(|_| !self.is_founder_on_trial())?.holding(now)
+    }
+
     /// Starts the service's group, on the desired members. Call it once ever, on one of them.
     pub fn create(&mut self, now: Moment) -> Result<(), Refusal> {
         if self.local.term() != Term::default() {
@@ -61,6 +66,10 @@ impl Replica {
     /// Forces a new group from this copy, accepting that answers may be forgotten. The order is good for
     /// [`ORDER_LASTS`], and only while no better copy is heard of.
     pub fn recover(&mut self, now: Moment, unix_seconds: u64) -> Result<(), Refusal> {
+        self.review_trial(now);
+        if self.is_founder_on_trial() {
+            return self.prolong_recovery(now, ORDER_LASTS);
+        }
         self.check_recovery(now)?;
         let (at_least, until) = (Timeline::of_time(unix_seconds), now + ORDER_LASTS);
         let inquiry = Inquiry::new(now, &mut self.local, Purpose::Recover);
@@ -77,13 +86,35 @@ impl Replica {
         self.order_ended.clone().map_or(Ok(()), Err)
     }
 
+    /// If the order still stands, it is carried out anew, above the timeline that has been given up.
+    pub(crate) fn wait_to_recover_again(&mut self, now: Moment, given_up: Timeline) {
+        if let Some(Founding::Recovery { at_least, inquiry, .. }) = &mut self.founding {
+            *at_least = Timeline(given_up.0 + 1);
+            *inquiry = Inquiry::new(now, &mut self.local, Purpose::Recover);
+        }
+    }
+
+    /// Those that follow this replica's own recovery have only what it gave them.
+    fn better_copy(&self, now: Moment) -> Option<NodeId> {
+        let is_own = |last: Position| self.is_founder_on_trial() && last.term >= self.local.term();
+        let is_better =
+            |its: PeerState| its.whole && its.last > self.last_before_trial() && !is_own(its.last);
+        self.regroup.nodes().find(|node| self.word_of(now, *node).is_some_and(|(_, its)| is_better(its)))
+    }
+
+    /// Until its first entry commits, a recovery goes on looking for the old group, and yields to it.
+    fn watch_for_old_group(&mut self, now: Moment) {
+        let Some(Founding::Recovery { inquiry, .. }) = &mut self.founding else { return };
+        inquiry.advance(now, &mut self.local);
+        if inquiry.lookout.finder(now).is_some() || self.better_copy(now).is_some() {
+            self.give_up_trial(now);
+        }
+    }
+
     fn check_recovery(&self, now: Moment) -> Result<(), Refusal> {
-        let is_better = |node: &NodeId| {
-            self.word_of(now, *node).is_some_and(|(_, other)| other.whole && other.last > self.last())
-        };
         if self.has_primary(now) && self.local.overtaken().is_none() {
             Err(Refusal::NotHolding)
-        } else if let Some(node) = self.regroup.nodes().find(is_better) {
+        } else if let Some(node) = self.better_copy(now) {
             Err(Refusal::BetterCopy(node))
         } else if self.local.spoiled {
             Err(Refusal::NotWhole)
@@ -109,6 +140,9 @@ impl Replica {
     }
 
     pub(crate) fn advance_founding(&mut self, now: Moment) {
+        if self.is_founder_on_trial() {
+            return self.watch_for_old_group(now);
+        }
         let Some(founding) = &self.founding else { return };
         let nodes = self.founders();
         let present: Vec<_> = nodes.iter().filter_map(|node| self.state_of(now, *node)).collect();
@@ -131,14 +165,18 @@ impl Replica {
         };
         if let Some(Founding::Recovery { inquiry, .. }) = &mut self.founding {
             inquiry.advance(now, &mut self.local);
-            if !inquiry.lookout.has_found_nothing(now) {
+            if !inquiry.lookout.has_found_nothing(now) || self.local.cannot_save {
                 return;
             }
         }
         let membership = self.first_membership(now, &nodes);
         if 2 * present.len() > nodes.len() && membership.is_valid() {
-            if !matches!(self.founding.take(), Some(Founding::Creation)) {
+            if !matches!(self.founding, Some(Founding::Creation)) {
                 self.local.note_leases(now, LONGEST_LEASE);
+            }
+            self.founding.take_if(|it| !matches!(it, Founding::Recovery { .. }));
+            if self.founding.is_some() {
+                self.begin_trial(timeline.first_term(), Some(now + ORDER_LASTS));
             }
             self.abort_copy();
             self.local.consensus.pledge(timeline.first_term(), self.local.config.id);

@@ -10,7 +10,7 @@
 //! | a lost primary is replaced | `election`, `backoff` |
 //! | replicas are added, copied and removed | `primary/reconfiguration`, `copy` |
 //! | a replica keeps its vote through a restart | `marker` |
-//! | a group starts, survives a power cut, or is recovered | `regroup`, `rally`, `founding`, `lookout` |
+//! | a group starts, survives a power cut, or is recovered | `regroup`, `rally`, `founding`, `lookout`, `trial` |
 //! | an old disk is noticed | `evidence`, `inquiry`, `primary/witness`, `secret` |
 
 #![forbid(unsafe_code)]
@@ -42,6 +42,7 @@ mod replica;
 mod restart_tests;
 mod secret;
 mod status;
+mod trial;
 
 pub use entry::{Entry, Mark};
 pub use interface::{

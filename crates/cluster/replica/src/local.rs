@@ -17,6 +17,7 @@ use crate::evidence::Evidence;
 use crate::log::Log;
 use crate::membership::{Member, Membership, StoreIdentity};
 use crate::message::{Body, Hello, ImageState, PeerState};
+use crate::trial;
 use crate::{
     APPLIED_AT_ONCE, Action, Config, Desired, Entry, Malformed, Message, Position, ReplicaId, Saved, Secret,
     SyncId,
@@ -38,6 +39,8 @@ pub(crate) struct Local {
     pub spoiled: bool,
     /// It has committed what its primary's log lacks, and keeps that until there is a new timeline.
     pub forked: bool,
+    /// Whether it follows a timeline that is on trial. Its disk then has a vote for nobody, which tells the next process so.
+    pub follows_on_trial: bool,
     pub store: StoreIdentity,
     pub evidence: Evidence,
     /// That of the term in which it was gathered.
@@ -77,28 +80,33 @@ pub(crate) struct Local {
 }
 
 impl Local {
-    pub fn new(mut config: Config, saved: Saved) -> Result<Self, Malformed> {
+    pub fn new(mut config: Config, mut saved: Saved) -> Result<Self, Malformed> {
         let (hard_state, evidence) =
             saved.meta.as_deref().map(HardState::decode).transpose()?.unwrap_or_default();
         let settled = Summary::read(&saved.mark)?;
         Entry::check_all(settled.position, &saved.entries)?;
         let committed = saved.entries.iter().map(Entry::committed_before).max().unwrap_or(0);
+        let found_last = saved.entries.last().map_or(settled.position, Entry::position);
+        if trial::ends_on_trial(settled.position, &saved.entries, hard_state) {
+            saved.entries.pop();
+        }
         let mut log = Log::after(&settled);
         saved.entries.into_iter().for_each(|entry| log.push(entry));
         let last = log.last();
         // With durability `memory`, acknowledgements never waited for the disk.
         let found = saved.marker.filter(|_| config.durability == Durability::Disk);
-        let marker = found.filter(|it| it.vouches_for(hard_state.store, last));
+        let marker = found.filter(|it| it.vouches_for(hard_state.store, found_last));
         // A disk that its marker disproves is no longer the one that took the seats.
         let kept = if found == marker { hard_state.store } else { StoreIdentity::default() };
         let store = StoreIdentity { name: kept.name.or(config.id.store()), ..kept };
+        // A recovery on trial ends with this replica's process. The vote before it is forgotten, as after a reboot.
+        let is_void = |term, vote| trial::is_of_trial(HardState { term, vote, ..hard_state }, last);
+        let saved_vote =
+            Some((hard_state.term, hard_state.vote)).filter(|(term, vote)| !is_void(*term, *vote));
+        let marker = marker.filter(|it| saved_vote.is_some() && !is_void(it.term, it.vote));
         let fresh_id = store.name.map_or(config.id, |name| config.id.on(name));
         config.id = marker.map_or(fresh_id, |marker| marker.id);
-        let votes = [
-            Some((hard_state.term, hard_state.vote)),
-            marker.map(|it| (it.term, it.vote)),
-            Some((last.term, None)),
-        ];
+        let votes = [saved_vote, marker.map(|it| (it.term, it.vote)), Some((last.term, None))];
         // Of two votes in one term, the marker's is the one that others may have heard.
         let latest = votes.into_iter().flatten().max_by_key(|(term, vote)| (*term, vote.is_some()));
         let (term, vote) = latest.unwrap_or_default();
@@ -118,6 +126,7 @@ impl Local {
             copying: None,
             spoiled: false,
             forked: false,
+            follows_on_trial: false,
             store,
             evidence,
             evidence_timeline: Timeline::of(term),
@@ -201,6 +210,10 @@ impl Local {
 
     pub fn is_foreign(&self) -> bool {
         self.log().last().index > 0 && self.timeline != Timeline::of(self.term())
+    }
+
+    pub fn is_in_committed_timeline(&self) -> bool {
+        Timeline::of(self.consensus.committed_position().term) == Timeline::of(self.term())
     }
 
     pub fn image_state(&self) -> ImageState {
@@ -353,6 +366,10 @@ impl Local {
         }
     }
 
+    pub fn drop_waiting_messages(&mut self) {
+        self.waiting_for_disk.clear();
+    }
+
     /// The marker goes ahead of every message that rests on this sync.
     pub fn note_synced(&mut self, id: SyncId) {
         self.disk.note_synced(id);
@@ -365,7 +382,8 @@ impl Local {
     }
 
     fn hard_state(&self) -> HardState {
-        HardState { term: self.term(), vote: self.consensus.vote(), store: self.store }
+        let vote = if self.follows_on_trial { Some(ReplicaId::vacant(0)) } else { self.consensus.vote() };
+        HardState { term: self.term(), vote, store: self.store }
     }
 
     pub fn send(&mut self, to: Member, body: Body) {

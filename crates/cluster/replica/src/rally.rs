@@ -141,8 +141,7 @@ impl Replica {
 
     /// Why neither an election nor a rally can succeed, if that is known.
     pub(crate) fn obstacle(&self, now: Moment) -> Option<Holding> {
-        let recovering = self.founding.as_ref().and_then(|founding| founding.holding(now));
-        recovering.or_else(|| self.plan(now, self.regroup.trusts_disks(now)).err())
+        self.holding_for_founding(now).or_else(|| self.plan(now, self.regroup.trusts_disks(now)).err())
     }
 
     /// Takes an operator's word, for [`ORDER_LASTS`], that no disk that answers is an old copy, so that a majority
@@ -178,6 +177,7 @@ impl Replica {
         if let Some(Ok(Some(Plan { leader, proof }))) = plan
             && leader == self.local.config.node
             && self.rally.is_none()
+            && self.trial.is_none()
             && self.local.is_vote_saved()
             && self.regroup.inquiry.as_ref().is_some_and(|inquiry| inquiry.is_done(now, &self.local))
             // A candidate that is still suspected has its time too, or the two would outbid each other at once.

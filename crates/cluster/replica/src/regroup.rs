@@ -107,9 +107,11 @@ impl Replica {
             self.local.learn_desired(desired);
         }
         // Only its leader has an entry of a term before anyone follows it, so this is no late word of a candidate's.
-        let PeerState { last, leads, .. } = hello.peer_state;
+        let PeerState { term, last, leads, .. } = hello.peer_state;
         let has_left = |following: &Following| {
-            following.leader.id != from.id || (following.confirmed && !leads && last.term == following.term)
+            following.leader.id != from.id
+                || (self.trial.is_some() && term < following.term)
+                || (following.confirmed && !leads && last.term == following.term)
         };
         if let Some(primary) = &mut self.primary {
             primary.meet(now, &self.local, from);

@@ -18,6 +18,7 @@ use crate::message::{Body, Leases};
 use crate::primary::Primary;
 use crate::rally::Rally;
 use crate::regroup::Regroup;
+use crate::trial::Trial;
 use crate::{
     Action, Config, Epoch, Holding, Input, Malformed, Mark, Message, Position, Refusal, Role, Saved, Status,
 };
@@ -33,6 +34,7 @@ pub struct Replica {
     pub(crate) regroup: Regroup,
     pub(crate) rally: Option<Rally>,
     pub(crate) founding: Option<Founding>,
+    pub(crate) trial: Option<Trial>,
     /// Why no order to recover stands, unless the last was carried out.
     pub(crate) order_ended: Option<Refusal>,
     /// Copies alternate between sources after a failure.
@@ -63,6 +65,7 @@ impl Replica {
             regroup: Regroup::new(now),
             rally: None,
             founding: None,
+            trial: None,
             order_ended: Some(Refusal::Lapsed),
             failed_copies: 0,
             stirred: true,
@@ -76,6 +79,7 @@ impl Replica {
         if self.local.actions.is_empty() {
             self.queued_since = now;
         }
+        self.review_trial(now);
         self.stirred = true;
         if let Input::Suspected(node) | Input::Alive(node) | Input::Busy(node) | Input::Gone(node) = input
             && self.local.busy.contains(&node)
@@ -251,9 +255,7 @@ impl Replica {
             (None, None) => Role::Waiting,
         };
         let holding = match (&self.primary, leader) {
-            _ if self.founding.as_ref().is_some_and(|it| it.holding(self.latest).is_some()) => {
-                self.obstacle(self.latest)
-            }
+            _ if self.holding_for_founding(self.latest).is_some() => self.obstacle(self.latest),
             _ if local.forked => Some(Holding::Forked),
             (Some(primary), _) if primary.is_isolated() => Some(
                 self.obstacle(self.latest).unwrap_or_else(|| Holding::Unreachable(primary.unreachable())),
@@ -280,7 +282,10 @@ impl Replica {
 
     fn on_message(&mut self, now: Moment, node: NodeId, message: Message) {
         let from = Member { node, id: message.from };
-        if node == self.local.config.node || from.id == self.local.config.id {
+        if node == self.local.config.node
+            || from.id == self.local.config.id
+            || self.is_withheld_by_trial(&message.body)
+        {
             return;
         }
         if message.to.is_some_and(|to| to != self.local.config.id) {
@@ -353,7 +358,11 @@ impl Replica {
 
     /// A gateway shows every node its answer to one that would recover. The primary may be too busy to grant a lease.
     fn speak_for_group(&mut self, now: Moment, to: GatewayId, term: Term) {
-        if self.has_primary(now) && term <= self.local.term() && self.local.overtaken().is_none() {
+        if self.has_primary(now)
+            && self.local.is_in_committed_timeline()
+            && term <= self.local.term()
+            && self.local.overtaken().is_none()
+        {
             let message = Outbound::sign_of_life(self.local.config.service);
             self.local.actions.push_back(Action::ToGateway { to, message });
         }
@@ -426,6 +435,8 @@ impl Replica {
     /// Everything that a replica does of its own accord follows from its state here.
     fn advance(&mut self, now: Moment) {
         (self.stirred, self.latest, self.local.deadline) = (false, now, None);
+        self.review_trial(now);
+        self.local.follows_on_trial = self.trial.is_some() && !self.is_founder_on_trial();
         self.advance_founding(now);
         self.advance_regroup(now);
         self.advance_rally(now);
@@ -450,6 +461,7 @@ impl Replica {
             self.advance_backup(now);
         }
         self.advance_election(now);
+        self.prolong_trial(now);
         self.local.write_to_disk(now);
         self.stirred |= self.local.has_unsettled() && !self.local.backlogged;
     }

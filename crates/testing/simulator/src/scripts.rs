@@ -530,6 +530,130 @@ fn a_recovery_waits_while_a_living_majority_changes_its_primary() {
     });
 }
 
+/// All three lose power. Two come back, and the disk of one fills. An order to recover comes to nothing.
+fn recover_beside_a_full_disk(world: &mut World, [founder, partner, late]: [usize; 3], full: usize) {
+    world.boot_and_wait(&[late]);
+    world.is_loaded = false;
+    world.run_for(SECOND).unwrap();
+    world.strike([founder, partner, late].map(Fault::PowerCut));
+    world.boot_and_wait(&[founder, partner]);
+    world.strike([Fault::FullDisk(full)]);
+    world.order_recovery(founder).unwrap();
+    world.run_for(15 * SECOND).unwrap();
+    world.is_loaded = true;
+}
+
+impl World {
+    /// With the late machine, on the operator's word for the disks.
+    #[track_caller]
+    fn go_on_with(&mut self, machines: &[usize]) {
+        self.boot_and_wait(machines);
+        self.trust_disks();
+        self.run_for(3 * SECOND).unwrap();
+        assert!(self.primary().is_some());
+    }
+
+    #[track_caller]
+    fn assert_first_timeline_goes_on(&mut self) {
+        self.run_for(10 * SECOND).unwrap();
+        self.await_protection().unwrap();
+        assert_eq!(self.oracle.releasing.timeline(), 0);
+    }
+}
+
+#[test]
+fn a_recovery_that_its_founder_could_not_save_does_not_strike_when_that_disk_has_room() {
+    with_one_left_behind(|world, machines @ [founder, _, late]| {
+        recover_beside_a_full_disk(world, machines, founder);
+        world.go_on_with(&[late]);
+        world.repair(Damage::FullDisk(founder));
+        world.assert_first_timeline_goes_on();
+    });
+}
+
+#[test]
+fn a_recovery_that_its_partner_could_not_save_does_not_strike_when_that_disk_has_room() {
+    with_one_left_behind(|world, machines @ [_, partner, late]| {
+        recover_beside_a_full_disk(world, machines, partner);
+        world.go_on_with(&[late]);
+        world.repair(Damage::FullDisk(partner));
+        world.assert_first_timeline_goes_on();
+    });
+}
+
+#[test]
+fn a_recovery_that_only_its_founder_has_saved_does_not_strike_when_that_starts_again() {
+    let script = |world: &mut World, [founder, partner, late]: [usize; 3], end: fn(usize) -> Fault| {
+        world.boot_and_wait(&[late]);
+        world.is_loaded = false;
+        world.run_for(SECOND).unwrap();
+        world.strike([founder, partner, late].map(Fault::PowerCut));
+        world.boot_and_wait(&[founder, partner]);
+        world.strike([Fault::FullDisk(partner)]);
+        world.order_recovery(founder).unwrap();
+        world.run_for(3 * SECOND).unwrap();
+        assert!(world.machines[founder].status().unwrap().term.timeline() > 0);
+        world.strike([end(founder), Fault::PowerCut(partner)]);
+        world.repair(Damage::FullDisk(partner));
+        world.is_loaded = true;
+        world.go_on_with(&[partner, late]);
+        world.repair(Damage::Down(founder));
+        world.assert_first_timeline_goes_on();
+    };
+    for end in [Fault::PowerCut, Fault::KillProcess] {
+        prepared_worlds(|_| {}, Fault::PowerCut(2)).for_each(|mut world| script(&mut world, [0, 1, 2], end));
+    }
+}
+
+#[test]
+fn a_recovery_that_waits_for_a_disk_yields_to_a_group_that_has_gone_on_meanwhile() {
+    with_one_left_behind(|world, [founder, partner, late]| {
+        world.boot_and_wait(&[late]);
+        world.strike([Fault::PowerCut(late), Fault::PowerCut(founder), Fault::PowerCut(partner)]);
+        world.boot_and_wait(&[founder, partner]);
+        let best = |it: &usize| world.machines[*it].process.as_ref().unwrap().replica.last();
+        let (founder, partner) =
+            if best(&founder) < best(&partner) { (partner, founder) } else { (founder, partner) };
+        world.strike([Fault::FullDisk(founder)]);
+        world.order_recovery(founder).unwrap();
+        world.run_for(3 * SECOND).unwrap();
+        world.repair(Damage::Down(late));
+        for _ in 0..30 {
+            world.order(founder, |replica, now| replica.prolong_recovery(now, replica::ORDER_LASTS).is_ok());
+            world.trust_disks();
+            world.run_for(SECOND / 5).unwrap();
+        }
+        assert!([Some(partner), Some(late)].contains(&world.primary()));
+        world.repair(Damage::FullDisk(founder));
+        world.assert_first_timeline_goes_on();
+    });
+}
+
+#[test]
+fn a_recovery_whose_copy_a_newcomer_could_not_save_does_not_strike_after_the_old_group_is_back() {
+    with_one_left_behind(|world, [founder, one, other]| {
+        world.boot_and_wait(&[other]);
+        world.is_loaded = false;
+        world.run_for(SECOND).unwrap();
+        world.strike([Fault::PowerCut(one), Fault::PowerCut(other)]);
+        world.run_for(3 * SECOND).unwrap();
+        world.order_recovery(founder).unwrap();
+        world.strike([Fault::Drain(one)]);
+        let newcomer = world.members().into_iter().max().unwrap();
+        while world.machines[newcomer].process.as_ref().is_none_or(|it| it.copy.is_none()) {
+            world.run_for(SECOND / 200).unwrap();
+        }
+        world.strike([Fault::FullDisk(newcomer)]);
+        world.run_for(3 * SECOND).unwrap();
+        world.strike([Fault::PowerCut(founder)]);
+        world.is_loaded = true;
+        world.go_on_with(&[one, other]);
+        world.repair(Damage::FullDisk(newcomer));
+        world.repair(Damage::Down(founder));
+        world.assert_first_timeline_goes_on();
+    });
+}
+
 #[test]
 fn a_backups_full_disk_does_not_hold_a_service_whose_primary_has_rebooted() {
     with_one_left_behind(|world, [primary, backup, lagging]| {
