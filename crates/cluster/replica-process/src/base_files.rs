@@ -43,6 +43,10 @@ impl BaseFiles {
         &self.lost
     }
 
+    pub fn is_any_still_lost(&self) -> bool {
+        self.lost.iter().any(|blob| !self.store.contains(*blob))
+    }
+
     pub fn note_entry(&mut self, index: u64, blobs: &[ContentHash]) {
         self.logged.extend(blobs.iter().map(|blob| (index, *blob)));
     }

@@ -235,6 +235,16 @@ impl Disk {
         self.awaits_blob_since.is_some_and(|since| now >= since + LONGEST_WAIT_FOR_BLOB)
     }
 
+    /// For a replica that may not end, and whose own machine no longer has such a file either.
+    pub fn give_up_on_lost_files(&mut self, replica: &mut TimedReplica) {
+        if self.base_files.is_any_still_lost()
+            && let Some(kept) = replica.take_back_uncommitted()
+        {
+            tracing::warn!(kept, "dropping uncommitted epochs, since a base file of the log is nowhere");
+            self.store.forgo_blobs(self.base_files.drop_entries(kept + 1));
+        }
+    }
+
     /// An entry whose base file no node has would block the log for good, and with it the vote that the replica must
     /// save before that entry can be replaced. The next process starts from what the disk has, which is before it.
     fn check_wait_for_blob(&mut self, now: Instant, service: &Service, replica: &TimedReplica) -> Result<()> {

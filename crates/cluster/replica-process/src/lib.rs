@@ -225,6 +225,8 @@ impl Process {
             self.peers.seek_blobs(self.disk.base_files.lost(), &self.service.assignment.placement);
             if self.disk.has_waited_in_vain(now) {
                 self.service.take_again(self.disk.base_files.lost());
+                self.act()?;
+                self.disk.give_up_on_lost_files(&mut self.replica);
             }
         }
         self.disk.tell_progress(now, &self.service, &mut self.replica, &mut self.trace)?;

@@ -57,6 +57,10 @@ impl TimedReplica {
         Ok(())
     }
 
+    pub fn take_back_uncommitted(&mut self) -> Option<u64> {
+        self.replica.take_back_uncommitted(self.clock.now())
+    }
+
     pub fn trust_disks(&mut self) -> Result<()> {
         Ok(self.replica.trust_disks(self.clock.now())?)
     }

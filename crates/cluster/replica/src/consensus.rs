@@ -194,6 +194,12 @@ impl Consensus {
         self.committed = self.committed.max(index);
     }
 
+    /// Only for entries of a term that this replica has led, and that it never counted towards a commit.
+    pub fn take_back_after(&mut self, index: u64) {
+        assert!(index >= self.committed && self.role != RaftRole::Leader, "it may have been relied on");
+        self.log.drop_after(index);
+    }
+
     pub fn compact(&mut self, through: u64) {
         self.log.drop_through(through.min(self.committed));
     }

@@ -233,6 +233,26 @@ impl Replica {
         }
     }
 
+    /// For a former primary whose last epochs no disk can take. It drops those that no quorum was known to have, as a
+    /// restart would from a log that had yet to get them, and keeps its vote. Returns the index that the log ends with.
+    ///
+    /// No later term has begun here, so nobody else has counted on them. It waits for a quorum to be heard, since the
+    /// disk keeps them until the next term's first entry replaces them.
+    pub fn take_back_uncommitted(&mut self, now: Moment) -> Option<u64> {
+        let (term, last) = (self.local.term(), self.last());
+        let index = self.local.reached.max(self.local.consensus.committed());
+        let is_heard = |voter: &Member| self.state_of(now, voter.node).is_some_and(|(id, _)| id == voter.id);
+        let is_free = self.primary.is_none() && self.following.is_none() && self.local.is_whole();
+        let is_own = self.local.authored == Some(term) && self.local.log().term(index) == Some(term);
+        if !(is_free && is_own && index < last.index && self.local.membership().is_quorum(is_heard)) {
+            return None;
+        }
+        self.local.consensus.take_back_after(index);
+        self.local.disk.note_dropped_after(Position { term, index });
+        self.stirred = true;
+        Some(index)
+    }
+
     pub(crate) fn on_handover(&mut self, now: Moment, from: Member, handover: Handover) {
         if let Some(desired) = handover.desired {
             self.local.learn_desired(desired);

@@ -250,6 +250,28 @@ fn a_rally_does_not_wait_for_a_voter_that_has_spent_its_pledge_on_a_rally_of_its
 }
 
 #[test]
+fn a_former_primary_takes_back_only_what_no_quorum_has_and_lets_a_shorter_log_lead() {
+    let mut group = Group::of_three();
+    let (committed, away) = (group.disks[0].entries.clone(), group.replicas[1].take());
+    group.cut_power(2);
+    group.work(2);
+    let take_back = |group: &mut Group| group.replicas[0].as_mut().unwrap().take_back_uncommitted(group.now);
+    assert_eq!(take_back(&mut group), None);
+    group.replicas[0].as_mut().unwrap().handle(group.now, Input::LacksFiles(true));
+    group.wait(Duration::from_secs(2));
+    assert_eq!(take_back(&mut group), None);
+
+    group.replicas[1] = away;
+    group.wait(Duration::from_secs(2));
+    assert!(!group.has_primary());
+    assert_eq!(take_back(&mut group), Some(committed.len() as u64));
+    group.replicas[0].as_mut().unwrap().handle(group.now, Input::LacksFiles(false));
+    group.wait(Duration::from_secs(2));
+    assert!(group.is_serving() && group.disks[0].entries.starts_with(&committed));
+    assert_eq!(group.disks[0].entries, group.disks[1].entries);
+}
+
+#[test]
 fn a_disk_that_its_marker_disproves_counts_for_nothing_even_after_a_reboot() {
     let mut group = Group::of_three();
     group.cut_power(2);

@@ -246,7 +246,7 @@ fn nor_does_it_hold_them_if_the_machine_has_lost_that_file_too() {
     let scene = Scene::on(Layout { nodes: 3, oddities, ..Layout::default() }, "--durability memory");
     let scene = Scene { first_read: (format!("read_byte {FILE} 0"), "97"), ..scene };
     let verdict = verdict_in_memory_mode(scene, || fs::write(&stand_in, "after an upgrade").unwrap());
-    known_bug::may_show("log-waits-for-a-lost-base-file", verdict);
+    assert_eq!(verdict, Ok(()));
 }
 
 /// After two elections, a replica has to vote and answer before it is sent what replaces its entries.
