@@ -10,8 +10,11 @@
   That memory at first overruled `--trust`, and so kept the last copy that was left from an operator who wanted it. A tester found that.
 - **Test.** `security::impostors::a_node_that_has_left_a_service_*`.
 - **Cost.** With no control plane and one node of three, reading needs that flag, and `exec` fails at once where it used to wait for a minute. A file in the operator's cache, of 100 bytes for each name.
-- **Open.** `recover --accept-loss` moves a service without two of its members. If both come back while all else is silent, only that memory tells them from a service that has lost one node.
-  On a machine that has not seen the move, every answer is the same in both cases, and to refuse would end `cp` and `exec` for each service with a dead node while etcd is down.
-  The same goes for a former member that lies, beside another that left before it. `security::impostors::two_nodes_that_a_recovery_has_left_behind_*` asserts the memory's part, and is expected to fail without it.
+- **Later.** `recover --accept-loss` moves a service without two of its members. If both came back while all else was silent, only that memory told them from a service that has lost one node.
+  But they can start no term, since the gateways know better. So with a member silent and no control plane, `cp`, `export` and `logs` read from two only if those serve, and otherwise need `--trust`, after a wait of 3 s.
+  Test: `security::impostors::two_nodes_that_a_recovery_has_left_behind_*`.
+- **Open.** A primary and a backup that were only cut off need no new term, and believe that they serve. On a machine that has not seen the move, each of their answers is the same as that of an idle service that has lost one node,
+  so no rule can refuse the one and read the other. To refuse both would end `logs`, `cp` and `exec` for each service with a dead node while etcd is down, which is promised to work.
+  The same goes for a former member that lies, beside another that left before it. `security::impostors::nor_can_a_primary_and_a_backup_*` is expected to fail.
 - **Left.** A restored etcd's own record is believed. After etcd is wiped, a removed service's signed placement keeps its address from `run`, until that node is revoked, or the service is reclaimed and removed again.
 - **Weighed.** Each service's generation in every node's roster would help only where some other node answers, and would have every move written to every node's disk.

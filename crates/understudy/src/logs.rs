@@ -97,7 +97,7 @@ pub fn main(
         let mut printer =
             Printer { tail, since: since.unwrap_or_default(), timestamps, ..Printer::default() };
         let cluster = &trust.apply_to(cluster);
-        let mut survey = cluster.survey(Scope::Service(name)).await?;
+        let mut survey = cluster.survey_to_read(name).await?;
         loop {
             let (fleet, service) = (&survey.fleet, survey.service(name)?);
             if !follow || matches!(fleet.health(service).program(), ProgramState::Exited(_)) {

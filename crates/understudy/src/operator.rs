@@ -15,7 +15,7 @@ use wire::NodeId;
 
 #[derive(clap::Args)]
 pub struct Trust {
-    /// With no control plane, read from this node though no other of the service answers. If the service has left
+    /// With no control plane, read from this node though no majority bears it out. If the service has left
     /// it, its copy is an old one
     // Gets a last copy out while the control plane is down; there is no figure to measure. Off because one node
     // can't show that the service is still there. Turn it on if you know that the others are gone for good.

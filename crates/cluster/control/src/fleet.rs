@@ -40,6 +40,9 @@ pub struct Fleet {
     /// In a survey: the services that etcd doesn't place, and that may have left the few of their nodes that answer.
     #[serde(skip)]
     pub unconfirmed: BTreeSet<ServiceId>,
+    /// And those of which a member is silent, so that a recovery may have gone on from that one.
+    #[serde(skip)]
+    pub partly_heard: BTreeSet<ServiceId>,
 }
 
 /// What one node says of its replicas.
@@ -100,6 +103,7 @@ impl Fleet {
             parts: self.parts.clone(),
             lacking_etcd: self.lacking_etcd.clone(),
             unconfirmed: self.unconfirmed.clone(),
+            partly_heard: self.partly_heard.clone(),
         }
     }
 

@@ -58,7 +58,7 @@ impl Cluster {
     async fn open_export(&self, name: ServiceName) -> Result<(Source, (NodeId, Body))> {
         let mut trouble = anyhow!("its primary keeps changing");
         for _ in 0..MOST_TRIES {
-            let survey = self.survey(Scope::Service(name)).await?;
+            let survey = self.survey_to_read(name).await?;
             let (fleet, service) = (&survey.fleet, survey.service(name)?);
             let source = self.source(fleet, service).await?;
             let Source::Primary(primary) = source else {

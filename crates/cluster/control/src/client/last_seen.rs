@@ -64,6 +64,8 @@ impl LastSeen {
         }
         if !do_most_answer(service.placement.members) {
             fleet.unconfirmed.insert(id);
+        } else if !service.placement.members.iter().all(answers) {
+            fleet.partly_heard.insert(id);
         }
         fleet.services.insert(id, service);
     }

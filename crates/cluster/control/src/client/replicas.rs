@@ -98,7 +98,7 @@ impl Cluster {
     async fn open_files(&self, name: ServiceName, path: &str) -> Result<(Source, Body)> {
         let (mut failed, mut last_failure) = (Vec::new(), None);
         for _ in 0..MOST_TRIES {
-            let survey = self.survey(Scope::Service(name)).await?;
+            let survey = self.survey_to_read(name).await?;
             let (fleet, service) = (&survey.fleet, survey.service(name)?);
             let source = self.source(fleet, service).await?;
             let (node, files) = match source {

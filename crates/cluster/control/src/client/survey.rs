@@ -16,7 +16,7 @@ use wire::{NodeId, ServiceId, ServiceName};
 
 use super::claims::{is_borne_out, of_own_nodes, piece_together};
 use super::last_seen::LastSeen;
-use super::{Cluster, persist, within};
+use super::{Cluster, POLL, persist, within};
 use crate::agent::Holdings;
 use crate::fleet::{Fleet, Scope, Service};
 use crate::health::State;
@@ -24,6 +24,7 @@ use crate::home::replace_file;
 use crate::https::{Failure, cut_to_size};
 use crate::status::UNCONFIRMED;
 
+const FAILOVER: Duration = Duration::from_secs(3);
 const MAX_TO_ASK: usize = 32;
 const MAX_SECOND_LOOKS: usize = MAX_TO_ASK / 4;
 /// A live node on a busy machine can take most of a second, and must not be shown as down for that.
@@ -109,6 +110,32 @@ impl Cluster {
             looks.into_iter().flatten().for_each(|newer| survey.amend(newer.fleet));
         }
         Ok(survey)
+    }
+
+    /// For reading a service's state. Two members that a recovery has left behind can start no term, since the gateways
+    /// know better. So without the control plane, two count only if they serve.
+    pub async fn survey_to_read(&self, name: ServiceName) -> Result<Survey> {
+        let began = Instant::now();
+        loop {
+            let (is_last, survey) = (began.elapsed() > FAILOVER, self.survey(Scope::Service(name)).await?);
+            let (fleet, service) = (&survey.fleet, survey.service(name)?);
+            if !fleet.partly_heard.contains(&service.id) || fleet.health(service).is_serving() {
+                return Ok(survey);
+            } else if is_last {
+                let (heard, silent): (Vec<_>, Vec<_>) = service
+                    .placement
+                    .members
+                    .into_iter()
+                    .partition(|node| fleet.has_replica(*node, service.id));
+                bail!(
+                    "can't tell where {name} is: it has no majority, and may have been recovered from {}. Bring back \
+                     that node or the control plane. If it was not, `cp`, `export` and `logs` take `--trust {}`",
+                    silent[0],
+                    heard[0]
+                );
+            }
+            sleep(POLL).await;
+        }
     }
 
     /// For a change to a service's spec, of which only the control plane's record tells.

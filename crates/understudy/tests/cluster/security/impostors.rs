@@ -99,18 +99,24 @@ fn with_old_state(nodes: u16) -> TestCluster {
     let cluster = TestCluster::with(Layout { nodes, gateways: 1, ..Layout::default() });
     cluster.ok("run app -- sh -c 'echo old | tee /tmp/note; sleep 600'");
     await_value(|| cluster.ok("logs app"), |logs| logs == "old\n");
+    // A backup that restarts applies an epoch only if a later entry says that it is committed.
+    cluster.ok("exec app -- true");
     cluster.await_state("app", State::Protected);
     cluster
 }
 
 /// Once `app` has left the `former` nodes, kills its own and the control plane, and brings those back.
 fn leave_only(cluster: &TestCluster, former: &[NodeId]) {
+    leave_only_after("restart", cluster, former);
+}
+
+fn leave_only_after(repair: &str, cluster: &TestCluster, former: &[NodeId]) {
     let is_left =
         |fleet: &Fleet| fleet.services.values().all(|it| former.iter().all(|node| !it.is_held_by(*node)));
     let fleet = await_value(|| cluster.fleet(), is_left);
     let own = Vec::from_iter(fleet.services.values().flat_map(Service::holders).map(|it| it.to_string()));
     cluster.ok(&format!("dev fault kill etcd control {}", own.join(" ")));
-    former.iter().for_each(|node| drop(cluster.ok(&format!("dev fault restart {node}"))));
+    former.iter().for_each(|node| drop(cluster.ok(&format!("dev fault {repair} {node}"))));
     let has_replica = |node: &NodeStatus| former.contains(&node.name) && node.memory_used > 0;
     let heard = || cluster.lab.nodes().unwrap_or_default().into_iter().filter(has_replica).count();
     await_value(heard, |count| *count == former.len());
@@ -124,12 +130,18 @@ fn forget_placements(cluster: &TestCluster) {
 #[track_caller]
 fn assert_nothing_is_read_or_sent(cluster: &TestCluster) {
     fs::write(cluster.scratch("secret"), "secret").unwrap();
-    // Each waits for the silent.
     let commands =
         ["cp app:/tmp/note note", "export app saved", "logs app", "exec app -- true", "cp secret app:/tmp/"];
-    let running = commands.map(|it| cluster.command(it).stderr(Stdio::piped()).spawn().unwrap());
+    assert_all_are_refused(cluster, &commands);
     assert!(cluster.status("app").reason.unwrap().contains("moved on"));
-    for Output { status, stderr, .. } in running.map(|it| it.wait_with_output().unwrap()) {
+}
+
+#[track_caller]
+fn assert_all_are_refused(cluster: &TestCluster, commands: &[&str]) {
+    // Each waits for the silent.
+    let running =
+        Vec::from_iter(commands.iter().map(|it| cluster.command(it).stderr(Stdio::piped()).spawn().unwrap()));
+    for Output { status, stderr, .. } in running.into_iter().map(|it| it.wait_with_output().unwrap()) {
         let said = String::from_utf8_lossy(&stderr);
         assert!(!status.success() && said.contains("can't tell where app is"), "{said}");
     }
@@ -172,8 +184,23 @@ fn two_nodes_that_a_recovery_has_left_behind_can_not_pose_as_the_service() {
     assert_nothing_is_read_or_sent(&cluster);
 
     forget_placements(&cluster);
+    assert_all_are_refused(&cluster, &["cp app:/tmp/note note", "export app saved", "logs app"]);
+    cluster.ok(&format!("cp --trust {} app:/tmp/note note", former[0]));
+    assert_eq!(fs::read_to_string(cluster.scratch("note")).unwrap(), "old\n");
+}
+
+#[test]
+fn nor_can_a_primary_and_a_backup_that_were_cut_off_during_a_recovery() {
+    let cluster = with_old_state(5);
+    let status = cluster.status("app");
+    let former = [status.primary.unwrap(), status.backups[0]];
+    cluster.ok(&format!("dev fault isolate {} {}", former[0], former[1]));
+    cluster.await_state("app", State::Holding);
+    await_value(|| cluster.command("recover app --accept-loss").status().unwrap(), |it| it.success());
+    leave_only_after("heal", &cluster, &former);
+    forget_placements(&cluster);
     let is_believed = cluster.command("logs app").status().unwrap().success();
-    known_bug::shows(
+    known_bug::may_show(
         "former-nodes-word",
         if is_believed { Err("`logs` read theirs".into()) } else { Ok(()) },
     );
