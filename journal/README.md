@@ -145,6 +145,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
 - [A gateway without etcd keeps the old `--connect-to`](bug-old-connect-to.md).
 - [A gateway's stolen key could hold any service](bug-false-witness.md).
+- [With `--connect-to`, a new gateway forbids datagrams to a client that has subscribed](bug-forgotten-subscriber.md).
 - [A failover beside a far backup that is copying takes over 3 s](bug-far-backup-that-copies.md).
 - [After a power cut, a busy service needs over 3 s for what has piled up](bug-backlog-after-outage.md).
 - [A little loss on a long path stalls a busy service](bug-long-lossy-path.md).

@@ -44,6 +44,7 @@ mod shipped;
 mod shortages;
 mod sizes;
 mod strays;
+mod subscribers;
 mod turns;
 mod unaware_gateways;
 mod unlike;

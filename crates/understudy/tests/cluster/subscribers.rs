@@ -1,0 +1,49 @@
+//! Datagrams for a client that has asked for them once, from a service that may connect to few places.
+
+use std::fs;
+use std::net::UdpSocket;
+use std::time::Duration;
+
+use lab::dev::{Layout, Machine};
+
+use crate::harness::{PROMISED_STALL, TestCluster, await_value};
+
+const FEED: &str = "import socket, time
+own = socket.socket(type=socket.SOCK_DGRAM)
+own.bind(('', 7000))
+_, subscriber = own.recvfrom(1)
+while True:
+    own.sendto(b'news', subscriber)
+    time.sleep(0.05)";
+
+#[test]
+fn a_subscriber_goes_on_hearing_after_its_gateway_has_restarted() {
+    let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
+    fs::write(cluster.scratch("feed.py"), FEED).unwrap();
+    let hears = |socket: &UdpSocket, time| {
+        socket.set_read_timeout(Some(time)).unwrap();
+        socket.recv(&mut [0; 4]).is_ok()
+    };
+    let ask = |socket: &UdpSocket| {
+        await_value(|| socket.send(b"?").is_ok() && hears(socket, Duration::from_millis(200)), |it| *it);
+    };
+    let subscribe = |name: &str, allowed: &str| {
+        cluster.ok(&format!("run {name} --connect-to {allowed} --copy feed.py:/feed.py -- python3 /feed.py"));
+        let socket = cluster.among_clients(|| UdpSocket::bind((Machine::Clients.address(), 0)).unwrap());
+        socket.connect((cluster.status(name).address, 7000)).unwrap();
+        ask(&socket);
+        socket
+    };
+    let named = subscribe("open", &Machine::Clients.address().to_string());
+    let unnamed = subscribe("closed", "none");
+
+    cluster.ok("dev fault kill g1");
+    for socket in [&named, &unnamed] {
+        while hears(socket, Duration::from_millis(200)) {}
+    }
+    cluster.ok("dev fault restart g1");
+    await_value(|| hears(&named, Duration::from_millis(200)), |it| *it);
+    let verdict = hears(&unnamed, PROMISED_STALL).then_some(()).ok_or("it heard nothing more".into());
+    ask(&unnamed);
+    known_bug::shows("forgotten-subscriber", verdict);
+}
