@@ -143,6 +143,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [One client's fatal input holds the service for all](bug-fatal-input.md).
 - [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
+- [A gateway that was out of touch took clients to a program that had been replaced](bug-unaware-gateway.md).
 - [A gateway without etcd keeps the old `--connect-to`](bug-old-connect-to.md).
 - [A gateway's stolen key could hold any service](bug-false-witness.md).
 - [With `--connect-to`, a new gateway forbids datagrams to a client that has subscribed](bug-forgotten-subscriber.md).
@@ -280,7 +281,6 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [Clients that did not read made another's writes wait](bug-slow-readers-starve-writers.md).
 - [Datagrams just over a path's MTU never arrived](bug-datagram-over-a-path-mtu.md).
 - [A blocking read returned fewer bytes than it had asked to wait for](bug-short-reads.md).
-- [A gateway that was out of touch took clients to a program that had been replaced](bug-unaware-gateway.md).
 - [Clients that stopped reading could have a primary killed](bug-room-of-half-read-queues.md).
 
 ### The kernel and memory

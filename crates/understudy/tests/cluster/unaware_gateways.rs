@@ -7,7 +7,7 @@ use std::time::Duration;
 use control::health::State;
 use lab::dev::{Layout, Machine, Target};
 
-use crate::harness::{PATIENCE, TestCluster, await_value, machine};
+use crate::harness::{PATIENCE, PROMISED_STALL, TestCluster, await_value, machine};
 use crate::lost_etcd::{back_up, restore, routes_at};
 use crate::old_disks::{Counter, await_hold};
 
@@ -101,4 +101,15 @@ fn a_gateway_without_etcd_leaves_the_route_once_it_loses_a_new_services_clients(
     assert!(cluster.among_clients(|| (0..20).all(|_| connect())));
     cluster.lab.heal_all().unwrap();
     cluster.await_route_via(&[1, 2]);
+}
+
+#[test]
+fn a_new_service_is_reached_through_an_only_gateway_that_has_no_etcd() {
+    let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
+    cluster.lab.partition(&[FIRST], &[Target::Etcd]).unwrap();
+    let address = cluster.run_redis("kv", "").address;
+    let tried = cluster.among_clients(|| TcpStream::connect_timeout(&address, PROMISED_STALL));
+    cluster.lab.heal_all().unwrap();
+    Counter::resume(&cluster, 0).count(1);
+    known_bug::shows("unaware-gateway", tried.map(drop).map_err(|error| error.to_string()));
 }
