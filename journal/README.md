@@ -327,6 +327,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [Four ways in which a program could believe that data was on disk](bug-believed-syncs.md).
 - [Closing an `O_PATH` descriptor ended the process's locks](bug-path-descriptor-ends-locks.md).
 - [A System V message for a sleeping receiver could be lost or stolen](bug-last-message-lost.md).
+- [Small writes to a unix stream or a terminal were split, and mixed](bug-torn-small-writes.md).
 
 ### Security
 

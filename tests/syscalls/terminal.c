@@ -90,3 +90,20 @@ TEST(the_requests_of_system_v_work_on_the_same_settings) {
     CHECK(ioctl(slave, TCSETA, &old) == 0 && tcgetattr(slave, &new) == 0);
     CHECK(!(new.c_lflag & ECHO) && new.c_lflag & ICANON && new.c_cc[VSUSP] == 26);
 }
+
+TEST(lines_of_two_writers_are_not_mixed_when_the_screen_is_full) {
+    enum { LINE = 3001, LINES = 30 };
+    static char line[LINE];
+    pid_t writers[2];
+    open_terminal();
+    for (int which = 0; which < 2; which++) {
+        memset(line, 'a' + which, LINE);
+        writers[which] = IN_CHILD(for (int count = 0; count < LINES; count++) CHECK_EQ(write(slave, line, LINE), LINE));
+    }
+    for (int count = 0; count < 2 * LINES; count++) {
+        usleep(count < 20 ? 5000 : 0);
+        for (long got = 0, more; got < LINE; got += more) CHECK((more = read(master, line + got, LINE - got)) > 0);
+        CHECK_EQ(memcmp(line, line + 1, LINE - 1), 0);
+    }
+    CHECK(outcome_of(writers[0]) == 0 && outcome_of(writers[1]) == 0);
+}

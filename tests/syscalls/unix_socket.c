@@ -321,3 +321,11 @@ TEST(a_batch_ends_at_the_first_message_after_its_timeout) {
     CHECK_EQ(recvmmsg(ends[1], batch, 2, 0, &timeout), 1);
     CHECK_EQ(timeout.tv_nsec, 0);
 }
+
+TEST(a_small_write_to_a_nearly_full_stream_is_not_split) {
+    for (long size = 3001, written; size < 30000; size *= 3) {
+        pair(SOCK_STREAM | SOCK_NONBLOCK);
+        while ((written = write(ends[0], buffer, size)) > 0) CHECK_EQ(written, size);
+        CHECK_EQ(errno, EAGAIN);
+    }
+}

@@ -26,6 +26,8 @@ pub(crate) const FIRST_SLAVE: u64 = 0x8800;
 
 const INPUT_CAPACITY: usize = 4096;
 const SCREEN_CAPACITY: usize = 64 << 10;
+/// The screen overflows by up to this much, so that no other writer's bytes land within a line.
+const LONGEST_WHOLE_WRITE: usize = 4096;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Terminal {
@@ -179,7 +181,9 @@ impl TerminalFile {
 
     fn write_some(self, cx: &mut Call, buffer: &mut Buffer, how: Transfer) -> Outcome<()> {
         require(self.is_master || !self.is_hung_up(cx.kernel), Errno::EIO)?;
-        let mut bytes = vec![0; self.room(cx.kernel).min(buffer.remaining())];
+        let room = self.room(cx.kernel);
+        let most = if room > 0 && !self.is_master { room.max(LONGEST_WHOLE_WRITE) } else { room };
+        let mut bytes = vec![0; most.min(buffer.remaining())];
         if bytes.is_empty() {
             return self.wait_for(Ready::WRITE, how)?.block();
         }

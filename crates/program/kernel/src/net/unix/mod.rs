@@ -26,6 +26,10 @@ use crate::file::{Buffer, Ready};
 use crate::turn::TURN;
 use crate::wait::Channel;
 
+/// While there is any room, Linux takes about this much of a stream's write at once, or half the send buffer if that is less.
+/// Writers that share a socket rely on it.
+const LONGEST_WHOLE_WRITE: usize = 36 << 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Unix {
     inbox: Inbox,
@@ -287,11 +291,9 @@ impl Transport for Unix {
         let credentials = envelope.credentials.or(Some(own_credentials));
         let envelope = Envelope { name: own.name.clone(), files: envelope.files.clone(), credentials };
 
-        let mut bytes =
-            vec![
-                0;
-                if is_stream { buffer.remaining().min(room).min(TURN as usize) } else { buffer.remaining() }
-            ];
+        let never_split = (own.send_buffer as usize / 2).min(LONGEST_WHOLE_WRITE);
+        let most = if is_stream { room.clamp(never_split, TURN as usize) } else { usize::MAX };
+        let mut bytes = vec![0; buffer.remaining().min(most)];
         let taken = buffer.take(&mut cx.guest(), &mut bytes)?;
         require(is_stream || taken == bytes.len(), Errno::EFAULT)?;
         if *cx.kernel.net.unix.system_log == Some(receiver) {
