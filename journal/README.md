@@ -189,6 +189,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A recovery went ahead beside a majority that the gateways heard](bug-asker-evicts-the-primary.md).
 - [A recovery went ahead before the gateways could have heard from a majority](bug-recovery-too-soon.md).
 - [A recovery that had come to nothing wiped out the service later](bug-recovery-that-strikes-later.md).
+- [A replica that began before its volume was mounted disowned that volume](bug-empty-replica-disowns-its-disk.md).
 
 ### Disks and files
 
@@ -252,6 +253,9 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A service that was too large to load could not be given more memory](bug-too-large-to-load.md).
 - [`logs -f` took a wiped etcd for a removal](bug-follower-and-a-wiped-etcd.md).
 - [`cp` out changed the targets of symbolic links](bug-copied-link-is-tidied.md).
+- [For seconds after etcd was wiped, a service passed for removed](bug-lost-service-passes-for-removed.md).
+- [After a lost etcd, `apply` started a second service of the same name](bug-name-of-an-unheard-service.md).
+- [`status` said `holding` of a service whose primary had an expired certificate](bug-expired-primary-looks-dead.md).
 
 ### TCP and gateways
 
@@ -328,6 +332,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [Closing an `O_PATH` descriptor ended the process's locks](bug-path-descriptor-ends-locks.md).
 - [A System V message for a sleeping receiver could be lost or stolen](bug-last-message-lost.md).
 - [Small writes to a unix stream or a terminal were split, and mixed](bug-torn-small-writes.md).
+- [The upgrade moved `/dev/shm` to another device under a running program](bug-device-changes-in-the-upgrade.md).
 
 ### Security
 

@@ -37,6 +37,9 @@ pub struct Fleet {
     /// In a survey: the nodes that have answered, and whose reports etcd lacks.
     #[serde(skip)]
     pub lacking_etcd: BTreeSet<NodeId>,
+    /// In a survey: the nodes whose certificates have expired.
+    #[serde(skip)]
+    pub expired: BTreeSet<NodeId>,
     /// In a survey: the services that etcd doesn't place, and that may have left the few of their nodes that answer.
     #[serde(skip)]
     pub unconfirmed: BTreeSet<ServiceId>,
@@ -102,6 +105,7 @@ impl Fleet {
             controller: self.controller.clone(),
             parts: self.parts.clone(),
             lacking_etcd: self.lacking_etcd.clone(),
+            expired: self.expired.clone(),
             unconfirmed: self.unconfirmed.clone(),
             partly_heard: self.partly_heard.clone(),
         }

@@ -23,6 +23,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
+use tokio_rustls::rustls::{self, CertificateError};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use wire::{Credentials, Identity, Role};
 
@@ -66,6 +67,13 @@ impl From<anyhow::Error> for Failure {
 }
 
 impl Failure {
+    pub fn is_expired_peer(&self) -> bool {
+        use CertificateError::{Expired, ExpiredContext};
+        let Self::Unavailable(cause) = self else { return false };
+        let cause = cause.downcast_ref::<io::Error>().and_then(|it| it.get_ref()?.downcast_ref());
+        matches!(cause, Some(rustls::Error::InvalidCertificate(Expired | ExpiredContext { .. })))
+    }
+
     pub fn refused(reason: impl std::fmt::Display) -> Self {
         Self::Refused(format!("{reason:#}"))
     }

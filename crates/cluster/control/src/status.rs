@@ -142,6 +142,10 @@ impl ServiceStatus {
                 service.name
             ));
         }
+        let expired = members.iter().filter(|node| fleet.expired.contains(node));
+        reasons.extend(
+            expired.map(|node| format!("the certificate of {node} has expired: see `understudy renew`")),
+        );
         reasons.extend(health.stopped_process().map(|process| {
             format!("process {process} is stopped, since it makes the sandbox fail, and its clients wait: see its log")
         }));

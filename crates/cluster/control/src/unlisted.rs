@@ -20,7 +20,7 @@ pub struct Unlisted(
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proof {
-    name: ServiceName,
+    pub name: ServiceName,
     pub placement: Placement,
     pub connect_to: Vec<Destination>,
 }

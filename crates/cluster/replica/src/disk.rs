@@ -52,6 +52,9 @@ pub(crate) struct Disk {
     durable_hard_state: HardState,
     written_evidence: Evidence,
     marker: Marker,
+    /// Whether it began with no marker and no log, and has stored neither an entry nor a vote since. It then leaves
+    /// no marker, which would disprove the true disk if that is only mounted late.
+    is_blank: bool,
     /// Whether the marker names less than the host was last told.
     is_marker_lowered: bool,
     /// The first and last entry that wait for the disk although the service's durability is `memory`.
@@ -68,10 +71,17 @@ pub(crate) struct Disk {
 
 impl Disk {
     /// What was read at start may have come from the page cache, so it counts only after a sync.
-    pub fn new(config: &Config, hard_state: HardState, last: u64, marker: Option<Marker>) -> Self {
+    pub fn new(
+        config: &Config,
+        hard_state: HardState,
+        last: u64,
+        marker: Option<Marker>,
+        is_blank: bool,
+    ) -> Self {
         let blank = Marker { id: config.id, term: Term::default(), vote: None, stored: Position::default() };
         Self {
             marker: marker.unwrap_or(blank),
+            is_blank,
             durability: config.durability,
             backlog_limit: config.limits.disk_backlog,
             written: last,
@@ -100,7 +110,7 @@ impl Disk {
     }
 
     pub fn marker(&self) -> Option<Marker> {
-        (self.durability == Durability::Disk).then_some(self.marker)
+        (self.durability == Durability::Disk && !self.is_blank).then_some(self.marker)
     }
 
     pub fn holds(&self, hard_state: HardState) -> bool {
@@ -163,6 +173,7 @@ impl Disk {
             self.backlog -= sync.bytes;
             (self.marker.term, self.marker.vote) = (sync.hard_state.term, sync.hard_state.vote);
             self.marker.stored = sync.last.unwrap_or(self.marker.stored);
+            self.is_blank &= self.marker.stored.index == 0 && self.marker.vote.is_none();
         }
         self.demanded.take_if(|(_, last)| *last <= self.durable);
     }

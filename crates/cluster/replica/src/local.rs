@@ -112,7 +112,7 @@ impl Local {
         let (term, vote) = latest.unwrap_or_default();
         let mut consensus = Consensus::new(config.id, log, term, vote);
         consensus.commit_to(committed);
-        let disk = Disk::new(&config, hard_state, last.index, marker);
+        let disk = Disk::new(&config, hard_state, last.index, marker, found.is_none() && last.index == 0);
         Ok(Self {
             // No earlier id may come back once this replica has spoken.
             actions: [Action::SetMarker(disk.marker())].into(),

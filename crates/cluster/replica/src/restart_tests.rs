@@ -289,6 +289,19 @@ fn a_disk_that_its_marker_disproves_counts_for_nothing_even_after_a_reboot() {
 }
 
 #[test]
+fn disks_that_come_late_after_a_power_cut_count_though_their_machines_began_without_them() {
+    let mut group = Group::of_three();
+    let disks = std::mem::replace(&mut group.disks, vec![Saved::default(); 3]);
+    group.reboot(&[0, 1, 2]);
+    for (index, disk) in disks.into_iter().enumerate() {
+        group.disks[index] = Saved { marker: group.disks[index].marker, ..disk };
+        group.restart_process(index);
+    }
+    group.wait(Duration::from_secs(3));
+    assert!(group.is_serving());
+}
+
+#[test]
 fn a_disk_with_less_than_another_knows_it_to_have_stored_counts_for_nothing() {
     let mut group = Group::of_three();
     let old = group.disks.clone();

@@ -55,6 +55,7 @@ impl Kernel {
     pub fn restart(&mut self, host: &mut dyn Host, launch: &Launch) -> Result<(), LaunchError> {
         self.tasks.system.hostname = launch.hostname.clone().into_bytes();
         self.forget_sessions_pids();
+        self.fs.tree.has_memory_device.insert(0, true);
         let mut cx = self.create_first_process(host, Credentials::of(launch.uid, launch.gid));
         let launched = run_first_program(&mut cx, launch);
         if launched.is_err() {

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use control::fleet::{Fleet, Reports};
+use control::fleet::{Fleet, Reports, Scope};
 use control::health::{Report, State};
 use control::status::ServiceStatus;
 use control::store::{self, keys};
@@ -329,6 +329,32 @@ fn run_avoids_the_address_of_a_service_that_only_gateways_report() {
     cluster.refused(&format!("run other --address {} -- sleep 600", old.1), "a gateway routes it");
     cluster.ok("run new -- sleep 600");
     assert_kept_apart(&cluster, old);
+}
+
+#[test]
+fn run_avoids_the_name_of_a_service_that_only_gateways_report() {
+    let cluster = TestCluster::start();
+    let old = unheard_service(&cluster, &[]);
+    wipe_the_control_plane(&cluster, 2);
+    cluster.refused("run old -- sleep 600", "already exists");
+    assert_unharmed(old.0);
+}
+
+#[test]
+fn a_service_does_not_pass_for_removed_in_the_first_moments_of_a_wiped_etcd() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    cluster.ok("dev fault pause nodes");
+    cluster.ok("dev fault wipe etcd");
+    let is_heard = |answer: &anyhow::Result<Fleet>| answer.as_ref().is_ok_and(|it| it.services.is_empty());
+    let ask = || cluster.as_operator(async |it| Ok(it.fleet(Scope::Service("app".parse()?)).await));
+    thread::scope(|scope| {
+        let first_answer = scope.spawn(|| await_value(ask, is_heard).unwrap());
+        // The nodes are a moment behind the control daemons.
+        thread::sleep(Duration::from_secs(2));
+        cluster.ok("dev fault resume nodes");
+        assert_eq!(first_answer.join().unwrap().unrecorded().count(), 1);
+    });
 }
 
 /// `run` must wait for g1, and then go on.

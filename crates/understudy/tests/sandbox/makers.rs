@@ -74,18 +74,18 @@ fn with_layout(record: Option<&[u8]>, test: impl FnOnce(Setup, Image)) {
     test(setup, image);
 }
 
-fn restore(purpose: Purpose, setup: Setup, image: Image) -> Result<Sandbox, Error> {
+pub fn restore(purpose: Purpose, setup: Setup, image: Image) -> Result<Sandbox, Error> {
     Ok(Sandbox::restore_for(purpose, setup, image)?)
 }
 
-fn commit(sandbox: &mut Sandbox) -> Option<sandbox::ExitStatus> {
+pub fn commit(sandbox: &mut Sandbox) -> Option<sandbox::ExitStatus> {
     let index = sandbox.image().index() + 1;
     let exit = sandbox.cut(index).unwrap().output.exit;
     sandbox.image_mut().settle(index);
     exit
 }
 
-fn exit_code(sandbox: &mut Sandbox) -> i32 {
+pub fn exit_code(sandbox: &mut Sandbox) -> i32 {
     let start = Instant::now();
     loop {
         assert!(start.elapsed() < PATIENCE);

@@ -5,9 +5,11 @@ use std::time::{Duration, Instant};
 use image::Image;
 use libtest_mimic::Trial;
 use operations::{Command, Event, MAX_PIECE, Operation, OperationId, Outcome, Request, SessionCall, Ticket};
-use sandbox::{ExitStatus, Sandbox, Signal};
+use sandbox::{ExitStatus, Purpose, Sandbox, Signal};
+use state::{Kind, RecordSink, RecordSource};
 
 use crate::embedded::{self, run_for};
+use crate::makers::{commit, exit_code, restore};
 use crate::programs::PATIENCE;
 
 /// Parent and child share 40 MB at different addresses, which a copy of the image holds twice.
@@ -40,6 +42,7 @@ os.read(silent[0], 1)
 
 pub fn all() -> Vec<Trial> {
     crate::trials![
+        a_program_of_the_first_release_sees_no_device_change_until_it_starts_again,
         a_new_start_after_a_restore_is_not_given_the_old_exit,
         pages_that_only_a_copy_has_twice_do_not_count,
         threads_that_a_save_wakes_do_not_tear_its_cut
@@ -143,4 +146,21 @@ fn run_and_cut(sandbox: &mut Sandbox) -> sandbox::Cut {
     let cut = sandbox.cut(index).unwrap();
     sandbox.image_mut().settle(index);
     cut
+}
+
+fn a_program_of_the_first_release_sees_no_device_change_until_it_starts_again() {
+    const MARKS_OF_LATER_RELEASES: [Kind; 2] = [Kind(53), Kind(124)];
+    let blobs = tempfile::tempdir().unwrap();
+    let script = "sleep 1; [ $(stat -c %d /dev/shm) = $(stat -c %d /tmp) ]";
+    let setup = embedded::setup(&["sh", "-c", script], &[], blobs.path());
+    let mut sandbox = embedded::start(setup.clone());
+    assert!(commit(&mut sandbox).is_none());
+    let mut image = sandbox.into_image();
+    let marks = MARKS_OF_LATER_RELEASES.map(|kind| image.records(kind).next().map(|(key, _)| key));
+    marks.into_iter().flatten().for_each(|key| image.delete(key));
+
+    let mut sandbox = restore(Purpose::GoOn, setup, image).unwrap();
+    assert_eq!(exit_code(&mut sandbox), 0);
+    sandbox.restart().unwrap();
+    assert_eq!(exit_code(&mut sandbox), 1);
 }

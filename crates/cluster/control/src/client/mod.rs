@@ -192,9 +192,10 @@ impl Cluster {
         let connect = async {
             Ok(Connection::open(&self.credentials, address, Identity::from(node).dns_name()).await?)
         };
-        Ok(within(CONNECT_TIMEOUT, connect)
-            .await
-            .with_context(|| format!("can't reach {node} at {address}"))?)
+        within(CONNECT_TIMEOUT, connect).await.map_err(|failure| match failure {
+            Failure::Unavailable(cause) => cause.context(format!("can't reach {node} at {address}")).into(),
+            refusal => refusal,
+        })
     }
 }
 

@@ -166,7 +166,7 @@ impl Cluster {
                 };
                 if concerned.len() <= MAX_TO_ASK {
                     let timeout = |node| if fleet.is_alive(node) { ANSWER_TIMEOUT } else { without_lease };
-                    let mut answers = self.ask(&fleet, concerned, timeout).await;
+                    let (mut answers, expired) = self.ask_and_see(&fleet, concerned, timeout).await;
                     // Only what the nodes publish has their use of CPU.
                     for (node, holdings) in &mut answers {
                         for (service, report) in &mut holdings.reports {
@@ -176,8 +176,12 @@ impl Cluster {
                     }
                     fleet.lacking_etcd =
                         answers.keys().copied().filter(|node| !fleet.is_alive(*node)).collect();
-                    fleet.reports =
-                        answers.into_iter().map(|(node, holdings)| (node, holdings.reports)).collect();
+                    // Such a node runs, and its old connections last.
+                    fleet.reports.retain(|node, _| expired.contains(node));
+                    fleet
+                        .reports
+                        .extend(answers.into_iter().map(|(node, holdings)| (node, holdings.reports)));
+                    fleet.expired = expired;
                 }
                 self.check_nodes_word(&mut fleet, overlaid);
                 Ok(Survey { fleet, control_plane_trouble: None })
@@ -265,18 +269,32 @@ impl Cluster {
         nodes: BTreeSet<NodeId>,
         timeout: impl Fn(NodeId) -> Duration,
     ) -> BTreeMap<NodeId, Holdings> {
+        self.ask_and_see(fleet, nodes, timeout).await.0
+    }
+
+    /// Also gives the nodes that could not be asked because their certificates have expired.
+    async fn ask_and_see(
+        &self,
+        fleet: &Fleet,
+        nodes: BTreeSet<NodeId>,
+        timeout: impl Fn(NodeId) -> Duration,
+    ) -> (BTreeMap<NodeId, Holdings>, BTreeSet<NodeId>) {
         let ask_one = async |&node: &NodeId| {
             let holdings = async { self.agent(fleet, node).await?.get("/v1/holdings").await };
-            Some((node, cut_to_size(node, within(timeout(node), holdings).await.ok()?)))
+            match within(timeout(node), holdings).await {
+                Ok(holdings) => Ok((node, cut_to_size(node, holdings))),
+                Err(failure) => Err(failure.is_expired_peer().then_some(node)),
+            }
         };
-        let mut answers: BTreeMap<_, _> =
-            join_all(nodes.iter().map(ask_one)).await.into_iter().flatten().collect();
+        let first = join_all(nodes.iter().map(ask_one)).await;
+        let expired = first.iter().filter_map(|it| *it.as_ref().err()?).collect();
+        let mut answers: BTreeMap<_, _> = first.into_iter().flatten().collect();
         if answers.len() < nodes.len() {
             // These answers have aged while the silent were waited for, by about as long as a failover takes.
             let newer = join_all(answers.keys().map(ask_one)).await;
             answers.extend(newer.into_iter().flatten());
         }
-        answers
+        (answers, expired)
     }
 
     pub(super) fn remember(&self, fleet: &Fleet) {

@@ -114,6 +114,18 @@ impl Addresses {
         there.map(|(_, it)| it.0).filter(|id| !removed.contains_key(id)).collect()
     }
 
+    /// Whether a signed placement shows that etcd has lost a service of that name.
+    pub fn has_lost(
+        &self,
+        name: ServiceName,
+        fleet: &Fleet,
+        removed: &Tombstones,
+        judge: &Credentials,
+    ) -> bool {
+        self.lost(fleet, removed)
+            .any(|(_, it)| it.3.as_ref().is_some_and(|it| it.name == name) && it.is_proven(judge))
+    }
+
     /// Whether no machine can be hiding that a service has outlived its removal.
     pub fn is_gone(&self, id: ServiceId, fleet: &Fleet, removed: &Tombstones) -> bool {
         removed.get(&id).is_some_and(|it| it.covers(1))

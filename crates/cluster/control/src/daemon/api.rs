@@ -97,8 +97,14 @@ pub fn routes(api: Api) -> Router {
 
 async fn fleet(State(api): State<Api>, scope: Option<Json<Scope>>) -> Result<Json<Fleet>, Failure> {
     let view = api.view().await?;
-    let fleet = api.fleet(&view, scope.map_or(Scope::All, |scope| scope.0));
-    Ok(Json(fleet))
+    let scope = scope.map_or(Scope::All, |scope| scope.0);
+    let fleet = api.fleet(&view, scope);
+    if !fleet.services.is_empty() {
+        return Ok(Json(fleet));
+    }
+    // A service that etcd has just lost must not pass for removed.
+    view.await_reports().await;
+    Ok(Json(api.fleet(&view, scope)))
 }
 
 async fn admit(
@@ -170,6 +176,11 @@ fn place(
         }
         if fleet.unrecorded().any(|ahead| ahead.values().filter(|held| held.name == *name).count() > 1) {
             return Err(Failure::Refused(format!("{name} already exists, and {ADVICE}")));
+        } else if choice.is_none() && mirror.addresses.has_lost(*name, fleet, &mirror.removed, credentials) {
+            return Err(Failure::Refused(format!(
+                "{name} already exists, on nodes that are out of touch, and {ADVICE} when they are back. If they are \
+                 gone for good, give the new one an --address"
+            )));
         } else if !names.insert(*name) {
             let advice = format!("choose another name, or remove it with `understudy rm {name}`");
             return Err(Failure::Refused(format!("{name} already exists: {advice}")));

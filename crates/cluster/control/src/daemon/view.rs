@@ -198,7 +198,7 @@ impl View {
     }
 
     /// Waits until the reports would show it if etcd were behind the fleet.
-    async fn await_reports(&self) {
+    pub async fn await_reports(&self) {
         let is_in_doubt = |mirror: &Mirror| mirror.trusted_from.is_some() || !mirror.fleet.ahead.is_empty();
         if is_in_doubt(&self.mirror.borrow()) {
             sleep_until(self.loaded + FRESH_REPORTS).await;

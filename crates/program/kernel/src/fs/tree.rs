@@ -57,6 +57,9 @@ state::saved! {
         pub hash_key: Single<[u8; 16], 63>,
         /// It has a row unless the first release began it, which let a program set the time of an unpinned file.
         pub has_only_base_times: Table<u8, bool, 53>,
+        /// It has a row once a later release than the first has started the program. Until then, that has seen
+        /// `/dev/shm` on the same device as all else.
+        pub has_memory_device: Table<u8, bool, 124>,
     }
 }
 
@@ -278,7 +281,8 @@ impl Tree {
 
     /// `/dev/shm`, if it is that or an inode beneath.
     pub(super) fn shared_memory_above(&self, id: InodeId) -> Option<InodeId> {
-        self.ancestry(id).find(|it| self.is_shared_memory(*it))
+        let is_apart = !(self.has_memory_device.is_empty() && self.has_only_base_times.is_empty());
+        self.ancestry(id).find(|it| is_apart && self.is_shared_memory(*it))
     }
 
     /// For a file that has no name in the directory which it remembers. Its device is told from its ancestors, and

@@ -293,6 +293,9 @@ fn a_service_in_memory_serves_on_while_expired_daemons_are_renewed_one_at_a_time
     let load = cluster.load(&[cluster.run_redis("kv", "--durability memory")], light_load());
     load.wait_for_answers(100).unwrap();
     await_value(SystemTime::now, |now| *now > briefs[3].expiry() + Duration::from_secs(1));
+    let status = cluster.status("kv");
+    assert_eq!(status.state, State::Protected);
+    assert!(status.reason.unwrap().contains("the certificate of n1 has expired"));
 
     daemons.iter().for_each(|it| drop(cluster.ok(&format!("renew {}", cluster.lab.folder(*it).display()))));
     for daemon in daemons {
