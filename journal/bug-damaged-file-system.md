@@ -3,8 +3,9 @@
 - **Showed.** On ext4, with one bad inode or folder on one node, its replica failed every second. After a power cut the service held for that node, beside two sound disks.
 - **Found by** a tester of the core.
 - **Cause.** The daemon walks a replica's folder before each start, and gave up at any error, so the replica never came to set its store aside. A base file that could not be looked up could not be removed either.
-- **Fix.** The daemon sets such a store aside itself. When a replica keeps failing, it makes a damaged folder of base files anew, with all that can be read (`Pool::replace_unreadable`).
-- **Test.** `file_systems::a_store_*`, `a_base_file_*` and `base_files_*`, on real ext4.
+- **Fix.** The daemon sets such a store aside itself. When a replica keeps failing, or a fetch fails, it makes each damaged folder anew, with all that can be moved (`image/src/mending.rs`).
+- **Later.** A tester of this fix found six more places: the inodes of a store, an assignment and a service's folder of base files, and three folders that all services share. The same rule now covers them.
+- **Test.** Most of `file_systems`, on real ext4.
 - **Cost.** What is damaged takes its room until `fsck` has run. The tests need loop devices.
-- **Left as it is.** Damage further up, to the node's folder or the replica's own, makes that replica as good as a dead machine's.
+- **Left as it is.** Damage further up, to the node's folder or its list of replicas, makes those as good as a dead machine's.
 - **Tried in vain.** A folder whose names are damaged can't be moved to another parent, where rubbish is collected. It can be renamed.

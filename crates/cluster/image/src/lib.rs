@@ -30,6 +30,7 @@ mod files;
 mod granule;
 mod image;
 pub mod listing;
+mod mending;
 mod open;
 mod packing;
 mod records;
@@ -46,6 +47,7 @@ pub use epoch::{Encoding, blobs_needed};
 pub use error::{Error, is_unreadable};
 pub use export::Export;
 pub use image::{Image, Layout, Region};
+pub use mending::mend_folder;
 pub use resume::ResumePoint;
 
 pub const PAGE: u64 = 4096;

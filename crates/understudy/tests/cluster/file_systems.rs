@@ -51,6 +51,11 @@ fn through_a_power_cut(meanwhile: impl Fn(&TestCluster, &Folder) + Sync, is_mend
         log.each("check", 0..3);
         if is_mended {
             cluster.await_state("log", State::Protected);
+            // With another node gone, it must be able to take a new base file.
+            cluster.ok("exec log -- sort /dev/null");
+            let other = ["n1", "n2"].into_iter().find(|it| cluster.status("log").primary != it.parse().ok());
+            cluster.ok(&format!("dev fault kill {}", other.unwrap()));
+            log.each("append", 3..4);
         }
     });
 }
@@ -142,4 +147,21 @@ fn a_node_whose_volume_is_mounted_late_does_not_go_on_saving_beneath_it() {
         assert!(store(&Folder(cluster.lab.disk(NODE))).exists());
         log.each("check", 0..6);
     });
+}
+
+#[test]
+fn a_replicas_folder_is_made_anew_if_the_inode_of_its_store_or_assignment_is_damaged() {
+    damaging(Part::Inode, store);
+    damaging(Part::Inode, |folder| store(folder).with_file_name("assignment"));
+}
+
+#[test]
+fn base_files_whose_folder_has_a_damaged_inode_are_fetched_anew() {
+    damaging(Part::Inode, portion);
+}
+
+#[test]
+fn new_base_files_are_taken_though_a_shared_folder_was_damaged() {
+    damaging(Part::Names, |folder| folder.blobs().join("incoming"));
+    damaging(Part::Names, |folder| folder.blobs().join("blobs"));
 }

@@ -12,9 +12,9 @@
 //! Knowing a hash gives no right to a blob. A user gets one by bringing its bytes, or from the pool's owner.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::{self, DirBuilder, File, Metadata, Permissions};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt, symlink};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
@@ -24,6 +24,7 @@ use state::ContentHash;
 use super::sums::{SMALL, Sums};
 use super::{BlobStore, BlobWriter, boot_id, failing_blobs, stamp_of, unless_missing};
 use crate::is_unreadable;
+use crate::mending::{create_private, mend_folder, unless_damaged};
 
 /// A file changed more recently than this could change again without its times showing it.
 const TIME_GRAIN: Duration = Duration::from_secs(2);
@@ -66,6 +67,7 @@ impl Pool {
 
     /// With something that stands in for the disk.
     pub fn flushed_by(folder: &Path, flush: Flush) -> io::Result<Self> {
+        mend_folder(folder)?;
         let boot = boot_id()?;
         let notes = folder.join("notes").join(&boot);
         let [blobs, incoming, portions, synced] =
@@ -91,25 +93,18 @@ impl Pool {
         Ok(Portion { pool: self.clone(), folder: folder.into() })
     }
 
-    /// Makes anew each folder that `user` needs, and whose names or inodes are damaged. What can't be carried over
-    /// is then lost like any other blob. No process may be working in that user's folder.
-    pub fn replace_unreadable(&self, user: &str) -> io::Result<()> {
-        let look = |folder: &Path| fs::read_dir(folder)?.try_for_each(|entry| entry?.metadata().map(drop));
-        let is_damaged = |folder: &Path| look(folder).is_err_and(|error| is_unreadable(&error));
-        let portion = self.0.portions.join(user);
-        for folder in [&self.0.blobs, &self.0.synced, &portion].into_iter().filter(|it| is_damaged(it)) {
-            let new = self.new_incoming();
-            create_private(&new)?;
-            for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
-                unless_missing(unless_damaged(fs::hard_link(entry.path(), new.join(entry.file_name()))))?;
-            }
-            // A folder whose names are damaged can't leave its parent.
-            let old = folder.with_extension(new.file_name().unwrap_or_default());
-            fs::rename(folder, &old)?;
-            fs::rename(&new, folder)?;
-            let _ = fs::rename(old, new);
-        }
-        Ok(())
+    /// [Mends](mend_folder) the folders that all users share. What is damaged is then lost like any other blob.
+    pub fn mend(&self) -> io::Result<()> {
+        let Folders { blobs, portions, incoming, synced, .. } = &*self.0;
+        blobs.parent().map(mend_folder).transpose()?;
+        [blobs, portions, incoming, synced]
+            .into_iter()
+            .try_for_each(|it| create_private(it).and(mend_folder(it)))
+    }
+
+    /// The same, and that user's own folder, in which no process may be working.
+    pub fn mend_for(&self, user: &str) -> io::Result<()> {
+        self.mend().and_then(|()| mend_folder(&self.0.portions.join(user)))
     }
 
     /// Whether the pool has the blob. If so, its time as garbage starts afresh.
@@ -336,15 +331,6 @@ impl BlobWriter for Portion {
     fn make_durable(&self, blobs: &[ContentHash]) -> io::Result<()> {
         self.sync(blobs)
     }
-}
-
-fn create_private(folder: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(folder)
-}
-
-/// What the file system has damaged can be neither used nor removed.
-fn unless_damaged(outcome: io::Result<()>) -> io::Result<()> {
-    outcome.or_else(|error| if is_unreadable(&error) { Ok(()) } else { Err(error) })
 }
 
 fn read_note(note: &Path) -> Option<ContentHash> {

@@ -23,6 +23,7 @@ use wire::{Credentials, NodeId, ProgramSpec, Role, ServiceId, ServiceSpec};
 use super::Daemon;
 use super::hosted::Hosted;
 use crate::NodeAddress;
+use crate::allowance::Allowance;
 
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A fetch that has brought nothing for this long holds up no fetch from another source.
@@ -34,6 +35,8 @@ const MAX_UNPROVEN: usize = 128;
 const SCRUB_RATE: f64 = 16e6;
 const LEAST_READ: usize = 64 << 10;
 const SCRUB_PAUSE: Duration = Duration::from_secs(120);
+/// Each looks at every base file of the node, and most fetches fail for other reasons.
+const LOOKS_FOR_DAMAGE: Allowance = Allowance::new(1, Duration::from_secs(2));
 const TIME_TO_VERIFY: Duration = Duration::from_secs(3);
 const LARGEST_VERIFIED: u64 = 512 << 20;
 
@@ -44,6 +47,7 @@ pub(super) struct Blobs {
     fetching: Mutex<Vec<Arc<Fetch>>>,
     fetched: Condvar,
     unproven: Mutex<VecDeque<Arc<TcpStream>>>,
+    looks_for_damage: Mutex<Allowance>,
 }
 
 struct Fetch {
@@ -70,6 +74,7 @@ impl Blobs {
             fetching: Mutex::default(),
             fetched: Condvar::new(),
             unproven: Mutex::default(),
+            looks_for_damage: LOOKS_FOR_DAMAGE.into(),
         }
     }
 
@@ -139,6 +144,9 @@ impl Blobs {
         let outcome = self.download(credentials, hosted.service, from, &fetch);
         self.fetching.lock().retain(|other| !Arc::ptr_eq(other, &fetch));
         self.fetched.notify_all();
+        if outcome.is_err() && self.looks_for_damage.lock().take(Instant::now()).is_ok() {
+            self.pool.mend().context("can't mend the folders of base files")?;
+        }
         outcome.with_context(|| format!("can't fetch base files from {}", from.node))
     }
 

@@ -73,14 +73,18 @@ impl Keeper {
             let crashing = started.elapsed() < STEADY;
             // Not after a single failure, since this looks at every base file of the node.
             if backoff > FIRST_BACKOFF
-                && let Err(error) =
-                    self.daemon.blobs.pool.replace_unreadable(&self.hosted.service.to_string())
+                && let Some(Err(error)) = self.hosted.unless_ended(|| self.mend_folders())
             {
-                tracing::warn!(service = %name, "can't replace a damaged folder of base files: {error}");
+                tracing::warn!(service = %name, "can't mend its damaged folders: {error}");
             }
             backoff = if crashing { (backoff * 2).min(LONGEST_BACKOFF) } else { FIRST_BACKOFF };
             self.hosted.changed.wait_while_for(&mut self.hosted.status(), |status| !status.ended, backoff);
         }
+    }
+
+    fn mend_folders(&self) -> io::Result<()> {
+        image::mend_folder(&self.daemon.folder.replica(self.hosted.service))?;
+        self.daemon.blobs.pool.mend_for(&self.hosted.service.to_string())
     }
 
     /// Runs one process to its end, which is a failure unless the replica was ended on purpose. The order to

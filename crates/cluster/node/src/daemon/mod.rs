@@ -138,6 +138,7 @@ impl Node {
         listener::start(daemon.clone()).with_context(listening)?;
         heartbeat::start(daemon.clone()).with_context(listening)?;
         for service in daemon.folder.services()? {
+            let _ = image::mend_folder(&daemon.folder.replica(service));
             match folder::load(&daemon.folder.assignment(service)) {
                 Ok(assignment) => daemon.host(assignment, false)?,
                 Err(error) => tracing::warn!("{error:#}; waiting for it to be assigned again"),
