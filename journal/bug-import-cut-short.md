@@ -4,10 +4,13 @@
   So did a `run` whose first node rebooted or died within 0.2 s of the order, or whose first replica's process failed once. It said that the service would get its copies when it could.
 - **Found by** the check of the promises, and a tester of the operator's tools.
 - **Cause.** The order to found the group is kept only in the memory of one process. The command started over only if its call had failed.
-- **Fix.** The command goes on watching. If that process or its node is gone, no replica tells of a program that has run, and both other nodes answer that they have stored no epoch, it removes the service
-  and starts over under a new id (`control/src/client/false_starts.rs`). Each commit is on one of those two, so nobody has had an answer. If the command has ended too, `status` says what has happened, and what to do.
+- **Fix.** The command goes on watching. If all three nodes answer that the process with the order has ended, and that none has a log from which it could go on, it removes the service
+  and starts over under a new id (`control/src/client/false_starts.rs`). If the command has ended too, `status` says what has happened, and what to do.
   An import's file is now also synced before its node says that it has it. That was found by review, and has no test.
 - **Test.** `life::false_starts::*`, `life::exports::an_import_goes_on_*`, `life::exports::status_says_that_an_import_was_cut_short_*`.
 - **Cost.** 2 s, and for `import` a second upload. A service that named no address may get another. Reports have two more fields; a node of an earlier release that reboots is waited for as before.
-- **Left.** A second fault can still leave it waiting, with `status` saying for whom. If the founder dies and its only backup is wiped, before the command or a control daemon has seen the program run, the command starts over as well.
+- **Built, and taken out.** It first started over beside a silent founder too, if the other two had stored no epoch. A tester paused the founder, and then the control daemons, so that the removal arrived after 300 answers.
+  Test: `life::false_starts::run_keeps_a_service_whose_first_node_is_silent_*`.
+- **Open.** So a founder that stays off is waited for, and that test expects it. To start over safely, both other nodes must first promise, on disk, to store nothing of the service, and take that back if one of them can't. That has not been built.
+  In `memory` mode, a founder that restarts when only one other has the group's first entry leaves the service waiting for `recover`. The older removal, after a call that has failed, can be delayed in the same way.
 - **Weighed.** A stored order could found a second group from a disk that is rolled back. An order that the daemon repeats could start an imported program afresh, if its store was set aside meanwhile.

@@ -137,8 +137,8 @@ impl ServiceStatus {
             && health.term() == Term::default()
         {
             reasons.push(format!(
-                "{founder} has failed before it could start the program: unless the command still runs, \
-                 `understudy rm {}` and give it again",
+                "{founder} has failed before it could start the program: unless it is back and the command still \
+                 runs, `understudy rm {}` and give that again",
                 service.name
             ));
         }

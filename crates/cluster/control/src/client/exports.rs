@@ -16,7 +16,7 @@ use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::io::ReaderStream;
 use wire::witness::Position;
-use wire::{NodeId, ServiceId, ServiceName};
+use wire::{Durability, NodeId, ServiceId, ServiceName};
 
 use super::blobs::{SLOWEST_UPLOAD, upload_missing};
 use super::false_starts::FalseStarts;
@@ -164,7 +164,7 @@ impl Cluster {
             {
                 return Err(error);
             }
-            if let Some(status) = self.await_import(&service).await? {
+            if let Some(status) = self.await_import(&service, spec.durability).await? {
                 return Ok(status);
             }
         }
@@ -195,7 +195,11 @@ impl Cluster {
     }
 
     /// `None` if it was removed after a false start.
-    async fn await_import(&self, admitted: &Service) -> Result<Option<ServiceStatus>> {
+    async fn await_import(
+        &self,
+        admitted: &Service,
+        durability: Durability,
+    ) -> Result<Option<ServiceStatus>> {
         let (name, mut false_starts, mut has_served) = (admitted.name, FalseStarts::default(), false);
         let (mut percent, mut since) = (0, Instant::now());
         loop {
@@ -205,7 +209,7 @@ impl Cluster {
             has_served |= health.primary().is_some();
             if health.is_serving() && health.copies().len() >= COPIES {
                 return Ok(Some(status));
-            } else if !has_served && false_starts.withdraw(self, fleet, admitted).await? {
+            } else if !has_served && false_starts.withdraw(self, fleet, admitted, durability).await? {
                 return Ok(None);
             } else if std::mem::replace(&mut percent, fleet.copied_percent(service)) != percent {
                 since = Instant::now();

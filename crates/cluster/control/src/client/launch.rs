@@ -82,7 +82,7 @@ impl Cluster {
             }
             if admission.services.is_empty() {
                 for Service { name, .. } in
-                    self.await_protection(std::mem::take(&mut founded), &mut done).await?
+                    self.await_protection(std::mem::take(&mut founded), &admission.specs, &mut done).await?
                 {
                     if attempt == ATTEMPTS {
                         done((name, Err(false_start(name))));
@@ -154,6 +154,7 @@ impl Cluster {
     async fn await_protection(
         &self,
         mut waiting: Vec<Service>,
+        specs: &BTreeMap<SpecDigest, ServiceSpec>,
         mut done: impl FnMut(Launched),
     ) -> Result<Vec<Service>> {
         let (mut false_starts, mut withdrawn) = (FalseStarts::default(), Vec::new());
@@ -169,7 +170,7 @@ impl Cluster {
                     continue;
                 };
                 if !running_since.contains_key(&asked.id)
-                    && false_starts.withdraw(self, &fleet, &asked).await?
+                    && false_starts.withdraw(self, &fleet, &asked, specs[&asked.spec].durability).await?
                 {
                     withdrawn.push(asked);
                     continue;

@@ -1,6 +1,8 @@
 //! `run`, when its first node fails before the others have joined it.
 
 use std::process::Child;
+use std::thread;
+use std::time::Duration;
 
 use control::health::State;
 use lab::dev::{Layout, Machine};
@@ -30,7 +32,7 @@ fn begin_with(nodes: u16, options: &str) -> (TestCluster, Child, NodeId) {
     (cluster, run, founder)
 }
 
-fn assert_starts_over(cluster: &TestCluster, mut run: Child) {
+fn assert_succeeds(cluster: &TestCluster, mut run: Child) {
     cluster.lab.heal_all().unwrap();
     assert!(await_value(|| run.try_wait().unwrap(), Option::is_some).unwrap().success());
     cluster.await_state("app", State::Protected);
@@ -40,7 +42,7 @@ fn assert_starts_over(cluster: &TestCluster, mut run: Child) {
 fn run_starts_over_when_its_first_replicas_process_fails() {
     let (cluster, run, founder) = begin(3);
     kill_process(cluster.supervisor("app", founder), Signal::KILL).unwrap();
-    assert_starts_over(&cluster, run);
+    assert_succeeds(&cluster, run);
 }
 
 #[test]
@@ -51,11 +53,23 @@ fn run_starts_over_at_its_address_though_a_gateway_is_down() {
     assert_starts_over(&cluster, run);
 }
 
+/// A removal that was asked for meanwhile could arrive after the service has served.
 #[test]
-fn run_starts_over_elsewhere_when_its_first_node_dies() {
-    let (cluster, run, founder) = begin(4);
-    cluster.ok(&format!("dev fault kill {}", machine(founder)));
-    assert_starts_over(&cluster, run);
+fn run_keeps_a_service_whose_first_node_is_silent_and_should_start_over_elsewhere() {
+    let (cluster, mut run, founder) = begin(4);
+    let ids = || Vec::from_iter(cluster.fleet().services.into_keys());
+    let first = ids();
+    cluster.ok(&format!("dev fault pause {}", machine(founder)));
+    cluster.lab.heal_all().unwrap();
+    await_value(|| cluster.fleet().is_alive(founder), |is_alive| !is_alive);
+    // For longer than the command takes to give up on a first node that answers.
+    thread::sleep(Duration::from_secs(10));
+    assert_eq!(ids(), first);
+    assert!(cluster.status("app").reason.unwrap().contains("understudy rm app"));
+    known_bug::shows("import-cut-short", run.try_wait().unwrap().map(drop).ok_or("`run` still waits".into()));
+    cluster.ok(&format!("dev fault resume {}", machine(founder)));
+    assert_succeeds(&cluster, run);
+    assert_eq!(ids(), first);
 }
 
 #[test]
