@@ -43,6 +43,16 @@ fn two_rallies_that_cross_cost_no_stall() {
 }
 
 #[test]
+fn a_power_cut_does_not_hold_a_service_whose_one_old_disk_has_caught_up_beyond_the_others() {
+    let verdict = run(771_000_096, Options::default()).map(drop).map_err(|failure| failure.0);
+    assert!(
+        verdict.as_ref().err().is_none_or(|why| why.contains("stalled") && why.contains("DisksLost")),
+        "{verdict:?}"
+    );
+    known_bug::may_show("old-disk-ahead-of-the-others", verdict);
+}
+
+#[test]
 fn a_seed_replays_its_run() {
     for seed in 0..10 {
         assert_eq!(run(seed, Options::default()), run(seed, Options::default()));
