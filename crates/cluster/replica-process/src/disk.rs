@@ -26,6 +26,10 @@ use super::timed_replica::TimedReplica;
 
 /// The program is paused meanwhile, and a handover must still fit in the promised stall.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(1);
+/// A primary whose disk finishes no sync for this long hands over. As a backup it is seen to be behind, and is replaced.
+const LONGEST_SYNC: Duration = Duration::from_secs(10);
+/// The daemon's pings bring a turn every second. After a longer gap than this, the disk's thread may have stood still too.
+const LONGEST_GAP: Duration = Duration::from_secs(2);
 /// Time enough to ask each of the other nodes for a base file.
 const LONGEST_WAIT_FOR_BLOB: Duration = Duration::from_secs(3);
 
@@ -39,7 +43,9 @@ pub(super) struct Disk {
     /// The last entry that was handed to the store.
     written: Position,
     syncs: VecDeque<(Ticket, SyncId, Position)>,
-    /// Whether files wait for a disk that takes no writes, or takes them too slowly.
+    /// For how long one of those has waited with none finishing, and as of when.
+    sync_wait: Option<(Duration, Instant)>,
+    /// Whether the disk hangs, or files wait for one that takes no writes, or takes them too slowly.
     is_hampered: bool,
     is_backlogged: bool,
     backlogged_since: Option<Instant>,
@@ -93,6 +99,7 @@ impl Disk {
                 written: Position::default(),
                 turns: CheckpointTurns::default(),
                 syncs: VecDeque::new(),
+                sync_wait: None,
                 is_hampered: false,
                 is_backlogged: false,
                 backlogged_since: None,
@@ -216,6 +223,7 @@ impl Disk {
         let is_hampered = self
             .backlogged_since
             .is_some_and(|since| now >= since + LONGEST_BACKLOG || self.store.trouble().is_some())
+            || self.hangs()
             || service.missing_files.should_make_way(now);
         if std::mem::replace(&mut self.is_hampered, is_hampered) != is_hampered {
             replica.tell(Input::Hampered(is_hampered));
@@ -226,8 +234,16 @@ impl Disk {
         if let Some((_, sync, Position { term, index })) = finished.last() {
             trace.write(|| Event::Saved { term, index })?;
             replica.tell(Input::Synced(sync));
+            self.sync_wait = None;
         }
+        let (waited, as_of) = self.sync_wait.unwrap_or((Duration::ZERO, now));
+        self.sync_wait = (!self.syncs.is_empty()).then(|| (waited + (now - as_of).min(LONGEST_GAP), now));
         Ok(())
+    }
+
+    /// One that gives errors is reported as it is.
+    fn hangs(&self) -> bool {
+        self.sync_wait.is_some_and(|(waited, _)| waited >= LONGEST_SYNC) && self.store.trouble().is_none()
     }
 
     /// Whether the log needs a base file that no other node has given.

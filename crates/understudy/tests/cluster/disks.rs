@@ -375,6 +375,19 @@ fn no_answer_waits_for_one_slow_disk_even_the_primarys() {
 }
 
 #[test]
+fn a_primary_whose_disk_hangs_hands_over_and_counts_as_no_copy() {
+    let scene = Scene::new("disk", light_load());
+    let primary = scene.await_protected()[0];
+    scene.cluster.lab.set_disk_fault(primary, Some(DiskFault::Slow(600_000))).unwrap();
+    let is_left_out = |status: &ServiceStatus| {
+        status.primary.is_some()
+            && status.primary.iter().chain(&status.backups).all(|it| machine(*it) != primary)
+    };
+    await_value(|| scene.cluster.status("jobs"), is_left_out);
+    assert_unharmed(scene.load);
+}
+
+#[test]
 fn base_files_go_when_the_last_service_that_used_them_has_gone() {
     let scene = Scene::new("disk", light_load());
     let (cluster, contents) = (&scene.cluster, "only this service has it");

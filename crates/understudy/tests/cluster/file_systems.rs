@@ -1,9 +1,10 @@
-//! One node has a real file system, which comes late, is full, or has damaged its own records.
+//! One node has a real file system, which comes late, is full, hangs, or has damaged its own records.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Instant;
 
 use control::health::State;
 use hosting::folder::Folder;
@@ -11,7 +12,7 @@ use lab::dev::{Layout, Machine};
 
 use crate::disks::{fill_disk, with_mounted_disks};
 use crate::files::Log;
-use crate::harness::{TestCluster, assert_went_well, await_value};
+use crate::harness::{PROMISED_STALL, TestCluster, assert_went_well, await_value, machine};
 
 const NODE: Machine = Machine::Node(3);
 const BLOCK: u64 = 4096;
@@ -164,4 +165,40 @@ fn base_files_whose_folder_has_a_damaged_inode_are_fetched_anew() {
 fn new_base_files_are_taken_though_a_shared_folder_was_damaged() {
     damaging(Part::Names, |folder| folder.blobs().join("incoming"));
     damaging(Part::Names, |folder| folder.blobs().join("blobs"));
+}
+
+/// A file system on which every write waits, until this is dropped.
+struct Frozen(PathBuf);
+
+impl Frozen {
+    fn new(disk: PathBuf) -> Self {
+        run("fsfreeze", &["--freeze"], &[&disk]);
+        Self(disk)
+    }
+}
+
+impl Drop for Frozen {
+    fn drop(&mut self) {
+        let _ = Command::new("fsfreeze").arg("--unfreeze").arg(&self.0).status();
+    }
+}
+
+#[test]
+fn the_drain_of_a_node_whose_disk_hangs_ends_once_its_services_have_left() {
+    let cluster =
+        TestCluster::with(Layout { nodes: 4, racks: 4, volatile_disks: false, ..Layout::default() });
+    with_mounted_disks(&cluster, &[1, 2, 3, 4].map(Machine::Node), make_and_mount, |cluster| {
+        let mut log = Log::start(cluster, "");
+        let node = cluster.await_state("log", State::Protected).backups[0];
+        let frozen = Frozen::new(cluster.lab.disk(machine(node)));
+        log.each("append", 0..3);
+        let mut drain = cluster.command(&format!("drain {node}")).spawn().unwrap();
+        await_value(|| cluster.status("log").backups, |all| all.len() == 2 && !all.contains(&node));
+        let end = Instant::now() + PROMISED_STALL;
+        let ended = await_value(|| drain.try_wait().unwrap(), |it| it.is_some() || Instant::now() > end);
+        drop(frozen);
+        assert!(await_value(|| drain.try_wait().unwrap(), Option::is_some).unwrap().success());
+        log.each("check", 0..3);
+        known_bug::may_show("hung-disk", ended.map(drop).ok_or("the drain waited for the disk".into()));
+    });
 }
