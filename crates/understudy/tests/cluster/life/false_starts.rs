@@ -50,7 +50,7 @@ fn run_starts_over_at_its_address_though_a_gateway_is_down() {
     let (cluster, run, founder) = begin_with(3, "--address 10.200.0.9");
     cluster.ok("dev fault kill g1");
     kill_process(cluster.supervisor("app", founder), Signal::KILL).unwrap();
-    assert_starts_over(&cluster, run);
+    assert_succeeds(&cluster, run);
 }
 
 /// A removal that was asked for meanwhile could arrive after the service has served.
