@@ -45,7 +45,8 @@ pub(super) struct Disk {
     syncs: VecDeque<(Ticket, SyncId, Position)>,
     /// For how long one of those has waited with none finishing, and as of when.
     sync_wait: Option<(Duration, Instant)>,
-    /// Whether the disk hangs, or files wait for one that takes no writes, or takes them too slowly.
+    was_hanging: bool,
+    /// Whether files wait for a disk that takes no writes, or takes them too slowly.
     is_hampered: bool,
     is_backlogged: bool,
     backlogged_since: Option<Instant>,
@@ -100,6 +101,7 @@ impl Disk {
                 turns: CheckpointTurns::default(),
                 syncs: VecDeque::new(),
                 sync_wait: None,
+                was_hanging: false,
                 is_hampered: false,
                 is_backlogged: false,
                 backlogged_since: None,
@@ -223,10 +225,13 @@ impl Disk {
         let is_hampered = self
             .backlogged_since
             .is_some_and(|since| now >= since + LONGEST_BACKLOG || self.store.trouble().is_some())
-            || self.hangs()
             || service.missing_files.should_make_way(now);
         if std::mem::replace(&mut self.is_hampered, is_hampered) != is_hampered {
             replica.tell(Input::Hampered(is_hampered));
+        }
+        let hangs = self.hangs();
+        if std::mem::replace(&mut self.was_hanging, hangs) != hangs {
+            replica.tell(Input::DiskHangs(hangs));
         }
         self.check_wait_for_blob(now, service, replica)?;
         let durable = self.store.durable()?;

@@ -123,6 +123,8 @@ pub enum Input {
     Resign,
     /// Whether this machine's disk keeps the program from running. Meanwhile a primary acts as after `Resign`.
     Hampered(bool),
+    /// Whether this machine's disk has long finished no sync. A primary hands over once the others do without that disk.
+    DiskHangs(bool),
     /// Whether too many of the image's files wait for the disk. Meanwhile no epoch is applied or acknowledged.
     Backlogged(bool),
     /// Whether a blob that the image or the log needs is lost. Until it is back this replica is no copy: it

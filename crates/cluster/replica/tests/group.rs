@@ -557,6 +557,29 @@ fn a_replica_that_lacks_a_base_file_is_no_copy_and_no_primary() {
     assert!(group.replicas[0].status().primary.is_some_and(|primary| primary != node(0)));
 }
 
+/// The last backup's disk may have stuck unnoticed, since nothing has asked it to sync.
+#[test]
+fn a_primary_whose_disk_hangs_stays_unless_the_others_have_shown_that_they_can_save() {
+    for (synced, is_cut_off, is_stuck) in
+        [(false, false, true), (false, true, false), (true, true, false), (true, false, false)]
+    {
+        let mut group = Group::new(Durability::Memory);
+        group.stick_disk(0);
+        group.propose(synced);
+        group.wait(Duration::from_secs(1));
+        if is_stuck {
+            group.stick_disk(2);
+        } else if is_cut_off {
+            group.cut_off[2] = true;
+            group.replicas[0].handle(group.now, Input::Suspected(node(2)));
+        }
+        group.replicas[0].handle(group.now, Input::DiskHangs(true));
+        group.wait(Duration::from_secs(5));
+        let primary = group.replicas.iter().position(|replica| replica.status().role == Role::Primary);
+        assert_eq!(primary.map(|index| index == 0), Some(is_cut_off || is_stuck));
+    }
+}
+
 /// The first primary is gone. Replica 1 has the longer log, and its image is behind that.
 fn group_whose_best_copy_is_backlogged() -> Group {
     let mut group = Group::new(Durability::Disk);

@@ -60,7 +60,7 @@ impl Primary {
 
         let (successor, not_before) = self.choose_successor(now, local)?;
         if local.is_due(now, not_before.max(self.succession.not_before)) {
-            let doublings = if must_leave(local) { self.succession.failures / 2 } else { 0 };
+            let doublings = if self.must_leave(local) { self.succession.failures / 2 } else { 0 };
             let timeout = HANDOVER_TIMEOUT * (1 << doublings.min(MAX_TIMEOUT_DOUBLINGS));
             self.succession.under_way = Some((successor, now + timeout));
             return self.pursue_handover(now, local);
@@ -107,6 +107,22 @@ impl Primary {
         Some(voters)
     }
 
+    fn must_leave(&self, local: &Local) -> bool {
+        let has_seat = local.membership().voters.contains(&local.me());
+        local.resigning
+            || local.hampered
+            || !has_seat
+            || local.disk_hangs && self.does_without_own_disk(local)
+    }
+
+    /// A new term needs saved votes, which a service in memory does not. So the others' disks must have committed
+    /// what this one lacks, and still work.
+    fn does_without_own_disk(&self, local: &Local) -> bool {
+        let saves = |feed: &Feed| feed.is_current() && !feed.cannot_save;
+        local.disk.stored(local.log().last().index) < local.consensus.committed()
+            && local.membership().is_quorum(|voter| self.of(local, voter.id, false, saves))
+    }
+
     /// Who should be primary instead of this replica, and from when. A machine that is slower than the other
     /// backup's would take long over the handover, and then be deposed for its slowness.
     fn choose_successor(&self, now: Moment, local: &Local) -> Option<(Member, Moment)> {
@@ -116,14 +132,16 @@ impl Primary {
         let slow_at = |voter: &Member| self.feed(voter.id)?.slow_at.filter(|at| now < *at + STEADY);
         let fit = membership.voters.iter().filter_map(|voter| Some((*voter, fit_since(voter)?)));
         let mut heirs: Vec<_> = fit.collect();
-        if !must_leave(local) {
+        if !self.must_leave(local) {
             let (heir, since) =
                 heirs.iter().find(|(voter, _)| is_preferred(voter) && !membership.is_joint())?;
             let slower_at = slow_at(heir).filter(|_| heirs.iter().any(|(other, _)| slow_at(other).is_none()));
             return Some((*heir, slower_at.unwrap_or(*since).max(*since) + STEADY));
         }
         // A newcomer was slow only while it caught up. Passing it over would cost clients a second handover.
-        let is_new = |since: Moment| now < since + 2 * STEADY && !local.resigning && !local.hampered;
+        let is_new = |since: Moment| {
+            now < since + 2 * STEADY && !(local.resigning || local.hampered || local.disk_hangs)
+        };
         if let Some((heir, _)) = heirs.iter().find(|(voter, since)| is_preferred(voter) && is_new(*since))
             && let Some(slow_at) = slow_at(heir)
         {
@@ -141,7 +159,7 @@ impl Primary {
         let (successor, ends) = self.succession.under_way?;
         if local.is_due(now, ends) {
             let failures = self.succession.failures;
-            let doublings = if must_leave(local) { 0 } else { failures.min(MAX_DOUBLINGS) };
+            let doublings = if self.must_leave(local) { 0 } else { failures.min(MAX_DOUBLINGS) };
             let not_before = now + STEADY * (1 << doublings);
             self.succession = Succession { under_way: None, not_before, failures: failures + 1 };
             local.wake_at(self.succession.not_before);
@@ -151,8 +169,4 @@ impl Primary {
         let is_ready = self.feed(successor.id).is_some_and(|feed| feed.is_current() && feed.stored == last);
         (is_ready && local.consensus.committed() == last).then_some(successor)
     }
-}
-
-fn must_leave(local: &Local) -> bool {
-    local.resigning || local.hampered || !local.membership().voters.contains(&local.me())
 }
