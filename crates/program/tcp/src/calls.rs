@@ -46,12 +46,16 @@ impl Stack {
     /// Sends the resets that wait for peers' ACKs, for a stack that is about to go.
     pub fn send_owed_resets(&mut self, now: Moment) {
         for id in Vec::from_iter(self.saved.connections.keys().copied()) {
-            self.drive(id, now, |stream, _| {
-                if stream.owes_reset() {
-                    stream.abort(Error::ConnectionAborted);
-                }
-            });
+            self.send_owed_reset(now, id);
         }
+    }
+
+    pub(crate) fn send_owed_reset(&mut self, now: Moment, id: SocketId) {
+        self.drive(id, now, |stream, _| {
+            if stream.owes_reset() {
+                stream.abort(Error::ConnectionAborted);
+            }
+        });
     }
 
     /// After `close`: whether written data is still unacknowledged. A `HANGUP` event tells when that ends.

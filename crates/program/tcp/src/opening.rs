@@ -217,8 +217,13 @@ impl Stack {
         });
         let port =
             port.or_else(|| self.ensure_shared_port(id, |stack, port| is_free(stack, from_port(port))));
-        let route = port.map(from_port).filter(|route| !self.routes.contains_key(route));
-        let route = route.ok_or(Error::AddressNotAvailable)?;
+        let route = port.map(from_port).ok_or(Error::AddressNotAvailable)?;
+        if let Some(&earlier) = self.routes.get(&route) {
+            self.send_owed_reset(now, earlier);
+        }
+        if self.routes.contains_key(&route) {
+            return Err(Error::AddressNotAvailable);
+        }
 
         let socket = &mut self.saved.sockets[id];
         (socket.role, socket.local, socket.peer, socket.error) =

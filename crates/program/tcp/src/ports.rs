@@ -51,9 +51,11 @@ impl Stack {
         Ok(())
     }
 
+    /// A socket that was closed abruptly is in nobody's way.
     fn holders(&self, protocol: Protocol, port: u16) -> impl Iterator<Item = (SocketId, &Socket)> + Clone {
         let holders = self.ports.range((protocol, port, SocketId(0))..=(protocol, port, SocketId(u64::MAX)));
-        holders.map(|&(_, _, id)| (id, &self.saved.sockets[id]))
+        let holders = holders.map(|&(_, _, id)| (id, &self.saved.sockets[id]));
+        holders.filter(|(id, socket)| !socket.owes_reset(*id, &self.saved.buffers))
     }
 
     /// Whether another socket stands in the way of `id` being as `socket`.

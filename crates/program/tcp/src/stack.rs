@@ -18,7 +18,7 @@ use crate::packet::Route;
 use crate::provenance::Provenance;
 use crate::socket::{Owner, Socket};
 use crate::time_wait::{Ended, TimeWait};
-use crate::{Counters, Error, Mark, Protocol, Ready, SocketId, State};
+use crate::{Counters, Mark, Protocol, Ready, SocketId, State};
 
 /// The least that every IPv4 host takes.
 pub(crate) const LEAST_MTU: u16 = 576;
@@ -255,8 +255,8 @@ impl Stack {
             ending: None,
         };
         let result = act(&mut stream, &mut self.outbox);
-        if stream.ending.is_none() && stream.owes_reset() && !stream.has_last_words() {
-            stream.abort(Error::ConnectionAborted);
+        if stream.ending.is_none() && stream.owes_reset() {
+            stream.wind_up();
         }
         if matches!(stream.ending, Some(Ending::Orderly | Ending::Aborted(_))) {
             // The last ACK, or data that Linux would have sent before the reset.

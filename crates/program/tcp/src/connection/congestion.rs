@@ -48,6 +48,11 @@ impl Congestion {
         self.window = self.threshold;
     }
 
+    /// For a connection that is kept to a few last bytes by other means.
+    pub fn lift(&mut self) {
+        self.window = i32::MAX.into();
+    }
+
     pub fn timed_out(&mut self) {
         self.window = LEAST_SEGMENTS * self.segment;
     }

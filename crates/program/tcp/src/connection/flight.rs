@@ -126,8 +126,20 @@ impl Flight {
         self.segments.iter().any(|sent| sent.fate == Fate::Travelling && sent.mark <= self.released)
     }
 
+    pub fn is_held(&self) -> bool {
+        self.segments.iter().rev().any(|sent| sent.mark > self.released)
+    }
+
+    pub fn room(&self) -> i64 {
+        (self.congestion.window() - self.tally.travelling_bytes).max(0)
+    }
+
     pub fn has_room(&self) -> bool {
-        self.tally.travelling_bytes < self.congestion.window()
+        self.room() > 0
+    }
+
+    pub fn lift_window(&mut self) {
+        self.congestion.lift();
     }
 
     pub fn can_resend(&self) -> bool {

@@ -22,6 +22,7 @@ impl Stream<'_> {
                 self.unsaved.is_challenged |= segment.seq != self.connection.peer_isn;
                 self.ack_now();
             }
+            _ if self.owes_reset() => self.input_after_abort(segment),
             _ => self.input_ordinary(segment),
         }
         false
@@ -141,6 +142,10 @@ impl Stream<'_> {
         connection.peer_edge = connection.peer_edge.max(ack + window);
         connection.largest_peer_window = connection.largest_peer_window.max(window);
 
+        if ack >= connection.acked {
+            self.unsaved.is_peer_full = window == 0;
+        }
+
         let newly_acked = (ack - connection.acked).max(0);
         connection.acked += newly_acked;
         let blocks = segment.sacks.iter().flatten();
@@ -196,8 +201,7 @@ impl Stream<'_> {
 
     fn input_data(&mut self, start: i64, segment: &Segment) {
         let end = start + segment.payload.len() as i64;
-        let nobody_reads = self.socket.read_shut && self.connection.state != State::Established
-            || self.socket.owner == Owner::Nobody;
+        let nobody_reads = self.socket.read_shut && self.connection.state != State::Established;
         if nobody_reads && end > start.max(self.connection.received) {
             // Otherwise it gets no ACK, and so comes again.
             if !self.has_last_words() {

@@ -1,29 +1,86 @@
-//! A reset waits until the peer has what was written before it.
+//! What becomes of the bytes that were written just before an abrupt close.
 //!
-//! On Linux those bytes have left by then, and seldom go missing. Ours may still be held, and nothing could send them
-//! again after a failover if their connection were gone. The client would get a reset for an answer that counts.
+//! On Linux they have left by then, and seldom go missing. Ours may still be held, and nothing could send them after
+//! a failover if their connection were gone. So it stays until they have left, and its reset comes after them.
+//!
+//! But a program may close so in order to take them back. So nothing more is sent than the windows allowed at the
+//! close, nothing that is lost is sent again, and nothing at all is kept for a peer that has stopped taking it.
 
 use std::time::Duration;
 
+use state::Moment;
+
 use super::Stream;
-use crate::socket::Owner;
+use super::flight::Flight;
+use crate::Error;
+use crate::buffers::Buffers;
+use crate::packet::Segment;
+use crate::socket::{Owner, Socket, SocketId};
+
+/// How long a reset waits for the ACK of an answer, so as not to overtake one that needs another way to its gateway.
+const ANSWER_WAIT: Duration = Duration::from_secs(1);
+
+impl Socket {
+    /// Whether it was closed with a linger of zero, or with data unread (RFC 2525, 2.17).
+    pub fn owes_reset(&self, id: SocketId, buffers: &Buffers) -> bool {
+        self.owner == Owner::Nobody
+            && (self.options.linger == Some(Duration::ZERO) || buffers.readable(id, &self.options) > 0)
+    }
+}
 
 impl Stream<'_> {
-    /// Whether it was closed with a linger of zero, or with data unread (RFC 2525, 2.17).
     pub fn owes_reset(&self) -> bool {
-        let options = &self.socket.options;
-        self.socket.owner == Owner::Nobody
-            && (options.linger == Some(Duration::ZERO) || self.buffers.readable(self.id, options) > 0)
+        self.socket.owes_reset(self.id, self.buffers)
     }
 
     /// Whether bytes are on their way out. Those that the peer has no room for are lost with a reset, as on Linux.
     /// So are all when memory is tight, since a program may close so in order to be rid of them.
-    pub fn has_last_words(&self) -> bool {
+    pub(super) fn has_last_words(&self) -> bool {
         let connection = &self.connection;
         let is_sending = connection.acked < connection.sent || self.next_new().is_some();
         is_sending
+            && !self.unsaved.is_peer_full
             && !self.buffers.outgoing(self.id).is_empty()
             && !connection.route.is_internal()
             && !self.buffers.is_outgoing_tight()
+    }
+
+    /// Follows every event of a connection that owes a reset.
+    pub fn wind_up(&mut self) {
+        if !self.has_last_words() || self.unsaved.retries.is_overdue() {
+            return self.abort(Error::ConnectionAborted);
+        }
+        // What may go now goes in one cut, so that no ACK is needed to let it out.
+        let (connection, flight) = (&mut self.connection, &mut self.unsaved.flight);
+        connection.peer_edge = connection.peer_edge.min(connection.sent + flight.room());
+        flight.lift_window();
+        if self.reset_deadline().is_some_and(|deadline| deadline <= self.now) {
+            self.abort(Error::ConnectionAborted);
+        }
+    }
+
+    /// There is none until the last words have left.
+    pub(super) fn reset_deadline(&self) -> Option<Moment> {
+        let flight = &self.unsaved.flight;
+        if flight.can_resend() || flight.is_held() || self.next_new().is_some() {
+            return None;
+        }
+        // Where the program has called, they are a request, which a new primary might repeat after a newer one.
+        let wait = if self.socket.holds_port { Duration::ZERO } else { ANSWER_WAIT };
+        Some(self.unsaved.retries.waiting_since().map_or(self.now, |since| since + wait))
+    }
+
+    /// Only the ACK of everything matters now. News of a gap, or of more room, must bring nothing out.
+    pub(super) fn input_after_abort(&mut self, segment: &Segment) {
+        if segment.ack == Some(self.connection.next_seq()) && self.next_new().is_none() {
+            self.give_up_beyond(self.connection.sent);
+            self.abort(Error::ConnectionAborted);
+        }
+    }
+
+    /// Leaves nothing to be sent but a reset, at `end`.
+    pub(super) fn give_up_beyond(&mut self, end: i64) {
+        (self.connection.sent, self.connection.peer_edge) = (end, end);
+        self.unsaved.flight = Flight::presuming_lost(end..end, self.connection.segment_size);
     }
 }

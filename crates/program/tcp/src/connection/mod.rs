@@ -190,6 +190,8 @@ pub(crate) struct Unsaved {
     arrivals: usize,
     /// Whether another connection's SYN has come since then.
     is_challenged: bool,
+    /// Whether the peer's last window was zero. It may have offered more before, and dropped what came.
+    is_peer_full: bool,
     /// Until when `TCP_CORK` may hold back a partial segment.
     corked_until: Option<Moment>,
     /// This connection's entry in the stack's timers.
@@ -208,6 +210,7 @@ impl Unsaved {
             ack_due: if owes_ack { AckDue::Now } else { AckDue::Never },
             arrivals: 0,
             is_challenged: false,
+            is_peer_full: false,
             corked_until: None,
             deadline: None,
         }
@@ -269,6 +272,10 @@ impl Stream<'_> {
     }
 
     pub fn abort(&mut self, error: Error) {
+        if self.unsaved.is_peer_full {
+            // It would ignore a reset from beyond its window.
+            self.give_up_beyond(self.connection.acked);
+        }
         let unknown_to_peer = self.connection.state == State::SynSent;
         self.ending = Some(if unknown_to_peer { Ending::Abandoned(error) } else { Ending::Aborted(error) });
     }

@@ -57,6 +57,15 @@ pub(super) struct Retries {
 }
 
 impl Retries {
+    /// Whether the peer has taken nothing for a whole timeout.
+    pub fn is_overdue(&self) -> bool {
+        self.timeouts > 0
+    }
+
+    pub fn waiting_since(&self) -> Option<Moment> {
+        self.waiting_since
+    }
+
     pub fn probe_is_due(&self) -> bool {
         self.probe == Probe::Due
     }
@@ -79,6 +88,7 @@ enum Timer {
     ClosedWindow,
     KeepAlive,
     Orphan,
+    Reset,
 }
 
 impl Stream<'_> {
@@ -98,12 +108,13 @@ impl Stream<'_> {
     }
 
     pub fn release(&mut self, mark: Mark) {
+        let starts_wait = self.unsaved.retries.waiting_since.is_none() || self.owes_reset();
         let (flight, retries) = (&mut self.unsaved.flight, &mut self.unsaved.retries);
         flight.release(mark, self.now);
         if matches!(retries.probe, Probe::Held(held) if held <= mark) {
             retries.probe = Probe::None;
             retries.waiting_since = Some(self.now);
-        } else if retries.waiting_since.is_none() && flight.awaits_ack() {
+        } else if starts_wait && flight.awaits_ack() {
             retries.waiting_since = Some(self.now);
         }
     }
@@ -137,6 +148,9 @@ impl Stream<'_> {
 
     fn timer(&self) -> Option<(Moment, Timer)> {
         let (flight, retries) = (&self.unsaved.flight, &self.unsaved.retries);
+        if self.owes_reset() {
+            return self.reset_deadline().map(|deadline| (deadline, Timer::Reset));
+        }
         if flight.is_empty() && !self.is_blocked() {
             return self.idle_timer();
         }
@@ -227,6 +241,7 @@ impl Stream<'_> {
                 retries.keep_alives += 1;
                 retries.probe = Probe::Due;
             }
+            Timer::Reset => self.abort(Error::ConnectionAborted),
             Timer::Orphan => self.ending = Some(Ending::Abandoned(Error::TimedOut)),
         }
     }
@@ -237,9 +252,6 @@ impl Stream<'_> {
         let usual = if self.connection.state.is_opening() { HANDSHAKE_LIMIT } else { SILENCE_LIMIT };
         if retries.silence >= self.socket.options.user_timeout.unwrap_or(usual) {
             self.ending = Some(Ending::Abandoned(Error::TimedOut));
-        }
-        if (self.ending.is_some() || self.unsaved.retries.silence >= LONGEST_OUTAGE) && self.owes_reset() {
-            self.abort(Error::TimedOut);
         }
     }
 }

@@ -1,11 +1,12 @@
-//! What a program wrote before an abrupt close reaches its peer before the reset.
+//! What a program wrote before an abrupt close reaches its peer before the reset, and is not sent later.
 
 use std::net::Shutdown;
 use std::time::Duration;
 
-use tcp::SocketId;
+use tcp::{Error, Family, Protocol, SocketId};
 
 use crate::script::Script;
+use crate::{CLIENT, SERVICE};
 
 /// It has had a request of two bytes, and written an answer of three.
 fn answered(leaves_unread: bool) -> (Script, SocketId) {
@@ -20,9 +21,13 @@ fn answered(leaves_unread: bool) -> (Script, SocketId) {
 
 fn closed_with_no_linger() -> Script {
     let (mut script, id) = answered(false);
+    abort(&mut script, id);
+    script
+}
+
+fn abort(script: &mut Script, id: SocketId) {
     script.set(id, |options| options.linger = Some(Duration::ZERO));
     script.stack.close(script.now, id);
-    script
 }
 
 fn assert_is_reset_after(script: &mut Script, segment: &str, reset: &str) {
@@ -89,14 +94,101 @@ fn a_reset_waits_for_no_peer_that_does_not_read() {
 }
 
 #[test]
-fn a_reset_waits_two_minutes_for_a_silent_peer() {
+fn a_reset_waits_a_second_for_a_silent_client_and_nothing_is_sent_again() {
     let mut script = closed_with_no_linger();
-    let began = script.now;
-    while script.cut().last().is_none_or(|last| last != "R. 4 ack 3") {
-        script.release();
+    assert_eq!(script.cut(), [". 1:4 ack 3"]);
+    script.wait_ms(5000);
+    script.expect(&[]);
+    assert_eq!(script.wait_for_timer(), Duration::from_secs(1));
+    script.expect(&["R. 4 ack 3"]);
+}
+
+#[test]
+fn a_write_that_was_given_up_is_not_sent_again_even_by_a_new_primary() {
+    let (mut script, id) = Script::connected();
+    script.write(id, 3);
+    // Two probes, and a timeout.
+    for _ in 0..3 {
+        script.expect(&[". 1:4 ack 1"]);
         script.wait_for_timer();
     }
-    assert!((120..125).contains(&(script.now - began).as_secs()));
+    script.expect(&[". 1:4 ack 1"]);
+    abort(&mut script, id);
+    assert_eq!(script.cut(), ["R. 4 ack 1"]);
+    script.take_over();
+    script.expect(&["R. 4 ack 1"]);
+}
+
+#[test]
+fn news_of_a_gap_or_of_room_brings_nothing_out_after_an_abrupt_close() {
+    let (mut script, id) = Script::connected();
+    script.write(id, 70_000);
+    abort(&mut script, id);
+    assert_eq!(script.cut().last().unwrap(), ". 59001:60001 ack 1");
+    script.release();
+    script.inject(". 1 ack 30001 sack 31001:60001");
+    script.expect(&[]);
+    script.wait_for_timer();
+    script.expect(&["R. 60001 ack 1"]);
+}
+
+/// It has connected from a port of its choice, written three bytes, and closed abruptly.
+fn aborted_call() -> Script {
+    let mut script = Script::listening();
+    let id = call(&mut script);
+    script.expect(&["S 0"]);
+    script.inject("S. 0 ack 1");
+    script.expect(&[". 1 ack 1"]);
+    script.write(id, 3);
+    abort(&mut script, id);
+    script
+}
+
+fn call(script: &mut Script) -> SocketId {
+    let id = script.stack.open(Protocol::Tcp, Family::V4);
+    script.stack.bind(id, (SERVICE, 5000).into()).unwrap();
+    assert_eq!(
+        script.stack.connect(script.now, id, (CLIENT, script.peer_port).into()),
+        Err(Error::InProgress)
+    );
+    id
+}
+
+#[test]
+fn an_aborted_request_is_kept_only_until_it_has_left() {
+    let mut script = aborted_call();
+    assert_eq!(script.cut(), [". 1:4 ack 1"]);
+    script.take_over();
+    script.expect(&[". 1:4 ack 1"]);
+    assert_eq!(script.cut(), ["R. 4 ack 1"]);
+    script.take_over();
+    script.expect(&["R. 4 ack 1"]);
+}
+
+#[test]
+fn the_ports_of_an_aborted_call_are_free_at_once() {
+    let mut script = aborted_call();
+    call(&mut script);
+    let sent = script.cut();
+    assert!(sent[..2] == [". 1:4 ack 1", "R. 4 ack 1"] && sent[2].starts_with("S "), "{sent:?}");
+}
+
+#[test]
+fn a_peer_that_has_taken_its_window_back_is_reset_at_once_and_within_that_window() {
+    for is_abrupt in [true, false] {
+        let (mut script, id) = Script::connected();
+        script.write(id, 2000);
+        script.expect(&[". 1:1001 ack 1", ". 1001:2001 ack 1"]);
+        script.peer_window = 0;
+        script.inject(". 1 ack 1001");
+        if is_abrupt {
+            abort(&mut script, id);
+        } else {
+            script.stack.close(script.now, id);
+            script.inject(". 1:2 ack 1001");
+        }
+        script.expect(&["R. 1001 ack 1"]);
+    }
 }
 
 #[test]
