@@ -6,3 +6,5 @@
 - **Fix.** Waking and requeueing pass them over (`kernel/src/task/futex.rs`). They look at the word again when they continue, as they always did.
 - **Test.** `syscalls::thread::a_stopped_process_keeps_no_wake_up_from_another`.
 - **Cost.** Two look-ups for each thread that is woken.
+- **Mended later.** One that continued after its deadline did not look, and said `ETIMEDOUT` though it had been posted in time. A tester of system calls found that. The call now notes the stop.
+  Test: `a_post_counts_for_a_waiter_that_was_stopped_*`.

@@ -6,3 +6,4 @@
 - **Fix.** We send both (`kernel/src/task/orphans.rs`), except to a process in quarantine.
 - **Test.** `syscalls::process::a_stopped_group_is_hung_up_on_when_it_becomes_an_orphan`.
 - **Cost.** The end of a process that tied a group to its session takes one look through all processes.
+- **Mended later.** `SIGTSTP`, `SIGTTIN` and `SIGTTOU` stopped such a group again, for ever. As on Linux they now do nothing there, unless they are caught. Test: `a_terminals_stop_signal_stops_no_orphaned_group`.

@@ -8,6 +8,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/sendfile.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 
 enum { SPINNERS = 16, ROUNDS = 100, TURNS = 3 };
@@ -314,4 +315,15 @@ TEST(a_busy_process_passes_idle_ones_that_a_futex_wakes_together) {
     CHECK(syscall(SYS_futex, gate, FUTEX_WAKE, IDLE) > 0);
     usleep(1000);
     CHECK(__atomic_load_n(woken, __ATOMIC_RELAXED) < IDLE * 3 / 4);
+}
+
+TEST(a_small_read_costs_no_more_for_a_long_queue) {
+    static char bytes[1 << 20];
+    int ends[2];
+    CHECK_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends), 0);
+    CHECK_EQ(setsockopt(ends[0], SOL_SOCKET, SO_SNDBUF, &(int){4 << 20}, sizeof(int)), 0);
+    while (write(ends[0], bytes, sizeof bytes) > 0) {}
+    long began = nanoseconds(CLOCK_THREAD_CPUTIME_ID);
+    while (read(ends[1], bytes, 100) > 0) {}
+    CHECK(nanoseconds(CLOCK_THREAD_CPUTIME_ID) - began < 2000000000);
 }

@@ -113,6 +113,31 @@ TEST(waiting_for_all_stops_at_the_urgent_byte) {
     CHECK_EQ(recv(ends[1], buffer, 9, MSG_WAITALL), 2);
 }
 
+TEST(a_read_that_waits_for_more_ends_when_an_urgent_byte_comes) {
+    alarm(20);
+    for (int flags = 0; flags <= MSG_WAITALL; flags += MSG_WAITALL) {
+        tcp_pair(ends);
+        put(ends[0], "abc");
+        await_events(ends[1], POLLIN);
+        if (!flags) set_option(ends[1], SOL_SOCKET, SO_RCVLOWAT, 100);
+        pid_t writer = IN_CHILD(usleep(50000), send(ends[0], "!", 1, MSG_OOB));
+        CHECK_EQ(recv(ends[1], buffer, 200, flags), 3);
+        CHECK_EQ(int_ioctl(ends[1], SIOCATMARK), 1);
+        reap(writer);
+    }
+}
+
+TEST(a_signal_ends_a_peek_that_waits_for_more) {
+    tcp_pair(ends);
+    put(ends[0], "abc");
+    await_events(ends[1], POLLIN);
+    pid_t writer = IN_CHILD(sleep(10), put(ends[0], "def"));
+    keep_interrupting(SA_RESTART);
+    long peeked = recv(ends[1], buffer, 6, MSG_PEEK | MSG_WAITALL);
+    kill(writer, SIGKILL);
+    CHECK_EQ(peeked, 3);
+}
+
 TEST(a_blocking_read_waits_for_the_low_water_mark) {
     for (int is_unix = 0; is_unix < 2; is_unix++) {
         if (is_unix) CHECK_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends), 0);

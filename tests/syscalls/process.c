@@ -50,6 +50,16 @@ TEST(a_stopped_group_is_hung_up_on_when_it_becomes_an_orphan) {
     }
 }
 
+TEST(a_terminals_stop_signal_stops_no_orphaned_group) {
+    int status;
+    for (int is_orphan = 0; is_orphan < 2; is_orphan++) {
+        pid_t child = IN_CHILD(is_orphan ? setsid() : setpgid(0, 0); signal(SIGTSTP, SIG_DFL); raise(SIGTSTP));
+        CHECK_EQ(waitpid(child, &status, WUNTRACED), child);
+        if (WIFSTOPPED(status)) kill(child, SIGKILL);
+        CHECK_EQ(WIFSTOPPED(status), !is_orphan);
+    }
+}
+
 TEST(a_child_keeps_memory_as_it_was_at_the_fork) {
     static volatile int value = 1;
     int go[2];

@@ -220,3 +220,20 @@ TEST(a_stopped_process_keeps_no_wake_up_from_another) {
     reap(first);
     CHECK_EQ(outcome, 0);
 }
+
+TEST(a_post_counts_for_a_waiter_that_was_stopped_until_after_its_deadline) {
+    int status;
+    shared_semaphore = mmap(NULL, sizeof(sem_t), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    struct timespec deadline, now;
+    CHECK(sem_init(shared_semaphore, 1, 0) == 0 && clock_gettime(CLOCK_REALTIME, &deadline) == 0);
+    deadline.tv_sec += 2;
+    pid_t waiter = IN_CHILD(_exit(sem_timedwait(shared_semaphore, &deadline) != 0));
+    usleep(100000);
+    CHECK(kill(waiter, SIGSTOP) == 0 && waitpid(waiter, &status, WUNTRACED) == waiter);
+    CHECK(sem_post(shared_semaphore) == 0 && clock_gettime(CLOCK_REALTIME, &now) == 0);
+    // On a machine so slow that this came too late, there is nothing to see.
+    int was_in_time = WIFSTOPPED(status) && now.tv_sec < deadline.tv_sec;
+    CHECK_EQ(clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &deadline, NULL), 0);
+    kill(waiter, SIGCONT);
+    if (was_in_time) reap(waiter);
+}

@@ -329,3 +329,26 @@ TEST(a_small_write_to_a_nearly_full_stream_is_not_split) {
         CHECK_EQ(errno, EAGAIN);
     }
 }
+
+TEST(an_accepted_stream_has_none_of_its_listeners_limits) {
+    int listener = listener_at_path(SOCK_STREAM, 1), client = socket(AF_UNIX, SOCK_STREAM, 0);
+    struct timeval timeout = {5, 0};
+    CHECK_EQ(setsockopt(listener, SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout), 0);
+    set_option(listener, SOL_SOCKET, SO_RCVLOWAT, 100);
+    set_option(listener, SOL_SOCKET, SO_PASSCRED, 1);
+    CHECK_EQ(connect(client, ADDRESS(path)), 0);
+    int server = accept(listener, NULL, NULL);
+    CHECK_EQ(get_option(server, SOL_SOCKET, SO_RCVLOWAT), 1);
+    CHECK_EQ(get_option(server, SOL_SOCKET, SO_PASSCRED), 1);
+    CHECK_EQ(getsockopt(server, SOL_SOCKET, SO_RCVTIMEO, &timeout, &(socklen_t){sizeof timeout}), 0);
+    CHECK_EQ(timeout.tv_sec, 0);
+}
+
+TEST(a_peek_at_a_stream_waits_for_no_more_than_there_is) {
+    pair(SOCK_STREAM);
+    alarm(10);
+    set_option(ends[1], SOL_SOCKET, SO_RCVLOWAT, 100);
+    put(ends[0], "abc");
+    CHECK_EQ(recv(ends[1], buffer, 200, MSG_PEEK), 3);
+    CHECK_EQ(recv(ends[1], buffer, 200, MSG_PEEK | MSG_WAITALL), 3);
+}

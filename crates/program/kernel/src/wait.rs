@@ -14,6 +14,9 @@ use crate::call::{Outcome, Progress, Stop};
 use crate::file::Ready;
 use crate::task::{Pid, Tid};
 
+/// The note of a call that waits on a futex, once its process has been stopped.
+pub(crate) const WAS_STOPPED: u64 = 1;
+
 /// Something that can be waited for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Channel {
@@ -183,6 +186,12 @@ impl Waits {
             matches!(channel, Channel::FifoOpening(_) | Channel::SystemV(..) | Channel::Receiving(_))
         };
         self.calls.get(&tid).is_some_and(|call| call.channels.iter().any(|&(channel, _)| is_one(channel)))
+    }
+
+    pub fn note_stop(&mut self, tid: Tid) {
+        if let Some([(Channel::Futex(..), _)]) = self.channels_of(tid) {
+            self.calls[tid].progress.note = WAS_STOPPED;
+        }
     }
 
     /// Takes the call that a woken thread has to make again.

@@ -10,7 +10,7 @@ use crate::Tid;
 use crate::call::{Call, Outcome, fail, require};
 use crate::clock::Clock;
 use crate::task::{ANY_WAITER, OWNER_DIED, OWNER_MASK, WAITERS};
-use crate::wait::{OnSignal, Wait};
+use crate::wait::{OnSignal, WAS_STOPPED, Wait};
 
 calls![futex: "locks inherit no priority; no requeueing onto them", set_robust_list, get_robust_list];
 
@@ -69,8 +69,9 @@ fn wait(cx: &mut Call, word: GuestAddr, expected: u32, bits: u32, deadline: Opti
     require(bits != 0, Errno::EINVAL)?;
     let channel = cx.futex_channel(word)?;
     let has_time = deadline.is_none_or(|deadline| cx.now() < deadline);
-    // A sleep that nobody ended has timed out, whatever has become of the word.
-    require(has_time || !cx.progress.resumed, Errno::ETIMEDOUT)?;
+    // A sleep that nobody ended has timed out, whatever has become of the word, unless wake-ups passed it over.
+    let was_stopped = std::mem::take(&mut cx.progress.note) == WAS_STOPPED;
+    require(has_time || !cx.progress.resumed || was_stopped, Errno::ETIMEDOUT)?;
     require(cx.read(word.cast::<u32>())? == expected, Errno::EAGAIN)?;
     require(has_time, Errno::ETIMEDOUT)?;
     let on_signal = if deadline.is_some() { OnSignal::Interrupt } else { OnSignal::Restart };

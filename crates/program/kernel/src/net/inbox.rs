@@ -141,8 +141,9 @@ impl Inbox {
         length: usize,
         envelope: Envelope,
     ) -> Result<Received, Errno> {
-        let copied =
-            buffer.put_both(&mut guest!(cx), cx.kernel.net.inboxes.bytes.get(self).slices(0, length))?;
+        // Each byte that is asked for is checked, so no more are than will fit.
+        let wanted = cx.kernel.net.inboxes.bytes.get(self).slices(0, length.min(buffer.remaining()));
+        let copied = buffer.put_both(&mut guest!(cx), wanted)?;
         envelope.files.iter().for_each(|&file| cx.retain_file(file));
         Ok(Received { copied, length, envelope })
     }

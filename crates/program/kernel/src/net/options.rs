@@ -49,7 +49,6 @@ const REMEMBERED: [(u32, &[(u32, i32)]); 6] = [
     (SOL_NETLINK, &[(linux_raw_sys::netlink::NETLINK_EXT_ACK, 0), (linux_raw_sys::netlink::NETLINK_CAP_ACK, 0)]),
 ];
 
-/// An accepted connection starts with its listener's.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Settings {
     receive_timeout: Option<Duration>,
@@ -58,6 +57,16 @@ pub(super) struct Settings {
 }
 
 impl Settings {
+    /// What a connection takes from its listener: all on TCP, and else only its wish for credentials.
+    pub fn inherited_by(&self, accepted: Socket) -> Self {
+        if let Socket::Inet(_) = accepted {
+            return self.clone();
+        }
+        let mut remembered = self.remembered.clone();
+        remembered.retain(|option, _| matches!(*option, (SOL_SOCKET, SO_PASSCRED | SO_PASSSEC)));
+        Self { remembered, ..Self::default() }
+    }
+
     pub fn is_on(&self, option: OptionName) -> bool {
         self.remembered.get(&option).is_some_and(|&value| value != 0)
     }

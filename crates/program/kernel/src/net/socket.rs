@@ -65,7 +65,7 @@ impl OpenSocket {
         let (accepted, peer) =
             self.socket.accept(cx).map_err(|stop| self.limit_wait(cx, Ready::READ, stop))?;
         let fd = cx.install(Body::Socket(accepted), flags)?;
-        if let Some(settings) = cx.kernel.net.settings.get(&self.file).cloned() {
+        if let Some(settings) = cx.kernel.net.settings.get(&self.file).map(|it| it.inherited_by(accepted)) {
             let file = cx.descriptor(fd)?.file;
             cx.kernel.net.settings.insert(file, settings);
         }
@@ -127,16 +127,22 @@ impl OpenSocket {
             return Ok(Received { copied, length: 1, ..Received::default() });
         }
         let before = cx.progress.done as usize;
+        if is_stream && before > 0 && self.socket.is_at_mark(cx.kernel) {
+            return Ok(Received::default().after(before));
+        }
         let is_long =
             is_stream && !flags.contains(Flags::PEEK) && buffer.remaining() > before + TURN as usize;
         if is_long && self.socket.queued(cx.kernel).0 > TURN as usize {
             return self.receive_in_turns(cx, buffer, flags);
         }
-        if is_stream && flags.contains(Flags::WAIT_ALL) {
+        // A peek at a unix stream is content with what there is.
+        let may_want_more =
+            is_stream && !(flags.contains(Flags::PEEK) && matches!(self.socket, Socket::Unix(_)));
+        if may_want_more && flags.contains(Flags::WAIT_ALL) {
             return self.with(flags).receive_at_least(cx, buffer, flags, usize::MAX);
         }
         // `splice` takes no notice of the mark.
-        if is_stream && !self.with(flags).nonblocking && !buffer.is_the_kernels() {
+        if may_want_more && !self.with(flags).nonblocking && !buffer.is_the_kernels() {
             let least = options::low_water(cx.kernel, self);
             if least > before.max(1) {
                 return self.receive_at_least(cx, buffer, flags, least);
@@ -194,9 +200,19 @@ impl OpenSocket {
             Err(_) if before > 0 => Received::default(),
             Err(stop) => return Err(stop),
         };
-        let has_more = !flags.contains(Flags::PEEK) && self.socket.queued(cx.kernel).0 > 0;
+        let is_peek = flags.contains(Flags::PEEK);
+        let has_more = !is_peek && self.socket.queued(cx.kernel).0 > 0;
+        let is_stopped = match self.socket.is_at_mark(cx.kernel) {
+            is_at_mark if !is_peek => is_at_mark,
+            // A peek has not moved to the mark, and leaves a signal nothing to report.
+            is_at_mark => {
+                !is_at_mark && (*self.socket).readiness(cx.kernel).contains(Ready::PRIORITY)
+                    || cx.is_interrupted()
+            }
+        };
         let was_cut_short = !received.envelope.files.is_empty()
-            || has_more && (received.copied < queued || self.socket.is_at_mark(cx.kernel));
+            || has_more && received.copied < queued
+            || is_stopped && received.copied > 0;
         let received = received.after(before);
         if buffer.remaining() == 0 || received.copied >= least || is_ending || was_cut_short {
             return Ok(received);
@@ -205,7 +221,11 @@ impl OpenSocket {
         if has_more {
             return cx.pause(received.copied as u64);
         }
-        match self.limit_wait(cx, Ready::READ, Stop::Block(self.socket.wait_for(Ready::READ))) {
+        match self.limit_wait(
+            cx,
+            Ready::READ,
+            Stop::Block(self.socket.wait_for(Ready::READ | Ready::PRIORITY)),
+        ) {
             Stop::Fail(_) if received.copied > 0 => Ok(received),
             stop => {
                 cx.progress.done = if flags.contains(Flags::PEEK) { 0 } else { received.copied as u64 };

@@ -228,6 +228,7 @@ impl Kernel {
         self.tasks.processes[pid].life = Life::Running;
         self.tasks.quarantined.remove(&pid);
         for tid in self.tasks.threads_of(pid).collect::<Vec<_>>() {
+            self.waits.note_stop(tid);
             self.nudge(tid);
         }
         if report {
@@ -340,7 +341,10 @@ impl Call<'_> {
                 self.end_process(ExitStatus::Killed(signal));
                 return Fate::Ended;
             }
-            self.kernel.stop_process(self.pid, signal);
+            // No shell would continue an orphaned group.
+            if signal == Signal::SIGSTOP || !self.kernel.is_orphaned(self.process().group) {
+                self.kernel.stop_process(self.pid, signal);
+            }
         }
         Fate::Stopped
     }

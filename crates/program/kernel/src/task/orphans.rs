@@ -14,6 +14,12 @@ impl Kernel {
         parent.is_some_and(|parent| parent.session == process.session && parent.group != process.group)
     }
 
+    pub(crate) fn is_orphaned(&self, group: Pid) -> bool {
+        let is_member =
+            |process: &&Process| process.group == group && !matches!(process.life, Life::Zombie(_));
+        !self.tasks.processes.values().filter(is_member).any(|process| self.is_controlled(process))
+    }
+
     /// The groups that the end of this process may leave as orphans.
     pub(super) fn groups_tied_by(&self, pid: Pid) -> BTreeSet<Pid> {
         let family = self.tasks.children_of(pid).chain([pid]).map(|pid| &self.tasks.processes[pid]);
