@@ -146,6 +146,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
 - [A gateway that was out of touch took clients to a program that had been replaced](bug-unaware-gateway.md).
 - [A gateway without etcd keeps the old `--connect-to`](bug-old-connect-to.md).
+- [Without etcd and one node, quiet services' calls failed or stalled](bug-quiet-chain.md).
 - [A gateway's stolen key could hold any service](bug-false-witness.md).
 - [With `--connect-to`, a new gateway forbids datagrams to a client that has subscribed](bug-forgotten-subscriber.md).
 - [A failover beside a far backup that is copying takes over 3 s](bug-far-backup-that-copies.md).
@@ -268,6 +269,9 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [Output went for ever to a gateway that had lost its clients](bug-withdrawn-gateway.md).
 - [A reset that was committed and not released was never sent](bug-lost-reset.md).
 - [A failover turned an answer into a bare reset](bug-answer-before-a-reset.md).
+- [A write that the program had aborted was delivered later](bug-aborted-write-comes-late.md).
+- [With `--connect-to`, answers went to a gateway that forbade them](bug-answers-through-the-wrong-gateway.md).
+- [A gateway that lacked one service stayed out of the route for all](bug-gateway-out-for-good.md).
 - [A port whose reset died with a gateway could not connect again](bug-refused-port.md).
 - [A service could open only 28,232 connections a minute to one server](bug-outbound-ports.md).
 - [A path MTU under 576 hung a download](bug-small-path-mtu.md).
@@ -322,6 +326,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A few odd calls fail otherwise than on Linux](bug-odd-errors.md).
 - [`sendfile` to a pipe waits where Linux gives what fits](bug-sendfile-overfills-a-pipe.md).
 - [A stopped process swallowed a futex's wake-up](bug-stopped-futex-waiter.md).
+- [Each small read of a unix stream took as long as its queue](bug-slow-small-reads.md).
 - [A waiter for a semaphore's zero missed it](bug-missed-zero.md).
 - [A thread with its own descriptors ended its process's locks](bug-unshared-thread-ends-locks.md).
 - [A FIFO that was opened anew reported an earlier writer's end](bug-reopened-fifo-hangs-up.md).

@@ -14,7 +14,7 @@
   2. A gateway asks etcd each second (`control/src/contact.rs`). With no answer for 2.5 s, it holds the output of a service that has had no client's packet or no output for 3 s, until all of its nodes have been heard, or for 1 s (`gateway/src/reunion.rs`). The recovered node then shows its term.
   3. A removed route comes back only if etcd answers at that moment.
 
-  A gateway without etcd is also unhealthy once a client has called a service that it lacks, and a node has spoken for one.
+  A gateway without etcd is also unhealthy [for a moment](bug-gateway-out-for-good.md) when a client has called a service that it lacks, and a node has spoken for one.
 - **Test.** `unaware_gateways::*`; in `gateway`, `after_a_silence_without_etcd_*` and `it_waits_only_a_second_*`.
 - **Cost.** The address of a service that is removed while a gateway is down stays unused until that gateway returns or is forgotten. Each gateway reads etcd once a second, and writes once for each removal.
   Without etcd, a service's first answer after 3 s of silence takes one more round trip, or 1 s more if one of its nodes is down. A removed route does not come back without etcd.

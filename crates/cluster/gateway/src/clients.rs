@@ -104,6 +104,9 @@ impl Clients {
     /// The position tells a connection from an earlier one between the same ports, whose end may not have been seen.
     pub fn can_claim(&self, service: ServiceId, Sought { flow, position }: Sought) -> bool {
         match position {
+            Some(Position::DATAGRAM) => {
+                self.has_written(service, *flow.client.ip(), Some(flow.client.port()))
+            }
             Some(_) => self.heard_near(service, flow, position).is_some(),
             None => self.hosts.get(flow.client.ip()).is_some() || (self.is_own)(*flow.client.ip()),
         }

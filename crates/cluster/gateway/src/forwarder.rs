@@ -247,7 +247,7 @@ impl Forwarder {
             OutboundBody::Packet { serial, packet } => self.hold(now, shared, serial, packet),
             // A gateway that can't get a lease is no way to a client.
             OutboundBody::Locate(_) | OutboundBody::Probe
-                if self.has_output() && (!self.fence.is_open(now) || self.reunion.is_waiting()) => {}
+                if self.has_output() && !self.fence.is_open(now) => {}
             OutboundBody::Locate(mut sought) => {
                 sought.retain(|sought| shared.can_claim(self.service.id, *sought));
                 if !sought.is_empty() {
@@ -374,6 +374,13 @@ impl Forwarder {
             return None;
         }
         if self.reunion.holds(now, shared.followed_at, self.service.nodes.keys()) {
+            // It is on its way. The primary would else send it again, and then take its client to be out of reach.
+            for held in self.held.iter().rev() {
+                if self.admitted.contains(held.serial) != Some(false) {
+                    break;
+                }
+                self.admitted.insert(held.serial);
+            }
             self.look_round(now, shared);
             return None;
         }

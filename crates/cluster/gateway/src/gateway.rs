@@ -204,9 +204,12 @@ impl Gateway {
         std::mem::take(&mut self.shared.is_questioned)
     }
 
-    /// Whether it has no etcd, and loses the clients of a service that was run since. Other gateways may know that.
-    pub fn has_old_table(&self, now: Moment) -> bool {
-        self.has_missed == [true; 2] && lacks_etcd(self.shared.followed_at, now)
+    /// Whether it has no etcd, and has since the last such call lost a client of a service that is newer than its
+    /// table. Other gateways may know that service.
+    pub fn take_missed_client(&mut self, now: Moment) -> bool {
+        self.has_missed[1]
+            && lacks_etcd(self.shared.followed_at, now)
+            && std::mem::take(&mut self.has_missed[0])
     }
 
     pub fn counters(&self) -> Counters {

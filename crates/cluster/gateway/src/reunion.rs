@@ -66,10 +66,6 @@ impl Reunion {
         self.wait.is_some()
     }
 
-    pub fn is_waiting(&self) -> bool {
-        self.wait.is_some()
-    }
-
     pub fn deadline(&self) -> Option<Moment> {
         self.wait.as_ref().map(|wait| wait.next_ask.min(wait.until))
     }

@@ -1,13 +1,13 @@
 //! Scripts for one gateway, with the test as its primary.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use bytes::Bytes;
 use gateway::{Daemons, Gateway, Service, Update};
 use rand::prelude::*;
 use state::Moment;
-use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody, SHORTEST_LEASE, Stamp};
+use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody, SHORTEST_LEASE, Sought, Stamp};
 use wire::{ServiceId, Term};
 
 const SERVICE: [u8; 4] = [10, 200, 0, 1];
@@ -570,4 +570,57 @@ fn it_waits_only_a_second_for_a_dead_node_and_not_at_all_with_etcd() {
         });
         assert_eq!(waited, Some(tenths));
     }
+}
+
+#[test]
+fn output_that_waits_for_a_dead_node_is_confirmed_and_its_client_still_claimed() {
+    let (mut bench, _) = after_a_silence(false);
+    let grant = bench.stamp(1);
+    for serial in [2, 3] {
+        let packet = segment(SERVICE, CLIENT, ACK, 0, 1, b"answer");
+        bench.primary_says(1, grant, OutboundBody::Packet { serial, packet });
+        assert_eq!(bench.gateway.admit(bench.now), None);
+    }
+    bench.sent();
+    let flow = wire::packet::Flow { client: SocketAddrV4::new(CLIENT.into(), 53), port: 1000 };
+    let sought = vec![Sought { flow, position: None }];
+    bench.primary_says(1, None, OutboundBody::Locate(sought.clone()));
+    let (_, claim) = bench.sent().pop().expect("the primary would give it up");
+    assert_eq!(claim.body, InboundBody::Claim(sought));
+    assert_eq!([2, 3].map(|serial| claim.admitted.contains(serial)), [Some(true); 2]);
+}
+
+#[test]
+fn three_quiet_services_in_a_row_answer_in_time_without_etcd_and_a_node() {
+    let mut bench = Bench::new(1);
+    let address = |number: u8| if number <= 3 { [10, 200, 0, number] } else { CLIENT };
+    for number in 1..=3 {
+        let (id, address) = (ServiceId(number.into()), address(number).into());
+        let nodes = [(node(), replica(0)), ("dead".parse().unwrap(), replica(20))].into();
+        let connect_to = Vec::new();
+        bench.gateway.update(Update::Put(Service { id, address, nodes, connect_to, is_removed: false }));
+    }
+    bench.gateway.update(Update::Followed(bench.now));
+    bench.now = bench.now + Duration::from_secs(10);
+    let began = bench.now;
+    for number in 1..=3 {
+        let plain = |body| Outbound::plain(ServiceId(number.into()), Term(1), body);
+        let packet = segment(address(number), address(number + 1), ACK, 0, 0, b"call");
+        let mut message = plain(OutboundBody::Packet { serial: 1, packet });
+        while bench.gateway.counters().packets_out < number.into() {
+            bench.sent();
+            bench.gateway.handle_replica(bench.now, node(), replica(1), plain(OutboundBody::Probe));
+            bench.gateway.advance(bench.now);
+            message.grant =
+                bench.sent().iter().find(|(_, it)| it.service == message.service).map(|it| it.1.stamp);
+            let message = std::mem::replace(&mut message, plain(OutboundBody::Answer));
+            bench.gateway.handle_replica(bench.now, node(), replica(1), message);
+            bench.gateway.admit(bench.now);
+            bench.now = bench.now + Duration::from_millis(10);
+            assert!(bench.now - began < Duration::from_secs(10));
+        }
+    }
+    let took = bench.now - began;
+    let verdict = (took < Duration::from_secs(3)).then_some(()).ok_or(format!("they took {took:?}"));
+    known_bug::shows("quiet-chain", verdict);
 }

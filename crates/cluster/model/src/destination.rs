@@ -23,6 +23,11 @@ impl Destination {
         self.network.contains(address.ip()) && self.ports.contains(&address.port())
     }
 
+    /// Whether a service's `--connect-to` takes in an address. One that names nothing takes in all.
+    pub fn admit(connect_to: &[Self], address: SocketAddrV4) -> bool {
+        connect_to.is_empty() || connect_to.iter().any(|it| it.contains(address))
+    }
+
     pub fn is_one_machine(&self) -> bool {
         self.network.prefix_len() == self.network.max_prefix_len()
     }

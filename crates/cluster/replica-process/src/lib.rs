@@ -400,6 +400,9 @@ impl Process {
         }
         let mut epoch = program.cut(index, &mut self.counters)?;
         epoch.is_reported |= is_awaited;
+        if self.replica.connect_to() != program.connect_to() {
+            self.replica.tell(Input::ConnectTo(program.connect_to().to_vec()));
+        }
         if !epoch.output.is_empty() {
             self.sharing.note_work(Instant::now());
         }

@@ -132,10 +132,16 @@ impl Replica {
                 self.local.forgotten_gateways = gateways;
                 self.primary.iter_mut().for_each(Primary::review_gateways);
             }
+            Input::ConnectTo(connect_to) => self.local.connect_to = connect_to,
             Input::Synced(id) => self.local.note_synced(id),
             Input::Copied(mark) => self.on_copied(&mark),
             Input::CopyFailed => self.on_copy_failed(),
         }
+    }
+
+    /// The last [`Input::ConnectTo`].
+    pub fn connect_to(&self) -> &[wire::Destination] {
+        &self.local.connect_to
     }
 
     pub fn poll(&mut self, now: Moment) -> Option<Action> {

@@ -380,6 +380,48 @@ fn other_datagrams_go_the_way_by_which_their_host_answers_a_ping() {
 }
 
 #[test]
+fn what_was_aborted_is_not_tried_through_another_gateway() {
+    let mut bench = Bench::new(Scope::Unique);
+    bench.client_sends(0, ACK, 1, 1);
+    assert_eq!([100; 2].map(|then_ms| bench.service_sends(1, 1, b"request", then_ms)), [[1, 0]; 2]);
+    let reset = segment(SERVICE, CLIENT, RESET | ACK, 8, 1, b"");
+    assert_eq!(bench.service_cuts(vec![reset], 1000), [1, 1]);
+}
+
+#[test]
+fn an_answer_that_only_its_own_gateway_may_let_out_goes_there_with_all_its_fragments() {
+    let fragment = |from, to, flags_and_offset: [u8; 2]| {
+        let mut packet = datagram(from, to).to_vec();
+        packet[6..8].copy_from_slice(&flags_and_offset);
+        Bytes::from(packet)
+    };
+    let (whole, first, last) = ([0, 0], [0x20, 0], [0, 1]);
+    for request in [whole, first] {
+        let mut bench = Bench::new(Scope::Unique);
+        bench.replicas[0].handle(bench.now, Input::ConnectTo(vec!["none".parse().unwrap()]));
+        bench.edge_says(0, InboundBody::Packet(fragment(CLIENT, SERVICE, request)));
+        bench.client_sends(1, ACK, 1, 1);
+        for _ in 0..3 {
+            let answers = [whole, first, last].map(|it| fragment(SERVICE, CLIENT, it));
+            assert_eq!(bench.service_cuts(answers.into(), 1000), [3, 0]);
+        }
+    }
+}
+
+#[test]
+fn a_new_primary_seeks_the_gateway_that_may_let_an_answer_out_and_else_takes_any() {
+    for (was_heard, went) in [(true, [0, 1]), (false, [1, 0])] {
+        let mut bench = Bench::new(Scope::Unique);
+        bench.replicas[0].handle(bench.now, Input::ConnectTo(vec!["none".parse().unwrap()]));
+        bench.client_sends(0, ACK, 1, 1);
+        bench.edges[1].knows_connection = was_heard;
+        for _ in 0..3 {
+            assert_eq!(bench.service_cuts(vec![datagram(SERVICE, CLIENT)], 100), went);
+        }
+    }
+}
+
+#[test]
 fn a_ping_goes_only_through_gateways_whose_addresses_are_unique() {
     for scopes in [[Scope::Unknown; 2], [Scope::Private; 2], [Scope::Unique, Scope::Unknown]] {
         let mut bench = Bench::new(scopes[0]);

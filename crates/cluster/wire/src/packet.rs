@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 use serde::{Deserialize, Serialize};
 pub use smoltcp::wire::TcpSeqNumber;
-use smoltcp::wire::{IpProtocol, Ipv4Packet, TcpPacket, UdpPacket};
+use smoltcp::wire::{IpProtocol, Ipv4Packet, TcpPacket, UDP_HEADER_LEN, UdpPacket};
 
 /// One of a service's connections, or a series of datagrams. The client is the other end, whoever began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub struct Flow {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Headers {
-    /// Ports are zero in a fragment, and in protocols that have none.
+    /// Ports are zero in protocols that have none, and in any fragment but the first of a datagram.
     pub source: SocketAddrV4,
     pub destination: SocketAddrV4,
     pub tcp: Option<Segment>,
@@ -38,6 +38,10 @@ impl Segment {
     pub fn opens(&self) -> bool {
         self.syn && self.ack.is_none()
     }
+}
+
+pub fn is_later_fragment(packet: &[u8]) -> bool {
+    Ipv4Packet::new_checked(packet).is_ok_and(|ip| ip.frag_offset() != 0)
 }
 
 impl Headers {
@@ -65,6 +69,10 @@ impl Headers {
             }
             IpProtocol::Udp if whole => {
                 let udp = UdpPacket::new_checked(ip.payload()).ok()?;
+                between((udp.src_port(), udp.dst_port()), None)
+            }
+            IpProtocol::Udp if ip.frag_offset() == 0 && ip.payload().len() >= UDP_HEADER_LEN => {
+                let udp = UdpPacket::new_unchecked(ip.payload());
                 between((udp.src_port(), udp.dst_port()), None)
             }
             _ => between((0, 0), None),

@@ -68,6 +68,9 @@ pub struct Position {
 }
 
 impl Position {
+    /// Stands for no connection: it is [sought](Sought) of the gateway that has had a datagram from the client's port.
+    pub const DATAGRAM: Self = Self { client: 0, service: 0 };
+
     pub fn of_inbound(headers: &Headers) -> Option<Self> {
         let segment = headers.tcp?;
         Some(Self { client: segment.start.0 as u32, service: segment.ack?.0 as u32 })

@@ -8,7 +8,7 @@ use std::{fs, thread};
 
 use lab::dev::{Layout, Machine, Target};
 
-use crate::harness::{TestCluster, await_value};
+use crate::harness::{PROMISED_STALL, TestCluster, await_value};
 use crate::moves::{crash_and_drain, four_nodes, source};
 
 /// Serves a UDP port of the clients' machine until the test ends, and passes on what arrives.
@@ -118,13 +118,19 @@ fn a_narrower_connect_to_holds_at_a_gateway_without_etcd() {
     let listener = cluster.among_clients(|| TcpListener::bind((Machine::Clients.address(), 0)).unwrap());
     let place = listener.local_addr().unwrap();
     let call = format!("exec app -- bash -c ': </dev/tcp/{}/{}'", place.ip(), place.port());
+    let datagrams = listen(&cluster, 7001, |_| None);
     cluster.ok("run app -- sleep 600");
     cluster.ok(&call);
     cluster.lab.partition(&[Target::Gateways], &[Target::Etcd]).unwrap();
     cluster.ok("update app --connect-to none");
     let connects = || cluster.command(&call).output().unwrap().status.success();
-    let verdict = if connects() { Err("it still connected".into()) } else { Ok(()) };
+    assert!(!connects());
+    cluster.ok(&format!("exec app -- bash -c 'echo >/dev/udp/{}/7001'", place.ip()));
+    let verdict = datagrams.recv_timeout(PROMISED_STALL).map_or(Ok(()), |_| Err("a datagram left".into()));
+
     cluster.lab.heal_all().unwrap();
-    await_value(connects, |connects| !connects);
-    known_bug::shows("old-connect-to", verdict);
+    assert!(!connects());
+    cluster.ok("update app --undo");
+    await_value(connects, |connects| *connects);
+    known_bug::may_show("old-connect-to", verdict);
 }

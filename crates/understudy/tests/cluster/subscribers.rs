@@ -16,6 +16,43 @@ while True:
     own.sendto(b'news', subscriber)
     time.sleep(0.05)";
 
+const FEEDS: &str = "import socket, time
+own = socket.socket(type=socket.SOCK_DGRAM)
+own.bind(('', 7000))
+own.settimeout(0.05)
+subscribers = set()
+while True:
+    try: subscribers.add(own.recvfrom(1)[1])
+    except OSError: [own.sendto(b'news' * 1000, it) for it in subscribers]";
+
+#[test]
+fn subscribers_behind_two_gateways_all_hear_before_and_after_a_drain() {
+    let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
+    fs::write(cluster.scratch("feeds.py"), FEEDS).unwrap();
+    cluster.ok("run feeds --connect-to none --copy feeds.py:/feeds.py -- python3 /feeds.py");
+    cluster.await_route_via(&[1, 2]);
+    let address = cluster.status("feeds").address;
+    let hears = |socket: &UdpSocket| socket.recv(&mut [0; 4]).is_ok();
+    let sockets = [(); 12].map(|()| {
+        let socket = cluster.among_clients(|| UdpSocket::bind((Machine::Clients.address(), 0)).unwrap());
+        socket.connect((address, 7000)).unwrap();
+        socket.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+        await_value(|| socket.send(b"?").is_ok() && hears(&socket), |it| *it);
+        socket
+    });
+    let all_hear = || {
+        for socket in &sockets {
+            socket.set_nonblocking(true).unwrap();
+            while hears(socket) {}
+            socket.set_nonblocking(false).unwrap();
+            await_value(|| hears(socket), |it| *it);
+        }
+    };
+    all_hear();
+    cluster.ok(&format!("drain {}", cluster.status("feeds").primary.unwrap()));
+    all_hear();
+}
+
 #[test]
 fn a_subscriber_goes_on_hearing_after_its_gateway_has_restarted() {
     let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });

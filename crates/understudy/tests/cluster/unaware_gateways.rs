@@ -104,6 +104,22 @@ fn a_gateway_without_etcd_leaves_the_route_once_it_loses_a_new_services_clients(
 }
 
 #[test]
+fn a_gateway_that_lacks_one_service_takes_over_for_the_others() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let (mut counter, _) = Counter::start(&cluster);
+    cluster.await_route_via(&[1, 2]);
+    cluster.lab.partition(&[FIRST], &[Target::Etcd]).unwrap();
+    let address = cluster.run_redis("new", "").address;
+    let is_lost = || TcpStream::connect_timeout(&address, Duration::from_millis(200)).is_err();
+    let has_left =
+        || !cluster.ok("dev exec -- ip route").contains(&format!("via {} ", Machine::Gateway(1).address()));
+    await_value(|| cluster.among_clients(is_lost) && has_left(), |it| *it);
+    cluster.ok("dev fault kill g2");
+    cluster.await_route_via(&[1]);
+    counter.count(5);
+}
+
+#[test]
 fn a_new_service_is_reached_through_an_only_gateway_that_has_no_etcd() {
     let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
     cluster.lab.partition(&[FIRST], &[Target::Etcd]).unwrap();

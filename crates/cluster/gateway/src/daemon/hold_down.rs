@@ -67,6 +67,12 @@ impl HoldDown {
         self.0.lock().unwrap_or_else(PoisonError::into_inner).hold(now, now);
     }
 
+    /// Long enough for a client's next SYN to go elsewhere, and no longer: it may be the last gateway for all others.
+    pub fn step_aside(&self) {
+        let mut times = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        times.until = times.until.max(Instant::now() + 2 * HELD_DOWN_FOR);
+    }
+
     pub fn is_over(&self) -> bool {
         let mut times = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         times.is_over(Instant::now())

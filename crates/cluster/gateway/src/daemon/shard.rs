@@ -107,8 +107,11 @@ impl Shard {
             from_clients = (from_clients || is_due(&self.in_device))
                 && self.read_device().context("can't read the TUN device")?;
             let lag = began - self.in_device.since().min(self.in_tunnel.since());
-            if self.starvation.is_starved(began, lag, cpu_time) || self.gateway.has_old_table(began) {
+            if self.starvation.is_starved(began, lag, cpu_time) {
                 self.common.hold_down.note_unfit();
+            }
+            if self.gateway.take_missed_client(began) {
+                self.common.hold_down.step_aside();
             }
             self.gateway.advance(now());
             self.write_device();

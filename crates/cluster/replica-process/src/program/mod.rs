@@ -1,5 +1,6 @@
 //! The program, on a primary: runs it, cuts its epochs, and restarts it if its policy says so.
 
+mod connect_to;
 mod grace;
 mod machines;
 mod operator;
@@ -86,6 +87,8 @@ pub(super) struct Program {
     /// When the cut began that the program has not yet resumed from.
     stopped_at: Option<Instant>,
     uncommitted: VecDeque<Uncommitted>,
+    /// How many of its SYNs this primary has refused.
+    forbidden: u64,
     pub committed: Visible,
     pub is_warming_up: bool,
 }
@@ -153,6 +156,7 @@ impl Program {
             scrub: ScrubPace::new(now),
             stopped_at: None,
             uncommitted: VecDeque::new(),
+            forbidden: 0,
             is_warming_up: committed.state == ProgramState::Starting,
             committed,
         };
@@ -322,7 +326,7 @@ impl Program {
         let (began, ledger) = (Instant::now(), &mut self.ledger);
         let mut disk = DiskUse::default();
         let mut is_reported = ledger.changed;
-        let (epoch, mark) = match &mut self.run {
+        let (mut epoch, mark) = match &mut self.run {
             Run::Sandbox(sandbox) => {
                 let slice = self.scrub.take_slice(began, sandbox.image().scrub_cost());
                 sandbox.scrub(slice);
@@ -358,6 +362,7 @@ impl Program {
             revision: ledger.record.revision,
             disk,
         };
+        self.refuse_forbidden(began, &mut epoch.output);
         let has_packets = !epoch.output.is_empty();
         let cut = budget::Cut {
             index,

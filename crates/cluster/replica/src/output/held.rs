@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use sabotage::Bug;
-use wire::packet::Headers;
+use wire::packet::{Headers, is_later_fragment};
 use wire::traffic::MTU;
 
 use crate::consensus::Consensus;
@@ -46,7 +46,14 @@ impl Held {
 
     /// A sandbox may give anything. What no gateway could carry is dropped, as a link would drop it.
     pub fn hold(&mut self, index: u64, packet: Bytes) {
-        let Some(headers) = Headers::of(&packet).filter(|_| packet.len() <= MTU.into()) else { return };
+        let Some(mut headers) = Headers::of(&packet).filter(|_| packet.len() <= MTU.into()) else { return };
+        // A later fragment has no ports, and must go the way of its first.
+        if let Some((_, _, before)) = self.packets.back().filter(|_| is_later_fragment(&packet))
+            && before.tcp.is_none()
+            && before.destination.ip() == headers.destination.ip()
+        {
+            headers = *before;
+        }
         self.bytes += packet.len() as u64;
         if sabotage::is(Bug::EarlyAck) && !headers.matters() {
             return self.packets.push_front((0, packet, headers));

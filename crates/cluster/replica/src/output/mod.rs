@@ -16,13 +16,13 @@ use rustc_hash::FxHashMap;
 use sabotage::Bug;
 use state::{Journey, Moment, Realm};
 use wire::packet::{Flow, Headers};
-use wire::traffic::{Inbound, InboundBody, MAX_SOUGHT, Outbound, OutboundBody, Sought, Stamp};
+use wire::traffic::{Inbound, InboundBody, MAX_SOUGHT, Outbound, OutboundBody, Position, Sought, Stamp};
 use wire::{GatewayId, NodeId};
 
 use self::fence::Fence;
 use self::held::{Held, Released};
 use self::link::{Link, Step, Way};
-use self::routes::{Choice, LinkId, Routes, Via, is_bare_reset};
+use self::routes::{Choice, LinkId, Routes, Via, is_bare_reset, is_only_an_answer};
 use self::search::Unrouted;
 use crate::Action;
 use crate::local::Local;
@@ -227,7 +227,9 @@ impl Output {
 
     fn on_claim(&mut self, now: Moment, local: &mut Local, via: Via, Sought { flow, position }: Sought) {
         let id = via.link;
-        if let Some(position) = position {
+        if position == Some(Position::DATAGRAM) {
+            self.routes.claim_datagrams(flow, via);
+        } else if let Some(position) = position {
             self.routes.claim_flow(flow, position, via);
         } else if self.unrouted.awaits_carrier(flow) || self.unrouted.is_doubted(flow) {
             if self.routes.is_contested(now, flow, id) {
@@ -237,6 +239,10 @@ impl Output {
             return packets.into_iter().for_each(|packet| self.send_packet(now, local, id, packet));
         } else {
             self.routes.claim_host(now, *flow.client.ip(), via);
+            if self.unrouted.seeks_writer(flow) {
+                // No gateway has heard it, so this one may tell the program that it is forbidden.
+                self.routes.claim_datagrams(flow, via);
+            }
         }
         self.stop_waiting(now, local, flow, id);
     }
@@ -262,7 +268,7 @@ impl Output {
 
     fn route(&mut self, now: Moment, local: &mut Local, packet: Released) {
         let Choice { link: chosen, is_doubtful, too_late, wants_ping } =
-            self.routes.choose(now, packet.headers());
+            self.routes.choose(now, packet.headers(), &local.connect_to);
         if let Some(opener) = too_late {
             let (link, flow) = (&self.links[opener.via.link.0], packet.headers().outbound_flow());
             send(
@@ -281,8 +287,17 @@ impl Output {
         }
         let guesses = match chosen {
             Some(id) if !is_doubtful => return self.send_packet(now, local, id, packet),
-            Some(id) => self.unrouted.push_doubtful(now, packet.clone(), id),
-            None => self.unrouted.push(now, packet.clone()),
+            Some(id) => {
+                if packet.headers().tcp.is_some_and(|segment| segment.reset) {
+                    self.unrouted.drop_repeats(packet.headers().outbound_flow());
+                }
+                self.unrouted.push_doubtful(now, packet.clone(), id)
+            }
+            None => self.unrouted.push(
+                now,
+                packet.clone(),
+                is_only_an_answer(packet.headers(), &local.connect_to),
+            ),
         };
         for id in chosen.into_iter().chain(guesses) {
             self.send_packet(now, local, id, packet.clone());

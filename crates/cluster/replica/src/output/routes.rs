@@ -8,9 +8,9 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use state::Moment;
-use wire::Recent;
 use wire::packet::{Flow, Headers, Segment, TcpSeqNumber};
 use wire::traffic::{Position, Scope};
+use wire::{Destination, Recent};
 
 use super::hosts::Hosts;
 
@@ -216,6 +216,12 @@ pub(super) fn needs_carrier(headers: &Headers) -> bool {
     headers.tcp.is_some_and(|segment| !segment.syn)
 }
 
+/// Whether it is a datagram that may leave only through a gateway which has heard from its client's port.
+pub(super) fn is_only_an_answer(headers: &Headers, connect_to: &[Destination]) -> bool {
+    let has_port = headers.tcp.is_none() && headers.destination.port() != 0;
+    has_port && !Destination::admit(connect_to, headers.destination)
+}
+
 fn is_name_query(datagram: &Headers) -> bool {
     datagram.destination.port() == 53
 }
@@ -230,7 +236,7 @@ impl Routes {
         Self { unwatched_until: now, ..Self::default() }
     }
 
-    pub fn choose(&mut self, now: Moment, headers: &Headers) -> Choice {
+    pub fn choose(&mut self, now: Moment, headers: &Headers, connect_to: &[Destination]) -> Choice {
         let flow = headers.outbound_flow();
         let host = self.hosts.way_to(*headers.destination.ip());
         // A doubt sends the packet twice, so it is only for what may come twice and must be answered. And unless
@@ -242,6 +248,9 @@ impl Routes {
         };
         let Some(segment) = headers.tcp else {
             let own = self.datagrams.get(&flow).copied();
+            if is_only_an_answer(headers, connect_to) {
+                return by_address(own, false);
+            }
             let via = host.filter(|it| it.is_unique() && own.is_some_and(Via::is_unique)).or(own).or(host);
             let is_query = is_name_query(headers);
             let wants_ping = !is_query && via == host && self.hosts.take_ping(now, *headers.destination.ip());
@@ -323,7 +332,7 @@ impl Routes {
             }
             // No stack sends this, and having no position it would be near to every connection.
             Some(segment) if segment.ack.is_none() => return true,
-            None => *self.datagrams.entry(flow, || via) = via,
+            None => self.claim_datagrams(flow, via),
             Some(_) => {
                 let route = self.flows.entry(flow, Route::default);
                 let position = Position::of_inbound(headers);
@@ -344,6 +353,10 @@ impl Routes {
         if route.carrier.is_none_or(|it| it.is_lost || !it.is_near(Some(position))) {
             route.carry(Carrier::new(via, Some(position)));
         }
+    }
+
+    pub fn claim_datagrams(&mut self, flow: Flow, via: Via) {
+        *self.datagrams.entry(flow, || via) = via;
     }
 
     pub fn claim_host(&mut self, now: Moment, client: Ipv4Addr, via: Via) {
@@ -388,7 +401,7 @@ mod tests {
     fn a_handshake_can_be_reset_through_any_gateway_until_it_is_complete() {
         let mut routes = Routes::default();
         routes.heard(Moment(0), &from_client('S', 100, None), OWN);
-        routes.choose(Moment(0), &syn_ack(101));
+        routes.choose(Moment(0), &syn_ack(101), &[]);
         assert!(routes.heard(Moment(0), &from_client('R', 101, None), OTHER));
         assert!(!routes.heard(Moment(0), &from_client('R', 102, None), OTHER));
 
@@ -399,11 +412,11 @@ mod tests {
     #[test]
     fn a_new_primary_believes_the_reset_of_a_handshake_only_once_its_port_is_used_again() {
         let mut routes = Routes::default();
-        routes.choose(Moment(0), &syn_ack(101));
+        routes.choose(Moment(0), &syn_ack(101), &[]);
         assert!(!routes.heard(Moment(0), &from_client('R', 101, None), OWN));
 
         routes.heard(Moment(0), &from_client('S', 5000, None), OWN);
-        routes.choose(Moment(0), &syn_ack(101));
+        routes.choose(Moment(0), &syn_ack(101), &[]);
         assert!(routes.heard(Moment(0), &from_client('R', 101, None), OWN));
     }
 }

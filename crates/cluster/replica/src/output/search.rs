@@ -42,6 +42,8 @@ pub(super) struct Waiting {
     pub doubted: Option<LinkId>,
     /// Whether the first guess has drawn no answer.
     tries_all: bool,
+    /// Whether they are datagrams for which the gateway that has heard their client's port is sought first.
+    seeks_writer: bool,
     since: Moment,
     due: Moment,
     /// The first search is for the carrier alone.
@@ -71,13 +73,13 @@ fn cost(packet: &Released) -> usize {
 
 impl Unrouted {
     /// Returns the gateways that are being tried for its flow.
-    pub fn push(&mut self, now: Moment, packet: Released) -> Vec<LinkId> {
+    pub fn push(&mut self, now: Moment, packet: Released, seeks_writer: bool) -> Vec<LinkId> {
         let flow = packet.headers().outbound_flow();
         if self.is_doubted(flow) {
             self.take(flow);
         }
-        let searches = u32::from(!needs_carrier(packet.headers()));
-        self.add(packet, Waiting { since: now, due: now, searches, ..Waiting::default() })
+        let searches = u32::from(!needs_carrier(packet.headers()) && !seeks_writer);
+        self.add(packet, Waiting { since: now, due: now, searches, seeks_writer, ..Waiting::default() })
     }
 
     /// As `push`, for a packet that has gone through `carrier`.
@@ -108,8 +110,19 @@ impl Unrouted {
         Some(waiting)
     }
 
+    /// The service has given up what it was repeating, so no other gateway may bring that late.
+    pub fn drop_repeats(&mut self, flow: Flow) {
+        if let Some(waiting) = self.flows.get_mut(&flow).filter(|waiting| waiting.doubted.is_some()) {
+            self.bytes -= waiting.packets.drain(..).map(|packet| cost(&packet)).sum::<usize>();
+        }
+    }
+
     pub fn is_doubted(&self, flow: Flow) -> bool {
         self.flows.get(&flow).is_some_and(|waiting| waiting.doubted.is_some())
+    }
+
+    pub fn seeks_writer(&self, flow: Flow) -> bool {
+        self.flows.get(&flow).is_some_and(|waiting| waiting.seeks_writer)
     }
 
     pub fn awaits_carrier(&self, flow: Flow) -> bool {
@@ -159,6 +172,7 @@ impl Unrouted {
             waiting.tries_all = !waiting.guesses.is_empty();
             let latest = waiting.packets.last().map(Released::headers).filter(|it| needs_carrier(it));
             let position = latest.and_then(Position::of_outbound).filter(|_| waiting.doubted.is_none());
+            let position = position.or(waiting.seeks_writer.then_some(Position::DATAGRAM));
             search.sought.extend(position.map(|position| Sought { flow, position: Some(position) }));
             search.sought.extend((waiting.searches > 0).then_some(Sought { flow, position: None }));
             search.through_backups |= waiting.searches > 0 && waiting.searches.is_multiple_of(2);
