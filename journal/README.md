@@ -162,6 +162,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [New clients once waited 60 s for a service that was protected](bug-late-second-load.md).
 - [After an outage, a connection that has just moved gigabytes waits for its own timer](bug-replay-after-gigabytes.md).
 - [A `run` or `import` whose first node failed never finished](bug-import-cut-short.md).
+- [A `cp` of very many files holds up clients](bug-copy-of-many-files.md).
 
 ### Replication, and going on after a loss
 
@@ -259,6 +260,8 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [For seconds after etcd was wiped, a service passed for removed](bug-lost-service-passes-for-removed.md).
 - [After a lost etcd, `apply` started a second service of the same name](bug-name-of-an-unheard-service.md).
 - [`status` said `holding` of a service whose primary had an expired certificate](bug-expired-primary-looks-dead.md).
+- [Commands went to a removed service that had the same name](bug-removed-namesake.md).
+- [A power cut of the nodes was reported as the loss of all gateways](bug-gateways-blamed-for-the-nodes.md).
 
 ### TCP and gateways
 

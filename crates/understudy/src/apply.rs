@@ -10,6 +10,7 @@ use control::fleet::{Fleet, Scope, SpecDigest};
 use control::home::Home;
 use futures::future::join_all;
 use image::BlobStore;
+use model::ProgramState;
 use wire::{ProgramSpec, ServiceSpec};
 
 use crate::lifecycle::Grace;
@@ -204,7 +205,8 @@ async fn sort_out<'a>(
                     "{place}: {name} is at {}, and can move only by `understudy export` and `import`",
                     service.address
                 );
-                let is_pending = service.intent.revision > fleet.health(service).revision();
+                let is_pending = service.intent.revision > fleet.health(service).revision()
+                    || matches!(fleet.health(service).program(), ProgramState::Exited(exit) if exit.is_not_updated());
                 if (&service.spec, service.reserve) != (&SpecDigest::of(spec), reserve) || is_pending {
                     outdated.push(entry);
                 }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use control::client::POLL;
-use control::fleet::Scope;
+use anyhow::{Context, Result, ensure};
+use control::client::{Cluster, POLL};
+use control::fleet::{Fleet, Scope, Service};
 use control::home::Home;
 use tokio::time::{Instant, sleep};
 use wire::ServiceName;
@@ -13,6 +13,8 @@ use crate::operator::with_cluster;
 
 /// A node that takes longer deletes its replica when it can.
 const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
+/// An empty replica can say that it is empty only once it runs.
+const REPLICAS_START: Duration = Duration::from_secs(5);
 
 /// End services as `stop` does, and delete all that they kept
 #[derive(clap::Args)]
@@ -42,6 +44,9 @@ pub fn main(home: &Home, Arguments { names, force, grace }: Arguments) -> Result
             })
         });
         let services = services.collect::<Result<Vec<_>>>()?;
+        for service in &services {
+            refuse_a_namesake(cluster, &fleet, service).await?;
+        }
         cluster.retire(&fleet, &services, if force { Some(Duration::ZERO) } else { grace.grace }).await?;
         let deadline = Instant::now() + DELETION_TIMEOUT;
         for service in services {
@@ -52,4 +57,22 @@ pub fn main(home: &Home, Arguments { names, force, grace }: Arguments) -> Result
         }
         Ok(())
     })
+}
+
+/// The service that etcd lacks may be the one that is meant.
+async fn refuse_a_namesake(cluster: &Cluster, fleet: &Fleet, service: &Service) -> Result<()> {
+    let name = service.name;
+    let began = Instant::now();
+    while fleet.unrecorded().any(|ahead| ahead.values().filter(|held| held.name == name).count() > 1) {
+        let now = cluster.survey(Scope::Service(name)).await?.fleet;
+        if service.holders().all(|node| !now.is_alive(node) || now.lacks_copy(node, service.id)) {
+            break;
+        }
+        ensure!(
+            began.elapsed() < REPLICAS_START,
+            "two services are named {name}, and both may have copies, so none is removed: see `understudy status {name}`"
+        );
+        sleep(POLL).await;
+    }
+    Ok(())
 }

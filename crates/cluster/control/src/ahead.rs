@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId, ServiceName};
 
@@ -79,6 +79,14 @@ impl Fleet {
     pub fn require_latest(&self, service: &Service) -> Result<()> {
         ensure!(!self.is_behind_on(service.id), "{}: {ADVICE}", service.name);
         Ok(())
+    }
+
+    /// For a service that has no record: etcd may only have lost that.
+    pub fn require_gone(&self, service: ServiceId) -> Result<()> {
+        match self.ahead.get(&service).and_then(|ahead| ahead.values().next()) {
+            Some(held) => bail!("{}: {ADVICE}", held.name),
+            None => Ok(()),
+        }
     }
 
     /// What nodes say of the services that etcd has never heard of.

@@ -46,6 +46,9 @@ pub struct Fleet {
     /// And those of which a member is silent, so that a recovery may have gone on from that one.
     #[serde(skip)]
     pub partly_heard: BTreeSet<ServiceId>,
+    /// In a survey: the names that more than one service may rightly have.
+    #[serde(skip)]
+    pub contested: BTreeMap<ServiceName, crate::client::namesakes::Bearers>,
 }
 
 /// What one node says of its replicas.
@@ -71,9 +74,28 @@ impl Fleet {
         self.reports.get(&node).is_some_and(|reports| reports.contains_key(&service))
     }
 
+    /// Whether that node says that it has nothing of a program that has run. A restored etcd has nodes make empty
+    /// replicas of removed services. One whose process is restarting reports no generation, and no program either.
+    pub fn lacks_copy(&self, node: NodeId, service: ServiceId) -> bool {
+        let is_empty = |Report { replica, .. }: &Report| {
+            replica.generation > 0
+                && replica.holding.is_some()
+                && !replica.lacks_memory
+                && replica.program == ProgramState::Starting
+        };
+        self.reports.get(&node).is_some_and(|reports| reports.get(&service).is_none_or(is_empty))
+    }
+
+    /// Whether most of a service's members [lack a copy](Self::lacks_copy).
+    pub fn is_disowned(&self, service: ServiceId, members: &[NodeId; COPIES]) -> bool {
+        members.iter().filter(|node| self.lacks_copy(**node, service)).count() > COPIES / 2
+    }
+
     pub fn service_named(&self, name: ServiceName) -> Option<&Service> {
-        // A restored etcd may list a namesake that has been removed since.
-        self.services.values().filter(|it| it.name == name).max_by_key(|it| self.is_behind_on(it.id))
+        // A restored etcd may list a namesake that has been removed since, and a node may have kept one.
+        let rank =
+            |it: &&Service| (!self.is_disowned(it.id, &it.placement.members), self.is_behind_on(it.id));
+        self.services.values().filter(|it| it.name == name).max_by_key(rank)
     }
 
     /// The same fleet, without the services that are outside `scope`.
@@ -108,6 +130,7 @@ impl Fleet {
             expired: self.expired.clone(),
             unconfirmed: self.unconfirmed.clone(),
             partly_heard: self.partly_heard.clone(),
+            contested: self.contested.clone(),
         }
     }
 

@@ -22,6 +22,9 @@ pub struct Part {
     /// Those of etcd's that this member knows of, such as `NOSPACE`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub alarms: Vec<String>,
+    /// It answers that it can't do its work. A gateway does when it reaches no node.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unready: bool,
 }
 
 /// As one control daemon finds them. There are none if no control daemon could be asked.
@@ -35,10 +38,18 @@ impl Parts {
 
     /// With just these gateways. One that has joined since the last probes has shown that it is up.
     pub fn with_gateways(&self, gateways: &BTreeMap<GatewayId, SocketAddr>) -> Self {
-        let known = BTreeMap::from_iter(self.of(Role::Gateway).map(|part| (part.name.as_str(), part.state)));
+        let known = BTreeMap::from_iter(self.of(Role::Gateway).map(|part| (part.name.as_str(), part)));
         let gateway = |(name, &address): (&GatewayId, &SocketAddr)| {
-            let state = known.get(name.as_str()).copied().unwrap_or(NodeState::Up);
-            Part { name: name.to_string(), role: Role::Gateway, address, state, alarms: Vec::new() }
+            let (state, is_unready) =
+                known.get(name.as_str()).map_or((NodeState::Up, false), |it| (it.state, it.is_unready));
+            Part {
+                name: name.to_string(),
+                role: Role::Gateway,
+                address,
+                state,
+                alarms: Vec::new(),
+                is_unready,
+            }
         };
         let others = self.0.iter().filter(|part| part.role != Role::Gateway).cloned();
         let mut parts = Vec::from_iter(gateways.iter().map(gateway).chain(others));
@@ -57,7 +68,11 @@ impl Parts {
     pub fn troubles(&self) -> Vec<String> {
         let trouble = |(role, kind): (Role, &str)| {
             let down = self.of(role).filter(|part| part.state == NodeState::Down);
-            let (down, all) = (Vec::from_iter(down.map(|part| part.name.as_str())), self.of(role).count());
+            let label = |Part { name, is_unready, .. }: &Part| match is_unready {
+                true => format!("{name} runs but is out of touch"),
+                false => name.clone(),
+            };
+            let (down, all) = (Vec::from_iter(down.map(label)), self.of(role).count());
             let count = format!("{} of {all} {kind} down ({})", down.len(), down.join(", "));
             match role {
                 Role::Gateway if self.has_no_gateway() && all == 0 => {

@@ -115,6 +115,10 @@ pub struct Exit {
 impl Exit {
     /// How the reason begins if an update's files were refused.
     pub const NOT_UPDATED: &str = "could not take its new files";
+
+    pub fn is_not_updated(&self) -> bool {
+        self.reason.starts_with(Self::NOT_UPDATED)
+    }
 }
 
 /// A stretch of what the program wrote to its standard output and error. Only the last part is kept.

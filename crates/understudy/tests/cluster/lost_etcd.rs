@@ -238,6 +238,18 @@ fn stop_fails_if_a_restored_etcd_hears_from_none_of_the_nodes_that_are_ahead_of_
 }
 
 #[test]
+fn a_change_does_not_take_a_service_that_etcd_has_just_lost_for_removed() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    let earlier = cluster.fleet();
+    cluster.ok("dev fault wipe etcd");
+    await_advice(&cluster, "app");
+    let services = Vec::from_iter(earlier.services.values());
+    let removal = cluster.as_operator(async |it| Ok(it.retire(&earlier, &services, None).await));
+    assert!(removal.unwrap_err().to_string().contains(ADVICE));
+}
+
+#[test]
 fn an_update_outlasts_a_pause_of_etcd() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     cluster.ok("run app -- sleep 600");

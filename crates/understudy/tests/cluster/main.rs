@@ -24,6 +24,7 @@ mod limits;
 mod local_cluster;
 mod lost_etcd;
 mod moves;
+mod namesakes;
 mod neighbours;
 mod old_disks;
 mod open_bugs;

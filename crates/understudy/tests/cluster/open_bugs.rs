@@ -2,8 +2,9 @@
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::thread;
+use std::os::unix::fs::symlink;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use control::health::State;
 use lab::dev::{Action, DiskFault, Layout, Target};
@@ -276,4 +277,16 @@ fn a_stray_write_to_the_kernel_is_not_committed() {
         other => panic!("nobody wrote {other:?}"),
     };
     known_bug::may_show("stray-write", verdict);
+}
+
+#[test]
+fn a_copy_of_very_many_files_does_not_hold_up_clients() {
+    let cluster = three_nodes();
+    for folder in (0..400).map(|number| cluster.scratch(&format!("tree/{number}"))) {
+        fs::create_dir_all(&folder).unwrap();
+        (0..1000).for_each(|name| symlink("elsewhere", folder.join(name.to_string())).unwrap());
+    }
+    let load = cluster.load(&[cluster.run_redis("kv", "")], Plan { patience: SLOWEST, ..light_load() });
+    cluster.ok("cp tree kv:/tree");
+    known_bug::may_show("copy-of-many-files", stall_verdict_up_to(SLOWEST, load));
 }

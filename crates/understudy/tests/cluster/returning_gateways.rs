@@ -102,3 +102,13 @@ fn a_client_goes_on_soon_after_seconds_with_no_gateway() {
     let seen = format!("it waited {usual:.1?} more, and one with the guide's setting {capped:.1?}");
     known_bug::may_show("client-back-off", if usual <= PROMISED_STALL { Ok(()) } else { Err(seen) });
 }
+
+#[test]
+fn a_gateway_that_reaches_no_node_is_not_taken_for_dead() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    load.outage_begins();
+    cluster.ok("dev fault pause nodes");
+    let troubles = || cluster.fleet().parts.troubles().concat();
+    await_value(troubles, |troubles| troubles.contains("g1 runs but is out of touch"));
+}

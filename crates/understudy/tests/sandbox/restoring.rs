@@ -151,8 +151,9 @@ fn run_and_cut(sandbox: &mut Sandbox) -> sandbox::Cut {
 fn a_program_of_the_first_release_sees_no_device_change_until_it_starts_again() {
     const MARKS_OF_LATER_RELEASES: [Kind; 2] = [Kind(53), Kind(124)];
     let blobs = tempfile::tempdir().unwrap();
-    let script = "sleep 1; [ $(stat -c %d /dev/shm) = $(stat -c %d /tmp) ]";
-    let setup = embedded::setup(&["sh", "-c", script], &[], blobs.path());
+    let script = "import os, time; time.sleep(1)
+exit(sum(os.stat(it).st_dev != os.stat('/tmp').st_dev for it in ['/dev/shm', os.memfd_create('')]))";
+    let setup = embedded::setup(&["/usr/bin/python3", "-c", script], &[], blobs.path());
     let mut sandbox = embedded::start(setup.clone());
     assert!(commit(&mut sandbox).is_none());
     let mut image = sandbox.into_image();
@@ -162,5 +163,5 @@ fn a_program_of_the_first_release_sees_no_device_change_until_it_starts_again() 
     let mut sandbox = restore(Purpose::GoOn, setup, image).unwrap();
     assert_eq!(exit_code(&mut sandbox), 0);
     sandbox.restart().unwrap();
-    assert_eq!(exit_code(&mut sandbox), 1);
+    assert_eq!(exit_code(&mut sandbox), 2);
 }

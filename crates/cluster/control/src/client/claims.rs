@@ -40,25 +40,22 @@ pub(super) fn is_borne_out<'a>(
     claims.filter(|it| it.is_placed_like(record)).count() > 1 || is_signed(credentials, record)
 }
 
-/// The services that the nodes hold between them. One may have been removed and run again while a node was away,
-/// so a name belongs to the service for which most nodes claim it.
+/// The services that the nodes hold between them. Some may be [namesakes](super::namesakes).
 pub(super) fn piece_together<'a>(
     credentials: &Credentials,
     claims: impl Iterator<Item = Claim<'a>>,
 ) -> BTreeMap<ServiceId, Service> {
     let mut by_id = BTreeMap::<_, Vec<_>>::new();
     claims.for_each(|(node, claim)| by_id.entry(claim.id).or_default().push((node, claim)));
-    let mut best = Vec::from_iter(by_id.into_values().filter_map(|claims| {
+    let best = by_id.into_values().filter_map(|claims| {
         let claims = of_own_nodes(credentials, None, &claims);
         let votes = |claim: &Service| claims.iter().filter(|(_, it)| it.name == claim.name).count();
         let records = || claims.iter().map(|(_, claim)| *claim);
         let counted =
             records().filter(|it| is_borne_out(credentials, records(), it)).map(|it| (votes(it), it));
         counted.max_by_key(|(votes, claim)| (*votes, claim.placement.generation))
-    }));
-    best.sort_by_key(|(votes, _)| *votes);
-    let by_name = BTreeMap::from_iter(best.into_iter().map(|(_, claim)| (claim.name, claim)));
-    by_name.into_values().map(|claim| (claim.id, claim.clone())).collect()
+    });
+    best.map(|(_, claim)| (claim.id, claim.clone())).collect()
 }
 
 fn is_signed(credentials: &Credentials, record: &Service) -> bool {

@@ -8,6 +8,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId, ServiceName};
 
+use super::namesakes::Bearers;
 use crate::fleet::{COPIES, Fleet, Service};
 use crate::home::replace_file;
 
@@ -40,6 +41,15 @@ impl LastSeen {
             // A home that is read-only loses nothing but this check.
             let _ = replace_file(file, &serde_json::to_vec(&all).expect("it is plain data"));
         }
+    }
+
+    /// The other services that had the names of these.
+    pub fn namesakes(&self, fleet: &Fleet, services: &[ServiceId]) -> BTreeMap<ServiceName, Bearers> {
+        let namesake = |service: &Service| {
+            let seen = self.0.get(&service.name).filter(|it| it.id != service.id)?;
+            Some((service.name, [(seen.id, seen.members)].into()))
+        };
+        services.iter().filter_map(|id| namesake(fleet.services.get(id)?)).collect()
     }
 
     /// For a service whose record is the nodes' word. It can't have moved on without most of its members, so unless

@@ -9,6 +9,7 @@ mod exports;
 mod false_starts;
 mod last_seen;
 mod launch;
+pub(crate) mod namesakes;
 mod page;
 mod primary;
 mod reclaiming;

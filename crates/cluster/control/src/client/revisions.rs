@@ -84,8 +84,7 @@ impl Cluster {
                             .await;
                     }
                     ProgramState::Exited(exit)
-                        if matches!(change, Change::Update { .. })
-                            && exit.reason.starts_with(Exit::NOT_UPDATED) =>
+                        if matches!(change, Change::Update { .. }) && exit.is_not_updated() =>
                     {
                         Some(exit.reason.as_str())
                     }
@@ -162,6 +161,9 @@ impl Cluster {
             for service in
                 stopping.extract_if(.., |it| !fleet.services.contains_key(&it.id) || may_go(&fleet, it))
             {
+                if !fleet.services.contains_key(&service.id) {
+                    fleet.require_gone(service.id)?;
+                }
                 self.remove(service.id).await?;
             }
             sleep(POLL / 4).await;

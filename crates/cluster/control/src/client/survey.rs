@@ -16,7 +16,7 @@ use wire::{NodeId, ServiceId, ServiceName};
 
 use super::claims::{is_borne_out, of_own_nodes, piece_together};
 use super::last_seen::LastSeen;
-use super::{Cluster, POLL, persist, within};
+use super::{Cluster, POLL, namesakes, persist, within};
 use crate::agent::Holdings;
 use crate::fleet::{Fleet, Scope, Service};
 use crate::health::State;
@@ -82,6 +82,9 @@ impl Survey {
 
     /// It may be [unconfirmed](Fleet::unconfirmed).
     pub fn service_to_show(&self, name: ServiceName) -> Result<&Service> {
+        if let Some(bearers) = self.fleet.contested.get(&name) {
+            bail!(namesakes::explain(name, bearers));
+        }
         self.fleet.service_named(name).with_context(|| match &self.control_plane_trouble {
             None => format!("there is no service named {name}: `understudy status` lists them"),
             Some(trouble) => format!(
@@ -160,10 +163,12 @@ impl Cluster {
             Ok(mut fleet) => {
                 self.remember(&fleet);
                 let overlaid = self.overlay_later_records(&mut fleet).await;
-                let concerned: BTreeSet<_> = match scope {
+                let mut concerned: BTreeSet<_> = match scope {
                     Scope::All => fleet.nodes.keys().copied().collect(),
                     _ => fleet.services.values().flat_map(Service::holders).collect(),
                 };
+                let namesakes = self.last_seen(&overlaid).namesakes(&fleet, &overlaid);
+                concerned.extend(namesakes.values().flat_map(BTreeMap::values).flatten());
                 if concerned.len() <= MAX_TO_ASK {
                     let timeout = |node| if fleet.is_alive(node) { ANSWER_TIMEOUT } else { without_lease };
                     let (mut answers, expired) = self.ask_and_see(&fleet, concerned, timeout).await;
@@ -238,10 +243,15 @@ impl Cluster {
     }
 
     fn check_nodes_word(&self, fleet: &mut Fleet, services: Vec<ServiceId>) {
-        if !services.is_empty() {
-            let last_seen = LastSeen::load(&self.placements_file());
-            services.into_iter().for_each(|id| last_seen.check(fleet, id, &self.trusted));
-        }
+        let last_seen = self.last_seen(&services);
+        services.iter().for_each(|id| last_seen.check(fleet, *id, &self.trusted));
+        let remembered = last_seen.namesakes(fleet, &services);
+        namesakes::settle(fleet, remembered, &self.trusted);
+    }
+
+    /// It is read only if there are services to look up.
+    fn last_seen(&self, services: &[ServiceId]) -> LastSeen {
+        if services.is_empty() { LastSeen::default() } else { LastSeen::load(&self.placements_file()) }
     }
 
     /// Whether any of a service's nodes answers that it has a replica, or nothing if none answers.
@@ -260,6 +270,12 @@ impl Cluster {
         fleet.reports.extend(answers.into_iter().map(|(node, holdings)| (node, holdings.reports)));
         let services = fleet.services.keys().copied().collect();
         self.check_nodes_word(&mut fleet, services);
+        let is_outlived = |it: &&Service| {
+            !fleet.contested.contains_key(&it.name)
+                && fleet.service_named(it.name).is_some_and(|own| own.id != it.id)
+        };
+        let outlived = BTreeSet::from_iter(fleet.services.values().filter(is_outlived).map(|it| it.id));
+        fleet.services.retain(|id, _| !outlived.contains(id));
         (!fleet.reports.is_empty()).then_some(fleet)
     }
 

@@ -92,7 +92,7 @@ pub async fn run(
 impl Probe {
     fn new(role: Role, name: String, address: SocketAddr) -> Self {
         Self {
-            part: Part { name, role, address, state: NodeState::Up, alarms: Vec::new() },
+            part: Part { name, role, address, state: NodeState::Up, alarms: Vec::new(), is_unready: false },
             misses: 0,
             connection: None,
             etcd: None,
@@ -101,6 +101,7 @@ impl Probe {
 
     /// Says whether its state has changed.
     async fn take(&mut self, credentials: &Credentials, store: &Store) -> bool {
+        self.part.is_unready = false;
         let answered = matches!(timeout(PROBE_EVERY, self.ask(credentials, store)).await, Ok(Ok(())));
         self.misses = if answered { 0 } else { self.misses.saturating_add(1) };
         self.part.alarms.retain(|_| self.misses < MISSES);
@@ -131,7 +132,9 @@ impl Probe {
             (Some(connection), _) => (connection, "/v1/alive"),
             (None, _) => (Connection::open(credentials, address, role.dns_name()).await?, "/v1/alive"),
         };
-        connection.get::<serde::de::IgnoredAny>(path).await?;
+        let answer = connection.get::<serde::de::IgnoredAny>(path).await;
+        self.part.is_unready = answer.is_err() && role == Role::Gateway;
+        answer?;
         self.connection = Some(connection).filter(|_| role != Role::Gateway);
         Ok(())
     }

@@ -28,7 +28,7 @@ fn write(
     if let Some(Service { name, address, .. }) = fleet.services.values().find(clashes) {
         return Err(Failure::Refused(format!(
             "etcd has another service, {name} at {address}. If that was removed after the backup, `understudy rm {name}` \
-             removes it again, and leaves this one alone"
+             removes it again, and leaves this one alone. If it is in use, see \"A lost etcd\" in the guide to operations"
         )));
     }
     let known = fleet.services.get(&held.id);

@@ -53,13 +53,16 @@ pub async fn revise(
 ) -> Result<Json<Option<Service>>, Failure> {
     let (id, view): (ServiceId, _) = (id.parse().map_err(Failure::refused)?, api.view().await?);
     let digest = view.mirror.borrow().fleet.services.get(&id).map(|service| service.spec.clone());
-    let Some(digest) = digest else { return Ok(Json(None)) };
-    let current = view.session.spec(&digest).await?;
+    let current = match &digest {
+        Some(digest) => view.session.spec(digest).await?,
+        None => None,
+    };
     let revised = view.change(None, |mirror, changes| match mirror.fleet.services.get(&id) {
         Some(service) if service.history.last_change != revision.token => {
-            let current = current.as_ref().filter(|_| service.spec == digest);
+            let current = current.as_ref().filter(|_| Some(&service.spec) == digest.as_ref());
             apply(&mirror.fleet, service, current, &revision, changes).map(Some)
         }
+        None => mirror.fleet.require_gone(id).map(|()| None).map_err(Failure::refused),
         done => Ok(done.cloned()),
     });
     revised.await.map(Json)

@@ -80,7 +80,9 @@ impl Node {
     fn memory_device(self, kernel: &Kernel) -> Option<u64> {
         let (Node::Inode(id), tree) = (self, &kernel.fs.tree) else { return None };
         match &tree.inodes[id].kind {
-            Kind::Regular(file) if file.seals.is_some() => Some(MEMORY_FILE_DEVICE),
+            Kind::Regular(file) if file.seals.is_some() && tree.shows_memory_devices() => {
+                Some(MEMORY_FILE_DEVICE)
+            }
             _ => tree.shared_memory_above(id).map(|_| SHARED_MEMORY_DEVICE),
         }
     }

@@ -281,8 +281,11 @@ impl Tree {
 
     /// `/dev/shm`, if it is that or an inode beneath.
     pub(super) fn shared_memory_above(&self, id: InodeId) -> Option<InodeId> {
-        let is_apart = !(self.has_memory_device.is_empty() && self.has_only_base_times.is_empty());
-        self.ancestry(id).find(|it| is_apart && self.is_shared_memory(*it))
+        self.ancestry(id).find(|it| self.shows_memory_devices() && self.is_shared_memory(*it))
+    }
+
+    pub(super) fn shows_memory_devices(&self) -> bool {
+        !(self.has_memory_device.is_empty() && self.has_only_base_times.is_empty())
     }
 
     /// For a file that has no name in the directory which it remembers. Its device is told from its ancestors, and

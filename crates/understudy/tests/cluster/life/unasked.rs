@@ -257,6 +257,8 @@ fn an_update_that_lacks_memory_changes_no_file_and_is_made_once_it_has_that() {
     cluster.refused("update app --copy app:/app", "raise its --memory");
     assert_eq!(version(&cluster), "1");
     cluster.refused("update app --memory 17M", "raise its --memory");
+    fs::write(cluster.scratch("services"), "app --memory 17M --copy app:/app -- sleep 600").unwrap();
+    cluster.refused("apply -f services", "raise its --memory");
     cluster.ok("update app --memory 64M");
     cluster.await_state("app", State::Protected);
     assert_eq!(version(&cluster), "2");

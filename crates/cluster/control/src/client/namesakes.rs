@@ -1,0 +1,45 @@
+//! Two services with one name.
+//!
+//! One was removed while its nodes were away, or after a backup of etcd. Only its tombstone could say which, and that
+//! is lost or out of reach. So a name leads to one of them only if the nodes of each other one say that it is gone.
+
+use std::collections::BTreeMap;
+
+use wire::{NodeId, ServiceId, ServiceName};
+
+use crate::fleet::{COPIES, Fleet};
+
+pub type Bearers = BTreeMap<ServiceId, [NodeId; COPIES]>;
+
+/// Fills in [`Fleet::contested`]. `remembered` has bearers that may be missing from the fleet.
+pub(super) fn settle(fleet: &mut Fleet, remembered: BTreeMap<ServiceName, Bearers>, trusted: &[NodeId]) {
+    let mut by_name = remembered;
+    for service in fleet.services.values() {
+        by_name.entry(service.name).or_default().insert(service.id, service.placement.members);
+    }
+    for (name, mut bearers) in by_name.into_iter().filter(|(_, bearers)| bearers.len() > 1) {
+        let is_trusted = |id: &&ServiceId| {
+            trusted.iter().any(|node| fleet.is_alive(*node) && !fleet.lacks_copy(*node, **id))
+        };
+        if let [&chosen] = Vec::from_iter(bearers.keys().filter(is_trusted))[..] {
+            fleet.services.retain(|id, service| service.name != name || *id == chosen);
+            continue;
+        }
+        bearers.retain(|id, members| !fleet.is_disowned(*id, members));
+        if bearers.len() > 1 || bearers.keys().any(|id| !fleet.services.contains_key(id)) {
+            fleet.contested.insert(name, bearers);
+        }
+    }
+}
+
+pub(super) fn explain(name: ServiceName, bearers: &Bearers) -> String {
+    let place = |(id, members): (&ServiceId, &[NodeId; COPIES])| {
+        format!("{id} on {}", members.map(|node| node.to_string()).join(", "))
+    };
+    format!(
+        "can't tell which service {name} is: {}. One was removed, and no record of that is in reach. `cp`, `export` \
+         and `logs` take `--trust NODE`, for a node that has only the right one. To end this, see \"A lost etcd\" in \
+         the guide to operations",
+        Vec::from_iter(bearers.iter().map(place)).join(", or ")
+    )
+}

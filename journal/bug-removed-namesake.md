@@ -1,0 +1,12 @@
+# Commands went to a removed service that had the same name
+
+- **Showed.** A service's machines were away, so it was removed and imported anew. They came back while etcd was down, or after it had been lost and reclaimed.
+  `cp`, `export` and `exec` then went to the removed one, and succeeded. `rm`, which `reclaim` advised, would have deleted the live one.
+- **Found by** a tester of the operator's tools.
+- **Cause.** With no tombstone in reach, a name went to the service with the most nodes, then to the larger id; or to the one that etcd lacked.
+- **Fix.** A name leads to one of two services only if most members of the other answer that they have no replica, or `--trust` singles it out (`control/src/client/namesakes.rs`).
+  The service that the operator's machine last saw under that name counts as one of them. `rm` refuses while both have copies.
+- **Test.** `namesakes::*`.
+- **Cost.** Commands refuse where they had guessed rightly, as when a restored etcd lists a removed service whose machines are gone: `rm` and `reclaim` end that. Clients are served meanwhile.
+  The copies of a removed service whose tombstone is lost must be deleted by hand.
+- **Weighed.** The later service is the right one, but nodes keep no time of creation, and none would be signed. Gateways know it too, unless they were away as well.
