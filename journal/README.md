@@ -275,6 +275,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A write that the program had aborted was delivered later](bug-aborted-write-comes-late.md).
 - [With `--connect-to`, answers went to a gateway that forbade them](bug-answers-through-the-wrong-gateway.md).
 - [A gateway that lacked one service stayed out of the route for all](bug-gateway-out-for-good.md).
+- [A gateway that could not save its table said that it knew of a removal](bug-unsaved-removal.md).
 - [A port whose reset died with a gateway could not connect again](bug-refused-port.md).
 - [A service could open only 28,232 connections a minute to one server](bug-outbound-ports.md).
 - [A path MTU under 576 hung a download](bug-small-path-mtu.md).

@@ -21,6 +21,5 @@
   etcd has a new folder, `vacated`, and a gateway's answer to a roll call names a revision. Earlier releases ignore both.
 - **Left.** The second fix is a wait, not a proof. It needs the recovered node or etcd to be in reach within a second of the clients, and the old side to have had no clients of its own through that gateway.
   Beyond that, [the limit of `recover`](../docs/replication.md#limits) holds: stop the old machines first. The same goes for a gateway that is forgotten though it runs.
-  A gateway saves its table up to 0.2 s after it has answered, so a power cut just then leaves it the old one until it has etcd.
 - **Open.** Clients that no router can send elsewhere still wait for a new service until their gateway has etcd. `a_new_service_is_reached_*` is expected to fail.
   To take the route from its nodes, the gateway would need a signed [`--connect-to`](bug-old-connect-to.md), and proof that the service has not been removed.

@@ -24,6 +24,7 @@ pub mod front;
 pub mod health;
 pub mod home;
 pub mod https;
+mod kept_file;
 pub mod membership;
 pub mod metrics;
 pub mod overview;

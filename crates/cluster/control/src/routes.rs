@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -13,8 +14,6 @@ use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
 use gateway::{Counters, Handle, Update};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, watch};
 use wire::{Credentials, ServiceId};
@@ -22,7 +21,8 @@ use wire::{Credentials, ServiceId};
 use crate::ahead::Tombstone;
 use crate::contact::Contact;
 use crate::fleet::Service;
-use crate::home::{ClusterConfig, replace_file, second_port};
+use crate::home::{ClusterConfig, second_port};
+use crate::kept_file::KeptFile;
 use crate::provisional::{self, ProvisionalRoutes};
 use crate::removed_routes::RemovedRoutes;
 use crate::route_table::{Table, Waiting};
@@ -31,9 +31,10 @@ use crate::store::{Change, Revision, Session, Store, keys};
 use crate::unlisted::{self, Unlisted};
 use crate::{daemons, https, membership, metrics};
 
-/// Bounds the work that a stream of changes makes, since each hands over and saves the whole table.
+/// Bounds the work that a stream of changes makes, since each hands over the whole table.
 const BETWEEN_UPDATES: Duration = Duration::from_millis(20);
-const BETWEEN_SAVES: Duration = Duration::from_millis(200);
+/// A roll call is answered after this long, whatever the disk does.
+const WAIT_FOR_DISK: Duration = Duration::from_millis(100);
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub struct Config {
@@ -48,19 +49,19 @@ pub struct Config {
 /// it is ready, and while the forwarding threads answer. `GET /metrics` gives the same to Prometheus.
 pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     let health = https::bind(second_port(config.listen)).await?;
-    let file = config.data.join("routes.json");
+    let file = &KeptFile::at(config.data.join("routes.json"));
     let (table, _) = watch::channel(Table::new());
     let (mut to_install, to_save) = (table.subscribe(), table.subscribe());
-    if let Some(saved) = load(&file) {
+    if let Some(saved) = file.load() {
         table.send_replace(saved);
     }
-    let shown_file = config.data.join("shown.json");
-    let (shown, mut newly_shown) = watch::channel::<Shown>(load(&shown_file).unwrap_or_default());
-    let provisional_file = config.data.join("provisional.json");
+    let shown_file = &KeptFile::at(config.data.join("shown.json"));
+    let (shown, mut newly_shown) = watch::channel::<Shown>(shown_file.load().unwrap_or_default());
+    let provisional_file = &KeptFile::at(config.data.join("provisional.json"));
     let (provisional, mut newly_provided) =
-        watch::channel::<ProvisionalRoutes>(load(&provisional_file).unwrap_or_default());
-    let removed_file = config.data.join("removed.json");
-    let (removed, _) = watch::channel::<RemovedRoutes>(load(&removed_file).unwrap_or_default());
+        watch::channel::<ProvisionalRoutes>(provisional_file.load().unwrap_or_default());
+    let removed_file = &KeptFile::at(config.data.join("removed.json"));
+    let (removed, _) = watch::channel::<RemovedRoutes>(removed_file.load().unwrap_or_default());
 
     let contact = &Contact::default();
     gateway.update(Update::Followed(Default::default()));
@@ -90,28 +91,26 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     };
     let (table, shown, gateway, identity) = (&table, &shown, &gateway, &config.credentials.identity());
     let (provisional, removed, is_in_use) = (&provisional, &removed, || !table.borrow().is_empty());
-    let follow = membership::take_part(
-        &config.cluster,
-        &config.credentials,
-        is_in_use,
-        |session| async move {
+    let follow =
+        membership::take_part(&config.cluster, &config.credentials, is_in_use, |session| async move {
             let (name, has_table) = (identity.name(), Notify::new());
-            let tables = (table, removed, &has_table);
+            let (followed, to_answer) = watch::channel(Revision::default());
+            let (tables, told) = ((table, removed), (gateway, &has_table, &followed));
             tokio::select! {
-                outcome = follow(&session, name, config.listen, tables, shown, provisional, gateway) => outcome,
+                outcome = follow(&session, name, config.listen, tables, shown, provisional, told) => outcome,
+                outcome = answer_calls(&session, name, to_answer, [file, provisional_file]) => outcome,
                 never = contact.keep_up(&session, &has_table, gateway) => Ok(never),
             }
-        },
-    );
+        });
     tokio::select! {
         dismissal = follow => Err(dismissal),
         never = confirm_listing(&config, gateway) => Ok(never),
         outcome = keep_installed => outcome,
-        outcome = keep_saved(to_save, file) => outcome,
+        outcome = file.keep(to_save) => outcome,
         outcome = shown::follow(gateway, &config.credentials, table, shown, removed, contact) => outcome,
-        outcome = keep_saved(removed.subscribe(), removed_file) => outcome,
-        outcome = keep_saved(shown.subscribe(), shown_file) => outcome,
-        outcome = keep_saved(provisional.subscribe(), provisional_file) => outcome,
+        outcome = removed_file.keep(removed.subscribe()) => outcome,
+        outcome = shown_file.keep(shown.subscribe()) => outcome,
+        outcome = provisional_file.keep(provisional.subscribe()) => outcome,
         never = serve_counters(health, &config.credentials, gateway.clone()) => Ok(never),
     }
 }
@@ -132,10 +131,10 @@ async fn follow(
     session: &Session,
     name: &str,
     listen: SocketAddr,
-    (table, removed, has_table): (&watch::Sender<Table>, &watch::Sender<RemovedRoutes>, &Notify),
+    (table, removed): (&watch::Sender<Table>, &watch::Sender<RemovedRoutes>),
     shown: &watch::Sender<Shown>,
     provisional: &watch::Sender<ProvisionalRoutes>,
-    gateway: &Handle,
+    (gateway, has_table, followed): (&Handle, &Notify, &watch::Sender<Revision>),
 ) -> Result<Infallible> {
     let (mut changes, mut roll_calls) =
         (session.watch(keys::SERVICES.0).await?, session.watch(keys::ECHO).await?);
@@ -178,10 +177,6 @@ async fn follow(
     }
     session.register(&listing, &listen).await?;
     let mut waiting = Waiting::default();
-    let answer = async |revision: Revision| {
-        let present = session.put_while_alive(&keys::PRESENT.key(name), &revision);
-        session.transact(Vec::new(), vec![present]).await
-    };
     // Its address is given out again only after an answer.
     let mut has_removal = false;
     loop {
@@ -197,7 +192,7 @@ async fn follow(
         }
         has_table.notify_one();
         if has_removal {
-            answer(changes.revision()).await?;
+            followed.send_replace(changes.revision());
         }
         batch = loop {
             tokio::select! {
@@ -214,7 +209,7 @@ async fn follow(
                     break back.into_iter().map(|id| (id, None)).collect();
                 }
             };
-            answer(changes.revision()).await?;
+            followed.send_replace(changes.revision());
         };
         has_removal = batch.iter().any(|(_, record)| record.is_none());
         // So is one that has moved on from the record that was removed.
@@ -250,18 +245,30 @@ fn records(
     named.map(|(id, change)| Ok((id, change.value()?))).collect()
 }
 
-fn load<T: DeserializeOwned>(file: &Path) -> Option<T> {
-    serde_json::from_slice(&std::fs::read(file).ok()?).ok()
-}
-
-async fn keep_saved(mut table: watch::Receiver<impl Serialize>, file: PathBuf) -> Result<Infallible> {
+/// Answers each roll call, and says up to which revision the routes are saved. A restart would bring back any other.
+async fn answer_calls(
+    session: &Session,
+    name: &str,
+    mut followed: watch::Receiver<Revision>,
+    files: [&KeptFile; 2],
+) -> Result<Infallible> {
+    let answer = async |revision: Revision| {
+        let present = session.put_while_alive(&keys::PRESENT.key(name), &revision);
+        session.transact(Vec::new(), vec![present]).await
+    };
+    let (mut calls, mut saved) = (followed.clone(), Revision::default());
     loop {
-        table.changed().await?;
-        let (contents, file) = (serde_json::to_vec(&*table.borrow_and_update())?, file.clone());
-        if let Err(error) = tokio::task::spawn_blocking(move || replace_file(&file, &contents)).await? {
-            tracing::warn!("a restart would need etcd: {error:#}");
+        followed.changed().await?;
+        let revision = *followed.borrow_and_update();
+        let mut flushed = pin!(async { tokio::join!(files[0].flush(), files[1].flush()) });
+        while tokio::time::timeout(WAIT_FOR_DISK, &mut flushed).await.is_err() {
+            if calls.has_changed()? {
+                calls.mark_unchanged();
+                answer(saved).await?;
+            }
         }
-        tokio::time::sleep(BETWEEN_SAVES).await;
+        saved = revision;
+        answer(saved).await?;
     }
 }
 

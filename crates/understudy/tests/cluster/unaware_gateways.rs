@@ -1,5 +1,6 @@
 //! A gateway that was out of touch sends no client to a program that has been replaced meanwhile, or to none.
 
+use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
@@ -34,6 +35,23 @@ fn an_address_is_not_given_out_again_until_every_gateway_has_heard_that_it_is_fr
     cluster.ok("rm older");
     cluster.ok("forget gateway g1");
     cluster.ok(&run("newer", 9));
+}
+
+#[test]
+fn an_address_is_not_given_out_again_until_every_gateway_has_saved_that_it_is_free() {
+    let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
+    let run = |name, host| format!("run {name} --address 10.200.0.{host} -- sleep 600");
+    cluster.ok(&run("old", 7));
+    await_value(|| routes_at(&cluster, 1, "routes.json"), |it| it.contains("old"));
+    // No file can take the place of a folder.
+    let file = cluster.lab.disk(Machine::Gateway(1)).join("routes.json");
+    await_value(|| fs::remove_file(&file).and_then(|()| fs::create_dir(&file)), Result::is_ok).unwrap();
+    cluster.ok("rm old");
+    cluster.refused(&run("new", 7), "can't save that");
+    cluster.ok(&run("other", 8));
+    fs::remove_dir(&file).unwrap();
+    await_value(|| routes_at(&cluster, 1, "routes.json"), |it| it.contains("other"));
+    cluster.ok(&run("new", 7));
 }
 
 #[test]

@@ -214,8 +214,8 @@ fn place(
             return refuse(claims.explain(address));
         } else if let Some(gateway) = routed.get(&address) {
             return refuse(format!(
-                "gateway {gateway} has not heard that the last service there was removed, and may still send clients \
-                 to it. Bring it back in touch, or stop it for good and run `understudy forget gateway {gateway}`"
+                "gateway {gateway} has not heard that the last service there was removed, or can't save that, and \
+                 may still send clients to it. Bring it back in touch, mend its disk, or stop it for good and run `understudy forget gateway {gateway}`"
             ));
         } else if !network.contains(&address)
             || network.prefix_len() < 31 && [network.network(), network.broadcast()].contains(&address)
