@@ -39,7 +39,7 @@ pub(super) struct Disk {
     turns: CheckpointTurns,
     pub marker: MarkerFile,
     pub base_files: BaseFiles,
-    lacks_files: bool,
+    lacks_files_since: Option<Instant>,
     /// The last entry that was handed to the store.
     written: Position,
     syncs: VecDeque<(Ticket, SyncId, Position)>,
@@ -96,7 +96,7 @@ impl Disk {
                 store,
                 marker,
                 base_files: BaseFiles::new(blobs.clone(), waker, logged, lost),
-                lacks_files: false,
+                lacks_files_since: None,
                 written: Position::default(),
                 turns: CheckpointTurns::default(),
                 syncs: VecDeque::new(),
@@ -217,7 +217,8 @@ impl Disk {
         trace: &mut Trace,
     ) -> Result<()> {
         let lacks_files = !self.base_files.lost().is_empty();
-        if std::mem::replace(&mut self.lacks_files, lacks_files) != lacks_files {
+        if self.lacks_files_since.is_some() != lacks_files {
+            self.lacks_files_since = lacks_files.then_some(now);
             replica.tell(Input::LacksFiles(lacks_files));
         }
         self.tell_backlog(service.image(), replica);
@@ -251,9 +252,9 @@ impl Disk {
         self.sync_wait.is_some_and(|(waited, _)| waited >= LONGEST_SYNC) && self.store.trouble().is_none()
     }
 
-    /// Whether the log needs a base file that no other node has given.
+    /// Whether it needs a base file that no other node has given, though the log may have been saved with it.
     pub fn has_waited_in_vain(&self, now: Instant) -> bool {
-        self.awaits_blob_since.is_some_and(|since| now >= since + LONGEST_WAIT_FOR_BLOB)
+        is_in_vain(self.awaits_blob_since, now) || is_in_vain(self.lacks_files_since, now)
     }
 
     /// For a replica that may not end, and whose own machine no longer has such a file either.
@@ -270,7 +271,7 @@ impl Disk {
     /// save before that entry can be replaced. The next process starts from what the disk has, which is before it.
     fn check_wait_for_blob(&mut self, now: Instant, service: &Service, replica: &TimedReplica) -> Result<()> {
         self.awaits_blob_since = self.awaits_blob_since.or(Some(now)).filter(|_| self.store.awaits_blob());
-        if self.has_waited_in_vain(now) {
+        if is_in_vain(self.awaits_blob_since, now) {
             let status = replica.status();
             let is_led = status.primary.is_some() && status.role != Role::Primary;
             let may_be_needed = service.assignment.spec.durability == Durability::Memory && !is_led;
@@ -278,6 +279,10 @@ impl Disk {
         }
         Ok(())
     }
+}
+
+fn is_in_vain(waits_since: Option<Instant>, now: Instant) -> bool {
+    waits_since.is_some_and(|since| now >= since + LONGEST_WAIT_FOR_BLOB)
 }
 
 /// Unless the disk is very slow, the time that its bytes take doesn't count: a larger window would only add to that.

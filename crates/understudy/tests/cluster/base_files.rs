@@ -86,13 +86,22 @@ impl Scene {
     /// Has the primary log an epoch whose new base file is lost before any disk or backup has it. The backups are
     /// paused when `then` is called, and the request must be answered afterwards.
     fn strand_primary(&mut self, then: impl FnOnce(&TestCluster, [Machine; 3])) {
+        self.strand_primary_whose_disk_is(Some(DiskFault::Full), then);
+    }
+
+    /// With no fault, the primary's own disk does have that epoch.
+    fn strand_primary_whose_disk_is(
+        &mut self,
+        fault: Option<DiskFault>,
+        then: impl FnOnce(&TestCluster, [Machine; 3]),
+    ) {
         let machines @ [primary, one, other] = self.await_protected();
         let folders = self.links(primary).map(|link| link.parent().unwrap().to_owned());
         let names =
             || BTreeSet::from_iter(fs::read_dir(&folders[1]).unwrap().map(|it| it.unwrap().file_name()));
         let Self { log, cluster, first_read: (request, answer), .. } = self;
-        // Its log gets no further than this answer, for now.
-        cluster.lab.set_disk_fault(primary, Some(DiskFault::Full)).unwrap();
+        // On a full disk its log gets no further than this answer, for now.
+        cluster.lab.set_disk_fault(primary, fault).unwrap();
         assert_eq!(log.ask("append_plain 0"), "True");
         let before = names();
         cluster.lab.fault(Action::Pause, &[one.into(), other.into()]).unwrap();
@@ -193,6 +202,15 @@ fn a_base_file_that_is_damaged_on_two_disks_in_a_power_cut_costs_neither_its_sto
 #[test]
 fn a_base_file_that_is_lost_before_its_epoch_is_committed_does_not_hold_two_replicas() {
     Scene::new().strand_primary(|cluster, [_, one, other]| {
+        cluster.lab.fault(Action::Kill, &[other.into()]).unwrap();
+        cluster.lab.fault(Action::Resume, &[one.into()]).unwrap();
+        cluster.await_state("log", State::Degraded);
+    });
+}
+
+#[test]
+fn nor_does_one_that_is_lost_after_the_primary_has_saved_that_epoch() {
+    Scene::new().strand_primary_whose_disk_is(None, |cluster, [_, one, other]| {
         cluster.lab.fault(Action::Kill, &[other.into()]).unwrap();
         cluster.lab.fault(Action::Resume, &[one.into()]).unwrap();
         cluster.await_state("log", State::Degraded);
