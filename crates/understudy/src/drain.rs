@@ -63,6 +63,11 @@ async fn follow(cluster: &Cluster, node: NodeId, bar: &ProgressBar) -> Result<()
         );
         let left = fleet.replicas_on(node) as u64;
         if left == 0 {
+            if fleet.disk_hangs(node) && fleet.is_alive(node) {
+                bar.suspend(|| {
+                    eprintln!("warning: the disk of {node} hangs, so its old copies are not deleted yet")
+                });
+            }
             return Ok(());
         }
 

@@ -200,7 +200,18 @@ impl Fleet {
     /// How many replicas a node should keep, or has yet to delete.
     pub fn replicas_on(&self, node: NodeId) -> usize {
         let assigned = self.services.values().filter(|service| service.is_held_by(node)).count();
-        assigned.max(self.reports.get(&node).map_or(0, Reports::len))
+        assigned.max(self.reported_on(node))
+    }
+
+    /// Like one that is down, a node whose disk hangs is not waited for, unless etcd has lost track of its replica.
+    pub fn reported_on(&self, node: NodeId) -> usize {
+        let reported = self.reports.get(&node).into_iter().flat_map(Reports::keys);
+        let hangs = self.disk_hangs(node);
+        reported.filter(|service| !hangs || self.is_behind_on(**service)).count()
+    }
+
+    pub fn disk_hangs(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.disk_hangs)
     }
 
     /// Whether the process that `founder` told to found the service has ended, and nothing is known to have come of it.
@@ -254,6 +265,9 @@ pub struct Node {
     /// One of the gateways that it remembers, and that etcd neither lists nor says are forgotten.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unlisted_gateway: Option<GatewayId>,
+    /// Its daemon waits for its disk, so it can neither start a replica nor delete one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disk_hangs: bool,
 }
 
 impl Node {
@@ -289,6 +303,7 @@ impl Bounded for Node {
             cores: _,
             hides_cpu: _,
             unlisted_gateway: _,
+            disk_hangs: _,
         } = self;
         [rack, &mut versions.release].into_iter().for_each(|text| text.bound(cuts));
         [memory].into_iter().chain(disk).for_each(|figure| cuts.figure(figure));

@@ -253,7 +253,7 @@ impl NodeStatus {
         }
         let status = |(&name, node): (&NodeId, &crate::fleet::Node)| {
             let (held, reports) = (held.remove(&name).unwrap_or_default(), fleet.reports.get(&name));
-            let replicas = held.len().max(reports.map_or(0, |reports| reports.len()));
+            let replicas = held.len().max(fleet.reported_on(name));
             let cordoned = fleet.draining.contains(&name);
             let lacks_etcd = fleet.lacking_etcd.contains(&name);
             let state = match (reports.filter(|_| !lacks_etcd), cordoned, replicas) {

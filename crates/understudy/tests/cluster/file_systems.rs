@@ -193,12 +193,28 @@ fn the_drain_of_a_node_whose_disk_hangs_ends_once_its_services_have_left() {
         let frozen = Frozen::new(cluster.lab.disk(machine(node)));
         log.each("append", 0..3);
         let mut drain = cluster.command(&format!("drain {node}")).spawn().unwrap();
-        await_value(|| cluster.status("log").backups, |all| all.len() == 2 && !all.contains(&node));
-        let end = Instant::now() + PROMISED_STALL;
-        let ended = await_value(|| drain.try_wait().unwrap(), |it| it.is_some() || Instant::now() > end);
-        drop(frozen);
         assert!(await_value(|| drain.try_wait().unwrap(), Option::is_some).unwrap().success());
+        let backups = cluster.await_state("log", State::Protected).backups;
+        assert!(backups.len() == 2 && !backups.contains(&node));
+        drop(frozen);
+        await_value(|| cluster.fleet(), |fleet| !fleet.disk_hangs(node) && fleet.replicas_on(node) == 0);
         log.each("check", 0..3);
-        known_bug::may_show("hung-disk", ended.map(drop).ok_or("the drain waited for the disk".into()));
+    });
+}
+
+#[test]
+fn a_copy_into_a_service_does_not_wait_for_a_backup_whose_disk_hangs() {
+    let cluster = TestCluster::with(Layout { nodes: 3, volatile_disks: false, ..Layout::default() });
+    with_mounted_disks(&cluster, &[1, 2, 3].map(Machine::Node), make_and_mount, |cluster| {
+        let _log = Log::start(cluster, "");
+        let frozen =
+            Frozen::new(cluster.lab.disk(machine(cluster.await_state("log", State::Protected).backups[0])));
+        fs::write(cluster.scratch("note"), "news").unwrap();
+        let mut copy = cluster.command("cp note log:/note").spawn().unwrap();
+        let end = Instant::now() + PROMISED_STALL;
+        let ended = await_value(|| copy.try_wait().unwrap(), |it| it.is_some() || Instant::now() > end);
+        drop(frozen);
+        assert!(await_value(|| copy.try_wait().unwrap(), Option::is_some).unwrap().success());
+        known_bug::may_show("hung-disk", ended.map(drop).ok_or("the copy waited for the disk".into()));
     });
 }

@@ -85,7 +85,7 @@ impl<'a> Load<'a> {
     }
 
     pub fn is_open(&self) -> bool {
-        self.alive && !self.draining
+        self.alive && !self.draining && !self.node.disk_hangs
     }
 
     pub fn is_overfull(&self) -> bool {
@@ -134,6 +134,8 @@ impl<'a> Load<'a> {
             Some(Obstacle::Down)
         } else if self.draining {
             Some(Obstacle::Draining)
+        } else if self.node.disk_hangs {
+            Some(Obstacle::HungDisk)
         } else if self.replicas >= MOST_REPLICAS as i32 {
             Some(Obstacle::Full)
         } else if self.memory.saturating_add(need.demand.memory) > self.node.memory {

@@ -46,6 +46,7 @@ impl World {
                 hides_cpu: true,
                 zmm_layout: None,
                 unlisted_gateway: None,
+                disk_hangs: false,
                 versions: Versions::of_this_build(),
             };
             fleet.nodes.insert(node(number), record);
@@ -190,6 +191,33 @@ fn newcomers_that_never_catch_up_do_not_pile_up() {
         );
     }
     assert!(world.fleet.services[&id].placement.generation > 8);
+}
+
+#[test]
+fn a_node_whose_disk_hangs_gets_no_replica_until_that_has_passed() {
+    let mut world = World::new(4, 4);
+    world.fleet.nodes.get_mut(&node(4)).unwrap().disk_hangs = true;
+    world = world.with_services(8);
+    world.pass(200);
+    assert_eq!((world.fleet.replicas_on(node(4)), world.copies_made), (0, 0));
+    world.fleet.nodes.get_mut(&node(4)).unwrap().disk_hangs = false;
+    world.pass(200);
+    assert!(world.fleet.replicas_on(node(4)) > 0);
+}
+
+#[test]
+fn a_newcomer_whose_disk_hangs_is_soon_given_up() {
+    let mut world = World::new(4, 4).with_services(1);
+    let (id, members @ [primary, backup, hung]) = (ServiceId(0), world.members());
+    world.fleet.nodes.get_mut(&hung).unwrap().disk_hangs = true;
+    for node in [primary, backup] {
+        let report = report(node, 1, primary, &members, &[primary, backup]);
+        world.fleet.reports.insert(node, [(id, report)].into());
+    }
+    world.fleet.reports.insert(hung, Reports::new());
+    world.decide();
+    world.now += Timeouts::default().grace;
+    assert!(!world.decide()[0].placement.members.contains(&hung));
 }
 
 #[test]

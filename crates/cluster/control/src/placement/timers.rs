@@ -47,6 +47,7 @@ pub struct Timers {
 struct NodePeriod {
     alive: bool,
     draining: bool,
+    disk_hangs: bool,
     since: Instant,
     losses: u32,
     /// When a service last failed over from it. Whatever drove that one away would meet the next too.
@@ -65,17 +66,20 @@ impl Timers {
         let members = fleet.services.values().flat_map(|service| &service.placement.members);
         for node in fleet.nodes.keys().chain(members.filter(|node| !fleet.nodes.contains_key(node))) {
             let (alive, draining) = (fleet.is_alive(*node), fleet.draining.contains(node));
+            let disk_hangs = fleet.disk_hangs(*node);
             let period = self.nodes.entry(*node).or_insert(NodePeriod {
                 alive,
                 draining,
+                disk_hangs,
                 since: now,
                 losses: 0,
                 deposed: None,
             });
+            period.disk_hangs = disk_hangs;
             let lasted = now - period.since;
             if (period.alive, period.draining) != (alive, draining) {
                 let losses = period.losses + u32::from(!period.alive && lasted >= self.timeouts.grace);
-                *period = NodePeriod { alive, draining, since: now, losses, deposed: None };
+                *period = NodePeriod { alive, draining, disk_hangs, since: now, losses, deposed: None };
             } else if alive && lasted >= self.timeouts.settle * (2 << MAX_DOUBLINGS) {
                 period.losses = 0;
             }
@@ -110,7 +114,9 @@ impl Timers {
     /// Whether it is time to give up on a service's replica on `node`.
     pub(super) fn is_lost(&self, service: ServiceId, node: NodeId) -> bool {
         let gone = |period: &NodePeriod| !period.alive && self.now - period.since >= self.timeouts.grace;
-        let stuck = |since: &Instant| self.now - *since >= self.timeouts.lag;
+        let hangs = self.nodes.get(&node).is_some_and(|period| period.disk_hangs);
+        let patience = if hangs { self.timeouts.grace } else { self.timeouts.lag };
+        let stuck = |since: &Instant| self.now - *since >= patience;
         self.nodes.get(&node).is_some_and(gone) || self.lagging_since.get(&(service, node)).is_some_and(stuck)
     }
 
@@ -119,7 +125,7 @@ impl Timers {
     pub(super) fn may_lead(&self, node: NodeId) -> bool {
         let is_as_found =
             |it: &NodePeriod| it.alive && Some(it.since) == self.first_look && it.deposed.is_none();
-        self.has_settled(node) || self.nodes.get(&node).is_some_and(is_as_found)
+        self.nodes.get(&node).is_some_and(|it| !it.disk_hangs && (self.has_settled(node) || is_as_found(it)))
     }
 
     pub(super) fn has_settled(&self, node: NodeId) -> bool {

@@ -8,14 +8,14 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 
 use anyhow::Result;
-use control::fleet;
 use control::store::{Change, Session, Watch, keys};
 use model::GatewayAddress;
 use tokio::time::sleep;
-use wire::{GatewayId, NodeId};
+use wire::GatewayId;
 
 use super::Agent;
 use super::assignments::RETRY_AFTER;
+use super::record::Record;
 
 pub struct Gateways {
     node: crate::Node,
@@ -41,17 +41,11 @@ impl Gateways {
     }
 
     /// Writes the node's record, which says whether etcd has lost a gateway.
-    pub async fn register(&self, session: &Session, name: NodeId, record: &fleet::Node) -> Result<()> {
-        let record = fleet::Node { unlisted_gateway: self.unlisted.first().copied(), ..record.clone() };
-        session.register(&keys::NODES.key(name), &record).await
+    pub async fn register(&self, record: &Record<'_>) -> Result<()> {
+        record.write(|record| record.unlisted_gateway = self.unlisted.first().copied()).await
     }
 
-    pub async fn follow(
-        &mut self,
-        agent: &Agent,
-        session: &Session,
-        record: &fleet::Node,
-    ) -> Result<Infallible> {
+    pub async fn follow(&mut self, agent: &Agent, record: &Record<'_>) -> Result<Infallible> {
         loop {
             let list = Vec::from_iter(
                 self.known.iter().map(|(&gateway, &address)| GatewayAddress { gateway, address }),
@@ -70,7 +64,7 @@ impl Gateways {
             let told = self.unlisted.first().copied();
             self.take_in(&changes);
             if self.unlisted.first() != told.as_ref() {
-                self.register(session, agent.name, record).await?;
+                self.register(record).await?;
             }
         }
     }

@@ -6,6 +6,7 @@
 mod api;
 mod assignments;
 mod gateways;
+mod record;
 mod reports;
 mod roster;
 mod samples;
@@ -28,6 +29,7 @@ use tokio::sync::Notify;
 use wire::{Credentials, NodeId};
 
 use self::gateways::Gateways;
+use self::record::Record;
 use self::roster::Roster;
 
 pub struct Config {
@@ -69,6 +71,7 @@ pub async fn run(config: Config) -> Result<()> {
             .map(|at| format!("{}{at}", fleet::ZMM_LAYOUT)),
         versions: Versions::of_this_build(),
         unlisted_gateway: None,
+        disk_hangs: false,
     };
     let credentials = &node.credentials();
     let control = config.cluster.control.as_slice().into();
@@ -86,12 +89,14 @@ pub async fn run(config: Config) -> Result<()> {
     let follow = membership::take_part(&config.cluster, credentials, is_in_use, |session| async move {
         await_own_name(&session, agent.name, record).await?;
         let mut gateways = Gateways::load(agent, &session).await?;
-        gateways.register(&session, agent.name, record).await?;
+        let record = &Record::new(&agent.node, &session, record.clone());
+        gateways.register(record).await?;
         let roster = roster.compare(agent, &session).await?;
         tokio::select! {
             outcome = roster.follow(&session) => outcome,
             outcome = reports::publish(agent, &session) => outcome,
-            outcome = gateways.follow(agent, &session, record) => outcome,
+            outcome = gateways.follow(agent, record) => outcome,
+            outcome = record.follow_disk() => outcome,
             outcome = assignments::follow(agent, &session) => outcome,
         }
     });

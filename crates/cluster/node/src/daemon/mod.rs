@@ -2,6 +2,7 @@
 //! are alive. No request passes through it.
 
 mod blobs;
+mod changing;
 mod cpu_time;
 mod heartbeat;
 mod hosted;
@@ -40,6 +41,7 @@ use parking_lot::Mutex;
 use state::ContentHash;
 use wire::{Credentials, GatewayId, NodeId, ServiceId};
 
+use self::changing::Changing;
 use self::hosted::Hosted;
 use self::jailer::Jailer;
 pub use self::jailer::try_jail;
@@ -74,7 +76,7 @@ struct Daemon {
     forgotten_gateways: Mutex<Vec<GatewayId>>,
     tickets: tickets::Tickets,
     /// Held while assignments and gateways change, on disk and in memory.
-    changing: Mutex<()>,
+    changing: Changing,
     on_report: Mutex<ReportHandler>,
     rejected: AtomicU64,
 }
@@ -125,7 +127,7 @@ impl Node {
             gateways: Mutex::new(folder::load(&folder.gateways()).unwrap_or_default()),
             forgotten_gateways: Mutex::default(),
             tickets: tickets::Tickets::default(),
-            changing: Mutex::default(),
+            changing: Changing::default(),
             on_report: Mutex::new(Box::new(on_report)),
             rejected: AtomicU64::new(0),
             folder,
@@ -153,6 +155,11 @@ impl Node {
 
     pub fn name(&self) -> NodeId {
         self.0.name
+    }
+
+    /// Whether a change has long waited for the disk, so that no replica can come or go.
+    pub fn disk_hangs(&self) -> bool {
+        self.0.changing.hangs()
     }
 
     /// Hosts a replica, or updates its assignment. A new replica waits for the primary to take it in.

@@ -80,6 +80,7 @@ mod tests {
             zmm_layout: None,
             versions,
             unlisted_gateway: None,
+            disk_hangs: false,
         }
     }
 
