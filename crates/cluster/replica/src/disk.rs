@@ -62,6 +62,7 @@ pub(crate) struct Disk {
     /// Set while the disk needs the image. Up to this index, it has that image's past.
     basis: Option<u64>,
     needs_sync: bool,
+    is_to_be_tried: bool,
     /// Written since the last sync was asked for.
     loose_bytes: u64,
     backlog: u64,
@@ -93,6 +94,7 @@ impl Disk {
             demanded: (last > 0).then_some((1, last)),
             basis: None,
             needs_sync: last > 0 || hard_state != HardState::default(),
+            is_to_be_tried: false,
             loose_bytes: 0,
             backlog: 0,
             syncs: VecDeque::new(),
@@ -124,6 +126,11 @@ impl Disk {
 
     pub fn is_stuck(&self, now: Moment, timeout: Duration) -> bool {
         self.syncs.front().is_some_and(|sync| now >= sync.asked + timeout)
+    }
+
+    /// With durability `memory` nothing may ask for a sync, and a disk that hangs would go unnoticed.
+    pub fn try_out(&mut self) {
+        self.is_to_be_tried = self.durability == Durability::Memory && self.syncs.is_empty();
     }
 
     pub fn note_entry(&mut self, entry: &Entry) {
@@ -193,7 +200,10 @@ impl Disk {
         // How far the others are is not worth a write of its own.
         let is_worth_writing = evidence.latest_term() != self.written_evidence.latest_term()
             || (self.written < log.last().index && *evidence != self.written_evidence);
-        if hard_state != self.written_hard_state || is_worth_writing {
+        if std::mem::take(&mut self.is_to_be_tried)
+            || hard_state != self.written_hard_state
+            || is_worth_writing
+        {
             actions.push_back(Action::SetMeta(hard_state.encode(evidence)));
             (self.written_hard_state, self.written_evidence) = (hard_state, evidence.clone());
             self.needs_sync = true;

@@ -118,6 +118,9 @@ impl Replica {
         } else if self.following.as_ref().is_some_and(has_left) {
             self.note_gone(now, from.node);
         }
+        if leads && hello.peer_state.cannot_save {
+            self.local.disk.try_out();
+        }
         if hello.wants_answer {
             self.local.greet(from.node, false);
         }
@@ -143,13 +146,15 @@ impl Replica {
         self.say_hello(now);
     }
 
-    /// A backup that has its place and no doubts is silent, and so is a primary with a majority.
+    /// A backup that has its place and no doubts is silent, and so is a primary with a majority and a disk.
     fn say_hello(&mut self, now: Moment) {
         let local = &self.local;
         let unplaced = self.primary.is_none() && !(local.is_voter() && local.wants(local.config.node));
         let doubtful = self.following.as_ref().is_some_and(|following| following.expected_by.is_some());
         let overtaken = self.primary.is_some() && local.overtaken().is_some();
-        if !(unplaced || doubtful || overtaken || self.founding.is_some() || self.is_leaderless(now)) {
+        let hung = self.primary.is_some() && local.disk_hangs_since.is_some();
+        if !(unplaced || doubtful || overtaken || hung || self.founding.is_some() || self.is_leaderless(now))
+        {
             self.regroup.next_hello = None;
             return;
         }

@@ -119,7 +119,7 @@ impl Replica {
                 }
             }
             Input::Hampered(hampered) => self.local.hampered = hampered,
-            Input::DiskHangs(hangs) => self.local.disk_hangs = hangs,
+            Input::DiskHangs(hangs) => self.local.disk_hangs_since = hangs.then_some(now),
             Input::Backlogged(backlogged) => self.local.backlogged = backlogged,
             Input::LacksFiles(lacks_files) => self.local.lacks_files = lacks_files,
             Input::ProgramFailed => self.abdicate(now),

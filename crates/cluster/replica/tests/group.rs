@@ -560,9 +560,13 @@ fn a_replica_that_lacks_a_base_file_is_no_copy_and_no_primary() {
 /// The last backup's disk may have stuck unnoticed, since nothing has asked it to sync.
 #[test]
 fn a_primary_whose_disk_hangs_stays_unless_the_others_have_shown_that_they_can_save() {
-    for (synced, is_cut_off, is_stuck) in
-        [(false, false, true), (false, true, false), (true, true, false), (true, false, false)]
-    {
+    for (synced, is_cut_off, is_stuck) in [
+        (false, false, true),
+        (false, true, false),
+        (true, true, false),
+        (true, false, true),
+        (true, false, false),
+    ] {
         let mut group = Group::new(Durability::Memory);
         group.stick_disk(0);
         group.propose(synced);

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use detector::settings::replica::OVERDUE;
 use state::Moment;
 
 use super::Primary;
@@ -23,6 +24,8 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 2;
 const STEADY: Duration = Duration::from_millis(1000);
 /// Each try stalls clients, so one that is only for balance waits twice as long after each failure.
 const MAX_DOUBLINGS: u32 = 6;
+/// The hellos of a primary whose disk hangs have its backups try theirs. By then it has heard of one that is stuck.
+const TO_TRY_DISKS: Duration = OVERDUE.saturating_mul(2);
 
 #[derive(Default)]
 pub(super) struct Succession {
@@ -60,7 +63,7 @@ impl Primary {
 
         let (successor, not_before) = self.choose_successor(now, local)?;
         if local.is_due(now, not_before.max(self.succession.not_before)) {
-            let doublings = if self.must_leave(local) { self.succession.failures / 2 } else { 0 };
+            let doublings = if self.must_leave(now, local) { self.succession.failures / 2 } else { 0 };
             let timeout = HANDOVER_TIMEOUT * (1 << doublings.min(MAX_TIMEOUT_DOUBLINGS));
             self.succession.under_way = Some((successor, now + timeout));
             return self.pursue_handover(now, local);
@@ -107,19 +110,17 @@ impl Primary {
         Some(voters)
     }
 
-    fn must_leave(&self, local: &Local) -> bool {
+    fn must_leave(&self, now: Moment, local: &Local) -> bool {
         let has_seat = local.membership().voters.contains(&local.me());
-        local.resigning
-            || local.hampered
-            || !has_seat
-            || local.disk_hangs && self.does_without_own_disk(local)
+        local.resigning || local.hampered || !has_seat || self.does_without_hung_disk(now, local)
     }
 
     /// A new term needs saved votes, which a service in memory does not. So the others' disks must have committed
     /// what this one lacks, and still work.
-    fn does_without_own_disk(&self, local: &Local) -> bool {
+    fn does_without_hung_disk(&self, now: Moment, local: &Local) -> bool {
         let saves = |feed: &Feed| feed.is_current() && !feed.cannot_save;
-        local.disk.stored(local.log().last().index) < local.consensus.committed()
+        local.disk_hangs_since.is_some_and(|since| now >= since + TO_TRY_DISKS)
+            && local.disk.stored(local.log().last().index) < local.consensus.committed()
             && local.membership().is_quorum(|voter| self.of(local, voter.id, false, saves))
     }
 
@@ -132,7 +133,7 @@ impl Primary {
         let slow_at = |voter: &Member| self.feed(voter.id)?.slow_at.filter(|at| now < *at + STEADY);
         let fit = membership.voters.iter().filter_map(|voter| Some((*voter, fit_since(voter)?)));
         let mut heirs: Vec<_> = fit.collect();
-        if !self.must_leave(local) {
+        if !self.must_leave(now, local) {
             let (heir, since) =
                 heirs.iter().find(|(voter, _)| is_preferred(voter) && !membership.is_joint())?;
             let slower_at = slow_at(heir).filter(|_| heirs.iter().any(|(other, _)| slow_at(other).is_none()));
@@ -140,7 +141,8 @@ impl Primary {
         }
         // A newcomer was slow only while it caught up. Passing it over would cost clients a second handover.
         let is_new = |since: Moment| {
-            now < since + 2 * STEADY && !(local.resigning || local.hampered || local.disk_hangs)
+            now < since + 2 * STEADY
+                && !(local.resigning || local.hampered || local.disk_hangs_since.is_some())
         };
         if let Some((heir, _)) = heirs.iter().find(|(voter, since)| is_preferred(voter) && is_new(*since))
             && let Some(slow_at) = slow_at(heir)
@@ -159,7 +161,7 @@ impl Primary {
         let (successor, ends) = self.succession.under_way?;
         if local.is_due(now, ends) {
             let failures = self.succession.failures;
-            let doublings = if self.must_leave(local) { 0 } else { failures.min(MAX_DOUBLINGS) };
+            let doublings = if self.must_leave(now, local) { 0 } else { failures.min(MAX_DOUBLINGS) };
             let not_before = now + STEADY * (1 << doublings);
             self.succession = Succession { under_way: None, not_before, failures: failures + 1 };
             local.wake_at(self.succession.not_before);
