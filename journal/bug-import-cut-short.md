@@ -11,6 +11,10 @@
 - **Cost.** 2 s, and for `import` a second upload. A service that named no address may get another. Reports have two more fields; a node of an earlier release that reboots is waited for as before.
 - **Built, and taken out.** It first started over beside a silent founder too, if the other two had stored no epoch. A tester paused the founder, and then the control daemons, so that the removal arrived after 300 answers.
   Test: `life::false_starts::run_keeps_a_service_whose_first_node_is_silent_*`.
+- **Later.** The older removal, after a call that had failed, could be delayed in the same way, while the order was carried out after all. So could that of a namesake, by a second `import`.
+  Now an order that may have been sent is first called off at its node, which refuses it from then on, and all three must answer as above. Otherwise the service stays, and the command waits for it.
+  No removal that a command makes by itself takes a service that an operator has changed since. Tests: `life::false_starts::run_keeps_a_service_whose_order_*`, `life::false_starts::an_order_that_was_called_off_*`.
+  That costs one more call, which a node of an earlier release refuses. A first node that dies during the order is now waited for too.
 - **Open.** So a founder that stays off is waited for, and that test expects it. To start over safely, both other nodes must first promise, on disk, to store nothing of the service, and take that back if one of them can't. That has not been built.
-  In `memory` mode, a founder that restarts when only one other has the group's first entry leaves the service waiting for `recover`. The older removal, after a call that has failed, can be delayed in the same way.
+  In `memory` mode, a founder that restarts when only one other has the group's first entry leaves the service waiting for `recover`.
 - **Weighed.** A stored order could found a second group from a disk that is rolled back. An order that the daemon repeats could start an imported program afresh, if its store was set aside meanwhile.

@@ -19,7 +19,7 @@ use wire::witness::Position;
 use wire::{Durability, NodeId, ServiceId, ServiceName};
 
 use super::blobs::{SLOWEST_UPLOAD, upload_missing};
-use super::false_starts::FalseStarts;
+use super::false_starts::{FalseStarts, Unconfirmed};
 use super::launch::{ATTEMPTS, false_start, unprotected};
 use super::replicas::{MOST_TRIES, SLOW_TIMEOUT};
 use super::{CALL_TIMEOUT, Cluster, POLL, Source, within};
@@ -141,9 +141,9 @@ impl Cluster {
             "its program has seen processor features that no node has: {}",
             lacking.join(", ")
         );
-        // This was placed by a command that was cut short, and never ran.
+        // This was placed by a command that was cut short. If it stays, its name is refused below.
         if let Some(abandoned) = fleet.service_named(name).filter(|service| fleet.awaits_founding(service)) {
-            self.remove(abandoned.id).await?;
+            self.remove_if_it_can_never_start(&fleet, abandoned, Durability::Disk).await?;
         }
 
         let (start, length) = (snapshot.get_ref().stream_position()?, snapshot.limit());
@@ -158,11 +158,11 @@ impl Cluster {
             let mut file = snapshot.get_ref().try_clone()?;
             file.seek(SeekFrom::Start(start))?;
             let fleet = self.fleet(Scope::Service(name)).await?;
-            if let Err(error) =
+            if let Err(order) =
                 self.send_import(&fleet, &service, &header, Read::take(file, length), blobs).await
-                && self.withdraw(&service).await?
+                && self.withdraw(&service, &order, spec.durability).await?
             {
-                return Err(error);
+                return Err(order.failure.into());
             }
             if let Some(status) = self.await_import(&service, spec.durability).await? {
                 return Ok(status);
@@ -178,12 +178,14 @@ impl Cluster {
         header: &Header,
         snapshot: Take<File>,
         blobs: &BlobStore,
-    ) -> Result<()> {
-        let mut founder = self.agent(fleet, service.placement.members[0]).await?;
+    ) -> Result<(), Unconfirmed> {
+        let mut founder =
+            self.agent(fleet, service.placement.members[0]).await.map_err(Unconfirmed::before_sending)?;
         let needed = BTreeSet::from_iter(header.blobs.iter().map(|(blob, _)| *blob));
-        upload_missing(&mut founder, &needed, blobs).await?;
+        upload_missing(&mut founder, &needed, blobs).await.map_err(Unconfirmed::before_sending)?;
         let founding = Founding { service: service.clone(), spec: header.spec.clone() };
-        let first_line = Bytes::from(serde_json::to_string(&(founding, needed))? + "\n");
+        let first_line =
+            Bytes::from(serde_json::to_string(&(founding, needed)).expect("it is plain data") + "\n");
         let length = snapshot.limit();
         let rest = ReaderStream::with_capacity(
             tokio::fs::File::from_std(snapshot.into_inner()).take(length),
@@ -191,7 +193,7 @@ impl Cluster {
         );
         let body = Body::from_stream(stream::iter([Ok(first_line)]).chain(rest));
         let limit = CALL_TIMEOUT + Duration::from_secs(length / SLOWEST_UPLOAD);
-        Ok(within(limit, founder.upload("/v1/imports", body)).await?)
+        within(limit, founder.upload("/v1/imports", body)).await.map_err(Unconfirmed::after_sending)
     }
 
     /// `None` if it was removed after a false start.

@@ -4,17 +4,21 @@
 //! would then found a second group. The command removes the service, and starts over under a new id.
 //!
 //! That removal may be delayed for any time. So it is asked for only when every node has answered, and none could ever
-//! start the service. A founder that is silent may still have its order.
+//! start the service. A founder that is silent may still have its order, and one that answers may still get it, so that
+//! is called off first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
+use axum::http::Method;
+use model::ProgramState;
 use tokio::time::Instant;
 use wire::{Durability, ServiceId, Term};
 
-use super::Cluster;
+use super::{CALL_TIMEOUT, Cluster, within};
 use crate::fleet::{Fleet, Service};
+use crate::https::Failure;
 
 /// In this time replicas that have restarted ask the gateways, and go on by themselves if they can.
 const GRACE: Duration = Duration::from_secs(2);
@@ -42,14 +46,66 @@ impl FalseStarts {
             return Ok(false);
         }
         self.suspected_since.remove(&admitted.id);
-        // Those of a large fleet are not asked for a survey of all, and what they have published may be old.
-        let fleet = cluster.survey_patiently(admitted.name).await?;
+        cluster.remove_if_it_can_never_start(fleet, admitted, durability).await
+    }
+}
+
+/// Why the first node has not confirmed an order to found a service.
+pub(super) struct Unconfirmed {
+    pub failure: Failure,
+    /// Whether it may have been carried out, or may be yet.
+    may_stand: bool,
+}
+
+impl Unconfirmed {
+    /// For the call that carries the order.
+    pub fn after_sending(failure: Failure) -> Self {
+        Self { may_stand: matches!(failure, Failure::Unavailable(_)), failure }
+    }
+
+    pub fn before_sending(failure: Failure) -> Self {
+        Self { may_stand: false, failure }
+    }
+}
+
+impl Cluster {
+    /// Removes a service whose founding has failed, and says whether it has. In doubt it stays.
+    pub(super) async fn withdraw(
+        &self,
+        admitted: &Service,
+        order: &Unconfirmed,
+        durability: Durability,
+    ) -> Result<bool> {
+        let fleet = self.survey_patiently(admitted.name).await?;
+        let has_run = |it: &Service| it.started || *fleet.health(it).program() != ProgramState::Starting;
+        if fleet.services.get(&admitted.id).is_some_and(has_run) {
+            Ok(false)
+        } else if order.may_stand {
+            self.remove_if_it_can_never_start(&fleet, admitted, durability).await
+        } else {
+            self.remove_unless_changed(admitted).await.map(|()| true)
+        }
+    }
+
+    pub(super) async fn remove_if_it_can_never_start(
+        &self,
+        fleet: &Fleet,
+        admitted: &Service,
+        durability: Durability,
+    ) -> Result<bool> {
+        let (founder, path) =
+            (admitted.placement.members[0], format!("/v1/replicas/{}/call-off", admitted.id));
+        let call_off = async { self.agent(fleet, founder).await?.call::<()>(Method::POST, &path, &()).await };
+        if within(CALL_TIMEOUT, call_off).await.is_err() {
+            return Ok(false);
+        }
+        // Only what the nodes say from now on counts.
+        let fleet = self.survey_patiently(admitted.name).await?;
         let Some(service) = lost(&fleet, admitted) else { return Ok(false) };
-        let founder = admitted.placement.members[0];
         for node in
             service.holders().filter(|node| *node != founder || fleet.has_replica(founder, service.id))
         {
-            let can_never_lead = match cluster.surviving(&fleet, service, node).await {
+            let can_never_lead = match self.surviving(&fleet, service, node).await {
                 Ok(None) => true,
                 // In `memory` mode only the process that began a term may go on from it.
                 Ok(Some(copy)) if node == founder && !copy.was_set_aside => {
@@ -63,7 +119,7 @@ impl FalseStarts {
                 return Ok(false);
             }
         }
-        cluster.remove(service.id).await.map(|()| true)
+        self.remove_unless_changed(service).await.map(|()| true)
     }
 }
 

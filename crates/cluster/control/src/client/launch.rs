@@ -12,7 +12,7 @@ use model::{Exit, ProgramState};
 use tokio::time::{Instant, sleep};
 use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
 
-use super::false_starts::FalseStarts;
+use super::false_starts::{FalseStarts, Unconfirmed};
 use super::{CALL_TIMEOUT, Cluster, POLL, within};
 use crate::agent::Founding;
 use crate::daemon::{Admission, Wanted};
@@ -68,9 +68,10 @@ impl Cluster {
             admission.false_starts.extend(admission.services.iter().map(|wanted| wanted.id));
             let admitted = self.decide(Method::POST, "/v1/services", &admission).await?;
             for (service, outcome) in self.found_all(admitted, &admission.specs, blobs).await? {
+                let durability = admission.specs[&service.spec].durability;
                 let outcome = match outcome {
-                    Err(_) if !self.withdraw(&service).await? => Ok(()),
-                    outcome => outcome,
+                    Err(order) if self.withdraw(&service, &order, durability).await? => Err(order.failure),
+                    _ => Ok(()),
                 };
                 let name = service.name;
                 match outcome {
@@ -98,23 +99,12 @@ impl Cluster {
         Ok(())
     }
 
-    /// Removes a service whose founding has failed, and says whether it has. Only the answer may have been
-    /// lost, and then the service stays.
-    pub(super) async fn withdraw(&self, service: &Service) -> Result<bool> {
-        let fleet = self.survey_patiently(service.name).await?;
-        let has_run = |it: &Service| it.started || *fleet.health(it).program() != ProgramState::Starting;
-        if fleet.services.get(&service.id).is_some_and(has_run) {
-            return Ok(false);
-        }
-        self.remove(service.id).await.map(|()| true)
-    }
-
     async fn found_all(
         &self,
         services: Vec<Service>,
         specs: &BTreeMap<SpecDigest, ServiceSpec>,
         blobs: &BlobStore,
-    ) -> Result<Vec<(Service, Result<(), Failure>)>> {
+    ) -> Result<Vec<(Service, Result<(), Unconfirmed>)>> {
         let fleet = &self.fleet(Scope::All).await?;
         let mut by_founder = BTreeMap::<NodeId, Vec<Service>>::new();
         for service in services {
@@ -138,9 +128,9 @@ impl Cluster {
             for service in services {
                 let outcome = match &mut agent {
                     Ok(agent) => found(agent, &service, &specs[&service.spec], blobs).await,
-                    Err(cause) => Err(anyhow!("{cause}").into()),
+                    Err(cause) => Err(Unconfirmed::before_sending(anyhow!("{cause}").into())),
                 };
-                if let Err(Failure::Unavailable(cause)) = &outcome {
+                if let Err(Unconfirmed { failure: Failure::Unavailable(cause), .. }) = &outcome {
                     agent = Err(format!("{cause:#}"));
                 }
                 outcomes.push((service, outcome));
@@ -210,7 +200,7 @@ impl Cluster {
             Some(node) => self.details_from(fleet, service, node).await.is_ok_and(|(_, it)| !it.has_spoken),
             None => false,
         };
-        let advice = match was_silent && self.remove(service.id).await.is_ok() {
+        let advice = match was_silent && self.remove_unless_changed(service).await.is_ok() {
             true => "Mend that, and run it again.".to_owned(),
             false => format!(
                 "It is kept, with its files: mend it with `understudy update {name}`, or remove it with \
@@ -251,10 +241,12 @@ async fn found(
     service: &Service,
     spec: &ServiceSpec,
     blobs: &BlobStore,
-) -> Result<(), Failure> {
-    upload_files(agent, spec, blobs).await?;
+) -> Result<(), Unconfirmed> {
+    upload_files(agent, spec, blobs).await.map_err(Unconfirmed::before_sending)?;
     let founding = Founding { service: service.clone(), spec: spec.clone() };
-    within(CALL_TIMEOUT, agent.call(Method::POST, "/v1/replicas", &founding)).await
+    within(CALL_TIMEOUT, agent.call(Method::POST, "/v1/replicas", &founding))
+        .await
+        .map_err(Unconfirmed::after_sending)
 }
 
 async fn upload_files(agent: &mut Connection, spec: &ServiceSpec, blobs: &BlobStore) -> Result<(), Failure> {

@@ -33,7 +33,7 @@ use tokio::time::{Instant, sleep, timeout};
 use wire::{Credentials, GatewayId, Identity, NodeId, Role, ServiceId};
 
 use crate::events::{Event, Time};
-use crate::fleet::{Fleet, Scope};
+use crate::fleet::{Fleet, Scope, Service};
 use crate::home::{ClusterConfig, Home};
 use crate::https::{Connection, Failure};
 use crate::overview::Overview;
@@ -87,6 +87,12 @@ impl Cluster {
 
     pub async fn remove(&self, service: ServiceId) -> Result<()> {
         self.decide(Method::DELETE, &format!("/v1/services/{service}"), &()).await
+    }
+
+    /// For a removal that nobody has asked for. If it is delayed, an operator may have mended the service by then.
+    pub async fn remove_unless_changed(&self, service: &Service) -> Result<()> {
+        let path = format!("/v1/services/{}?revision={}", service.id, service.intent.revision);
+        self.decide(Method::DELETE, &path, &()).await
     }
 
     pub async fn forget_node(&self, node: NodeId) -> Result<()> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::extract::{Path, State};
+use axum::http::Uri;
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use ipnet::Ipv4Net;
@@ -266,12 +267,19 @@ fn free_addresses(
     later.chain(earlier).filter(move |address| !taken.contains(address))
 }
 
-async fn remove(State(api): State<Api>, Path(id): Path<String>) -> Result<Json<()>, Failure> {
+/// With `?revision=N`, only a service that no operator has changed since then.
+async fn remove(State(api): State<Api>, Path(id): Path<String>, uri: Uri) -> Result<Json<()>, Failure> {
     let id: ServiceId = id.parse().map_err(Failure::refused)?;
     let view = api.view().await?;
     let removed = view.change(None, |mirror, changes| {
         if let Some(service) = mirror.fleet.services.get(&id) {
             mirror.fleet.require_latest(service).map_err(Failure::refused)?;
+            if uri.query().is_some_and(|asked| asked != format!("revision={}", service.intent.revision)) {
+                return Err(Failure::Refused(format!(
+                    "{} has been changed meanwhile, and is kept",
+                    service.name
+                )));
+            }
             changes.remove_service(&mirror.fleet, service);
         }
         Ok(())

@@ -37,6 +37,7 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/blobs/missing", post(missing))
         .route("/v1/blobs/contents", post(download))
         .route("/v1/replicas", post(found))
+        .route("/v1/replicas/{id}/call-off", post(call_off))
         .route("/v1/replicas/{id}/logs/{from}", get(logs))
         .route("/v1/replicas/{id}/files", post(|agent, id, path| files(agent, id, path, Extent::Committed)))
         .route(
@@ -121,6 +122,11 @@ async fn found(State(agent): State<Agent>, Json(Founding { service, spec }): Jso
         node.create(assignments::assignment(&service, spec)).map(|()| founded.notify_one())
     };
     agent.answer(create).await
+}
+
+async fn call_off(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<()> {
+    let id = id.parse().map_err(Failure::refused)?;
+    agent.answer(move |node| node.call_off(id)).await
 }
 
 async fn logs(State(agent): State<Agent>, Path((id, from)): Path<(String, u64)>) -> Answer<Logs> {

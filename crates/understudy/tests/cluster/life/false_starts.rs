@@ -1,14 +1,20 @@
 //! `run`, when its first node fails before the others have joined it.
 
 use std::process::Child;
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
+use axum::http::Method;
+use control::agent::Founding;
 use control::health::State;
-use lab::dev::{Layout, Machine};
-use rustix::process::{Signal, kill_process};
-use wire::NodeId;
+use control::https::Connection;
+use hosting::folder::Folder;
+use lab::dev::{DiskFault, Layout, Machine};
+use rustix::net::{Shutdown, getpeername, shutdown};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
+use wire::{Identity, NodeId, Role, ServiceId};
 
+use super::three_nodes;
 use crate::harness::{TestCluster, await_value, machine};
 
 /// The nodes are cut off from each other, and the first has taken the order.
@@ -79,4 +85,62 @@ fn status_says_that_the_first_node_has_rebooted_if_the_command_has_ended_too() {
     cluster.ok(&format!("dev fault restart {}", machine(founder)));
     cluster.lab.heal_all().unwrap();
     await_value(|| cluster.status("app").reason.unwrap_or_default(), |why| why.contains("understudy rm app"));
+}
+
+fn break_connections(command: &Child) {
+    let process = pidfd_open(Pid::from_child(command), PidfdFlags::empty()).unwrap();
+    for entry in fs::read_dir(format!("/proc/{}/fd", command.id())).unwrap().flatten() {
+        let number = entry.file_name().to_str().unwrap().parse().unwrap();
+        if let Ok(socket) = pidfd_getfd(&process, number, PidfdGetfdFlags::empty())
+            && let Ok(Some(peer)) = getpeername(&socket)
+            && std::net::SocketAddr::try_from(peer).is_ok()
+        {
+            let _ = shutdown(&socket, Shutdown::Both);
+        }
+    }
+}
+
+/// A removal that was asked for meanwhile could arrive after the service has served.
+#[test]
+fn run_keeps_a_service_whose_order_is_carried_out_after_its_call_has_failed() {
+    let cluster = three_nodes();
+    let set_disks =
+        |fault| (1..=3).for_each(|it| cluster.lab.set_disk_fault(Machine::Node(it), fault).unwrap());
+    set_disks(Some(DiskFault::Slow(1500)));
+    let run = cluster.command("run app -- sleep 600").spawn().unwrap();
+    let first = await_value(|| cluster.fleet().services.into_values().next(), Option::is_some).unwrap();
+    let folder = Folder(cluster.lab.disk(machine(first.placement.members[0]))).replica(first.id);
+    let is_saving = || {
+        let mut names = fs::read_dir(&folder).into_iter().flatten().flatten().map(|it| it.file_name());
+        names.any(|name| name.to_string_lossy().starts_with("assignment"))
+    };
+    await_value(is_saving, |it| *it);
+    break_connections(&run);
+    set_disks(None);
+    assert_succeeds(&cluster, run);
+    assert_eq!(Vec::from_iter(cluster.fleet().services.into_keys()), [first.id]);
+}
+
+#[test]
+fn an_order_that_was_called_off_starts_nothing_and_a_late_removal_spares_what_was_changed_since() {
+    let cluster = three_nodes();
+    cluster.ok("run app -- sleep 600");
+    let fleet = cluster.fleet();
+    let before = fleet.services.values().next().unwrap();
+    cluster.ok("restart app");
+    cluster.as_operator(async |operator| {
+        assert!(operator.remove_unless_changed(before).await.is_err());
+
+        let (founder, late) = (before.placement.members[0], ServiceId(7));
+        let (credentials, name) =
+            (cluster.lab.home().credentials(Role::Admin)?, Identity::from(founder).dns_name());
+        let mut agent = Connection::open(&credentials, fleet.nodes[&founder].agent, name).await?;
+        let mut order: Founding = agent.get(&format!("/v1/replicas/{}/record", before.id)).await?;
+        (order.service.id, order.service.placement.generation) = (late, 1);
+        agent.call::<()>(Method::POST, &format!("/v1/replicas/{late}/call-off"), &()).await?;
+        let refusal = agent.call::<()>(Method::POST, "/v1/replicas", &order).await.unwrap_err();
+        assert!(refusal.to_string().contains("called off"), "{refusal}");
+        Ok(())
+    });
+    cluster.await_state("app", State::Protected);
 }
