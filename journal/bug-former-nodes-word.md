@@ -13,8 +13,9 @@
 - **Later.** `recover --accept-loss` moves a service without two of its members. If both came back while all else was silent, only that memory told them from a service that has lost one node.
   But they can start no term, since the gateways know better. So with a member silent and no control plane, `cp`, `export` and `logs` read from two only if those serve, and otherwise need `--trust`, after a wait of 3 s.
   Test: `security::impostors::two_nodes_that_a_recovery_has_left_behind_*`.
-- **Open.** A primary and a backup that were only cut off need no new term, and believe that they serve. On a machine that has not seen the move, each of their answers is the same as that of an idle service that has lost one node,
-  so no rule can refuse the one and read the other. To refuse both would end `logs`, `cp` and `exec` for each service with a dead node while etcd is down, which is promised to work.
-  The same goes for a former member that lies, beside another that left before it. `security::impostors::nor_can_a_primary_and_a_backup_*` is expected to fail.
-- **Left.** A restored etcd's own record is believed. After etcd is wiped, a removed service's signed placement keeps its address from `run`, until that node is revoked, or the service is reclaimed and removed again.
+- **Later still.** A primary and a backup that were only cut off need no new term, and believe that they serve. All that they say is what an idle service says that has lost one node, so `logs` read their old copy, and in `memory` mode all commands did.
+  But they can get no gateway to witness a commit. So such a command first asks for one, which now needs its witness in `memory` mode too. Tests: `security::impostors::nor_can_*`.
+  It costs an epoch. With no gateway in reach either, reading needs `--trust`. In `memory` mode, an `export` with a member and all gateways silent now comes with the warning that there is no majority.
+- **Left.** A gateway that was cut off with the two knows no better: those are the [two services](../docs/replication.md#limits) that a recovery can leave. A former member's lie about its commit is believed.
+  A restored etcd's own record is believed. After etcd is wiped, a removed service's signed placement keeps its address from `run`, until that node is revoked, or the service is reclaimed and removed again.
 - **Weighed.** Each service's generation in every node's roster would help only where some other node answers, and would have every move written to every node's disk.

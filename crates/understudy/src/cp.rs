@@ -9,7 +9,6 @@ use std::thread;
 
 use anyhow::{Context, Result, bail};
 use control::client::{Cluster, Source};
-use control::fleet::Scope;
 use control::home::Home;
 use model::{CopiedContent, CopiedFile};
 use operations::{Change, Content, File, Listing, Operation, OperationId};
@@ -69,7 +68,7 @@ async fn copy_in(
     path: &str,
     keep_owners: bool,
 ) -> Result<()> {
-    let survey = cluster.survey(Scope::Service(name)).await?;
+    let survey = cluster.survey_to_read(name).await?;
     let (fleet, service) = (&survey.fleet, survey.service(name)?);
     let (program, (blobs, _folder)) = (cluster.details(fleet, service).await?.0.program, scratch_blobs()?);
     let owners = if keep_owners { Owners::Kept } else { Owners::Program };

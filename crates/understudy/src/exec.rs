@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use control::client::Primary;
-use control::fleet::Scope;
 use control::home::Home;
 use operations::{Command, MAX_PIECE, Operation, OperationId, Outcome, SessionCall, Window};
 use rustix::termios::{self, OptionalActions, Termios};
@@ -64,7 +63,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<ExitCode> {
         env.insert(0, format!("TERM={}", std::env::var("TERM").unwrap_or("xterm".to_owned())));
     }
     with_cluster(home, async |cluster| {
-        let survey = cluster.survey(Scope::Service(name)).await?;
+        let survey = cluster.survey_to_read(name).await?;
         let (fleet, service) = (&survey.fleet, survey.service(name)?);
         let program = cluster.details(fleet, service).await?.0.program;
         let user = match user {

@@ -1,7 +1,6 @@
 //! `understudy kill`
 
 use anyhow::Result;
-use control::fleet::Scope;
 use control::home::Home;
 use operations::{Operation, OperationId};
 use sandbox::Signal;
@@ -27,7 +26,7 @@ pub struct Arguments {
 pub fn main(home: &Home, Arguments { signal, names }: Arguments) -> Result<()> {
     with_cluster(home, async |cluster| {
         for name in names {
-            let survey = cluster.survey(Scope::Service(name)).await?;
+            let survey = cluster.survey_to_read(name).await?;
             let mut primary = cluster.primary(&survey.fleet, survey.service(name)?);
             primary.operate(OperationId(rand::random()), &Operation::Signal(signal.number() as u8)).await?;
             println!("{name} was sent {signal:?}");

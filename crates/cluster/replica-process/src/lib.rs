@@ -411,6 +411,9 @@ impl Process {
             Event::Cut { term: *term, index, synced: epoch.synced, packets }
         })?;
         self.replica.propose(epoch);
+        if self.service.note_cut_for_commits() {
+            self.replica.require_witness();
+        }
         self.act()?;
         self.peers.links.flush(Instant::now());
         Ok(())

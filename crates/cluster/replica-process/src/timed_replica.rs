@@ -39,6 +39,10 @@ impl TimedReplica {
         self.replica.propose(epoch);
     }
 
+    pub fn require_witness(&mut self) {
+        self.replica.require_witness();
+    }
+
     pub fn next_action(&mut self, now: Instant) -> Option<Action> {
         self.replica.poll(self.clock.moment(now))
     }

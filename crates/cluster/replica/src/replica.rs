@@ -200,6 +200,12 @@ impl Replica {
         self.primary.as_mut().expect("`next_epoch` gave an index").propose(&mut self.local, epoch);
     }
 
+    /// The reported epoch that was just proposed needs its witness with durability `memory` too. Its commit then shows
+    /// that no recovery has left this group behind.
+    pub fn require_witness(&mut self) {
+        self.primary.iter_mut().for_each(|primary| primary.require_witness(&self.local));
+    }
+
     /// What the image's settled state stands for, to go with an export. `None` if it is not fit to copy.
     pub fn mark(&self) -> Option<Mark> {
         (self.local.is_whole() && !self.local.is_foreign()).then(|| self.local.settled.to_mark())

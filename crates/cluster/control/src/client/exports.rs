@@ -80,7 +80,7 @@ impl Cluster {
         bail!("can't export {name} ({trouble:#}): see `understudy status {name}`")
     }
 
-    async fn commit(&self, fleet: &Fleet, service: &Service, primary: NodeId) -> Result<Position> {
+    pub(super) async fn commit(&self, fleet: &Fleet, service: &Service, primary: NodeId) -> Result<Position> {
         let ask = async { self.agent(fleet, primary).await?.get(&route(service)).await };
         tokio::select! {
             position = within(CALL_TIMEOUT, ask) => Ok(position?),

@@ -115,14 +115,19 @@ impl Cluster {
         Ok(survey)
     }
 
-    /// For reading a service's state. Two members that a recovery has left behind can start no term, since the gateways
-    /// know better. So without the control plane, two count only if they serve.
+    /// For reading or changing a service's state. Two members that a recovery has left behind get no gateway to witness
+    /// a commit. So without the control plane, two count only if they make one.
     pub async fn survey_to_read(&self, name: ServiceName) -> Result<Survey> {
         let began = Instant::now();
         loop {
             let (is_last, survey) = (began.elapsed() > FAILOVER, self.survey(Scope::Service(name)).await?);
             let (fleet, service) = (&survey.fleet, survey.service(name)?);
-            if !fleet.partly_heard.contains(&service.id) || fleet.health(service).is_serving() {
+            let primary = fleet.health(service).primary().filter(|_| fleet.health(service).is_serving());
+            let commits = async || match primary {
+                Some(primary) => self.commit(fleet, service, primary).await.is_ok(),
+                None => false,
+            };
+            if !fleet.partly_heard.contains(&service.id) || commits().await {
                 return Ok(survey);
             } else if is_last {
                 let (heard, silent): (Vec<_>, Vec<_>) = service
@@ -131,8 +136,9 @@ impl Cluster {
                     .into_iter()
                     .partition(|node| fleet.has_replica(*node, service.id));
                 bail!(
-                    "can't tell where {name} is: it has no majority, and may have been recovered from {}. Bring back \
-                     that node or the control plane. If it was not, `cp`, `export` and `logs` take `--trust {}`",
+                    "can't tell where {name} is: no gateway confirms that it serves, so it may have been recovered from \
+                     {}. Bring back that node or the control plane. If it was not, `cp`, `export` and `logs` take \
+                     `--trust {}`",
                     silent[0],
                     heard[0]
                 );

@@ -20,6 +20,7 @@ pub(super) struct CommitRequest {
     id: u64,
     /// The term and the image's index when the request came.
     asked_after: Position,
+    is_cut: bool,
 }
 
 impl Service {
@@ -28,12 +29,17 @@ impl Service {
         let program = self.role.program_on(self.node)?;
         program.want_epoch();
         let asked_after = Position { term: replica.status().term, index: program.image().index() };
-        self.commit_requests.push_back(CommitRequest { id, asked_after });
+        self.commit_requests.push_back(CommitRequest { id, asked_after, is_cut: false });
         Ok(())
     }
 
+    /// Says whether the epoch that was just cut is the first after such a request.
+    pub fn note_cut_for_commits(&mut self) -> bool {
+        self.commit_requests.back_mut().is_some_and(|latest| !std::mem::replace(&mut latest.is_cut, true))
+    }
+
     pub fn answer_commits(&mut self, replica: &Replica, daemon: &Channel) -> Result<()> {
-        while let Some(&CommitRequest { id, asked_after }) = self.commit_requests.front() {
+        while let Some(&CommitRequest { id, asked_after, .. }) = self.commit_requests.front() {
             let (status, index) = (replica.status(), self.image().settled_index());
             let answer = if self.program().is_none() || status.term != asked_after.term {
                 Err(anyhow!("{} is no longer the primary", self.node))

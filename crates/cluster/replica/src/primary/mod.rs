@@ -121,6 +121,12 @@ impl Primary {
         self.output.hold(index, epoch.output);
     }
 
+    pub fn require_witness(&mut self, local: &Local) {
+        if local.config.durability == Durability::Memory {
+            self.witnesses.require_for(local, local.log().last().index);
+        }
+    }
+
     pub fn on_ack(&mut self, now: Moment, local: &Local, from: Member, ack: Ack) {
         if ack.received <= local.log().last().index && ack.round <= self.output.round() {
             self.feed_for(local, from).on_ack(now, ack);

@@ -96,8 +96,12 @@ fn a_node_can_not_pose_as_a_service_whose_nodes_are_silent() {
 
 /// Runs `app`, with a file and a log that say `old`.
 fn with_old_state(nodes: u16) -> TestCluster {
+    with_old_state_in("disk", nodes)
+}
+
+fn with_old_state_in(durability: &str, nodes: u16) -> TestCluster {
     let cluster = TestCluster::with(Layout { nodes, gateways: 1, ..Layout::default() });
-    cluster.ok("run app -- sh -c 'echo old | tee /tmp/note; sleep 600'");
+    cluster.ok(&format!("run app --durability {durability} -- sh -c 'echo old | tee /tmp/note; sleep 600'"));
     await_value(|| cluster.ok("logs app"), |logs| logs == "old\n");
     // A backup that restarts applies an epoch only if a later entry says that it is committed.
     cluster.ok("exec app -- true");
@@ -191,7 +195,16 @@ fn two_nodes_that_a_recovery_has_left_behind_can_not_pose_as_the_service() {
 
 #[test]
 fn nor_can_a_primary_and_a_backup_that_were_cut_off_during_a_recovery() {
-    let cluster = with_old_state(5);
+    assert_a_pair_that_was_cut_off_is_refused("disk");
+}
+
+#[test]
+fn nor_can_they_in_memory_mode() {
+    assert_a_pair_that_was_cut_off_is_refused("memory");
+}
+
+fn assert_a_pair_that_was_cut_off_is_refused(durability: &str) {
+    let cluster = with_old_state_in(durability, 5);
     let status = cluster.status("app");
     let former = [status.primary.unwrap(), status.backups[0]];
     cluster.ok(&format!("dev fault isolate {} {}", former[0], former[1]));
@@ -199,11 +212,19 @@ fn nor_can_a_primary_and_a_backup_that_were_cut_off_during_a_recovery() {
     await_value(|| cluster.command("recover app --accept-loss").status().unwrap(), |it| it.success());
     leave_only_after("heal", &cluster, &former);
     forget_placements(&cluster);
-    let is_believed = cluster.command("logs app").status().unwrap().success();
-    known_bug::may_show(
-        "former-nodes-word",
-        if is_believed { Err("`logs` read theirs".into()) } else { Ok(()) },
+    assert_all_are_refused(
+        &cluster,
+        &["logs app", "cp app:/tmp/note note", "export app saved", "exec app -- true"],
     );
+    assert_eq!(cluster.ok(&format!("logs --trust {} app", former[0])), "old\n");
+}
+
+#[test]
+fn two_that_serve_are_read_without_the_control_plane_and_their_third() {
+    let cluster = with_old_state_in("memory", 3);
+    cluster.ok(&format!("dev fault kill etcd control {}", cluster.status("app").backups[0]));
+    assert_eq!(cluster.ok("logs app"), "old\n");
+    assert_eq!(cluster.ok("exec app -- cat /tmp/note"), "old\n");
 }
 
 #[test]
