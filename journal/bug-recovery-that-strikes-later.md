@@ -9,5 +9,6 @@
   An order that still stands is carried out anew. A founder whose disk is stuck waits, and among equal copies the command prefers a sound disk.
 - **Test.** `scripts::a_recovery_that_*_does_not_strike_*`, `scripts::a_recovery_whose_copy_*`, `scripts::a_recovery_that_waits_for_a_disk_yields_*`. Once, 3,000 seeds that struck only between the order and the commit found nothing more.
 - **Cost.** If the founder fails before its first epoch is stored, the order may have to be given again. A follower saves its term twice. No format changes: a follower on trial saves a vote for a vacant seat, which an earlier release takes for any other vote.
-- **Left.** A follower whose founder fails between the copy and the entries after it can't go back, if its own log was longer than that copy. It can't lead either, but stops the old group until the next `recover`.
-  A recovery whose first entry has committed is done, whatever became of its command.
+- **Later.** A follower whose founder failed between the copy and the entries after it could not go back, if its own log was longer than that copy. It stopped the old group, however long that had served again, until the next `recover`.
+  It now notes on disk how much it had, so that the disk counts as an old one, and ends its process. The next has no vote until it has caught up. Test: `scripts::a_recovery_that_has_shortened_*`.
+- **Left.** A recovery whose first entry has committed is done, whatever became of its command.

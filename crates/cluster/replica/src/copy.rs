@@ -96,6 +96,7 @@ impl Replica {
         }
         (local.settled, local.timeline, local.spoiled) = (summary, order.timeline, false);
         self.failed_copies = 0;
+        self.note_copy_for_trial();
         if !self.local.is_foreign() {
             self.note_matched(position.index);
         }

@@ -51,6 +51,7 @@ pub(crate) struct Disk {
     written_hard_state: HardState,
     durable_hard_state: HardState,
     written_evidence: Evidence,
+    wants_evidence: bool,
     marker: Marker,
     /// Whether it began with no marker and no log, and has stored neither an entry nor a vote since. It then leaves
     /// no marker, which would disprove the true disk if that is only mounted late.
@@ -90,6 +91,7 @@ impl Disk {
             written_hard_state: hard_state,
             durable_hard_state: HardState::default(),
             written_evidence: Evidence::default(),
+            wants_evidence: false,
             is_marker_lowered: false,
             demanded: (last > 0).then_some((1, last)),
             basis: None,
@@ -173,6 +175,11 @@ impl Disk {
         self.demanded = (index > 0).then_some((1, index));
     }
 
+    /// It goes ahead of the next write.
+    pub fn want_evidence(&mut self) {
+        self.wants_evidence = true;
+    }
+
     pub fn note_synced(&mut self, id: SyncId) {
         while let Some(sync) = self.syncs.pop_front_if(|sync| sync.id <= id) {
             self.durable = self.durable.max(sync.through);
@@ -198,7 +205,8 @@ impl Disk {
             actions.push_back(Action::SetMarker(self.marker()));
         }
         // How far the others are is not worth a write of its own.
-        let is_worth_writing = evidence.latest_term() != self.written_evidence.latest_term()
+        let is_worth_writing = std::mem::take(&mut self.wants_evidence)
+            || evidence.latest_term() != self.written_evidence.latest_term()
             || (self.written < log.last().index && *evidence != self.written_evidence);
         if std::mem::take(&mut self.is_to_be_tried)
             || hard_state != self.written_hard_state

@@ -202,6 +202,8 @@ pub enum Action {
 
     /// The service has all its copies elsewhere. This replica and its disk may go.
     Retire,
+    /// It has given up entries that it had acknowledged, and can be that voter no more. End the process, and start another.
+    Restart,
 }
 
 /// What a new primary goes on from.

@@ -10,7 +10,7 @@ use crate::disk::HardState;
 use crate::entry::Timeline;
 use crate::evidence::Evidence;
 use crate::message::{Body, LeaderState};
-use crate::{Entry, ORDER_LASTS, Position, Replica, ReplicaId};
+use crate::{Action, Entry, ORDER_LASTS, Position, Replica, ReplicaId};
 
 pub(crate) struct Trial {
     term: Term,
@@ -96,12 +96,22 @@ impl Replica {
             Some(ends) => now >= ends || self.primary.is_none(),
             None => self.trusted(now).is_none(),
         };
-        // One that has given its own copy for the first part of the founder's has nothing to go back to. Nor can it lead.
-        let is_stranded = has_failed && self.last() < trial.before.last;
-        if local.is_in_committed_timeline() || local.term() != trial.term || is_stranded {
+        if local.is_in_committed_timeline() || local.term() != trial.term {
             self.pass_trial();
+        } else if has_failed && self.last() < trial.before.last {
+            self.local.actions.push_back(Action::Restart);
         } else if has_failed {
             self.give_up_trial(now);
+        }
+    }
+
+    /// Call it when a copy has replaced the log. If that was longer, the disk is an old one until the founder has sent
+    /// the rest, and must be known for that in case the trial ends first.
+    pub(crate) fn note_copy_for_trial(&mut self) {
+        if let Some(had) = self.trial.as_ref().map(|trial| trial.before.last).filter(|had| self.last() < *had)
+        {
+            self.local.evidence.note_stored(self.local.me(), had.term, had.index);
+            self.local.disk.want_evidence();
         }
     }
 

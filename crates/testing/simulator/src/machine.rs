@@ -84,6 +84,7 @@ pub enum Happening {
     /// That of its machine has changed.
     FileTrouble,
     Wake,
+    Exit,
     Tick(Term),
     SyncDone(usize),
     Export {
@@ -262,6 +263,10 @@ impl World {
             Happening::Input(input) => process.replica.handle(now, input),
             Happening::FileTrouble => {
                 files::inputs(machine.file_trouble).into_iter().for_each(|it| process.replica.handle(now, it))
+            }
+            Happening::Exit => {
+                let ended = self.inflict(Fault::KillProcess(index)).expect("it needs a new process");
+                return self.after(Duration::from_millis(100), Event::Repair(ended));
             }
             Happening::Wake => _ = process.wake_at.take_if(|at| self.now >= *at),
             Happening::Tick(term) => {
@@ -444,6 +449,7 @@ impl World {
             Action::AbortCopy => process.copy = None,
             // Only control deletes a replica.
             Action::Retire => {}
+            Action::Restart => self.happen_after(Duration::ZERO, index, Happening::Exit),
         }
     }
 

@@ -654,6 +654,35 @@ fn a_recovery_whose_copy_a_newcomer_could_not_save_does_not_strike_after_the_old
     });
 }
 
+/// Its founder fails just when the partner has given its own log for a copy, which lacks the last entries.
+#[test]
+fn a_recovery_that_has_shortened_its_partners_log_does_not_stop_the_old_group() {
+    let mut shortened = 0;
+    for mut world in prepared_worlds(|_| {}, Fault::PowerCut(2)) {
+        world.boot_and_wait(&[2]);
+        world.strike([0, 1, 2].map(Fault::PowerCut));
+        world.boot_and_wait(&[0, 1]);
+        let last =
+            |world: &World, index: usize| world.machines[index].process.as_ref().unwrap().replica.last();
+        let (founder, partner) = if last(&world, 0) < last(&world, 1) { (1, 0) } else { (0, 1) };
+        let had = last(&world, partner);
+        world.order_recovery(founder).unwrap();
+        while last(&world, partner) == had {
+            world.run_for(SECOND / 50_000).unwrap();
+        }
+        if last(&world, partner) > had {
+            continue;
+        }
+        shortened += 1;
+        let cut = world.strike([isolation(partner, true, true)]);
+        world.run_for(8 * SECOND).unwrap();
+        world.go_on_with(&[2]);
+        cut.into_iter().for_each(|it| world.repair(it));
+        world.assert_first_timeline_goes_on();
+    }
+    assert!(shortened > 0);
+}
+
 #[test]
 fn a_backups_full_disk_does_not_hold_a_service_whose_primary_has_rebooted() {
     with_one_left_behind(|world, [primary, backup, lagging]| {
