@@ -194,6 +194,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A recovery went ahead before the gateways could have heard from a majority](bug-recovery-too-soon.md).
 - [A recovery that had come to nothing wiped out the service later](bug-recovery-that-strikes-later.md).
 - [A replica that began before its volume was mounted disowned that volume](bug-empty-replica-disowns-its-disk.md).
+- [The only machine that could run the program never got its vote back](bug-no-seat-from-a-failing-leader.md).
 
 ### Disks and files
 

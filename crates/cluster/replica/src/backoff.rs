@@ -12,6 +12,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(32);
 /// A primary that has lasted this long has made progress, whatever ends it.
 const PROGRESS: Duration = Duration::from_secs(5);
 
+/// After this many failures in a row, any other replica that could take over has had the time to.
+const PERSISTENT: u32 = 3;
+
 #[derive(Default)]
 pub(crate) struct Backoff {
     failures: u32,
@@ -37,6 +40,10 @@ impl Backoff {
         }
         self.until = now + FIRST_WAIT.saturating_mul(2u32.saturating_pow(self.failures)).min(LONGEST_WAIT);
         self.failures += 1;
+    }
+
+    pub fn is_persistent(&self) -> bool {
+        self.failures > PERSISTENT
     }
 
     pub fn until(&self) -> Moment {

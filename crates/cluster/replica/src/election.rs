@@ -227,9 +227,7 @@ impl Replica {
     pub(crate) fn abdicate(&mut self, now: Moment) {
         if self.primary.is_some() {
             self.backoff.note_failure(now);
-            self.local.consensus.step_down(self.local.term());
-            self.shed_old_roles();
-            self.peers().into_iter().for_each(|node| self.local.greet(node, true));
+            self.step_aside();
         }
     }
 
@@ -251,6 +249,22 @@ impl Replica {
         self.local.disk.note_dropped_after(Position { term, index });
         self.stirred = true;
         Some(index)
+    }
+
+    pub(crate) fn on_program_failed(&mut self, now: Moment) {
+        let Some(primary) = &mut self.primary else { return };
+        self.backoff.note_failure(now);
+        if self.backoff.is_persistent() && primary.could_be_caretaker(&self.local) {
+            primary.become_caretaker(&mut self.local, self.backoff.until());
+        } else {
+            self.step_aside();
+        }
+    }
+
+    pub(crate) fn step_aside(&mut self) {
+        self.local.consensus.step_down(self.local.term());
+        self.shed_old_roles();
+        self.peers().into_iter().for_each(|node| self.local.greet(node, true));
     }
 
     pub(crate) fn on_handover(&mut self, now: Moment, from: Member, handover: Handover) {

@@ -122,7 +122,7 @@ impl Replica {
             Input::DiskHangs(hangs) => self.local.disk_hangs_since = hangs.then_some(now),
             Input::Backlogged(backlogged) => self.local.backlogged = backlogged,
             Input::LacksFiles(lacks_files) => self.local.lacks_files = lacks_files,
-            Input::ProgramFailed => self.abdicate(now),
+            Input::ProgramFailed => self.on_program_failed(now),
             Input::Resign => self.local.resigning = true,
             Input::Gateways(gateways) => {
                 self.local.gateways = gateways;
@@ -273,6 +273,9 @@ impl Replica {
             (Some(primary), _) if primary.is_isolated() => Some(
                 self.obstacle(self.latest).unwrap_or_else(|| Holding::Unreachable(primary.unreachable())),
             ),
+            (Some(primary), _) if primary.is_caretaker() => {
+                Some(self.backoff.failures(self.latest).map_or(Holding::Electing, Holding::ProgramFails))
+            }
             (Some(primary), _) => primary.holding(self.latest, local),
             (None, Some(_)) => None,
             (None, None) => {
@@ -469,6 +472,9 @@ impl Replica {
             && self.primary.as_ref().is_some_and(could_make_way)
         {
             self.abdicate(now);
+        }
+        if self.primary.as_ref().is_some_and(|primary| primary.is_done_as_caretaker(now, &mut self.local)) {
+            self.step_aside();
         }
         if self.primary.is_none() {
             self.advance_backup(now);

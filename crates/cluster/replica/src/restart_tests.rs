@@ -36,6 +36,8 @@ struct Group {
     outgrows_its_word: Option<usize>,
     /// Whether it then says hello at once.
     corrects_its_word: bool,
+    /// The machines that can't start the program.
+    unfit: Vec<usize>,
 }
 
 fn node(index: usize) -> NodeId {
@@ -168,6 +170,9 @@ impl Group {
                                 _ => {}
                             }
                             inputs.push_back((to, Input::Peer { from: node(index), message }));
+                        }
+                        Action::Promote { .. } if self.unfit.contains(&index) => {
+                            replica.as_mut().unwrap().handle(self.now, Input::ProgramFailed);
                         }
                         Action::ToGateway { message, .. } => {
                             self.told = self.told.max(message.committed);
@@ -576,4 +581,24 @@ fn a_voter_stands_at_once_if_the_candidate_that_it_stood_aside_for_has_fallen_be
         }
     }
     assert!(has_stood);
+}
+
+#[test]
+fn the_only_machine_that_can_run_the_program_takes_over_again_after_its_reboot() {
+    let mut group = Group { unfit: vec![1, 2], ..Group::with_gateway() };
+    let is_primary =
+        |group: &Group, index: usize| group.replicas[index].as_ref().unwrap().next_epoch().is_some();
+    for away in [0, 1, 100].map(Duration::from_secs) {
+        group.cut_power(0);
+        for replica in group.replicas.iter_mut().flatten() {
+            replica.handle(group.now, Input::Suspected(node(0)));
+            replica.handle(group.now, Input::ProgramFailed);
+        }
+        group.wait(away);
+        group.restart_process(0);
+        group.replicas.iter_mut().flatten().for_each(|it| it.handle(group.now, Input::Alive(node(0))));
+        group.wait(Duration::from_secs(33));
+        assert!(is_primary(&group, 0), "after {away:?}");
+        group.work(10);
+    }
 }

@@ -1,5 +1,6 @@
 //! Leading a term: proposing epochs, committing what a quorum has stored, and releasing its output.
 
+mod caretaker;
 mod feed;
 mod hedge;
 mod reconfiguration;
@@ -34,6 +35,9 @@ pub(crate) struct Primary {
     /// The term's first entry. Once it is committed, so is everything that earlier primaries released.
     opening: u64,
     running: bool,
+    has_epochs: bool,
+    /// Set once it leads on without a program.
+    caretaker_until: Option<Moment>,
     isolated: bool,
     /// Whether this replica's own disk helps a quorum.
     has_disk: bool,
@@ -51,6 +55,8 @@ impl Primary {
         let mut primary = Self {
             opening,
             running: false,
+            has_epochs: false,
+            caretaker_until: None,
             isolated: false,
             has_disk: true,
             feeds: Vec::new(),
@@ -106,6 +112,7 @@ impl Primary {
 
     pub fn propose(&mut self, local: &mut Local, epoch: Epoch) {
         assert!(self.running, "only a promoted replica has epochs");
+        self.has_epochs = true;
         let kind = match epoch {
             // With durability `memory`, only an epoch's author goes on from it.
             Epoch { is_reported: true, .. } if local.config.durability == Durability::Disk => {
@@ -265,7 +272,7 @@ impl Primary {
         }
         local.settle(self.running);
         let is_opened = local.consensus.committed() >= self.opening || sabotage::is(Bug::PromoteStale);
-        if !self.running && is_opened && !local.has_unsettled() {
+        if !self.running && !self.is_caretaker() && is_opened && !local.has_unsettled() {
             self.running = true;
             let start = match local.settled.epoch_term {
                 None => Start::Fresh,

@@ -43,15 +43,19 @@ impl Succession {
 impl Primary {
     /// Takes the next step. Returns a successor that has every entry, once all are committed.
     pub(super) fn reconcile(&mut self, now: Moment, local: &mut Local) -> Option<Member> {
-        if !self.running || local.log().membership_index() > local.consensus.committed() {
+        let is_caretaker = self.is_caretaker();
+        if !(self.running || is_caretaker) || local.log().membership_index() > local.consensus.committed() {
             return None;
         }
-        if self.succession.is_under_way() {
+        if self.succession.is_under_way() && !is_caretaker {
             return self.pursue_handover(now, local);
         }
         if let Some(membership) = self.next_membership(local).or_else(|| self.with_other_gateways(local)) {
             let index = local.propose(Kind::Membership, membership.encode());
             self.witnesses.require_for(local, index);
+            return None;
+        }
+        if is_caretaker {
             return None;
         }
         let membership = local.membership();
