@@ -77,6 +77,20 @@ impl Replica {
         self.local.membership().sets().all(|set| set.iter().any(is_unchanged) || set.iter().all(agrees))
     }
 
+    /// A disk that doesn't count may have been fed beyond `best`. It then has all that those have which do, and may
+    /// lead them, though it adds nothing to their majority.
+    fn leader_beyond(&self, now: Moment, best: Position) -> Option<NodeId> {
+        let heard = |seat: &Member| Some((*seat, self.state_of(now, seat.node)?.1));
+        let (seat, its) =
+            self.local.membership().members().filter_map(heard).max_by_key(|(_, its)| its.last)?;
+        let is_fit = its.whole
+            && its.last > best
+            && Timeline::of(its.last.term) == Timeline::of(best.term)
+            && !self.local.evidence.shows_rolled_back(seat, its.last)
+            && self.local.config.durability == Durability::Disk;
+        (is_fit && self.has_what_all_stored(now, its.last)).then_some(seat.node)
+    }
+
     fn may_yet_elect(&self, now: Moment, absent: &[NodeId]) -> bool {
         let membership = self.local.membership();
         let is_stranger = |seat: &Member| self.state_of(now, seat.node).is_some_and(|(id, _)| id != seat.id);
@@ -132,6 +146,10 @@ impl Replica {
             _ if trusts_disks => Proof::Operator,
             Some(inquiry) if inquiry.is_complete(local) && self.has_what_all_stored(now, best) => {
                 Proof::Gateways
+            }
+            Some(inquiry) if inquiry.is_complete(local) => {
+                let leader = self.leader_beyond(now, best).ok_or_else(lacking)?;
+                return Ok(Some(Plan { leader, proof: Proof::Gateways }));
             }
             _ => return Err(lacking()),
         };
@@ -204,8 +222,13 @@ impl Replica {
     }
 
     fn start_rally(&mut self, now: Moment, proof: Proof) {
-        let heir = |seat: &Member| self.heir_of(now, seat).map_or(seat.id, |(heir, _)| heir.id);
-        let (membership, me) = (self.local.membership().renamed(heir), self.local.me());
+        let me = self.local.me();
+        let heir = |seat: &Member| match self.heir_of(now, seat) {
+            Some((heir, _)) => heir.id,
+            None if seat.node == me.node => me.id,
+            None => seat.id,
+        };
+        let membership = self.local.membership().renamed(heir);
         let awaited = self.heirs(now).map(|(heir, _)| heir).filter(|heir| *heir != me).collect();
         let Some(term) = self.term_for(now, proof).filter(|_| membership.is_valid() && membership.has(me.id))
         else {

@@ -44,12 +44,7 @@ fn two_rallies_that_cross_cost_no_stall() {
 
 #[test]
 fn a_power_cut_does_not_hold_a_service_whose_one_old_disk_has_caught_up_beyond_the_others() {
-    let verdict = run(771_000_096, Options::default()).map(drop).map_err(|failure| failure.0);
-    assert!(
-        verdict.as_ref().err().is_none_or(|why| why.contains("stalled") && why.contains("DisksLost")),
-        "{verdict:?}"
-    );
-    known_bug::may_show("old-disk-ahead-of-the-others", verdict);
+    passing(771_000_096..771_000_097, Options::default());
 }
 
 #[test]

@@ -109,6 +109,7 @@ struct State {
     seen: Vec<Entry>,
     let_out: usize,
     has_rallied_a_majority: bool,
+    has_rallied_unseated: bool,
     is_undetectable: bool,
     is_broken: bool,
 }
@@ -366,8 +367,13 @@ impl Rally {
             && lacks(state.seen.len())
             && (has_all_disks || (!lacks(state.let_out) && sets.into_iter().any(are_all_heard)));
 
-        let heir =
-            |node: usize, id| if counts(node, id) || excuses(node) { state.nodes[node].id } else { id };
+        // A disk that doesn't count may lead those that do, if all are heard and its log is the best.
+        let is_fed = |node| node == candidate && old.seats().all(|(node, _)| is_present(node));
+        state.has_rallied_unseated |=
+            is_fed(candidate) && !old.seats().any(|(node, id)| node == candidate && counts(node, id));
+        let heir = |node: usize, id| {
+            if counts(node, id) || excuses(node) || is_fed(node) { state.nodes[node].id } else { id }
+        };
         let rename = |set: Voters| std::array::from_fn(|node| set[node].map(|id| heir(node, id)));
         let membership = Membership { voters: rename(old.voters), outgoing: rename(old.outgoing), ..old };
         membership.seats().any(|seat| seat == (candidate, best.id)).then_some(())?;
@@ -520,6 +526,9 @@ impl Model for Rally {
                 state.has_rallied_a_majority
                     && state.seen.last().is_some_and(|entry| entry.term > TERMS_SKIPPED)
             }),
+            Property::sometimes("a disk that doesn't count leads", |rally: &Self, state: &State| {
+                rally.0.wipes == 0 || state.has_rallied_unseated
+            }),
             Property::sometimes("two old disks pass for sound ones", |rally: &Self, state: &State| {
                 rally.0.roll_backs < 2 || state.is_undetectable
             }),
@@ -542,6 +551,7 @@ const ONE_OLD_DISK: Budget = Budget {
 const DRAIN: Budget = Budget { entries: 4, epochs: 0, moves: 1, ..ONE_OLD_DISK };
 const EMPTY_DISK: Budget = Budget { elections: 2, wipes: 1, ..ONE_OLD_DISK };
 const TWO_OLD_DISKS: Budget = Budget { elections: 2, roll_backs: 2, ..ONE_OLD_DISK };
+const THREE_BAD_DISKS: Budget = Budget { wipes: 1, roll_backs: 2, ..ONE_OLD_DISK };
 const REBOOT: Budget = Budget { elections: 2, reboots: 1, ..ONE_OLD_DISK };
 const NEW_GATEWAY: Budget = Budget { entries: 4, gateway_changes: 1, ..ONE_OLD_DISK };
 const OTHER_GATEWAY: Budget = Budget { epochs: 0, gateway_changes: 2, ..NEW_GATEWAY };
@@ -549,7 +559,16 @@ const FORGOTTEN_GATEWAY: Budget = Budget { entries: 4, gateway_restarts: 0, repl
 
 #[test]
 fn nothing_that_was_seen_is_forgotten_unless_two_old_disks_look_sound() {
-    for budget in [DRAIN, EMPTY_DISK, TWO_OLD_DISKS, REBOOT, NEW_GATEWAY, OTHER_GATEWAY, FORGOTTEN_GATEWAY] {
+    for budget in [
+        DRAIN,
+        EMPTY_DISK,
+        TWO_OLD_DISKS,
+        THREE_BAD_DISKS,
+        REBOOT,
+        NEW_GATEWAY,
+        OTHER_GATEWAY,
+        FORGOTTEN_GATEWAY,
+    ] {
         crate::assert_safe(Rally(budget, None));
     }
 }
