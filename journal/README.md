@@ -163,6 +163,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [After an outage, a connection that has just moved gigabytes waits for its own timer](bug-replay-after-gigabytes.md).
 - [A `run` or `import` whose first node failed never finished](bug-import-cut-short.md).
 - [A `cp` of very many files holds up clients](bug-copy-of-many-files.md).
+- [`apply` deleted a service that was being imported, or had been since it looked](bug-apply-deletes-an-import.md).
 
 ### Replication, and going on after a loss
 

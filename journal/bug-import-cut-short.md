@@ -11,7 +11,7 @@
 - **Cost.** 2 s, and for `import` a second upload. A service that named no address may get another. Reports have two more fields; a node of an earlier release that reboots is waited for as before.
 - **Built, and taken out.** It first started over beside a silent founder too, if the other two had stored no epoch. A tester paused the founder, and then the control daemons, so that the removal arrived after 300 answers.
   Test: `life::false_starts::run_keeps_a_service_whose_first_node_is_silent_*`.
-- **Later.** The older removal, after a call that had failed, could be delayed in the same way, while the order was carried out after all. So could that of a namesake, by a second `import`.
+- **Later.** The older removal, after a call that had failed, could be delayed in the same way, while the order was carried out after all. [`apply` and `import` had such removals too](bug-apply-deletes-an-import.md).
   Now an order that may have been sent is first called off at its node, which refuses it from then on, and all three must answer as above. Otherwise the service stays, and the command waits for it.
   No removal that a command makes by itself takes a service that an operator has changed since. Tests: `life::false_starts::run_keeps_a_service_whose_order_*`, `life::false_starts::an_order_that_was_called_off_*`.
   That costs one more call, which a node of an earlier release refuses. A first node that dies during the order is now waited for too.

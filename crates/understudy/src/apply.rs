@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Parser;
 use control::client::{Cluster, Launch};
-use control::fleet::{Fleet, Scope, SpecDigest};
+use control::fleet::{Fleet, Scope, Service, SpecDigest};
 use control::home::Home;
 use futures::future::join_all;
 use image::BlobStore;
 use model::ProgramState;
-use wire::{ProgramSpec, ServiceSpec};
+use wire::{Durability, ProgramSpec, ServiceSpec};
 
 use crate::lifecycle::Grace;
 use crate::operator::{progress_bar, with_cluster};
@@ -195,7 +195,11 @@ async fn sort_out<'a>(
         match existing.get(&name) {
             None => launches.push(launch),
             Some(service) if fleet.awaits_founding(service) => {
-                abandoned.push(service.id);
+                ensure!(
+                    !service.history.is_import,
+                    "{place}: {name} is being imported: try again later, or if that was cut short, `understudy rm {name}`"
+                );
+                abandoned.push((place, *service));
                 launches.push(launch);
             }
             Some(service) => {
@@ -213,9 +217,12 @@ async fn sort_out<'a>(
             }
         }
     }
-    // These were placed by a command that was cut short, and never ran.
-    for service in abandoned {
-        cluster.remove(service).await?;
+    // These were placed by a command that may have been cut short.
+    for (place, service @ Service { name, .. }) in abandoned {
+        ensure!(
+            cluster.remove_if_it_can_never_start(fleet, service, Durability::Disk).await?,
+            "{place}: {name} may have been started meanwhile, and is kept: see `understudy status {name}`, and try again"
+        );
     }
     Ok((launches, outdated))
 }

@@ -388,6 +388,9 @@ pub struct Service {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct History {
     pub created: Time,
+    /// It was to go on from an export, so no fresh start can stand in for it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_import: bool,
     /// The spec that `update --undo` goes back to.
     pub previous_spec: Option<SpecDigest>,
     /// And the reserve that went with it, if that is on record.

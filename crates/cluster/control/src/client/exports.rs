@@ -141,14 +141,13 @@ impl Cluster {
             "its program has seen processor features that no node has: {}",
             lacking.join(", ")
         );
-        // This was placed by a command that was cut short. If it stays, its name is refused below.
-        if let Some(abandoned) = fleet.service_named(name).filter(|service| fleet.awaits_founding(service)) {
-            self.remove_if_it_can_never_start(&fleet, abandoned, Durability::Disk).await?;
-        }
 
         let (start, length) = (snapshot.get_ref().stream_position()?, snapshot.limit());
-        let mut admission =
-            Admission { specs: [(SpecDigest::of(spec), spec.clone())].into(), ..Admission::default() };
+        let mut admission = Admission {
+            specs: [(SpecDigest::of(spec), spec.clone())].into(),
+            is_import: true,
+            ..Admission::default()
+        };
         for _ in 0..ATTEMPTS {
             let wanted =
                 Wanted { id: ServiceId(rand::random()), name, spec: SpecDigest::of(spec), reserve, address };
@@ -206,7 +205,7 @@ impl Cluster {
         let (mut percent, mut since) = (0, Instant::now());
         loop {
             let survey = self.survey(Scope::Service(name)).await?;
-            let (fleet, service) = (&survey.fleet, survey.service(name)?);
+            let (fleet, service) = (&survey.fleet, survey.same_service(admitted)?);
             let (health, status) = (fleet.health(service), ServiceStatus::of(fleet, service));
             has_served |= health.primary().is_some();
             if health.is_serving() && health.copies().len() >= COPIES {

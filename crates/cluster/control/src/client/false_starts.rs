@@ -87,7 +87,8 @@ impl Cluster {
         }
     }
 
-    pub(super) async fn remove_if_it_can_never_start(
+    /// Says whether it has. `fleet` and `admitted` may be of any age.
+    pub async fn remove_if_it_can_never_start(
         &self,
         fleet: &Fleet,
         admitted: &Service,

@@ -71,7 +71,7 @@ impl Cluster {
         let (began, mut running_since) = (Instant::now(), None);
         loop {
             let survey = self.survey(Scope::Service(name)).await?;
-            let (fleet, service) = (&survey.fleet, survey.service(name)?);
+            let (fleet, service) = (&survey.fleet, survey.same_service(service)?);
             let health = fleet.health(service);
             // Only a primary with a majority knows that a program needs no start.
             let was_to_start = matches!(change, Change::Start) && !has_started;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use axum::http::Method;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -77,6 +77,17 @@ impl Survey {
                 salvage.unwrap_or_default()
             );
         }
+        Ok(service)
+    }
+
+    /// For a command that waits. The name may have gone to another meanwhile.
+    pub(super) fn same_service(&self, earlier: &Service) -> Result<&Service> {
+        let service = self.service(earlier.name)?;
+        ensure!(
+            service.id == earlier.id,
+            "{} was removed meanwhile, and another service has its name",
+            service.name
+        );
         Ok(service)
     }
 

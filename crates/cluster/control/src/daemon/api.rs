@@ -40,6 +40,8 @@ pub struct Admission {
     /// The caller's tries at these. Any that is gone has never served, so no gateway need know of its removal.
     #[serde(default)]
     pub false_starts: BTreeSet<ServiceId>,
+    #[serde(default)]
+    pub is_import: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -229,8 +231,10 @@ fn place(
             changes.put_spec(digest, contents).map_err(Failure::refused)?;
         }
         let (id, name, spec, reserve) = (*id, *name, spec.clone(), *reserve);
-        let (intent, mut history) =
-            (Default::default(), History { created: Time::now(), ..History::default() });
+        let (intent, mut history) = (
+            Default::default(),
+            History { created: Time::now(), is_import: admission.is_import, ..History::default() },
+        );
         history.note_limits(contents);
         let service = Service {
             id,

@@ -77,7 +77,7 @@ fn an_export_under_load_goes_on_elsewhere_from_one_instant_and_a_damaged_one_is_
 }
 
 /// The first node of an import reboots before the others have joined it. They are still cut off from it.
-fn import_cut_short() -> (TestCluster, Child) {
+pub(super) fn import_cut_short() -> (TestCluster, Child) {
     let cluster = three_nodes();
     for command in ["run app -- sleep 600", "exec app -- touch /tmp/note", "export app app.export", "rm app"]
     {

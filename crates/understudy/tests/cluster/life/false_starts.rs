@@ -6,13 +6,15 @@ use std::{fs, thread};
 
 use axum::http::Method;
 use control::agent::Founding;
+use control::daemon::{Admission, Wanted};
+use control::fleet::Service;
 use control::health::State;
 use control::https::Connection;
 use hosting::folder::Folder;
 use lab::dev::{DiskFault, Layout, Machine};
 use rustix::net::{Shutdown, getpeername, shutdown};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
-use wire::{Identity, NodeId, Role, ServiceId};
+use wire::{Durability, Identity, NodeId, Role, ServiceId};
 
 use super::three_nodes;
 use crate::harness::{TestCluster, await_value, machine};
@@ -143,4 +145,57 @@ fn an_order_that_was_called_off_starts_nothing_and_a_late_removal_spares_what_wa
         Ok(())
     });
     cluster.await_state("app", State::Protected);
+}
+
+/// Places a namesake of `like`, as a command does that has yet to give its order.
+fn admit(cluster: &TestCluster, like: &Service, name: &str, is_import: bool) -> Service {
+    let (id, name) = (ServiceId(rand::random()), name.parse().unwrap());
+    let services = vec![Wanted { id, name, spec: like.spec.clone(), reserve: like.reserve, address: None }];
+    let [service]: [Service; 1] = cluster.as_operator(async |operator| {
+        let specs = [(like.spec.clone(), operator.spec(&like.spec).await?)].into();
+        let admission = Admission { specs, services, is_import, ..Admission::default() };
+        let (credentials, address) =
+            (cluster.lab.home().credentials(Role::Admin)?, Machine::Control(1).address());
+        let mut control =
+            Connection::open(&credentials, (address, 7420).into(), Role::Control.dns_name()).await?;
+        Ok(control.call(Method::POST, "/v1/services", &admission).await?)
+    });
+    let others = &service.placement.members[1..];
+    await_value(|| cluster.fleet(), |fleet| others.iter().all(|node| fleet.has_replica(*node, id)));
+    service
+}
+
+#[test]
+fn apply_replaces_only_a_service_that_can_never_start_and_no_import() {
+    let cluster = three_nodes();
+    cluster.ok("run app -- sleep 600");
+    cluster.ok("export app app.export");
+    let fleet = cluster.fleet();
+    let app = fleet.services.values().next().unwrap();
+    // As if it had looked before this one started.
+    assert!(
+        !cluster.as_operator(async |it| it.remove_if_it_can_never_start(&fleet, app, Durability::Disk).await)
+    );
+
+    let restored = admit(&cluster, app, "restored", true);
+    fs::write(cluster.scratch("lines"), "restored -- sleep 600\n").unwrap();
+    cluster.refused("apply -f lines", "is being imported");
+    cluster.refused("import restored app.export", "already exists");
+
+    let abandoned = admit(&cluster, app, "abandoned", false);
+    fs::write(cluster.scratch("lines"), "abandoned -- sleep 600\n").unwrap();
+    assert_eq!(cluster.ok("apply -f lines"), "1 started, 0 unchanged\n");
+    let kept = [app, &restored, &abandoned].map(|it| cluster.fleet().services.contains_key(&it.id));
+    assert_eq!(kept, [true, true, false]);
+}
+
+#[test]
+fn an_import_does_not_take_a_namesake_for_its_own_service() {
+    let (cluster, mut import) = super::exports::import_cut_short();
+    kill_process(Pid::from_child(&import), Signal::STOP).unwrap();
+    cluster.lab.heal_all().unwrap();
+    cluster.ok("rm twin");
+    cluster.ok("run twin -- sleep 600");
+    kill_process(Pid::from_child(&import), Signal::CONT).unwrap();
+    assert!(!await_value(|| import.try_wait().unwrap(), Option::is_some).unwrap().success());
 }
