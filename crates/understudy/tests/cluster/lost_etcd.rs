@@ -468,6 +468,13 @@ fn run_avoids_the_address_of_a_service_of_which_no_machine_in_touch_has_a_trace(
     let others = Vec::from_iter(others.map(|node| node.to_string())).join(" ");
     cluster.ok(&format!("dev fault wipe etcd control g1 g2 {others}"));
     await_value(|| cluster.command("run new -- sleep 600").status().unwrap(), |status| status.success());
+    assert_ne!(cluster.status("new").address, old.address);
+
+    // Nor has the operator's, from here on.
+    cluster.ok(&format!("dev fault kill g1 g2 control {others}"));
+    cluster.ok(&format!("dev fault wipe etcd control g1 g2 {others}"));
+    fs::remove_file(cluster.lab.home().cache_folder().join("placements.json")).unwrap();
+    await_value(|| cluster.command("run new -- sleep 600").status().unwrap(), |status| status.success());
     let is_shared = cluster.status("new").address == old.address;
     let verdict = if is_shared { Err(format!("both have {}", old.address)) } else { Ok(()) };
     known_bug::shows("address-of-an-unheard-service", verdict);

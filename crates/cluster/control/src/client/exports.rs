@@ -146,7 +146,7 @@ impl Cluster {
         let mut admission = Admission {
             specs: [(SpecDigest::of(spec), spec.clone())].into(),
             is_import: true,
-            ..Admission::default()
+            ..self.new_admission()
         };
         for _ in 0..ATTEMPTS {
             let wanted =

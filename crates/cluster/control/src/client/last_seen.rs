@@ -3,6 +3,7 @@
 //! Nodes that have left a service still have a signed placement for it, and look like its survivors.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ struct Seen {
     id: ServiceId,
     generation: u64,
     members: [NodeId; COPIES],
+    #[serde(default)]
+    address: Option<Ipv4Addr>,
 }
 
 impl LastSeen {
@@ -30,8 +33,13 @@ impl LastSeen {
     /// `fleet` is as etcd has it.
     pub fn update(file: &Path, fleet: &Fleet) {
         let (mut all, mut has_changed) = (Self::load(file), false);
-        for Service { id, name, placement, .. } in fleet.services.values() {
-            let seen = Seen { id: *id, generation: placement.generation, members: placement.members };
+        for Service { id, name, address, placement, .. } in fleet.services.values() {
+            let seen = Seen {
+                id: *id,
+                generation: placement.generation,
+                members: placement.members,
+                address: Some(*address),
+            };
             if !fleet.is_behind_on(*id) && all.0.get(name) != Some(&seen) {
                 all.0.insert(*name, seen);
                 has_changed = true;
@@ -50,6 +58,10 @@ impl LastSeen {
             Some((service.name, [(seen.id, seen.members)].into()))
         };
         services.iter().filter_map(|id| namesake(fleet.services.get(id)?)).collect()
+    }
+
+    pub fn addresses(&self) -> Vec<(ServiceId, Ipv4Addr)> {
+        self.0.values().filter_map(|seen| Some((seen.id, seen.address?))).collect()
     }
 
     /// For a service whose record is the nodes' word. It can't have moved on without most of its members, so unless

@@ -15,7 +15,7 @@ use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
 use super::false_starts::{FalseStarts, Unconfirmed};
 use super::{CALL_TIMEOUT, Cluster, POLL, within};
 use crate::agent::Founding;
-use crate::daemon::{Admission, Wanted};
+use crate::daemon::Wanted;
 use crate::fleet::{Fleet, Scope, Service, SpecDigest};
 use crate::health::State;
 use crate::https::{Connection, Failure};
@@ -49,7 +49,7 @@ impl Cluster {
         blobs: &BlobStore,
         mut done: impl FnMut(Launched),
     ) -> Result<()> {
-        let mut admission = Admission::default();
+        let mut admission = self.new_admission();
         for Launch { name, spec, reserve, address } in launches {
             let digest = SpecDigest::of(spec);
             admission.specs.entry(digest.clone()).or_insert_with(|| (*spec).clone());

@@ -18,6 +18,7 @@ use super::claims::{is_borne_out, of_own_nodes, piece_together};
 use super::last_seen::LastSeen;
 use super::{Cluster, POLL, namesakes, persist, within};
 use crate::agent::Holdings;
+use crate::daemon::Admission;
 use crate::fleet::{Fleet, Scope, Service};
 use crate::health::State;
 use crate::home::replace_file;
@@ -339,6 +340,10 @@ impl Cluster {
             // A home that is read-only loses nothing but the fallback.
             let _ = replace_file(&self.roster_file(), &roster);
         }
+    }
+
+    pub(super) fn new_admission(&self) -> Admission {
+        Admission { seen: LastSeen::load(&self.placements_file()).addresses(), ..Admission::default() }
     }
 
     fn placements_file(&self) -> PathBuf {

@@ -42,6 +42,9 @@ pub struct Admission {
     pub false_starts: BTreeSet<ServiceId>,
     #[serde(default)]
     pub is_import: bool,
+    /// Where the caller's machine has seen services. It may be the only one in touch that knows of some.
+    #[serde(default)]
+    pub seen: Vec<(ServiceId, Ipv4Addr)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -167,9 +170,12 @@ fn place(
             .filter(|it| !chosen.contains(it) && !mirror.addresses.earlier.contains(it))
     };
     // A claim that is not believed may yet be true, so its address goes last.
-    let doubtful = free().filter(|it| claims.contains_key(it) && believed(it).is_none());
+    let unheard_of = admission.seen.iter().filter(|(id, _)| !mirror.removed.contains_key(id));
+    let seen = BTreeSet::from_iter(unheard_of.map(|(_, address)| *address));
+    let is_claimed = |it: &Ipv4Addr| claims.contains_key(it) || seen.contains(it);
+    let doubtful = free().filter(|it| is_claimed(it) && believed(it).is_none());
     let routed = mirror.vacated.still_routed(fleet, &admission.false_starts);
-    let is_spare = |it: &Ipv4Addr| !claims.contains_key(it) && !routed.contains_key(it);
+    let is_spare = |it: &Ipv4Addr| !is_claimed(it) && !routed.contains_key(it);
     // The last are only for the refusal that names their gateway.
     let mut addresses = (free().filter(is_spare).chain(doubtful.filter(|it| !routed.contains_key(it))))
         .chain(free().filter(|it| routed.contains_key(it)));
