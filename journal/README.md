@@ -175,7 +175,8 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [`--trust-disks` on an old disk, and `recover` beside a living majority, went ahead though a gateway knew better](bug-orders-that-a-gateway-contradicts.md).
 - [Two replicas rallied against each other after a power cut](bug-two-rallies.md).
 - [A rally waited for a pledge that could never come](bug-crossed-rallies.md).
-- [A power cut holds a service whose one old disk has caught up beyond the others](bug-old-disk-ahead-of-the-others.md).
+- [A power cut held a service whose one old disk had caught up beyond the others](bug-old-disk-ahead-of-the-others.md).
+- [Three old disks do not believe a gateway that speaks of a group with another secret](bug-seal-of-another-group.md).
 - [Two sound voters could not fail over without etcd](bug-missed-move.md).
 - [With one machine dead, a second's reboot waited for an operator](bug-reboot-beside-a-dead-machine.md).
 - [An export could show a history that the service had given up, or would](bug-export-of-another-history.md).

@@ -11,4 +11,13 @@
 - **Cost.** If the founder fails before its first epoch is stored, the order may have to be given again. A follower saves its term twice. No format changes: a follower on trial saves a vote for a vacant seat, which an earlier release takes for any other vote.
 - **Later.** A follower whose founder failed between the copy and the entries after it could not go back, if its own log was longer than that copy. It stopped the old group, however long that had served again, until the next `recover`.
   It now notes on disk how much it had, so that the disk counts as an old one, and ends its process. The next has no vote until it has caught up. Test: `scripts::a_recovery_that_has_shortened_*`.
-- **Left.** A recovery whose first entry has committed is done, whatever became of its command.
+- **A commit on the founder alone.** A follower may go back just as its founder commits, and no further message could make both sure. The command failed, the old group served for 30 s, and when the founder was heard again 2,100 saves were gone. The same tester found that.
+  So the gateways decide. The first entry commits only once one has recorded it, and from then on that lets nothing of an earlier timeline out, and tells its primary why. A gateway records it only while a recovery is asking and no majority has been heard.
+  So the old group either goes on and the recovery has not committed, or it holds. A trial that no gateway records ends after 5 s.
+- **Late messages.** A follower's late answer put a founder that had given up back in that term, off trial, and it stopped the old group. The founder's own late messages drew that group into a new trial.
+  Now only a refusal tells of a later timeline. No member of a group with a majority joins a trial, and no follower takes its copy if it has committed more.
+- **A trial without an order.** One whose follower's disk filled up during the copy was prolonged for ever, and was carried out when that had room. A trial now ends with its order, and the command waits up to an hour while one is under way.
+  Test: `scripts::a_recovery_whose_partners_disk_fills_up_*`.
+- **Tests of the two before that.** `scripts::a_recovery_whose_founder_*` strike at random moments of a trial, and passed 1,000 times each. `a_recoverys_first_entry_*`, in `gateway`, and `the_late_order_of_a_trial_*`, in `replica`.
+- **Their cost.** `recover --accept-loss` needs one gateway, of this release for the full effect. If its founder fails just after that has recorded the entry, the service holds until the founder is back or the order is given again.
+- **Left.** A recovery whose first entry has committed is done, whatever became of its command. The old group can serve beside it only if it hears no gateway that has kept that record, which is the [limit of two services](../docs/replication.md#limits).

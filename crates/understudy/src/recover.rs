@@ -14,6 +14,7 @@ use crate::operator::{print_table, with_cluster};
 const ROLLBACK_WARNING: &str =
     "If either disk was rolled back, as from a snapshot or a backup, answered updates are lost.";
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+const LONGEST_COPY: Duration = Duration::from_secs(3600);
 const REPEAT_EVERY: Duration = Duration::from_millis(250);
 /// How long an order may be refused before the command gives up.
 const REFUSED_FOR: Duration = Duration::from_secs(10);
@@ -125,7 +126,7 @@ async fn insist(cluster: &Cluster, name: ServiceName, repeat: impl AsyncFn() -> 
         }
     };
     let watch = async {
-        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        let (deadline, mut first_timeline, mut has_said) = (Instant::now() + RECOVERY_TIMEOUT, None, false);
         loop {
             let survey = cluster.survey(Scope::Service(name)).await?;
             let service = survey.service(name)?;
@@ -134,7 +135,20 @@ async fn insist(cluster: &Cluster, name: ServiceName, repeat: impl AsyncFn() -> 
                 return Ok(health.state(true));
             }
             let troubles = health.troubles(&service.placement.members).join("; ");
-            ensure!(Instant::now() < deadline, "{name} still holds: {troubles}");
+            // A large copy takes longer, and ends with the order.
+            let timeline = health.term().timeline();
+            let is_under_way = timeline > *first_timeline.get_or_insert(timeline);
+            if Instant::now() >= deadline {
+                ensure!(
+                    is_under_way && Instant::now() < deadline + LONGEST_COPY,
+                    "{name} still holds: {troubles}"
+                );
+                if !std::mem::replace(&mut has_said, true) {
+                    eprintln!(
+                        "understudy: {name} is still being recovered ({troubles}). To give that up, end this command"
+                    );
+                }
+            }
             sleep(POLL).await;
         }
     };

@@ -1,16 +1,17 @@
 //! The gateway as a witness: how far a service's log is known to be committed, and who may go on from there.
 
 use sabotage::Bug;
-use wire::traffic::Outbound;
+use wire::Term;
+use wire::traffic::{Outbound, OutboundBody};
 use wire::witness::{Gap, Position, Proof, Purpose, Record};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Lineage {
-    /// The sender has all that was recorded here, or is of an earlier term, which is the fence's concern.
+    /// The sender has all that was recorded here, or is of an earlier term of its timeline, which is the fence's concern.
     Sound,
     /// It is a new primary, and has yet to say what it goes on from.
     Unknown,
-    /// It lacks something that clients may have seen.
+    /// It lacks something that clients may have seen, or a recovery has replaced it.
     Forked,
 }
 
@@ -24,6 +25,16 @@ impl Witness {
 
     pub fn is_complete(&self) -> bool {
         self.0.is_complete
+    }
+
+    /// Whether a recovery asks for its first entry to be recorded, which ends the old group.
+    pub fn would_end_group(&self, message: &Outbound) -> bool {
+        let OutboundBody::Record { follows, .. } = message.body else { return false };
+        let is_later = |other: Position| other.term.timeline() < message.term.timeline();
+        self.0.committed.index > 0
+            && is_later(self.0.committed)
+            && is_later(follows)
+            && follows.index.checked_add(1) == Some(message.committed)
     }
 
     /// Records what a primary's message says is committed, before any packet of it can leave.
@@ -40,6 +51,10 @@ impl Witness {
     fn judge(&mut self, said: Position, proof: Proof, gaps: &[Gap]) -> Lineage {
         let (term, follows) = (said.term, proof.follows);
         let Record { committed, contradiction, backs, .. } = &mut self.0;
+        // A recovery's primary may have failed as soon as its first entry was recorded, before the fence knew its term.
+        if term.timeline() < committed.term.timeline() && term != Term::default() {
+            return Lineage::Forked;
+        }
         if term <= committed.term || committed.index == 0 {
             return Lineage::Sound;
         }

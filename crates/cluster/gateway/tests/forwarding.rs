@@ -8,6 +8,7 @@ use gateway::{Daemons, Gateway, Service, Update};
 use rand::prelude::*;
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody, SHORTEST_LEASE, Sought, Stamp};
+use wire::witness::{Position, Purpose, Question};
 use wire::{ServiceId, Term};
 
 const SERVICE: [u8; 4] = [10, 200, 0, 1];
@@ -102,6 +103,32 @@ fn a_new_term_ends_the_old_ones_lease_and_lends_it_none() {
     assert!(!bench.output(1, stamp, 0));
     assert!(!bench.output(3, None, 0));
     assert_eq!(bench.gateway.counters().fenced, 1);
+}
+
+#[test]
+fn a_recoverys_first_entry_ends_the_old_group_unless_it_comes_late_or_that_serves() {
+    let old_group_goes_on = |has_asked: bool, quiet_for: Duration| {
+        let (mut bench, follows) = (Bench::new(1), Position { term: Term(1), index: 5 });
+        let record = |bench: &mut Bench, term, committed| {
+            let body = OutboundBody::Record { follows, gaps: Vec::new() };
+            let message = Outbound { committed, ..from_primary(term, None, body) };
+            bench.gateway.handle_replica(bench.now, node(), replica(2), message);
+        };
+        record(&mut bench, 1, 5);
+        let stamp = bench.stamp(1);
+        assert!(bench.output(1, stamp, 0));
+        bench.now = bench.now + quiet_for;
+        if has_asked {
+            let question = Question { number: 1, purpose: Purpose::Recover };
+            bench.primary_says(0, None, OutboundBody::Question(question));
+        }
+        record(&mut bench, (9 << Term::BITS) + 1, 6);
+        let stamp = bench.stamp(1);
+        bench.output(1, stamp, 0)
+    };
+    assert!(!old_group_goes_on(true, Duration::from_secs(3)));
+    assert!(old_group_goes_on(false, Duration::from_secs(3)));
+    assert!(old_group_goes_on(true, Duration::ZERO));
 }
 
 #[test]

@@ -118,7 +118,8 @@ impl Replica {
             self.local.send(from, Body::Ack(Ack { term, ..Ack::default() }));
             return None;
         }
-        if leader_state.term == term && self.primary.is_some() {
+        if leader_state.term == term && self.primary.is_some() || self.declines_trial(now, from, leader_state)
+        {
             return None;
         }
         // It answers each call for pre-votes, and would end the campaign before the other backup's answer came.

@@ -64,10 +64,11 @@ impl Replica {
     pub fn takes_copy(&self, mark: &Mark) -> bool {
         let (local, position) = (&self.local, Position { term: mark.term, index: mark.index });
         let is_behind = !local.log().contains(position) && position.index <= local.consensus.committed();
-        local.copying.is_some_and(|order| {
-            (order.from_primary || Timeline::of(position.term) == order.timeline)
-                && !(local.timeline == order.timeline && is_behind)
-        })
+        !self.is_set_back_by_trial(position)
+            && local.copying.is_some_and(|order| {
+                (order.from_primary || Timeline::of(position.term) == order.timeline)
+                    && !(local.timeline == order.timeline && is_behind)
+            })
     }
 
     pub(crate) fn on_copied(&mut self, mark: &Mark) {

@@ -86,6 +86,10 @@ impl Replica {
         self.order_ended.clone().map_or(Ok(()), Err)
     }
 
+    pub(crate) fn order_ends(&self) -> Moment {
+        if let Some(Founding::Recovery { until, .. }) = self.founding { until } else { Moment::default() }
+    }
+
     /// If the order still stands, it is carried out anew, above the timeline that has been given up.
     pub(crate) fn wait_to_recover_again(&mut self, now: Moment, given_up: Timeline) {
         if let Some(Founding::Recovery { at_least, inquiry, .. }) = &mut self.founding {
@@ -176,7 +180,7 @@ impl Replica {
             }
             self.founding.take_if(|it| !matches!(it, Founding::Recovery { .. }));
             if self.founding.is_some() {
-                self.begin_trial(timeline.first_term(), Some(now + ORDER_LASTS));
+                self.begin_trial(timeline.first_term(), self.last().index + 1, Some(now + ORDER_LASTS));
             }
             self.abort_copy();
             self.local.consensus.pledge(timeline.first_term(), self.local.config.id);
@@ -184,6 +188,9 @@ impl Replica {
             self.local.timeline = timeline;
             self.local.consensus.seize();
             self.lead(now, &membership, None);
+            if let Some(primary) = self.primary.as_mut().filter(|_| self.founding.is_some()) {
+                primary.require_fence(&self.local);
+            }
         }
     }
 

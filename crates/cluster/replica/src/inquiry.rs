@@ -103,7 +103,7 @@ impl Inquiry {
     }
 }
 
-fn known_gateways(local: &Local) -> Vec<GatewayId> {
+pub(crate) fn known_gateways(local: &Local) -> Vec<GatewayId> {
     let mut gateways = local.gateways.clone();
     gateways.extend(local.consensus.possible_memberships().flat_map(|it| &it.gateways));
     gateways.sort();

@@ -101,7 +101,7 @@ pub(crate) struct LeaderState {
     pub isolated: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Ack {
     pub term: Term,
     pub round: u64,

@@ -35,6 +35,8 @@ pub struct Replica {
     pub(crate) rally: Option<Rally>,
     pub(crate) founding: Option<Founding>,
     pub(crate) trial: Option<Trial>,
+    /// The last trial that this replica has founded and given up.
+    pub(crate) given_up: Term,
     /// Why no order to recover stands, unless the last was carried out.
     pub(crate) order_ended: Option<Refusal>,
     /// Copies alternate between sources after a failure.
@@ -66,6 +68,7 @@ impl Replica {
             rally: None,
             founding: None,
             trial: None,
+            given_up: Term::default(),
             order_ended: Some(Refusal::Lapsed),
             failed_copies: 0,
             stirred: true,
@@ -318,6 +321,7 @@ impl Replica {
             Body::Copy { leader_state, base, source } => {
                 self.on_copy_order(now, from, leader_state, base, source)
             }
+            Body::Ack(ack) if self.is_late_for_trial(ack) => {}
             Body::Ack(ack) => {
                 self.observe_term(ack.term);
                 if let Some(primary) = self.primary.as_mut().filter(|_| ack.term == self.local.term()) {

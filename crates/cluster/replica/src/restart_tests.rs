@@ -8,7 +8,7 @@ use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody, Stamp};
 use wire::witness::{Candidacy, Purpose, Record, TERMS_SKIPPED};
 use wire::{Durability, GatewayId, NodeId, ServiceId, Term};
 
-use crate::entry::{Kind, encode};
+use crate::entry::{Kind, Timeline, encode};
 use crate::membership::{Member, Membership};
 use crate::message::{Ack, Body, LeaderState};
 use crate::{
@@ -601,4 +601,38 @@ fn the_only_machine_that_can_run_the_program_takes_over_again_after_its_reboot()
         assert!(is_primary(&group, 0), "after {away:?}");
         group.work(10);
     }
+}
+
+/// Links keep what they could not deliver, until after the founder has gone back.
+#[test]
+fn the_late_order_of_a_trial_neither_deposes_a_primary_nor_replaces_a_better_copy() {
+    let mut group = Group::with_gateway();
+    let primary = (0..3).find(|it| group.replicas[*it].as_ref().unwrap().next_epoch().is_some()).unwrap();
+    let (backup, founder) = ((primary + 1) % 3, (primary + 2) % 3);
+    let old_copy = group.replicas[founder].as_ref().unwrap().mark().unwrap();
+    group.work(10);
+    let (now, term, opening) = (group.now, Timeline(9).first_term(), old_copy.index + 1);
+    let order = || {
+        let leader_state = LeaderState {
+            term,
+            opening,
+            committed: 0,
+            floor: 0,
+            round: 0,
+            leases: Duration::ZERO,
+            isolated: false,
+        };
+        let body = Body::Copy { leader_state, base: Position::default(), source: node(founder) };
+        Input::Peer { from: node(founder), message: Message { from: unnamed(founder).id, to: None, body } }
+    };
+    for index in [primary, backup] {
+        let replica = group.replicas[index].as_mut().unwrap();
+        replica.handle(now, order());
+        assert_eq!(replica.status().primary, Some(node(primary)));
+    }
+
+    let replica = group.replicas[backup].as_mut().unwrap();
+    replica.handle(now, Input::Suspected(node(primary)));
+    replica.handle(now, order());
+    assert!(replica.status().term == term && !replica.takes_copy(&old_copy));
 }

@@ -2,6 +2,9 @@
 //!
 //! It must be, once it stops getting on. It outranks every term of the old group, which may yet come back and serve,
 //! and would wipe that out at any later time, with no order. Its replicas go back as if they had never heard of it.
+//!
+//! A follower may do so though its founder has just committed. So that first waits for a gateway to record the entry,
+//! after which the old group can only hold. And messages of a trial may come long after it has been given up.
 
 use state::Moment;
 use wire::Term;
@@ -9,11 +12,14 @@ use wire::Term;
 use crate::disk::HardState;
 use crate::entry::Timeline;
 use crate::evidence::Evidence;
-use crate::message::{Body, LeaderState};
+use crate::membership::Member;
+use crate::message::{Ack, Body, LeaderState};
 use crate::{Action, Entry, ORDER_LASTS, Position, Replica, ReplicaId};
 
 pub(crate) struct Trial {
     term: Term,
+    /// The index of its first entry.
+    opening: u64,
     /// On its founder, which gives it up then, unless a quorum works on it.
     ends: Option<Moment>,
     before: Before,
@@ -32,7 +38,7 @@ struct Before {
 
 impl Replica {
     /// Call it just before entering `term`.
-    pub(crate) fn begin_trial(&mut self, term: Term, ends: Option<Moment>) {
+    pub(crate) fn begin_trial(&mut self, term: Term, opening: u64, ends: Option<Moment>) {
         let local = &self.local;
         let before = self.trial.take().map(|earlier| earlier.before).unwrap_or_else(|| Before {
             term: local.term(),
@@ -43,20 +49,44 @@ impl Replica {
             reached: local.reached,
             forked: local.forked,
         });
-        self.trial = Some(Trial { term, ends, before });
+        self.trial = Some(Trial { term, opening, ends, before });
     }
 
     /// Call it just before following a leader.
     pub(crate) fn note_leader_for_trial(&mut self, now: Moment, leader_state: LeaderState) {
-        let LeaderState { term, opening, committed, .. } = leader_state;
+        let LeaderState { term, opening, .. } = leader_state;
         if self.is_founder_on_trial() && Timeline::of(term) > Timeline::of(self.local.term()) {
             self.give_up_trial(now);
         }
-        if committed >= opening || term != Timeline::of(term).first_term() {
+        if !is_on_trial(leader_state) {
             self.pass_trial();
         } else if Timeline::of(term) > Timeline::of(self.local.term()) {
-            self.begin_trial(term, None);
+            self.begin_trial(term, opening, None);
         }
+    }
+
+    /// A trial yields to a group that has a majority, so no member of one leaves it for a trial.
+    pub(crate) fn declines_trial(&self, now: Moment, from: Member, leader_state: LeaderState) -> bool {
+        Timeline::of(leader_state.term) > Timeline::of(self.local.term())
+            && is_on_trial(leader_state)
+            && self.has_primary(now)
+            && self.local.overtaken().is_none()
+            && self.following.as_ref().is_none_or(|it| it.leader.node != from.node)
+    }
+
+    /// It also yields to a better copy. A founder that lacks what is committed here has given up, or is about to.
+    pub(crate) fn is_set_back_by_trial(&self, copy: Position) -> bool {
+        let committed = self.local.consensus.committed_position();
+        self.trial.as_ref().is_some_and(|trial| committed.index >= trial.opening)
+            && Timeline::of(committed.term) >= Timeline::of(copy.term)
+            && !self.local.spoiled
+    }
+
+    /// Only a refusal tells of a timeline that has passed. Any other answer in a later one is to a trial that this
+    /// replica founded, and would bring that term back.
+    pub(crate) fn is_late_for_trial(&self, ack: Ack) -> bool {
+        let is_refusal = ack == Ack { term: ack.term, ..Ack::default() };
+        Timeline::of(ack.term) > Timeline::of(self.local.term()) && (!is_refusal || ack.term <= self.given_up)
     }
 
     fn pass_trial(&mut self) {
@@ -93,7 +123,7 @@ impl Replica {
     pub(crate) fn review_trial(&mut self, now: Moment) {
         let (Some(trial), local) = (&self.trial, &self.local) else { return };
         let has_failed = match trial.ends {
-            Some(ends) => now >= ends || self.primary.is_none(),
+            Some(ends) => now >= ends.min(self.order_ends()) || self.primary.is_none(),
             None => self.trusted(now).is_none(),
         };
         if local.is_in_committed_timeline() || local.term() != trial.term {
@@ -115,17 +145,19 @@ impl Replica {
         }
     }
 
-    /// A copy may take long, and needs no order for as long as it gets on.
+    /// A copy may take long, for as long as the order stands.
     pub(crate) fn prolong_trial(&mut self, now: Moment) {
-        let works = self.local.is_vote_saved() && self.primary.as_ref().is_some_and(|it| !it.is_isolated());
+        let works = self.local.is_vote_saved()
+            && self.primary.as_ref().is_some_and(|it| !it.is_isolated() && !it.awaits_witness());
         if let Some(ends) = self.trial.as_mut().and_then(|trial| trial.ends.as_mut()) {
             *ends = if works { now + ORDER_LASTS } else { *ends };
-            self.local.wake_at(*ends);
+            let ends = *ends;
+            self.local.wake_at(ends.min(self.order_ends()));
         }
     }
 
     pub(crate) fn give_up_trial(&mut self, now: Moment) {
-        let Some(Trial { term, ends, before }) = self.trial.take() else { return };
+        let Some(Trial { term, ends, before, .. }) = self.trial.take() else { return };
         self.abort_copy();
         let log = self.local.log();
         let index = log.last().index - u64::from(log.last().term == term);
@@ -142,10 +174,15 @@ impl Replica {
         (local.timeline, local.forked) = (Timeline::of(last.term), before.forked);
         (local.authored, local.reached) = (before.authored, before.reached);
         if ends.is_some() {
+            self.given_up = term;
             self.wait_to_recover_again(now, Timeline::of(term));
         }
         (self.regroup.next_hello, self.stirred) = (Some(now), true);
     }
+}
+
+fn is_on_trial(LeaderState { term, opening, committed, .. }: LeaderState) -> bool {
+    committed < opening && term == Timeline::of(term).first_term()
 }
 
 /// Whether this store entered its term on trial, as founder or follower, and its log has nothing of it.

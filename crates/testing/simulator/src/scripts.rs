@@ -654,6 +654,93 @@ fn a_recovery_whose_copy_a_newcomer_could_not_save_does_not_strike_after_the_old
     });
 }
 
+#[test]
+fn a_recovery_whose_partners_disk_fills_up_during_the_copy_ends_with_its_order() {
+    with_one_left_behind(|world, [one, other, late]| {
+        world.boot_and_wait(&[late]);
+        world.strike([one, other, late].map(Fault::PowerCut));
+        world.boot_and_wait(&[one, other]);
+        let last =
+            |world: &World, index: usize| world.machines[index].process.as_ref().unwrap().replica.last();
+        let (founder, partner) =
+            if last(world, one) < last(world, other) { (other, one) } else { (one, other) };
+        world.order_recovery(founder).unwrap();
+        while last(world, partner).term.timeline() == 0 {
+            world.run_for(SECOND / 20_000).unwrap();
+        }
+        let full = world.strike([Fault::FullDisk(partner)]);
+        world.run_for(20 * SECOND).unwrap();
+        if world.primary().is_none() {
+            full.into_iter().for_each(|it| world.repair(it));
+            world.run_for(5 * SECOND).unwrap();
+            assert_eq!(world.primary(), None);
+        }
+    });
+}
+
+/// Its founder fails at some moment of the trial, and is back only after the others have had the time to go on.
+/// Says whether they did.
+fn strike_a_trial(seed: u64, fault: fn(usize) -> Fault) -> Option<bool> {
+    let mut world = World::new(seed, Options { mix: Mix::OldDisks, ..Options::default() });
+    (world.setup.durability == Durability::Disk).then_some(())?;
+    world.create().unwrap();
+    world.strike([0, 1, 2].map(Fault::PowerCut));
+    world.boot_and_wait(&[0, 1]);
+    let last = |world: &World, index: usize| world.machines[index].process.as_ref().unwrap().replica.last();
+    let (founder, partner) = if last(&world, 0) < last(&world, 1) { (1, 0) } else { (0, 1) };
+    world.order_recovery(founder).unwrap();
+    let watched = if seed.is_multiple_of(3) { founder } else { partner };
+    while last(&world, watched).term.timeline() == 0 {
+        world.run_for(SECOND / 20_000).unwrap();
+    }
+    let delay = world.up_to(world.setup.sync_time * u32::from(watched == partner) + 6 * world.setup.latency);
+    world.run_for(delay).unwrap();
+    let damage = world.strike([fault(founder)]);
+    world.run_for(7 * SECOND).unwrap();
+    world.boot_and_wait(&[2]);
+    let let_out = |world: &World| world.edges.iter().map(|edge| edge.let_out).max().unwrap();
+    let before = let_out(&world);
+    world.trust_disks();
+    world.run_for(4 * SECOND).unwrap();
+    let has_gone_on = let_out(&world) > before && world.oracle.term_of(let_out(&world)).timeline() == 0;
+    damage.into_iter().for_each(|it| world.repair(it));
+    if has_gone_on {
+        world.assert_first_timeline_goes_on();
+    } else {
+        world.run_for(5 * SECOND).unwrap();
+        if world.machines.iter().filter_map(|it| it.status()).all(|it| it.holding.is_some()) {
+            world.recover().unwrap();
+        }
+        world.await_protection().unwrap();
+    }
+    Some(has_gone_on)
+}
+
+fn assert_no_trial_strikes_later(fault: fn(usize) -> Fault) {
+    let outcomes = Vec::from_iter((0..100).filter_map(|seed| strike_a_trial(seed, fault)));
+    assert!(outcomes.contains(&true) && outcomes.contains(&false));
+}
+
+#[test]
+fn a_recovery_whose_founder_can_send_nothing_more_does_not_strike_an_old_group_that_has_gone_on() {
+    assert_no_trial_strikes_later(|founder| isolation(founder, false, true));
+}
+
+#[test]
+fn a_recovery_whose_founder_is_cut_off_does_not_strike_an_old_group_that_has_gone_on() {
+    assert_no_trial_strikes_later(|founder| isolation(founder, true, true));
+}
+
+#[test]
+fn a_recovery_whose_founder_stalls_does_not_strike_an_old_group_that_has_gone_on() {
+    assert_no_trial_strikes_later(Fault::Pause);
+}
+
+#[test]
+fn a_recovery_whose_founder_reboots_does_not_strike_an_old_group_that_has_gone_on() {
+    assert_no_trial_strikes_later(Fault::PowerCut);
+}
+
 /// Its founder fails just when the partner has given its own log for a copy, which lacks the last entries.
 #[test]
 fn a_recovery_that_has_shortened_its_partners_log_does_not_stop_the_old_group() {

@@ -128,6 +128,10 @@ impl Primary {
         self.output.hold(index, epoch.output);
     }
 
+    pub fn require_fence(&mut self, local: &Local) {
+        self.witnesses.require_fence_for(local, self.opening);
+    }
+
     pub fn require_witness(&mut self, local: &Local) {
         if local.config.durability == Durability::Memory {
             self.witnesses.require_for(local, local.log().last().index);

@@ -1,7 +1,7 @@
 //! `run`, when its first node fails before the others have joined it.
 
 use std::process::Child;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use axum::http::Method;
@@ -11,7 +11,7 @@ use control::fleet::Service;
 use control::health::State;
 use control::https::Connection;
 use hosting::folder::Folder;
-use lab::dev::{DiskFault, Layout, Machine};
+use lab::dev::{Layout, Machine};
 use rustix::net::{Shutdown, getpeername, shutdown};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
 use wire::{Durability, Identity, NodeId, Role, ServiceId};
@@ -106,21 +106,23 @@ fn break_connections(command: &Child) {
 #[test]
 fn run_keeps_a_service_whose_order_is_carried_out_after_its_call_has_failed() {
     let cluster = three_nodes();
-    let set_disks =
-        |fault| (1..=3).for_each(|it| cluster.lab.set_disk_fault(Machine::Node(it), fault).unwrap());
-    set_disks(Some(DiskFault::Slow(1500)));
-    let run = cluster.command("run app -- sleep 600").spawn().unwrap();
-    let first = await_value(|| cluster.fleet().services.into_values().next(), Option::is_some).unwrap();
-    let folder = Folder(cluster.lab.disk(machine(first.placement.members[0]))).replica(first.id);
-    let is_saving = || {
-        let mut names = fs::read_dir(&folder).into_iter().flatten().flatten().map(|it| it.file_name());
-        names.any(|name| name.to_string_lossy().starts_with("assignment"))
+    let (daemon, folder) =
+        (cluster.processes(Machine::Node(1), "understudy")[0], Folder(cluster.lab.disk(Machine::Node(1))));
+    // The first node makes a folder for it just before it answers.
+    let (run, began) = (cluster.command("run app -- sleep 600").spawn().unwrap(), Instant::now());
+    let first = loop {
+        match folder.services().unwrap_or_default()[..] {
+            [id] => break id,
+            _ => assert!(began.elapsed() < Duration::from_secs(60)),
+        }
     };
-    await_value(is_saving, |it| *it);
+    kill_process(daemon, Signal::STOP).unwrap();
     break_connections(&run);
-    set_disks(None);
+    // For longer than the command waits for a node's answer.
+    thread::sleep(Duration::from_secs(5));
+    kill_process(daemon, Signal::CONT).unwrap();
     assert_succeeds(&cluster, run);
-    assert_eq!(Vec::from_iter(cluster.fleet().services.into_keys()), [first.id]);
+    assert_eq!(Vec::from_iter(cluster.fleet().services.into_keys()), [first]);
 }
 
 #[test]
