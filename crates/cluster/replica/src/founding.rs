@@ -16,11 +16,17 @@ use crate::{Holding, ORDER_LASTS, Position, Refusal, Replica, ReplicaId};
 /// In seconds. A timeline that is further in the future is a lie, and following it might leave no terms.
 const WORST_CLOCK: u64 = 10 * 365 * 86_400;
 
+/// A replica that runs has answered a hello by then.
+const ANSWER: Duration = Duration::from_secs(1);
+
 /// The founder waits to hear from a majority of the members-to-be.
 pub(crate) enum Founding {
     Creation,
     /// From an image of another service.
-    Import,
+    Import {
+        /// Until then it waits for all of them. The copy takes long, and with a vacant seat it would need both others.
+        goes_without_one: Moment,
+    },
     Recovery {
         /// The time of day keeps this timeline above any that the founder hasn't heard of.
         at_least: Timeline,
@@ -34,7 +40,7 @@ impl Founding {
     fn holding(&self, now: Moment) -> Option<Holding> {
         match self {
             Self::Creation => None,
-            Self::Import => Some(Holding::Recovering),
+            Self::Import { .. } => Some(Holding::Recovering),
             Self::Recovery { inquiry, .. } => {
                 Some(inquiry.lookout.finder(now).map_or(Holding::Recovering, Holding::StillServed))
             }
@@ -60,7 +66,7 @@ impl Replica {
     /// Starts the group of a service whose image was imported here.
     pub fn found_on_import(&mut self, now: Moment) -> Result<(), Refusal> {
         self.check_recovery(now)?;
-        self.found(now, Founding::Import)
+        self.found(now, Founding::Import { goes_without_one: now + ANSWER })
     }
 
     /// Forces a new group from this copy, accepting that answers may be forgotten. The order is good for
@@ -155,7 +161,7 @@ impl Replica {
         let outcome = match founding {
             Founding::Creation if latest == Term::default() => Ok(Timeline(0)),
             Founding::Creation => Err(Refusal::Exists),
-            Founding::Import => self.check_recovery(now).map(|()| next),
+            Founding::Import { .. } => self.check_recovery(now).map(|()| next),
             Founding::Recovery { until, .. } if now >= *until => Err(Refusal::Lapsed),
             Founding::Recovery { at_least, .. } => {
                 let heard = Some(Timeline::of(self.local.evidence.latest_term()).0);
@@ -172,6 +178,12 @@ impl Replica {
             if !inquiry.lookout.has_found_nothing(now) || self.local.cannot_save {
                 return;
             }
+        }
+        if let Some(Founding::Import { goes_without_one }) = self.founding
+            && present.len() < nodes.len()
+            && !self.local.is_due(now, goes_without_one)
+        {
+            return;
         }
         let membership = self.first_membership(now, &nodes);
         if 2 * present.len() > nodes.len() && membership.is_valid() {

@@ -636,3 +636,17 @@ fn the_late_order_of_a_trial_neither_deposes_a_primary_nor_replaces_a_better_cop
     replica.handle(now, order());
     assert!(replica.status().term == term && !replica.takes_copy(&old_copy));
 }
+
+#[test]
+fn an_import_can_do_without_the_first_backup_that_answers() {
+    let image = disk_of_first_release(&[membership(1, 1, &[0, 1, 2], &[])]);
+    let mut group = Group::start(vec![image, Saved::default(), Saved::default()]);
+    group.cut_power(2);
+    group.restart_process(0);
+    group.full = Some(1);
+    group.replicas[0].as_mut().unwrap().found_on_import(group.now).unwrap();
+    group.wait(Duration::from_millis(100));
+    group.restart_process(2);
+    group.wait(Duration::from_secs(1));
+    assert!(group.replicas[0].as_ref().unwrap().next_epoch().is_some());
+}

@@ -781,3 +781,22 @@ fn a_backups_full_disk_does_not_hold_a_service_whose_primary_has_rebooted() {
         world.check_stalls("the reboot").unwrap();
     });
 }
+
+#[test]
+fn disks_from_before_a_recovery_of_an_empty_copy_do_not_pass_for_sound_ones() {
+    let mut world = prepared_worlds(|_| {}, Fault::PowerCut(2)).next().unwrap();
+    world.strike([0, 1, 2].map(Fault::Wipe));
+    (0..3).for_each(|index| world.machines[index].is_assigned = true);
+    world.boot_and_wait(&[0, 1, 2]);
+    (0..3).for_each(|index| world.learn_placement(index));
+    world.recover().unwrap();
+    let mut damage = world.strike([0, 1, 2].map(Fault::RollBack));
+    damage.extend(world.strike([Fault::KillGateway(0)]));
+    damage.into_iter().for_each(|it| world.repair(it));
+    let verdict = world.run_for(5 * SECOND).map_err(|failure| failure.0);
+    assert!(
+        verdict.as_ref().err().is_none_or(|why| why.contains("a stale replica was promoted")),
+        "{verdict:?}"
+    );
+    known_bug::shows("seal-of-another-group", verdict);
+}

@@ -48,17 +48,6 @@ fn a_power_cut_does_not_hold_a_service_whose_one_old_disk_has_caught_up_beyond_t
 }
 
 #[test]
-fn disks_from_before_a_recovery_of_an_empty_copy_do_not_pass_for_sound_ones() {
-    let options = Options { mix: Mix::OldDisks, ..Options::default() };
-    let verdict = run(810_002_723, options).map(drop).map_err(|failure| failure.0);
-    assert!(
-        verdict.as_ref().err().is_none_or(|why| why.contains("a term that was long past")),
-        "{verdict:?}"
-    );
-    known_bug::may_show("seal-of-another-group", verdict);
-}
-
-#[test]
 fn a_seed_replays_its_run() {
     for seed in 0..10 {
         assert_eq!(run(seed, Options::default()), run(seed, Options::default()));
