@@ -21,3 +21,4 @@
 - **Tests of the two before that.** `scripts::a_recovery_whose_founder_*` strike at random moments of a trial, and passed 1,000 times each. `a_recoverys_first_entry_*`, in `gateway`, and `the_late_order_of_a_trial_*`, in `replica`.
 - **Their cost.** `recover --accept-loss` needs one gateway, of this release for the full effect. If its founder fails just after that has recorded the entry, the service holds until the founder is back or the order is given again.
 - **Left.** A recovery whose first entry has committed is done, whatever became of its command. The old group can serve beside it only if it hears no gateway that has kept that record, which is the [limit of two services](../docs/replication.md#limits).
+  Once, 4,000 trials with a newcomer were struck at random, in both modes, with the old majority returning. None wiped that out. 7% held for another order, and in two a gateway that had missed the record first let out answers for a moment.
