@@ -265,6 +265,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [`status` said `holding` of a service whose primary had an expired certificate](bug-expired-primary-looks-dead.md).
 - [Commands went to a removed service that had the same name](bug-removed-namesake.md).
 - [A power cut of the nodes was reported as the loss of all gateways](bug-gateways-blamed-for-the-nodes.md).
+- [A drain ended an export](bug-drain-ends-an-export.md).
 
 ### TCP and gateways
 

@@ -1,18 +1,21 @@
 //! `understudy export` and `import`
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use control::client::{Cluster, Source};
 use control::home::Home;
 use image::bundle;
-use wire::ServiceName;
+use wire::{NodeId, ServiceName};
 
 use crate::operator::{Trust, cell, with_cluster};
 use crate::program::scratch_blobs;
+
+const TRIES: usize = 3;
 
 /// Write a whole service to a file, as it was at one instant: its memory, processes and files
 #[derive(clap::Args)]
@@ -73,22 +76,38 @@ pub fn export(home: &Home, ExportArguments { name, file, trust }: ExportArgument
     ensure!(!file.exists() || file.is_file(), "{}: name a regular file", cant_write());
     let folder = std::path::absolute(&file)?.with_file_name("");
     let temporary = tempfile::NamedTempFile::new_in(&folder).with_context(cant_write)?;
-    let mut into = Gently { file: temporary.as_file(), unsynced: 0 };
-    let (node, source) = with_cluster(home, async |cluster| {
+    let (node, source, length) = with_cluster(home, async |cluster| {
         let cluster = trust.apply_to(cluster);
         tokio::select! {
-            outcome = cluster.export(name, &mut into) => outcome,
+            outcome = write_whole(&cluster, name, temporary.as_file()) => outcome,
             _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted, and nothing is written"),
         }
     })?;
-    let length = bundle::check(temporary.as_file())
-        .with_context(|| format!("the export from {node} failed, so try again"))?;
     temporary.as_file().sync_all().with_context(cant_write)?;
     temporary.persist(&file).with_context(cant_write)?;
     File::open(folder)?.sync_all()?;
     source.warning(name).inspect(|warning| eprintln!("warning: {warning}"));
     println!("{name} is exported to {} ({}, from {node})", file.display(), ByteSize(length));
     Ok(())
+}
+
+/// The copy that is being sent may be moved or lost meanwhile, and then another is asked.
+async fn write_whole(cluster: &Cluster, name: ServiceName, mut file: &File) -> Result<(NodeId, Source, u64)> {
+    let mut tries_left = TRIES;
+    loop {
+        let outcome =
+            cluster.export(name, &mut Gently { file, unsynced: 0 }).await.and_then(|(node, source)| {
+                let length = bundle::check(file)
+                    .with_context(|| format!("the export from {node} failed, so try again"))?;
+                Ok((node, source, length))
+            });
+        tries_left -= 1;
+        if outcome.is_ok() || tries_left == 0 || file.metadata()?.len() == 0 {
+            return outcome;
+        }
+        file.set_len(0)?;
+        file.rewind()?;
+    }
 }
 
 pub fn import(home: &Home, ImportArguments { name, file, address, policies }: ImportArguments) -> Result<()> {

@@ -8,10 +8,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use control::health::State;
 use lab::dev::Machine;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::{three_nodes, with_a_failover};
 use crate::harness::{TestCluster, await_value, machine};
-use crate::moves::Steady;
+use crate::moves::{Steady, four_nodes};
 
 const KEYS: usize = 5000;
 
@@ -116,4 +117,24 @@ fn status_says_that_an_import_was_cut_short_if_its_command_has_ended_too() {
     );
     cluster.ok("recover twin --accept-loss");
     cluster.ok("exec twin -- test -e /tmp/note");
+}
+
+#[test]
+fn an_export_outlasts_the_drain_of_the_node_that_sends_it() {
+    let cluster = TestCluster::with(four_nodes());
+    cluster.ok("run kv -- redis-server --protected-mode no --save '' --enable-debug-command yes");
+    redis(&cluster, "kv", "debug populate 10000 key 10000");
+    let report = cluster.ok("export kv first.export");
+    let sender = report.trim().trim_end_matches(')').rsplit(' ').next().unwrap();
+    let folder = cluster.scratch("exports");
+    fs::create_dir(&folder).unwrap();
+    let mut export = cluster.command("export kv exports/kv").spawn().unwrap();
+    let has_begun =
+        || fs::read_dir(&folder).unwrap().flatten().any(|it| it.metadata().is_ok_and(|it| it.len() > 0));
+    while !has_begun() && export.try_wait().unwrap().is_none() {}
+    let signal = |signal| kill_process(Pid::from_child(&export), signal).unwrap();
+    signal(Signal::STOP);
+    cluster.ok(&format!("drain {sender}"));
+    signal(Signal::CONT);
+    assert!(await_value(|| export.try_wait().unwrap(), Option::is_some).unwrap().success());
 }
