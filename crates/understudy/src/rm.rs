@@ -63,14 +63,14 @@ pub fn main(home: &Home, Arguments { names, force, grace }: Arguments) -> Result
 async fn refuse_a_namesake(cluster: &Cluster, fleet: &Fleet, service: &Service) -> Result<()> {
     let name = service.name;
     let began = Instant::now();
-    while fleet.unrecorded().any(|ahead| ahead.values().filter(|held| held.name == name).count() > 1) {
+    while fleet.unrecorded().flatten().any(|(_, held)| held.name == name || held.address == service.address) {
         let now = cluster.survey(Scope::Service(name)).await?.fleet;
         if service.holders().all(|node| !now.is_alive(node) || now.lacks_copy(node, service.id)) {
             break;
         }
         ensure!(
             began.elapsed() < REPLICAS_START,
-            "two services are named {name}, and both may have copies, so none is removed: see `understudy status {name}`"
+            "a service that etcd lacks has the name or the address of {name}, and both may have copies, so none is removed: see \"A lost etcd\" in the guide to operations"
         );
         sleep(POLL).await;
     }

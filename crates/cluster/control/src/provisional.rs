@@ -14,8 +14,12 @@ pub struct Provisional {
     pub id: ServiceId,
     pub placement: Placement,
     pub connect_to: Vec<Destination>,
-    /// The service that etcd lists at this address, and of which no node has a copy: it was removed after the backup.
+    /// The service that etcd lists at this address. It was removed after the backup: no node has a copy, or no
+    /// gateway routed to it.
     pub instead_of: Option<ServiceId>,
+    /// Every gateway has had this route at the same time.
+    #[serde(default)]
+    pub is_unanimous: bool,
 }
 
 pub type ProvisionalRoutes = BTreeMap<Ipv4Addr, Provisional>;
@@ -49,8 +53,13 @@ mod tests {
             };
             let mut routes = Vec::from_iter(known.map(ServiceId).map(route));
             let (placement, connect_to) = Default::default();
-            let provisional =
-                Provisional { id, placement, connect_to, instead_of: instead_of.map(ServiceId) };
+            let provisional = Provisional {
+                id,
+                placement,
+                connect_to,
+                instead_of: instead_of.map(ServiceId),
+                is_unanimous: false,
+            };
             add_to(&mut routes, &[(address, provisional)].into());
             Vec::from_iter(routes.iter().map(|it| it.id.0))
         };

@@ -176,7 +176,11 @@ impl ServiceStatus {
         }
         let reachable = !fleet.parts.has_no_gateway();
         if !reachable {
-            reasons.insert(0, "no gateway is up, so no client can reach it".to_owned());
+            let trouble = match fleet.parts.0.iter().any(|part| part.is_unready) {
+                true => "the gateways that run are out of touch with the nodes or the clients",
+                false => "no gateway is up, so no client can reach it",
+            };
+            reasons.insert(0, trouble.to_owned());
         }
         Self {
             reachable,

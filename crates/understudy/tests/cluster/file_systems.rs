@@ -51,14 +51,18 @@ fn through_a_power_cut(meanwhile: impl Fn(&TestCluster, &Folder) + Sync, is_mend
         cluster.ok("dev fault restart nodes");
         log.each("check", 0..3);
         if is_mended {
-            cluster.await_state("log", State::Protected);
-            // With another node gone, it must be able to take a new base file.
-            cluster.ok("exec log -- sort /dev/null");
-            let other = ["n1", "n2"].into_iter().find(|it| cluster.status("log").primary != it.parse().ok());
-            cluster.ok(&format!("dev fault kill {}", other.unwrap()));
-            log.each("append", 3..4);
+            assert_takes_new_base_files(cluster, &mut log);
         }
     });
+}
+
+fn assert_takes_new_base_files(cluster: &TestCluster, log: &mut Log) {
+    cluster.await_state("log", State::Protected);
+    // With another node gone, it must be able to take a new base file.
+    cluster.ok("exec log -- sort /dev/null");
+    let other = ["n1", "n2"].into_iter().find(|it| cluster.status("log").primary != it.parse().ok());
+    cluster.ok(&format!("dev fault kill {}", other.unwrap()));
+    log.each("append", 3..4);
 }
 
 #[derive(Clone, Copy)]
@@ -71,6 +75,12 @@ fn flip_a_bit(Folder(disk): &Folder, path: &Path, part: Part) {
     let image = image_of(disk);
     await_value(|| Command::new("umount").arg(disk).status().unwrap(), |status| status.success());
     await_value(|| run("losetup", &["-j"], &[&image]), String::is_empty);
+    flip_in_the_image(disk, path, part);
+    mount(disk);
+}
+
+fn flip_in_the_image(disk: &Path, path: &Path, part: Part) {
+    let image = image_of(disk);
     let inside = path.strip_prefix(disk).unwrap().display();
     let ask = |question: &str| run("debugfs", &["-R", &format!("{question} /{inside}")], &[&image]);
     let start = match part {
@@ -85,7 +95,6 @@ fn flip_a_bit(Folder(disk): &Folder, path: &Path, part: Part) {
     let (file, mut byte) = (File::options().read(true).write(true).open(&image).unwrap(), [0]);
     file.read_exact_at(&mut byte, start + 9).unwrap();
     file.write_all_at(&[byte[0] ^ 1], start + 9).unwrap();
-    mount(disk);
 }
 
 fn damaging(part: Part, path: fn(&Folder) -> PathBuf) {
@@ -165,6 +174,22 @@ fn base_files_whose_folder_has_a_damaged_inode_are_fetched_anew() {
 fn new_base_files_are_taken_though_a_shared_folder_was_damaged() {
     damaging(Part::Names, |folder| folder.blobs().join("incoming"));
     damaging(Part::Names, |folder| folder.blobs().join("blobs"));
+}
+
+#[test]
+fn a_running_replica_gets_new_base_files_after_the_folder_above_its_own_is_made_anew() {
+    with_mounted_disks(&three_nodes(), &[NODE], make_and_mount, |cluster| {
+        let mut log = Log::start(cluster, "");
+        log.each("append", 0..3);
+        let (disk, loops) =
+            (cluster.lab.disk(NODE), run("losetup", &["-j"], &[&image_of(&cluster.lab.disk(NODE))]));
+        let frozen = Frozen::new(disk.clone());
+        flip_in_the_image(&disk, &Folder(disk.clone()).blobs().join("portions"), Part::Names);
+        run("dd", &[&format!("if={}", loops.split(':').next().unwrap()), "iflag=nocache", "count=0"], &[]);
+        drop(frozen);
+        cluster.ok("run other -- sleep 600");
+        assert_takes_new_base_files(cluster, &mut log);
+    });
 }
 
 /// A file system on which every write waits, until this is dropped.

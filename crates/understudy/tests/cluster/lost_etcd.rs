@@ -247,6 +247,8 @@ fn a_change_does_not_take_a_service_that_etcd_has_just_lost_for_removed() {
     let services = Vec::from_iter(earlier.services.values());
     let removal = cluster.as_operator(async |it| Ok(it.retire(&earlier, &services, None).await));
     assert!(removal.unwrap_err().to_string().contains(ADVICE));
+    let removal = cluster.as_operator(async |it| Ok(it.remove(services[0].id).await));
+    assert!(removal.unwrap_err().to_string().contains(ADVICE));
 }
 
 #[test]

@@ -1,29 +1,36 @@
 //! No command takes a removed service for the one that has its name now.
 
 use std::fs;
+use std::time::Instant;
 
 use control::fleet::Service;
 use control::health::State;
+use control::status::ServiceStatus;
 use hosting::folder::Folder;
 use lab::dev::Layout;
 use wire::NodeId;
 
-use crate::harness::{TestCluster, await_value, machine};
-use crate::lost_etcd::{back_up, restore};
+use crate::harness::{PROMISED_STALL, TestCluster, await_value, machine};
+use crate::lost_etcd::{back_up, restore, routes_at};
 
 const DOUBT: &str = "can't tell which service app is";
 const READ: &str = "cp app:/version read";
 
 fn run(cluster: &TestCluster, version: &str) -> Service {
     fs::write(cluster.scratch("version"), version).unwrap();
-    cluster.ok("run app --copy version:/version -- sleep 600");
+    cluster.ok("run app --address 10.200.0.9 --copy version:/version -- sleep 600");
     cluster.fleet().services.into_values().next().unwrap()
 }
 
 /// The old service's nodes are off.
 fn replaced() -> (TestCluster, Service, Service) {
+    replaced_after(|_| {})
+}
+
+fn replaced_after(step: fn(&TestCluster)) -> (TestCluster, Service, Service) {
     let cluster = TestCluster::with(Layout { nodes: 6, ..Layout::default() });
     let old = run(&cluster, "old");
+    step(&cluster);
     strike(&cluster, "kill", &old);
     await_value(|| cluster.fleet().reports.len(), |alive| *alive == 3);
     cluster.ok("rm app");
@@ -88,4 +95,79 @@ fn a_removed_service_with_no_copy_leaves_no_doubt() {
     await_value(|| cluster.lab.services().map_or(0, |all| all.len()), |count| *count == 2);
     await_value(|| cluster.command(READ).status().unwrap(), |status| status.success());
     assert_eq!(fs::read_to_string(cluster.scratch("read")).unwrap(), "new");
+}
+
+#[test]
+fn reclaim_does_not_guess_between_two_services_with_one_name() {
+    let (cluster, old, new) = replaced();
+    cluster.ok("dev fault wipe etcd");
+    strike(&cluster, "restart", &old);
+    await_value(|| cluster.lab.services().map_or(0, |all| all.len()), |count| *count == 2);
+    await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 6);
+    cluster.refused("reclaim", "one of them was removed");
+    assert!(cluster.fleet().services.is_empty());
+    cluster.refused(&format!("reclaim --trust {}", new.placement.members[0]), &old.id.to_string());
+    assert!(cluster.fleet().services.into_keys().eq([new.id]));
+}
+
+#[test]
+fn a_backup_of_etcd_does_not_make_a_machine_forget_the_later_service() {
+    let (cluster, old, new) = replaced_after(back_up);
+    strike(&cluster, "kill", &new);
+    restore(&cluster);
+    strike(&cluster, "restart", &old);
+    let is_back = |all: &[ServiceStatus]| all.iter().any(|it| it.state == State::Protected);
+    await_value(|| cluster.lab.services().unwrap_or_default(), |all| is_back(all));
+    cluster.refused(READ, DOUBT);
+}
+
+#[test]
+fn one_node_of_a_removed_service_is_enough_to_keep_rm_from_its_successor() {
+    let (cluster, old, new) = replaced();
+    cluster.ok("dev fault wipe etcd");
+    await_value(|| cluster.lab.services().map_or(0, |all| all.len()), |count| *count == 1);
+    await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 3);
+    cluster.ok("reclaim");
+    cluster.ok(&format!("dev fault restart {}", old.placement.members[0]));
+    await_value(|| cluster.fleet().ahead.contains_key(&old.id), |is_back| *is_back);
+    cluster.refused("rm app", "none is removed");
+
+    cluster.ok("dev fault kill etcd");
+    strike(&cluster, "restart", &old);
+    let [first, second, _] = new.placement.members;
+    cluster.ok(&format!("dev fault wipe {first} {second}"));
+    let is_in_doubt =
+        || String::from_utf8_lossy(&cluster.command(READ).output().unwrap().stderr).contains(DOUBT);
+    await_value(|| cluster.lab.services().map_or(0, |all| all.len()), |count| *count == 2);
+    await_value(is_in_doubt, |is_in_doubt| *is_in_doubt);
+}
+
+/// Whether a gateway has been told to route to the new service, which a restored etcd lacks.
+fn is_routed_at_g1(before_the_restore: &str) -> bool {
+    let (cluster, old, new) = replaced_after(back_up);
+    cluster.ok(before_the_restore);
+    restore(&cluster);
+    strike(&cluster, "restart", &old);
+    let are_both_up =
+        |all: &[ServiceStatus]| all.iter().filter(|it| it.state == State::Protected).count() == 2;
+    await_value(|| cluster.lab.services().unwrap_or_default(), |all| are_both_up(all));
+    let is_routed =
+        || routes_at(&cluster, 1, "provisional.json").contains(&serde_json::to_string(&new.id).unwrap());
+    let end = Instant::now() + 3 * PROMISED_STALL;
+    await_value(is_routed, |is_routed| *is_routed || Instant::now() > end);
+    cluster.ok("dev fault wipe g1");
+    await_value(|| routes_at(&cluster, 1, "routes.json"), |routes| !routes.is_empty());
+    let end = Instant::now() + PROMISED_STALL;
+    await_value(is_routed, |is_routed| *is_routed || Instant::now() > end)
+}
+
+#[test]
+fn a_new_gateway_routes_as_all_others_do_whatever_a_restored_etcd_lists() {
+    assert!(is_routed_at_g1("gateways"));
+}
+
+#[test]
+fn a_gateway_that_has_lost_its_disk_before_etcd_is_restored_does_so_too() {
+    let verdict = is_routed_at_g1("dev fault kill g1").then_some(());
+    known_bug::may_show("removed-namesake", verdict.ok_or("it routes to the removed one".into()));
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId, ServiceName};
 
 use super::namesakes::Bearers;
+use crate::events::Time;
 use crate::fleet::{COPIES, Fleet, Service};
 use crate::home::replace_file;
 
@@ -23,6 +24,8 @@ struct Seen {
     members: [NodeId; COPIES],
     #[serde(default)]
     address: Option<Ipv4Addr>,
+    #[serde(default)]
+    created: Time,
 }
 
 impl LastSeen {
@@ -33,14 +36,17 @@ impl LastSeen {
     /// `fleet` is as etcd has it.
     pub fn update(file: &Path, fleet: &Fleet) {
         let (mut all, mut has_changed) = (Self::load(file), false);
-        for Service { id, name, address, placement, .. } in fleet.services.values() {
+        for Service { id, name, address, history, placement, .. } in fleet.services.values() {
             let seen = Seen {
                 id: *id,
+                created: history.created,
                 generation: placement.generation,
                 members: placement.members,
                 address: Some(*address),
             };
-            if !fleet.is_behind_on(*id) && all.0.get(name) != Some(&seen) {
+            // A backup of etcd may list one whose name has gone to another.
+            let is_outlived = all.0.get(name).is_some_and(|it| it.id != *id && it.created > seen.created);
+            if !fleet.is_behind_on(*id) && !is_outlived && all.0.get(name) != Some(&seen) {
                 all.0.insert(*name, seen);
                 has_changed = true;
             }
@@ -51,13 +57,17 @@ impl LastSeen {
         }
     }
 
-    /// The other services that had the names of these.
-    pub fn namesakes(&self, fleet: &Fleet, services: &[ServiceId]) -> BTreeMap<ServiceName, Bearers> {
+    pub fn id_of(&self, name: ServiceName) -> Option<ServiceId> {
+        self.0.get(&name).map(|seen| seen.id)
+    }
+
+    /// The other services that had the names of the fleet's.
+    pub fn namesakes(&self, fleet: &Fleet) -> BTreeMap<ServiceName, Bearers> {
         let namesake = |service: &Service| {
             let seen = self.0.get(&service.name).filter(|it| it.id != service.id)?;
             Some((service.name, [(seen.id, seen.members)].into()))
         };
-        services.iter().filter_map(|id| namesake(fleet.services.get(id)?)).collect()
+        fleet.services.values().filter_map(namesake).collect()
     }
 
     pub fn addresses(&self) -> Vec<(ServiceId, Ipv4Addr)> {

@@ -13,7 +13,7 @@ pub type Bearers = BTreeMap<ServiceId, [NodeId; COPIES]>;
 
 /// Fills in [`Fleet::contested`]. `remembered` has bearers that may be missing from the fleet.
 pub(super) fn settle(fleet: &mut Fleet, remembered: BTreeMap<ServiceName, Bearers>, trusted: &[NodeId]) {
-    let mut by_name = remembered;
+    let mut by_name = remembered.clone();
     for service in fleet.services.values() {
         by_name.entry(service.name).or_default().insert(service.id, service.placement.members);
     }
@@ -25,7 +25,13 @@ pub(super) fn settle(fleet: &mut Fleet, remembered: BTreeMap<ServiceName, Bearer
             fleet.services.retain(|id, service| service.name != name || *id == chosen);
             continue;
         }
-        bearers.retain(|id, members| !fleet.is_disowned(*id, members));
+        // The one that was seen last may only have lost two disks.
+        let is_favoured = |id| remembered.get(&name).is_some_and(|it| it.contains_key(&id));
+        let has_copy = |node, id| fleet.is_alive(node) && !fleet.lacks_copy(node, id);
+        bearers.retain(|id, members| {
+            !fleet.is_disowned(*id, members)
+                || is_favoured(*id) && members.iter().any(|node| has_copy(*node, *id))
+        });
         if bearers.len() > 1 || bearers.keys().any(|id| !fleet.services.contains_key(id)) {
             fleet.contested.insert(name, bearers);
         }

@@ -8,14 +8,42 @@ use wire::{NodeId, ServiceId};
 use super::claims::of_own_nodes;
 use super::{CALL_TIMEOUT, Cluster, within};
 use crate::agent::Founding;
+use crate::ahead::{Ahead, Held};
 use crate::fleet::Fleet;
 use crate::https::cut_to_size;
 
 impl Cluster {
+    /// Of two that etcd lacks and that share a name or an address, one was removed. Gateways would be sent to the one
+    /// that is reclaimed. A single node's claim counts only if this machine has seen that service.
+    fn require_no_rival(&self, fleet: &Fleet, id: ServiceId, trusted: &[NodeId]) -> Result<()> {
+        let Some(own) = fleet.ahead.get(&id).filter(|_| !fleet.services.contains_key(&id)) else {
+            return Ok(());
+        };
+        for (rival, theirs) in
+            fleet.ahead.iter().filter(|(it, _)| **it != id && !fleet.services.contains_key(it))
+        {
+            let clashes =
+                |it: &&Held| own.values().any(|own| own.name == it.name || own.address == it.address);
+            let claims = Vec::from_iter(theirs.values().filter(clashes));
+            let is_credible =
+                claims.len() > 1 || claims.iter().any(|it| self.last_seen().id_of(it.name) == Some(*rival));
+            let nodes = |ahead: &Ahead| Vec::from_iter(ahead.keys().map(NodeId::to_string)).join(", ");
+            ensure!(
+                !is_credible
+                    || trusted.iter().any(|node| own.contains_key(node) && !theirs.contains_key(node)),
+                "{id} on {} has the name or the address of {rival} on {}, so one of them was removed: give `--trust NODE`, for a node that has only the right one",
+                nodes(own),
+                nodes(theirs)
+            );
+        }
+        Ok(())
+    }
+
     /// The latest placement, and the latest intent and spec, each need the word of two nodes or of a `trusted`
     /// one. A single node may be lying, or may have been away when its service was removed. A signature that
     /// doesn't hold is as good as none: its signer may have expired.
     pub async fn reclaim(&self, fleet: &Fleet, id: ServiceId, trusted: &[NodeId]) -> Result<()> {
+        self.require_no_rival(fleet, id, trusted)?;
         let ask = async |&node: &NodeId| {
             let path = format!("/v1/replicas/{id}/record");
             let record =

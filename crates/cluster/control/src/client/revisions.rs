@@ -161,9 +161,6 @@ impl Cluster {
             for service in
                 stopping.extract_if(.., |it| !fleet.services.contains_key(&it.id) || may_go(&fleet, it))
             {
-                if !fleet.services.contains_key(&service.id) {
-                    fleet.require_gone(service.id)?;
-                }
                 self.remove(service.id).await?;
             }
             sleep(POLL / 4).await;

@@ -185,7 +185,8 @@ impl Cluster {
                     Scope::All => fleet.nodes.keys().copied().collect(),
                     _ => fleet.services.values().flat_map(Service::holders).collect(),
                 };
-                let namesakes = self.last_seen(&overlaid).namesakes(&fleet, &overlaid);
+                let last_seen = self.last_seen();
+                let namesakes = last_seen.namesakes(&fleet);
                 concerned.extend(namesakes.values().flat_map(BTreeMap::values).flatten());
                 if concerned.len() <= MAX_TO_ASK {
                     let timeout = |node| if fleet.is_alive(node) { ANSWER_TIMEOUT } else { without_lease };
@@ -206,7 +207,7 @@ impl Cluster {
                         .extend(answers.into_iter().map(|(node, holdings)| (node, holdings.reports)));
                     fleet.expired = expired;
                 }
-                self.check_nodes_word(&mut fleet, overlaid);
+                self.check_nodes_word(&mut fleet, &last_seen, overlaid);
                 Ok(Survey { fleet, control_plane_trouble: None })
             }
             Err(trouble) => match self.survey_nodes().await {
@@ -260,16 +261,14 @@ impl Cluster {
         overlaid
     }
 
-    fn check_nodes_word(&self, fleet: &mut Fleet, services: Vec<ServiceId>) {
-        let last_seen = self.last_seen(&services);
+    fn check_nodes_word(&self, fleet: &mut Fleet, last_seen: &LastSeen, services: Vec<ServiceId>) {
         services.iter().for_each(|id| last_seen.check(fleet, *id, &self.trusted));
-        let remembered = last_seen.namesakes(fleet, &services);
+        let remembered = last_seen.namesakes(fleet);
         namesakes::settle(fleet, remembered, &self.trusted);
     }
 
-    /// It is read only if there are services to look up.
-    fn last_seen(&self, services: &[ServiceId]) -> LastSeen {
-        if services.is_empty() { LastSeen::default() } else { LastSeen::load(&self.placements_file()) }
+    pub(super) fn last_seen(&self) -> LastSeen {
+        LastSeen::load(&self.placements_file())
     }
 
     /// Whether any of a service's nodes answers that it has a replica, or nothing if none answers.
@@ -287,7 +286,7 @@ impl Cluster {
         fleet.services = piece_together(&self.credentials, claims);
         fleet.reports.extend(answers.into_iter().map(|(node, holdings)| (node, holdings.reports)));
         let services = fleet.services.keys().copied().collect();
-        self.check_nodes_word(&mut fleet, services);
+        self.check_nodes_word(&mut fleet, &self.last_seen(), services);
         let is_outlived = |it: &&Service| {
             !fleet.contested.contains_key(&it.name)
                 && fleet.service_named(it.name).is_some_and(|own| own.id != it.id)

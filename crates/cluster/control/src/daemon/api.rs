@@ -291,8 +291,9 @@ async fn remove(State(api): State<Api>, Path(id): Path<String>, uri: Uri) -> Res
                 )));
             }
             changes.remove_service(&mirror.fleet, service);
+            return Ok(());
         }
-        Ok(())
+        mirror.fleet.require_gone(id).map_err(Failure::refused)
     });
     removed.await.map(Json)
 }

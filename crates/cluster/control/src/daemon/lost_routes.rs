@@ -76,8 +76,15 @@ fn choose(
     let id = claims.first().map(|(_, it)| it.0).filter(|id| claims.iter().all(|(_, it)| it.0 == *id))?;
     let published = published.filter(|it| it.id == id);
     let remembers = |gateway| claims.iter().any(|(by, _)| *by == Claimant::Gateway(gateway));
-    let is_needed = published.is_some() || !fleet.gateways.keys().copied().all(remembers);
-    if !is_needed || listed.is_some_and(|listed| !is_deserted(fleet, listed, published)) {
+    let do_all_remember = fleet.gateways.keys().copied().all(remembers);
+    let is_unanimous =
+        do_all_remember && !fleet.gateways.is_empty() || published.is_some_and(|it| it.is_unanimous);
+    let is_wanted = match listed {
+        // A new gateway would take etcd's, and its clients would reach another service than all others do.
+        Some(listed) if !is_deserted(fleet, listed, published) => is_unanimous,
+        _ => published.is_some() || !do_all_remember,
+    };
+    if !is_wanted {
         return None;
     }
     let instead_of = listed.map(|it| it.id);
@@ -85,7 +92,13 @@ fn choose(
     let (placement, connect_to) = later
         .map(|it| (&it.placement, &it.connect_to))
         .or(published.map(|it| (&it.placement, &it.connect_to)))?;
-    Some(Provisional { id, placement: placement.clone(), connect_to: connect_to.clone(), instead_of })
+    Some(Provisional {
+        id,
+        placement: placement.clone(),
+        connect_to: connect_to.clone(),
+        instead_of,
+        is_unanimous,
+    })
 }
 
 /// Whether no node has a copy of a service, and most of its own have said so: a restored etcd has them make

@@ -67,7 +67,8 @@ impl Pool {
 
     /// With something that stands in for the disk.
     pub fn flushed_by(folder: &Path, flush: Flush) -> io::Result<Self> {
-        mend_folder(folder)?;
+        // That takes room, and may not be needed.
+        let _ = mend_folder(folder);
         let boot = boot_id()?;
         let notes = folder.join("notes").join(&boot);
         let [blobs, incoming, portions, synced] =
@@ -102,9 +103,13 @@ impl Pool {
             .try_for_each(|it| create_private(it).and(mend_folder(it)))
     }
 
-    /// The same, and that user's own folder, in which no process may be working.
-    pub fn mend_for(&self, user: &str) -> io::Result<()> {
-        self.mend().and_then(|()| mend_folder(&self.0.portions.join(user)))
+    /// No process may be working in it.
+    pub fn mend_portion(&self, user: &str) -> io::Result<()> {
+        mend_folder(&self.0.portions.join(user))
+    }
+
+    pub fn inode_of_portion(&self, user: &str) -> Option<u64> {
+        fs::metadata(self.0.portions.join(user)).ok().map(|it| it.ino())
     }
 
     /// Whether the pool has the blob. If so, its time as garbage starts afresh.

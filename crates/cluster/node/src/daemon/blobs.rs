@@ -144,10 +144,11 @@ impl Blobs {
         let outcome = self.download(credentials, hosted.service, from, &fetch);
         self.fetching.lock().retain(|other| !Arc::ptr_eq(other, &fetch));
         self.fetched.notify_all();
-        if outcome.is_err() && self.looks_for_damage.lock().take(Instant::now()).is_ok() {
-            self.pool.mend().context("can't mend the folders of base files")?;
-        }
         outcome.with_context(|| format!("can't fetch base files from {}", from.node))
+    }
+
+    pub fn may_look_for_damage(&self) -> bool {
+        self.looks_for_damage.lock().take(Instant::now()).is_ok()
     }
 
     /// Fetches what a service's spec names, from whichever of its other nodes has it.

@@ -84,7 +84,8 @@ impl Keeper {
 
     fn mend_folders(&self) -> io::Result<()> {
         image::mend_folder(&self.daemon.folder.replica(self.hosted.service))?;
-        self.daemon.blobs.pool.mend_for(&self.hosted.service.to_string())
+        self.daemon.mend_pool()?;
+        self.daemon.blobs.pool.mend_portion(&self.hosted.service.to_string())
     }
 
     /// Runs one process to its end, which is a failure unless the replica was ended on purpose. The order to
@@ -249,19 +250,19 @@ impl Keeper {
             Notice::Pong(counters) => self.note_counters(counters),
             Notice::Copying(copying) => self.daemon.rebuilds.update(&self.hosted, copying),
             Notice::Learned(placement) => self.learn(placement)?,
-            Notice::NeedBlobs { from, blobs } => self.aside(move |daemon, hosted| {
+            Notice::NeedBlobs { from, blobs } => self.fetch_aside(move |daemon, hosted| {
                 let fetched = daemon.blobs.fetch(&daemon.credentials, hosted, from, &blobs);
                 hosted.tell(&Order::BlobsFetched { from: from.node });
                 fetched
             }),
-            Notice::LacksFiles => self.aside(|daemon, hosted| {
+            Notice::LacksFiles => self.fetch_aside(|daemon, hosted| {
                 let fetched = daemon.blobs.fetch_named(&daemon.credentials, hosted, daemon.name);
                 // The replica looks again, and may ask again.
                 thread::sleep(if fetched.is_ok() { FIRST_BACKOFF } else { 2 * LONGEST_BACKOFF });
                 hosted.reload();
                 fetched
             }),
-            Notice::Stock { from, blob } => self.aside(move |daemon, hosted| {
+            Notice::Stock { from, blob } => self.fetch_aside(move |daemon, hosted| {
                 let fetched = daemon.blobs.fetch(&daemon.credentials, hosted, from, &[blob]);
                 let stocked =
                     fetched.and_then(|()| Ok(daemon.blobs.portion(hosted.service)?.make_durable(&[blob])?));
@@ -307,6 +308,17 @@ impl Keeper {
         status.is_quiet =
             status.report.role == ReplicaRole::Primary && Health::is_quiet(replicas, epochs / seconds);
         status.counters = counters;
+    }
+
+    /// It may fail for damage to the node's own folders.
+    fn fetch_aside(&self, fetch: impl FnOnce(&Daemon, &Hosted) -> Result<()> + Send + 'static) {
+        self.aside(|daemon, hosted| {
+            let fetched = fetch(daemon, hosted);
+            if fetched.is_err() && daemon.blobs.may_look_for_damage() {
+                daemon.mend_pool().context("can't mend the folders of base files")?;
+            }
+            fetched
+        });
     }
 
     /// Does slow work on another thread, so that the process stays watched.

@@ -368,6 +368,18 @@ impl Daemon {
         }
     }
 
+    /// A process keeps the folder of base files that it began with. If that is left behind, it would see no new file.
+    fn mend_pool(&self) -> std::io::Result<()> {
+        let pool = &self.blobs.pool;
+        let inode = |hosted: &Hosted| pool.inode_of_portion(&hosted.service.to_string());
+        let before = Vec::from_iter(self.all_hosted().into_iter().map(|hosted| (inode(&hosted), hosted)));
+        let mended = pool.mend();
+        for (_, hosted) in before.iter().filter(|(old, hosted)| old.is_none() || *old != inode(hosted)) {
+            hosted.status().process.as_ref().inspect(|process| process.line.kill());
+        }
+        mended
+    }
+
     fn unhost(&self, service: ServiceId) {
         let hosted = self.replicas.lock().remove(&service);
         if let Some(hosted) = hosted {
