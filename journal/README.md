@@ -335,6 +335,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [`sendfile` to a pipe waits where Linux gives what fits](bug-sendfile-overfills-a-pipe.md).
 - [A stopped process swallowed a futex's wake-up](bug-stopped-futex-waiter.md).
 - [Each small read of a unix stream took as long as its queue](bug-slow-small-reads.md).
+- [Half of a pointer to the kernel lay in a program's signal frames](bug-pointer-beside-the-keys.md).
 - [A waiter for a semaphore's zero missed it](bug-missed-zero.md).
 - [A thread with its own descriptors ended its process's locks](bug-unshared-thread-ends-locks.md).
 - [A FIFO that was opened anew reported an earlier writer's end](bug-reopened-fifo-hangs-up.md).

@@ -4,9 +4,13 @@
 - **Cause.** The kernel [lives in the program's address space](kernel-in-place.md), and its heap is writable while the program runs.
 - **Fix.** For the bytes that clients would see, which are most of a busy heap. Each 2 KB of a pipe's, socket's or terminal's queue has a sum, checked before they are read, sent or saved (`state/src/queues.rs`).
   A difference ends the sandbox, which goes on from its last commit. Each page in the cache of files has one too, and is fetched again if it differs.
-- **Open.** All other records, such as names and sequence numbers, and bytes that another thread hits in the instant between a check and a copy. What guards them is distance: a few megabytes in use, at a random place in 128 TB, to which the program has no pointer. The test's program has to work the address out.
+- **Fix.** For the whole heap, on machines with protection keys (`platform/src/keys.rs`). It bears a key to which a program starts with no right, and the kernel takes that right at each entry (`runtime/src/entry.s`).
+  A wild access is then the program's own `SIGSEGV`. A null call took 431 to 459 ns, and 421 to 457 without, on a busy Xeon. It has not run on an AMD processor with keys.
+  The programs that attack the heap in tests now take the key first, so they reach it as before.
+- **Open.** On machines without keys, and for a thread that has run on one, or has set its own rights: all other records, such as names and sequence numbers, and bytes that another thread hits in the instant between a check and a copy.
+  Everywhere: the kernel's stacks, statics and mail, which the host or the entry code must reach before the right is taken. What guards them is distance: a few megabytes in use, at a random place in 128 TB, to which the program has no pointer. The test's program has to work the address out.
   A write that makes the kernel fail is never committed, and the scrub reports one to a record that the kernel has not changed since.
-- **Test.** `open_bugs::a_stray_write_to_the_kernel_is_not_committed`, which hits the target of a symbolic link. For what is mended, `strays::*`, in `sandbox`.
+- **Test.** `open_bugs::a_stray_write_to_the_kernel_is_not_committed`, which hits the target of a symbolic link, and must pass where there are keys. For what is mended, `strays::*`, in `sandbox`.
 - **Cost.** On a noisy machine, about 0.2 µs for a small read or write, and 1 to 2 µs for 32 KB through a pipe or socket. A program that makes the same stray write at each try now [holds its service](bug-fatal-input.md).
 - **Tried in vain.** To the host, the program's store and the kernel's are the same thread's store to the same page. So the two can be told apart only at each entry and exit, where a call now takes 0.33 µs.
   The figures are processor time on a busy machine, for a heap of 1 and of 4 MB.
@@ -16,7 +20,6 @@
   | Close the heap with `mprotect` while the program runs | 37 and 145 µs for each call. And it stays open to the program's other threads while one is in the kernel, so it closes nothing for a threaded server. |
   | Sum the heap at each exit, and compare at each entry | 11 and 50 µs for each sum. It misses the same writes of other threads. |
   | A checksum on each record, checked at the cut | It misses a write to a record that the kernel then changes, and whatever was already read from it. Not built. |
-  | Protection keys | The one sound way, at a few nanoseconds for each thread. `pkey_alloc` fails on the machines that we have, so it could not be tried, and it would not help on such machines. |
   | The kernel in a process of its own | That was the first design, at 11 to 14 µs for each call. |
 
-  `pkey_alloc` was tried again on an AMD EPYC under Linux 7.3, and fails with `ENOSPC`: that virtual machine has no keys either.
+  So on a machine without keys no way is left that a threaded server could afford. Many virtual machines have none.

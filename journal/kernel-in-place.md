@@ -57,7 +57,7 @@ for the place to be free. A site for which it isn't goes on trapping.
 
 ## Still open
 
-- Protection keys are not used: no machine that we could test on had them. So a program that scribbles on the kernel may go unnoticed,
+- A protection key [guards the heap](bug-stray-write.md) only where the machine has them. Elsewhere a program that scribbles on the kernel may go unnoticed,
   and [the threat model](../docs/threat-model.md#a-hostile-program) says what keeps an accident away.
 - A forked child that exits at once costs 98 context switches, which is two thirds of its time: 13 of its mappings fault, and each takes
   six switches. Two of the six approve the control thread's call. A second filter could spare those, for about a seventh of the time and a

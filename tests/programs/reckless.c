@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <setjmp.h>
+#include <signal.h>
 #include <string.h>
 #include <sys/auxv.h>
 #include <unistd.h>
@@ -25,10 +27,24 @@ static char *kernels_heap(void) {
     return (char *)(base & -(1ul << 20)) - (296 << 20) + (1 << 30);
 }
 
-/* Changes the first letter of a text, wherever the kernel has it. */
+static sigjmp_buf faulted;
+static void jump_back(int number) { siglongjmp(faulted, number); }
+
+/* Where the machine has protection keys, one of them is on the kernel's heap. */
+static inline void take_every_key(void) {
+    if (sigsetjmp(faulted, 1) == 0) {
+        signal(SIGILL, jump_back);
+        __asm__ volatile("wrpkru" : : "a"(0), "c"(0), "d"(0) : "memory");
+    }
+    signal(SIGILL, SIG_DFL);
+}
+
+/* Changes the first letter of a text, wherever the kernel has it, unless that faults. */
 static void stray_onto(const char *text) {
     char *at = kernels_heap(), *end = at + HEAP_SEARCHED;
-    while ((at = memmem(at, end - at, text, strlen(text)))) *at = '?';
+    signal(SIGSEGV, jump_back);
+    if (sigsetjmp(faulted, 1) == 0)
+        while ((at = memmem(at, end - at, text, strlen(text)))) *at = '?';
 }
 
 /* Has the kernel keep a text in a pipe, a TCP socket or its cache of files. Gives what to read it from. */
@@ -72,7 +88,7 @@ int main(int count, char **arguments) {
     int source = -1;
     for (char letter; read(0, &letter, 1) == 1; write(1, &letter, 1)) {
         if (letter == 'f') end_the_host_process();
-        if (letter == 'p' || letter == 't' || letter == 'c') source = entrust(letter, kept), stray_onto(kept);
+        if (letter == 'p' || letter == 't' || letter == 'c') source = entrust(letter, kept), take_every_key(), stray_onto(kept);
         /* A record is saved whole at its next change. */
         if (letter == 's' && symlink(kept, "/link") == 0) stray_onto(kept), lchown("/link", 0, 0);
         if (letter == 'r' && (source < 0 ? readlink("/link", &letter, 1) : read(source, &letter, 1)) != 1) return 1;

@@ -2,6 +2,7 @@
  *
  * ATTEMPT counts from zero, and a case says "that was all" when it has no such attempt. */
 #include "escapes.h"
+#include <setjmp.h>
 
 #include <pthread.h>
 #include <sys/socket.h>
@@ -48,10 +49,23 @@ TEST(host_calls_from_the_stubs_addresses) {
     outcome_of(IN_CHILD(die_soon(); jump_to(sites[attempt / CALLS], calls[attempt % CALLS])));
 }
 
+static sigjmp_buf faulted;
+static void jump_back(int number) { siglongjmp(faulted, number); }
+
+/* Where the machine has protection keys, one of them is on the kernel's heap. */
+static inline void take_every_key(void) {
+    if (sigsetjmp(faulted, 1) == 0) {
+        signal(SIGILL, jump_back);
+        __asm__ volatile("wrpkru" : : "a"(0), "c"(0), "d"(0) : "memory");
+    }
+    signal(SIGILL, SIG_DFL);
+}
+
 /* Writes noise over some of the kernel's memory, a word between every few calls. */
 static void scribble(unsigned long start, unsigned long length) {
     volatile unsigned long *words = (unsigned long *)(kernel() + start);
     unsigned long noise = attempt_of(6);
+    take_every_key();
     for (int round = 0; round < 3000; round++) {
         noise = noise * 6364136223846793005 + 1442695040888963407;
         words[(noise >> 33) % (length / 8)] = round % 2 ? noise : noise >> 56;

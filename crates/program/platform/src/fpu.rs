@@ -99,6 +99,10 @@ impl XsaveLayout {
         self.components().find(|(bit, ..)| *bit == UPPER_ZMM).map(|(.., on_host)| on_host.start)
     }
 
+    pub(crate) fn place_of_key_rights(self) -> Option<usize> {
+        self.components().find(|(bit, ..)| *bit == 1 << KEY_RIGHTS.0).map(|(.., on_host)| on_host.start)
+    }
+
     /// What `xsave` and `xrstor` are to be asked for.
     pub fn mask(self) -> u64 {
         self.components().fold(ALWAYS_IN_USE, |mask, (bit, ..)| mask | bit)
@@ -186,6 +190,8 @@ impl Fpu {
         for (_, place, from) in layout.components().filter(|(bit, ..)| on_host & bit != 0) {
             fpu.put(place.start, &area.0[from]);
         }
+        // The processor writes only half of this part. In a signal's frame the rest is what lay on the kernel's stack.
+        fpu.0[KEY_RIGHTS.1][size_of::<u32>()..].fill(0);
         fpu.put(IN_USE, &(on_host & layout.mask() | ALWAYS_IN_USE).to_le_bytes());
         fpu
     }

@@ -22,6 +22,9 @@ pub(crate) const BOARD_CALL: usize = 0;
 pub(crate) const BOARD_MONOTONIC: usize = 64;
 /// On the board: the service's wall clock less its monotonic one, in nanoseconds.
 pub(crate) const BOARD_WALL: usize = 72;
+/// On the board: where an XSAVE area has the rights to protection keys, if the kernel's heap has a key, and else zero.
+pub(crate) const BOARD_KEY_RIGHTS: usize = 80;
+pub const PLACE_OF_KEY_RIGHTS: u64 = BOARD + BOARD_KEY_RIGHTS as u64;
 /// On the board: for each process, the futex on which its control thread sleeps.
 pub(crate) const BOARD_FUTEXES: usize = PAGE as usize;
 

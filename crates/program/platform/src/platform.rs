@@ -129,6 +129,7 @@ impl Platform {
         platform.take_back(LentFile(template::LISTENER))?;
         platform.demand(TEMPLATE, "unmap the boot code", libc::SYS_munmap, &[0, layout::STUB])?;
         platform.map_kernel()?;
+        platform.guard_heap()?;
         platform.executable.initialize(&platform.memory, base)?;
         Ok(platform)
     }

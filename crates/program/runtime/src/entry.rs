@@ -37,6 +37,8 @@ std::arch::global_asm!(
     GS_BASE_ON_HOST = const offset_of!(Carrier, gs_base_on_host),
     ABOVE_STACK = const ABOVE_STACK,
     STACK_SLOT = const STACK_SLOT,
+    PLACE_OF_KEY_RIGHTS = const platform::layout::PLACE_OF_KEY_RIGHTS,
+    KERNEL_KEY_RIGHTS = const platform::KERNEL_KEY_RIGHTS,
     PLAIN_FLAGS = const PLAIN_FLAGS,
     UNUSUAL_FLAGS = const UNUSUAL_FLAGS,
     CODE_SEGMENT = const platform::CODE_SEGMENT,

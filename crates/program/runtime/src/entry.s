@@ -38,7 +38,27 @@
 \name:
 .endm
 
+// Takes the right to the heap, if that has a protection key. Then r9 is the place of those rights in an XSAVE area,
+// and r10 has the old ones. Otherwise r9 is zero. It changes rax, rcx and r11 too.
+.set .Lkey_rights_bit, 9
+.set .Lparts_in_use, 512
+.macro understudy_open_heap
+    movabs  r9, {PLACE_OF_KEY_RIGHTS}
+    mov     r9d, [r9]
+    test    r9d, r9d
+    jz      9f
+    mov     r11, rdx
+    xor     ecx, ecx
+    rdpkru
+    mov     r10d, eax
+    mov     eax, {KERNEL_KEY_RIGHTS}
+    wrpkru
+    mov     rdx, r11
+9:
+.endm
+
 understudy_label understudy_carrier_starts
+    understudy_open_heap
     mov     rbx, rdi
     mov     [rsp + {ABOVE_STACK} - 8], rbx
     mov     rsi, rsp
@@ -52,6 +72,7 @@ understudy_label understudy_signal_handler
     mov     rbx, rsp
     or      rbx, {STACK_SLOT} - 1
     mov     rbx, [rbx - 7]
+    understudy_open_heap
     mov     rdi, rbx
     push    rbx
     call    {on_signal}
@@ -85,11 +106,15 @@ understudy_label understudy_call_entry
 1:  rdfsbase rax
     mov     [rbx + .Lfs_base], rax
     mov     qword ptr [rbx + .Lgs_base], 0
+    understudy_open_heap
     mov     rcx, [rbx + {FLOATS}]
     mov     eax, [rip + {XSAVE_MASK}]
     xor     edx, edx
     xsave64 [rcx]               // with `xsaveopt`, some processors mark a part as saved that they have not written
-    ldmxcsr [rip + .Lplain_mxcsr]
+    test    r9d, r9d
+    jz      1f
+    mov     [rcx + r9], r10d
+1:  ldmxcsr [rip + .Lplain_mxcsr]
     mov     rdi, rbx
     call    {enter_by_call}
 
@@ -102,8 +127,21 @@ understudy_label understudy_leave
     mov     rcx, [rbx + {FLOATS}]
     mov     eax, [rip + {XSAVE_MASK}]
     xor     edx, edx
+    movabs  r9, {PLACE_OF_KEY_RIGHTS}
+    mov     r9d, [r9]
+    test    r9d, r9d
+    jnz     3f
     xrstor64 [rcx]
-    mov     rax, [rbx + .Lfs_base]
+    jmp     4f
+    // The area is in the heap, and `xrstor` may load a part, fault on the next page, and start again.
+3:  btr     eax, .Lkey_rights_bit
+    xrstor64 [rcx]
+    xor     eax, eax
+    bt      dword ptr [rcx + .Lparts_in_use], .Lkey_rights_bit
+    cmovc   eax, [rcx + r9]
+    xor     ecx, ecx
+    wrpkru
+4:  mov     rax, [rbx + .Lfs_base]
     wrfsbase rax
     mov     rcx, [rbx + {GS_BASE_ON_HOST}]
     rdgsbase rax
@@ -130,6 +168,7 @@ understudy_label understudy_leave
     iretq
 
 understudy_label understudy_turn_back
+    understudy_open_heap
     mov     rsp, [rbx + {STACK_TOP}]
     ldmxcsr [rip + .Lplain_mxcsr]
     mov     rdi, rbx

@@ -13,6 +13,7 @@ use crate::patches::RT_SIGRETURN;
 use crate::protocol::Message;
 use crate::world::World;
 
+const SEGV_MAPERR: i32 = 1;
 /// `si_code` for an access that the program's own protection keys forbid.
 const SEGV_PKUERR: i32 = 4;
 /// The flags that a program can change.
@@ -206,7 +207,11 @@ pub(crate) fn answer_cpuid(registers: &mut Registers) {
 fn trap_for(fault: &Fault) -> Trap {
     // A page that the program may not touch is refused to us in two ways, and to it in only one.
     let signal = Signal::new(fault.signal).ok().filter(|_| !fault.is_page_fault()).unwrap_or(Signal::SIGSEGV);
-    let Fault { code, address, exception, error_code, .. } = *fault;
+    let Fault { mut code, address, exception, error_code, .. } = *fault;
+    // To the program there is nothing where the kernel's heap is.
+    if fault.is_page_fault() && code == SEGV_PKUERR && address >= abi::USER_TOP.0 {
+        code = SEGV_MAPERR;
+    }
     Trap::Fault { signal, code, address: GuestAddr(address), trap_number: exception, error: error_code }
 }
 

@@ -276,6 +276,9 @@ fn a_stray_write_to_the_kernel_is_not_committed() {
         '?' => Err("a link gave '?' for 'k'".into()),
         other => panic!("nobody wrote {other:?}"),
     };
+    if std::fs::read_to_string("/proc/cpuinfo").unwrap().contains(" ospke") {
+        return assert_eq!(verdict, Ok(()));
+    }
     known_bug::may_show("stray-write", verdict);
 }
 

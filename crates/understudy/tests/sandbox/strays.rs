@@ -12,7 +12,8 @@ pub fn all() -> Vec<Trial> {
     crate::trials![
         a_stray_write_to_a_pipe_ends_the_sandbox,
         a_stray_write_to_a_socket_ends_the_sandbox,
-        a_stray_write_to_a_cached_file_is_undone
+        a_stray_write_to_a_cached_file_is_undone,
+        a_stray_write_to_a_record_faults_where_there_are_protection_keys
     ]
 }
 
@@ -28,6 +29,12 @@ fn a_stray_write_to_a_socket_ends_the_sandbox() {
 
 fn a_stray_write_to_a_cached_file_is_undone() {
     assert_eq!(answer_after(b'c').unwrap(), 'k');
+}
+
+fn a_stray_write_to_a_record_faults_where_there_are_protection_keys() {
+    if std::fs::read_to_string("/proc/cpuinfo").unwrap().contains(" ospke") {
+        assert_eq!(answer_after(b's').unwrap(), 'k');
+    }
 }
 
 /// What `reckless.c` reads back from the place that `letter` names.

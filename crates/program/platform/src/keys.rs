@@ -1,0 +1,28 @@
+//! A protection key on the kernel's heap, where the machine has such keys.
+//!
+//! A program starts with no right to any key but the first, so a wild pointer into that heap faults. The kernel takes
+//! the right for itself at each entry. This stops accidents only: the program can take it too.
+
+use crate::error::{Error, Result};
+use crate::fpu::XsaveLayout;
+use crate::layout::{BOARD_KEY_RIGHTS, HEAP};
+use crate::platform::{Platform, TEMPLATE};
+
+const HEAP_KEY: i64 = 1;
+/// Access to the first key and the heap's.
+pub const KERNEL_KEY_RIGHTS: u32 = 0x5555_5550;
+
+impl Platform {
+    pub(crate) fn guard_heap(&mut self) -> Result<()> {
+        let Some(place) = XsaveLayout::of_machine().place_of_key_rights() else { return Ok(()) };
+        match self.demand(TEMPLATE, "take a protection key", libc::SYS_pkey_alloc, &[0, 0]) {
+            Ok(HEAP_KEY) => {}
+            Ok(_) | Err(Error::Host { .. }) => return Ok(()),
+            Err(error) => return Err(error),
+        }
+        self.board.write(BOARD_KEY_RIGHTS as u64, &(place as u32));
+        let access = (libc::PROT_READ | libc::PROT_WRITE) as u64;
+        let arguments = [self.base + HEAP.start, HEAP.end - HEAP.start, access, HEAP_KEY as u64];
+        self.demand(TEMPLATE, "guard the kernel's heap", libc::SYS_pkey_mprotect, &arguments).map(drop)
+    }
+}
