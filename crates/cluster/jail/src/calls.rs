@@ -33,7 +33,7 @@ pub(crate) const CALLS: &[(Rule, &[Sysno])] = &[
         timerfd_settime, clock_nanosleep, restart_syscall, fcntl, dup, dup2, pipe2, close_range, getrandom]),
     // Memory, its own and its sandbox's.
     (Rule::Allow, &[mmap, munmap, mprotect, mremap, madvise, brk, memfd_create, userfaultfd, process_vm_readv,
-        process_vm_writev, perf_event_open, pkey_alloc, pkey_mprotect]),
+        process_vm_writev, perf_event_open, pkey_alloc, pkey_free, pkey_mprotect]),
     // Files.
     (Rule::Allow, &[openat, openat2, open, pread64, pwrite64, preadv, pwritev, lseek, fsync, fdatasync, fallocate,
         ftruncate, fadvise64, flock, statx, fstat, newfstatat, getdents64, readlink, readlinkat, mkdir, rmdir, unlink, unlinkat,

@@ -12,9 +12,20 @@ const HEAP_KEY: i64 = 1;
 /// Access to the first key and the heap's.
 pub const KERNEL_KEY_RIGHTS: u32 = 0x5555_5550;
 
+/// A container's filter may refuse it, and a call that is refused so would never come to us for approval.
+fn may_take_key() -> bool {
+    const NO_ACCESS: u64 = 1;
+    // SAFETY: neither call takes a pointer, and no memory has the key.
+    unsafe {
+        let key = libc::syscall(libc::SYS_pkey_alloc, 0u64, NO_ACCESS);
+        key >= 0 && libc::syscall(libc::SYS_pkey_free, key) == 0
+    }
+}
+
 impl Platform {
     pub(crate) fn guard_heap(&mut self) -> Result<()> {
-        let Some(place) = XsaveLayout::of_machine().place_of_key_rights() else { return Ok(()) };
+        let place = XsaveLayout::of_machine().place_of_key_rights();
+        let Some(place) = place.filter(|_| may_take_key()) else { return Ok(()) };
         match self.demand(TEMPLATE, "take a protection key", libc::SYS_pkey_alloc, &[0, 0]) {
             Ok(HEAP_KEY) => {}
             Ok(_) | Err(Error::Host { .. }) => return Ok(()),
