@@ -146,6 +146,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
 - [A gateway that was out of touch took clients to a program that had been replaced](bug-unaware-gateway.md).
 - [A gateway without etcd keeps the old `--connect-to`](bug-old-connect-to.md).
+- [A write that the program had aborted was delivered later](bug-aborted-write-comes-late.md).
 - [Without etcd and one node, quiet services' calls failed or stalled](bug-quiet-chain.md).
 - [A gateway's stolen key could hold any service](bug-false-witness.md).
 - [With `--connect-to`, a new gateway forbids datagrams to a client that has subscribed](bug-forgotten-subscriber.md).
@@ -276,7 +277,6 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [Output went for ever to a gateway that had lost its clients](bug-withdrawn-gateway.md).
 - [A reset that was committed and not released was never sent](bug-lost-reset.md).
 - [A failover turned an answer into a bare reset](bug-answer-before-a-reset.md).
-- [A write that the program had aborted was delivered later](bug-aborted-write-comes-late.md).
 - [With `--connect-to`, answers went to a gateway that forbade them](bug-answers-through-the-wrong-gateway.md).
 - [A gateway that lacked one service stayed out of the route for all](bug-gateway-out-for-good.md).
 - [A gateway that could not save its table said that it knew of a removal](bug-unsaved-removal.md).

@@ -418,7 +418,21 @@ fn a_new_primary_seeks_the_gateway_that_may_let_an_answer_out_and_else_takes_any
         for _ in 0..3 {
             assert_eq!(bench.service_cuts(vec![datagram(SERVICE, CLIENT)], 100), went);
         }
+        // It was only away.
+        bench.edges[1].knows_connection = true;
+        bench.wait_ms(500);
+        assert_eq!(bench.service_cuts(vec![datagram(SERVICE, CLIENT)], 100), [0, 1]);
     }
+}
+
+#[test]
+fn a_reset_does_not_overtake_what_a_dead_gateway_was_given() {
+    let mut bench = Bench::new(Scope::Unique);
+    bench.client_sends(0, ACK, 1, 1);
+    bench.edges[0].is_dead = true;
+    bench.service_sends(1, 1, b"request", 5);
+    assert_eq!(bench.service_cuts(vec![segment(SERVICE, CLIENT, RESET | ACK, 8, 1, b"")], 480), [0, 0]);
+    assert_eq!(bench.service_cuts(Vec::new(), 100), [0, 2]);
 }
 
 #[test]

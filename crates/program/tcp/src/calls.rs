@@ -32,7 +32,9 @@ impl Stack {
         let connected = self.drive(id, now, |stream, _| {
             if is_crowded || stream.connection.state.is_opening() {
                 stream.abort(Error::ConnectionAborted);
-            } else if !stream.owes_reset() {
+            } else if stream.owes_reset() {
+                stream.close_abruptly();
+            } else {
                 stream.connection.last_active = now;
                 stream.finish();
             }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use state::{Moment, Realm};
+use wire::packet::Flow;
 use wire::traffic::{Admitted, OutboundBody, Stamp};
 use wire::{GatewayId, NodeId};
 
@@ -143,6 +144,10 @@ impl Link {
             }
         }
         sent_at
+    }
+
+    pub fn may_lack(&self, flow: Flow) -> bool {
+        self.unconfirmed.iter().any(|sent| sent.packet.headers().outbound_flow() == flow)
     }
 
     pub fn is_probed(&self) -> bool {

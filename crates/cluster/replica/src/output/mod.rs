@@ -232,7 +232,11 @@ impl Output {
         } else if let Some(position) = position {
             self.routes.claim_flow(flow, position, via);
         } else if self.unrouted.awaits_carrier(flow) || self.unrouted.is_doubted(flow) {
-            if self.routes.is_contested(now, flow, id) {
+            // A reset must not overtake what its carrier has yet to confirm. That is sent again, in order.
+            let carrier = self.unrouted.carrier_of_reset(flow);
+            if carrier.is_some_and(|it| self.links[it.0].may_lack(flow))
+                || self.routes.is_contested(now, flow, id)
+            {
                 return;
             }
             let packets = self.unrouted.guess(flow, via);
@@ -241,7 +245,7 @@ impl Output {
             self.routes.claim_host(now, *flow.client.ip(), via);
             if self.unrouted.seeks_writer(flow) {
                 // No gateway has heard it, so this one may tell the program that it is forbidden.
-                self.routes.claim_datagrams(flow, via);
+                self.routes.guess_datagrams(now, flow, via);
             }
         }
         self.stop_waiting(now, local, flow, id);

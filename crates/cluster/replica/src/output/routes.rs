@@ -23,6 +23,8 @@ const TIME_TO_ANSWER: Duration = Duration::from_millis(900);
 /// What an earlier primary has sent draws no reset after this long: its lease has ended, and Linux keeps a packet for
 /// 3 s while it seeks the next hop.
 const LATEST_RESET: Duration = Duration::from_secs(5);
+/// The gateway that has heard a datagram's client may only be away, so it is sought again after this long.
+const GUESS_LASTS: Duration = Duration::from_millis(500);
 
 /// A gateway's place among the primary's links.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -204,8 +206,8 @@ impl Route {
 #[derive(Default)]
 pub(super) struct Routes {
     flows: Recent<Flow, Route, ROUTES>,
-    /// Apart from connections, since the same ports may be another machine's.
-    datagrams: Recent<Flow, Via, ROUTES>,
+    /// Apart from connections, since the same ports may be another machine's. A guess has the time when it ends.
+    datagrams: Recent<Flow, (Via, Option<Moment>), ROUTES>,
     hosts: Hosts,
     /// Until then, segments may have gone out of which no route knows.
     unwatched_until: Moment,
@@ -247,7 +249,8 @@ impl Routes {
             ..Choice::default()
         };
         let Some(segment) = headers.tcp else {
-            let own = self.datagrams.get(&flow).copied();
+            let own =
+                self.datagrams.get(&flow).filter(|(_, until)| until.is_none_or(|it| now < it)).map(|it| it.0);
             if is_only_an_answer(headers, connect_to) {
                 return by_address(own, false);
             }
@@ -356,7 +359,12 @@ impl Routes {
     }
 
     pub fn claim_datagrams(&mut self, flow: Flow, via: Via) {
-        *self.datagrams.entry(flow, || via) = via;
+        *self.datagrams.entry(flow, || (via, None)) = (via, None);
+    }
+
+    pub fn guess_datagrams(&mut self, now: Moment, flow: Flow, via: Via) {
+        let guess = (via, Some(now + GUESS_LASTS));
+        *self.datagrams.entry(flow, || guess) = guess;
     }
 
     pub fn claim_host(&mut self, now: Moment, client: Ipv4Addr, via: Via) {
@@ -365,7 +373,7 @@ impl Routes {
 
     pub fn forget(&mut self, lost: LinkId) {
         self.hosts.forget(lost);
-        self.datagrams.retain(|via| via.link != lost);
+        self.datagrams.retain(|(via, _)| via.link != lost);
         self.flows.retain(|route| {
             route.carrier.iter_mut().chain(&mut route.rival).for_each(|it| it.is_lost |= it.via.link == lost);
             route.opener.take_if(|opener| opener.via.link == lost);

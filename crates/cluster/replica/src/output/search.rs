@@ -121,6 +121,12 @@ impl Unrouted {
         self.flows.get(&flow).is_some_and(|waiting| waiting.doubted.is_some())
     }
 
+    /// The gateway that has had a reset which is in doubt.
+    pub fn carrier_of_reset(&self, flow: Flow) -> Option<LinkId> {
+        let waiting = self.flows.get(&flow)?;
+        waiting.packets.last()?.headers().tcp.filter(|segment| segment.reset).and(waiting.doubted)
+    }
+
     pub fn seeks_writer(&self, flow: Flow) -> bool {
         self.flows.get(&flow).is_some_and(|waiting| waiting.seeks_writer)
     }

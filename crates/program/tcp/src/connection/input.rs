@@ -22,7 +22,7 @@ impl Stream<'_> {
                 self.unsaved.is_challenged |= segment.seq != self.connection.peer_isn;
                 self.ack_now();
             }
-            _ if self.owes_reset() => self.input_after_abort(segment),
+            _ if self.is_taken_back() => self.input_after_abort(segment),
             _ => self.input_ordinary(segment),
         }
         false
@@ -136,10 +136,13 @@ impl Stream<'_> {
 
     fn input_ack(&mut self, ack: i64, segment: &Segment) {
         let fin_acknowledged = self.connection.state.is_finishing() && ack > self.written();
+        let may_send_more = !self.owes_reset();
         let connection = &mut self.connection;
         let window = i64::from(segment.window) << connection.peer_shift.unwrap_or(0);
         let opens_window = ack + window > connection.peer_edge;
-        connection.peer_edge = connection.peer_edge.max(ack + window);
+        if may_send_more {
+            connection.peer_edge = connection.peer_edge.max(ack + window);
+        }
         connection.largest_peer_window = connection.largest_peer_window.max(window);
 
         if ack >= connection.acked {
@@ -201,7 +204,8 @@ impl Stream<'_> {
 
     fn input_data(&mut self, start: i64, segment: &Segment) {
         let end = start + segment.payload.len() as i64;
-        let nobody_reads = self.socket.read_shut && self.connection.state != State::Established;
+        let nobody_reads = self.socket.read_shut && self.connection.state != State::Established
+            || self.socket.owner == Owner::Nobody;
         if nobody_reads && end > start.max(self.connection.received) {
             // Otherwise it gets no ACK, and so comes again.
             if !self.has_last_words() {

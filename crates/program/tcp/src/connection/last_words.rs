@@ -4,11 +4,10 @@
 //! a failover if their connection were gone. So it stays until they have left, and its reset comes after them.
 //!
 //! But a program may close so in order to take them back. So nothing more is sent than the windows allowed at the
-//! close, nothing that is lost is sent again, and nothing at all is kept for a peer that has stopped taking it.
+//! close, and nothing at all is kept for a peer that has stopped taking it. An answer is sent again for as long as the
+//! loss of a gateway may take, and a request that was aborted never is.
 
 use std::time::Duration;
-
-use state::Moment;
 
 use super::Stream;
 use super::flight::Flight;
@@ -17,8 +16,8 @@ use crate::buffers::Buffers;
 use crate::packet::Segment;
 use crate::socket::{Owner, Socket, SocketId};
 
-/// How long a reset waits for the ACK of an answer, so as not to overtake one that needs another way to its gateway.
-const ANSWER_WAIT: Duration = Duration::from_secs(1);
+/// How long a reset waits for the ACK of an answer that has left: the promised stall.
+const ANSWER_WAIT: Duration = Duration::from_secs(3);
 
 impl Socket {
     /// Whether it was closed with a linger of zero, or with data unread (RFC 2525, 2.17).
@@ -45,32 +44,39 @@ impl Stream<'_> {
             && !self.buffers.is_outgoing_tight()
     }
 
-    /// Follows every event of a connection that owes a reset.
-    pub fn wind_up(&mut self) {
-        if !self.has_last_words() || self.unsaved.retries.is_overdue() {
-            return self.abort(Error::ConnectionAborted);
-        }
-        // What may go now goes in one cut, so that no ACK is needed to let it out.
-        let (connection, flight) = (&mut self.connection, &mut self.unsaved.flight);
-        connection.peer_edge = connection.peer_edge.min(connection.sent + flight.room());
-        flight.lift_window();
-        if self.reset_deadline().is_some_and(|deadline| deadline <= self.now) {
+    /// Whether they are a request that the program has aborted. A late one could undo a newer.
+    pub(super) fn is_taken_back(&self) -> bool {
+        self.owes_reset() && self.socket.holds_port && self.socket.options.linger == Some(Duration::ZERO)
+    }
+
+    /// At the close. A program that has waited out a timeout has given up what it wrote.
+    pub fn close_abruptly(&mut self) {
+        if self.unsaved.retries.is_overdue() {
             self.abort(Error::ConnectionAborted);
         }
     }
 
-    /// There is none until the last words have left.
-    pub(super) fn reset_deadline(&self) -> Option<Moment> {
-        let flight = &self.unsaved.flight;
-        if flight.can_resend() || flight.is_held() || self.next_new().is_some() {
-            return None;
+    /// Follows every event of a connection that owes a reset.
+    pub fn wind_up(&mut self) {
+        if !self.has_last_words() {
+            return self.abort(Error::ConnectionAborted);
         }
-        // Where the program has called, they are a request, which a new primary might repeat after a newer one.
-        let wait = if self.socket.holds_port { Duration::ZERO } else { ANSWER_WAIT };
-        Some(self.unsaved.retries.waiting_since().map_or(self.now, |since| since + wait))
+        if self.unsaved.reset_at.is_none() {
+            // What may go now goes in one cut, so that no ACK is needed to let it out.
+            let (connection, flight) = (&mut self.connection, &mut self.unsaved.flight);
+            connection.peer_edge = connection.peer_edge.min(connection.sent + flight.room());
+            flight.lift_window();
+            if !flight.can_resend() && !flight.is_held() && self.next_new().is_none() {
+                let wait = if self.is_taken_back() { Duration::ZERO } else { ANSWER_WAIT };
+                self.unsaved.reset_at = Some(self.now + wait);
+            }
+        }
+        if self.unsaved.reset_at.is_some_and(|at| at <= self.now) {
+            self.abort(Error::ConnectionAborted);
+        }
     }
 
-    /// Only the ACK of everything matters now. News of a gap, or of more room, must bring nothing out.
+    /// For what was taken back, only the ACK of everything matters. News of a gap, or of more room, must bring nothing out.
     pub(super) fn input_after_abort(&mut self, segment: &Segment) {
         if segment.ack == Some(self.connection.next_seq()) && self.next_new().is_none() {
             self.give_up_beyond(self.connection.sent);

@@ -192,6 +192,8 @@ pub(crate) struct Unsaved {
     is_challenged: bool,
     /// Whether the peer's last window was zero. It may have offered more before, and dropped what came.
     is_peer_full: bool,
+    /// When a reset that is owed goes, whatever is still unacknowledged.
+    reset_at: Option<Moment>,
     /// Until when `TCP_CORK` may hold back a partial segment.
     corked_until: Option<Moment>,
     /// This connection's entry in the stack's timers.
@@ -211,6 +213,7 @@ impl Unsaved {
             arrivals: 0,
             is_challenged: false,
             is_peer_full: false,
+            reset_at: None,
             corked_until: None,
             deadline: None,
         }

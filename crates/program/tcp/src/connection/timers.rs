@@ -62,10 +62,6 @@ impl Retries {
         self.timeouts > 0
     }
 
-    pub fn waiting_since(&self) -> Option<Moment> {
-        self.waiting_since
-    }
-
     pub fn probe_is_due(&self) -> bool {
         self.probe == Probe::Due
     }
@@ -88,7 +84,6 @@ enum Timer {
     ClosedWindow,
     KeepAlive,
     Orphan,
-    Reset,
 }
 
 impl Stream<'_> {
@@ -108,13 +103,12 @@ impl Stream<'_> {
     }
 
     pub fn release(&mut self, mark: Mark) {
-        let starts_wait = self.unsaved.retries.waiting_since.is_none() || self.owes_reset();
         let (flight, retries) = (&mut self.unsaved.flight, &mut self.unsaved.retries);
         flight.release(mark, self.now);
         if matches!(retries.probe, Probe::Held(held) if held <= mark) {
             retries.probe = Probe::None;
             retries.waiting_since = Some(self.now);
-        } else if starts_wait && flight.awaits_ack() {
+        } else if retries.waiting_since.is_none() && flight.awaits_ack() {
             retries.waiting_since = Some(self.now);
         }
     }
@@ -132,7 +126,7 @@ impl Stream<'_> {
             AckDue::By(deadline) => Some(deadline),
             AckDue::Now | AckDue::Never => None,
         };
-        [ack, self.unsaved.corked_until, self.timer().map(|(deadline, _)| deadline)]
+        [ack, self.unsaved.corked_until, self.unsaved.reset_at, self.timer().map(|(deadline, _)| deadline)]
             .into_iter()
             .flatten()
             .min()
@@ -148,8 +142,8 @@ impl Stream<'_> {
 
     fn timer(&self) -> Option<(Moment, Timer)> {
         let (flight, retries) = (&self.unsaved.flight, &self.unsaved.retries);
-        if self.owes_reset() {
-            return self.reset_deadline().map(|deadline| (deadline, Timer::Reset));
+        if self.is_taken_back() {
+            return None;
         }
         if flight.is_empty() && !self.is_blocked() {
             return self.idle_timer();
@@ -241,7 +235,6 @@ impl Stream<'_> {
                 retries.keep_alives += 1;
                 retries.probe = Probe::Due;
             }
-            Timer::Reset => self.abort(Error::ConnectionAborted),
             Timer::Orphan => self.ending = Some(Ending::Abandoned(Error::TimedOut)),
         }
     }
@@ -252,6 +245,9 @@ impl Stream<'_> {
         let usual = if self.connection.state.is_opening() { HANDSHAKE_LIMIT } else { SILENCE_LIMIT };
         if retries.silence >= self.socket.options.user_timeout.unwrap_or(usual) {
             self.ending = Some(Ending::Abandoned(Error::TimedOut));
+            if self.owes_reset() {
+                self.abort(Error::TimedOut);
+            }
         }
     }
 }

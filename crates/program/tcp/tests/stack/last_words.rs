@@ -94,13 +94,29 @@ fn a_reset_waits_for_no_peer_that_does_not_read() {
 }
 
 #[test]
-fn a_reset_waits_a_second_for_a_silent_client_and_nothing_is_sent_again() {
+fn an_answer_is_sent_again_for_three_seconds_from_when_it_has_left() {
     let mut script = closed_with_no_linger();
     assert_eq!(script.cut(), [". 1:4 ack 3"]);
     script.wait_ms(5000);
     script.expect(&[]);
-    assert_eq!(script.wait_for_timer(), Duration::from_secs(1));
+    let left = script.now;
+    script.wait_for_timer();
+    while script.now - left < Duration::from_secs(3) {
+        script.expect(&[". 1:4 ack 3"]);
+        script.wait_for_timer();
+    }
+    assert_eq!(script.now - left, Duration::from_secs(3));
     script.expect(&["R. 4 ack 3"]);
+}
+
+/// The steps are the same if a gateway has lost it, and then it must be sent again.
+#[test]
+fn an_answer_that_the_client_has_dropped_is_not_sent_after_an_abort() {
+    let mut script = closed_with_no_linger();
+    script.expect(&[". 1:4 ack 3"]);
+    script.wait_for_timer();
+    let verdict = if script.cut() == [". 1:4 ack 3"] { Err("it was sent again".into()) } else { Ok(()) };
+    known_bug::shows("aborted-write-comes-late", verdict);
 }
 
 #[test]
@@ -120,25 +136,57 @@ fn a_write_that_was_given_up_is_not_sent_again_even_by_a_new_primary() {
 }
 
 #[test]
-fn news_of_a_gap_or_of_room_brings_nothing_out_after_an_abrupt_close() {
+fn a_gap_in_an_answer_is_filled_and_news_of_room_brings_nothing_out() {
     let (mut script, id) = Script::connected();
     script.write(id, 70_000);
     abort(&mut script, id);
     assert_eq!(script.cut().last().unwrap(), ". 59001:60001 ack 1");
     script.release();
     script.inject(". 1 ack 30001 sack 31001:60001");
-    script.expect(&[]);
-    script.wait_for_timer();
+    script.expect(&[". 30001:31001 ack 1"]);
+    script.inject(". 1 ack 60001");
     script.expect(&["R. 60001 ack 1"]);
 }
 
-/// It has connected from a port of its choice, written three bytes, and closed abruptly.
-fn aborted_call() -> Script {
+#[test]
+fn neither_a_gap_nor_a_timer_brings_out_an_aborted_request_again() {
+    let (mut script, id) = called();
+    script.write(id, 5000);
+    assert_eq!(script.cut().len(), 5);
+    script.release();
+    script.write(id, 1);
+    abort(&mut script, id);
+    assert_eq!(script.cut(), [". 5001:5002 ack 1"]);
+    script.inject(". 1 ack 1 sack 1001:5001");
+    script.wait_ms(5000);
+    script.expect(&[]);
+    script.expect(&["R. 5002 ack 1"]);
+}
+
+#[test]
+fn a_request_before_an_ordinary_close_is_sent_again_though_a_greeting_was_unread() {
+    let (mut script, id) = called();
+    script.inject(". 1:3 ack 1");
+    script.write(id, 3);
+    script.stack.close(script.now, id);
+    script.expect(&[". 1:4 ack 3"]);
+    script.wait_for_timer();
+    script.expect(&[". 1:4 ack 3"]);
+    assert_is_reset_after(&mut script, ". 3 ack 4", "R. 4 ack 3");
+}
+
+/// It has connected from a port of its choice.
+fn called() -> (Script, SocketId) {
     let mut script = Script::listening();
     let id = call(&mut script);
     script.expect(&["S 0"]);
     script.inject("S. 0 ack 1");
     script.expect(&[". 1 ack 1"]);
+    (script, id)
+}
+
+fn aborted_call() -> Script {
+    let (mut script, id) = called();
     script.write(id, 3);
     abort(&mut script, id);
     script
