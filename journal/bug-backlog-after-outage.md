@@ -2,7 +2,10 @@
 
 - **Showed.** Two services in `disk` mode at the reference load each, with the whole cluster on eight busy cores: requests waited up to 3.5 s after the machines' return. Campaigns at 200 MB have seen 3.3 to 11.6 s.
 - **Cause.** The images are loaded and old leases run out before anything is answered. The program then has every request of the outage before it, beside the new ones.
-- **Open.** Nothing has helped since [loading was made faster](restart-and-copy-stalls.md#loading).
+- **Mended in part.** A replica's first hellos went out before it had any link, and the next came 250 ms later. It now says hello as soon as a link is made.
+  With 1 GB, the time from the last load to the promotion fell from 0.93, 1.14, 1.02 and 1.33 s to 0.84, 0.93, 0.70 and 1.07 s, in pairs of runs side by side on four cores each.
+  Test: `replica`'s `after_a_power_cut_the_group_forms_as_soon_as_it_has_links`.
+- **Open.** Nothing else has helped much since [loading was made faster](restart-and-copy-stalls.md#loading).
   In a trace of three services after 15 s without power, on eight free cores, the window was never full. Nine replicas loaded from one disk in 1.4 to 1.6 s, and were promoted by 2.2 s.
   The threaded server then needed 1.1 s more, Redis 2.1 s and the forking server 4 s, each busy at nearly every cut. The second test below answers about 55,000 requests a second there, and waits 5.8 s.
 - **Test.** `shipped::the_release_build_survives_a_crash_a_drain_and_a_power_cut::full_size`. It excuses a wait of up to 20 s after its power cut, and nothing else. Its twin `small` excuses nothing.
@@ -12,3 +15,16 @@
   With its outage, the second test waited 21.4 and 15.0 s with it, and 17.2 and 15.9 s without. Four plain failovers at the reference load took 0.37 to 0.55 s with it, and 0.40 to 0.85 s without. So it stays out.
   Holding the window at its largest took the second test from 6.8 to 6.2 s, in one run each. In a trace the program was promoted after 1.1 s, and wherever we looked it then had room and was busy: 240,000 requests take it over 5 s.
   A profile, on a crowded machine, had no function above 2%. So what is left is the ordinary cost of a request, and to keep 3 s that would have to fall to a third.
+
+Three more changes were built and left out. These are the longest waits in seconds, of development builds that ran side by side on eight free cores each, with disks in memory.
+Each row adds to the one above.
+
+| | Forking server, 200 MB, 15 s without power | Redis, the same | Threads, 1 GB, 3 s |
+|---|---|---|---|
+| Before | 2.57, 2.91, 2.68 | 2.43 | 2.78 |
+| The hello; and the next in line for a lock is the last to lose its host process | 2.55, 2.61, 2.82 | 2.41 | 2.63 |
+| A new primary is [behind](bug-forking-flood.md) while 256 kB are unread, for up to 10 s | 2.27, 2.55, 2.72 | 2.17 | 2.64 |
+| Committed entries are applied while the rest of the log is read | 2.44, 2.55, 2.77 | 2.31 | 2.61 |
+
+The rule for locks gained nothing that could be told from noise. Being behind gained 0.1 to 0.2 s, but after any handover one unread upload would cost every other client up to 120 ms for each answer.
+Applying early gained nothing, and changes the image before the log has been checked. On cores that builds shared, the unchanged build's forking server waited anything from 3.2 to 21 s.

@@ -319,6 +319,7 @@ impl Process {
                         self.daemon.send(&Notice::Learned(placement))?;
                     }
                 }
+                Arrived::Linked(node) => self.replica.tell(Input::Linked(node)),
                 Arrived::Copied(node, percent) => self.daemon.note_copied(node, percent),
                 Arrived::Stock(node, blob) => {
                     if let Some(from) = self.peers.links.address_of(node) {

@@ -105,6 +105,8 @@ pub enum Input {
         from: GatewayId,
         message: Inbound,
     },
+    /// A link to the node has just been made. What was sent there before may be lost.
+    Linked(NodeId),
     /// The machine has fallen silent.
     Suspected(NodeId),
     /// It is heard again. Machines count as alive until they are suspected.

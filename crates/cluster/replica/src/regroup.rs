@@ -168,6 +168,13 @@ impl Replica {
         }
     }
 
+    /// After a restart the first hellos go out before there is any link.
+    pub(crate) fn repeat_hello(&mut self, now: Moment, node: NodeId) {
+        if self.is_leaderless(now) && self.peers().contains(&node) {
+            self.local.greet(node, true);
+        }
+    }
+
     pub(crate) fn is_hopeful(&self, now: Moment) -> bool {
         self.regroup.leaderless_since.is_none_or(|since| now < since + HOPE)
     }

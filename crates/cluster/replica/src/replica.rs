@@ -93,6 +93,7 @@ impl Replica {
         match input {
             Input::Peer { from, message } => self.on_message(now, from, message),
             Input::Gateway { from, message } => self.on_gateway(now, from, message),
+            Input::Linked(node) => self.repeat_hello(now, node),
             Input::Suspected(node) => {
                 if !self.local.suspects(node) {
                     self.local.suspected.push(node);

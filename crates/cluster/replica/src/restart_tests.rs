@@ -38,6 +38,8 @@ struct Group {
     corrects_its_word: bool,
     /// The machines that can't start the program.
     unfit: Vec<usize>,
+    /// Whether messages between replicas are lost.
+    lacks_links: bool,
 }
 
 fn node(index: usize) -> NodeId {
@@ -157,6 +159,7 @@ impl Group {
             for (index, (replica, disk)) in self.replicas.iter_mut().zip(&mut self.disks).enumerate() {
                 while let Some(action) = replica.as_mut().and_then(|it| it.poll(self.now)) {
                     match action {
+                        Action::Send { .. } if self.lacks_links => {}
                         Action::Send { to, message } => {
                             let mut message = Message::decode(message.encode().concat().into()).unwrap();
                             match &mut message.body {
@@ -457,6 +460,21 @@ fn a_copy_that_a_rally_did_without_takes_no_increment() {
     backup.handle(group.now, Input::Peer { from: node(2), message });
     let mut actions = std::iter::from_fn(|| backup.poll(group.now));
     assert!(actions.any(|action| matches!(action, Action::Copy { whole: true, .. })));
+}
+
+#[test]
+fn after_a_power_cut_the_group_forms_as_soon_as_it_has_links() {
+    let mut group = Group::with_gateway();
+    group.lacks_links = true;
+    group.reboot(&[0, 1, 2]);
+    group.lacks_links = false;
+    for (index, replica) in group.replicas.iter_mut().flatten().enumerate() {
+        (0..3)
+            .filter(|other| *other != index)
+            .for_each(|it| replica.handle(group.now, Input::Linked(node(it))));
+    }
+    group.wait(Duration::from_millis(1));
+    assert!(group.has_primary());
 }
 
 #[test]

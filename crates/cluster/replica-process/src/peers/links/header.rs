@@ -67,6 +67,7 @@ impl Header {
 
 pub(crate) enum Arrived {
     Message(NodeId, Bytes),
+    Linked(NodeId),
     Placement(NodeId, Placement),
     Copied(NodeId, u8),
     Heavy,

@@ -403,17 +403,16 @@ impl Links {
             }
             bail!("{node} has no replica of this service");
         }
-        arrived.push(match header {
-            Header::Placement(placement) => Arrived::Placement(node, placement),
-            Header::Copy(request) => {
-                Arrived::CopyRequest(request, Box::new(handshake.into_connection(&self.registry)?))
-            }
+        match header {
+            Header::Placement(placement) => arrived.push(Arrived::Placement(node, placement)),
+            Header::Copy(request) => arrived
+                .push(Arrived::CopyRequest(request, Box::new(handshake.into_connection(&self.registry)?))),
             Header::Link(greeting) => {
                 self.greet(&mut handshake, Side::Usual)?;
-                self.link(now, node, &handshake, greeting, quic::Link::accept)?
+                arrived.extend(self.link(now, node, &handshake, greeting, quic::Link::accept)?);
             }
             _ => bail!("{node} did not greet"),
-        });
+        }
         Ok(())
     }
 
@@ -429,7 +428,7 @@ impl Links {
             Some((_, Header::Link(greeting))) => {
                 let connect =
                     |credentials: &_, introduction| quic::Link::connect(now, credentials, introduction);
-                arrived.push(self.link(now, node, &handshake, greeting, connect)?);
+                arrived.extend(self.link(now, node, &handshake, greeting, connect)?);
             }
             Some(_) => bail!("{node} did not greet"),
         }
@@ -444,7 +443,7 @@ impl Links {
         handshake: &Handshake,
         greeting: Greeting,
         open: impl FnOnce(&Credentials, quic::Introduction) -> Result<quic::Link, quic::Error>,
-    ) -> Result<Arrived> {
+    ) -> Result<[Arrived; 2]> {
         let peer = self.peers.get_mut(&node).expect("it was just found");
         let quic = open(
             &self.own.credentials,
@@ -455,7 +454,7 @@ impl Links {
             Link::new(now, quic, handshake.side, greeting.incarnation, self.own.uplink),
             &mut self.sockets,
         );
-        Ok(Arrived::Placement(node, greeting.placement))
+        Ok([Arrived::Placement(node, greeting.placement), Arrived::Linked(node)])
     }
 }
 
