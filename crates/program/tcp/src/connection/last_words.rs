@@ -5,7 +5,7 @@
 //!
 //! But a program may close so in order to take them back. So nothing more is sent than the windows allowed at the
 //! close, and nothing at all is kept for a peer that has stopped taking it. An answer is sent again for as long as the
-//! loss of a gateway may take, and a request that was aborted never is.
+//! loss of a gateway may take, and a request that was aborted only by a new primary.
 
 use std::time::Duration;
 
@@ -18,6 +18,8 @@ use crate::socket::{Owner, Socket, SocketId};
 
 /// How long a reset waits for the ACK of an answer that has left: the promised stall.
 const ANSWER_WAIT: Duration = Duration::from_secs(3);
+/// The same for an aborted request. What is released may yet be dropped in a handover, on its way to a gateway.
+const REQUEST_WAIT: Duration = Duration::from_secs(1);
 
 impl Socket {
     /// Whether it was closed with a linger of zero, or with data unread (RFC 2525, 2.17).
@@ -67,7 +69,7 @@ impl Stream<'_> {
             connection.peer_edge = connection.peer_edge.min(connection.sent + flight.room());
             flight.lift_window();
             if !flight.can_resend() && !flight.is_held() && self.next_new().is_none() {
-                let wait = if self.is_taken_back() { Duration::ZERO } else { ANSWER_WAIT };
+                let wait = if self.is_taken_back() { REQUEST_WAIT } else { ANSWER_WAIT };
                 self.unsaved.reset_at = Some(self.now + wait);
             }
         }

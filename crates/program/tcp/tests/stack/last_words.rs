@@ -160,6 +160,7 @@ fn neither_a_gap_nor_a_timer_brings_out_an_aborted_request_again() {
     script.inject(". 1 ack 1 sack 1001:5001");
     script.wait_ms(5000);
     script.expect(&[]);
+    assert_eq!(script.wait_for_timer(), Duration::from_secs(1));
     script.expect(&["R. 5002 ack 1"]);
 }
 
@@ -203,11 +204,13 @@ fn call(script: &mut Script) -> SocketId {
 }
 
 #[test]
-fn an_aborted_request_is_kept_only_until_it_has_left() {
+fn an_aborted_request_is_kept_for_a_new_primary_until_it_is_acknowledged() {
     let mut script = aborted_call();
-    assert_eq!(script.cut(), [". 1:4 ack 1"]);
+    script.expect(&[". 1:4 ack 1"]);
+    script.expect(&[]);
     script.take_over();
     script.expect(&[". 1:4 ack 1"]);
+    script.inject(". 1 ack 4");
     assert_eq!(script.cut(), ["R. 4 ack 1"]);
     script.take_over();
     script.expect(&["R. 4 ack 1"]);
