@@ -137,6 +137,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A log that waited for a lost base file never got on](bug-log-waits-for-a-lost-base-file.md).
 - [One bad disk held a service whose program had just opened a system file](bug-unfetched-base-file.md).
 - [A primary whose disk hung stayed `protected`](bug-hung-disk.md).
+- [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [`run` can pick the address of a service that the control plane has not heard of](bug-address-of-an-unheard-service.md).
 - [Commands believed a node that had left a service, where nothing later was known](bug-former-nodes-word.md).
 - [A system file that is first opened after a move comes from the new machine](bug-late-system-file.md).

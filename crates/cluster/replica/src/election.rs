@@ -23,7 +23,10 @@ const LAST_RETRY: Duration = Duration::from_millis(250);
 const DEFERENCE: Duration = Duration::from_millis(700);
 /// How long a candidate is given. Its vote and its voter's must each reach a disk in that time.
 pub(crate) const CANDIDACY: Duration = Duration::from_millis(1200);
-/// How long a primary that hands over gives its successor to ask for its vote.
+/// That doubles with each term that brings no primary, since the disks may be slower.
+const MOST_DOUBLINGS: u32 = 4;
+/// How long a primary that hands over gives its successor to ask for its vote. That doubles each time that the role
+/// comes back, since the successor must first save its own.
 const SUCCESSION: Duration = Duration::from_millis(600);
 
 pub(crate) struct Election {
@@ -35,6 +38,10 @@ pub(crate) struct Election {
     candidacy_ends: Moment,
     /// What the last primary said about leases, and the one term that this is good for.
     handed_over: Option<(Term, Leases)>,
+    /// The last term that this replica has voted in since it had a primary, and how many came before that.
+    unfinished: Option<(Term, u32)>,
+    /// How often it has handed over since it last followed another.
+    handovers: u32,
     noise: u64,
 }
 
@@ -46,12 +53,21 @@ impl Election {
             has_deferred: false,
             candidacy_ends: Moment::default(),
             handed_over: None,
+            unfinished: None,
+            handovers: 0,
             noise: id.number(),
         }
     }
 
     fn start_over(&mut self, next_try: Option<Moment>) {
         (self.next_try, self.tries, self.has_deferred) = (next_try, 0, false);
+    }
+
+    /// Notes a vote in `term`, and says how long its candidate is given.
+    pub fn candidacy(&mut self, term: Term) -> Duration {
+        let before = self.unfinished.map_or(0, |(last, before)| before + u32::from(last != term));
+        self.unfinished = Some((term, before.min(MOST_DOUBLINGS)));
+        CANDIDACY * (1 << before.min(MOST_DOUBLINGS))
     }
 
     /// Grows with each try, and varies, so that two voters don't stay in step.
@@ -64,6 +80,10 @@ impl Election {
 
 impl Replica {
     pub(crate) fn advance_election(&mut self, now: Moment) {
+        if self.has_primary(now) {
+            self.election.unfinished = None;
+            self.election.handovers *= u32::from(self.primary.is_some());
+        }
         let has_waited = self.local.is_due(now, self.backoff.until());
         if self.primary.is_some() || self.trusted(now).is_some() || !has_waited || !self.may_campaign() {
             return self.election.start_over(None);
@@ -137,7 +157,7 @@ impl Replica {
         let own_last = self.local.log().last();
         if granted && !pre_vote {
             if self.following.as_ref().is_none_or(|following| !following.confirmed) {
-                self.following = Some(Following::awaiting(from, term, now + CANDIDACY));
+                self.following = Some(Following::awaiting(from, term, now + self.election.candidacy(term)));
             }
         } else if !pre_vote && last < own_last {
             // Even if it stood aside for this candidate: a primary that is only slow has sent more since then.
@@ -207,7 +227,7 @@ impl Replica {
     /// Raft has begun a term with this replica's vote for itself.
     fn stand(&mut self, now: Moment) {
         self.following = None;
-        self.election.candidacy_ends = now + CANDIDACY;
+        self.election.candidacy_ends = now + self.election.candidacy(self.local.term());
         self.election.start_over(Some(now + 2 * FIRST_RETRY));
         self.request_votes();
     }
@@ -220,7 +240,9 @@ impl Replica {
         self.local.send(successor, Body::Handover(Box::new(handover)));
         self.local.consensus.step_down(term);
         self.shed_old_roles();
-        self.following = Some(Following::awaiting(successor, term, now + SUCCESSION));
+        let succession = SUCCESSION * (1 << self.election.handovers);
+        self.election.handovers = MOST_DOUBLINGS.min(self.election.handovers + 1);
+        self.following = Some(Following::awaiting(successor, term, now + succession));
     }
 
     /// Its log and its vote are as good as before, so it goes on as a backup.

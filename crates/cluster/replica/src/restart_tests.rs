@@ -40,6 +40,9 @@ struct Group {
     unfit: Vec<usize>,
     /// Whether messages between replicas are lost.
     lacks_links: bool,
+    /// How long a sync takes, and those that are under way.
+    sync_time: Duration,
+    syncs: VecDeque<(Moment, NodeId, Input)>,
 }
 
 fn node(index: usize) -> NodeId {
@@ -189,13 +192,20 @@ impl Group {
                         Action::SetMeta(meta) => disk.meta = Some(meta),
                         Action::SetMarker(marker) => disk.marker = marker,
                         Action::Sync(_) if self.full == Some(index) => {}
+                        Action::Sync(id) if !self.sync_time.is_zero() => {
+                            self.syncs.push_back((self.now + self.sync_time, node(index), Input::Synced(id)))
+                        }
                         Action::Sync(id) => inputs.push_back((node(index), Input::Synced(id))),
                         _ => {}
                     }
                 }
             }
+            while let Some((_, node, synced)) = self.syncs.pop_front_if(|(at, ..)| *at <= self.now) {
+                inputs.push_back((node, synced));
+            }
             if inputs.is_empty() {
-                let next = self.replicas.iter().flatten().filter_map(Replica::deadline).min();
+                let deadlines = self.replicas.iter().flatten().filter_map(Replica::deadline);
+                let next = deadlines.chain(self.syncs.front().map(|(at, ..)| *at)).min();
                 let Some(next) = next.filter(|next| *next <= end) else { return self.now = end };
                 self.now = next;
             }
@@ -460,6 +470,18 @@ fn a_copy_that_a_rally_did_without_takes_no_increment() {
     backup.handle(group.now, Input::Peer { from: node(2), message });
     let mut actions = std::iter::from_fn(|| backup.poll(group.now));
     assert!(actions.any(|action| matches!(action, Action::Copy { whole: true, .. })));
+}
+
+#[test]
+fn a_rally_ends_though_syncs_take_seconds() {
+    let goes_on = |millis| {
+        let mut group = Group { sync_time: Duration::from_millis(millis), ..Group::with_gateway() };
+        group.reboot(&[0, 1, 2]);
+        (0..60).for_each(|_| group.wait(Duration::from_secs(1)));
+        group.has_primary()
+    };
+    assert!(goes_on(500));
+    known_bug::shows("endless-election", goes_on(2000).then_some(()).ok_or("no primary in 60 s".into()));
 }
 
 #[test]

@@ -584,6 +584,24 @@ fn a_primary_whose_disk_hangs_stays_unless_the_others_have_shown_that_they_can_s
     }
 }
 
+#[test]
+fn an_election_ends_though_syncs_take_seconds() {
+    let cases = [[700, 700], [0, 2000], [2000, 0], [1400, 1400], [900, 5000]];
+    for (millis, is_killed) in cases.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut group = Group::new(Durability::Disk);
+        (0..2).for_each(|it| group.slow_disks[it + 1].per_sync = Duration::from_millis(millis[it]));
+        if is_killed {
+            group.cut_off[0] = true;
+            (1..3).for_each(|backup| group.replicas[backup].handle(group.now, Input::Suspected(node(0))));
+        } else {
+            group.replicas[0].handle(group.now, Input::Resign);
+        }
+        group.wait(Duration::from_secs(60));
+        let serves = |replica: &Replica| replica.status().role == Role::Primary;
+        assert!(group.replicas[1..].iter().any(serves), "{millis:?}, {is_killed}");
+    }
+}
+
 /// The first primary is gone. Replica 1 has the longer log, and its image is behind that.
 fn group_whose_best_copy_is_backlogged() -> Group {
     let mut group = Group::new(Durability::Disk);
