@@ -62,6 +62,8 @@ pub(crate) struct Forwarder {
     hop: Option<Hop>,
     admitted: Admitted,
     held: VecDeque<Held>,
+    /// How many of those, and of the late ACKs, are bare resets. They take no room from other packets.
+    held_resets: usize,
     late_acks: LateAcks,
     /// Those that came before any primary was known.
     early_datagrams: VecDeque<ClientPacket>,
@@ -137,6 +139,7 @@ impl Forwarder {
             hop: None,
             admitted: Admitted::default(),
             held: VecDeque::new(),
+            held_resets: 0,
             late_acks: LateAcks::default(),
             early_datagrams: VecDeque::new(),
             idle_acks: Vec::new(),
@@ -225,7 +228,7 @@ impl Forwarder {
                 shared.counters.new_terms += 1;
                 (self.hop, self.admitted) = (None, Admitted::default());
                 self.held.clear();
-                self.late_acks = LateAcks::default();
+                (self.late_acks, self.held_resets) = (LateAcks::default(), 0);
                 self.choose_hop(now, from, message.relayed, is_answer)
             }
         };
@@ -372,7 +375,8 @@ impl Forwarder {
     }
 
     pub fn drop_expired(&mut self, now: Moment, shared: &mut Shared) {
-        while self.held.pop_front_if(|held| held.has_expired(now)).is_some() {
+        while let Some(held) = self.held.pop_front_if(|held| held.has_expired(now)) {
+            self.held_resets -= usize::from(held.is_bare_reset());
             shared.counters.unleased += 1;
         }
     }
@@ -395,7 +399,9 @@ impl Forwarder {
             self.look_round(now, shared);
             return None;
         }
-        let Held { serial, headers, packet, .. } = self.held.pop_front()?;
+        let held = self.held.pop_front()?;
+        self.held_resets -= usize::from(held.is_bare_reset());
+        let Held { serial, headers, packet, .. } = held;
         self.admitted.insert(serial);
         self.replay.note_outbound(&headers);
         shared.clients.note_answer(self.service.id, &headers);
@@ -559,12 +565,14 @@ impl Forwarder {
             return self.admitted.insert(serial);
         }
         let held = Held { since: now, came: shared.queued_since.unwrap_or(now), serial, headers, packet };
-        if self.held.len() >= if held.is_bare_reset() { MAX_HELD_WITH_RESETS } else { MAX_HELD } {
+        let most = if held.is_bare_reset() { MAX_HELD_WITH_RESETS } else { MAX_HELD + self.held_resets };
+        if self.held.len() >= most {
             shared.counters.unleased += 1;
             if self.held.pop_front_if(|oldest| !oldest.is_bare_reset()).is_none() {
                 return;
             }
         }
+        self.held_resets += usize::from(held.is_bare_reset());
         let overdue = self.replay.take_repeated(now, held.flow());
         self.late_acks.pass(held, overdue, &mut self.held);
     }

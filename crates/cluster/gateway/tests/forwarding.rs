@@ -538,6 +538,20 @@ fn a_crowds_resets_all_wait_for_a_lease() {
     assert!(answers.len() <= 4096);
 }
 
+#[test]
+fn an_answer_waits_for_a_lease_behind_a_crowds_resets() {
+    const RESET: u8 = 0x04;
+    let mut bench = Bench::new(1);
+    for serial in 1..=10_000 {
+        let packet = segment(SERVICE, CLIENT, RESET | ACK, 0, 0, b"");
+        bench.primary_says(1, None, OutboundBody::Packet { serial, packet });
+    }
+    assert!(!bench.output(1, None, 0));
+    let (_, ask) = bench.sent().pop().unwrap();
+    bench.primary_says(1, Some(ask.stamp), OutboundBody::Answer);
+    assert!(std::iter::from_fn(|| bench.gateway.admit(bench.now)).last().unwrap().ends_with(b"answer"));
+}
+
 /// Two of three nodes have a majority, and the gateway has heard from no client for a while.
 fn after_a_silence(has_etcd: bool) -> (Bench, [wire::NodeId; 2]) {
     let (mut bench, others) = (Bench::new(1), ["n2", "n3"].map(|it| it.parse().unwrap()));
