@@ -15,6 +15,9 @@
   Now an order that may have been sent is first called off at its node, which refuses it from then on, and all three must answer as above. Otherwise the service stays, and the command waits for it.
   No removal that a command makes by itself takes a service that an operator has changed since. Tests: `life::false_starts::run_keeps_a_service_whose_order_*`, `life::false_starts::an_order_that_was_called_off_*`.
   That costs one more call, which a node of an earlier release refuses. A first node that dies during the order is now waited for too.
+- **A removal that waited for the control plane** still deleted 50 saves, in two ways that a tester of founding showed: `recover --accept-loss` started the service meanwhile, or the first node rebooted, forgot the call-off, and took another command's order.
+  The last step before the removal is now at that node (`node/src/daemon/false_starts.rs`). Unless it has restarted since the call-off, or been told to recover, it notes on disk that it will do neither. Test: `life::false_starts::nothing_starts_a_service_whose_removal_*`.
+  That costs one more call, and a small file in `abandoned/` that stays. If the command ends just then, the service needs `rm`. One whose first node can't write is kept.
 - **A vacant seat.** An import founded its group as soon as one other had answered, and never started if that one then lost its disk during the copy. It now gives the third a second to answer. The tester of the operator's tools found that too.
   Test: `an_import_can_do_without_the_first_backup_*`, in `replica`. It takes two faults now: a late node, and a lost disk on the other.
 - **Open.** A founder that stays off is waited for, and that test expects it. To start over safely, both other nodes must first promise, on disk, to store nothing of the service, and take that back if one of them can't. That has not been built.

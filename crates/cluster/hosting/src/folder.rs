@@ -5,6 +5,7 @@
 //! node
 //! gateways
 //! roster
+//! abandoned/SERVICE_ID
 //! blobs/
 //! discarded/
 //! replicas/SERVICE_ID/assignment
@@ -87,6 +88,11 @@ impl Folder {
 
     pub fn roster(&self) -> PathBuf {
         self.0.join("roster")
+    }
+
+    /// If this exists, the service must never start here. It outlasts the removal, as a late order may.
+    pub fn abandoned(&self, service: ServiceId) -> PathBuf {
+        self.0.join("abandoned").join(service.to_string())
     }
 
     pub fn blobs(&self) -> PathBuf {

@@ -5,7 +5,7 @@
 //!
 //! That removal may be delayed for any time. So it is asked for only when every node has answered, and none could ever
 //! start the service. A founder that is silent may still have its order, and one that answers may still get it, so that
-//! is called off first.
+//! is called off first. Last, it notes on its disk that nothing may start the service there.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -94,12 +94,12 @@ impl Cluster {
         admitted: &Service,
         durability: Durability,
     ) -> Result<bool> {
-        let (founder, path) =
-            (admitted.placement.members[0], format!("/v1/replicas/{}/call-off", admitted.id));
-        let call_off = async { self.agent(fleet, founder).await?.call::<()>(Method::POST, &path, &()).await };
-        if within(CALL_TIMEOUT, call_off).await.is_err() {
-            return Ok(false);
-        }
+        let founder = admitted.placement.members[0];
+        let path = |action| format!("/v1/replicas/{}/{action}", admitted.id);
+        let call_off = async {
+            self.agent(fleet, founder).await?.call::<u64>(Method::POST, &path("call-off"), &()).await
+        };
+        let Ok(call_off) = within(CALL_TIMEOUT, call_off).await else { return Ok(false) };
         // Only what the nodes say from now on counts.
         let fleet = self.survey_patiently(admitted.name).await?;
         let Some(service) = lost(&fleet, admitted) else { return Ok(false) };
@@ -119,6 +119,12 @@ impl Cluster {
             if !can_never_lead {
                 return Ok(false);
             }
+        }
+        let abandon = async {
+            self.agent(&fleet, founder).await?.call::<()>(Method::POST, &path("abandon"), &call_off).await
+        };
+        if within(CALL_TIMEOUT, abandon).await.is_err() {
+            return Ok(false);
         }
         self.remove_unless_changed(service).await.map(|()| true)
     }

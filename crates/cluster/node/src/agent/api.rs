@@ -38,6 +38,7 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/blobs/contents", post(download))
         .route("/v1/replicas", post(found))
         .route("/v1/replicas/{id}/call-off", post(call_off))
+        .route("/v1/replicas/{id}/abandon", post(abandon))
         .route("/v1/replicas/{id}/logs/{from}", get(logs))
         .route("/v1/replicas/{id}/files", post(|agent, id, path| files(agent, id, path, Extent::Committed)))
         .route(
@@ -124,9 +125,18 @@ async fn found(State(agent): State<Agent>, Json(Founding { service, spec }): Jso
     agent.answer(create).await
 }
 
-async fn call_off(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<()> {
+async fn call_off(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<u64> {
     let id = id.parse().map_err(Failure::refused)?;
     agent.answer(move |node| node.call_off(id)).await
+}
+
+async fn abandon(
+    State(agent): State<Agent>,
+    Path(id): Path<String>,
+    Json(call_off): Json<u64>,
+) -> Answer<()> {
+    let id = id.parse().map_err(Failure::refused)?;
+    agent.answer(move |node| node.abandon(id, call_off)).await
 }
 
 async fn logs(State(agent): State<Agent>, Path((id, from)): Path<(String, u64)>) -> Answer<Logs> {

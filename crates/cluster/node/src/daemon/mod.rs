@@ -4,6 +4,7 @@
 mod blobs;
 mod changing;
 mod cpu_time;
+mod false_starts;
 mod heartbeat;
 mod hosted;
 mod idle_cores;
@@ -77,8 +78,7 @@ struct Daemon {
     tickets: tickets::Tickets,
     /// Held while assignments and gateways change, on disk and in memory.
     changing: Changing,
-    /// No disk need keep these, since an order that is on its way ends with this process.
-    called_off: Mutex<BTreeSet<ServiceId>>,
+    false_starts: Mutex<false_starts::FalseStarts>,
     on_report: Mutex<ReportHandler>,
     rejected: AtomicU64,
 }
@@ -130,7 +130,7 @@ impl Node {
             forgotten_gateways: Mutex::default(),
             tickets: tickets::Tickets::default(),
             changing: Changing::default(),
-            called_off: Mutex::default(),
+            false_starts: Mutex::default(),
             on_report: Mutex::new(Box::new(on_report)),
             rejected: AtomicU64::new(0),
             folder,
@@ -189,7 +189,7 @@ impl Node {
             bail!("{} lacks the copied file with hash {blob}", self.name());
         }
         let _changing = self.0.changing.lock();
-        ensure!(!self.0.called_off.lock().contains(&assignment.service), "its start has been called off");
+        self.admit_start(assignment.service)?;
         // The assignment may have come first.
         if let Ok(hosted) = self.0.hosted(assignment.service) {
             ensure!(hosted.status().report.role == ReplicaRole::Waiting, "the service already has a group");
@@ -198,13 +198,6 @@ impl Node {
         // A replica that has any state on disk refuses to found a group.
         self.0.unhost(assignment.service);
         self.0.host(assignment, true)
-    }
-
-    /// Refuses any later `create` or `import` of the service. What an earlier one has done is in the reports by now.
-    pub fn call_off(&self, service: ServiceId) -> Result<()> {
-        let _changing = self.0.changing.lock();
-        self.0.called_off.lock().insert(service);
-        Ok(())
     }
 
     /// Ends a replica, and deletes all that it kept.

@@ -24,6 +24,7 @@ impl Node {
 
     /// Goes on from that copy, accepting the loss of anything later. Old connections are reset.
     pub fn recover(&self, service: ServiceId) -> Result<()> {
+        self.admit_recovery(service)?;
         let go_on = || self.0.hosted(service)?.ask(Question::Recover, None).map(drop);
         let Some(salvage) = self.better_than(self.copy_in_use(service)?, service) else { return go_on() };
         let salvaged = Surviving { was_set_aside: false, ..salvage.surviving() };

@@ -141,12 +141,57 @@ fn an_order_that_was_called_off_starts_nothing_and_a_late_removal_spares_what_wa
         let mut agent = Connection::open(&credentials, fleet.nodes[&founder].agent, name).await?;
         let mut order: Founding = agent.get(&format!("/v1/replicas/{}/record", before.id)).await?;
         (order.service.id, order.service.placement.generation) = (late, 1);
-        agent.call::<()>(Method::POST, &format!("/v1/replicas/{late}/call-off"), &()).await?;
+        agent.call::<u64>(Method::POST, &format!("/v1/replicas/{late}/call-off"), &()).await?;
         let refusal = agent.call::<()>(Method::POST, "/v1/replicas", &order).await.unwrap_err();
         assert!(refusal.to_string().contains("called off"), "{refusal}");
         Ok(())
     });
     cluster.await_state("app", State::Protected);
+}
+
+#[test]
+fn nothing_starts_a_service_whose_removal_may_be_on_its_way_even_after_a_reboot() {
+    let (cluster, mut import) = super::exports::import_cut_short();
+    import.kill().and_then(|()| import.wait()).unwrap();
+    cluster.lab.heal_all().unwrap();
+    await_value(|| cluster.status("twin").reason.unwrap_or_default(), |why| why.contains("was cut short"));
+    let fleet = cluster.fleet();
+    let service = fleet.services.values().next().unwrap();
+    let (founder, late) = (service.placement.members[0], ServiceId(7));
+    let connect = async || {
+        let credentials = cluster.lab.home().credentials(Role::Admin)?;
+        let name = Identity::from(founder).dns_name();
+        anyhow::Ok(Connection::open(&credentials, fleet.nodes[&founder].agent, name).await?)
+    };
+    let path = |id: ServiceId, action: &str| format!("/v1/replicas/{id}/{action}");
+    let interrupted: u64 = cluster.as_operator(async |_| {
+        let mut agent = connect().await?;
+        for id in [service.id, late] {
+            let call_off: u64 = agent.call(Method::POST, &path(id, "call-off"), &()).await?;
+            agent.call::<()>(Method::POST, &path(id, "abandon"), &call_off).await?;
+        }
+        Ok(agent.call(Method::POST, &path(ServiceId(8), "call-off"), &()).await?)
+    });
+    cluster.ok(&format!("dev fault restart {}", machine(founder)));
+    await_value(|| cluster.command("recover twin").output().unwrap().status.success(), |is_back| *is_back);
+
+    let refusal = cluster.command("recover twin --accept-loss").output().unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("asked for its removal"), "{refusal:?}");
+    cluster.as_operator(async |_| {
+        let mut agent = connect().await?;
+        let mut order: Founding = agent.get(&path(service.id, "record")).await?;
+        (order.service.id, order.service.placement.generation) = (late, 1);
+        let refusal = agent.call::<()>(Method::POST, "/v1/replicas", &order).await.unwrap_err();
+        assert!(refusal.to_string().contains("called off"), "{refusal}");
+
+        // Either may have started since it was called off.
+        agent.call::<u64>(Method::POST, &path(ServiceId(8), "call-off"), &()).await?;
+        assert!(agent.call::<()>(Method::POST, &path(ServiceId(8), "abandon"), &interrupted).await.is_err());
+        let call_off: u64 = agent.call(Method::POST, &path(ServiceId(9), "call-off"), &()).await?;
+        let _ = agent.call::<()>(Method::POST, &path(ServiceId(9), "recover"), &()).await;
+        assert!(agent.call::<()>(Method::POST, &path(ServiceId(9), "abandon"), &call_off).await.is_err());
+        Ok(())
+    });
 }
 
 /// Places a namesake of `like`, as a command does that has yet to give its order.
