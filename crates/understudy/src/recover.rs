@@ -16,6 +16,8 @@ const ROLLBACK_WARNING: &str =
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 const LONGEST_COPY: Duration = Duration::from_secs(3600);
 const REPEAT_EVERY: Duration = Duration::from_millis(250);
+/// After this long the command says what it waits for.
+const SILENT_FOR: Duration = Duration::from_secs(6);
 /// How long an order may be refused before the command gives up.
 const REFUSED_FOR: Duration = Duration::from_secs(10);
 
@@ -127,6 +129,7 @@ async fn insist(cluster: &Cluster, name: ServiceName, repeat: impl AsyncFn() -> 
     };
     let watch = async {
         let (deadline, mut first_timeline, mut has_said) = (Instant::now() + RECOVERY_TIMEOUT, None, false);
+        let mut explains_at = Some(Instant::now() + SILENT_FOR);
         loop {
             let survey = cluster.survey(Scope::Service(name)).await?;
             let service = survey.service(name)?;
@@ -135,6 +138,9 @@ async fn insist(cluster: &Cluster, name: ServiceName, repeat: impl AsyncFn() -> 
                 return Ok(health.state(true));
             }
             let troubles = health.troubles(&service.placement.members).join("; ");
+            if explains_at.take_if(|at| Instant::now() >= *at).is_some() {
+                eprintln!("understudy: {name} holds so far: {troubles}");
+            }
             // A large copy takes longer, and ends with the order.
             let timeline = health.term().timeline();
             let is_under_way = timeline > *first_timeline.get_or_insert(timeline);

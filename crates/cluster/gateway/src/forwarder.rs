@@ -9,9 +9,7 @@ use bytes::Bytes;
 use state::Moment;
 use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::refusal::{self, Reason};
-use wire::traffic::{
-    Admitted, Inbound, InboundBody, LONGEST_LEASE, Outbound, OutboundBody, Scope, Sought, Source, Stamp,
-};
+use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Scope, Sought, Source, Stamp};
 use wire::witness::{LISTING_LASTS, Purpose};
 use wire::{NodeId, Term};
 
@@ -75,8 +73,6 @@ pub(crate) struct Forwarder {
     /// How many of its packets were for where it may not connect.
     forbidden: u64,
     next_ask_to_show: Moment,
-    /// A replica that would recover keeps asking until its first entry has committed.
-    recovering_until: Moment,
     /// When the gateway will next call `advance`.
     pub timer: Option<Moment>,
 }
@@ -148,7 +144,6 @@ impl Forwarder {
             wait: None,
             forbidden: 0,
             next_ask_to_show: Moment::default(),
-            recovering_until: Moment::default(),
             timer: None,
         }
     }
@@ -293,7 +288,6 @@ impl Forwarder {
             shared.is_questioned = true;
             self.witness.consider(question.purpose);
             if question.purpose == Purpose::Recover {
-                self.recovering_until = now + LONGEST_LEASE;
                 // While a service is idle, nothing shows that the hop has become the wrong way.
                 for to in
                     self.hop.map(|hop| hop.address).into_iter().chain(self.service.nodes.values().copied())
@@ -307,9 +301,12 @@ impl Forwarder {
             self.show_record(now, shared, from, Some(question.number));
             return true;
         }
-        // Its founder may have stood still with this, while the old group came back.
-        if self.witness.would_end_group(message) && (now >= self.recovering_until || self.fence.was_open(now))
+        // Its founder or this gateway may have stood still with it, while the old group came back.
+        if self.witness.would_end_group(message)
+            && (!self.fence.is_recent(now, message.grant) || self.fence.was_open(now))
         {
+            // That has a fresh stamp.
+            self.show_record(now, shared, from, None);
             return true;
         }
         let lineage = self.witness.hear(message);

@@ -31,7 +31,8 @@ impl Witness {
     pub fn would_end_group(&self, message: &Outbound) -> bool {
         let OutboundBody::Record { follows, .. } = message.body else { return false };
         let is_later = |other: Position| other.term.timeline() < message.term.timeline();
-        self.0.committed.index > 0
+        // An import begins the second timeline, and has no old group.
+        (self.0.committed.index > 0 || message.term.timeline() > 1)
             && is_later(self.0.committed)
             && is_later(follows)
             && follows.index.checked_add(1) == Some(message.committed)

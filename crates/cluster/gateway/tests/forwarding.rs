@@ -107,28 +107,29 @@ fn a_new_term_ends_the_old_ones_lease_and_lends_it_none() {
 
 #[test]
 fn a_recoverys_first_entry_ends_the_old_group_unless_it_comes_late_or_that_serves() {
-    let old_group_goes_on = |has_asked: bool, quiet_for: Duration| {
+    let old_group_goes_on = |quiet_for: Duration, queued_for: Duration| {
         let (mut bench, follows) = (Bench::new(1), Position { term: Term(1), index: 5 });
-        let record = |bench: &mut Bench, term, committed| {
+        let record = |bench: &mut Bench, term, committed, stamp| {
             let body = OutboundBody::Record { follows, gaps: Vec::new() };
-            let message = Outbound { committed, ..from_primary(term, None, body) };
+            let message = Outbound { committed, ..from_primary(term, stamp, body) };
             bench.gateway.handle_replica(bench.now, node(), replica(2), message);
         };
-        record(&mut bench, 1, 5);
+        record(&mut bench, 1, 5, None);
         let stamp = bench.stamp(1);
         assert!(bench.output(1, stamp, 0));
         bench.now = bench.now + quiet_for;
-        if has_asked {
-            let question = Question { number: 1, purpose: Purpose::Recover };
-            bench.primary_says(0, None, OutboundBody::Question(question));
-        }
-        record(&mut bench, (9 << Term::BITS) + 1, 6);
+        let question = || OutboundBody::Question(Question { number: 1, purpose: Purpose::Recover });
+        bench.primary_says(0, None, question());
+        let answered = bench.sent().pop().unwrap().1.stamp;
+        bench.now = bench.now + queued_for;
+        bench.primary_says(0, None, question());
+        record(&mut bench, (9 << Term::BITS) + 1, 6, Some(answered));
         let stamp = bench.stamp(1);
         bench.output(1, stamp, 0)
     };
-    assert!(!old_group_goes_on(true, Duration::from_secs(3)));
-    assert!(old_group_goes_on(false, Duration::from_secs(3)));
-    assert!(old_group_goes_on(true, Duration::ZERO));
+    assert!(!old_group_goes_on(Duration::from_secs(3), Duration::ZERO));
+    assert!(old_group_goes_on(Duration::from_secs(3), Duration::from_secs(3)));
+    assert!(old_group_goes_on(Duration::ZERO, Duration::ZERO));
 }
 
 #[test]

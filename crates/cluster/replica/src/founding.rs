@@ -104,9 +104,11 @@ impl Replica {
         }
     }
 
-    /// Those that follow this replica's own recovery have only what it gave them.
+    /// Those that follow this replica's own recovery, or one that it has just given up, have only what it gave them.
     fn better_copy(&self, now: Moment) -> Option<NodeId> {
-        let is_own = |last: Position| self.is_founder_on_trial() && last.term >= self.local.term();
+        let is_own = |last: Position| {
+            self.is_founder_on_trial() && last.term >= self.local.term() || last.term == self.given_up
+        };
         let is_better =
             |its: PeerState| its.whole && its.last > self.last_before_trial() && !is_own(its.last);
         self.regroup.nodes().find(|node| self.word_of(now, *node).is_some_and(|(_, its)| is_better(its)))
@@ -116,6 +118,9 @@ impl Replica {
     fn watch_for_old_group(&mut self, now: Moment) {
         let Some(Founding::Recovery { inquiry, .. }) = &mut self.founding else { return };
         inquiry.advance(now, &mut self.local);
+        if let Some(primary) = &mut self.primary {
+            primary.note_in_touch(&self.local, inquiry.in_touch(now, &self.local));
+        }
         if inquiry.lookout.finder(now).is_some() || self.better_copy(now).is_some() {
             self.give_up_trial(now);
         }

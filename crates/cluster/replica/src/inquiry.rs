@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use state::Moment;
-use wire::traffic::{Outbound, OutboundBody};
+use wire::traffic::{Outbound, OutboundBody, Stamp};
 use wire::witness::{Candidacy, Purpose, Question, Record};
 use wire::{GatewayId, Term};
 
@@ -24,6 +24,7 @@ pub(crate) struct Inquiry {
     since: Moment,
     next_try: Moment,
     answers: BTreeMap<GatewayId, (Moment, Record)>,
+    stamps: BTreeMap<GatewayId, Stamp>,
     /// What the answers mean for a recovery.
     pub lookout: Lookout,
 }
@@ -32,7 +33,14 @@ impl Inquiry {
     pub fn new(now: Moment, local: &mut Local, purpose: Purpose) -> Self {
         local.last_question = local.last_question.wrapping_add(1);
         let question = Question { number: local.last_question, purpose };
-        Self { question, since: now, next_try: now, answers: BTreeMap::new(), lookout: Lookout::new(now) }
+        Self {
+            question,
+            since: now,
+            next_try: now,
+            answers: BTreeMap::new(),
+            stamps: BTreeMap::new(),
+            lookout: Lookout::new(now),
+        }
     }
 
     pub fn advance(&mut self, now: Moment, local: &mut Local) {
@@ -60,7 +68,15 @@ impl Inquiry {
         question == self.question.number
     }
 
-    pub fn on_answer(&mut self, now: Moment, local: &mut Local, gateway: GatewayId, mut record: Record) {
+    pub fn on_answer(
+        &mut self,
+        now: Moment,
+        local: &mut Local,
+        gateway: GatewayId,
+        stamp: Stamp,
+        mut record: Record,
+    ) {
+        self.stamps.insert(gateway, stamp);
         // A rally outbids the one that a gateway has backed, so a forged one could use up all terms.
         let Candidacy { term, candidate, .. } = record.backs;
         if local
@@ -73,6 +89,12 @@ impl Inquiry {
             self.answers.insert(gateway, (now, record));
         }
         self.lookout.on_answer(now, gateway, record.is_leased);
+    }
+
+    /// The gateways that have answered lately, each with its latest stamp.
+    pub fn in_touch(&self, now: Moment, local: &Local) -> BTreeMap<GatewayId, Stamp> {
+        let gateways = known_gateways(local).into_iter().filter(|it| self.lookout.is_in_touch(now, *it));
+        gateways.filter_map(|it| Some((it, *self.stamps.get(&it)?))).collect()
     }
 
     /// Whether every gateway has answered, or has had its time.

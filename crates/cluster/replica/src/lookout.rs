@@ -58,6 +58,10 @@ impl Lookout {
         now >= self.since + ENOUGH && self.searches.values().all(|search| search.is_over(now))
     }
 
+    pub fn is_in_touch(&self, now: Moment, gateway: GatewayId) -> bool {
+        self.searches.get(&gateway).is_some_and(|search| now < search.last_answer + ENOUGH)
+    }
+
     /// A gateway that has lately heard of a majority.
     pub fn finder(&self, now: Moment) -> Option<GatewayId> {
         self.searches.iter().find(|(_, it)| it.has_found && !it.is_over(now)).map(|(gateway, _)| *gateway)

@@ -369,7 +369,8 @@ impl Replica {
             let of_rally = self.rally.as_mut().and_then(|rally| rally.inquiry.as_mut());
             let inquiries = [self.regroup.inquiry.as_mut(), of_rally, of_recovery].into_iter().flatten();
             let asked = inquiries.filter(|inquiry| inquiry.has_asked(question));
-            return asked.for_each(|inquiry| inquiry.on_answer(now, &mut self.local, gateway, record));
+            return asked
+                .for_each(|inquiry| inquiry.on_answer(now, &mut self.local, gateway, message.stamp, record));
         }
         match &mut self.primary {
             Some(primary) => primary.on_gateway(now, &mut self.local, gateway, None, message),

@@ -70,8 +70,10 @@ pub enum Holding {
         list(.0)
     )]
     DisksLost(Vec<NodeId>),
-    #[error("recovery needs a second machine")]
+    #[error("recovery needs a second machine, and a gateway")]
     Recovering,
+    #[error("recovery needs a gateway, and none has confirmed it, or one has fallen silent")]
+    Unfenced,
     #[error("recovery waits, because {0} still hears from a primary that has a majority")]
     StillServed(GatewayId),
     #[error(

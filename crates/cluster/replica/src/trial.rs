@@ -3,7 +3,7 @@
 //! It must be, once it stops getting on. It outranks every term of the old group, which may yet come back and serve,
 //! and would wipe that out at any later time, with no order. Its replicas go back as if they had never heard of it.
 //!
-//! A follower may do so though its founder has just committed. So that first waits for a gateway to record the entry,
+//! A follower may do so though its founder has just committed. So that first waits for the gateways to record the entry,
 //! after which the old group can only hold. And messages of a trial may come long after it has been given up.
 
 use state::Moment;

@@ -179,7 +179,8 @@ pub struct Outbound {
     pub term: Term,
     /// Whether a backup passed this on.
     pub relayed: bool,
-    /// A majority followed this primary at some moment after it received this stamp.
+    /// A majority followed this primary at some moment after it received this stamp. With a `Record` it only
+    /// shows how old the message is.
     pub grant: Option<Stamp>,
     /// A majority has stored the log up to this entry of `term`. 0 says nothing.
     pub committed: u64,

@@ -14,7 +14,7 @@ use crate::faults::{Damage, Fault, isolation};
 use crate::machine::{Happening, MACHINES, secret_of};
 use crate::oracle::EpochId;
 use crate::world::{Event, World};
-use crate::{Mix, Options};
+use crate::{Failure, Mix, Options};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -739,6 +739,127 @@ fn a_recovery_whose_founder_stalls_does_not_strike_an_old_group_that_has_gone_on
 #[test]
 fn a_recovery_whose_founder_reboots_does_not_strike_an_old_group_that_has_gone_on() {
     assert_no_trial_strikes_later(Fault::PowerCut);
+}
+
+/// Two of the three machines are back after a power cut, and the first that is returned has just begun a trial.
+fn trials() -> impl Iterator<Item = (World, usize, usize)> {
+    let worlds = (0..).map(|seed| World::new(seed, Options { mix: Mix::OldDisks, ..Options::default() }));
+    worlds.filter(|world| world.setup.durability == Durability::Disk).take(10).map(|mut world| {
+        world.create().unwrap();
+        world.strike([0, 1, 2].map(Fault::PowerCut));
+        world.boot_and_wait(&[0, 1]);
+        let last =
+            |world: &World, index: usize| world.machines[index].process.as_ref().unwrap().replica.last();
+        let (founder, partner) = if last(&world, 0) < last(&world, 1) { (1, 0) } else { (0, 1) };
+        world.order_recovery(founder).unwrap();
+        world.step_until(|world| last(world, founder).term.timeline() > 0);
+        (world, founder, partner)
+    })
+}
+
+impl World {
+    fn step_until(&mut self, condition: impl Fn(&Self) -> bool) {
+        let end = self.now + 10 * SECOND;
+        while !condition(self) {
+            assert!(self.now < end);
+            self.run_for(SECOND / 100_000).unwrap();
+        }
+    }
+
+    fn is_asked_to_record_a_recovery(&self) -> bool {
+        self.edges.iter().any(|edge| edge.told.term.timeline() > 0)
+    }
+
+    /// The founder is cut off, these gateways restart, and the old group has its chance. Then the founder is back.
+    /// Says whether the old group answered meanwhile.
+    fn go_on_without(&mut self, founder: usize, restarting: &[usize]) -> Result<bool, Failure> {
+        let cut = self.strike([isolation(founder, true, true)]);
+        let down = self.strike(restarting.iter().copied().map(Fault::KillGateway));
+        self.run_for(7 * SECOND)?;
+        down.into_iter().for_each(|it| self.repair(it));
+        let let_out = |world: &Self| world.edges.iter().map(|edge| edge.let_out).max().unwrap();
+        let before = let_out(self);
+        self.boot_and_wait(&[2]);
+        self.trust_disks();
+        self.run_for(4 * SECOND)?;
+        let has_answered = let_out(self) > before && self.oracle.term_of(let_out(self)).timeline() == 0;
+        cut.into_iter().for_each(|it| self.repair(it));
+        self.run_for(10 * SECOND)?;
+        Ok(has_answered)
+    }
+}
+
+#[test]
+fn a_recovery_that_one_gateway_in_touch_has_missed_does_not_strike_when_the_other_has_restarted() {
+    for (mut world, founder, partner) in trials() {
+        world.run_for(SECOND / 100_000).unwrap();
+        let cut = world.strike([Fault::Cut(vec![(founder, MACHINES + 1), (partner, MACHINES + 1)])]);
+        world.step_until(World::is_asked_to_record_a_recovery);
+        world.run_for(SECOND).unwrap();
+        assert_eq!(world.primary(), None);
+        cut.into_iter().for_each(|it| world.repair(it));
+        assert!(world.go_on_without(founder, &[0]).unwrap());
+        world.assert_first_timeline_goes_on();
+    }
+}
+
+#[test]
+fn a_recovery_does_without_a_gateway_that_dies_during_its_trial() {
+    for (mut world, founder, _) in trials() {
+        world.strike([Fault::KillGateway(1)]);
+        for _ in 0..12 {
+            let _ = world.order(founder, |replica, now| replica.prolong_recovery(now, 5 * SECOND));
+            world.run_for(SECOND).unwrap();
+        }
+        assert!(world.primary().is_some() && world.oracle.releasing.timeline() > 0);
+    }
+}
+
+#[test]
+fn a_recovery_whose_founder_reaches_only_gateways_does_not_strike_when_those_have_restarted() {
+    for (mut world, founder, partner) in trials() {
+        world.step_until(World::is_asked_to_record_a_recovery);
+        let cut = world.strike([Fault::Cut(vec![(founder, partner)])]);
+        world.run_for(SECOND / 20).unwrap();
+        cut.into_iter().for_each(|it| world.repair(it));
+        assert!(world.go_on_without(founder, &[0, 1]).unwrap());
+        world.assert_first_timeline_goes_on();
+    }
+}
+
+#[test]
+fn a_recovery_that_only_its_founder_knows_to_be_done_does_not_strike_when_all_gateways_have_restarted() {
+    let strikes = |(mut world, founder, partner): (World, usize, usize), halves: u32| {
+        world.step_until(World::is_asked_to_record_a_recovery);
+        world.run_for(world.setup.latency * halves / 2).unwrap();
+        let cut = world.strike([Fault::Cut(vec![(founder, partner)])]);
+        world.run_for(SECOND / 20).unwrap();
+        cut.into_iter().for_each(|it| world.repair(it));
+        let failure = world.go_on_without(founder, &[0, 1]).err();
+        failure.inspect(|it| assert!(it.0.contains("two histories"), "{it:?}")).is_some()
+    };
+    let verdict = if (2..10).any(|halves| trials().any(|trial| strikes(trial, halves))) {
+        Err("the old group's answers are gone".into())
+    } else {
+        Ok(())
+    };
+    known_bug::shows("recovery-that-strikes-later", verdict);
+}
+
+#[test]
+fn a_recovery_that_fails_at_its_last_moment_needs_no_other_order() {
+    let holds = |(mut world, founder, _): (World, usize, usize)| {
+        world.step_until(World::is_asked_to_record_a_recovery);
+        world.go_on_without(founder, &[]).unwrap();
+        let holds = world.machines.iter().filter_map(|it| it.status()).all(|it| it.holding.is_some());
+        if holds {
+            world.recover().unwrap();
+        }
+        world.await_protection().unwrap();
+        holds
+    };
+    let verdict = if trials().any(holds) { Err("it holds with all its machines".into()) } else { Ok(()) };
+    known_bug::shows("recovery-that-strikes-later", verdict);
 }
 
 /// Its founder fails just when the partner has given its own log for a copy, which lacks the last entries.

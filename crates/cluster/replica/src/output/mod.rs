@@ -358,11 +358,12 @@ impl Output {
 pub(crate) fn ask_to_record(
     local: &mut Local,
     gateways: &[GatewayId],
+    stamp: Option<Stamp>,
     backups: impl Iterator<Item = NodeId>,
 ) {
     for way in [None].into_iter().chain(backups.map(Some)) {
         let body = OutboundBody::Record { follows: local.follows, gaps: local.membership().gaps.clone() };
-        send(local, gateways.iter().copied(), way, None, body);
+        send(local, gateways.iter().copied(), way, stamp, body);
     }
 }
 

@@ -2,16 +2,18 @@
 
 mod caretaker;
 mod feed;
+mod fencing;
 mod hedge;
 mod reconfiguration;
 mod witness;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use detector::settings::replica::OVERDUE;
 use sabotage::Bug;
 use state::Moment;
-use wire::traffic::{Inbound, InboundBody};
+use wire::traffic::{Inbound, InboundBody, Stamp};
 use wire::{Durability, GatewayId, NodeId};
 
 use self::feed::Feed;
@@ -132,6 +134,13 @@ impl Primary {
         self.witnesses.require_fence_for(local, self.opening);
     }
 
+    /// For a recovery. Those that are in touch when its first entry is stored must all record that.
+    pub fn note_in_touch(&mut self, local: &Local, stamps: BTreeMap<GatewayId, Stamp>) {
+        if let Some(fencing) = self.witnesses.fencing.as_mut().filter(|_| local.reached < self.opening) {
+            fencing.note_in_touch(stamps);
+        }
+    }
+
     pub fn require_witness(&mut self, local: &Local) {
         if local.config.durability == Durability::Memory {
             self.witnesses.require_for(local, local.log().last().index);
@@ -159,8 +168,10 @@ impl Primary {
                 local.hear_record(gateway, **record);
             }
             let Position { term, index } = record.committed;
-            if term == local.term()
-                && self.witnesses.note_recorded(local, gateway, index, self.output.round() + 1)
+            let (round, fencing) = (self.output.round() + 1, self.witnesses.fencing.as_mut());
+            let is_fenced =
+                fencing.is_some_and(|it| it.on_record(gateway, message.stamp, record.committed, round));
+            if term == local.term() && self.witnesses.note_recorded(local, gateway, index, round) || is_fenced
             {
                 self.output.begin_round();
                 self.feeds.iter_mut().for_each(Feed::probe_soon);
@@ -170,7 +181,7 @@ impl Primary {
         // If there is such a term, its record has the proof.
         if message.term > local.term() {
             if is_listed(local) && local.overtaken().is_none() {
-                output::ask_to_record(local, &[gateway], via.into_iter());
+                output::ask_to_record(local, &[gateway], None, via.into_iter());
             }
             return;
         }
@@ -272,7 +283,15 @@ impl Primary {
             local.consensus.commit_to(local.reached);
         }
         if let Some((gateways, through_backups)) = self.witnesses.request(now, local) {
-            output::ask_to_record(local, &gateways, reachable(&self.feeds).filter(|_| through_backups));
+            let backups = reachable(&self.feeds).filter(|_| through_backups);
+            match &self.witnesses.fencing {
+                None => output::ask_to_record(local, &gateways, None, backups),
+                Some(fencing) => {
+                    for gateway in gateways {
+                        output::ask_to_record(local, &[gateway], fencing.stamp_of(gateway), backups.clone());
+                    }
+                }
+            }
         }
         local.settle(self.running);
         let is_opened = local.consensus.committed() >= self.opening || sabotage::is(Bug::PromoteStale);
@@ -433,7 +452,11 @@ impl Primary {
         if let Some(witness) = local.overtaken() {
             return Some(Holding::AnswersLost(witness));
         } else if self.witnesses.is_overdue(now) {
-            return Some(Holding::NoWitness);
+            return Some(if self.witnesses.fencing.is_some() {
+                Holding::Unfenced
+            } else {
+                Holding::NoWitness
+            });
         } else if !self.running {
             return Some(Holding::Electing);
         }
