@@ -16,6 +16,10 @@
 - **Later still.** A primary and a backup that were only cut off need no new term, and believe that they serve. All that they say is what an idle service says that has lost one node, so `logs` read their old copy, and in `memory` mode all commands did.
   But they can get no gateway to witness a commit. So such a command first asks for one, which now needs its witness in `memory` mode too. Tests: `security::impostors::nor_can_*`.
   It costs an epoch. With no gateway in reach either, reading needs `--trust`. In `memory` mode, an `export` with a member and all gateways silent now comes with the warning that there is no majority.
-- **Left.** A gateway that was cut off with the two knows no better: those are the [two services](../docs/replication.md#limits) that a recovery can leave. A former member's lie about its commit is believed.
+- **A gateway that had been off** during the recovery was their witness, and served them, though the other was up: that took them for strangers, and told them nothing. A tester of founding found that.
+  It now shows its record to any node that speaks in a timeline that has ended, which stops the two. Test: `a_former_node_is_shown_the_record_*`, in `gateway`. A stranger can so learn how far a recovered or imported service's log has come.
+- **Open.** Until they speak to such a gateway, or if there is none, they are the [two services](../docs/replication.md#limits) that a recovery can leave. With all who know better silent, nothing tells them from two survivors.
+  To wait for every gateway would hold each service that has lost a node and a gateway while etcd is down. Test: `security::impostors::nor_can_they_through_a_gateway_*`.
+- **Left.** A former member's lie about its commit is believed.
   A restored etcd's own record is believed. After etcd is wiped, a removed service's signed placement keeps its address from `run`, until that node is revoked, or the service is reclaimed and removed again.
 - **Weighed.** Each service's generation in every node's roster would help only where some other node answers, and would have every move written to every node's disk.

@@ -327,8 +327,19 @@ impl Forwarder {
         self.send(now, shared, to, InboundBody::Witness { question, record });
     }
 
-    /// The service may have moved while this gateway had no etcd. The sender can prove that, and learns nothing here.
-    pub fn on_stranger(&mut self, shared: &mut Shared, node: NodeId, from: SocketAddr) {
+    /// The service may have moved while this gateway had no etcd. The sender can prove that.
+    /// Or a recovery has left it behind, and it must hear so: another gateway may not know.
+    pub fn on_stranger(
+        &mut self,
+        now: Moment,
+        shared: &mut Shared,
+        node: NodeId,
+        from: SocketAddr,
+        term: Term,
+    ) {
+        if self.witness.has_ended(term) {
+            self.show_record(now, shared, from, None);
+        }
         shared.counters.wrong_node += 1;
         if shared.counters.wrong_node.is_power_of_two() {
             tracing::warn!(

@@ -260,7 +260,7 @@ impl Gateway {
                 forwarder.reunion.note_heard(node);
                 forwarder.on_replica_message(now, shared, from, message);
             } else {
-                forwarder.on_stranger(shared, node, from);
+                forwarder.on_stranger(now, shared, node, from, message.term);
             }
             forwarder.has_output()
         });

@@ -27,6 +27,11 @@ impl Witness {
         self.0.is_complete
     }
 
+    /// Whether a recovery has replaced the group of that term.
+    pub fn has_ended(&self, term: Term) -> bool {
+        term.timeline() < self.0.committed.term.timeline() && term != Term::default()
+    }
+
     /// Whether a recovery asks for its first entry to be recorded, which ends the old group.
     pub fn would_end_group(&self, message: &Outbound) -> bool {
         let OutboundBody::Record { follows, .. } = message.body else { return false };
@@ -51,11 +56,11 @@ impl Witness {
 
     fn judge(&mut self, said: Position, proof: Proof, gaps: &[Gap]) -> Lineage {
         let (term, follows) = (said.term, proof.follows);
-        let Record { committed, contradiction, backs, .. } = &mut self.0;
         // A recovery's primary may have failed as soon as its first entry was recorded, before the fence knew its term.
-        if term.timeline() < committed.term.timeline() && term != Term::default() {
+        if self.has_ended(term) {
             return Lineage::Forked;
         }
+        let Record { committed, contradiction, backs, .. } = &mut self.0;
         if term <= committed.term || committed.index == 0 {
             return Lineage::Sound;
         }

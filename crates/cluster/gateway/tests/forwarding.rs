@@ -133,6 +133,20 @@ fn a_recoverys_first_entry_ends_the_old_group_unless_it_comes_late_or_that_serve
 }
 
 #[test]
+fn a_former_node_is_shown_the_record_only_if_a_recovery_has_ended_its_group() {
+    let (mut bench, recovered) = (Bench::new(1), (9 << Term::BITS) + 1);
+    let message = Outbound { committed: 7, ..from_primary(recovered, None, OutboundBody::Answer) };
+    bench.gateway.handle_replica(bench.now, node(), replica(2), message);
+    let mut is_shown = |term| {
+        bench.sent();
+        let message = from_primary(term, None, OutboundBody::Probe);
+        bench.gateway.handle_replica(bench.now, "n9".parse().unwrap(), replica(9), message);
+        bench.sent().iter().any(|(_, it)| matches!(it.body, InboundBody::Witness { .. }))
+    };
+    assert!(is_shown(1) && !is_shown(0) && !is_shown(recovered));
+}
+
+#[test]
 fn a_removed_route_carries_nothing_and_only_asks_for_the_placement() {
     let mut bench = Bench::new(1);
     let (stamp, nodes) = (bench.stamp(1), [(node(), replica(0))].into());

@@ -96,11 +96,11 @@ fn a_node_can_not_pose_as_a_service_whose_nodes_are_silent() {
 
 /// Runs `app`, with a file and a log that say `old`.
 fn with_old_state(nodes: u16) -> TestCluster {
-    with_old_state_in("disk", nodes)
+    with_old_state_in("disk", nodes, 1)
 }
 
-fn with_old_state_in(durability: &str, nodes: u16) -> TestCluster {
-    let cluster = TestCluster::with(Layout { nodes, gateways: 1, ..Layout::default() });
+fn with_old_state_in(durability: &str, nodes: u16, gateways: u16) -> TestCluster {
+    let cluster = TestCluster::with(Layout { nodes, gateways, ..Layout::default() });
     cluster.ok(&format!("run app --durability {durability} -- sh -c 'echo old | tee /tmp/note; sleep 600'"));
     await_value(|| cluster.ok("logs app"), |logs| logs == "old\n");
     // A backup that restarts applies an epoch only if a later entry says that it is committed.
@@ -204,7 +204,7 @@ fn nor_can_they_in_memory_mode() {
 }
 
 fn assert_a_pair_that_was_cut_off_is_refused(durability: &str) {
-    let cluster = with_old_state_in(durability, 5);
+    let cluster = with_old_state_in(durability, 5, 1);
     let status = cluster.status("app");
     let former = [status.primary.unwrap(), status.backups[0]];
     cluster.ok(&format!("dev fault isolate {} {}", former[0], former[1]));
@@ -220,8 +220,28 @@ fn assert_a_pair_that_was_cut_off_is_refused(durability: &str) {
 }
 
 #[test]
+fn nor_can_they_through_a_gateway_that_has_missed_the_recovery_when_the_other_is_off() {
+    let cluster = with_old_state_in("disk", 5, 2);
+    let status = cluster.status("app");
+    let former = [status.primary.unwrap(), status.backups[0]];
+    cluster.ok("dev fault kill g2");
+    cluster.ok(&format!("dev fault isolate {} {}", former[0], former[1]));
+    cluster.await_state("app", State::Holding);
+    await_value(|| cluster.command("recover app --accept-loss").status().unwrap(), |it| it.success());
+    cluster.ok("dev fault kill g1");
+    leave_only_after("heal", &cluster, &former);
+    cluster.ok("dev fault restart g2");
+    forget_placements(&cluster);
+    let is_believed = cluster.command("logs app").status().unwrap().success();
+    known_bug::may_show(
+        "former-nodes-word",
+        if is_believed { Err("`logs` read theirs".into()) } else { Ok(()) },
+    );
+}
+
+#[test]
 fn two_that_serve_are_read_without_the_control_plane_and_their_third() {
-    let cluster = with_old_state_in("memory", 3);
+    let cluster = with_old_state_in("memory", 3, 1);
     cluster.ok(&format!("dev fault kill etcd control {}", cluster.status("app").backups[0]));
     assert_eq!(cluster.ok("logs app"), "old\n");
     assert_eq!(cluster.ok("exec app -- cat /tmp/note"), "old\n");
