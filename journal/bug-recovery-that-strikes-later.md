@@ -19,7 +19,7 @@
 - **A trial without an order.** One whose follower's disk filled up during the copy was prolonged for ever, and was carried out when that had room. A trial now ends with its order, and the command waits up to an hour while one is under way.
   Test: `scripts::a_recovery_whose_partners_disk_fills_up_*`.
 - **Tests of the two before that.** `scripts::a_recovery_whose_founder_*` strike at random moments of a trial, and passed 1,000 times each. `a_recoverys_first_entry_*`, in `gateway`, and `the_late_order_of_a_trial_*`, in `replica`.
-- **Their cost.** `recover --accept-loss` needs one gateway, of this release for the full effect. Without one it says so after 6 s, and goes on waiting.
+- **Their cost.** `recover --accept-loss` needs one gateway, of this release for the full effect. Without one it says so after 15 s, and goes on waiting.
 - **One gateway was too few.** Of 4,000 trials that were struck at random, two let the old group answer for a moment, through the gateway that had missed the record. A tester of recoveries lost 240 saves by killing or restarting those that had it.
   The entry now waits for every gateway that was in touch when it was stored, and then for a quorum to answer once more (`primary/fencing.rs`).
   Tests: `scripts::a_recovery_that_one_gateway_in_touch_*`, `scripts::a_recovery_whose_founder_reaches_only_gateways_*`.

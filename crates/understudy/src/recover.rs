@@ -17,7 +17,7 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 const LONGEST_COPY: Duration = Duration::from_secs(3600);
 const REPEAT_EVERY: Duration = Duration::from_millis(250);
 /// After this long the command says what it waits for.
-const SILENT_FOR: Duration = Duration::from_secs(6);
+const SILENT_FOR: Duration = Duration::from_secs(15);
 /// How long an order may be refused before the command gives up.
 const REFUSED_FOR: Duration = Duration::from_secs(10);
 
