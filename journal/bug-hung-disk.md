@@ -10,6 +10,7 @@
   One that hangs in the last second still holds up the election, as it would any other.
 - **The node's daemon** waits for that disk too. So its `drain` never ended, and control chose it for new replicas, gave each up after 45 s, and moved it back for balance.
   A daemon that has spent 10 s on one change of its folder now says so in its record. Such a node gets no replica, one that lags there is replaced after 8 s, and a drain doesn't wait for its deletions, as with a node that is down.
+  Its primaries hear of no drain or `stop` either, unless their programs sync. So control has them hand over, by way of their backups, once both of those have saved the news.
 - **Open.** A `cp` takes 15 s longer, and a hang is not noticed until the daemon has something to change. If that node is the first of a `run`, the command [waits for it](bug-import-cut-short.md).
   With `--durability memory`, the primary of a program that never syncs stays, since nothing shows that the other disks work.
 - **Tests.** `disks::a_primary_whose_disk_hangs_*`, and `replica`'s `a_primary_whose_disk_hangs_stays_*`. For the daemon, `file_systems::the_drain_of_a_node_whose_disk_hangs_*` and `control`'s `*_whose_disk_hangs_*`.

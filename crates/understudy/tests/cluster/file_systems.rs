@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use control::health::State;
 use hosting::folder::Folder;
@@ -210,20 +210,35 @@ impl Drop for Frozen {
 
 #[test]
 fn the_drain_of_a_node_whose_disk_hangs_ends_once_its_services_have_left() {
+    drain_a_node_whose_disk_hangs(false);
+}
+
+#[test]
+fn the_drain_of_a_node_whose_disk_hangs_ends_though_it_has_an_idle_primary() {
+    drain_a_node_whose_disk_hangs(true);
+}
+
+fn drain_a_node_whose_disk_hangs(is_primary: bool) {
     let cluster =
         TestCluster::with(Layout { nodes: 4, racks: 4, volatile_disks: false, ..Layout::default() });
     with_mounted_disks(&cluster, &[1, 2, 3, 4].map(Machine::Node), make_and_mount, |cluster| {
         let mut log = Log::start(cluster, "");
-        let node = cluster.await_state("log", State::Protected).backups[0];
-        let frozen = Frozen::new(cluster.lab.disk(machine(node)));
         log.each("append", 0..3);
+        let status = cluster.await_state("log", State::Protected);
+        let node = if is_primary { status.primary.unwrap() } else { status.backups[0] };
+        let frozen = Frozen::new(cluster.lab.disk(machine(node)));
+        let appended = if is_primary { 3 } else { 6 };
+        log.each("append", 3..appended);
         let mut drain = cluster.command(&format!("drain {node}")).spawn().unwrap();
-        assert!(await_value(|| drain.try_wait().unwrap(), Option::is_some).unwrap().success());
+        // Sooner or later even an idle primary has something to save.
+        let end = Instant::now() + Duration::from_secs(45);
+        let ended = await_value(|| drain.try_wait().unwrap(), |it| it.is_some() || Instant::now() > end);
+        assert!(ended.expect("the drain waits for the disk").success());
         let backups = cluster.await_state("log", State::Protected).backups;
         assert!(backups.len() == 2 && !backups.contains(&node));
         drop(frozen);
         await_value(|| cluster.fleet(), |fleet| !fleet.disk_hangs(node) && fleet.replicas_on(node) == 0);
-        log.each("check", 0..3);
+        log.each("check", 0..appended);
     });
 }
 

@@ -46,6 +46,7 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
     let (mut urgent_moves_wait, mut homeless) = (false, Vec::new());
     for (index, (service, health)) in cases.iter_mut().enumerate() {
         service.no_room = None;
+        pass.relieve_hung_primary(service, health);
         let Some(member) = pass.member_to_replace(service, health) else { continue };
         match pass.try_move(service, member, COPIES_AT_ONCE, |_| true) {
             Outcome::Moved => {}
@@ -145,6 +146,27 @@ impl Pass<'_> {
             .collect();
         if !heirs.is_empty() && service.placement.hand_to.is_none_or(|heir| !heirs.contains(&heir)) {
             service.placement.hand_to = Some(heirs[0]);
+        }
+    }
+
+    /// Nor does one whose daemon waits for its disk hear of a drain, or of an operator's change. The election needs
+    /// both backups' disks, so they must have saved that news.
+    fn relieve_hung_primary(&self, service: &mut Service, health: &Health) {
+        let fleet = self.planner.fleet;
+        let Some(primary) = health.primary().filter(|it| fleet.disk_hangs(*it)) else { return };
+        let latest = (service.placement.generation, service.intent.revision);
+        let has_saved = |node: &NodeId| {
+            let held = fleet.reports.get(node).and_then(|reports| reports.get(&service.id)?.held);
+            held.is_some_and(|it| (it.generation, it.revision) == latest) && !fleet.disk_hangs(*node)
+        };
+        let members = service.placement.members;
+        let heirs = Vec::from_iter(health.copies().into_iter().filter(has_saved));
+        let is_due = !members.contains(&primary) || health.revision() < service.intent.revision;
+        // It could never take in a newcomer that is meant to succeed it.
+        let has_heir = service.placement.hand_to.is_some_and(|heir| heirs.contains(&heir));
+        if is_due && heirs.len() > COPIES / 2 && !has_heir {
+            let is_fit = |it: &NodeId| members.contains(it) && self.planner.can_follow(service, *it, primary);
+            service.placement.hand_to = heirs.into_iter().find(is_fit).or(service.placement.hand_to);
         }
     }
 
