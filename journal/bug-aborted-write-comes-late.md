@@ -7,7 +7,7 @@
 - **Found by** a tester of [the fix](bug-answer-before-a-reset.md) that caused it.
 - **Cause.** That fix kept such a connection as an ordinary orphan, which sends again until it has an ACK.
 - **Fix.** After an abrupt close, nothing goes beyond what the windows allowed at the close (`tcp/src/connection/last_words.rs`). The connection holds no port, and gives way to a `connect` between the same ports.
-  - If the peer has already let a timeout pass, or its window is zero, nothing is kept. The reset goes at once, inside that window.
+  - If the peer's window is zero, or the linger is and the peer has already let a timeout pass, nothing is kept. The reset goes at once, inside that window.
   - With a linger of zero on a connection that the program opened, each primary sends the bytes once, and the reset waits a second for their ACK.
   - Otherwise they are sent again for 3 s. That is an answer to a client, or an ordinary close with data unread, which Linux too would repeat if that data had been late.
 
@@ -15,7 +15,8 @@
 - **Test.** Eight more in `last_words::*`, in `tcp`, one of which replaces a test that expected two minutes of repeats. In `replica`, `what_was_aborted_is_not_tried_*` and `a_reset_does_not_overtake_*`.
 - **Tried in vain.** To send nothing again, on any connection. That passed failovers, but a second tester lost a gateway, or its link: 45 of 400 and 14 of 20 clients got a bare reset.
   And to reset a request as soon as it was committed: a drain drops what still waits for a gateway, and up to 59 peers got none of their bytes.
+  And to take any abrupt close after a timeout for giving up. A third tester cut a gateway from its clients, and 9 of 20 got a bare reset from a program that had only left a byte unread.
 - **Cost.** An aborted request that is lost on its way is not sent again, as on Linux. A client that doesn't answer is reset 3 s late.
 - **Open, since no rule is exact.** Bytes that a gateway or an old primary has lost can't be told from bytes that the peer has dropped. So if the close came before their first timeout, a client may get them up to 3 s after it.
-  A server gets them late only if a failover follows within a second. Either sees what it would if its network had delayed them for that long.
+  So may a server, after an ordinary close with data unread; after a linger of zero, only if a failover follows within a second. Either sees what it would if its network had delayed them for that long.
   `an_answer_that_the_client_has_dropped_*` is expected to fail.

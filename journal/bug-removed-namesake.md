@@ -10,6 +10,7 @@
   And a restored etcd made the operator's machine forget the later service. It now keeps the one that was created last.
   `rm` refused only if two nodes of the other had returned; one is now enough. And a new gateway took the removed service from a restored etcd, while all others served the live one.
   The controller now hands out a route that all gateways have had, whatever etcd lists.
+  A tester of those found three gaps, which are mended: `rm` missed a rival that had only the same address; `reclaim` took the removed one while the live one's nodes were away; and that route outlived its service.
 - **Open.** If a gateway has lost its disk before that, or is away, it routes to the removed service. The others look just like gateways that were away for the removal, and to side with those would cut off the live one.
   `namesakes::a_gateway_that_has_lost_its_disk_*` is expected to fail.
 - **Test.** `namesakes::*`.

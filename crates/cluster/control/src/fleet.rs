@@ -114,7 +114,9 @@ impl Fleet {
         let ahead = self.ahead.iter().filter(|(id, ahead)| match scope {
             _ if services.contains_key(id) => true,
             Scope::All => true,
-            Scope::Service(name) => ahead.values().any(|held| held.name == name),
+            Scope::Service(name) => ahead
+                .values()
+                .any(|held| held.name == name || services.values().any(|it| it.address == held.address)),
             Scope::Node(node) => ahead.contains_key(&node),
         });
         Self {

@@ -171,3 +171,28 @@ fn a_gateway_that_has_lost_its_disk_before_etcd_is_restored_does_so_too() {
     let verdict = is_routed_at_g1("dev fault kill g1").then_some(());
     known_bug::may_show("removed-namesake", verdict.ok_or("it routes to the removed one".into()));
 }
+
+#[test]
+fn reclaim_does_not_take_a_namesake_of_a_service_whose_nodes_are_away() {
+    let (cluster, old, new) = replaced();
+    strike(&cluster, "kill", &new);
+    cluster.ok("dev fault wipe etcd");
+    strike(&cluster, "restart", &old);
+    await_value(|| cluster.lab.services().map_or(0, |all| all.len()), |count| *count == 1);
+    await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 3);
+    cluster.refused("reclaim", "one of them was removed");
+}
+
+#[test]
+fn nor_does_rm_delete_a_service_whose_address_a_removed_one_had() {
+    let (cluster, old, _) = replaced();
+    cluster.ok("rm app");
+    cluster.ok("run other --address 10.200.0.9 -- sleep 600");
+    cluster.ok("dev fault wipe etcd");
+    await_value(|| cluster.lab.services().map_or(0, |all| all.len()), |count| *count == 1);
+    await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 3);
+    cluster.ok("reclaim");
+    strike(&cluster, "restart", &old);
+    await_value(|| cluster.fleet().ahead.contains_key(&old.id), |is_back| *is_back);
+    cluster.refused("rm other", "none is removed");
+}

@@ -57,8 +57,8 @@ impl LastSeen {
         }
     }
 
-    pub fn id_of(&self, name: ServiceName) -> Option<ServiceId> {
-        self.0.get(&name).map(|seen| seen.id)
+    pub fn bearer_of(&self, name: ServiceName) -> Option<(ServiceId, [NodeId; COPIES])> {
+        self.0.get(&name).map(|seen| (seen.id, seen.members))
     }
 
     /// The other services that had the names of the fleet's.

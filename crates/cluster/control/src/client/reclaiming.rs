@@ -1,5 +1,7 @@
 //! Taking a service's record back from its nodes, when etcd is [behind](crate::ahead) them.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail, ensure};
 use axum::http::Method;
 use futures::future::join_all;
@@ -8,7 +10,7 @@ use wire::{NodeId, ServiceId};
 use super::claims::of_own_nodes;
 use super::{CALL_TIMEOUT, Cluster, within};
 use crate::agent::Founding;
-use crate::ahead::{Ahead, Held};
+use crate::ahead::Held;
 use crate::fleet::Fleet;
 use crate::https::cut_to_size;
 
@@ -19,21 +21,29 @@ impl Cluster {
         let Some(own) = fleet.ahead.get(&id).filter(|_| !fleet.services.contains_key(&id)) else {
             return Ok(());
         };
-        for (rival, theirs) in
-            fleet.ahead.iter().filter(|(it, _)| **it != id && !fleet.services.contains_key(it))
-        {
-            let clashes =
-                |it: &&Held| own.values().any(|own| own.name == it.name || own.address == it.address);
+        let (last_seen, mut rivals) = (self.last_seen(), BTreeMap::<_, Vec<NodeId>>::new());
+        let clashes = |it: &&Held| own.values().any(|own| own.name == it.name || own.address == it.address);
+        for (rival, theirs) in &fleet.ahead {
             let claims = Vec::from_iter(theirs.values().filter(clashes));
-            let is_credible =
-                claims.len() > 1 || claims.iter().any(|it| self.last_seen().id_of(it.name) == Some(*rival));
-            let nodes = |ahead: &Ahead| Vec::from_iter(ahead.keys().map(NodeId::to_string)).join(", ");
+            let is_seen = |it: &&Held| last_seen.bearer_of(it.name).is_some_and(|(seen, _)| seen == *rival);
+            if claims.len() > 1 || claims.iter().any(is_seen) {
+                rivals.insert(*rival, theirs.keys().copied().collect());
+            }
+        }
+        // Its nodes may all be away.
+        for (rival, members) in own.values().filter_map(|held| last_seen.bearer_of(held.name)) {
+            if !fleet.is_disowned(rival, &members) {
+                rivals.entry(rival).or_insert_with(|| members.into());
+            }
+        }
+        for (rival, theirs) in rivals.iter().filter(|(it, _)| **it != id && !fleet.services.contains_key(it))
+        {
             ensure!(
-                !is_credible
-                    || trusted.iter().any(|node| own.contains_key(node) && !theirs.contains_key(node)),
-                "{id} on {} has the name or the address of {rival} on {}, so one of them was removed: give `--trust NODE`, for a node that has only the right one",
-                nodes(own),
-                nodes(theirs)
+                trusted.iter().any(|node| own.contains_key(node) && !theirs.contains(node)),
+                "{id} on {} has the name or the address of {rival} on {}, so one of them was removed: give \
+                 `--trust NODE`, for a node that has only the right one",
+                Vec::from_iter(own.keys().map(NodeId::to_string)).join(", "),
+                Vec::from_iter(theirs.iter().map(NodeId::to_string)).join(", ")
             );
         }
         Ok(())

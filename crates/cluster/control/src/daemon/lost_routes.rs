@@ -79,9 +79,12 @@ fn choose(
     let do_all_remember = fleet.gateways.keys().copied().all(remembers);
     let is_unanimous =
         do_all_remember && !fleet.gateways.is_empty() || published.is_some_and(|it| it.is_unanimous);
+    let is_deleted = |it: &Provisional| it.placement.nodes().all(|it| fleet.lacks_copy(it.node, id));
     let is_wanted = match listed {
         // A new gateway would take etcd's, and its clients would reach another service than all others do.
-        Some(listed) if !is_deserted(fleet, listed, published) => is_unanimous,
+        Some(listed) if !is_deserted(fleet, listed, published) => {
+            is_unanimous && (fleet.ahead.contains_key(&id) || !published.is_none_or(is_deleted))
+        }
         _ => published.is_some() || !do_all_remember,
     };
     if !is_wanted {
@@ -224,6 +227,11 @@ mod tests {
         world.fleet.reports.retain(|it, _| *it >= node(3));
         assert_eq!([choose(&world, None), choose(&world, Some(&route))], [None, Some(route.clone())]);
         world.fleet.reports.insert(node(4), [(listed.id, report(node(4), 1, node(4), &[], &[]))].into());
+        let unanimous = Provisional { is_unanimous: true, ..route.clone() };
+        assert_eq!(choose(&world, Some(&unanimous)).as_ref(), Some(&unanimous));
+        let mut deleted = World { fleet: world.fleet.clone(), control: world.control.clone() };
+        deleted.fleet.reports.extend([1, 2, 3].map(|it| (node(it), Default::default())));
+        assert_eq!(choose(&deleted, Some(&unanimous)), None);
         assert_eq!(choose(&world, Some(&route)), None);
     }
 }

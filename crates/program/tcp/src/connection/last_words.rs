@@ -51,9 +51,9 @@ impl Stream<'_> {
         self.owes_reset() && self.socket.holds_port && self.socket.options.linger == Some(Duration::ZERO)
     }
 
-    /// At the close. A program that has waited out a timeout has given up what it wrote.
+    /// At the close. A program that has waited out a timeout, and sets no time to linger, has given up what it wrote.
     pub fn close_abruptly(&mut self) {
-        if self.unsaved.retries.is_overdue() {
+        if self.unsaved.retries.is_overdue() && self.socket.options.linger == Some(Duration::ZERO) {
             self.abort(Error::ConnectionAborted);
         }
     }

@@ -136,6 +136,21 @@ fn a_write_that_was_given_up_is_not_sent_again_even_by_a_new_primary() {
 }
 
 #[test]
+fn an_answer_that_is_overdue_is_not_given_up_by_an_ordinary_close() {
+    let (mut script, id) = answered(true);
+    for _ in 0..3 {
+        script.expect(&[". 1:4 ack 3"]);
+        script.wait_for_timer();
+    }
+    script.expect(&[". 1:4 ack 3"]);
+    script.stack.close(script.now, id);
+    script.expect(&[]);
+    script.wait_for_timer();
+    script.expect(&[". 1:4 ack 3"]);
+    assert_is_reset_after(&mut script, ". 3 ack 4", "R. 4 ack 3");
+}
+
+#[test]
 fn a_gap_in_an_answer_is_filled_and_news_of_room_brings_nothing_out() {
     let (mut script, id) = Script::connected();
     script.write(id, 70_000);
