@@ -584,22 +584,32 @@ fn a_primary_whose_disk_hangs_stays_unless_the_others_have_shown_that_they_can_s
     }
 }
 
+/// Whether a backup has taken over within a minute, if their syncs take that long.
+fn is_relieved(millis: [u64; 2], is_killed: bool) -> bool {
+    let mut group = Group::new(Durability::Disk);
+    (0..2).for_each(|it| group.slow_disks[it + 1].per_sync = Duration::from_millis(millis[it]));
+    if is_killed {
+        group.cut_off[0] = true;
+        (1..3).for_each(|backup| group.replicas[backup].handle(group.now, Input::Suspected(node(0))));
+    } else {
+        group.replicas[0].handle(group.now, Input::Resign);
+    }
+    group.wait(Duration::from_secs(60));
+    group.replicas[1..].iter().any(|replica| replica.status().role == Role::Primary)
+}
+
 #[test]
 fn an_election_ends_though_syncs_take_seconds() {
-    let cases = [[700, 700], [0, 2000], [2000, 0], [1400, 1400], [900, 5000]];
-    for (millis, is_killed) in cases.into_iter().flat_map(|it| [(it, true), (it, false)]) {
-        let mut group = Group::new(Durability::Disk);
-        (0..2).for_each(|it| group.slow_disks[it + 1].per_sync = Duration::from_millis(millis[it]));
-        if is_killed {
-            group.cut_off[0] = true;
-            (1..3).for_each(|backup| group.replicas[backup].handle(group.now, Input::Suspected(node(0))));
-        } else {
-            group.replicas[0].handle(group.now, Input::Resign);
-        }
-        group.wait(Duration::from_secs(60));
-        let serves = |replica: &Replica| replica.status().role == Role::Primary;
-        assert!(group.replicas[1..].iter().any(serves), "{millis:?}, {is_killed}");
+    for millis in [[700, 700], [0, 2000], [2000, 0], [1400, 1400], [900, 5000]] {
+        assert!(is_relieved(millis, true) && is_relieved(millis, false), "{millis:?}");
     }
+    assert!(is_relieved([2500, 2500], true));
+}
+
+#[test]
+fn a_handover_ends_though_both_backups_syncs_take_over_two_seconds() {
+    let verdict = is_relieved([2500, 2500], false).then_some(());
+    known_bug::may_show("endless-election", verdict.ok_or("a minute was not enough".into()));
 }
 
 /// The first primary is gone. Replica 1 has the longer log, and its image is behind that.
