@@ -134,8 +134,6 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 
 ### Still open
 
-- [A log that waited for a lost base file never got on](bug-log-waits-for-a-lost-base-file.md).
-- [One bad disk held a service whose program had just opened a system file](bug-unfetched-base-file.md).
 - [A primary whose disk hung stayed `protected`](bug-hung-disk.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [`run` can pick the address of a service that the control plane has not heard of](bug-address-of-an-unheard-service.md).
@@ -156,7 +154,6 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A little loss on a long path stalls a busy service](bug-long-lossy-path.md).
 - [After seconds with no gateway, a client waits about as long again](bug-client-back-off.md).
 - [A slow disk beside a lost copy stalled Redis for 14 s](bug-slow-disk-window.md).
-- [A new primary's backlog waited for windows that had not opened](bug-first-backlog.md).
 - [A thousand connections stall a forking server](bug-forking-flood.md).
 - [A connection that a saving child holds ends late](bug-close-behind-a-child.md).
 - [Stalls of over 3 s with no known cause](bug-unexplained-stalls.md).
@@ -165,7 +162,9 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [After an outage, a connection that has just moved gigabytes waits for its own timer](bug-replay-after-gigabytes.md).
 - [A `run` or `import` whose first node failed never finished](bug-import-cut-short.md).
 - [A `cp` of very many files holds up clients](bug-copy-of-many-files.md).
-- [`apply` deleted a service that was being imported, or had been since it looked](bug-apply-deletes-an-import.md).
+- [Three old disks do not believe a gateway that speaks of a group with another secret](bug-seal-of-another-group.md).
+- [A recovery that had come to nothing wiped out the service later](bug-recovery-that-strikes-later.md).
+- [Commands went to a removed service that had the same name](bug-removed-namesake.md).
 
 ### Replication, and going on after a loss
 
@@ -178,7 +177,6 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [Two replicas rallied against each other after a power cut](bug-two-rallies.md).
 - [A rally waited for a pledge that could never come](bug-crossed-rallies.md).
 - [A power cut held a service whose one old disk had caught up beyond the others](bug-old-disk-ahead-of-the-others.md).
-- [Three old disks do not believe a gateway that speaks of a group with another secret](bug-seal-of-another-group.md).
 - [Two sound voters could not fail over without etcd](bug-missed-move.md).
 - [With one machine dead, a second's reboot waited for an operator](bug-reboot-beside-a-dead-machine.md).
 - [An export could show a history that the service had given up, or would](bug-export-of-another-history.md).
@@ -196,7 +194,6 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A primary that heard slowly was elected again, twice over](bug-slow-primary-elected-again.md).
 - [A recovery went ahead beside a majority that the gateways heard](bug-asker-evicts-the-primary.md).
 - [A recovery went ahead before the gateways could have heard from a majority](bug-recovery-too-soon.md).
-- [A recovery that had come to nothing wiped out the service later](bug-recovery-that-strikes-later.md).
 - [A replica that began before its volume was mounted disowned that volume](bug-empty-replica-disowns-its-disk.md).
 - [The only machine that could run the program never got its vote back](bug-no-seat-from-a-failing-leader.md).
 
@@ -223,6 +220,8 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A flipped bit in a file system's own records was never repaired](bug-damaged-file-system.md).
 - [A node with no free block could not start after a reboot](bug-no-start-on-a-full-disk.md).
 - [A node went on saving beneath a volume that was mounted late](bug-volume-mounted-late.md).
+- [A log that waited for a lost base file never got on](bug-log-waits-for-a-lost-base-file.md).
+- [One bad disk held a service whose program had just opened a system file](bug-unfetched-base-file.md).
 
 ### Commands and control
 
@@ -265,9 +264,9 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [For seconds after etcd was wiped, a service passed for removed](bug-lost-service-passes-for-removed.md).
 - [After a lost etcd, `apply` started a second service of the same name](bug-name-of-an-unheard-service.md).
 - [`status` said `holding` of a service whose primary had an expired certificate](bug-expired-primary-looks-dead.md).
-- [Commands went to a removed service that had the same name](bug-removed-namesake.md).
 - [A power cut of the nodes was reported as the loss of all gateways](bug-gateways-blamed-for-the-nodes.md).
 - [A drain ended an export](bug-drain-ends-an-export.md).
+- [`apply` deleted a service that was being imported, or had been since it looked](bug-apply-deletes-an-import.md).
 
 ### TCP and gateways
 
@@ -301,6 +300,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [Datagrams just over a path's MTU never arrived](bug-datagram-over-a-path-mtu.md).
 - [A blocking read returned fewer bytes than it had asked to wait for](bug-short-reads.md).
 - [Clients that stopped reading could have a primary killed](bug-room-of-half-read-queues.md).
+- [A new primary's backlog waited for windows that had not opened](bug-first-backlog.md).
 
 ### The kernel and memory
 
