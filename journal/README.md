@@ -383,3 +383,4 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [Tests that had been eased, or did not check what they were cited for](bug-eased-tests.md).
 - [Tests that failed by chance, or could hang](bug-chance-failures.md).
 - [The campaign took a repeated SYN for an ACK](bug-repeated-syn-judged.md).
+- [Two tests failed by chance](bug-tests-that-failed-by-chance-again.md).

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use control::health::State;
 use lab::dev::Machine;
 
-use crate::harness::{TestCluster, await_value};
+use crate::harness::{TestCluster, await_value, uninterrupted};
 
 /// Accepts two clients and leaves a third waiting. When the first says so, it answers it at length, and ends.
 fn run_until_told(cluster: &TestCluster, name: &str, ending: &str) -> [TcpStream; 3] {
@@ -75,7 +75,7 @@ fn last_words_and_the_exit_status_are_held_until_they_are_committed() {
     assert_eq!(cluster.await_state("job", State::Holding).exit_status, None);
     assert_eq!(cluster.ok("logs job"), "ready\n");
     told.set_nonblocking(true).unwrap();
-    assert_eq!(told.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    assert_eq!(uninterrupted(|| told.read(&mut [0])).unwrap_err().kind(), ErrorKind::WouldBlock);
 
     cluster.ok(&format!("dev fault resume {}", before.backups[1]));
     told.set_nonblocking(false).unwrap();

@@ -357,3 +357,13 @@ pub fn seeded_random() -> StdRng {
     }
     SOURCE.with_borrow_mut(StdRng::from_rng)
 }
+
+/// A signal to this process, as when another test's child ends, cuts short any read that has a timeout.
+pub fn uninterrupted<T>(mut read: impl FnMut() -> std::io::Result<T>) -> std::io::Result<T> {
+    loop {
+        match read() {
+            Err(error) if error.kind() == std::io::ErrorKind::Interrupted => {}
+            outcome => return outcome,
+        }
+    }
+}

@@ -10,7 +10,7 @@ use control::status::NodeState;
 use lab::dev::{Action, Lab, Layout, Machine, Target};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{TestCluster, UNDERSTUDY, await_value};
+use crate::harness::{TestCluster, UNDERSTUDY, await_value, uninterrupted};
 
 fn small() -> TestCluster {
     TestCluster::with(Layout { nodes: 4, ..Layout::default() })
@@ -24,7 +24,7 @@ fn reaches(lab: &Lab, from: Machine, to: Machine) -> bool {
     let (sender, receiver) = (socket(from), socket(to));
     receiver.set_read_timeout(Some(Duration::from_millis(1500))).unwrap();
     sender.send_to(b"hello", receiver.local_addr().unwrap()).unwrap();
-    receiver.recv(&mut [0; 8]).is_ok()
+    uninterrupted(|| receiver.recv(&mut [0; 8])).is_ok()
 }
 
 #[test]
@@ -115,7 +115,7 @@ fn a_killed_machine_says_no_goodbye() {
     assert_eq!(cluster.lab.processes(Machine::Gateway(1)), [0; 0]);
     cluster.ok("dev fault restart g1");
     stream.set_nonblocking(true).unwrap();
-    assert_eq!(stream.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    assert_eq!(uninterrupted(|| stream.read(&mut [0])).unwrap_err().kind(), ErrorKind::WouldBlock);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::harness::{
     PROMISED_STALL, TestCluster, assert_unharmed, await_flow, await_value, light_load, machine,
-    stall_verdict_up_to,
+    stall_verdict_up_to, uninterrupted,
 };
 use crate::moves::prepare;
 use crate::sizes::Size;
@@ -46,7 +46,7 @@ fn hang_up(mut client: TcpStream) -> Duration {
     let began = Instant::now();
     client.set_read_timeout(Some(SLOWEST)).unwrap();
     client.shutdown(Shutdown::Write).unwrap();
-    assert_eq!(client.read(&mut [0]).unwrap(), 0);
+    assert_eq!(uninterrupted(|| client.read(&mut [0])).unwrap(), 0);
     began.elapsed()
 }
 

@@ -8,7 +8,7 @@ use std::{fs, thread};
 
 use lab::dev::{Layout, Machine, Target};
 
-use crate::harness::{PROMISED_STALL, TestCluster, await_value};
+use crate::harness::{PROMISED_STALL, TestCluster, await_value, uninterrupted};
 use crate::moves::{crash_and_drain, four_nodes, source};
 
 /// Serves a UDP port of the clients' machine until the test ends, and passes on what arrives.
@@ -18,7 +18,7 @@ fn listen(cluster: &TestCluster, port: u16, answer: fn(&[u8]) -> Option<Vec<u8>>
     let (arrivals, arrived) = mpsc::channel();
     let mut buffer = [0; 512];
     thread::spawn(move || {
-        while let Ok((length, from)) = socket.recv_from(&mut buffer)
+        while let Ok((length, from)) = uninterrupted(|| socket.recv_from(&mut buffer))
             && arrivals.send(buffer[..length].to_vec()).is_ok()
         {
             answer(&buffer[..length]).map(|answer| socket.send_to(&answer, from));

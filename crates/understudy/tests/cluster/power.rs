@@ -12,7 +12,7 @@ use lab::load::{Load, Plan, Protocol, Report};
 use rand::prelude::*;
 
 use crate::harness::{
-    TestCluster, UNDERSTUDY, assert_unharmed, await_value, light_load, machine, seeded_random,
+    TestCluster, UNDERSTUDY, assert_unharmed, await_value, light_load, machine, seeded_random, uninterrupted,
 };
 
 const SITE: [Target; 3] = [Target::Nodes, Target::Etcd, Target::Control];
@@ -162,7 +162,7 @@ fn in_memory_mode_a_power_cut_leaves_the_service_holding_and_recovery_keeps_what
         assert!(cluster.ok(&format!("logs {name}")).contains("recovered from a copy"));
     }
 
-    assert_eq!(old_client.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    assert_eq!(uninterrupted(|| old_client.read(&mut [0])).unwrap_err().kind(), ErrorKind::ConnectionReset);
     assert_eq!(load.answers(), answers, "an old connection went on");
     let report = assert_unharmed_until_reset(load);
     assert!(report.total.resets >= 16, "{report}");
@@ -265,7 +265,10 @@ fn expect(client: &mut TcpStream, answer: &str) {
 #[track_caller]
 fn assert_silent(client: &mut TcpStream) {
     client.set_nonblocking(true).unwrap();
-    assert_eq!(client.read(&mut [0]).map_err(|error| error.kind()), Err(ErrorKind::WouldBlock));
+    assert_eq!(
+        uninterrupted(|| client.read(&mut [0])).map_err(|error| error.kind()),
+        Err(ErrorKind::WouldBlock)
+    );
     client.set_nonblocking(false).unwrap();
 }
 

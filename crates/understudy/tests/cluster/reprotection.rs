@@ -128,11 +128,16 @@ fn lose_a_copys_source(comes_back: bool) {
     );
     let load = cluster.load(&[target], Plan { rate: 100, ..light_load() });
     let empty = machine(status.backups[0]);
-    cluster.ok(&format!("dev fault wipe {empty}"));
-    await_value(|| cluster.bytes_received(empty), |bytes| *bytes > HEAP / 2);
     let log = || fs::read_to_string(cluster.lab.log(empty)).unwrap();
     let since_it_began = |log: &str| log.rsplit("copying source=").next().unwrap().to_owned();
-    let (source, seen) = (since_it_began(&log())[..2].to_owned(), log().len());
+    let begin_a_copy = |_| {
+        cluster.ok(&format!("dev fault wipe {empty}"));
+        await_value(|| cluster.bytes_received(empty), |bytes| *bytes > HEAP / 2);
+        since_it_began(&log())[..2].to_owned()
+    };
+    // The primary sends it if the other backup is behind just then. Nobody else could order the next.
+    let source = (0..5).map(begin_a_copy).find(|it| comes_back || *it == status.backups[1].to_string());
+    let (source, seen) = (source.expect("no backup was ever the source"), log().len());
 
     let await_copy = || await_value(log, |log| since_it_began(&log[seen..]).contains(" copied "));
     if comes_back {

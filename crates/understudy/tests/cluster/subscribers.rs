@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lab::dev::{Layout, Machine};
 
-use crate::harness::{PROMISED_STALL, TestCluster, await_value};
+use crate::harness::{PROMISED_STALL, TestCluster, await_value, uninterrupted};
 
 const FEED: &str = "import socket, time
 own = socket.socket(type=socket.SOCK_DGRAM)
@@ -32,7 +32,7 @@ fn subscribers_behind_two_gateways_all_hear_before_and_after_a_drain() {
     cluster.ok("run feeds --connect-to none --copy feeds.py:/feeds.py -- python3 /feeds.py");
     cluster.await_route_via(&[1, 2]);
     let address = cluster.status("feeds").address;
-    let hears = |socket: &UdpSocket| socket.recv(&mut [0; 4]).is_ok();
+    let hears = |socket: &UdpSocket| uninterrupted(|| socket.recv(&mut [0; 4])).is_ok();
     let sockets = [(); 12].map(|()| {
         let socket = cluster.among_clients(|| UdpSocket::bind((Machine::Clients.address(), 0)).unwrap());
         socket.connect((address, 7000)).unwrap();
@@ -59,7 +59,7 @@ fn a_subscriber_goes_on_hearing_after_its_gateway_has_restarted() {
     fs::write(cluster.scratch("feed.py"), FEED).unwrap();
     let hears = |socket: &UdpSocket, time| {
         socket.set_read_timeout(Some(time)).unwrap();
-        socket.recv(&mut [0; 4]).is_ok()
+        uninterrupted(|| socket.recv(&mut [0; 4])).is_ok()
     };
     let ask = |socket: &UdpSocket| {
         await_value(|| socket.send(b"?").is_ok() && hears(socket, Duration::from_millis(200)), |it| *it);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use control::health::State;
 use lab::dev::{Layout, Machine, Target};
 
-use crate::harness::{PATIENCE, PROMISED_STALL, TestCluster, await_value, machine};
+use crate::harness::{PATIENCE, PROMISED_STALL, TestCluster, await_value, machine, uninterrupted};
 use crate::lost_etcd::{back_up, restore, routes_at};
 use crate::old_disks::{Counter, await_hold};
 
@@ -104,7 +104,7 @@ fn a_gateway_without_etcd_brings_back_no_removed_route_over_a_new_service() {
     cluster.ok(&format!("dev fault resume {names}"));
     client.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
     client.write_all(b"PING\r\n").unwrap();
-    assert!(client.read(&mut [0]).is_err(), "the removed service has answered");
+    assert!(uninterrupted(|| client.read(&mut [0])).is_err(), "the removed service has answered");
     cluster.lab.heal_all().unwrap();
     await_value(|| is_routed("new"), |routed| *routed);
 }

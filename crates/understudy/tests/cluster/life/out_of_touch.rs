@@ -12,7 +12,7 @@ use wire::NodeId;
 
 use super::overlapping::{SLOW_TO_END, interrupt_after_sigterm};
 use super::three_nodes;
-use crate::harness::{TestCluster, await_value, machine};
+use crate::harness::{TestCluster, await_value, machine, uninterrupted};
 
 fn cut_from_etcd(cluster: &TestCluster, nodes: &[NodeId]) {
     let nodes = Vec::from_iter(nodes.iter().map(|node| machine(*node).into()));
@@ -31,7 +31,7 @@ fn a_primary_without_etcd_is_shown_as_down_and_rm_still_ends_its_program() {
 
     cluster.ok("rm kv");
     client.set_nonblocking(true).unwrap();
-    assert_eq!(client.read(&mut [0]).map_err(|error| error.kind()), Ok(0));
+    assert_eq!(uninterrupted(|| client.read(&mut [0])).map_err(|error| error.kind()), Ok(0));
 }
 
 #[test]

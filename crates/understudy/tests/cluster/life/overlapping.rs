@@ -10,7 +10,7 @@ use lab::dev::{DiskFault, Layout, Machine};
 use rustix::process::{Signal, kill_process};
 
 use super::three_nodes;
-use crate::harness::{TestCluster, await_value, machine};
+use crate::harness::{TestCluster, await_value, machine, uninterrupted};
 
 /// After its `SIGTERM`, it ends when `/tmp/go` is there.
 pub(super) const SLOW_TO_END: &str =
@@ -54,7 +54,10 @@ fn a_shorter_grace_hurries_a_stop_and_a_new_limit_does_not() {
 
     cluster.ok("rm app --force");
     client.set_nonblocking(true).unwrap();
-    assert_eq!(client.read(&mut [0]).map_err(|error| error.kind()), Err(std::io::ErrorKind::ConnectionReset));
+    assert_eq!(
+        uninterrupted(|| client.read(&mut [0])).map_err(|error| error.kind()),
+        Err(std::io::ErrorKind::ConnectionReset)
+    );
 }
 
 #[test]
@@ -106,7 +109,10 @@ fn a_removal_ends_its_connections_though_the_program_is_held_back() {
         .iter()
         .for_each(|node| cluster.lab.set_disk_fault(machine(*node), Some(DiskFault::Slow(1200))).unwrap());
     client.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    assert_eq!(client.read(&mut [0]).map_err(|error| error.kind()), Err(std::io::ErrorKind::ConnectionReset));
+    assert_eq!(
+        uninterrupted(|| client.read(&mut [0])).map_err(|error| error.kind()),
+        Err(std::io::ErrorKind::ConnectionReset)
+    );
 }
 
 #[test]

@@ -8,7 +8,7 @@ use hosting::folder::{self, Folder};
 use model::Assignment;
 
 use super::{three_nodes, through_a_failover};
-use crate::harness::{TestCluster, await_value, machine};
+use crate::harness::{TestCluster, await_value, machine, uninterrupted};
 use crate::moves::prepare;
 
 #[test]
@@ -132,7 +132,7 @@ fn programs_get_sigterm_and_their_grace_and_clients_learn_of_a_removal() {
     let mut client = cluster.connect("kv", 6379);
     cluster.ok("rm kv stubborn");
     client.set_nonblocking(true).unwrap();
-    assert_eq!(client.read(&mut [0]).map_err(|error| error.kind()), Ok(0));
+    assert_eq!(uninterrupted(|| client.read(&mut [0])).map_err(|error| error.kind()), Ok(0));
     assert_eq!(cluster.services(), []);
 }
 

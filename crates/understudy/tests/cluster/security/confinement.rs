@@ -12,7 +12,7 @@ use control::health::State;
 use lab::dev::{Layout, Machine};
 use tempfile::TempDir;
 
-use crate::harness::{TestCluster, await_value};
+use crate::harness::{TestCluster, await_value, uninterrupted};
 
 const NOBODY: u32 = 65534;
 
@@ -32,7 +32,7 @@ fn a_program_can_send_only_from_its_own_address() {
     let (own, mut word) = (cluster.status("forger").address, [0; 64]);
     client.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
     while !word.starts_with(b"done") {
-        let (_, from) = client.recv_from(&mut word).unwrap();
+        let (_, from) = uninterrupted(|| client.recv_from(&mut word)).unwrap();
         assert_eq!(from.ip(), own, "{}", String::from_utf8_lossy(&word));
     }
 }

@@ -19,7 +19,9 @@ use wire::{Authority, Credentials, Identity, Role};
 use super::doors::{Door, Kind, credentials_of};
 use super::linker::Linker;
 use super::visitor::{self, Tunneller, frame, issue, shout, visit};
-use crate::harness::{PATIENCE, TestCluster, UNDERSTUDY, assert_unharmed, await_value, light_load, machine};
+use crate::harness::{
+    PATIENCE, TestCluster, UNDERSTUDY, assert_unharmed, await_value, light_load, machine, uninterrupted,
+};
 
 /// etcd logs only a hundred like events in a second, and its log is its count.
 const ROUNDS: u64 = 12;
@@ -71,7 +73,7 @@ struct Siege<'a> {
 fn record_opening(door: &Door, credentials: &Credentials) -> Vec<u8> {
     let (recorder, mut opening) = (UdpSocket::bind("127.0.0.1:0").unwrap(), vec![0; 1 << 16]);
     Linker::knock(&Door { address: recorder.local_addr().unwrap(), ..*door }, credentials);
-    let length = recorder.recv(&mut opening).unwrap();
+    let length = uninterrupted(|| recorder.recv(&mut opening)).unwrap();
     opening[..length].to_vec()
 }
 
@@ -160,7 +162,7 @@ impl Siege<'_> {
         assert!(!knocks.iter_mut().any(Linker::has_mail), "{door:?} answered a stranger");
         for socket in [stranger, impostor] {
             socket.set_nonblocking(true).unwrap();
-            assert!(socket.recv(&mut [0]).is_err(), "{door:?} answered a recording");
+            assert!(uninterrupted(|| socket.recv(&mut [0])).is_err(), "{door:?} answered a recording");
         }
         attacks
     }
@@ -176,7 +178,7 @@ impl Siege<'_> {
         tap.set_read_timeout(Some(PATIENCE)).unwrap();
         loop {
             assert!(began.elapsed() < PATIENCE, "no member sent {door:?} anything");
-            let length = tap.read(&mut buffer).unwrap();
+            let length = uninterrupted(|| tap.read(&mut buffer)).unwrap();
             let Some((headers, payload)) = buffer[..length].split_first_chunk::<28>() else { continue };
             let [from, to] = [20, 22].map(|at| u16::from_be_bytes([headers[at], headers[at + 1]]));
             let is_for_it = door.address.ip() == IpAddr::from(*headers[16..].first_chunk::<4>().unwrap());

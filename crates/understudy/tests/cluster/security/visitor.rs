@@ -11,7 +11,7 @@ use wire::tunnel::{Tunnel, ticket};
 use wire::{Authority, Credentials, Identity, Revoked, Role, ServiceId};
 
 use super::doors::{Door, Kind};
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, uninterrupted};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 /// The length, version and route that a node sends to anyone of its cluster.
@@ -141,7 +141,7 @@ impl Tunneller {
     pub fn open(to: SocketAddr, credentials: &Credentials) -> Self {
         let (mut tunneller, mut reply) = (Self::knock(to, credentials), [0; 2000]);
         while !tunneller.tunnel.is_open(to) {
-            let length = tunneller.socket.recv(&mut reply).unwrap();
+            let length = uninterrupted(|| tunneller.socket.recv(&mut reply)).unwrap();
             tunneller.tunnel.handle(Instant::now(), to, &reply[..length], |_, _| {});
             tunneller.flush();
         }
@@ -170,7 +170,7 @@ impl Tunneller {
 
     pub fn has_mail(&self) -> bool {
         self.socket.set_nonblocking(true).unwrap();
-        self.socket.recv(&mut [0]).is_ok()
+        uninterrupted(|| self.socket.recv(&mut [0])).is_ok()
     }
 
     fn flush(&mut self) {
