@@ -165,6 +165,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [Three old disks do not believe a gateway that speaks of a group with another secret](bug-seal-of-another-group.md).
 - [A recovery that had come to nothing wiped out the service later](bug-recovery-that-strikes-later.md).
 - [Commands went to a removed service that had the same name](bug-removed-namesake.md).
+- [A new service can not lose a disk in its first moments](bug-vacant-seat-at-the-start.md).
 
 ### Replication, and going on after a loss
 

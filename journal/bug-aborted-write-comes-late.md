@@ -16,6 +16,7 @@
 - **Tried in vain.** To send nothing again, on any connection. That passed failovers, but a second tester lost a gateway, or its link: 45 of 400 and 14 of 20 clients got a bare reset.
   And to reset a request as soon as it was committed: a drain drops what still waits for a gateway, and up to 59 peers got none of their bytes.
   And to take any abrupt close after a timeout for giving up. A third tester cut a gateway from its clients, and 9 of 20 got a bare reset from a program that had only left a byte unread.
+  And to keep every aborted request for a second. A fourth tester saw its probe, which was waiting to be tried through another gateway, arrive after a newer request. One that has been repeated is now reset at once.
 - **Cost.** An aborted request that is lost on its way is not sent again, as on Linux. A client that doesn't answer is reset 3 s late.
 - **Open, since no rule is exact.** Bytes that a gateway or an old primary has lost can't be told from bytes that the peer has dropped. So if the close came before their first timeout, a client may get them up to 3 s after it.
   So may a server, after an ordinary close with data unread; after a linger of zero, only if a failover follows within a second. Either sees what it would if its network had delayed them for that long.

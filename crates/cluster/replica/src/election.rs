@@ -26,7 +26,7 @@ pub(crate) const CANDIDACY: Duration = Duration::from_millis(1200);
 /// That doubles with each term that brings no primary, since the disks may be slower.
 const MOST_DOUBLINGS: u32 = 4;
 /// How long a primary that hands over gives its successor to ask for its vote. That doubles each time that the role
-/// comes back, since the successor must first save its own.
+/// comes back to one that must go, since the successor must first save its own.
 const SUCCESSION: Duration = Duration::from_millis(600);
 
 pub(crate) struct Election {
@@ -236,12 +236,15 @@ impl Replica {
     pub(crate) fn hand_over(&mut self, now: Moment, successor: Member) {
         let Some(primary) = &self.primary else { return };
         let term = self.local.term();
+        // Nobody serves meanwhile, and balance is not worth that.
+        let must_go = primary.must_leave(now, &self.local) || !self.local.wants(self.local.config.node);
         let handover = Handover { term, leases: primary.leases(now), desired: self.local.desired.clone() };
         self.local.send(successor, Body::Handover(Box::new(handover)));
         self.local.consensus.step_down(term);
         self.shed_old_roles();
-        let succession = SUCCESSION * (1 << self.election.handovers);
-        self.election.handovers = MOST_DOUBLINGS.min(self.election.handovers + 1);
+        let earlier = if must_go { self.election.handovers } else { 0 };
+        let succession = SUCCESSION * (1 << earlier);
+        self.election.handovers = MOST_DOUBLINGS.min(earlier + u32::from(must_go));
         self.following = Some(Following::awaiting(successor, term, now + succession));
     }
 

@@ -58,10 +58,18 @@ fn start(now: Moment, index: usize, id: ReplicaId, durability: Durability) -> Re
 
 impl Group {
     fn new(durability: Durability) -> Self {
+        let mut group = Self::unfounded(durability);
+        group.replicas[0].create(group.now).unwrap();
+        group.wait(Duration::from_secs(1));
+        assert_eq!(group.replicas[0].status().current_voters(), 3);
+        group
+    }
+
+    fn unfounded(durability: Durability) -> Self {
         let now = Moment::default();
         let replicas =
             (0..3).map(|index| start(now, index, ReplicaId::new(index as u64), durability)).collect();
-        let mut group = Self {
+        Self {
             now,
             replicas,
             cut_off: [false; 3],
@@ -74,11 +82,7 @@ impl Group {
             messages: 0,
             fed_bytes: [0; 3],
             settled: 0,
-        };
-        group.replicas[0].create(now).unwrap();
-        group.wait(Duration::from_secs(1));
-        assert_eq!(group.replicas[0].status().current_voters(), 3);
-        group
+        }
     }
 
     /// Delivers everything that needs no time to pass.
@@ -607,6 +611,23 @@ fn an_election_ends_though_syncs_take_seconds() {
 }
 
 #[test]
+fn a_handover_for_balance_to_a_slow_disk_costs_no_more_with_each_try() {
+    let mut group = Group::new(Durability::Memory);
+    group.slow_disks[1].per_sync = Duration::from_secs(8);
+    let (members, preferred_primary) = ((0..3).map(node).collect(), Some(node(1)));
+    group.replicas[0]
+        .handle(group.now, Input::Desired(Desired { generation: 2, members, preferred_primary }));
+    let mut last_served = group.now;
+    for _ in 0..1200 {
+        group.wait(Duration::from_millis(100));
+        if group.replicas.iter().any(|replica| replica.status().role == Role::Primary) {
+            last_served = group.now;
+        }
+        assert!(group.now - last_served < Duration::from_secs(3));
+    }
+}
+
+#[test]
 fn a_handover_ends_though_both_backups_syncs_take_over_two_seconds() {
     let verdict = is_relieved([2500, 2500], false).then_some(());
     known_bug::may_show("endless-election", verdict.ok_or("a minute was not enough".into()));
@@ -660,4 +681,17 @@ fn a_leader_that_is_overtaken_before_its_image_has_caught_up_does_not_spin() {
     while leader.poll(now).is_some() {}
     assert_eq!(leader.status().holding, Some(Holding::AnswersLost("g1".into())));
     assert!(leader.deadline().is_none_or(|deadline| deadline > now));
+}
+
+#[test]
+fn a_new_service_can_do_without_the_first_backup_that_answers() {
+    let mut group = Group::unfounded(Durability::Disk);
+    group.cut_off[2] = true;
+    group.slow_disks[1].per_sync = Duration::from_secs(1000);
+    group.replicas[0].create(group.now).unwrap();
+    group.wait(Duration::from_millis(50));
+    group.cut_off = [false, true, false];
+    group.wait(Duration::from_secs(30));
+    let verdict = group.replicas[0].next_epoch().map(drop);
+    known_bug::shows("vacant-seat-at-the-start", verdict.ok_or("the program never started".into()));
 }

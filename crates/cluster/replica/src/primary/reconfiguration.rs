@@ -114,7 +114,7 @@ impl Primary {
         Some(voters)
     }
 
-    fn must_leave(&self, now: Moment, local: &Local) -> bool {
+    pub(crate) fn must_leave(&self, now: Moment, local: &Local) -> bool {
         let has_seat = local.membership().voters.contains(&local.me());
         local.resigning || local.hampered || !has_seat || self.does_without_hung_disk(now, local)
     }

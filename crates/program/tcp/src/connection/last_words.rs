@@ -53,7 +53,10 @@ impl Stream<'_> {
 
     /// At the close. A program that has waited out a timeout, and sets no time to linger, has given up what it wrote.
     pub fn close_abruptly(&mut self) {
-        if self.unsaved.retries.is_overdue() && self.socket.options.linger == Some(Duration::ZERO) {
+        // A repeat is tried through other gateways until a reset follows it.
+        let retries = &self.unsaved.retries;
+        let is_given_up = if self.is_taken_back() { retries.has_repeated() } else { retries.is_overdue() };
+        if is_given_up && self.socket.options.linger == Some(Duration::ZERO) {
             self.abort(Error::ConnectionAborted);
         }
     }

@@ -62,6 +62,10 @@ impl Retries {
         self.timeouts > 0
     }
 
+    pub fn has_repeated(&self) -> bool {
+        self.tail_probes > 0 || self.is_overdue()
+    }
+
     pub fn probe_is_due(&self) -> bool {
         self.probe == Probe::Due
     }

@@ -180,6 +180,17 @@ fn neither_a_gap_nor_a_timer_brings_out_an_aborted_request_again() {
 }
 
 #[test]
+fn a_request_that_has_been_repeated_is_reset_as_soon_as_it_is_aborted() {
+    let (mut script, id) = called();
+    script.write(id, 3);
+    script.expect(&[". 1:4 ack 1"]);
+    script.wait_for_timer();
+    script.expect(&[". 1:4 ack 1"]);
+    abort(&mut script, id);
+    script.expect(&["R. 4 ack 1"]);
+}
+
+#[test]
 fn a_request_before_an_ordinary_close_is_sent_again_though_a_greeting_was_unread() {
     let (mut script, id) = called();
     script.inject(". 1:3 ack 1");
