@@ -8,5 +8,6 @@
 - **Later.** A tester of this fix had a service in memory moved, for balance, to a backup with a slow disk. Each try cost twice the last, up to 9.6 s. Now only a primary that must go waits longer: `a_handover_for_balance_*`.
 - **Open.** A rally, as after a power cut, still has a fixed 2.4 s for its two syncs. Nothing but that time ends a rally whose follower has died, so doubling it would lengthen other holds.
   And a new leader whose own sync takes over 1.5 s can be deposed for its silence. With two disks of 2.5 s, a failover took 20 s in the test's group, and a handover from a quick disk 62 s.
+  A primary that must go still waits longer each time. Beside a backup with a slow disk, SIGTERM to its daemon held a service in memory for 4 to over 14 s.
 - **Tests.** In `replica`, `an_election_ends_though_syncs_take_seconds`. For what is open, `a_rally_ends_though_syncs_take_seconds` and `a_handover_ends_though_*`.
 - **Cost.** After several failed terms in a row, a rally waits longer for a candidate that has died. Such an election still takes many seconds.
