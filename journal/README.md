@@ -166,6 +166,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A recovery that had come to nothing wiped out the service later](bug-recovery-that-strikes-later.md).
 - [Commands went to a removed service that had the same name](bug-removed-namesake.md).
 - [A new service can not lose a disk in its first moments](bug-vacant-seat-at-the-start.md).
+- [Packets between a replica and the gateways multiplied](bug-multiplying-messages.md).
 
 ### Replication, and going on after a loss
 

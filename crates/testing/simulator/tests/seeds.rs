@@ -48,6 +48,13 @@ fn a_power_cut_does_not_hold_a_service_whose_one_old_disk_has_caught_up_beyond_t
 }
 
 #[test]
+fn messages_between_a_gateway_and_a_replica_do_not_multiply() {
+    let verdict = run(830_014_504, Options::default()).map(drop).map_err(|failure| failure.0);
+    assert!(verdict.as_ref().err().is_none_or(|why| why.contains("multiplying")), "{verdict:?}");
+    known_bug::may_show("multiplying-messages", verdict);
+}
+
+#[test]
 fn a_seed_replays_its_run() {
     for seed in 0..10 {
         assert_eq!(run(seed, Options::default()), run(seed, Options::default()));
