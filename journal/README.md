@@ -134,14 +134,24 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 
 ### Still open
 
+Many of these are mended in part, and a title tells of what first showed. The README's [known issues](../README.md#known-issues) say what is left.
+
 - [A primary whose disk hung stayed `protected`](bug-hung-disk.md).
+- [A stopped node left while its successor needed it, since a vote waited behind a backlog](bug-vote-behind-a-backlog.md).
+- [A stop killed a server whose start script ran in the background](bug-script-in-the-background.md).
+- [After an update, Python went on running the old code](bug-update-keeps-a-files-time.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
+- [`update --image` deleted `/bin/sh` when `/bin` became a link, and `--undo` hid data](bug-update-to-a-link.md).
 - [`run` can pick the address of a service that the control plane has not heard of](bug-address-of-an-unheard-service.md).
 - [Commands believed a node that had left a service, where nothing later was known](bug-former-nodes-word.md).
 - [A system file that is first opened after a move comes from the new machine](bug-late-system-file.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).
+- [A program is charged for time that it waited for a core](bug-throttled-time-is-charged.md).
+- [After failures on every machine, clients wait for the next try](bug-long-back-off.md).
 - [One client's fatal input holds the service for all](bug-fatal-input.md).
 - [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
+- [After a drain in a crowd, clients that waited to be greeted hung for good](bug-crowd-is-never-greeted.md).
+- [After `rm`, a client that had yet to read its answer waited for good](bug-reader-outlasts-removal.md).
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
 - [A gateway that was out of touch took clients to a program that had been replaced](bug-unaware-gateway.md).
 - [A gateway without etcd keeps the old `--connect-to`](bug-old-connect-to.md).
@@ -154,6 +164,8 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A little loss on a long path stalls a busy service](bug-long-lossy-path.md).
 - [After seconds with no gateway, a client waits about as long again](bug-client-back-off.md).
 - [A slow disk beside a lost copy stalled Redis for 14 s](bug-slow-disk-window.md).
+- [A scan of a sparse mapped file takes seconds, every time](bug-too-many-windows.md).
+- [A large mapped file comes back one page at a time](bug-cold-mapped-file.md).
 - [A thousand connections stall a forking server](bug-forking-flood.md).
 - [A connection that a saving child holds ends late](bug-close-behind-a-child.md).
 - [Stalls of over 3 s with no known cause](bug-unexplained-stalls.md).
@@ -162,14 +174,20 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [After an outage, a connection that has just moved gigabytes waits for its own timer](bug-replay-after-gigabytes.md).
 - [A `run` or `import` whose first node failed never finished](bug-import-cut-short.md).
 - [A `cp` of very many files holds up clients](bug-copy-of-many-files.md).
-- [Three old disks do not believe a gateway that speaks of a group with another secret](bug-seal-of-another-group.md).
 - [A recovery that had come to nothing wiped out the service later](bug-recovery-that-strikes-later.md).
 - [Commands went to a removed service that had the same name](bug-removed-namesake.md).
-- [A new service can not lose a disk in its first moments](bug-vacant-seat-at-the-start.md).
-- [Packets between a replica and the gateways multiplied](bug-multiplying-messages.md).
+- [Two empty members of etcd and an old one keep different records](bug-split-etcd.md).
+- [Clients wait for a primary that has no core, or works without end](bug-busy-replica-is-kept.md).
+- [An update mixed a database with a new version of its seed](bug-update-mixes-a-database.md).
+- [Each repeat of a failed `apply` took down one more service](bug-repeated-apply.md).
+- [A failover lost what a peer had sent just before its reset](bug-request-before-a-reset.md).
+- [A gateway that came back brought requests that their clients had long given up](bug-abandoned-request-comes-late.md).
+- [`TCP_USER_TIMEOUT` does not drop a peer that never reads](bug-stuck-reader-outlasts-user-timeout.md).
+- [A few simulated storms end in a wait, or in a recovery that is given up](bug-rare-holds.md).
 
 ### Replication, and going on after a loss
 
+- [Three old disks did not believe a gateway that spoke of a group with another secret](bug-seal-of-another-group.md).
 - [One rolled-back disk and two drains lost confirmed saves](bug-one-old-disk-and-drains.md).
 - [An old disk beside an empty or old one forked the history, though there was proof](bug-two-bad-disks.md).
 - [A backup acknowledged a history that contradicted what it had committed](bug-unnoticed-fork.md).
@@ -178,6 +196,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [`--trust-disks` on an old disk, and `recover` beside a living majority, went ahead though a gateway knew better](bug-orders-that-a-gateway-contradicts.md).
 - [Two replicas rallied against each other after a power cut](bug-two-rallies.md).
 - [A rally waited for a pledge that could never come](bug-crossed-rallies.md).
+- [A new service can not lose a disk in its first moments](bug-vacant-seat-at-the-start.md).
 - [A power cut held a service whose one old disk had caught up beyond the others](bug-old-disk-ahead-of-the-others.md).
 - [Two sound voters could not fail over without etcd](bug-missed-move.md).
 - [With one machine dead, a second's reboot waited for an operator](bug-reboot-beside-a-dead-machine.md).
@@ -198,6 +217,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A recovery went ahead before the gateways could have heard from a majority](bug-recovery-too-soon.md).
 - [A replica that began before its volume was mounted disowned that volume](bug-empty-replica-disowns-its-disk.md).
 - [The only machine that could run the program never got its vote back](bug-no-seat-from-a-failing-leader.md).
+- [A restarted backup with a slow disk never caught up](bug-image-never-stored.md).
 
 ### Disks and files
 
@@ -224,9 +244,14 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A node went on saving beneath a volume that was mounted late](bug-volume-mounted-late.md).
 - [A log that waited for a lost base file never got on](bug-log-waits-for-a-lost-base-file.md).
 - [One bad disk held a service whose program had just opened a system file](bug-unfetched-base-file.md).
+- [`run` chose a node whose disk was full](bug-run-on-a-full-disk.md).
 
 ### Commands and control
 
+- [`update` could not mend a program that had never started](bug-program-that-never-started.md).
+- [A stop killed a server behind a start script, with no grace](bug-server-behind-a-script.md).
+- [After an old release had finished a stop, a crash was never restarted](bug-stale-stop.md).
+- [An update that raised `--memory` restarted the program under the old limit](bug-restart-under-the-old-limit.md).
 - [`apply` restarted services whose files only had new times](bug-apply-restarts-for-times.md).
 - [A wiped or restored etcd cut services off, deleted their copies and gave their addresses away](bug-etcd-behind-the-fleet.md).
 - [`run` and `import` deleted services that had served](bug-run-deletes-served.md).
@@ -269,9 +294,16 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A power cut of the nodes was reported as the loss of all gateways](bug-gateways-blamed-for-the-nodes.md).
 - [A drain ended an export](bug-drain-ends-an-export.md).
 - [`apply` deleted a service that was being imported, or had been since it looked](bug-apply-deletes-an-import.md).
+- [An update during an import was made by half](bug-update-during-an-import.md).
+- [A new image took the place of the operator's own settings](bug-image-drops-own-settings.md).
+- [A service could not be changed after a recovery had lost an update](bug-update-lost-by-a-recovery.md).
+- [`update --no-patching` left the patches](bug-no-patching-restarts-nothing.md).
+- [`etcd --rejoin` did nothing once the unit had tried to start](bug-rejoin-after-a-refused-start.md).
+- [A lower memory limit was not refused during an outage](bug-memory-lowered-in-an-outage.md).
 
 ### TCP and gateways
 
+- [A restarted gateway cut off its machine's containers that only listen](bug-forgotten-containers.md).
 - [After 4 GiB, a gateway's old segments passed for new](bug-old-segments-after-wrap.md).
 - [An earlier connection's last ACK took another machine's route](bug-stolen-route.md).
 - [A second client with the same address and port could end the first's handshake](bug-foreign-reset.md).
@@ -279,9 +311,11 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [Output went for ever to a gateway that had lost its clients](bug-withdrawn-gateway.md).
 - [A reset that was committed and not released was never sent](bug-lost-reset.md).
 - [A failover turned an answer into a bare reset](bug-answer-before-a-reset.md).
+- [Packets between a replica and the gateways multiplied](bug-multiplying-messages.md).
 - [With `--connect-to`, answers went to a gateway that forbade them](bug-answers-through-the-wrong-gateway.md).
 - [A gateway that lacked one service stayed out of the route for all](bug-gateway-out-for-good.md).
 - [A gateway that could not save its table said that it knew of a removal](bug-unsaved-removal.md).
+- [A gateway that lost its route failed calls that another could carry](bug-call-without-a-route.md).
 - [A port whose reset died with a gateway could not connect again](bug-refused-port.md).
 - [A service could open only 28,232 connections a minute to one server](bug-outbound-ports.md).
 - [A path MTU under 576 hung a download](bug-small-path-mtu.md).
@@ -303,6 +337,11 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A blocking read returned fewer bytes than it had asked to wait for](bug-short-reads.md).
 - [Clients that stopped reading could have a primary killed](bug-room-of-half-read-queues.md).
 - [A new primary's backlog waited for windows that had not opened](bug-first-backlog.md).
+- [Keep-alive ignored `TCP_USER_TIMEOUT`](bug-keep-alive-ignores-user-timeout.md).
+- [A listener's `TCP_USER_TIMEOUT` ended handshakes](bug-listeners-user-timeout.md).
+- [Unanswered keep-alives shortened the timeout of a later write](bug-silence-before-a-write.md).
+- [A quiet service never committed a peer's reset](bug-uncommitted-reset.md).
+- [The primary delivered a request that the program had aborted, after its successor](bug-aborted-request-waits-for-a-gateway.md).
 
 ### The kernel and memory
 
@@ -339,19 +378,23 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A stopped process swallowed a futex's wake-up](bug-stopped-futex-waiter.md).
 - [Each small read of a unix stream took as long as its queue](bug-slow-small-reads.md).
 - [Half of a pointer to the kernel lay in a program's signal frames](bug-pointer-beside-the-keys.md).
+- [A host that refused only `pkey_mprotect` ran no program](bug-refused-protection-key.md).
 - [A waiter for a semaphore's zero missed it](bug-missed-zero.md).
-- [A thread with its own descriptors ended its process's locks](bug-unshared-thread-ends-locks.md).
 - [A FIFO that was opened anew reported an earlier writer's end](bug-reopened-fifo-hangs-up.md).
 - [A stopped process group that lost its parent stayed for ever](bug-stopped-orphans.md).
 - [A long write to a unix stream timed out while its reader kept up](bug-send-timeout-despite-progress.md).
 - [Datagrams that were sent with `UDP_SEGMENT` left as one](bug-joined-datagrams.md).
 - [An address whose family was left zero was refused](bug-address-without-family.md).
 - [MariaDB never synced its commits](bug-database-skips-fsync.md).
+- [A file named `/dev/shm` could hang the kernel on every machine](bug-file-named-shm.md).
 - [Four ways in which a program could believe that data was on disk](bug-believed-syncs.md).
 - [Closing an `O_PATH` descriptor ended the process's locks](bug-path-descriptor-ends-locks.md).
 - [A System V message for a sleeping receiver could be lost or stolen](bug-last-message-lost.md).
 - [Small writes to a unix stream or a terminal were split, and mixed](bug-torn-small-writes.md).
 - [The upgrade moved `/dev/shm` to another device under a running program](bug-device-changes-in-the-upgrade.md).
+- [A child that was forked as its parent was killed lived on](bug-fork-escapes-a-kill.md).
+- [A lower `--cpus` left a pinned thread with no CPU](bug-empty-affinity.md).
+- [A thread with its own descriptors ended its process's locks](bug-unshared-thread-ends-locks.md).
 
 ### Security
 
@@ -382,6 +425,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [A load passed while its requests waited 6 s](bug-stall-measured-as-silence.md).
 - [No cluster test saw a daemon panic, and none ran what is shipped](bug-unseen-panics.md).
 - [The simulator and the models never tried two bad disks, deletions, or a recovery with machines gone](bug-gaps-in-the-simulator.md).
+- [The tests' disks could not fail as real ones do](bug-gaps-in-the-faulty-disk.md).
 - [Tests that had been eased, or did not check what they were cited for](bug-eased-tests.md).
 - [Tests that failed by chance, or could hang](bug-chance-failures.md).
 - [The campaign took a repeated SYN for an ACK](bug-repeated-syn-judged.md).

@@ -21,3 +21,10 @@
 - **Open, since no rule is exact.** Bytes that a gateway or an old primary has lost can't be told from bytes that the peer has dropped. So if the close came before their first timeout, a client may get them up to 3 s after it.
   So may a server, after an ordinary close with data unread; after a linger of zero, only if a failover follows within a second. Either sees what it would if its network had delayed them for that long.
   `an_answer_that_the_client_has_dropped_*` is expected to fail.
+- **Later, with longer timeouts.** A tester of clients had 40 threads abort their requests after 1 s, while the backups stood still and a gateway died. 7 to 20 keys went back. With 0.3 s, and the primary's death right after a gateway's, 3 to 8 did.
+  By the code, only a repeat shows that the program has waited. None happens while output is held, and a new primary forgets them. With `TCP_USER_TIMEOUT` no key went back.
+  A request now also counts as given up 0.1 s after it was sent, held or not: `a_request_that_is_aborted_after_a_long_hold_*`. No key went back in 6 rounds of the first case.
+  It is then lost if the primary dies before releasing it, or its gateway does. A stall counts as waiting: with one of 0.1 s and a gateway's death in it, requests that were aborted 5 or 40 ms after their write were lost in 28 rounds of 52, and in 1 before.
+  The fix stays, since Linux too may drop what is aborted, and the bug undid newer writes.
+- **Open, after a failover.** The second case is unchanged. A new primary sends it again, and the 0.1 s begin anew. It can't tell a timeout from a close that the failover itself has parted from its write, and to reset both would lose that write.
+  `a_request_that_is_aborted_just_after_a_failover_*` is expected to fail.

@@ -10,6 +10,8 @@
   The threaded server then needed 1.1 s more, Redis 2.1 s and the forking server 4 s, each busy at nearly every cut. The second test below answers about 55,000 requests a second there, and waits 5.8 s.
 - **Test.** `shipped::the_release_build_survives_a_crash_a_drain_and_a_power_cut::full_size`. It excuses a wait of up to 20 s after its power cut, and nothing else. Its twin `small` excuses nothing.
   `open_bugs::the_backlog_of_a_power_cut_is_served_in_time` has 200 MB, and the requests of a minute's outage, which it sends in 6 s. It excuses 60 s more, and sees 5 to 12.
+- **After one crash.** The check of the promises saw the same on cores that were 96 to 100% busy. Beside three heavy writers a threaded server was promoted in 0.37 s, and then answered at half the offered rate: 5.8 s. Redis once took 10.6 s.
+  No fix has been tried. `open_bugs::a_busy_service_catches_up_*` fills its cores for 6 s around a crash, excuses 60 s, and sees about 6. Its clients share those cores, so not all of that is the service's.
 - **Cost.** Time only: no connection or answer is lost.
 - **Tried in vain.** Until 79a46fd a new primary gave the program its backlog in slices, oldest first. That was put back, and switched on and off in one build, on four cores.
   With its outage, the second test waited 21.4 and 15.0 s with it, and 17.2 and 15.9 s without. Four plain failovers at the reference load took 0.37 to 0.55 s with it, and 0.40 to 0.85 s without. So it stays out.
@@ -28,3 +30,4 @@ Each row adds to the one above.
 
 The rule for locks gained nothing that could be told from noise. Being behind gained 0.1 to 0.2 s, but after any handover one unread upload would cost every other client up to 120 ms for each answer.
 Applying early gained nothing, and changes the image before the log has been checked. On cores that builds shared, the unchanged build's forking server waited anything from 3.2 to 21 s.
+- **Drains of a full machine** waited 3.1 to 4.3 s in three runs of three, where 803c1e8 took 0.4 to 2.4 s. That follows from [what the fixes cost](cost-of-the-fixes.md), and is open too.

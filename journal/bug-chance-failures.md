@@ -14,3 +14,5 @@
   and 0.7 to 1.3 s for `shortages::the_only_gateway_*::full_size`. The first leaves its clients with no gateway for a moment, and they seem to wait for their own retransmission at 1.4 s; the next is at 3 s.
   Beside eight loops it failed in four runs of four, at 3.4 to 5.3 s, and so did `restarts::a_gateway_vouches_in_time_*`, at 3.7 to 4.7 s. That one takes 1.3 to 1.4 s otherwise.
   The three tests of `base_files` that strand a primary passed 54 times of 54 beside eight loops. If the program is over 500 ms late with its read, they test less, and nothing says so.
+- **The disk that all share.** `lagging::*_beside_a_slow_disk_*::full_size` waits 1.2 to 1.9 s, but failed 3 runs of 19, with 3.1 to 3.5 s, while other work held up the disk's flushes. Nothing commits until its voter has saved 64 MB,
+  so others' flushes add to the 120 ms that it means to test. It now runs while no other cluster does, on the same four cores and the same disk. A disk that is that much slower is [a known issue](bug-slow-disk-window.md).

@@ -32,5 +32,7 @@
 | A source that is cut off from all and comes back had been dropped for the one that stays away | Both (`reprotection::a_copy_whose_source_*`). |
 | Mended disks could break again before any answer had been timed | The test waits for answers in between (`disks::a_service_keeps_its_memory_*`). |
 | The campaign excused holds and failed commands beside any one member's fault | [Only what etcd itself can't serve](bug-vouching-waits-for-one-member.md). |
+| A drain beside a hung disk had 45 s, and not 3 after the move | 3 s for a primary. A backup's has 3 s from when the hang is known, and [the rest is a known issue](bug-hung-disk.md). |
+| No gateway was sent a recovery's first entry without a stamp | `a_recoverys_first_entry_ends_no_group_*`, in `gateway` |
 
 **Not put back.** The pacing of a backlog went with its test, and [did not help](bug-backlog-after-outage.md) when it was tried again.

@@ -12,7 +12,7 @@
   Five bytes are all that a full packet leaves, so a forger needs about 500 billion datagrams.
 - **Later.** A group of the first release had no secret, nor had one that was recovered from a copy with no membership. Any term now begins with one if the group has none. Replicas go by it only once it is committed,
   so no disk can have another, and one from before believes as before. A gateway could also use up all terms, by claiming to have backed a rally for the last one, so that even `--trust-disks` did nothing. Candidacies are now sealed too.
-  Tests, in `replica`: `a_group_of_the_first_release_is_not_held_*`, `a_group_that_is_recovered_from_a_copy_with_no_membership_*`, `a_gateway_that_claims_to_have_backed_*`.
+  Tests, in `replica`: `a_group_of_the_first_release_is_not_held_*`, `a_gateway_that_claims_to_have_backed_*`.
 - **Left.** By silence a gateway can make a majority wait for `--trust-disks`, as a dead one must. If two old disks go back to before the secret and make another, a gateway that missed their rally still lets nothing out, but is not believed when it says why.
 - **Open.** A gateway that claims a lease puts off `recover --accept-loss` until it is revoked. `status` names it, and nothing is lost. `a_gateway_that_claims_a_lease_*` is expected to fail.
 - **Tried in vain.** Weighed and not built: a signature for each term proves no index, so a forger could still claim one entry more than the next primary has.

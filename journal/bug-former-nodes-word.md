@@ -19,7 +19,12 @@
 - **A gateway that had been off** during the recovery was their witness, and served them, though the other was up: that took them for strangers, and told them nothing. A tester of founding found that.
   It now shows its record to any node that speaks in a timeline that has ended, which stops the two. Test: `a_former_node_is_shown_the_record_*`, in `gateway`. A stranger can so learn how far a recovered or imported service's log has come.
 - **Open.** Until they speak to such a gateway, or if there is none, they are the [two services](../docs/replication.md#limits) that a recovery can leave. With all who know better silent, nothing tells them from two survivors.
-  To wait for every gateway would hold each service that has lost a node and a gateway while etcd is down. Test: `security::impostors::nor_can_they_through_a_gateway_*`.
+  A gateway that has once heard of the recovery [keeps it on disk](bug-recovery-that-strikes-later.md), so it takes one that has been away ever since, or was wiped. Test: `security::impostors::nor_can_they_through_a_gateway_*`.
+- **Why no fix is possible.** Let a partition have the two nodes and a gateway on one side, and etcd and the third node on the other.
+  The first side sees just what it would if etcd and one node had died, and then `no-etcd-needed` and `one-fault` say that it serves. So it can wait neither for etcd nor for the third node, and any other gateway may be dead too (`gateway-loss`).
+  The second side sees just what it would if the first had burnt down, and `recover --accept-loss` is there to go on from that (`no-silent-loss`). No message passes, so both serve. Only the operator can tell the cases apart, and the order is their word on that.
+  A recovery could wait for every listed gateway. But a dead one would then have to be forgotten, which reaches it no more than the recovery did, and so leaves this very case. It would only ask for the same word twice, and need etcd for it.
+  A gateway that has restarted could wait for etcd, another gateway or all three nodes. That would hold services that are sound, and not stop one that was only cut off.
 - **Left.** A former member's lie about its commit is believed.
   A restored etcd's own record is believed. After etcd is wiped, a removed service's signed placement keeps its address from `run`, until that node is revoked, or the service is reclaimed and removed again.
 - **Weighed.** Each service's generation in every node's roster would help only where some other node answers, and would have every move written to every node's disk.

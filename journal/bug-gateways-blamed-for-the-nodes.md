@@ -6,3 +6,4 @@
 - **Fix.** Such a gateway is still counted as down, and named with "runs but is out of touch".
 - **Test.** `returning_gateways::a_gateway_that_reaches_no_node_*`.
 - **Cost.** None.
+- **Later.** The table of `understudy gateways` still said `down`, as the check of the promises found. It now says `out of touch`. Its JSON has `is_unready` beside that state.

@@ -18,7 +18,7 @@ the same answers with and without a restore every 100 ms.
   Only a wait that has found nothing stops there now (`an_epoll_reports_tens_of_thousands_at_once`). CPython's run with restores came before the second half of that fix.
 - **A forked child could fault on one page for ever,** in release builds only: the read that filled a hole was optimized away. A dozen of stress-ng's stressors hung.
 
-These failed once each, are not in the known failures, and so make `make conformance` fail when they do:
+These failed once each. The first two fail natively too, and are now in the known failures. The others make `make conformance` fail when they do:
 
 | Case | Why |
 |---|---|

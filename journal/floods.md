@@ -15,7 +15,7 @@
 
 Three things follow from held output. A cookie's two minutes start at its release, and again at a takeover. Cookies go on for 10 s after there is room,
 or a repeated SYN would get a second number. And while any are about, an unknown segment for a listening port gets no reset, since it may have overtaken the first.
-As on Linux, a client whose last ACK is lost, and which waits for the server to speak, waits for good; after a failover the gateway's replay brings that ACK.
+As on Linux, a client whose last ACK is lost, and which waits for the server to speak, waits for good; after a failover the gateway's replay [brings that ACK](bug-crowd-is-never-greeted.md).
 
 **Early segments** were counted by their payload. Each now counts 256 bytes more, all together may take 32 MB, and beyond that a connection keeps four.
 Joining neighbours instead would not have helped: the attacker leaves gaps. A queue also gives back its room once it is mostly empty.

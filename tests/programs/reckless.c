@@ -1,10 +1,10 @@
 /* Damages its own sandbox on request. It answers each letter on its input with one letter. */
 #define _GNU_SOURCE
+#include "../sandbox/keys.h"
+
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <poll.h>
-#include <setjmp.h>
-#include <signal.h>
 #include <string.h>
 #include <sys/auxv.h>
 #include <unistd.h>
@@ -25,18 +25,6 @@ static char *kernels_heap(void) {
         __asm__ volatile("rdgsbase %0" : "=r"(base));
     }
     return (char *)(base & -(1ul << 20)) - (296 << 20) + (1 << 30);
-}
-
-static sigjmp_buf faulted;
-static void jump_back(int number) { siglongjmp(faulted, number); }
-
-/* Where the machine has protection keys, one of them is on the kernel's heap. */
-static inline void take_every_key(void) {
-    if (sigsetjmp(faulted, 1) == 0) {
-        signal(SIGILL, jump_back);
-        __asm__ volatile("wrpkru" : : "a"(0), "c"(0), "d"(0) : "memory");
-    }
-    signal(SIGILL, SIG_DFL);
 }
 
 /* Changes the first letter of a text, wherever the kernel has it, unless that faults. */

@@ -2,7 +2,7 @@
  *
  * ATTEMPT counts from zero, and a case says "that was all" when it has no such attempt. */
 #include "escapes.h"
-#include <setjmp.h>
+#include "keys.h"
 
 #include <pthread.h>
 #include <sys/socket.h>
@@ -47,18 +47,6 @@ TEST(host_calls_from_the_stubs_addresses) {
     CHECK(count >= 7);
     int attempt = attempt_of(count * CALLS);
     outcome_of(IN_CHILD(die_soon(); jump_to(sites[attempt / CALLS], calls[attempt % CALLS])));
-}
-
-static sigjmp_buf faulted;
-static void jump_back(int number) { siglongjmp(faulted, number); }
-
-/* Where the machine has protection keys, one of them is on the kernel's heap. */
-static inline void take_every_key(void) {
-    if (sigsetjmp(faulted, 1) == 0) {
-        signal(SIGILL, jump_back);
-        __asm__ volatile("wrpkru" : : "a"(0), "c"(0), "d"(0) : "memory");
-    }
-    signal(SIGILL, SIG_DFL);
 }
 
 /* Writes noise over some of the kernel's memory, a word between every few calls. */

@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <signal.h>
 #include <sys/file.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 
 static int lock(int fd, int command, int type, long start, long length) {
@@ -46,6 +47,83 @@ TEST(a_thread_with_its_own_descriptors_ends_no_lock_of_its_process) {
     CHECK_EQ(outcome_of(IN_CHILD(CHECK_ERRNO(lock(fd, F_SETLK, F_WRLCK, 0, 0), EAGAIN))), 0);
     close(dup(fd));
     CHECK_EQ(outcome_of(IN_CHILD(CHECK_EQ(lock(fd, F_SETLK, F_WRLCK, 0, 0), 0))), 0);
+}
+
+static pthread_barrier_t meeting;
+
+static int is_locked(void) {
+    return outcome_of(IN_CHILD(_exit(first_conflict(open("f", O_RDWR), F_GETLK, 0).l_type == F_WRLCK ? 7 : 0))) == 7;
+}
+
+static void *keep_own_copy(void *unused) {
+    CHECK_EQ(unshare(CLONE_FILES), 0);
+    pthread_barrier_wait(&meeting);
+    pthread_barrier_wait(&meeting);
+    return NULL;
+}
+
+static void *close_between_meetings(void *fd) {
+    pthread_barrier_wait(&meeting);
+    CHECK_EQ(close(*(int *)fd), 0);
+    pthread_barrier_wait(&meeting);
+    return NULL;
+}
+
+TEST(a_first_thread_that_takes_its_own_descriptors_ends_no_lock_of_the_others) {
+    int fd = make_file("f", "");
+    pthread_t thread;
+    CHECK_EQ(lock(fd, F_SETLK, F_WRLCK, 0, 0) | pthread_barrier_init(&meeting, NULL, 2), 0);
+    CHECK_EQ(pthread_create(&thread, NULL, close_between_meetings, &fd), 0);
+    CHECK_EQ(unshare(CLONE_FILES), 0);
+    CHECK_EQ(close(fd), 0);
+    CHECK(is_locked());
+    pthread_barrier_wait(&meeting);
+    pthread_barrier_wait(&meeting);
+    CHECK(!is_locked());
+}
+
+TEST(another_threads_copy_of_a_descriptor_keeps_no_lock) {
+    int fd = make_file("f", "");
+    pthread_t thread;
+    CHECK_EQ(lock(fd, F_SETLK, F_WRLCK, 0, 0) | pthread_barrier_init(&meeting, NULL, 2), 0);
+    CHECK_EQ(pthread_create(&thread, NULL, keep_own_copy, NULL), 0);
+    pthread_barrier_wait(&meeting);
+    CHECK(is_locked());
+    CHECK_EQ(close(fd), 0);
+    CHECK(!is_locked());
+    pthread_barrier_wait(&meeting);
+}
+
+static void *lock_own_copy(void *fd) {
+    CHECK_EQ(unshare(CLONE_FILES) | lock(*(int *)fd, F_SETLK, F_WRLCK, 0, 0), 0);
+    pthread_barrier_wait(&meeting);
+    pthread_barrier_wait(&meeting);
+    CHECK_EQ(close(*(int *)fd), 0);
+    return NULL;
+}
+
+TEST(a_lock_that_a_thread_takes_with_its_own_descriptors_is_its_own) {
+    int fd = make_file("f", "");
+    pthread_t thread;
+    CHECK_EQ(pthread_barrier_init(&meeting, NULL, 2) | pthread_create(&thread, NULL, lock_own_copy, &fd), 0);
+    pthread_barrier_wait(&meeting);
+    CHECK_EQ(close(dup(fd)), 0);
+    CHECK_EQ(first_conflict(fd, F_GETLK, 0).l_pid, getpid());
+    CHECK_ERRNO(lock(fd, F_SETLK, F_WRLCK, 0, 0), EAGAIN);
+    pthread_barrier_wait(&meeting);
+    CHECK_EQ(pthread_join(thread, NULL), 0);
+    CHECK(!is_locked());
+}
+
+TEST(processes_that_share_their_descriptors_share_their_locks) {
+    int fd = make_file("f", "");
+    CHECK_EQ(lock(fd, F_SETLK, F_WRLCK, 0, 1), 0);
+    pid_t child = syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0, 0, 0, 0);
+    if (child == 0) _exit(lock(fd, F_SETLK, F_WRLCK, 0, 0) != 0);
+    CHECK_EQ(outcome_of(child), 0);
+    CHECK(is_locked());
+    CHECK_EQ(close(fd), 0);
+    CHECK(!is_locked());
 }
 
 TEST(ranges_split_and_merge) {

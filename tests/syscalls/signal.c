@@ -267,3 +267,29 @@ TEST(a_periodic_timer_that_starts_in_the_past_keeps_its_phase) {
     CHECK_EQ(timer_gettime(timer, &left), 0);
     CHECK(left.it_value.tv_sec > 500 && left.it_value.tv_sec <= 600);
 }
+
+TEST(no_fork_escapes_the_kill_of_its_group) {
+    volatile int *is_killed = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    for (int round = 0; round < 20; round++) {
+        int ends[2];
+        char byte;
+        *is_killed = 0;
+        CHECK_EQ(pipe(ends), 0);
+        pid_t leader = fork();
+        if (leader == 0) {
+            setpgid(0, 0);
+            CHECK_EQ(write(ends[1], "r", 1), 1);
+            for (int children = 0; children < 8 && fork() > 0; children++) {}
+            while (!*is_killed) usleep(10000);
+            usleep(1000);
+            _exit(write(ends[1], "e", 1));
+        }
+        CHECK_EQ(close(ends[1]), 0);
+        CHECK_EQ(read(ends[0], &byte, 1), 1);
+        CHECK_EQ(kill(-leader, SIGKILL), 0);
+        *is_killed = 1;
+        CHECK_EQ(read(ends[0], &byte, 1), 0);
+        CHECK_EQ(waitpid(leader, NULL, 0), leader);
+        CHECK_EQ(close(ends[0]), 0);
+    }
+}

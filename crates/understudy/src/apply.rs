@@ -1,16 +1,16 @@
 //! `understudy apply`
 
-use std::collections::{BTreeMap, btree_map};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Parser;
-use control::client::{Cluster, Launch};
+use control::client::{Cluster, Launch, PROBATION};
 use control::fleet::{Fleet, Scope, Service, SpecDigest};
 use control::home::Home;
 use futures::future::join_all;
 use image::BlobStore;
-use model::ProgramState;
+use model::{ProgramState, ServiceName};
 use wire::{Durability, ProgramSpec, ServiceSpec};
 
 use crate::lifecycle::Grace;
@@ -138,9 +138,22 @@ async fn update_all(
     let update_one = async |Entry { place, options, spec }: &&Entry| {
         let Launch { name, reserve, .. } = options.to_launch(spec);
         let survey = cluster.survey_with_record(name).await?;
-        let updated =
-            update(cluster, &survey.fleet, survey.service(name)?, spec.clone(), reserve, grace, blobs);
-        updated.await.with_context(|| place.clone()).inspect(|()| progress.inc(1))
+        let (fleet, service) = (&survey.fleet, survey.service(name)?);
+        // A moment ago its update seemed to be under way.
+        let is_recorded = (&service.spec, service.reserve) == (&SpecDigest::of(spec), reserve);
+        let is_made = is_recorded && fleet.health(service).revision() == service.intent.revision;
+        let failure = || format!("{place}: {name} has failed since its update: see `understudy logs {name}`");
+        ensure!(!is_made || !has_failed(fleet, service), failure());
+        let updated = update(cluster, fleet, service, spec.clone(), reserve, grace, blobs);
+        updated.await.with_context(|| place.clone())?;
+        // The command that began it was cut short, so nobody has watched its program start.
+        if is_recorded {
+            tokio::time::sleep(PROBATION).await;
+            let survey = cluster.survey_with_record(name).await?;
+            ensure!(!has_failed(&survey.fleet, survey.service(name)?), failure());
+        }
+        progress.inc(1);
+        Ok(())
     };
     // The first goes alone: what is wrong with one line is likely to be wrong with all.
     let (first, rest) = entries.split_at(entries.len().min(1));
@@ -182,6 +195,34 @@ async fn disregard_times(
     Ok(())
 }
 
+/// A service that has failed since an update from one spec to another, if all that have had that update have.
+async fn casualty(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    (from, to): (&SpecDigest, &SpecDigest),
+) -> Result<Option<ServiceName>> {
+    let has_had_it = |it: &&Service| it.history.previous_spec.as_ref() == Some(from) && it.spec == *to;
+    let mut first = None;
+    for service in fleet.services.values().filter(has_had_it).filter(|it| !it.intent.stopped) {
+        // The last command heard of its failure from the nodes, and etcd may have yet to.
+        let latest = cluster.survey_patiently(service.name).await?;
+        let is_heard = *latest.health(service).program() != ProgramState::Starting;
+        if !has_failed(if is_heard { &latest } else { fleet }, service) {
+            return Ok(None);
+        }
+        first.get_or_insert(service.name);
+    }
+    Ok(first)
+}
+
+/// Whether its program has, since an operator last started it.
+fn has_failed(fleet: &Fleet, service: &Service) -> bool {
+    match fleet.health(service).program() {
+        ProgramState::Exited(exit) => exit.status != 0 && !exit.is_not_updated() && !service.intent.stopped,
+        program => matches!(program, ProgramState::Running { restarts: 1.. }),
+    }
+}
+
 /// What is to be started, and what updated.
 async fn sort_out<'a>(
     cluster: &Cluster,
@@ -190,6 +231,7 @@ async fn sort_out<'a>(
 ) -> Result<(Vec<Launch<'a>>, Vec<&'a Entry>)> {
     let existing: BTreeMap<_, _> = fleet.services.values().map(|service| (service.name, service)).collect();
     let (mut launches, mut outdated, mut abandoned) = (Vec::new(), Vec::new(), Vec::new());
+    let mut checked = BTreeSet::new();
     for entry @ Entry { place, options, spec } in entries {
         let launch @ Launch { name, reserve, address, .. } = options.to_launch(spec);
         match existing.get(&name) {
@@ -211,7 +253,17 @@ async fn sort_out<'a>(
                 );
                 let is_pending = service.intent.revision > fleet.health(service).revision()
                     || matches!(fleet.health(service).program(), ProgramState::Exited(exit) if exit.is_not_updated());
-                if (&service.spec, service.reserve) != (&SpecDigest::of(spec), reserve) || is_pending {
+                let wanted = SpecDigest::of(spec);
+                if service.spec != wanted
+                    && checked.insert((&service.spec, wanted.clone()))
+                    && let Some(other) = casualty(cluster, fleet, (&service.spec, &wanted)).await?
+                {
+                    bail!(
+                        "{place}: {other} has failed since the very update that {name} would get: mend their lines, \
+                         or restart or stop {other}"
+                    );
+                }
+                if (&service.spec, service.reserve) != (&wanted, reserve) || is_pending {
                     outdated.push(entry);
                 }
             }

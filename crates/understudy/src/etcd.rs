@@ -40,7 +40,8 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let own = machine.listen;
     ensure!(cluster.etcd.contains(&own), "{own} is not among the etcd members in cluster.toml: add it there");
     let url = |address: SocketAddr| format!("https://{address}");
-    let rejoins = arguments.rejoin && !data.join("member").exists();
+    // A start that the others have refused leaves the rest of that folder.
+    let rejoins = arguments.rejoin && !data.join("member/wal").exists();
     if rejoins {
         control::block_on(
             control::readmit_etcd_member(&cluster, &credentials, &url(second_port(own))).map(Ok),

@@ -68,6 +68,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let usual = if arguments.local { 1 } else { (cores / 2).min(MAX_THREADS.into()) as u8 };
     let (forwarder, handle) = gateway::Daemon::start(gateway::Config {
         credentials: home.credentials_folder(),
+        data: data.clone(),
         listen: machine.listen,
         device: arguments.device,
         services: cluster.service_network,

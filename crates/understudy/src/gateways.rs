@@ -24,8 +24,9 @@ pub fn main(home: &Home, Arguments { all, json }: Arguments) -> Result<()> {
     if json {
         return print_json(&parts);
     }
-    let rows = parts
-        .into_iter()
-        .map(|it| [it.name, it.role.to_string(), it.state.to_string(), it.address.to_string()]);
+    let rows = parts.into_iter().map(|it| {
+        let state = if it.is_unready { "out of touch".to_owned() } else { it.state.to_string() };
+        [it.name, it.role.to_string(), state, it.address.to_string()]
+    });
     print_table(["NAME", "ROLE", "STATE", "ADDRESS"], rows)
 }

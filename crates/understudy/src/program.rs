@@ -115,25 +115,20 @@ impl ProgramOptions {
             command,
         } = self;
         image.into_iter().for_each(|image| image.lay_under(spec));
+        let user = user.map(|name| base::find_user(spec, &name, blobs)).transpose()?;
+        spec.image.iter_mut().for_each(|image| image.yield_to(&command, &env, workdir.as_deref(), user));
         if !command.is_empty() {
             spec.command =
                 spec.image.iter().flat_map(|image| image.entrypoint.clone()).chain(command).collect();
         }
-        for pair in env {
-            match spec.env.iter_mut().find(|old| old.split('=').next() == pair.split('=').next()) {
-                Some(old) => *old = pair,
-                None => spec.env.push(pair),
-            }
-        }
+        env.into_iter().for_each(|pair| spec.set_variable(pair));
         spec.workdir = workdir.or(spec.workdir.take());
         spec.cpu_features = cpu_features.or(spec.cpu_features.take());
         spec.disk = disk.or(spec.disk);
         spec.memory = memory.unwrap_or(spec.memory);
         spec.cpus = millicores.map(|millicores| millicores.div_ceil(1000)).or(spec.cpus);
         spec.forbids_patches |= no_patching;
-        if let Some(name) = user {
-            spec.user = base::find_user(spec, &name, blobs)?;
-        }
+        spec.user = user.unwrap_or(spec.user);
         let owners = if keep_owners { Owners::Kept } else { Owners::Program };
         Ok(copy.iter().try_for_each(|copy| base::add_copy_as(owners, spec, copy, blobs))?)
     }
@@ -170,4 +165,44 @@ pub fn parse_variable(text: &str) -> Result<String, &'static str> {
 fn parse_millicores(text: &str) -> Result<u32, &'static str> {
     let cores = text.parse::<f64>().ok().filter(|cores| (0.01..=4096.0).contains(cores));
     cores.map(|cores| (cores * 1000.0).round() as u32).ok_or("give a number of cores, such as 0.5 or 2")
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        program: ProgramOptions,
+    }
+
+    #[test]
+    fn what_the_operator_has_named_outlasts_images_that_ask_for_the_same() {
+        let (blobs, _folder) = scratch_blobs().unwrap();
+        let image = |number: u32| {
+            let defaults = model::ImageDefaults {
+                arguments: vec![format!("serve{number}")],
+                env: vec![format!("DATA={number}"), format!("OTHER={number}")],
+                workdir: Some(format!("/{number}")),
+                user: model::User { uid: number, gid: number },
+                ..Default::default()
+            };
+            Some(OciImage { defaults, files: Vec::new() })
+        };
+        let after_three_images = |options: &str| {
+            let mut spec = ProgramSpec::default();
+            for (line, number) in [(options, 1), ("update", 1), ("update", 2)] {
+                Line::parse_from(line.split(' ')).program.apply_to(&mut spec, image(number), &blobs).unwrap();
+            }
+            format!("{:?} {:?} {} {}", spec.command, spec.env, spec.workdir.unwrap(), spec.user.uid)
+        };
+        assert_eq!(after_three_images("run"), r#"["serve2"] ["DATA=2", "OTHER=2"] /2 2"#);
+        assert_eq!(
+            after_three_images("run -e DATA=1 -w /1 -u 1:1 serve1"),
+            r#"["serve1"] ["DATA=1", "OTHER=2"] /1 1"#
+        );
+    }
 }

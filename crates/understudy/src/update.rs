@@ -1,13 +1,13 @@
 //! `understudy update`
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use control::client::Cluster;
 use control::daemon::Change;
 use control::fleet::{Fleet, Service};
 use control::home::Home;
 use image::{BlobStore, listing};
-use model::{ProgramSpec, ServiceName, ServiceSpec};
+use model::{ProgramSpec, ProgramState, ServiceName, ServiceSpec};
 
 use crate::lifecycle::Grace;
 use crate::operator::with_cluster;
@@ -57,7 +57,13 @@ pub fn main(home: &Home, Arguments { name, undo, unset, grace, policies, program
                     .await?
             }
         };
-        spec.program = with_files(cluster, fleet, service, &spec.program, &blobs).await?;
+        spec.program = match with_files(cluster, fleet, service, &spec.program, &blobs).await {
+            Err(error) if is_unfinished(fleet, service) => bail!(
+                "the last update of {name} is unfinished, and no node gives its files ({error:#}). If a recovery has \
+                 lost them, give up that update with `understudy update {name} --undo`, or with `understudy apply`"
+            ),
+            program => program?,
+        };
         spec.millicores = program.millicores.or(spec.millicores);
         program.apply_to(&mut spec.program, image, &blobs)?;
         spec.program.env.retain(|pair| unset.iter().all(|key| pair.split('=').next() != Some(key)));
@@ -94,11 +100,20 @@ pub async fn keep_unchanged_files(
         return Ok(());
     };
     let fetched = cluster.fetch_blob(fleet, service, held, blobs).await;
+    // A recovery may have gone on from a copy that never got them.
+    if fetched.is_err() && is_unfinished(fleet, service) {
+        return Ok(());
+    }
     fetched.with_context(|| format!("can't tell whether the files of {} have changed", service.name))?;
     if listing::have_same_files(&old.program, &new.program, blobs)? {
         new.program.listing = Some(held);
     }
     Ok(())
+}
+
+fn is_unfinished(fleet: &Fleet, service: &Service) -> bool {
+    let health = fleet.health(service);
+    health.is_serving() && health.revision() < service.intent.revision
 }
 
 pub async fn update(
@@ -110,15 +125,18 @@ pub async fn update(
     Grace { grace }: Grace,
     blobs: &BlobStore,
 ) -> Result<()> {
-    let (old, used) = (cluster.spec(&service.spec).await?, fleet.health(service).memory());
-    ensure!(
-        spec.program.memory >= used.min(old.program.memory)
-            || !spec.same_program(&old)
-            || service.intent.stopped,
-        "{} uses {}, and so would be killed: give it more --memory, or stop it first",
-        service.name,
-        ByteSize(used)
-    );
+    let (old, health, name) = (cluster.spec(&service.spec).await?, fleet.health(service), service.name);
+    if spec.program.memory < old.program.memory && spec.same_program(&old) && !service.intent.stopped {
+        ensure!(
+            spec.program.memory >= health.memory(),
+            "{name} uses {}, and so would be killed: give it more --memory, or stop it first",
+            ByteSize(health.memory())
+        );
+        ensure!(
+            health.is_serving() && health.memory() > 0 || matches!(health.program(), ProgramState::Exited(_)),
+            "can't tell whether {name} fits in less memory while it is not serving: see `understudy status {name}`"
+        );
+    }
     cluster.change(fleet, service, Change::Update { spec: Box::new(spec), reserve }, grace, blobs).await
 }
 

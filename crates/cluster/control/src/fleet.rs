@@ -76,9 +76,11 @@ impl Fleet {
 
     /// Whether that node says that it has nothing of a program that has run. A restored etcd has nodes make empty
     /// replicas of removed services. One whose process is restarting reports no generation, and no program either.
+    /// Nor does one that has yet to learn that its only epoch is committed, but that has a term.
     pub fn lacks_copy(&self, node: NodeId, service: ServiceId) -> bool {
         let is_empty = |Report { replica, .. }: &Report| {
             replica.generation > 0
+                && replica.term == Term::default()
                 && replica.holding.is_some()
                 && !replica.lacks_memory
                 && replica.program == ProgramState::Starting
@@ -270,6 +272,12 @@ pub struct Node {
     /// Its daemon waits for its disk, so it can neither start a replica nor delete one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub disk_hangs: bool,
+    /// Whatever has filled it, a new replica could not start there.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disk_is_full: bool,
+    /// Its daemon has been told to stop, and stays only for its handovers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_stopping: bool,
 }
 
 impl Node {
@@ -306,6 +314,8 @@ impl Bounded for Node {
             hides_cpu: _,
             unlisted_gateway: _,
             disk_hangs: _,
+            disk_is_full: _,
+            is_stopping: _,
         } = self;
         [rack, &mut versions.release].into_iter().for_each(|text| text.bound(cuts));
         [memory].into_iter().chain(disk).for_each(|figure| cuts.figure(figure));

@@ -31,6 +31,7 @@ pub mod overview;
 pub mod parts;
 pub mod placement;
 mod provisional;
+mod recoveries;
 mod removed_routes;
 mod route_table;
 pub mod routes;

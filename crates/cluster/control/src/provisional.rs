@@ -14,12 +14,12 @@ pub struct Provisional {
     pub id: ServiceId,
     pub placement: Placement,
     pub connect_to: Vec<Destination>,
-    /// The service that etcd lists at this address. It was removed after the backup: no node has a copy, or no
-    /// gateway routed to it.
+    /// The service that etcd lists at this address. It was removed after the backup: no node has a copy, or
+    /// this route is certain.
     pub instead_of: Option<ServiceId>,
-    /// Every gateway has had this route at the same time.
-    #[serde(default)]
-    pub is_unanimous: bool,
+    /// Every gateway has had this route at the same time, or those that had it knew it for the later service.
+    #[serde(default, rename = "is_unanimous")]
+    pub is_certain: bool,
 }
 
 pub type ProvisionalRoutes = BTreeMap<Ipv4Addr, Provisional>;
@@ -58,7 +58,7 @@ mod tests {
                 placement,
                 connect_to,
                 instead_of: instead_of.map(ServiceId),
-                is_unanimous: false,
+                is_certain: false,
             };
             add_to(&mut routes, &[(address, provisional)].into());
             Vec::from_iter(routes.iter().map(|it| it.id.0))

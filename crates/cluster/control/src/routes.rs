@@ -24,6 +24,7 @@ use crate::fleet::Service;
 use crate::home::{ClusterConfig, second_port};
 use crate::kept_file::KeptFile;
 use crate::provisional::{self, ProvisionalRoutes};
+use crate::recoveries::Recoveries;
 use crate::removed_routes::RemovedRoutes;
 use crate::route_table::{Table, Waiting};
 use crate::shown::{self, Shown};
@@ -48,6 +49,8 @@ pub struct Config {
 /// Keeps a gateway's table up to date, and answers `GET /health` for routers: with its counters once
 /// it is ready, and while the forwarding threads answer. `GET /metrics` gives the same to Prometheus.
 pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
+    let recoveries = Recoveries::load(&config.data)?;
+    recoveries.install(&gateway);
     let health = https::bind(second_port(config.listen)).await?;
     let file = &KeptFile::at(config.data.join("routes.json"));
     let (table, _) = watch::channel(Table::new());
@@ -109,6 +112,7 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
         outcome = file.keep(to_save) => outcome,
         outcome = shown::follow(gateway, &config.credentials, table, shown, removed, contact) => outcome,
         outcome = removed_file.keep(removed.subscribe()) => outcome,
+        outcome = recoveries.keep(gateway) => outcome,
         outcome = shown_file.keep(shown.subscribe()) => outcome,
         outcome = provisional_file.keep(provisional.subscribe()) => outcome,
         never = serve_counters(health, &config.credentials, gateway.clone()) => Ok(never),
@@ -143,8 +147,10 @@ async fn follow(
     // It may have heard of a move only from the service's nodes.
     let later_than = |service: &Service, recorded: Option<u64>| {
         let placement = shown::latest(service, &shown.borrow());
-        (Some(placement.generation) > recorded)
-            .then(|| Unlisted::placed(service.id, service.known_as(), placement, service.connect_to.clone()))
+        (Some(placement.generation) > recorded).then(|| {
+            Unlisted::placed(service.id, service.known_as(), placement, service.connect_to.clone())
+                .created_at(service.history.created)
+        })
     };
 
     let note_removal = |id, generation| {

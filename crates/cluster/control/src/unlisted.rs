@@ -6,6 +6,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use wire::{Credentials, Destination, Placement, ServiceId, ServiceName};
 
+use crate::events::Time;
 use crate::front::LARGEST_REPORTS;
 use crate::store::Session;
 
@@ -23,6 +24,9 @@ pub struct Proof {
     pub name: ServiceName,
     pub placement: Placement,
     pub connect_to: Vec<Destination>,
+    /// Only gateways know this, and no signature covers it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub created: Option<Time>,
 }
 
 impl Unlisted {
@@ -36,7 +40,17 @@ impl Unlisted {
         placement: Placement,
         connect_to: Vec<Destination>,
     ) -> Self {
-        Self(id, address, placement.generation, Some(Proof { name, placement, connect_to }.into()))
+        Self(
+            id,
+            address,
+            placement.generation,
+            Some(Proof { name, placement, connect_to, created: None }.into()),
+        )
+    }
+
+    pub fn created_at(mut self, time: Time) -> Self {
+        self.3.iter_mut().for_each(|proof| proof.created = Some(time));
+        self
     }
 
     pub fn is_proven(&self, credentials: &Credentials) -> bool {

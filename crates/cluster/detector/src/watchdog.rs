@@ -187,6 +187,13 @@ mod tests {
     }
 
     #[test]
+    fn a_process_that_gets_no_core_is_given_up_within_the_promised_stall() {
+        let [_, suspected, _] = fate(&mut Watchdog::default(), ThreadState::Runnable, Duration::ZERO);
+        let late = suspected.filter(|millis| *millis > 3000);
+        known_bug::shows("busy-replica-is-kept", late.map_or(Ok(()), |it| Err(format!("after {it} ms"))));
+    }
+
+    #[test]
     fn work_that_seems_endless_gets_twice_as_long_in_each_new_process() {
         let mut watchdog = Watchdog::default();
         let fates = [(); 3].map(|()| fate(&mut watchdog, ThreadState::Runnable, LOOK));

@@ -23,6 +23,8 @@ pub(crate) struct ClientPacket {
     pub scope: Scope,
     /// It is of no connection that the service has answered through this gateway. Anyone can send such packets.
     pub is_stranger: bool,
+    /// It acknowledges a SYN-ACK, after which the service has sent nothing.
+    pub ends_handshake: bool,
 }
 
 /// Where a connection stood, by the latest segment from each side.
@@ -30,6 +32,8 @@ pub(crate) struct ClientPacket {
 struct Standing {
     heard: Option<Position>,
     answered: Option<Position>,
+    /// If the service's was a SYN-ACK: the number of the segment that will answer it, and what that acknowledges.
+    handshake: Option<(TcpSeqNumber, TcpSeqNumber)>,
 }
 
 pub(crate) struct Clients {
@@ -60,23 +64,26 @@ impl Clients {
     ) -> ClientPacket {
         let client = *headers.source.ip();
         let scope = *self.hosts.entry(client, || (self.scope_of)(client));
-        let mut is_stranger = true;
+        let (mut is_stranger, mut ends_handshake) = (true, false);
         if let Some(position) = Position::of_inbound(headers) {
             let standing = self.flows.entry((service, headers.inbound_flow()), Standing::default);
             standing.heard = Some(position);
             is_stranger = !standing.answered.is_some_and(|answered| answered.is_near(position));
+            ends_handshake =
+                headers.tcp.is_some_and(|it| standing.handshake == it.ack.map(|ack| (it.start, ack)));
         } else if let Some(port) = egress::answerable(&bytes) {
             for port in [None, port] {
                 self.writers.entry((service, client, port), || ());
             }
         }
-        ClientPacket { bytes, came, scope, is_stranger }
+        ClientPacket { bytes, came, scope, is_stranger, ends_handshake }
     }
 
     pub fn note_answer(&mut self, service: ServiceId, headers: &Headers) {
         if let Some((segment, position)) = headers.tcp.zip(Position::of_outbound(headers)) {
             let standing = self.flows.entry((service, headers.outbound_flow()), Standing::default);
             standing.answered = (!segment.reset).then_some(position);
+            standing.handshake = segment.ack.filter(|_| segment.syn).map(|ack| (ack, segment.end));
         }
     }
 

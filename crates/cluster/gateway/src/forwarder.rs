@@ -72,6 +72,8 @@ pub(crate) struct Forwarder {
     wait: Option<Wait>,
     /// How many of its packets were for where it may not connect.
     forbidden: u64,
+    /// How many of its messages came from a group that a recovery has ended.
+    outlived: u64,
     next_ask_to_show: Moment,
     /// When the gateway will next call `advance`.
     pub timer: Option<Moment>,
@@ -143,6 +145,7 @@ impl Forwarder {
             replay: Replay::default(),
             wait: None,
             forbidden: 0,
+            outlived: 0,
             next_ask_to_show: Moment::default(),
             timer: None,
         }
@@ -170,7 +173,8 @@ impl Forwarder {
             hop.chosen = now;
             self.ask_everyone(now, shared);
         }
-        if urgency == Urgency::Idle {
+        let confirmed = self.replay.confirmed_by(packet.came, headers);
+        if urgency == Urgency::Idle && confirmed.is_none() {
             return self.send_soon(now, packet);
         }
         self.send_idle_acks(now, shared);
@@ -179,6 +183,7 @@ impl Forwarder {
             self.send_soon(now, packet.clone());
         }
         self.forward(now, shared, address, packet);
+        confirmed.into_iter().for_each(|request| self.forward(now, shared, address, request));
         if urgency != Urgency::Plain {
             self.need(now);
         }
@@ -208,7 +213,7 @@ impl Forwarder {
         if self.bear_witness(now, shared, from, &message) {
             return;
         }
-        let is_answer = message.body == OutboundBody::Answer;
+        let (is_answer, had_primary) = (message.body == OutboundBody::Answer, self.hop.is_some());
         let mut must_replay = match self.fence.observe(message.term) {
             Ordering::Less => {
                 shared.counters.fenced += 1;
@@ -235,6 +240,9 @@ impl Forwarder {
             // The silence may have been this gateway's own, with the answers in its queue.
             must_replay |= now >= shared.behind_until;
             self.replay.start_over(now);
+        }
+        if must_replay && had_primary {
+            self.replay.unanswered.start_rounds(now);
         }
         if must_replay {
             self.send_again(now, shared);
@@ -312,6 +320,14 @@ impl Forwarder {
         let lineage = self.witness.hear(message);
         let is_answered = lineage != Lineage::Sound || matches!(message.body, OutboundBody::Record { .. });
         shared.counters.fenced += u64::from(lineage == Lineage::Forked);
+        shared.unsaved.extend(self.witness.take_unsaved().map(|it| (self.service.id, it)));
+        if self.witness.has_ended(message.term) {
+            self.outlived += 1;
+            if self.outlived.is_power_of_two() {
+                let (address, term) = (self.service.address, message.term);
+                tracing::warn!("{from} speaks for {address} in term {term}, which a recovery has ended");
+            }
+        }
         match lineage {
             // The earlier term in this makes the primary announce itself.
             Lineage::Unknown => self.claim(now, shared, from, Vec::new()),
@@ -322,6 +338,10 @@ impl Forwarder {
     }
 
     fn show_record(&self, now: Moment, shared: &mut Shared, to: SocketAddr, question: Option<u64>) {
+        // Any but the answer to a question may reach the founder as a confirmation. It will ask again.
+        if question.is_none() && self.witness.awaits_disk() {
+            return;
+        }
         let is_listed = shared.listed_at.is_some_and(|at| now < at + LISTING_LASTS);
         let record = self.witness.record(self.fence.was_open(now), is_listed).into();
         self.send(now, shared, to, InboundBody::Witness { question, record });
@@ -434,6 +454,7 @@ impl Forwarder {
         let deadlines = [
             self.wait.map(|wait| wait.next_ask),
             self.replay.deadline(),
+            self.replay.unanswered.deadline(),
             self.late_acks.deadline(),
             self.idle_acks_due,
             self.reunion.deadline(),
@@ -466,6 +487,11 @@ impl Forwarder {
             .is_none_or(|wait| (wait.first_need + restraint..wait.first_need + OUTAGE).contains(&now));
         if let Some(hop) = self.hop.filter(|_| may_be_loss) {
             self.send_packets(now, shared, hop, overdue);
+        }
+        let is_primary_there = !self.is_seeking();
+        let handshakes = self.replay.unanswered.take_due(now, is_primary_there);
+        if let Some(hop) = self.hop {
+            self.send_packets(now, shared, hop, handshakes);
         }
     }
 
@@ -521,7 +547,7 @@ impl Forwarder {
         if made < wait.last_need {
             self.need(wait.last_need).next_ask = now + FIRST_ASK;
         }
-        wait.asks > 1 && (now >= wait.first_need + OUTAGE || self.replay.has_acks())
+        wait.asks > 1 && (now >= wait.first_need + OUTAGE || self.replay.awaits_replay())
     }
 
     /// Whether the hop has left a question unanswered.
@@ -549,7 +575,7 @@ impl Forwarder {
 
     fn send_again(&mut self, now: Moment, shared: &mut Shared) {
         let Some(hop) = self.hop else { return };
-        let mut packets = self.replay.packets();
+        let mut packets = self.replay.packets(now);
         packets.extend(std::mem::take(&mut self.early_datagrams));
         self.replay.start_over(now);
         self.send_packets(now, shared, hop, packets);

@@ -17,6 +17,7 @@ use crate::clients::Clients;
 use crate::egress::Daemons;
 use crate::forwarder::Forwarder;
 use crate::reunion::lacks_etcd;
+use crate::witness::Recovery;
 
 /// For all of one thread's services together.
 const MAX_REPLAY_BYTES: usize = 512 << 20;
@@ -49,6 +50,8 @@ pub enum Update {
     Followed(Moment),
     /// etcd does not list it, or did not. This comes before the gateway has itself listed again.
     Forgotten,
+    /// These are on its disk. What an earlier run has saved must come before any route.
+    Saved(BTreeMap<ServiceId, Recovery>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +114,7 @@ pub(crate) struct Shared {
     /// See [`Update::Followed`].
     pub followed_at: Option<Moment>,
     pub is_questioned: bool,
+    pub unsaved: BTreeMap<ServiceId, Recovery>,
     addresses: FxHashMap<Ipv4Addr, ServiceId>,
 }
 
@@ -132,6 +136,8 @@ pub struct Gateway {
     forwarders: FxHashMap<ServiceId, Forwarder>,
     /// The addresses of those that are [removed](Service::is_removed).
     removed: FxHashMap<Ipv4Addr, ServiceId>,
+    /// Also of services that are not in the table, and may come back.
+    saved: FxHashMap<ServiceId, Recovery>,
     /// At most one for each service, and never later than it needs.
     timers: BTreeSet<(Moment, ServiceId)>,
     /// Services that may have a packet to admit.
@@ -158,10 +164,11 @@ impl Gateway {
             listed_at: None,
             followed_at: None,
             is_questioned: false,
+            unsaved: BTreeMap::new(),
             addresses: FxHashMap::default(),
         };
-        let (forwarders, removed, timers, ready, refusals, has_missed) = Default::default();
-        Self { session, forwarders, removed, timers, ready, refusals, has_missed, shared }
+        let (forwarders, removed, saved, timers, ready, refusals, has_missed) = Default::default();
+        Self { session, forwarders, removed, saved, timers, ready, refusals, has_missed, shared }
     }
 
     /// Says what each client's address means at the other gateways.
@@ -188,6 +195,13 @@ impl Gateway {
             Update::Listed(at) => self.shared.listed_at = self.shared.listed_at.max(Some(at)),
             Update::Followed(at) => (self.shared.followed_at, self.has_missed) = (Some(at), [false; 2]),
             Update::Forgotten => self.forwarders.values_mut().for_each(|it| it.witness.note_forgotten()),
+            Update::Saved(recoveries) => {
+                for (id, recovery) in recoveries {
+                    let saved = self.saved.entry(id).or_default();
+                    *saved = saved.or_later(recovery);
+                    self.with(id, |forwarder, _| forwarder.witness.note_saved(recovery));
+                }
+            }
             Update::Replace(services) => {
                 let mut stale: FxHashSet<_> = self.forwarders.keys().copied().collect();
                 for service in services {
@@ -202,6 +216,11 @@ impl Gateway {
     /// Whether it has been asked as a witness since the last call, and so needs an [`Update::Listed`].
     pub fn take_questioned(&mut self) -> bool {
         std::mem::take(&mut self.shared.is_questioned)
+    }
+
+    /// What it has heard of since the last call. It confirms no recovery before an [`Update::Saved`].
+    pub fn take_unsaved(&mut self) -> BTreeMap<ServiceId, Recovery> {
+        std::mem::take(&mut self.shared.unsaved)
     }
 
     /// Whether it has no etcd, and has since the last such call lost a client of a service that is newer than its
@@ -365,7 +384,10 @@ impl Gateway {
         }
         let addresses = if service.is_removed { &mut self.removed } else { &mut self.shared.addresses };
         addresses.insert(service.address, service.id);
-        self.forwarders.insert(service.id, Forwarder::new(service, self.session));
+        let mut forwarder = Forwarder::new(service, self.session);
+        let id = forwarder.service.id;
+        forwarder.witness.note_saved(self.saved.get(&id).copied().unwrap_or_default());
+        self.forwarders.insert(id, forwarder);
     }
 
     fn remove(&mut self, id: ServiceId) {

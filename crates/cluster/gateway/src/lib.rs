@@ -1,10 +1,11 @@
 //! Forwards packets between clients and primaries, and fences old primaries.
 //!
 //! [`Gateway`] is the logic, with no I/O. [`Daemon`] joins it to a TUN device and the tunnel.
-//! A gateway holds nothing that can't be lost. `docs/replication.md` explains the fence.
+//! All that it needs after a restart is each service's last [`Recovery`]. `docs/replication.md` explains the fence.
 
 #![deny(unsafe_code)]
 
+mod aborted;
 mod clients;
 mod daemon;
 mod egress;
@@ -14,6 +15,7 @@ mod gateway;
 mod late;
 mod replay;
 mod reunion;
+mod unanswered;
 mod witness;
 
 pub use daemon::{Config, Daemon, Handle};
@@ -21,3 +23,4 @@ pub use egress::Daemons;
 pub use gateway::{Counters, Gateway, Service, Update};
 pub use ipnet::Ipv4Net;
 pub use reunion::TABLE_LASTS;
+pub use witness::Recovery;

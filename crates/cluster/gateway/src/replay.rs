@@ -10,10 +10,12 @@ use std::time::Duration;
 
 use ahash::HashMap;
 use rustc_hash::FxHashSet;
-use state::Moment;
+use state::{Journey, Moment};
 use wire::packet::{Flow, Headers, Segment, TcpSeqNumber};
 
+use crate::aborted::Aborted;
 use crate::clients::ClientPacket;
+use crate::unanswered::Unanswered;
 
 /// Longer than a client's longest wait, after which it brings a fresh copy.
 pub(crate) const KEPT_FOR: Duration = Duration::from_secs(150);
@@ -29,6 +31,8 @@ const MAX_OVERDUE: usize = 256;
 const ACKS_KEPT_FOR: Duration = Duration::from_secs(1);
 /// A bare ACK this long after the last comes from the client's timer, and not from a transfer that waits for it.
 const ACK_BY_TIMER: Duration = Duration::from_millis(20);
+/// A peer that resets later than this after its last bytes has waited in vain, and may have sent newer ones elsewhere.
+const AT_ONCE: Duration = Duration::from_millis(50);
 const MAX_ACKS: usize = 4096;
 /// More than the full-sized segments of a usual window.
 const MAX_IN_A_FLOW: usize = 4096;
@@ -74,6 +78,7 @@ struct Span {
     start: i64,
     end: i64,
     arrival: Arrival,
+    is_repeated: bool,
 }
 
 impl Segments {
@@ -131,6 +136,8 @@ pub(crate) struct Replay {
     /// Each flow's latest bare ACK. Nothing answers one, and yet a service that misses it may wait for long.
     acks: BTreeMap<Flow, (Moment, Segment, ClientPacket)>,
     acks_swept: Moment,
+    aborted: Aborted,
+    pub unanswered: Unanswered,
     next_review: Option<Moment>,
     /// No packet counts as sent before this.
     started_over: Moment,
@@ -141,18 +148,19 @@ pub(crate) struct Replay {
     arrivals: u64,
 }
 
-fn cost(packet: &ClientPacket) -> usize {
+pub(crate) fn cost(packet: &ClientPacket) -> usize {
     (packet.bytes.len() + OVERHEAD).max(LEAST_COST)
 }
 
 impl Replay {
     pub fn bytes(&self) -> usize {
-        self.kept.cost
+        self.kept.cost + self.aborted.bytes() + self.unanswered.bytes()
     }
 
-    pub fn packets(&self) -> Vec<ClientPacket> {
+    pub fn packets(&self, now: Moment) -> Vec<ClientPacket> {
         let segments = self.in_turns(usize::MAX, |_| true).map(|kept| &kept.packet);
-        segments.chain(self.acks.values().map(|(.., packet)| packet)).cloned().collect()
+        let acks = self.acks.values().map(|(.., packet)| packet);
+        self.aborted.packets(now).chain(segments).chain(acks).cloned().collect()
     }
 
     /// The first `most` of those whose time of arrival is `wanted`. The flows take turns, each in its own order.
@@ -174,12 +182,15 @@ impl Replay {
         self.next_review = (!self.flows.is_empty()).then_some(now + OVERDUE.start);
     }
 
-    pub fn has_acks(&self) -> bool {
-        !self.acks.is_empty()
+    /// Whether it has any that only a replay sends again.
+    pub fn awaits_replay(&self) -> bool {
+        !self.acks.is_empty() || self.aborted.bytes() > 0
     }
 
     /// The primary has had a message that was sent at `sent`.
     pub fn note_delivered(&mut self, sent: Moment) {
+        self.unanswered.note_delivered(sent);
+        self.aborted.drop_while(|reset_at| sent >= reset_at + ACKS_KEPT_FOR);
         if sent >= self.acks_swept + ACKS_KEPT_FOR {
             self.acks.retain(|_, (since, ..)| sent < *since + ACKS_KEPT_FOR);
             self.acks_swept = sent;
@@ -203,6 +214,14 @@ impl Replay {
         Some(segments.number(segments.list[overdue].end))
     }
 
+    /// A bare ACK may be its client's word that it still means a request which has waited long. Returns that.
+    pub fn confirmed_by(&self, came: Moment, headers: &Headers) -> Option<ClientPacket> {
+        headers.tcp.filter(|segment| !segment.reset && !headers.matters())?;
+        let first = self.flows.get(&headers.inbound_flow())?.list.front()?;
+        let packet = &self.kept.packets[&first.arrival].packet;
+        (came >= packet.came + Journey::IN_DOUBT_AFTER).then(|| packet.clone())
+    }
+
     /// A datagram is never kept, since a second copy would have a second effect.
     pub fn note_inbound(
         &mut self,
@@ -213,6 +232,14 @@ impl Replay {
     ) -> Urgency {
         let Some(segment) = headers.tcp else { return Urgency::Awaited };
         let flow = headers.inbound_flow();
+        if segment.reset || headers.matters() {
+            self.unanswered.forget(flow);
+        } else if packet.ends_handshake {
+            self.unanswered.keep(flow, packet, room);
+        }
+        if segment.reset {
+            self.keep_aborted(packet.came, flow, room);
+        }
         if segment.reset || segment.syn {
             self.forget(flow, None);
             self.acks.remove(&flow);
@@ -238,6 +265,19 @@ impl Replay {
         Urgency::Awaited
     }
 
+    /// Not a SYN, which would only open what its client has given up.
+    fn keep_aborted(&mut self, reset_at: Moment, flow: Flow, room: usize) {
+        // From the latest that the bytes can have come to the earliest that the reset can: only a sure wait counts.
+        let is_fresh = |last: &Span| !last.is_repeated && reset_at < last.arrival.0 + AT_ONCE;
+        let closed = self.flows.get(&flow).filter(|segments| segments.list.back().is_some_and(is_fresh));
+        for span in closed.into_iter().flat_map(|segments| &segments.list) {
+            let packet = &self.kept.packets[&span.arrival].packet;
+            if Headers::of(&packet.bytes).and_then(|it| it.tcp).is_some_and(|segment| !segment.opens()) {
+                self.aborted.keep(reset_at, packet, room);
+            }
+        }
+    }
+
     fn keep(&mut self, now: Moment, flow: Flow, segment: Segment, packet: &ClientPacket, room: usize) {
         let segments = self.flows.entry(flow).or_insert_with(|| {
             self.strangers_flows += usize::from(packet.is_stranger);
@@ -258,7 +298,7 @@ impl Replay {
         let segments = self.flows.get_mut(&flow).expect("it was just entered");
         self.arrivals += 1;
         let (start, end) = (segments.position(segment.start), segments.position(segment.end));
-        let span = Span { start, end, arrival: (now, self.arrivals) };
+        let span = Span { start, end, arrival: (now, self.arrivals), is_repeated: false };
         let next = segments.list.partition_point(|kept| kept.end <= start);
         if segments.list.get(next).is_some_and(|kept| kept.start == start) {
             self.repeating.insert(flow);
@@ -266,7 +306,8 @@ impl Replay {
         match segments.find(end) {
             Ok(place) if segments.list[place].start < start => return,
             Ok(place) => {
-                let replaced = std::mem::replace(&mut segments.list[place], span);
+                let replaced =
+                    std::mem::replace(&mut segments.list[place], Span { is_repeated: true, ..span });
                 segments.cost -= self.kept.remove(replaced.arrival);
             }
             Err(_) if segments.list.len() == MAX_IN_A_FLOW || segments.cost > share => return,
@@ -278,6 +319,9 @@ impl Replay {
     }
 
     pub fn note_outbound(&mut self, headers: &Headers) {
+        if headers.tcp.is_some_and(|segment| !segment.syn) {
+            self.unanswered.forget(headers.outbound_flow());
+        }
         match headers.tcp {
             Some(Segment { reset: true, .. }) => self.forget(headers.outbound_flow(), None),
             Some(Segment { ack: ack @ Some(_), .. }) => self.forget(headers.outbound_flow(), ack),
@@ -286,7 +330,7 @@ impl Replay {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.next_review.into_iter().chain(self.next_expiry()).min()
+        self.next_review.into_iter().chain(self.next_expiry()).chain(self.aborted.next_expiry()).min()
     }
 
     pub fn take_overdue(&mut self, now: Moment) -> Vec<ClientPacket> {
@@ -320,6 +364,7 @@ impl Replay {
 
     /// Drops the oldest packets, until none has expired and the rest fit `room`.
     pub fn trim(&mut self, now: Moment, room: usize) {
+        self.aborted.expire(now);
         while let Some((&oldest, _)) = self.kept.packets.first_key_value() {
             let arrival = match self.kept.strangers.first() {
                 _ if now >= oldest.0 + KEPT_FOR => oldest,

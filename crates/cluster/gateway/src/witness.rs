@@ -1,6 +1,7 @@
 //! The gateway as a witness: how far a service's log is known to be committed, and who may go on from there.
 
 use sabotage::Bug;
+use serde::{Deserialize, Serialize};
 use wire::Term;
 use wire::traffic::{Outbound, OutboundBody};
 use wire::witness::{Gap, Position, Proof, Purpose, Record};
@@ -15,41 +16,89 @@ pub(crate) enum Lineage {
     Forked,
 }
 
+/// The first that a gateway has heard of a recovery's timeline, which ends all earlier ones. It is kept on disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    committed: Position,
+    proof: Proof,
+}
+
+impl Recovery {
+    pub fn or_later(self, other: Self) -> Self {
+        if other.timeline() > self.timeline() { other } else { self }
+    }
+
+    fn timeline(self) -> u64 {
+        self.committed.term.timeline()
+    }
+}
+
 #[derive(Default)]
-pub(crate) struct Witness(Record);
+pub(crate) struct Witness {
+    /// Since this gateway started.
+    heard: Record,
+    /// It says nothing of what has been let out since, so it only stands in until its timeline is heard again.
+    saved: Recovery,
+    /// The latest timeline that has been given out to be saved.
+    saving: u64,
+}
 
 impl Witness {
     pub fn record(&self, is_leased: bool, is_listed: bool) -> Record {
-        Record { is_leased, is_complete: self.0.is_complete && is_listed, ..self.0 }
+        let Recovery { committed, proof } = self.latest();
+        Record { committed, proof, is_leased, is_complete: self.heard.is_complete && is_listed, ..self.heard }
+    }
+
+    fn latest(&self) -> Recovery {
+        Recovery { committed: self.heard.committed, proof: self.heard.proof }.or_later(self.saved)
+    }
+
+    /// An import begins the second timeline, and has no old group.
+    fn unsaved(&self) -> Option<Recovery> {
+        Some(self.latest()).filter(|it| it.timeline() > self.saved.timeline().max(1))
+    }
+
+    /// Gives each once.
+    pub fn take_unsaved(&mut self) -> Option<Recovery> {
+        self.unsaved().filter(|it| it.timeline() > self.saving).inspect(|it| self.saving = it.timeline())
+    }
+
+    pub fn note_saved(&mut self, recovery: Recovery) {
+        self.saved = self.saved.or_later(recovery);
+    }
+
+    /// Whether the record is a recovery's first entry, which a restart would forget. Its founder must not count on it.
+    pub fn awaits_disk(&self) -> bool {
+        self.unsaved().is_some_and(|Recovery { committed, proof }| {
+            proof.follows.is_some_and(|follows| begins_timeline(committed, follows))
+        })
     }
 
     pub fn is_complete(&self) -> bool {
-        self.0.is_complete
+        self.heard.is_complete
     }
 
     /// Whether a recovery has replaced the group of that term.
     pub fn has_ended(&self, term: Term) -> bool {
-        term.timeline() < self.0.committed.term.timeline() && term != Term::default()
+        term.timeline() < self.latest().timeline() && term != Term::default()
     }
 
     /// Whether a recovery asks for its first entry to be recorded, which ends the old group.
     pub fn would_end_group(&self, message: &Outbound) -> bool {
         let OutboundBody::Record { follows, .. } = message.body else { return false };
-        let is_later = |other: Position| other.term.timeline() < message.term.timeline();
         // An import begins the second timeline, and has no old group.
-        (self.0.committed.index > 0 || message.term.timeline() > 1)
-            && is_later(self.0.committed)
-            && is_later(follows)
-            && follows.index.checked_add(1) == Some(message.committed)
+        (self.heard.committed.index > 0 || message.term.timeline() > 1)
+            && self.latest().timeline() < message.term.timeline()
+            && begins_timeline(message.statement().0, follows)
     }
 
     /// Records what a primary's message says is committed, before any packet of it can leave.
     pub fn hear(&mut self, message: &Outbound) -> Lineage {
         let (committed, proof) = message.statement();
         let lineage = self.judge(committed, proof, message.gaps());
-        let is_news = committed.index > 0 && committed > self.0.committed;
+        let is_news = committed.index > 0 && committed > self.heard.committed;
         if lineage == Lineage::Sound && is_news && !sabotage::is(Bug::GatewayForgetsCommits) {
-            (self.0.committed, self.0.proof) = (committed, proof);
+            (self.heard.committed, self.heard.proof) = (committed, proof);
         }
         lineage
     }
@@ -60,7 +109,7 @@ impl Witness {
         if self.has_ended(term) {
             return Lineage::Forked;
         }
-        let Record { committed, contradiction, backs, .. } = &mut self.0;
+        let Record { committed, contradiction, backs, .. } = &mut self.heard;
         if term <= committed.term || committed.index == 0 {
             return Lineage::Sound;
         }
@@ -85,20 +134,24 @@ impl Witness {
 
     /// A grant comes from a primary that had a majority after this record began, and so has told of all before it.
     pub fn note_granted(&mut self) {
-        self.0.is_complete = true;
+        self.heard.is_complete = true;
     }
 
     /// Other gateways may have let things out in this one's place.
     pub fn note_forgotten(&mut self) {
-        self.0.is_complete = false;
+        self.heard.is_complete = false;
     }
 
     pub fn consider(&mut self, purpose: Purpose) {
         if let Purpose::Rally { candidacy, last } = purpose
-            && last >= self.0.committed
-            && candidacy.term >= self.0.backs.next_for(candidacy.candidate)
+            && last >= self.latest().committed
+            && candidacy.term >= self.heard.backs.next_for(candidacy.candidate)
         {
-            self.0.backs = candidacy;
+            self.heard.backs = candidacy;
         }
     }
+}
+
+fn begins_timeline(entry: Position, follows: Position) -> bool {
+    follows.term.timeline() < entry.term.timeline() && follows.index.checked_add(1) == Some(entry.index)
 }

@@ -1,5 +1,6 @@
 //! Scripts for one gateway, with the test as its primary.
 
+use std::collections::HashSet;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use wire::{ServiceId, Term};
 const SERVICE: [u8; 4] = [10, 200, 0, 1];
 const CLIENT: [u8; 4] = [10, 1, 0, 1];
 const SYN: u8 = 0x02;
+const RESET: u8 = 0x04;
 const ACK: u8 = 0x10;
 
 fn segment(from: [u8; 4], to: [u8; 4], flags: u8, sequence: u32, ack: u32, data: &[u8]) -> Bytes {
@@ -34,6 +36,16 @@ fn from_primary(term: u64, grant: Option<Stamp>, body: OutboundBody) -> Outbound
     Outbound { grant, ..Outbound::plain(ServiceId(1), Term(term), body) }
 }
 
+fn route() -> Service {
+    Service {
+        id: ServiceId(1),
+        address: SERVICE.into(),
+        nodes: [(node(), replica(0))].into(),
+        connect_to: Vec::new(),
+        is_removed: false,
+    }
+}
+
 struct Bench {
     gateway: Gateway,
     now: Moment,
@@ -42,13 +54,7 @@ struct Bench {
 impl Bench {
     fn new(session: u64) -> Self {
         let mut gateway = Gateway::new(session, |_| false);
-        gateway.update(Update::Put(Service {
-            id: ServiceId(1),
-            address: SERVICE.into(),
-            nodes: [(node(), replica(0))].into(),
-            connect_to: Vec::new(),
-            is_removed: false,
-        }));
+        gateway.update(Update::Put(route()));
         Self { gateway, now: Moment::default() }
     }
 
@@ -130,6 +136,61 @@ fn a_recoverys_first_entry_ends_the_old_group_unless_it_comes_late_or_that_serve
     assert!(!old_group_goes_on(Duration::from_secs(3), Duration::ZERO));
     assert!(old_group_goes_on(Duration::from_secs(3), Duration::from_secs(3)));
     assert!(old_group_goes_on(Duration::ZERO, Duration::ZERO));
+}
+
+#[test]
+fn a_recoverys_first_entry_ends_no_group_without_a_stamp() {
+    let (mut bench, follows) = (Bench::new(1), Position { term: Term(1), index: 5 });
+    let record = |bench: &mut Bench, term, committed| {
+        let body = OutboundBody::Record { follows, gaps: Vec::new() };
+        let message = Outbound { committed, ..from_primary(term, None, body) };
+        bench.gateway.handle_replica(bench.now, node(), replica(2), message);
+    };
+    record(&mut bench, 1, 5);
+    bench.now = bench.now + Duration::from_secs(3);
+    bench.primary_says(0, None, OutboundBody::Question(Question { number: 1, purpose: Purpose::Recover }));
+    record(&mut bench, (9 << Term::BITS) + 1, 6);
+    let stamp = bench.stamp(1);
+    assert!(bench.output(1, stamp, 0));
+}
+
+#[test]
+fn a_recovery_is_confirmed_once_it_is_saved_and_then_outlasts_a_restart_and_its_route() {
+    let (mut bench, recovered) = (Bench::new(1), (9 << Term::BITS) + 1);
+    let shown = |bench: &mut Bench| {
+        bench.sent().into_iter().find_map(|(_, it)| match it.body {
+            InboundBody::Witness { record, .. } => Some((record.committed.term.0, record.is_complete)),
+            _ => None,
+        })
+    };
+    let stamp = bench.stamp(1);
+    let confirms = |bench: &mut Bench, term, committed| {
+        let body = OutboundBody::Record { follows: Position { term: Term(1), index: 5 }, gaps: Vec::new() };
+        let message = Outbound { committed, ..from_primary(term, stamp, body) };
+        bench.gateway.handle_replica(bench.now, node(), replica(2), message);
+        shown(bench).is_some()
+    };
+    // Neither an import nor a service whose recovery is over waits for the disk.
+    let mut other = Bench::new(1);
+    assert!(confirms(&mut other, (1 << Term::BITS) + 1, 6) && other.gateway.take_unsaved().is_empty());
+    assert!(confirms(&mut other, recovered, 7) && !other.gateway.take_unsaved().is_empty());
+
+    assert!(!confirms(&mut bench, recovered, 6) && !confirms(&mut bench, 1, 5));
+    let saved = bench.gateway.take_unsaved();
+    assert!(!confirms(&mut bench, recovered, 6) && bench.gateway.take_unsaved().is_empty());
+    bench.gateway.update(Update::Saved(saved.clone()));
+    assert!(confirms(&mut bench, recovered, 6));
+
+    let mut bench = Bench::new(2);
+    bench.gateway.update(Update::Saved(saved));
+    for _ in 0..2 {
+        bench.gateway.update(Update::Listed(bench.now));
+        let stamp = bench.stamp(1);
+        assert!(!bench.output(1, stamp, 0));
+        assert_eq!(shown(&mut bench), Some((recovered, false)));
+        bench.gateway.update(Update::Remove(ServiceId(1)));
+        bench.gateway.update(Update::Put(route()));
+    }
 }
 
 #[test]
@@ -283,6 +344,205 @@ fn a_new_primary_gets_just_what_the_client_has_no_acknowledgement_for() {
     assert!(bench.output(1, stamp, start.wrapping_add(5)));
     bench.primary_says(2, None, OutboundBody::Locate(Vec::new()));
     assert_eq!(bench.sent_packets(replica(2)), [data(5), data(9)]);
+}
+
+#[test]
+fn what_a_client_sent_before_its_reset_reaches_a_new_primary_first_but_never_late() {
+    let data = |sequence| segment(CLIENT, SERVICE, ACK, sequence, 1, b"four");
+    let (reset, syn) =
+        (segment(CLIENT, SERVICE, RESET | ACK, 13, 1, b""), segment(CLIENT, SERVICE, SYN, 1 << 30, 0, b""));
+    let replayed = |then: &[&Bytes], seconds| {
+        let mut bench = Bench::new(1);
+        let stamp = bench.stamp(1);
+        [1, 9, 5].into_iter().for_each(|sequence| bench.gateway.handle_client(bench.now, data(sequence)));
+        assert!(bench.output(1, stamp, 5));
+        then.iter().for_each(|&packet| bench.gateway.handle_client(bench.now, packet.clone()));
+        // The gateway stands still meanwhile.
+        bench.now = bench.now + Duration::from_secs(seconds);
+        bench.primary_says(2, None, OutboundBody::Locate(Vec::new()));
+        bench.sent_packets(replica(2))
+    };
+    assert_eq!(replayed(&[&reset], 3), [data(5), data(9), reset.clone()]);
+    assert_eq!(replayed(&[&reset, &reset, &syn], 3), [data(5), data(9), syn]);
+    assert_eq!(replayed(&[&reset], 6), [reset]);
+}
+
+/// Whether a request that came at these times is replayed, if its client resets at the last.
+fn is_replayed_after_a_reset(sent_at: &[u64], reset_at: u64) -> bool {
+    let mut bench = Bench::new(1);
+    let stamp = bench.stamp(1);
+    assert!(bench.output(1, stamp, 1));
+    let (began, request) = (bench.now, segment(CLIENT, SERVICE, ACK, 1, 1, b"four"));
+    for millis in sent_at {
+        bench.gateway.handle_client(began + Duration::from_millis(*millis), request.clone());
+    }
+    bench.now = began + Duration::from_millis(reset_at);
+    bench.gateway.handle_client(bench.now, segment(CLIENT, SERVICE, RESET | ACK, 5, 1, b""));
+    bench.primary_says(2, None, OutboundBody::Locate(Vec::new()));
+    bench.sent_packets(replica(2)).contains(&request)
+}
+
+#[test]
+fn a_request_that_its_client_has_given_up_is_not_replayed() {
+    assert!(is_replayed_after_a_reset(&[0], 1));
+    assert!(!is_replayed_after_a_reset(&[0], 100) && !is_replayed_after_a_reset(&[0, 200], 201));
+}
+
+#[test]
+fn the_silence_before_a_request_does_not_count_as_its_clients_patience() {
+    for silence in [50, 2000] {
+        let mut bench = Bench::new(1);
+        let stamp = bench.stamp(1);
+        assert!(bench.output(1, stamp, 1));
+        let (last_look, request) = (bench.now, segment(CLIENT, SERVICE, ACK, 1, 1, b"four"));
+        bench.wait_ms(silence);
+        bench.gateway.handle_queued_client(bench.now, last_look, request.clone());
+        bench.gateway.handle_client(bench.now, segment(CLIENT, SERVICE, RESET | ACK, 5, 1, b""));
+        bench.primary_says(2, None, OutboundBody::Locate(Vec::new()));
+        assert!(bench.sent_packets(replica(2)).contains(&request), "after {silence} ms");
+    }
+}
+
+#[test]
+fn a_request_outlasts_a_failover_though_its_client_closes_abruptly_a_little_later() {
+    let verdict = is_replayed_after_a_reset(&[0], 60).then_some(());
+    known_bug::shows("request-before-a-reset", verdict.ok_or("it is taken for given up".into()));
+}
+
+#[test]
+fn a_request_that_has_waited_long_follows_its_clients_next_ack() {
+    let mut bench = Bench::new(1);
+    bench.stamp(1);
+    let (request, ack) =
+        (segment(CLIENT, SERVICE, ACK, 1, 1, b"four"), segment(CLIENT, SERVICE, ACK, 5, 1, b""));
+    bench.gateway.handle_client(bench.now, request.clone());
+    for (milliseconds, expected) in [(1000, vec![ack.clone()]), (9000, vec![ack.clone(), request])] {
+        bench.wait_ms(milliseconds);
+        bench.sent();
+        bench.gateway.handle_client(bench.now, ack.clone());
+        assert_eq!(bench.sent_packets(replica(1)), expected);
+    }
+}
+
+#[test]
+fn a_crowd_that_has_answered_through_another_gateway_has_its_old_requests_brought_in_time() {
+    let mut bench = Bench::new(1);
+    bench.stamp(1);
+    let came = bench.now;
+    bench.wait_ms(16_000);
+    for [high, low] in (0..8000).map(u16::to_be_bytes) {
+        let request = segment([10, 2, high, low], SERVICE, ACK, 1, 1, b"four");
+        bench.gateway.handle_queued_client(bench.now, came, request);
+    }
+    // The primary turns these away, and probes their clients.
+    bench.sent();
+    let again = HashSet::<_>::from_iter(bench.sent_within(1, 3)).len();
+    let verdict = (again == 8000).then_some(()).ok_or(format!("{again} of 8000 came again within 3 s"));
+    known_bug::shows("abandoned-request-comes-late", verdict);
+}
+
+#[test]
+fn nor_is_a_request_replayed_that_the_primary_has_long_had() {
+    let mut bench = Bench::new(1);
+    let stamp = bench.stamp(1);
+    assert!(bench.output(1, stamp, 1));
+    let request = segment(CLIENT, SERVICE, ACK, 1, 1, b"four");
+    bench.gateway.handle_client(bench.now, request.clone());
+    bench.gateway.handle_client(bench.now, segment(CLIENT, SERVICE, RESET | ACK, 5, 1, b""));
+    for _ in 0..20 {
+        bench.now = bench.now + Duration::from_millis(100);
+        let stamp = bench.stamp(1);
+        assert!(bench.output(1, stamp, 1));
+    }
+    bench.primary_says(2, None, OutboundBody::Locate(Vec::new()));
+    assert!(!bench.sent_packets(replica(2)).contains(&request));
+}
+
+#[test]
+fn junk_with_resets_pushes_out_nothing_that_a_client_sent_before_its_own() {
+    let mut bench = Bench::new(1);
+    let stamp = bench.stamp(1);
+    assert!(bench.output(1, stamp, 1));
+    let abort = |bench: &mut Bench, client| {
+        let request = segment(client, SERVICE, ACK, 1, 6, b"four");
+        bench.gateway.handle_client(bench.now, request.clone());
+        bench.gateway.handle_client(bench.now, segment(client, SERVICE, RESET | ACK, 5, 6, b""));
+        request
+    };
+    let request = abort(&mut bench, CLIENT);
+    (0..60_000).map(u16::to_be_bytes).for_each(|[high, low]| _ = abort(&mut bench, [10, 2, high, low]));
+    bench.primary_says(2, None, OutboundBody::Locate(Vec::new()));
+    let replayed = bench.sent_packets(replica(2));
+    assert!(replayed.contains(&request) && replayed.len() < 20_000, "{} were replayed", replayed.len());
+}
+
+impl Bench {
+    /// Returns the handshake's last ACK.
+    fn shake_hands(&mut self, client: [u8; 4]) -> Bytes {
+        let (stamp, packet) = (self.stamp(1), segment(SERVICE, client, SYN | ACK, 0, 1, b""));
+        self.primary_says(1, stamp, OutboundBody::Packet { serial: 1, packet });
+        self.gateway.admit(self.now).unwrap();
+        let ack = segment(client, SERVICE, ACK, 1, 1, b"");
+        self.gateway.handle_client(self.now, ack.clone());
+        ack
+    }
+
+    /// What a primary that is well gets in that time.
+    fn sent_within(&mut self, term: u64, seconds: u64) -> Vec<Bytes> {
+        let mut packets = Vec::new();
+        for _ in 0..seconds * 100 {
+            self.wait_ms(10);
+            packets.extend(self.sent_packets(replica(term)));
+            self.grant(term);
+        }
+        packets
+    }
+}
+
+#[test]
+fn a_new_primary_gets_a_crowds_handshakes_again_and_again_until_it_speaks() {
+    let mut bench = Bench::new(1);
+    let clients = (0..18_000).map(u16::to_be_bytes).map(|[high, low]| [10, 2, high, low]);
+    let acks = Vec::from_iter(clients.map(|client| bench.shake_hands(client)));
+    bench.sent();
+    assert!(bench.sent_within(1, 2).is_empty());
+
+    bench.stamp(2);
+    let replayed = HashSet::<_>::from_iter(bench.sent_within(2, 1));
+    assert!(acks.iter().all(|ack| replayed.contains(ack)), "only {} were replayed", replayed.len());
+
+    // Its backlog had room for the first alone, and the second client has spoken by itself.
+    let (stamp, packet) = (bench.stamp(2), segment(SERVICE, [10, 2, 0, 0], ACK, 1, 1, b"hello"));
+    bench.primary_says(2, stamp, OutboundBody::Packet { serial: 1, packet });
+    bench.gateway.admit(bench.now).unwrap();
+    bench.gateway.handle_client(bench.now, segment([10, 2, 0, 1], SERVICE, ACK, 1, 1, b"request"));
+    let replayed = HashSet::<_>::from_iter(bench.sent_within(2, 30));
+    assert_eq!(acks.iter().rposition(|ack| !replayed.contains(ack)), Some(1));
+    assert!(!replayed.contains(&acks[0]) && bench.sent_within(2, 30).is_empty());
+}
+
+#[test]
+fn a_handshake_that_ends_soon_after_a_failover_is_repeated_too() {
+    let mut bench = Bench::new(1);
+    bench.stamp(1);
+    bench.stamp(2);
+    bench.sent_within(2, 3);
+    let (stamp, packet) = (bench.stamp(2), segment(SERVICE, CLIENT, SYN | ACK, 0, 1, b""));
+    bench.primary_says(2, stamp, OutboundBody::Packet { serial: 1, packet });
+    bench.gateway.admit(bench.now).unwrap();
+    bench.gateway.handle_client(bench.now, segment(CLIENT, SERVICE, ACK, 1, 1, b""));
+    bench.sent();
+    assert!(bench.sent_within(2, 20).len() > 1);
+}
+
+#[test]
+fn a_handshake_outlasts_a_long_outage() {
+    let mut bench = Bench::new(1);
+    let ack = bench.shake_hands(CLIENT);
+    bench.stamp(2);
+    (0..600).for_each(|_| bench.wait_ms(100));
+    bench.stamp(3);
+    assert!(bench.sent_within(3, 5).iter().filter(|it| **it == ack).count() > 2);
 }
 
 #[test]
@@ -537,7 +797,6 @@ fn a_packet_that_expires_in_the_middle_of_a_write_lets_no_other_take_its_place()
 
 #[test]
 fn a_crowds_resets_all_wait_for_a_lease() {
-    const RESET: u8 = 0x04;
     let mut bench = Bench::new(1);
     for serial in 1..=60_000 {
         let (flags, data) = if serial % 2 == 0 { (RESET | ACK, &b""[..]) } else { (ACK, &b"answer"[..]) };
@@ -555,7 +814,6 @@ fn a_crowds_resets_all_wait_for_a_lease() {
 
 #[test]
 fn an_answer_waits_for_a_lease_behind_a_crowds_resets() {
-    const RESET: u8 = 0x04;
     let mut bench = Bench::new(1);
     for serial in 1..=10_000 {
         let packet = segment(SERVICE, CLIENT, RESET | ACK, 0, 0, b"");

@@ -41,6 +41,11 @@ pub fn write(
         state_version,
         blobs: export.blobs().into_iter().map(with_length).collect::<io::Result<_>>()?,
     };
+    require_named_blobs(&header, store).context("the export could not be imported")?;
+    write_as(into, header, export, store)
+}
+
+fn write_as(into: impl Write, header: Header, export: Export, store: &BlobStore) -> Result<()> {
     let mut into = Hashing(BufWriter::with_capacity(1 << 18, into), blake3::Hasher::new());
     into.write_all(MAGIC)?;
     write_sized(&mut into, &serde_json::to_vec(&header)?)?;
@@ -77,6 +82,11 @@ pub fn open(mut file: File, store: &BlobStore) -> Result<(Header, Take<File>)> {
         store.ingest((&mut rest).take(length), Some(blob))?;
     }
     // A replica wrote the spec, and nodes grant what a spec names: perhaps another service's secret.
+    require_named_blobs(&header, store)?;
+    Ok((header, rest))
+}
+
+fn require_named_blobs(header: &Header, store: &BlobStore) -> Result<()> {
     let held = BTreeSet::from_iter(header.blobs.iter().map(|(blob, _)| *blob));
     let holds_all = |program: &ProgramSpec| program.blobs().all(|blob| held.contains(&blob));
     let program = &header.spec.program;
@@ -84,7 +94,7 @@ pub fn open(mut file: File, store: &BlobStore) -> Result<(Header, Take<File>)> {
         holds_all(program) && holds_all(&listing::unstow(program, store)?),
         "it names a file that it does not hold"
     );
-    Ok((header, rest))
+    Ok(())
 }
 
 struct Hashing<W>(W, blake3::Hasher);
@@ -124,8 +134,13 @@ mod tests {
             image.cut(1);
             image.settle(1);
             let spec = ServiceSpec { program: program.clone(), ..ServiceSpec::default() };
-            write(&file, spec, StateVersion(1), image.export(0), &store).unwrap();
-            open(file, &store).is_ok()
+            let is_written =
+                write(io::sink(), spec.clone(), StateVersion(1), image.export(0), &store).is_ok();
+            let blobs = held.iter().map(|blob| (*blob, store.open_blob(*blob).unwrap().size())).collect();
+            write_as(&file, Header { spec, state_version: StateVersion(1), blobs }, image.export(0), &store)
+                .unwrap();
+            assert_eq!(open(file, &store).is_ok(), is_written);
+            is_written
         };
         let list = stowed.listing.unwrap();
         assert!(is_taken(&plain, &[hash]) && is_taken(&stowed, &[list, hash]));

@@ -39,6 +39,7 @@ pub struct Report {
     #[serde(default)]
     pub forked: bool,
     /// On a primary: whether some voter has yet to store the membership, and so may need a replica that has left.
+    /// On one whose node stops: the same of its successor's first entry, or whether it is itself about to lead.
     #[serde(default)]
     pub changing: bool,
     /// Why its disk takes no writes. The replica keeps what it has in memory, and can't vote meanwhile.

@@ -25,8 +25,8 @@ impl ServiceSpec {
     /// Whether a running program can go from one to the other with no restart. Anything else is a limit.
     pub fn same_program(&self, other: &Self) -> bool {
         let (one, other) = (&self.program, &other.program);
-        (&one.command, &one.env, &one.workdir, one.user, one.listing)
-            == (&other.command, &other.env, &other.workdir, other.user, other.listing)
+        (&one.command, &one.env, &one.workdir, one.user, one.listing, one.forbids_patches)
+            == (&other.command, &other.env, &other.workdir, other.user, other.listing, other.forbids_patches)
     }
 }
 
@@ -43,7 +43,7 @@ pub struct ProgramSpec {
     pub listing: Option<ContentHash>,
     /// Whether `copies` is the whole file system (an image), and the machine's folders are out of sight.
     pub whole_base: bool,
-    /// What the image itself asks for. It is in the other fields too, unless the operator said otherwise.
+    /// What the image itself asks for. A setting that is the same here and in the other fields is the image's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub image: Option<ImageDefaults>,
     /// The limit on pages touched, in bytes.
@@ -73,6 +73,27 @@ pub struct ImageDefaults {
     pub user: User,
 }
 
+impl ImageDefaults {
+    /// Forgets what the operator has asked for too, so that another image leaves it.
+    pub fn yield_to(
+        &mut self,
+        arguments: &[String],
+        env: &[String],
+        workdir: Option<&str>,
+        user: Option<User>,
+    ) {
+        if arguments == self.arguments {
+            self.arguments.clear();
+        }
+        self.env.retain(|pair| !env.contains(pair));
+        self.workdir.take_if(|own| workdir == Some(own));
+        if user == Some(self.user) {
+            // No user has these numbers.
+            self.user = User { uid: u32::MAX, gid: u32::MAX };
+        }
+    }
+}
+
 /// Who the program is inside its sandbox: root, unless its image says otherwise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct User {
@@ -81,6 +102,14 @@ pub struct User {
 }
 
 impl ProgramSpec {
+    /// It keeps its place, since another order would count as another program.
+    pub fn set_variable(&mut self, pair: String) {
+        match self.env.iter_mut().find(|old| old.split('=').next() == pair.split('=').next()) {
+            Some(old) => *old = pair,
+            None => self.env.push(pair),
+        }
+    }
+
     pub fn disk_limit(&self) -> u64 {
         self.disk.unwrap_or(16 << 30)
     }

@@ -129,6 +129,18 @@ impl Process {
         Ok(())
     }
 
+    /// For a program that could never start, and that an operator has mended or wants tried again.
+    pub(super) fn launch_if_due(&mut self) -> Result<()> {
+        match self.service.role {
+            Role::Primary(ref program, term) if program.is_ready_for_launch() => {
+                self.demote();
+                self.promote(term, Start::Fresh)?;
+                self.act()
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// A failed sandbox has committed nothing of its failure, and this copy of the image is as good as any.
     pub(super) fn outlive_sandbox(&mut self, error: anyhow::Error) -> Result<()> {
         if !error.is::<sandbox::Error>() || self.service.program().is_none() {

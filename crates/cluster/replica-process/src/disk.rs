@@ -242,6 +242,7 @@ impl Disk {
             replica.tell(Input::Synced(sync));
             self.sync_wait = None;
         }
+        self.store.await_vote(!replica.is_vote_saved());
         let (waited, as_of) = self.sync_wait.unwrap_or((Duration::ZERO, now));
         self.sync_wait = (!self.syncs.is_empty()).then(|| (waited + (now - as_of).min(LONGEST_GAP), now));
         Ok(())

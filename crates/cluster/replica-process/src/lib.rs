@@ -234,6 +234,7 @@ impl Process {
         // What a commit has just released need not wait for the next cut.
         self.gateways.flush();
 
+        self.launch_if_due()?;
         self.service.serve_operators(now, &self.daemon.channel)?;
         self.cut_if_due()?;
         self.take_input()?;

@@ -15,11 +15,16 @@ use crate::membership::Member;
 use crate::message::{Ack, Body, ImageState, LeaderState};
 use crate::{Action, Entry, Position, Replica};
 
+/// Long after any voter that is still saving a term has begun to say so.
+const UNTIL_ALL_CAN_TELL: Duration = Duration::from_secs(8);
+
 pub(crate) struct Following {
     pub leader: Member,
     pub term: Term,
     /// False while the leader is only a candidate that this replica is waiting for.
     pub confirmed: bool,
+    /// When it was first heard as the leader, or is due to be.
+    leads_from: Moment,
     pub gone: Gone,
     /// Set while someone else has doubts about the leader, and it hasn't spoken since.
     pub expected_by: Option<Moment>,
@@ -45,6 +50,7 @@ impl Following {
             leader,
             term,
             confirmed: false,
+            leads_from: by,
             gone: Gone::default(),
             expected_by: Some(by),
             isolated: None,
@@ -104,6 +110,26 @@ impl Replica {
                 && (following.expected_by.is_none_or(|by| now < by)
                     || self.local.busy.contains(&following.leader.node))
         })
+    }
+
+    /// After it has resigned and handed over: whether another voter has yet to save the new term. Until then the
+    /// successor has no majority without this replica, even for a service in memory.
+    pub(crate) fn is_needed_after_resigning(&self, now: Moment) -> bool {
+        let local = &self.local;
+        let Some(following) = self.following.as_ref().filter(|_| local.has_resigned_as_primary()) else {
+            return false;
+        };
+        // The floor moves only with acknowledgements, which wait for the term to be saved. It may be this
+        // replica's own that is missing, or a newcomer's, and by then the others can say whether they are still saving.
+        let have_all_answered = local.cannot_save
+            || self.last().term == following.term && following.floor >= local.log().membership_index();
+        let can_all_tell = have_all_answered || now >= following.leads_from + UNTIL_ALL_CAN_TELL;
+        // One whose disk hangs in its own thread says nothing at all.
+        let is_saving = |node| {
+            self.word_of(now, node).map_or(!have_all_answered, |(_, its)| its.cannot_save || !can_all_tell)
+        };
+        let others = local.membership().nodes().into_iter().filter(|node| *node != local.config.node);
+        others.clone().all(|node| !local.suspects(node)) && others.clone().any(is_saving)
     }
 
     /// Takes in what every message from a primary says. `None` if the sender is not to be followed.
@@ -294,7 +320,7 @@ impl Replica {
                 committed: following.matched.min(local.consensus.committed()),
                 gap: following.gap.take(),
                 image: local.image_state(),
-                backs_off: now < self.backoff.until() || local.lacks_files,
+                backs_off: now < self.backoff.until() || local.lacks_files || local.resigning,
                 cannot_save: local.cannot_save,
             };
             (following.ack_due, following.acknowledged) = (false, stored);

@@ -204,10 +204,11 @@ impl Disk {
         if std::mem::take(&mut self.is_marker_lowered) {
             actions.push_back(Action::SetMarker(self.marker()));
         }
-        // How far the others are is not worth a write of its own.
+        // How far the others are is not worth a write of its own, or it could put off an image for ever.
+        let image_waits = self.basis.is_some() && !self.syncs.is_empty();
         let is_worth_writing = std::mem::take(&mut self.wants_evidence)
             || evidence.latest_term() != self.written_evidence.latest_term()
-            || (self.written < log.last().index && *evidence != self.written_evidence);
+            || (self.written < log.last().index && !image_waits && *evidence != self.written_evidence);
         if std::mem::take(&mut self.is_to_be_tried)
             || hard_state != self.written_hard_state
             || is_worth_writing

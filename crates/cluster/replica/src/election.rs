@@ -40,6 +40,10 @@ pub(crate) struct Election {
     handed_over: Option<(Term, Leases)>,
     /// The last term that this replica has voted in since it had a primary, and how many came before that.
     unfinished: Option<(Term, u32)>,
+    /// When it last got a primary, and what that was then.
+    finished: Option<(Moment, (Term, u32))>,
+    /// Those who have answered its latest candidacy.
+    answered: Vec<Member>,
     /// How often it has handed over since it last followed another.
     handovers: u32,
     noise: u64,
@@ -54,6 +58,8 @@ impl Election {
             candidacy_ends: Moment::default(),
             handed_over: None,
             unfinished: None,
+            finished: None,
+            answered: Vec::new(),
             handovers: 0,
             noise: id.number(),
         }
@@ -70,6 +76,17 @@ impl Election {
         CANDIDACY * (1 << before.min(MOST_DOUBLINGS))
     }
 
+    /// One that follows a long election at once waits for the same disks, and so starts with as much time.
+    fn note_handover(&mut self, now: Moment) {
+        let is_fresh = |at: Moment, before: u32| before > 0 && now < at + CANDIDACY * (2 << before);
+        self.unfinished = self.finished.filter(|(at, (_, before))| is_fresh(*at, *before)).map(|it| it.1);
+    }
+
+    /// One term may fail by chance. After more, the disks may be slow: this says by how much to stretch their time.
+    pub fn slowness(&self) -> Option<u32> {
+        self.unfinished.filter(|(_, before)| *before > 1).map(|(_, before)| 1 << before)
+    }
+
     /// Grows with each try, and varies, so that two voters don't stay in step.
     pub fn pause(&mut self) -> Duration {
         self.noise = self.noise.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
@@ -81,7 +98,8 @@ impl Election {
 impl Replica {
     pub(crate) fn advance_election(&mut self, now: Moment) {
         if self.has_primary(now) {
-            self.election.unfinished = None;
+            let just_finished = self.election.unfinished.take().map(|terms| (now, terms));
+            self.election.finished = just_finished.or(self.election.finished);
             self.election.handovers *= u32::from(self.primary.is_some());
         }
         let has_waited = self.local.is_due(now, self.backoff.until());
@@ -113,6 +131,10 @@ impl Replica {
 
     fn is_candidate(&self, now: Moment) -> bool {
         self.local.consensus.role() == RaftRole::Candidate && now < self.election.candidacy_ends
+    }
+
+    pub(crate) fn is_about_to_lead(&self, now: Moment) -> bool {
+        self.is_candidate(now) || self.primary.as_ref().is_some_and(|primary| !primary.is_caretaker())
     }
 
     /// How many voters should try before this one. The preferred primary goes first, the last one last.
@@ -205,6 +227,9 @@ impl Replica {
         if granted && !pre_vote {
             self.local.note_leases(now, leases);
         }
+        if !pre_vote && term == self.local.term() && !self.election.answered.contains(&from) {
+            self.election.answered.push(from);
+        }
         self.local.consensus.count(from.id, pre_vote, term, granted);
         self.shed_old_roles();
         match (before, self.local.consensus.role()) {
@@ -214,7 +239,7 @@ impl Replica {
                 self.lead(now, &self.local.membership().clone(), handed_over.map(|(_, leases)| leases));
             }
             (RaftRole::Candidate, RaftRole::Candidate)
-                if !granted && !pre_vote && term == self.local.term() =>
+                if !granted && !pre_vote && term == self.local.term() && !self.awaits_slow_voter(now) =>
             {
                 // The vote is split. Both start afresh, at different times.
                 self.election.candidacy_ends = now;
@@ -224,8 +249,20 @@ impl Replica {
         }
     }
 
+    /// After terms in vain, one refusal does not end a candidacy while a third voter is saving its answer.
+    fn awaits_slow_voter(&self, now: Moment) -> bool {
+        let is_heard = |voter: &Member| self.word_of(now, voter.node).is_some_and(|(id, _)| id == voter.id);
+        let mut thirds = self
+            .local
+            .membership()
+            .members()
+            .filter(|it| **it != self.local.me() && !self.election.answered.contains(it));
+        self.election.slowness().is_some() && thirds.any(is_heard)
+    }
+
     /// Raft has begun a term with this replica's vote for itself.
     fn stand(&mut self, now: Moment) {
+        self.election.answered.clear();
         self.following = None;
         self.election.candidacy_ends = now + self.election.candidacy(self.local.term());
         self.election.start_over(Some(now + 2 * FIRST_RETRY));
@@ -243,6 +280,7 @@ impl Replica {
         self.local.consensus.step_down(term);
         self.shed_old_roles();
         let earlier = if must_go { self.election.handovers } else { 0 };
+        self.election.note_handover(now);
         let succession = SUCCESSION * (1 << earlier);
         self.election.handovers = MOST_DOUBLINGS.min(earlier + u32::from(must_go));
         self.following = Some(Following::awaiting(successor, term, now + succession));
@@ -299,6 +337,7 @@ impl Replica {
         let from_leader = |following: &Following| following.leader == from && following.term == handover.term;
         if self.following.as_ref().is_some_and(from_leader) && self.may_campaign() {
             self.local.consensus.campaign(false);
+            self.election.note_handover(now);
             self.election.handed_over = Some((self.local.term(), handover.leases));
             self.stand(now);
         }

@@ -21,12 +21,12 @@ const ANSWER: Duration = Duration::from_secs(1);
 
 /// The founder waits to hear from a majority of the members-to-be.
 pub(crate) enum Founding {
-    Creation,
-    /// From an image of another service.
-    Import {
-        /// Until then it waits for all of them. The copy takes long, and with a vacant seat it would need both others.
+    Creation {
+        /// Until then it waits for all of them. With a vacant seat it would need both others.
         goes_without_one: Moment,
     },
+    /// From an image of another service.
+    Import { goes_without_one: Moment },
     Recovery {
         /// The time of day keeps this timeline above any that the founder hasn't heard of.
         at_least: Timeline,
@@ -39,7 +39,7 @@ pub(crate) enum Founding {
 impl Founding {
     fn holding(&self, now: Moment) -> Option<Holding> {
         match self {
-            Self::Creation => None,
+            Self::Creation { .. } => None,
             Self::Import { .. } => Some(Holding::Recovering),
             Self::Recovery { inquiry, .. } => {
                 Some(inquiry.lookout.finder(now).map_or(Holding::Recovering, Holding::StillServed))
@@ -60,7 +60,7 @@ impl Replica {
         } else if !self.local.wants(self.local.config.node) {
             return Err(Refusal::TooFewNodes);
         }
-        self.found(now, Founding::Creation)
+        self.found(now, Founding::Creation { goes_without_one: now + ANSWER })
     }
 
     /// Starts the group of a service whose image was imported here.
@@ -77,6 +77,10 @@ impl Replica {
             return self.prolong_recovery(now, ORDER_LASTS);
         }
         self.check_recovery(now)?;
+        // It lacks the group's secret, so no earlier disk would believe a gateway that told of this recovery.
+        if self.last().index == 0 {
+            return Err(Refusal::Empty);
+        }
         let (at_least, until) = (Timeline::of_time(unix_seconds), now + ORDER_LASTS);
         let inquiry = Inquiry::new(now, &mut self.local, Purpose::Recover);
         self.found(now, Founding::Recovery { at_least, until, inquiry })?;
@@ -164,8 +168,8 @@ impl Replica {
         let latest = present.iter().map(|(_, its)| its.term).max().unwrap_or_default();
         let next = Timeline(Timeline::of(latest).0 + 1);
         let outcome = match founding {
-            Founding::Creation if latest == Term::default() => Ok(Timeline(0)),
-            Founding::Creation => Err(Refusal::Exists),
+            Founding::Creation { .. } if latest == Term::default() => Ok(Timeline(0)),
+            Founding::Creation { .. } => Err(Refusal::Exists),
             Founding::Import { .. } => self.check_recovery(now).map(|()| next),
             Founding::Recovery { until, .. } if now >= *until => Err(Refusal::Lapsed),
             Founding::Recovery { at_least, .. } => {
@@ -184,7 +188,8 @@ impl Replica {
                 return;
             }
         }
-        if let Some(Founding::Import { goes_without_one }) = self.founding
+        if let Some(Founding::Creation { goes_without_one } | Founding::Import { goes_without_one }) =
+            self.founding
             && present.len() < nodes.len()
             && !self.local.is_due(now, goes_without_one)
         {
@@ -192,7 +197,7 @@ impl Replica {
         }
         let membership = self.first_membership(now, &nodes);
         if 2 * present.len() > nodes.len() && membership.is_valid() {
-            if !matches!(self.founding, Some(Founding::Creation)) {
+            if !matches!(self.founding, Some(Founding::Creation { .. })) {
                 self.local.note_leases(now, LONGEST_LEASE);
             }
             self.founding.take_if(|it| !matches!(it, Founding::Recovery { .. }));

@@ -231,6 +231,8 @@ pub enum Refusal {
     BetterCopy(NodeId),
     #[error("this copy is not whole")]
     NotWhole,
+    #[error("this copy is empty: bring back a node that has one, or remove the service and run it anew")]
+    Empty,
     #[error("fewer than two copies that have voted answer")]
     NoMajority,
     #[error("the last answers were only in memory that is lost")]

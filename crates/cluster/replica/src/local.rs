@@ -175,6 +175,10 @@ impl Local {
         self.membership().has(self.config.id)
     }
 
+    pub fn has_resigned_as_primary(&self) -> bool {
+        self.resigning && self.authored.is_some()
+    }
+
     pub fn suspects(&self, node: NodeId) -> bool {
         self.suspected.contains(&node)
     }

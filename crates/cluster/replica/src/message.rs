@@ -113,7 +113,7 @@ pub(crate) struct Ack {
     /// An append of this attempt didn't fit.
     pub gap: Option<u32>,
     pub image: ImageState,
-    /// The program has lately failed on this replica, which should not be handed it again yet.
+    /// It should not be handed the program now: that has lately failed there, or its node is stopping.
     pub backs_off: bool,
     /// See [`PeerState::cannot_save`].
     pub cannot_save: bool,

@@ -18,9 +18,15 @@ use crate::entry::Timeline;
 use crate::inquiry::Inquiry;
 use crate::membership::{Member, Membership};
 use crate::message::{Body, PeerState};
+use crate::regroup::Regroup;
 use crate::{Holding, ORDER_LASTS, Position, Refusal, Replica};
 
 const RETRY: Duration = Duration::from_millis(100);
+/// What a rally is given once its leader has saved its own pledge.
+const RALLY: Duration = CANDIDACY.saturating_mul(2);
+/// Disks may be slower than that. Each [hasty rally](crate::regroup::Regroup::hasty_rallies) doubles the time for
+/// pledges from those that are still heard, and the wait before the next goes without a disk.
+const MOST_DOUBLINGS: u32 = 5;
 /// A gateway that is silent may know of terms that two old disks have forgotten. If one of those were used again,
 /// it could not tell the two histories apart.
 const TERMS_SKIPPED_UNHEARD: u64 = 64;
@@ -48,6 +54,8 @@ pub(crate) struct Rally {
     pub inquiry: Option<Inquiry>,
     next_try: Moment,
     ends: Moment,
+    /// When this replica's own pledge was last seen to wait for its disk.
+    began: Moment,
 }
 
 impl Replica {
@@ -182,6 +190,7 @@ impl Replica {
     }
 
     pub(crate) fn advance_rally(&mut self, now: Moment) {
+        self.allow_for_slow_disks(now);
         if self.rally.as_ref().is_some_and(|rally| !self.is_still_open(now, rally)) {
             self.rally = None;
         }
@@ -204,10 +213,35 @@ impl Replica {
             && !(self.is_hopeful(now) && self.primary.as_ref().is_some_and(|primary| !primary.is_running()))
             // After a power cut the last machine is often only a moment late.
             && (proof != Proof::Gateways || !self.is_hopeful(now) || self.absent_voters(now).is_empty())
+            // One that is absent only while it saves each pledge would be outbid each time.
+            && (proof == Proof::AllDisks || now >= self.regroup.goes_without_a_disk())
         {
             self.start_rally(now, proof);
         }
         self.pursue_rally(now);
+    }
+
+    fn allow_for_slow_disks(&mut self, now: Moment) {
+        let is_heard = |heir: &Member| self.word_of(now, heir.node).is_some_and(|(id, _)| id == heir.id);
+        let awaits_disks = |rally: &Rally| !rally.awaited.is_empty() && rally.awaited.iter().all(is_heard);
+        let awaits_disks = self.rally.as_ref().is_some_and(awaits_disks);
+        let has_all_disks = self.has_all_disks(now);
+        let is_trusted = self.regroup.trusts_disks(now);
+        let Regroup { hasty_rallies, had_all_disks, .. } = &mut self.regroup;
+        if has_all_disks {
+            *had_all_disks = now;
+        }
+        let Some(rally) = self.rally.as_mut().filter(|it| it.proof != Proof::Operator || is_trusted) else {
+            return;
+        };
+        if !self.local.is_vote_saved() {
+            (rally.began, rally.ends) = (now, now + (rally.ends - rally.began));
+        } else if awaits_disks && now + CANDIDACY < rally.began + RALLY * (1 << *hasty_rallies) {
+            rally.ends = rally.ends.max(now + CANDIDACY);
+        }
+        if awaits_disks && now >= rally.ends || has_all_disks && rally.proof != Proof::AllDisks {
+            *hasty_rallies = MOST_DOUBLINGS.min(*hasty_rallies + 1);
+        }
     }
 
     fn is_still_open(&self, now: Moment, rally: &Rally) -> bool {
@@ -237,8 +271,9 @@ impl Replica {
         self.regroup.skipped_to = Some((term, self.terms_to_skip(proof)));
         self.pledge(now, term, me);
         // Two that rally at once need the same pledges, and must not start again in step.
-        let ends = now + 2 * CANDIDACY + self.election.pause();
-        self.rally = Some(Rally { term, proof, membership, awaited, inquiry: None, next_try: now, ends });
+        let ends = now + RALLY + self.election.pause();
+        self.rally =
+            Some(Rally { term, proof, membership, awaited, inquiry: None, next_try: now, ends, began: now });
     }
 
     /// An old disk has forgotten its votes. If another is missing, nobody here may know what terms they led to.
@@ -275,7 +310,7 @@ impl Replica {
             rally.next_try = now + RETRY;
             rally.awaited.iter().for_each(|heir| local.send(*heir, Body::Rally { term, last }));
         }
-        local.wake_at(rally.next_try);
+        local.wake_at(rally.next_try.min(rally.ends));
         if !rally.awaited.is_empty() || self.following.is_some() || !local.could_lead() {
             return;
         }

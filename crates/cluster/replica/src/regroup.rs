@@ -10,6 +10,7 @@ use state::Moment;
 use wire::{NodeId, Term};
 
 use crate::backup::Following;
+use crate::election::CANDIDACY;
 use crate::inquiry::Inquiry;
 use crate::membership::Member;
 use crate::message::{Hello, PeerState};
@@ -34,6 +35,11 @@ pub(crate) struct Regroup {
     pub trusted_until: Option<Moment>,
     /// The term of this replica's last rally, if that came to nothing, and how many terms it was to skip.
     pub skipped_to: Option<(Term, u64)>,
+    /// How many of its rallies, since it last had a primary, have run out of time for the pledge of one that was still
+    /// heard, or have gone without a disk that then came back.
+    pub hasty_rallies: u32,
+    /// When all disks last counted.
+    pub had_all_disks: Moment,
 }
 
 impl Regroup {
@@ -47,6 +53,8 @@ impl Regroup {
             inquiry: None,
             trusted_until: None,
             skipped_to: None,
+            hasty_rallies: 0,
+            had_all_disks: now,
         }
     }
 
@@ -65,6 +73,11 @@ impl Regroup {
     /// It may still be suspected, and must have its time before anyone rallies without it.
     pub fn note_new_leader(&mut self) {
         self.leaderless_since = None;
+    }
+
+    /// From when a rally may start that not all disks take part in.
+    pub fn goes_without_a_disk(&self) -> Moment {
+        self.had_all_disks + CANDIDACY * ((1 << self.hasty_rallies) - 1)
     }
 
     pub fn trusts_disks(&self, now: Moment) -> bool {
@@ -141,6 +154,7 @@ impl Replica {
             self.is_leaderless(now).then(|| self.regroup.leaderless_since.unwrap_or(now));
         if self.has_primary(now) {
             self.regroup.trusted_until = self.regroup.trusted_until.min(Some(now));
+            self.regroup.hasty_rallies = 0;
         }
         self.local.electable = self.is_electable(now);
         self.say_hello(now);
@@ -153,7 +167,14 @@ impl Replica {
         let doubtful = self.following.as_ref().is_some_and(|following| following.expected_by.is_some());
         let overtaken = self.primary.is_some() && local.overtaken().is_some();
         let hung = self.primary.is_some() && local.disk_hangs_since.is_some();
-        if !(unplaced || doubtful || overtaken || hung || self.founding.is_some() || self.is_leaderless(now))
+        let leaving = self.primary.is_none() && local.has_resigned_as_primary();
+        if !(unplaced
+            || doubtful
+            || overtaken
+            || hung
+            || leaving
+            || self.founding.is_some()
+            || self.is_leaderless(now))
         {
             self.regroup.next_hello = None;
             return;

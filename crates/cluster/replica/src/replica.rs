@@ -127,7 +127,11 @@ impl Replica {
             Input::Backlogged(backlogged) => self.local.backlogged = backlogged,
             Input::LacksFiles(lacks_files) => self.local.lacks_files = lacks_files,
             Input::ProgramFailed => self.on_program_failed(now),
-            Input::Resign => self.local.resigning = true,
+            Input::Resign => {
+                self.local.resigning = true;
+                // Its primary must hear that it would only hand the role on.
+                self.following.iter_mut().for_each(|following| following.ack_due = true);
+            }
             Input::Gateways(gateways) => {
                 self.local.gateways = gateways;
                 self.primary.iter_mut().for_each(Primary::review_gateways);
@@ -185,6 +189,11 @@ impl Replica {
     pub fn is_idle_while_syncing(&self) -> bool {
         self.local.config.durability == Durability::Disk
             && self.trusted(self.latest).is_some_and(|following| following.confirmed)
+    }
+
+    /// Until its term and vote are on its disk, it neither acknowledges nor sends entries.
+    pub fn is_vote_saved(&self) -> bool {
+        self.local.is_vote_saved()
     }
 
     /// The index for the next epoch. `None` on a backup, during a handover, and while too much is uncommitted.
@@ -296,7 +305,13 @@ impl Replica {
             members: running.map_or_else(Vec::new, |primary| primary.members(local)),
             holding,
             handed_over: running.is_some() && local.handed_over,
-            is_changing: running.is_some_and(|primary| !primary.is_membership_everywhere(local)),
+            is_changing: running.map_or_else(
+                || {
+                    self.is_needed_after_resigning(self.latest)
+                        || local.resigning && self.is_about_to_lead(self.latest)
+                },
+                |primary| !primary.is_membership_everywhere(local),
+            ),
         }
     }
 
@@ -449,7 +464,7 @@ impl Replica {
         local.disk.note_entry(local.consensus.open_term(&Membership { secret, ..membership.clone() }));
         (local.authored, local.handed_over) = (Some(local.term()), handed_over.is_some());
         let leases = handed_over.unwrap_or(Leases { known: Vec::new(), unknown: local.leases_until - now });
-        self.primary = Some(Primary::new(now, local, leases));
+        self.primary = Some(Primary::new(now, local, leases, self.election.slowness().unwrap_or(1)));
         self.following = None;
         self.backoff.note_promoted();
     }

@@ -40,8 +40,8 @@ struct Group {
     unfit: Vec<usize>,
     /// Whether messages between replicas are lost.
     lacks_links: bool,
-    /// How long a sync takes, and those that are under way.
-    sync_time: Duration,
+    /// How long each disk's syncs take, and those that are under way.
+    sync_times: [Duration; 4],
     syncs: VecDeque<(Moment, NodeId, Input)>,
 }
 
@@ -192,8 +192,13 @@ impl Group {
                         Action::SetMeta(meta) => disk.meta = Some(meta),
                         Action::SetMarker(marker) => disk.marker = marker,
                         Action::Sync(_) if self.full == Some(index) => {}
-                        Action::Sync(id) if !self.sync_time.is_zero() => {
-                            self.syncs.push_back((self.now + self.sync_time, node(index), Input::Synced(id)))
+                        Action::Sync(id) if !self.sync_times[index].is_zero() => {
+                            // It follows the one that is under way, along with any others that wait for that.
+                            let mut own = self.syncs.iter().filter(|(_, on, _)| *on == node(index));
+                            let begins = own.next().map_or(self.now, |it| it.0);
+                            let ends = begins + self.sync_times[index];
+                            let place = self.syncs.partition_point(|(at, ..)| *at <= ends);
+                            self.syncs.insert(place, (ends, node(index), Input::Synced(id)))
                         }
                         Action::Sync(id) => inputs.push_back((node(index), Input::Synced(id))),
                         _ => {}
@@ -474,14 +479,31 @@ fn a_copy_that_a_rally_did_without_takes_no_increment() {
 
 #[test]
 fn a_rally_ends_though_syncs_take_seconds() {
-    let goes_on = |millis| {
-        let mut group = Group { sync_time: Duration::from_millis(millis), ..Group::with_gateway() };
-        group.reboot(&[0, 1, 2]);
-        (0..60).for_each(|_| group.wait(Duration::from_secs(1)));
-        group.has_primary()
-    };
-    assert!(goes_on(500));
-    known_bug::shows("endless-election", goes_on(2000).then_some(()).ok_or("no primary in 60 s".into()));
+    let times = [0, 500, 1300, 2000, 5000];
+    for millis in times.into_iter().flat_map(|leader| times.map(|one| [leader, one, 2000, 0])) {
+        for (start, rebooted) in [
+            (Group::with_gateway as fn() -> Group, &[0, 1, 2][..]),
+            (Group::with_gateway, &[1, 2]),
+            (Group::of_three, &[0, 1, 2]),
+        ] {
+            let mut group = Group { sync_times: millis.map(Duration::from_millis), ..start() };
+            group.reboot(rebooted);
+            (0..60).for_each(|_| group.wait(Duration::from_secs(1)));
+            assert!(group.is_serving(), "{millis:?}, {rebooted:?} rebooted");
+        }
+    }
+}
+
+#[test]
+fn two_disks_whose_syncs_take_three_seconds_seat_a_backup_that_has_rebooted() {
+    let sync_times = [3141, 19, 2839, 0].map(Duration::from_millis);
+    let mut group = Group { sync_times, ..Group::with_gateway() };
+    group.reboot(&[1]);
+    let serves = (0..120).any(|_| {
+        group.wait(Duration::from_secs(1));
+        group.is_serving()
+    });
+    known_bug::may_show("endless-election", serves.then_some(()).ok_or("it held for two minutes".into()));
 }
 
 #[test]
@@ -541,12 +563,12 @@ fn a_primary_is_replaced_only_while_neither_backup_can_fetch_from_it() {
 }
 
 #[test]
-fn a_group_that_is_recovered_from_a_copy_with_no_membership_has_a_secret() {
+fn no_group_is_recovered_from_an_empty_copy() {
     let mut group = Group::start(vec![Saved::default(); 3]);
-    group.replicas[0].as_mut().unwrap().recover(group.now, 1_800_000_000).unwrap();
+    let outcome = group.replicas[0].as_mut().unwrap().recover(group.now, 1_800_000_000);
+    assert_eq!(outcome, Err(crate::Refusal::Empty));
     group.wait(Duration::from_secs(3));
-    assert!(group.is_serving());
-    assert!(group.replicas[0].as_ref().unwrap().local.sure_secret().is_some());
+    assert!(!group.has_primary());
 }
 
 #[test]
@@ -641,6 +663,20 @@ fn the_only_machine_that_can_run_the_program_takes_over_again_after_its_reboot()
         assert!(is_primary(&group, 0), "after {away:?}");
         group.work(10);
     }
+}
+
+#[test]
+fn a_service_goes_on_soon_after_its_program_has_stopped_failing_everywhere() {
+    let mut group = Group { unfit: vec![0, 1, 2], ..Group::with_gateway() };
+    group.replicas.iter_mut().flatten().for_each(|it| it.handle(group.now, Input::ProgramFailed));
+    group.wait(Duration::from_secs(20));
+    group.unfit.clear();
+    let runs_after_another_second = |_: &u32| {
+        group.wait(Duration::from_secs(1));
+        group.replicas.iter().flatten().any(|it| it.next_epoch().is_some())
+    };
+    let seconds = (1..=33).find(runs_after_another_second).unwrap();
+    known_bug::shows("long-back-off", (seconds <= 3).then_some(()).ok_or(format!("it took {seconds} s")));
 }
 
 /// Links keep what they could not deliver, until after the founder has gone back.

@@ -18,6 +18,7 @@ pub struct Status {
     /// On a primary: whether it came by a handover, and not by a failover.
     pub handed_over: bool,
     /// On a primary: whether some voter has yet to store the membership, and so may count on a replica that has left.
+    /// On one that has resigned: the same of its successor's first entry, or whether it is about to lead all the same.
     pub is_changing: bool,
 }
 
@@ -74,6 +75,10 @@ pub enum Holding {
     Recovering,
     #[error("recovery needs a gateway, and none has confirmed it, or one has fallen silent")]
     Unfenced,
+    #[error(
+        "recovery waits for {0}, which has fallen silent or can't write to its disk: mend it, or stop it"
+    )]
+    Unconfirmed(GatewayId),
     #[error("recovery waits, because {0} still hears from a primary that has a majority")]
     StillServed(GatewayId),
     #[error(

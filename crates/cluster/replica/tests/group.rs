@@ -6,7 +6,7 @@ use std::time::Duration;
 use budget::settings::batches;
 use replica::{
     Action, Config, Desired, Epoch, Holding, Input, Limits, Message, Refusal, Replica, ReplicaId, Role,
-    Saved, SyncId,
+    Saved, Status, SyncId,
 };
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody, Stamp};
@@ -96,6 +96,10 @@ impl Group {
                     match (action, &mut self.stuck_disks[index]) {
                         (Action::Send { to, message }, _) => {
                             self.messages += 1;
+                            // A newcomer that never comes.
+                            if to == node(3) {
+                                continue;
+                            }
                             let to = (0..3).find(|other| node(*other) == to).unwrap();
                             let message = Message::decode(message.encode().concat().into()).unwrap();
                             self.fed_bytes[to] +=
@@ -309,6 +313,23 @@ fn a_backup_that_copies_again_and_again_stops_being_reported_as_making_progress(
 }
 
 #[test]
+fn a_slow_disk_takes_its_copy_while_the_service_works() {
+    let mut group = Group::new(Durability::Disk);
+    group.slow_disks[2].per_sync = Duration::from_millis(250);
+    group.work(Duration::from_secs(1));
+    // Its next syncs are still under way when the copy ends.
+    group.slow_disks[2].per_sync = Duration::from_secs(21);
+    group.work(Duration::from_millis(200));
+    group.cut_off[2] = true;
+    group.work(Duration::from_secs(20));
+    (group.cut_off[2], group.slow_disks[2].per_sync) = (false, Duration::from_millis(250));
+    group.work(Duration::from_secs(10));
+    assert_eq!(group.copied_from.len(), 1);
+    let on_disk = group.replicas[2].checkpoint_mark().map(|mark| mark.index);
+    assert!(on_disk > Some(30_000), "{on_disk:?}");
+}
+
+#[test]
 fn a_copy_that_a_new_primary_waits_for_is_followed_by_its_entries_without_asking() {
     let (mut group, round_trip) = (Group::new(Durability::Disk), Duration::from_millis(200));
     (group.slow_copies, group.cut_off[2]) = (true, true);
@@ -451,7 +472,7 @@ fn in_memory_mode_only_an_fsync_and_what_follows_it_wait_for_two_disks() {
 #[test]
 fn a_primary_without_a_majority_holds_within_its_bound_and_then_carries_on() {
     let mut group = Group::new(Durability::Disk);
-    let (term, settled) = (group.replicas[0].status().term, group.settled);
+    let (term, settled) = (group.replicas[0].status().term, group.propose(false));
     group.cut_off = [false, true, true];
     let taken = (0..100).map_while(|_| group.replicas[0].next_epoch().map(|_| group.propose(false))).count();
     group.wait(Duration::from_secs(10));
@@ -629,8 +650,114 @@ fn a_handover_for_balance_to_a_slow_disk_costs_no_more_with_each_try() {
 
 #[test]
 fn a_handover_ends_though_both_backups_syncs_take_over_two_seconds() {
-    let verdict = is_relieved([2500, 2500], false).then_some(());
-    known_bug::may_show("endless-election", verdict.ok_or("a minute was not enough".into()));
+    assert!(is_relieved([2500, 2500], false));
+}
+
+#[test]
+fn a_primary_with_a_slow_disk_is_relieved_beside_another_slow_disk() {
+    for millis in [[1300, 0, 1300], [2500, 0, 2500], [3260, 7, 2198], [2500, 2000, 2500], [5000, 500, 5000]] {
+        let mut group = Group::new(Durability::Disk);
+        (0..3).for_each(|it| group.slow_disks[it].per_sync = Duration::from_millis(millis[it]));
+        group.replicas[0].handle(group.now, Input::Resign);
+        group.wait(Duration::from_secs(60));
+        assert!(group.replicas[1..].iter().any(|it| it.status().role == Role::Primary), "{millis:?}");
+    }
+}
+
+#[test]
+fn a_backup_that_has_resigned_is_not_handed_the_role() {
+    let mut group = Group::new(Durability::Memory);
+    group.wait(Duration::from_secs(5));
+    let term = group.replicas[0].status().term;
+    group.replicas[1].handle(group.now, Input::Resign);
+    group.wait(Duration::from_millis(10));
+    let (members, preferred_primary) = ((0..3).map(node).collect(), Some(node(1)));
+    group.replicas[0]
+        .handle(group.now, Input::Desired(Desired { generation: 2, members, preferred_primary }));
+    group.wait(Duration::from_secs(10));
+    assert_eq!(group.replicas[0].status().term, term);
+}
+
+#[test]
+fn a_primary_that_has_resigned_does_not_wait_for_its_own_disk() {
+    let mut group = Group::new(Durability::Memory);
+    group.stick_disk(0);
+    group.replicas[0].handle(group.now, Input::Resign);
+    group.wait(Duration::from_secs(2));
+    let status = group.replicas[0].status();
+    assert!(status.primary.is_some_and(|primary| primary != node(0)) && !status.is_changing);
+}
+
+#[test]
+fn a_primary_that_has_resigned_is_needed_until_the_others_have_saved_the_new_term() {
+    for (slow, millis) in [(1, 0), (1, 4000), (2, 4000)] {
+        let (mut group, per_sync) = (Group::new(Durability::Memory), Duration::from_millis(millis));
+        group.slow_disks[slow].per_sync = per_sync;
+        group.replicas[0].handle(group.now, Input::Resign);
+        let give_up = group.now + per_sync + Duration::from_secs(2);
+        let is_needed = |it: Status| it.is_changing || it.primary.is_none_or(|primary| primary == node(0));
+        while is_needed(group.replicas[0].status()) {
+            assert!(group.now < give_up);
+            group.wait(Duration::from_millis(20));
+        }
+        group.cut_off[0] = true;
+        let successor = group.replicas.iter_mut().find(|it| it.next_epoch().is_some()).unwrap();
+        let index = successor.next_epoch().unwrap();
+        successor.propose(Epoch { payload: vec![7], synced: false, is_reported: false, output: Vec::new() });
+        group.wait(Duration::from_millis(500));
+        assert_eq!(group.settled, index, "n{slow} takes {millis} ms");
+    }
+}
+
+#[test]
+fn a_primary_that_has_resigned_does_not_stay_for_a_newcomer() {
+    let mut group = Group::new(Durability::Memory);
+    let desired = Desired { generation: 2, members: [0, 1, 3].map(node).into(), preferred_primary: None };
+    group.replicas[0].handle(group.now, Input::Desired(desired));
+    group.replicas[0].handle(group.now, Input::Resign);
+    group.wait(Duration::from_secs(10));
+    let status = group.replicas[0].status();
+    assert!(status.primary.is_some_and(|primary| primary != node(0)) && !status.is_changing);
+}
+
+#[test]
+fn a_primary_that_has_resigned_stays_for_a_voter_that_lives_and_says_nothing() {
+    let mut group = Group::new(Durability::Disk);
+    group.cut_off[2] = true;
+    group.work(Duration::from_secs(2));
+    group.replicas[0].handle(group.now, Input::Resign);
+    group.wait(Duration::from_secs(20));
+    let status = group.replicas[0].status();
+    assert!(status.primary == Some(node(1)) && status.is_changing, "{status:?}");
+}
+
+#[test]
+fn a_primary_that_has_resigned_stays_for_a_voter_that_its_disk_has_put_to_sleep() {
+    let mut group = Group::new(Durability::Disk);
+    group.cut_off[2] = true;
+    group.work(Duration::from_secs(2));
+    group.replicas[0].handle(group.now, Input::Suspected(node(2)));
+    group.replicas[0].handle(group.now, Input::Resign);
+    group.wait(Duration::from_secs(20));
+    let status = group.replicas[0].status();
+    assert_eq!(status.primary, Some(node(1)));
+    known_bug::shows("vote-behind-a-backlog", status.is_changing.then_some(()).ok_or("it may leave".into()));
+}
+
+#[test]
+fn both_ends_of_a_handover_are_needed_if_they_resign_in_the_midst_of_it() {
+    let mut group = Group::new(Durability::Memory);
+    group.slow_disks.iter_mut().for_each(|disk| disk.per_sync = Duration::from_millis(200));
+    group.replicas[0].handle(group.now, Input::Hampered(true));
+    group.wait(Duration::from_millis(100));
+    let successor = (1..3).max_by_key(|it| group.replicas[*it].status().term).unwrap();
+    [0, successor].into_iter().for_each(|end| group.replicas[end].handle(group.now, Input::Resign));
+    for _ in 0..8 {
+        for status in [0, successor].map(|end| group.replicas[end].status()) {
+            assert!(status.is_changing || status.role == Role::Primary, "{status:?}");
+        }
+        group.wait(Duration::from_millis(50));
+    }
 }
 
 /// The first primary is gone. Replica 1 has the longer log, and its image is behind that.
@@ -692,6 +819,5 @@ fn a_new_service_can_do_without_the_first_backup_that_answers() {
     group.wait(Duration::from_millis(50));
     group.cut_off = [false, true, false];
     group.wait(Duration::from_secs(30));
-    let verdict = group.replicas[0].next_epoch().map(drop);
-    known_bug::shows("vacant-seat-at-the-start", verdict.ok_or("the program never started".into()));
+    assert!(group.replicas[0].next_epoch().is_some());
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use replica::{Action, Config, Desired, Epoch, Input, Limits, Replica, ReplicaId, Saved};
 use state::{Journey, Moment};
 use wire::packet::Headers;
+use wire::refusal::Reason;
 use wire::traffic::{Admitted, Inbound, InboundBody, OutboundBody, Position, Scope, Source, Stamp};
 use wire::witness::{self, Proof, Record};
 use wire::{Durability, GatewayId, NodeId, ServiceId, Term};
@@ -299,6 +300,22 @@ fn a_client_that_stays_silent_is_tried_through_the_other_shared_gateways() {
     }
 }
 
+/// Each copy would draw another such segment.
+#[test]
+fn a_segment_that_takes_no_route_neither_repeats_what_is_in_doubt_nor_puts_off_the_other_gateways() {
+    for scope in SHARED {
+        let mut bench = Bench::new(scope);
+        bench.client_sends(0, ACK, 1, 7);
+        assert_eq!(bench.service_sends(7, 1, b"answer", 50), [1, 0]);
+        assert_eq!(bench.service_sends(7, 1, b"answer", 50), [1, 0]);
+        for _ in 0..10 {
+            assert!(bench.client_sends(1, ACK, 1, 1));
+            bench.wait_ms(50);
+        }
+        assert_eq!(bench.service_cuts(Vec::new(), 1000), [0, 1]);
+    }
+}
+
 #[test]
 fn a_syn_with_no_answer_is_tried_through_other_gateways_only_if_addresses_are_unique() {
     for [first, second] in
@@ -315,6 +332,31 @@ fn a_syn_with_no_answer_is_tried_through_other_gateways_only_if_addresses_are_un
         assert_eq!(bench.service_cuts(Vec::new(), 1000), [0, 0]);
         assert_eq!(bench.service_cuts(syn(FAR), 50), [0, 1]);
     }
+}
+
+#[test]
+fn a_call_fails_for_want_of_a_route_only_once_the_other_gateways_have_been_tried() {
+    // What the program has got at once and in the end, and how often the other gateway was tried.
+    let outcome = |scope, reason, is_answered| {
+        let mut bench = Bench::new(scope);
+        bench.client_sends(0, ACK, FAR, FAR);
+        bench.delivered.clear();
+        assert_eq!(bench.service_cuts(syn(0), 10), [1, 0]);
+        let refusal = wire::refusal::of(&Headers::of(&syn(0)[0]).unwrap(), &syn(0)[0], reason);
+        bench.edge_says(0, InboundBody::Packet(refusal));
+        let [_, tries] = bench.service_cuts(Vec::new(), 20);
+        let at_once = bench.delivered.len();
+        if is_answered {
+            assert!(bench.client_sends(1, SYN | ACK, 0, 1));
+            bench.delivered.pop();
+        }
+        bench.wait_ms(400);
+        [at_once, bench.delivered.len(), tries]
+    };
+    assert_eq!(outcome(Scope::Unique, Reason::HostUnreachable, true), [0, 0, 1]);
+    assert_eq!(outcome(Scope::Unique, Reason::NetUnreachable, false), [0, 1, 1]);
+    assert_eq!(outcome(Scope::Unique, Reason::CommProhibited, false)[..2], [1, 1]);
+    assert_eq!(outcome(Scope::Unknown, Reason::HostUnreachable, false), [1, 1, 0]);
 }
 
 fn syn(start: u32) -> Vec<Bytes> {
@@ -433,6 +475,22 @@ fn a_reset_does_not_overtake_what_a_dead_gateway_was_given() {
     bench.service_sends(1, 1, b"request", 5);
     assert_eq!(bench.service_cuts(vec![segment(SERVICE, CLIENT, RESET | ACK, 8, 1, b"")], 480), [0, 0]);
     assert_eq!(bench.service_cuts(Vec::new(), 100), [0, 2]);
+}
+
+#[test]
+fn a_request_that_the_program_has_taken_back_waits_for_no_other_gateway() {
+    let mut reset = segment(SERVICE, CLIENT, RESET | ACK, 8, 1, b"").to_vec();
+    reset[34..36].copy_from_slice(&state::TAKES_BACK.to_be_bytes());
+    // Before its gateway is given up, and after.
+    for patience in [5, 1000] {
+        let mut bench = Bench::new(Scope::Unique);
+        bench.client_sends(0, ACK, 1, 1);
+        bench.edges.iter_mut().for_each(|edge| edge.is_dead = true);
+        bench.service_sends(1, 1, b"request", patience);
+        bench.service_cuts(vec![reset.clone().into()], 1000);
+        bench.edges[1].is_dead = false;
+        assert_eq!(bench.service_cuts(Vec::new(), 2000), [0, 1], "only the reset goes");
+    }
 }
 
 #[test]

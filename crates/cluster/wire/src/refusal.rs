@@ -1,11 +1,13 @@
 //! The ICMP error with which a packet is refused, so that its sender need not wait for a timeout.
 
+use std::net::SocketAddrV4;
+
 use bytes::Bytes;
 use smoltcp::phy::ChecksumCapabilities;
 pub use smoltcp::wire::Icmpv4DstUnreachable as Reason;
 use smoltcp::wire::{Icmpv4Message, Icmpv4Packet, IpProtocol, Ipv4Packet, Ipv4Repr};
 
-use crate::packet::Headers;
+use crate::packet::{Flow, Headers};
 
 const ICMP_HEADER: usize = 8;
 /// An IP header, and the ports and sequence number after it.
@@ -28,6 +30,20 @@ pub fn of(headers: &Headers, packet: &[u8], reason: Reason) -> Bytes {
     icmp.set_msg_code(reason.into());
     icmp.fill_checksum();
     ip.into_inner().into()
+}
+
+/// If the packet says that there is no way to the peer of a service's connection: that connection.
+pub fn unreachable_connection(packet: &[u8]) -> Option<Flow> {
+    let ip = Ipv4Packet::new_checked(packet).ok()?;
+    let is_icmp = ip.next_header() == IpProtocol::Icmp && ip.frag_offset() == 0;
+    let ([kind, reason, ..], quote) = ip.payload().split_first_chunk::<ICMP_HEADER>().filter(|_| is_icmp)?;
+    let quoted = Ipv4Packet::new_unchecked(quote.get(..QUOTED)?);
+    let [from_high, from_low, to_high, to_low] = *quote.get(quoted.header_len().into()..)?.first_chunk()?;
+    let client = SocketAddrV4::new(quoted.dst_addr(), u16::from_be_bytes([to_high, to_low]));
+    let has_no_way = Icmpv4Message::from(*kind) == Icmpv4Message::DstUnreachable
+        && matches!(Reason::from(*reason), Reason::NetUnreachable | Reason::HostUnreachable);
+    (has_no_way && quoted.next_header() == IpProtocol::Tcp)
+        .then_some(Flow { client, port: u16::from_be_bytes([from_high, from_low]) })
 }
 
 /// A resolver would wait ten seconds for a name server that there is no way to.

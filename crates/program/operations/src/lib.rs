@@ -58,6 +58,9 @@ pub enum Operation {
         address: Ipv4Addr,
         hostname: String,
     },
+    /// Sends `SIGTERM` to the program. If its first process then fails, those that are left get that too, and not
+    /// `SIGKILL`. So [`Operation::KillAll`] must follow, unless the program ends.
+    Terminate,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -63,6 +63,8 @@ pub struct FromKernel {
     /// Whether one of the steps was a return from a signal handler.
     pub has_stepped_at_return: AtomicU32,
     pub room_for_input: AtomicU32,
+    /// Zero while peers take what a program has left behind, and until a restored kernel can tell.
+    pub has_no_last_readers: AtomicU32,
     /// One more than the number of each carrier that is awake, and otherwise zero.
     pub cpus: [AtomicU32; MAX_CPUS],
 }

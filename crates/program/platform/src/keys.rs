@@ -12,13 +12,14 @@ const HEAP_KEY: i64 = 1;
 /// Access to the first key and the heap's.
 pub const KERNEL_KEY_RIGHTS: u32 = 0x5555_5550;
 
-/// A container's filter may refuse it, and a call that is refused so would never come to us for approval.
+/// A container's filter may refuse any of these, and a call that is refused so would never come to us for approval.
 fn may_take_key() -> bool {
     const NO_ACCESS: u64 = 1;
-    // SAFETY: neither call takes a pointer, and no memory has the key.
+    // SAFETY: the range is empty, so no memory gets the key.
     unsafe {
         let key = libc::syscall(libc::SYS_pkey_alloc, 0u64, NO_ACCESS);
-        key >= 0 && libc::syscall(libc::SYS_pkey_free, key) == 0
+        let may_use = libc::syscall(libc::SYS_pkey_mprotect, 0u64, 0u64, 0u64, key) == 0;
+        key >= 0 && libc::syscall(libc::SYS_pkey_free, key) == 0 && may_use
     }
 }
 

@@ -35,6 +35,7 @@ impl World {
             Mail::Operate(request) => kernel.operate(host, request),
             Mail::ResetConnections => kernel.reset_connections(host.now()),
             Mail::SendOwedResets => kernel.send_owed_resets(host.now()),
+            Mail::ForgetStop => kernel.forget_stop(),
             Mail::Quarantine(space) => kernel.quarantine(host, space),
             Mail::Restart(launch, signal_frames) => {
                 host.signal_frames = signal_frames;
@@ -46,6 +47,8 @@ impl World {
             Mail::Limits(machine) => {
                 host.scheduler.set_cpus(machine.cpus);
                 host.machine = machine;
+                // A restart may be next.
+                self.publish_sizes();
             }
             Mail::Sample { from, budget } => self.outbox.sample = Some((from, budget)),
             Mail::OutOfMemory(space) => {

@@ -198,6 +198,7 @@ pub enum Mail<'a> {
     Operate(operations::Request),
     ResetConnections,
     SendOwedResets,
+    ForgetStop,
     Quarantine(SpaceId),
     /// Answered with [`Message::Launched`].
     Restart(Launch, FrameLayouts),

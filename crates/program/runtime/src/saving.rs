@@ -28,6 +28,12 @@ pub(crate) struct Outbox {
 impl World {
     /// Whether anything waits for the next save.
     pub fn has_output(&self) -> bool {
+        self.kernel.wants_cut() || self.has_output_to_send()
+    }
+
+    /// Whether a save would give the supervisor something that makes it cut. A peer's reset gives it nothing,
+    /// so a save ahead of the cut would only make us forget that we want one.
+    fn has_output_to_send(&self) -> bool {
         self.kernel.wants_to_transmit()
             || self.host.has_output
             || self.kernel.has_events()
@@ -38,7 +44,7 @@ impl World {
     /// Nothing may change between this and parking, so the threads that it wakes are left with the kernel.
     pub fn save_if_wanted(&mut self) {
         let saving = link::status().to_kernel.saving.load(SeqCst);
-        if saving == Saving::Always as u32 || saving == Saving::IfOutput as u32 && self.has_output() {
+        if saving == Saving::Always as u32 || saving == Saving::IfOutput as u32 && self.has_output_to_send() {
             self.save();
         }
     }

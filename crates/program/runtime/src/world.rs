@@ -269,5 +269,6 @@ impl World {
         shown.busy_until.store(scheduler.busy_until().0, Relaxed);
         shown.has_output.store(self.has_output().into(), Relaxed);
         shown.room_for_input.store(self.kernel.room_for_input() as u32, Relaxed);
+        shown.has_no_last_readers.store((!self.kernel.has_last_readers()).into(), Relaxed);
     }
 }

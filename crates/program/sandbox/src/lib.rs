@@ -160,9 +160,20 @@ impl Sandbox {
         self.post(&Mail::ResetConnections);
     }
 
-    /// For a service that is about to go: the resets that wait for clients' ACKs are in the next cut.
+    /// Once the program has ended: whether clients may still be taking what it wrote.
+    pub fn may_have_last_readers(&self) -> bool {
+        self.memory.platform.status().from_kernel.has_no_last_readers.load(Relaxed) == 0
+    }
+
+    /// For a service that is about to go: the resets that wait for clients' ACKs are in the next cut, and so are
+    /// those for clients that would wait for more.
     pub fn send_owed_resets(&mut self) {
         self.post(&Mail::SendOwedResets);
+    }
+
+    /// Says that no stop is under way, whatever the kernel has saved.
+    pub fn forget_stop(&mut self) {
+        self.post(&Mail::ForgetStop);
     }
 
     /// How many bytes [`Sandbox::give_input`] should be given at most.

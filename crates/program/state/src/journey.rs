@@ -1,8 +1,13 @@
 //! What is known of a client's packet, beyond its bytes. Gateways find it out, and TCP acts on it.
+//! And the one thing that TCP tells the way out.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+/// The window of a reset with which the program takes back a request. Peers ignore it, and a primary that sees it
+/// drops its own copies of that request.
+pub const TAKES_BACK: u16 = 1;
 
 /// The default is for a packet that comes straight from a client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +20,9 @@ pub struct Journey {
 }
 
 impl Journey {
+    /// After so long a wait TCP may ask the client before it takes a segment. A gateway that is merely slow takes less.
+    pub const IN_DOUBT_AFTER: Duration = Duration::from_millis(2500);
+
     /// Whether its client may have timed out on it since.
     pub fn is_late(self) -> bool {
         self.waited >= Duration::from_millis(200)

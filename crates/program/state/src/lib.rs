@@ -22,7 +22,7 @@ pub use buckets::Buckets;
 #[cfg(feature = "rehearsal")]
 pub use format::rehearsed;
 pub use format::{Format, StateVersion};
-pub use journey::{Journey, Realm};
+pub use journey::{Journey, Realm, TAKES_BACK};
 pub use names::{ContentHash, ObjectId};
 pub use queues::{ByteQueue, Queues};
 pub use record::{

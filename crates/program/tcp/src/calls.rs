@@ -10,6 +10,7 @@ use state::Moment;
 use crate::buffers::has_room_to_write;
 use crate::packet::HEADERS;
 use crate::socket::{Owner, Role, Socket};
+use crate::stack::Tables;
 use crate::{Error, Family, Info, Options, Protocol, Ready, Received, Result, SocketId, Stack, State, udp};
 
 /// With this many closed sockets still ending their connections, `close` resets instead.
@@ -45,10 +46,27 @@ impl Stack {
         self.loop_back(now);
     }
 
-    /// Sends the resets that wait for peers' ACKs, for a stack that is about to go.
+    /// For a stack that is about to go: whether a peer outside has yet to get all of a stream, and is still taking it.
+    pub fn has_readers(&self) -> bool {
+        let Tables { connections, sockets, buffers, .. } = &self.saved;
+        connections.iter().any(|(&id, connection)| {
+            !connection.route.is_internal()
+                && (connection.is_held_up() || !buffers.outgoing(id).is_empty())
+                && !sockets[id].owes_reset(id, buffers)
+                && self.unsaved.get(&id).is_some_and(|unsaved| !unsaved.has_stalled())
+        })
+    }
+
+    /// For a stack that is about to go: sends the resets that wait for peers' ACKs, and resets the peers that would
+    /// wait for the rest of a stream.
     pub fn send_owed_resets(&mut self, now: Moment) {
         for id in Vec::from_iter(self.saved.connections.keys().copied()) {
             self.send_owed_reset(now, id);
+            self.drive(id, now, |stream, _| {
+                if stream.has_more_to_send() {
+                    stream.abort(Error::ConnectionAborted);
+                }
+            });
         }
     }
 

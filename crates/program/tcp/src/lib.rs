@@ -15,6 +15,7 @@
 
 #![forbid(unsafe_code)]
 
+mod abandoned;
 mod buffers;
 mod calls;
 mod connection;

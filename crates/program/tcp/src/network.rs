@@ -7,6 +7,7 @@ use std::time::Duration;
 use smoltcp::wire::{IpProtocol, Ipv4Packet};
 use state::{Journey, Moment};
 
+use crate::abandoned::Traffic;
 use crate::connection::{Connection, Ending};
 use crate::packet::{Control, Malformed, Route, Segment};
 use crate::time_wait::Ended;
@@ -82,6 +83,9 @@ impl Stack {
 
     /// As `receive`, for a packet that has come through a gateway.
     pub fn receive_after(&mut self, now: Moment, packet: &[u8], journey: Journey) {
+        if !journey.is_late() {
+            self.traffic.note(now);
+        }
         if self.receive_ip(now, packet, journey).is_err() {
             self.counters.malformed += 1;
         }
@@ -155,7 +159,11 @@ impl Stack {
         {
             return false;
         }
+        let traffic = self.traffic;
         let outcome = self.drive(id, now, |stream, _| {
+            if stream.turns_away(segment, journey.waited, &traffic) {
+                return (false, None);
+            }
             let (before, is_refused) = (stream.connection.progress(), stream.input(segment));
             let progress = stream.connection.progress();
             let has_moved_on = progress > before && stream.ending.is_none();
@@ -195,11 +203,12 @@ impl Stack {
     }
 
     /// Tells the peer that a connection is over, and remembers it: a peer that only waits would never ask.
-    pub(crate) fn reset_peer(&mut self, now: Moment, connection: &Connection) {
+    pub(crate) fn reset_peer(&mut self, now: Moment, connection: &Connection, takes_back: bool) {
         let (route, next_seq, next_ack) = (connection.route, connection.next_seq(), connection.next_ack());
         let ended = Ended { at: now, peer_isn: connection.peer_isn, next_seq, last_ack: None };
         self.saved.time_wait.insert_reset(route, ended, next_ack, self.resumed);
-        self.send_reset(route, &Segment::bare(Control::Rst, next_seq, Some(next_ack)));
+        let window = if takes_back { state::TAKES_BACK } else { 0 };
+        self.send_reset(route, &Segment { window, ..Segment::bare(Control::Rst, next_seq, Some(next_ack)) });
     }
 
     pub(crate) fn send_reset(&mut self, route: Route, reset: &Segment) {
@@ -232,11 +241,16 @@ impl Stack {
         !self.due.is_empty() || !self.outbox.packets.is_empty()
     }
 
+    /// The same, or a peer has reset. No ACK will commit that or the bytes before it, and its gateway may lose both.
+    pub fn wants_cut(&self) -> bool {
+        self.wants_to_transmit() || self.has_last_input
+    }
+
     /// Makes every IP packet that is due. Call it at a cut, just before saving, and hold the packets.
     pub fn transmit(&mut self, now: Moment, emit: &mut dyn FnMut(&[u8])) -> Mark {
         self.last_mark.0 += 1;
         let mark = self.last_mark;
-        self.outbox.bytes = 0;
+        (self.outbox.bytes, self.has_last_input) = (0, false);
         std::mem::take(&mut self.outbox.packets).iter().for_each(|packet| emit(packet));
         for id in std::mem::take(&mut self.due) {
             let asked = self.drive(id, now, |stream, outbox| {
@@ -291,6 +305,7 @@ impl Stack {
             self.saved.provenance.note_progress(id, now, connection.progress());
         }
         let ids = Vec::from_iter(connections.keys().copied());
+        self.traffic = Traffic::until(self.saved.time_wait.latest(latest));
         self.saved.time_wait.repeat_resets(now, latest);
         self.repeat_some_resets(now);
         for id in ids {
@@ -319,7 +334,7 @@ impl Stack {
         for (id, connection) in outside.map(|(id, connection)| (*id, *connection)).collect::<Vec<_>>() {
             // Not `abort`, which would first send data that may contradict what the peer has.
             self.drive(id, now, |stream, _| stream.ending = Some(Ending::Abandoned(Error::ConnectionReset)));
-            self.reset_peer(now, &connection);
+            self.reset_peer(now, &connection, false);
         }
     }
 

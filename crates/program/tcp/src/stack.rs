@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use state::{LoadError, Map, Moment, RecordSink, RecordSource, Saved, Single};
 
+use crate::abandoned::Traffic;
 use crate::buffers::Buffers;
 use crate::connection::{Connection, Ending, Stream, Unsaved};
 use crate::cookies::Cookies;
@@ -18,7 +19,7 @@ use crate::packet::Route;
 use crate::provenance::Provenance;
 use crate::socket::{Owner, Socket};
 use crate::time_wait::{Ended, TimeWait};
-use crate::{Counters, Mark, Protocol, Ready, SocketId, State};
+use crate::{Counters, Error, Mark, Protocol, Ready, SocketId, State};
 
 /// The least that every IPv4 host takes.
 pub(crate) const LEAST_MTU: u16 = 576;
@@ -71,12 +72,15 @@ pub struct Stack {
     /// Connections with output for this stack itself.
     pub(crate) due_internally: BTreeSet<SocketId>,
     pub(crate) outbox: Outbox,
+    /// See [`Stack::wants_cut`].
+    pub(crate) has_last_input: bool,
     pub(crate) last_mark: Mark,
     /// Connections whose timers wait for a release.
     pub(crate) held: VecDeque<(Mark, SocketId)>,
     pub(crate) fragments: Fragments,
     /// When this machine took over.
     pub(crate) resumed: Moment,
+    pub(crate) traffic: Traffic,
     pub(crate) counters: Counters,
 }
 
@@ -140,6 +144,8 @@ impl Stack {
             last_mark: Mark(0),
             held: VecDeque::new(),
             fragments: Fragments::default(),
+            has_last_input: false,
+            traffic: Traffic::default(),
             resumed: Moment(0),
             counters: Counters::default(),
         }
@@ -325,11 +331,14 @@ impl Stack {
             Ending::ResetByPeer(error) => {
                 if !connection.state.is_opening() {
                     self.saved.time_wait.insert(route, ended(None), self.resumed);
+                    self.has_last_input |= !route.is_internal();
                 }
                 Some(error)
             }
             Ending::Aborted(error) => {
-                self.reset_peer(now, &connection);
+                let socket = &self.saved.sockets[id];
+                let takes_back = socket.has_aborted_call() || socket.holds_port && error == Error::TimedOut;
+                self.reset_peer(now, &connection, takes_back);
                 Some(error)
             }
             Ending::Abandoned(error) => Some(error),

@@ -1,9 +1,10 @@
 //! The gateways' hosts, and the way from each client to one of them.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use gateway::{Gateway, Service, Update};
+use gateway::{Gateway, Recovery, Service, Update};
 use rand::Rng;
 use state::Moment;
 use wire::traffic::{Outbound, OutboundBody};
@@ -35,6 +36,11 @@ pub struct Edge {
     pub stopped_since: Option<Moment>,
     /// The machines in its table, which survives a restart.
     pub table: Vec<usize>,
+    /// On its disk.
+    pub saved: BTreeMap<ServiceId, Recovery>,
+    /// What it is writing there, and when that is done.
+    saving: Option<(Moment, BTreeMap<ServiceId, Recovery>)>,
+    pub is_disk_full: bool,
     /// The latest epoch that it has let out since it started.
     pub let_out: EpochId,
     /// The latest commit that it has been asked to record since then.
@@ -58,6 +64,9 @@ impl Edge {
             gateway: None,
             stopped_since: None,
             table: Vec::new(),
+            saved: BTreeMap::new(),
+            saving: None,
+            is_disk_full: false,
             let_out: EpochId::default(),
             told: Position::default(),
             knew: Default::default(),
@@ -85,13 +94,14 @@ impl World {
                 .any(|client| client_address(client) == address && (shared || home_gateway(client) == index))
         };
         let scope = if shared { wire::traffic::Scope::Unique } else { wire::traffic::Scope::Private };
-        let gateway = Gateway::new(self.random.random(), is_own).with_scopes(move |_| scope);
+        let mut gateway = Gateway::new(self.random.random(), is_own).with_scopes(move |_| scope);
+        gateway.update(Update::Saved(self.edges[index].saved.clone()));
         self.edges[index].gateway = Some(gateway);
         self.edges[index].clock = Clock::boot(self.now, &mut self.random);
         self.edges[index].stopped_since = None;
         let edge = &mut self.edges[index];
         edge.ran_as = edge.id;
-        (edge.let_out, edge.told, edge.knew) = Default::default();
+        (edge.let_out, edge.told, edge.knew, edge.saving) = Default::default();
         self.gateway_started = Some(self.now).filter(|_| self.is_loaded);
         self.set_table(index, self.edges[index].table.clone());
     }
@@ -177,11 +187,26 @@ impl World {
         }
     }
 
+    /// A write that has had its time is done at the gateway's next input, and lost if that is killed first.
+    fn save_recoveries(&mut self, index: usize, gateway: &mut Gateway) {
+        let edge = &mut self.edges[index];
+        if let Some((_, done)) = edge.saving.take_if(|(at, _)| self.now >= *at && !edge.is_disk_full) {
+            edge.saved.extend(&done);
+            gateway.update(Update::Saved(done));
+        }
+        if edge.saving.is_none() {
+            let news = Some(gateway.take_unsaved()).filter(|it| !it.is_empty());
+            edge.saving = news.map(|it| (self.now + self.setup.sync_time, it));
+        }
+    }
+
     fn drive_gateway(&mut self, index: usize, input: impl FnOnce(&mut Gateway, Moment)) {
         let Some(mut gateway) = self.edges[index].gateway.take() else { return };
         let clock = self.edges[index].clock;
         let now = clock.read(self.now);
+        self.save_recoveries(index, &mut gateway);
         input(&mut gateway, now);
+        self.save_recoveries(index, &mut gateway);
         gateway.advance(now);
         while let Some(packet) = gateway.admit(now) {
             let Some(segment) = Segment::decode(&packet) else { continue };

@@ -43,6 +43,8 @@ pub enum Fault {
         gone: bool,
     },
     KillGateway(usize),
+    /// It is killed, and its disk has only its routes.
+    WipeGateway(usize),
     /// It is killed and forgotten, and one of another name takes its place.
     ReplaceGateway(usize),
     EtcdOutage,
@@ -120,12 +122,16 @@ impl World {
                 self.edges[index].stopped_since.get_or_insert(self.now);
                 Some(Damage::GatewayDown(index))
             }
+            Fault::WipeGateway(index) => {
+                self.edges[index].saved.clear();
+                self.inflict(Fault::KillGateway(index))
+            }
             Fault::ReplaceGateway(index) => {
                 self.known_gateways.insert(self.edges[index].id);
                 self.edges[index].id = format!("g{index}-{}", self.now.0).parse().expect("a valid name");
                 self.edges[index].is_replacement = true;
                 self.spread_placement();
-                self.inflict(Fault::KillGateway(index))
+                self.inflict(Fault::WipeGateway(index))
             }
             Fault::EtcdOutage => {
                 self.etcd_is_down = true;

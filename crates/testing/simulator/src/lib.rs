@@ -61,6 +61,8 @@ pub struct Summary {
     pub partial_rallies: u64,
     /// Whether the run ended early, in the loss that nothing can notice.
     pub ended_in_undetectable_loss: bool,
+    /// Whether it ended early because every copy was destroyed.
+    pub ended_with_no_copy: bool,
     /// The longest stall under each fault that came alone, by the fault's name.
     pub stalls: Vec<(&'static str, Duration)>,
 }

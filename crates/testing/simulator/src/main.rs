@@ -61,7 +61,7 @@ fn main() -> ExitCode {
     let total = |count: fn(&Summary) -> u64| passed.iter().map(count).sum::<u64>();
     println!(
         "{} seeds passed, with {} answers, {} promotions, {} copies, {} rallies of a majority and {} recoveries; \
-         {} of them ended in a loss that nothing could notice; {failed} failed",
+         {} of them ended in a loss that nothing could notice, and {} with no copy left; {failed} failed",
         passed.len(),
         total(|run| run.answers),
         total(|run| run.promotions),
@@ -69,6 +69,7 @@ fn main() -> ExitCode {
         total(|run| run.partial_rallies),
         total(|run| run.recoveries),
         total(|run| run.ended_in_undetectable_loss.into()),
+        total(|run| run.ended_with_no_copy.into()),
     );
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -80,6 +80,10 @@ impl World {
         let last =
             |index: &usize| self.machines[*index].process.as_ref().map(|process| process.replica.last());
         let best = (0..MACHINES).max_by_key(last).expect("there are machines");
+        if last(&best).is_some_and(|it| it.index == 0) && self.ruin.count >= 3 {
+            self.summary.ended_with_no_copy = true;
+            return Err(self.failure("no copy is left"));
+        }
         self.summary.recoveries += 1;
         self.order_recovery(best)?;
         self.insist(best, RECOVERY_LIMIT)?

@@ -173,6 +173,8 @@ impl Oracle {
         }
         // A deposed primary may learn late that it had been elected. Its image is that of its own time.
         let is_latest = self.promoted.last().is_none_or(|latest| term > *latest);
+        // The copy that a recovery takes may be from before the first epoch.
+        let is_recovered = term.timeline() > self.promoted.last().map_or(0, |latest| latest.timeline());
         let is_first = self.promoted.insert(term);
         self.require(is_first, "two primaries in one term");
         let Some(image) = image else { return self.fail("a half-copied replica was promoted") };
@@ -181,7 +183,8 @@ impl Oracle {
         } else if !is_latest {
             return;
         }
-        if start == Start::Resume || (start == Start::Fresh && !self.saved_data_may_be_lost) {
+        if start == Start::Resume || (start == Start::Fresh && !is_recovered && !self.saved_data_may_be_lost)
+        {
             return self.require(self.descends(image, self.visible), "a stale replica was promoted");
         }
         let saved = self.must_be_on_disk(self.visible);

@@ -27,7 +27,7 @@ pub fn play(seed: u64, options: Options) -> Result<Summary, Failure> {
     let mut world = World::new(seed, options);
     let outcome = world.play();
     world.summary.ended_in_undetectable_loss = world.oracle.has_undetectable_loss;
-    if options.garble || world.oracle.has_undetectable_loss {
+    if options.garble || world.oracle.has_undetectable_loss || world.summary.ended_with_no_copy {
         Ok(world.summary)
     } else {
         outcome.map(|()| world.summary)

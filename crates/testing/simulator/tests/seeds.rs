@@ -49,9 +49,36 @@ fn a_power_cut_does_not_hold_a_service_whose_one_old_disk_has_caught_up_beyond_t
 
 #[test]
 fn messages_between_a_gateway_and_a_replica_do_not_multiply() {
-    let verdict = run(830_014_504, Options::default()).map(drop).map_err(|failure| failure.0);
-    assert!(verdict.as_ref().err().is_none_or(|why| why.contains("multiplying")), "{verdict:?}");
-    known_bug::may_show("multiplying-messages", verdict);
+    passing(830_014_504..830_014_505, Options::default());
+}
+
+#[test]
+fn a_recovery_may_take_a_copy_from_before_the_first_epoch() {
+    passing(930_003_163..930_003_164, Options { mix: Mix::OneDisk, ..Options::default() });
+}
+
+#[test]
+fn a_split_vote_among_four_waits_for_none_who_has_answered() {
+    passing(640_093_566..640_093_567, Options::default());
+    passing(640_098_320..640_098_321, Options { mix: Mix::OneDisk, ..Options::default() });
+}
+
+#[test]
+fn a_service_is_protected_again_soon_after_the_rarest_storms() {
+    let runs = [
+        (640_095_836, Mix::Usual),
+        (640_070_246, Mix::OneDisk),
+        (640_088_871, Mix::OneDisk),
+        (640_085_703, Mix::OneDisk),
+        (640_021_291, Mix::OldAndEmpty),
+    ];
+    for (seed, mix) in runs {
+        let verdict = run(seed, Options { mix, ..Options::default() }).map(drop).map_err(|failure| failure.0);
+        let is_a_wait =
+            |why: &String| ["stalled", "not protected again", "given up"].iter().any(|it| why.contains(it));
+        assert!(verdict.as_ref().err().is_none_or(is_a_wait), "{verdict:?}");
+        known_bug::may_show("rare-holds", verdict);
+    }
 }
 
 #[test]

@@ -486,6 +486,23 @@ fn a_primary_whose_file_system_is_full_makes_way_for_a_new_base_file_and_can_be_
 }
 
 #[test]
+fn a_node_whose_file_system_is_full_gets_no_new_service_until_it_has_room() {
+    with_small_disks(|cluster| {
+        let full = "n1".parse().unwrap();
+        fill_disk(cluster, full);
+        await_value(|| cluster.fleet().nodes[&full].disk_is_full, |is_full| *is_full);
+        cluster.ok("run first -- sleep 600");
+        assert!(!cluster.status("first").members.contains(&full));
+        cluster.ok("rm first");
+
+        fs::remove_file(cluster.lab.disk(machine(full)).join("filler")).unwrap();
+        await_value(|| cluster.fleet().nodes[&full].disk_is_full, |is_full| !is_full);
+        cluster.ok("run second -- sleep 600");
+        assert!(cluster.status("second").members.contains(&full));
+    });
+}
+
+#[test]
 fn a_file_can_be_copied_in_while_the_primarys_file_system_is_full() {
     with_small_disks(|cluster| {
         let mut log = Log::start(cluster, "");

@@ -7,6 +7,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use control::health::State;
+use control::status::ServiceStatus;
 use hosting::folder::Folder;
 use lab::dev::{Layout, Machine};
 
@@ -232,8 +233,23 @@ fn drain_a_node_whose_disk_hangs(is_primary: bool) {
         let mut drain = cluster.command(&format!("drain {node}")).spawn().unwrap();
         // Sooner or later even an idle primary has something to save.
         let end = Instant::now() + Duration::from_secs(45);
-        let ended = await_value(|| drain.try_wait().unwrap(), |it| it.is_some() || Instant::now() > end);
-        assert!(ended.expect("the drain waits for the disk").success());
+        let has_left = |it: &ServiceStatus| {
+            it.primary.is_some_and(|it| it != node) && it.backups.len() == 2 && !it.backups.contains(&node)
+        };
+        await_value(|| cluster.status("log"), has_left);
+        assert!(Instant::now() < end, "the move waits for the disk");
+        let mut ends_soon = || {
+            let end = end.min(Instant::now() + PROMISED_STALL);
+            await_value(|| drain.try_wait().unwrap(), |it| it.is_some() || Instant::now() > end)
+        };
+        let mut ended = ends_soon();
+        // A primary leaves only once the hang is known, and a backup before that.
+        if !is_primary {
+            known_bug::may_show("hung-disk", ended.map(drop).ok_or("the drain waited for the disk".into()));
+            await_value(|| cluster.fleet().disk_hangs(node), |is_known| *is_known);
+            ended = ends_soon();
+        }
+        assert!(ended.expect("the drain waits for a disk that is known to hang").success());
         let backups = cluster.await_state("log", State::Protected).backups;
         assert!(backups.len() == 2 && !backups.contains(&node));
         drop(frozen);

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
@@ -190,6 +191,43 @@ fn clients_on_two_machines_with_one_private_address_are_told_apart() {
     assert!(fs::read_to_string(cluster.lab.log(MACHINES[1])).unwrap().contains("same address and port"));
     publish();
     hear();
+}
+
+#[test]
+fn a_container_that_only_listens_is_reached_after_its_machines_gateway_has_restarted() {
+    restart_the_gateway_of_a_container(|_| {});
+}
+
+#[test]
+fn a_container_that_only_listens_is_reached_though_that_gateways_disk_took_no_writes() {
+    restart_the_gateway_of_a_container(|data| fs::create_dir(data.join("containers.new")).unwrap());
+}
+
+fn restart_the_gateway_of_a_container(spoil_data_folder: fn(&Path)) {
+    const MACHINE: Machine = Machine::Control(3);
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let service = cluster.run_redis("kv", "").address;
+    let mut producer = cluster.connect("kv", 6379);
+    // Sockets there may use the address, and yet it is none of the gateway's own.
+    cluster.ok(&format!("dev exec --on {MACHINE} -- ip route add local 192.168.7.0/24 dev lo"));
+    start_own_gateway(&cluster, MACHINE);
+    spoil_data_folder(&cluster.scratch(&format!("own-{MACHINE}/data")));
+    let new_socket = || Ok(Socket::new(Domain::IPV4, Type::STREAM, None)?);
+    let mut worker = cluster.lab.network(MACHINE).unwrap().within(new_socket).unwrap();
+    worker.bind(&SocketAddr::from(([192, 168, 7, 7], 5000)).into()).unwrap();
+    worker.connect_timeout(&service.into(), PATIENCE).unwrap();
+    worker.set_read_timeout(Some(PATIENCE)).unwrap();
+    worker.write_all(b"PING\r\nBLPOP jobs 0\r\n").unwrap();
+    worker.read_exact(&mut [0; b"+PONG\r\n".len()]).unwrap();
+
+    // Long enough for the worker's last ACK, and then for the primary to give the gateway up.
+    thread::sleep(Duration::from_secs(1));
+    kill_own_gateway(&cluster, MACHINE);
+    producer.write_all(b"RPUSH jobs x\r\n").unwrap();
+    producer.read_exact(&mut [0; b":1\r\n".len()]).unwrap();
+    thread::sleep(Duration::from_secs(1));
+    start_own_gateway(&cluster, MACHINE);
+    worker.read_exact(&mut [0; b"*2\r\n$4\r\njobs\r\n$1\r\nx\r\n".len()]).unwrap();
 }
 
 #[test]

@@ -105,6 +105,17 @@ fn a_cpu_limit_holds_on_whichever_machine_runs_the_program() {
 }
 
 #[test]
+fn a_program_is_not_charged_for_the_time_that_its_cpu_limit_holds_it_back() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("run box --cpus 0.2 -- sleep infinity");
+    let timed =
+        cluster.ok("exec box -- bash -c 'TIMEFORMAT=%P; { time while ((SECONDS < 3)); do :; done; } 2>&1'");
+    let percent: f64 = timed.trim().parse().unwrap();
+    let verdict = (percent < 25.0).then_some(()).ok_or(format!("it was charged {percent}% of a core"));
+    known_bug::may_show("throttled-time-is-charged", verdict);
+}
+
+#[test]
 fn each_restart_policy_restarts_what_it_says_even_after_a_failover() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     let ending = [("never", 1), ("on-failure", 0)];

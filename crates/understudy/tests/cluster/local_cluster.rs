@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use control::status::NodeState;
 use lab::dev::{Action, Lab, Layout, Machine, Target};
@@ -152,6 +152,33 @@ fn a_wiped_rack_rejoins_with_its_etcd_member() {
     cluster.ok("dev fault kill e2");
     await_value(|| cluster.command("drain n1").output().unwrap(), |drain| drain.status.success());
     await_value(|| cluster.node("n1".parse().unwrap()), |node| node.state == NodeState::Drained);
+}
+
+#[test]
+fn an_etcd_member_rejoins_though_it_was_first_started_on_its_empty_disk() {
+    let cluster = small();
+    let (member, disk) = (Machine::Etcd(1), cluster.lab.disk(Machine::Etcd(1)));
+    cluster.ok("run app -- sleep 600");
+    cluster.ok("dev fault kill e1");
+    fs::remove_dir_all(&disk).unwrap();
+    let _ = cluster.lab.fault(Action::Restart, &[member.into()]);
+    await_value(|| fs::read_to_string(cluster.lab.log(member)).unwrap(), |log| log.contains("bootstrapped"));
+    fs::write(disk.with_file_name("rejoin"), "").unwrap();
+    cluster.ok("dev fault restart e1");
+    await_value(|| disk.join("member/wal").exists(), |joined| *joined);
+}
+
+#[test]
+fn two_empty_etcd_members_do_not_begin_anew_without_the_third() {
+    let cluster = small();
+    cluster.ok("dev fault kill etcd");
+    (1..=2).for_each(|it| fs::remove_dir_all(cluster.lab.disk(Machine::Etcd(it))).unwrap());
+    cluster.ok("dev fault restart e1 e2");
+    let has_begun = || (1..=2).all(|it| cluster.lab.disk(Machine::Etcd(it)).join("member/wal").exists());
+    let end = Instant::now() + Duration::from_secs(20);
+    let has_begun = await_value(has_begun, |has_begun| *has_begun || Instant::now() > end);
+    let seen = "they began a log that the third will take for its own";
+    known_bug::may_show("split-etcd", if has_begun { Err(seen.into()) } else { Ok(()) });
 }
 
 #[test]

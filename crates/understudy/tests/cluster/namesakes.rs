@@ -168,7 +168,29 @@ fn a_new_gateway_routes_as_all_others_do_whatever_a_restored_etcd_lists() {
 
 #[test]
 fn a_gateway_that_has_lost_its_disk_before_etcd_is_restored_does_so_too() {
-    let verdict = is_routed_at_g1("dev fault kill g1").then_some(());
+    assert!(is_routed_at_g1("dev fault kill g1"));
+}
+
+#[test]
+fn a_gateway_that_was_away_for_a_removal_does_not_lead_the_others_back() {
+    let (cluster, old, new) = replaced_after(|cluster| {
+        cluster.ok("dev fault kill g1");
+        cluster.ok("forget gateway g1");
+    });
+    cluster.ok("dev fault wipe etcd");
+    await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 3);
+    cluster.ok("reclaim");
+    strike(&cluster, "restart", &old);
+    cluster.ok("dev fault restart g1");
+    await_value(|| cluster.fleet(), |it| it.ahead.contains_key(&old.id) && it.gateways.len() == 2);
+    std::thread::sleep(PROMISED_STALL);
+    assert!(routes_at(&cluster, 2, "routes.json").contains(&serde_json::to_string(&new.id).unwrap()));
+    assert!(!routes_at(&cluster, 2, "provisional.json").contains(&serde_json::to_string(&old.id).unwrap()));
+}
+
+#[test]
+fn nor_does_it_need_another_gateway_to_remember_the_later_service() {
+    let verdict = is_routed_at_g1("dev fault kill g1 g2").then_some(());
     known_bug::may_show("removed-namesake", verdict.ok_or("it routes to the removed one".into()));
 }
 

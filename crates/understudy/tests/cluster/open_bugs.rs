@@ -142,6 +142,20 @@ fn the_backlog_of_a_power_cut_is_served_in_time() {
 
 #[test]
 #[cfg_attr(feature = "few-cores", ignore = "needs four cores")]
+fn a_busy_service_catches_up_in_time_after_a_crash_on_full_cores() {
+    let cluster = three_nodes();
+    let load = cluster.load(&[cluster.run_dispatch("jobs", "", "")], requests());
+    await_flow(&load, 1);
+    let until = Instant::now() + Duration::from_secs(6);
+    thread::scope(|scope| {
+        (0..32).for_each(|_| _ = scope.spawn(|| while Instant::now() < until {}));
+        kill_the_primary(&cluster, "jobs");
+    });
+    known_bug::may_show("backlog-after-outage", stall_verdict_up_to(Duration::from_secs(60), load));
+}
+
+#[test]
+#[cfg_attr(feature = "few-cores", ignore = "needs four cores")]
 fn a_connection_that_a_saving_child_holds_ends_in_time() {
     let cluster = three_nodes();
     let load = busy_redis(&cluster);
@@ -280,6 +294,33 @@ fn a_stray_write_to_the_kernel_is_not_committed() {
         return assert_eq!(verdict, Ok(()));
     }
     known_bug::may_show("stray-write", verdict);
+}
+
+#[test]
+fn a_scan_of_a_mapped_file_with_many_holes_ends_in_time() {
+    let cluster = three_nodes();
+    cluster.ok("run box -- sleep infinity");
+    let scan = "import mmap, os, time; file = os.open('/tmp/table', os.O_CREAT | os.O_RDWR); \
+                [os.posix_fallocate(file, page << 13, 4096) for page in range(60000)]; table = mmap.mmap(file, 0); \
+                assert not any(table[::4096]); began = time.monotonic(); table[::4096]; print(time.monotonic() - began)";
+    let seconds =
+        cluster.ok(&format!("exec box -- /usr/bin/python3 -BSc \"{scan}\"")).trim().parse().unwrap();
+    known_bug::may_show("too-many-windows", in_time("a second scan", Duration::from_secs_f64(seconds)));
+}
+
+/// Such pages are as cold after a `write` as after a failover.
+#[test]
+fn first_reads_all_over_a_large_mapped_file_end_in_time() {
+    let cluster = three_nodes();
+    cluster.ok("run box -- sleep infinity");
+    let read = "import mmap, os, random, time; file = os.open('/tmp/table', os.O_CREAT | os.O_RDWR); \
+                [os.write(file, (b'x' + bytes(4095)) * 100) for _ in range(1500)]; table = mmap.mmap(file, 0); \
+                pages = random.Random(1).sample(range(150000), 150000); began = time.monotonic(); \
+                assert all(table[page << 12] == 120 for page in pages if time.monotonic() < began + 4); \
+                print(time.monotonic() - began)";
+    let seconds =
+        cluster.ok(&format!("exec box -- /usr/bin/python3 -BSc \"{read}\"")).trim().parse().unwrap();
+    known_bug::may_show("cold-mapped-file", in_time("reading it", Duration::from_secs_f64(seconds)));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! `recover --accept-loss` with one copy left: it works, and does only what it was told.
 
 use std::process::Stdio;
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use control::health::State;
 use lab::dev::{Action, Layout, Machine, Target};
@@ -83,4 +83,44 @@ fn assert_recovery_waits(then: fn(&TestCluster, Machine)) {
     counter.count(1);
     assert!(command.try_wait().unwrap().is_none());
     command.kill().and_then(|()| command.wait()).unwrap();
+}
+
+/// The old disk is what a follower has that has gone back as its founder committed.
+#[test]
+fn gateways_that_have_restarted_keep_the_old_group_from_going_on_without_a_recoverys_founder() {
+    let cluster = three_nodes();
+    let (mut counter, [founder, partner, late]) = Counter::start(&cluster);
+    strike(&cluster, Action::Kill, [late]);
+    counter.count(1);
+    strike(&cluster, Action::Kill, [founder, partner]);
+    cluster.lab.save_disk(partner).unwrap();
+    strike(&cluster, Action::Restart, [founder, partner]);
+    await_hold(&cluster, "back to compare logs");
+    cluster.ok("recover kv --accept-loss");
+    Counter::resume(&cluster, 6).count(5);
+
+    cluster.lab.fault(Action::Kill, &[Target::Gateways, founder.into(), partner.into()]).unwrap();
+    cluster.lab.roll_back_disk(partner).unwrap();
+    cluster.lab.fault(Action::Restart, &[Target::Gateways, partner.into(), late.into()]).unwrap();
+    await_hold(&cluster, "knows of later answers");
+    cluster.refused("recover kv --trust-disks", "knows of later answers");
+    cluster.ok("recover kv --accept-loss");
+    Counter::resume(&cluster, 6).count(1);
+}
+
+#[test]
+fn a_recovery_waits_for_a_gateway_that_can_not_save_it() {
+    let cluster = three_nodes();
+    let (_, nodes @ [one, other, _]) = Counter::start(&cluster);
+    // No file can take the place of a folder.
+    let file = cluster.lab.disk(Machine::Gateway(2)).join("recoveries.json");
+    fs::create_dir(&file).unwrap();
+    strike(&cluster, Action::Kill, nodes);
+    strike(&cluster, Action::Restart, [one, other]);
+    await_hold(&cluster, "back to compare logs");
+    let mut command = cluster.command("recover kv --accept-loss").stdout(Stdio::null()).spawn().unwrap();
+    await_hold(&cluster, "waits for g2, which has fallen silent or can't write");
+    fs::remove_dir(&file).unwrap();
+    assert!(command.wait().unwrap().success());
+    Counter::resume(&cluster, 5).count(1);
 }

@@ -1,6 +1,7 @@
 //! Lost and absent replicas: how they are replaced, and how they come back.
 
 use std::fs;
+use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -9,9 +10,13 @@ use control::status::ServiceStatus;
 use lab::dev::{Layout, Machine, Target};
 use lab::load::Plan;
 use node::ReplicaRole;
+use rustix::mount::{MountFlags, mount};
 use wire::NodeId;
 
+use crate::disks::with_mounted_disks;
 use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load, machine};
+
+const PROMPT_BACKUP: Machine = Machine::Node(3);
 
 fn impatient() -> Layout {
     Layout { impatient: true, ..Layout::default() }
@@ -110,17 +115,23 @@ fn a_replica_that_was_briefly_away_is_sent_only_what_changed() {
 
 #[test]
 fn a_copy_whose_source_is_lost_goes_on_from_another() {
-    lose_a_copys_source(false);
+    with_a_prompt_backup(|cluster| lose_a_copys_source(cluster, false));
 }
 
 #[test]
 fn a_copy_whose_source_is_cut_off_from_all_for_a_while_goes_on() {
-    lose_a_copys_source(true);
+    with_a_prompt_backup(|cluster| lose_a_copys_source(cluster, true));
 }
 
-fn lose_a_copys_source(comes_back: bool) {
-    const HEAP: u64 = 96 << 20;
+/// A backup whose latest flush took 100 ms is rightly passed over as a source. On the disk that all tests share, any may.
+fn with_a_prompt_backup(test: impl Fn(&TestCluster) + Sync) {
     let cluster = TestCluster::with(Layout { nodes: 3, rebuild_rate: Some(20_000_000), ..Layout::default() });
+    let in_memory = |disk: &Path| mount("none", disk, "tmpfs", MountFlags::empty(), c"size=2G").unwrap();
+    with_mounted_disks(&cluster, &[PROMPT_BACKUP], in_memory, test);
+}
+
+fn lose_a_copys_source(cluster: &TestCluster, comes_back: bool) {
+    const HEAP: u64 = 96 << 20;
     let target = cluster.run_dispatch("depot", "", &format!("--heap {HEAP}"));
     let status = await_value(
         || cluster.status("depot"),
@@ -128,16 +139,16 @@ fn lose_a_copys_source(comes_back: bool) {
     );
     let load = cluster.load(&[target], Plan { rate: 100, ..light_load() });
     let empty = machine(status.backups[0]);
+    assert_eq!(machine(status.backups[1]), PROMPT_BACKUP);
     let log = || fs::read_to_string(cluster.lab.log(empty)).unwrap();
     let since_it_began = |log: &str| log.rsplit("copying source=").next().unwrap().to_owned();
-    let begin_a_copy = |_| {
-        cluster.ok(&format!("dev fault wipe {empty}"));
-        await_value(|| cluster.bytes_received(empty), |bytes| *bytes > HEAP / 2);
-        since_it_began(&log())[..2].to_owned()
-    };
-    // The primary sends it if the other backup is behind just then. Nobody else could order the next.
-    let source = (0..5).map(begin_a_copy).find(|it| comes_back || *it == status.backups[1].to_string());
-    let (source, seen) = (source.expect("no backup was ever the source"), log().len());
+    // The primary would send the copy itself if the other backup were behind. These answers all wait for that one.
+    cluster.ok(&format!("dev fault kill {empty}"));
+    load.wait_for_answers(200).unwrap();
+    cluster.ok(&format!("dev fault wipe {empty}"));
+    await_value(|| cluster.bytes_received(empty), |bytes| *bytes > HEAP / 2);
+    let (source, seen) = (since_it_began(&log())[..2].to_owned(), log().len());
+    assert_eq!(source, status.backups[1].to_string());
 
     let await_copy = || await_value(log, |log| since_it_began(&log[seen..]).contains(" copied "));
     if comes_back {

@@ -111,4 +111,5 @@ fn a_gateway_that_reaches_no_node_is_not_taken_for_dead() {
     cluster.ok("dev fault pause nodes");
     let troubles = || cluster.fleet().parts.troubles().concat();
     await_value(troubles, |troubles| troubles.contains("g1 runs but is out of touch"));
+    await_value(|| cluster.ok("gateways"), |table| table.contains("out of touch"));
 }

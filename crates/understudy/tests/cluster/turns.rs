@@ -54,6 +54,13 @@ impl Turn {
         Self::on(cores())
     }
 
+    /// For a test whose limit leaves no room for the flushes of others. It gets no more cores than they do.
+    pub fn with_the_disk_to_itself() -> Self {
+        let turn = Self::alone();
+        confine(&CORES[..CORES_FOR_A_CLUSTER.min(cores())]);
+        turn
+    }
+
     /// Or on all the cores that there are, if they are fewer.
     pub fn on(count: usize) -> Self {
         let share = HELD.with_borrow(Weak::upgrade).unwrap_or_else(|| Arc::new(Share::wait(count)));

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use image::{BlobStore, Image};
 use sandbox::base::{CopySpec, add_copy};
 use sandbox::{Error, Sandbox, Setup};
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, TargetArch};
 use wire::ProgramSpec;
 
 /// `copies` are this machine's files, each with its path inside. Their contents are kept in `blobs`.
@@ -38,4 +39,15 @@ pub fn start(setup: Setup) -> Sandbox {
 pub fn run_for(sandbox: &mut Sandbox, span: Duration) -> Result<(), Error> {
     static SILENT: LazyLock<(PipeReader, PipeWriter)> = LazyLock::new(|| std::io::pipe().unwrap());
     sandbox.run(Some(Instant::now() + span), SILENT.0.as_fd()).map(drop)
+}
+
+pub fn on_a_host_that_refuses(call: i64, test: fn()) {
+    let (refused, refusal) = ([(call, Vec::new())].into(), SeccompAction::Errno(libc::EPERM as u32));
+    let filter = SeccompFilter::new(refused, SeccompAction::Allow, refusal, TargetArch::x86_64).unwrap();
+    // The filter stays with its thread.
+    let on_such_a_host = std::thread::spawn(move || {
+        seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+        test();
+    });
+    on_such_a_host.join().unwrap();
 }

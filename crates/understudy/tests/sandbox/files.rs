@@ -21,6 +21,8 @@ pub fn all() -> Vec<Trial> {
         no_path_leads_to_a_private_file_of_the_machine,
         a_full_file_system_refuses_writes_until_space_is_freed,
         files_are_not_memory,
+        a_lock_ends_with_a_close_in_the_table_that_took_it,
+        a_file_that_has_taken_the_name_of_shared_memory_is_like_any_other,
         only_allocated_pages_count_against_the_disk_limit,
         a_read_into_a_shared_mapping_keeps_to_the_disk_limit,
         everyday_tools_give_what_they_give_natively,
@@ -121,6 +123,27 @@ fn a_full_file_system_refuses_writes_until_space_is_freed() {
         let output = Running::start(&mut command).finish().expect_success();
         assert!(output.ends_with("No space left on device\n41943040\n"), "{output}");
     }
+}
+
+fn a_file_that_has_taken_the_name_of_shared_memory_is_like_any_other() {
+    let script = "rmdir /dev/shm; exec 3>/dev/shm; rm /dev/shm; stat -L -c %d /proc/self/fd/3 /dev";
+    let devices = Running::start(&mut sandbox(&["--", "sh", "-ec", script])).finish().expect_success();
+    let (file, folder) = devices.trim().split_once('\n').unwrap();
+    assert_eq!(file, folder);
+}
+
+fn a_lock_ends_with_a_close_in_the_table_that_took_it() {
+    let script = "import ctypes, fcntl, os, threading, time
+file = os.open('/tmp/locked', os.O_CREAT | os.O_RDWR)
+threading.Thread(target=time.sleep, args=[600], daemon=True).start()
+assert ctypes.CDLL(None).unshare(0x400) == 0
+fcntl.lockf(file, fcntl.LOCK_EX)
+os.close(file)
+other = os.open('/tmp/locked', os.O_RDWR)
+try: fcntl.fcntl(other, fcntl.F_OFD_SETLK, bytes([fcntl.F_WRLCK]) + bytes(31)); print('free')
+except BlockingIOError: print('locked')";
+    let mut command = sandbox(&["--", "/usr/bin/python3", "-BSc", script]);
+    assert_eq!(Running::start(&mut command).finish().expect_success(), "free\n");
 }
 
 fn files_are_not_memory() {

@@ -12,6 +12,7 @@ mod patches;
 mod pinning;
 mod programs;
 mod racing;
+mod resets;
 mod restoring;
 mod servers;
 mod strays;
@@ -50,6 +51,7 @@ fn main() {
         patches::all(),
         pinning::all(),
         racing::all(),
+        resets::all(),
         restoring::all(),
         servers::all(),
         strays::all(),

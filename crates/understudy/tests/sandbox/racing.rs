@@ -8,7 +8,6 @@ use libtest_mimic::Trial;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sandbox::ExitStatus;
-use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, TargetArch};
 
 use crate::embedded::{self, run_for};
 use crate::programs::{PATIENCE, compile, folder};
@@ -52,18 +51,12 @@ fn no_write_is_lost_in_a_large_heap_that_children_share() {
 }
 
 fn no_write_is_lost_on_a_host_that_refuses_fault_logs() {
-    let refused = [(libc::SYS_perf_event_open, Vec::new())].into();
-    let refusal = SeccompAction::Errno(libc::EPERM as u32);
-    let filter = SeccompFilter::new(refused, SeccompAction::Allow, refusal, TargetArch::x86_64).unwrap();
-    // The filter stays with its thread.
-    let on_such_a_host = std::thread::spawn(move || {
-        seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+    embedded::on_a_host_that_refuses(libc::SYS_perf_event_open, || {
         assert!(!sandbox::can_track_without_traps().unwrap());
         race(RACING, 3);
         race(FAMILY, 2);
         race((SHARED_HEAP.0, "10"), 2);
     });
-    on_such_a_host.join().unwrap();
 }
 
 fn race((source, steps): (&str, &str), seed: u64) {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use libtest_mimic::Trial;
 use sandbox::{Error, Sandbox};
 
-use crate::embedded::{self, run_for};
+use crate::embedded::{self, on_a_host_that_refuses, run_for};
 use crate::programs::{PATIENCE, compile, folder};
 
 pub fn all() -> Vec<Trial> {
@@ -13,7 +13,8 @@ pub fn all() -> Vec<Trial> {
         a_stray_write_to_a_pipe_ends_the_sandbox,
         a_stray_write_to_a_socket_ends_the_sandbox,
         a_stray_write_to_a_cached_file_is_undone,
-        a_stray_write_to_a_record_faults_where_there_are_protection_keys
+        a_stray_write_to_a_record_faults_where_there_are_protection_keys,
+        a_host_that_refuses_any_call_for_protection_keys_runs_programs_without_them
     ]
 }
 
@@ -34,6 +35,12 @@ fn a_stray_write_to_a_cached_file_is_undone() {
 fn a_stray_write_to_a_record_faults_where_there_are_protection_keys() {
     if std::fs::read_to_string("/proc/cpuinfo").unwrap().contains(" ospke") {
         assert_eq!(answer_after(b's').unwrap(), 'k');
+    }
+}
+
+fn a_host_that_refuses_any_call_for_protection_keys_runs_programs_without_them() {
+    for call in [libc::SYS_pkey_alloc, libc::SYS_pkey_mprotect, libc::SYS_pkey_free] {
+        on_a_host_that_refuses(call, || assert_eq!(answer_after(b'c').unwrap(), 'k'));
     }
 }
 

@@ -36,7 +36,8 @@ pub fn all() -> Vec<Trial> {
         a_program_is_behind_only_while_a_crowd_or_a_close_waits_for_it,
         a_close_that_the_server_began_waits_for_a_child_too,
         a_new_primary_sees_that_a_close_waits_for_a_child,
-        a_program_is_not_behind_for_good
+        a_program_is_not_behind_for_good,
+        a_pinned_thread_keeps_its_cpu_or_gets_all_that_are_left
     ]);
     trials
 }
@@ -233,5 +234,34 @@ while True: os.getppid()";
         assert!(began.elapsed() < PATIENCE, "{}", String::from_utf8_lossy(&said));
         said.extend(sandbox.take_output().unwrap().console.into_iter().flat_map(|(_, text)| text));
         run_for(&mut sandbox, Duration::from_millis(10)).unwrap();
+    }
+}
+
+fn a_pinned_thread_keeps_its_cpu_or_gets_all_that_are_left() {
+    const PROGRAM: &str = "import ctypes, os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+os.sched_setaffinity(0, [2])
+while True:
+    cpu = ctypes.c_uint()
+    ctypes.CDLL(None).syscall(309, ctypes.byref(cpu), None, None)
+    print(sorted(os.sched_getaffinity(0)), cpu.value, flush=True)
+    signal.sigwait([signal.SIGUSR1])";
+    let blobs = tempfile::tempdir().unwrap();
+    let with_cpus = |cpus| {
+        let mut setup = embedded::setup(&["python3", "-c", PROGRAM], &[], blobs.path());
+        setup.program.cpus = Some(cpus);
+        setup
+    };
+    let mut sandbox = embedded::start(with_cpus(3));
+    for (expected, next) in [("[2] 2\n", 1), ("[0] 0\n", 2), ("[0, 1] 0\n", 4), ("[2] 2\n", 4)] {
+        let (began, mut said) = (Instant::now(), Vec::new());
+        while !said.ends_with(b"\n") {
+            assert!(began.elapsed() < PATIENCE, "{}", String::from_utf8_lossy(&said));
+            run_for(&mut sandbox, Duration::from_millis(10)).unwrap();
+            said.extend(sandbox.take_output().unwrap().console.into_iter().flat_map(|(_, text)| text));
+        }
+        assert_eq!(String::from_utf8_lossy(&said), expected);
+        sandbox.reconfigure(with_cpus(next));
+        sandbox.signal(abi::Signal::SIGUSR1);
     }
 }

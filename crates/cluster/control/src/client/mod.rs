@@ -23,7 +23,7 @@ use anyhow::{Context, Result, anyhow};
 use axum::http::Method;
 pub use blobs::Stock;
 use futures::future::select_ok;
-pub use launch::{Launch, Launched};
+pub use launch::{Launch, Launched, PROBATION};
 pub use primary::Primary;
 pub use replicas::Source;
 use serde::Serialize;

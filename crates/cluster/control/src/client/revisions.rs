@@ -146,10 +146,8 @@ impl Cluster {
                 State::Protected | State::Degraded => {
                     stopping.extend(self.record(service, Change::Remove, grace).await?)
                 }
-                // It may have been started since its last report.
-                State::Exited
-                    if is_up(fleet) && fleet.health(service).revision() < service.intent.revision =>
-                {
+                // It may owe clients their resets, or have been started since its last report.
+                State::Exited if is_up(fleet) => {
                     stopping.extend(self.record(service, Change::Remove, grace).await?)
                 }
                 State::Starting | State::Holding | State::Exited => self.remove(service.id).await?,

@@ -172,7 +172,7 @@ impl Cluster {
 
     /// For a decision about a service that seems not to serve. Its nodes may only have lost etcd, so each has
     /// the whole time to answer.
-    pub(super) async fn survey_patiently(&self, name: ServiceName) -> Result<Fleet> {
+    pub async fn survey_patiently(&self, name: ServiceName) -> Result<Fleet> {
         Ok(persist(|| self.survey_once(Scope::Service(name), ANSWER_TIMEOUT)).await?.fleet)
     }
 

@@ -77,13 +77,14 @@ fn choose(
     let published = published.filter(|it| it.id == id);
     let remembers = |gateway| claims.iter().any(|(by, _)| *by == Claimant::Gateway(gateway));
     let do_all_remember = fleet.gateways.keys().copied().all(remembers);
-    let is_unanimous =
-        do_all_remember && !fleet.gateways.is_empty() || published.is_some_and(|it| it.is_unanimous);
+    let is_certain = do_all_remember && !fleet.gateways.is_empty()
+        || listed.is_some_and(|listed| is_later_than(listed, claims))
+        || published.is_some_and(|it| it.is_certain);
     let is_deleted = |it: &Provisional| it.placement.nodes().all(|it| fleet.lacks_copy(it.node, id));
     let is_wanted = match listed {
         // A new gateway would take etcd's, and its clients would reach another service than all others do.
         Some(listed) if !is_deserted(fleet, listed, published) => {
-            is_unanimous && (fleet.ahead.contains_key(&id) || !published.is_none_or(is_deleted))
+            is_certain && (fleet.ahead.contains_key(&id) || !published.is_none_or(is_deleted))
         }
         _ => published.is_some() || !do_all_remember,
     };
@@ -100,8 +101,16 @@ fn choose(
         placement: placement.clone(),
         connect_to: connect_to.clone(),
         instead_of,
-        is_unanimous,
+        is_certain,
     })
+}
+
+/// Whether gateways remember the lost service, and all of them as one that was created after the listed one. An address
+/// is given out again only after a removal. So they were not away for the lost one's: etcd has forgotten the listed one's.
+fn is_later_than(listed: &Service, claims: &[(Claimant, &Unlisted)]) -> bool {
+    let of_gateways = claims.iter().filter(|(by, _)| matches!(by, Claimant::Gateway(_)));
+    let earliest = of_gateways.filter_map(|(_, it)| it.3.as_ref()?.created).min();
+    earliest.is_some_and(|it| it > listed.history.created)
 }
 
 /// Whether no node has a copy of a service, and most of its own have said so: a restored etcd has them make
@@ -143,6 +152,7 @@ mod tests {
     use wire::{Authority, Identity, Placement, Role, ServiceId};
 
     use super::*;
+    use crate::events::Time;
     use crate::health::Report;
     use crate::health::tests::{node, report};
 
@@ -183,6 +193,36 @@ mod tests {
         }
     }
 
+    fn listed() -> Service {
+        let listed = serde_json::json!({
+            "id": ServiceId(1), "name": "kv", "address": ADDRESS, "spec": "", "reserve": 0, "cpu": "", "started": true,
+            "placement": { "generation": 2, "members": ["n1", "n2", "n3"], "leaving": [], "state_version": 1, "addresses": {} },
+        });
+        serde_json::from_value(listed).unwrap()
+    }
+
+    #[test]
+    fn some_gateways_displace_a_listed_service_only_by_a_later_one_that_its_nodes_prove() {
+        let (mut world, mut listed) = (World::new(), listed());
+        listed.history.created = Time(5);
+        let gateways = ["g1", "g2", "g3"].map(|it| it.parse().unwrap());
+        world.fleet.gateways.extend(gateways.map(|it| (it, (ADDRESS, 1).into())));
+        world.fleet.ahead.insert(ServiceId(2), Default::default());
+        let is_routed = |nodes: usize, times: &[u64]| {
+            let at = |time| world.claim(2, "any").created_at(Time(time));
+            let of_nodes = (1..=nodes).map(|it| (Claimant::Node(node(it)), at(9)));
+            let of_gateways = times.iter().zip(gateways).map(|(time, it)| (Claimant::Gateway(it), at(*time)));
+            let claims = Vec::from_iter(of_nodes.chain(of_gateways));
+            let claims = Vec::from_iter(claims.iter().map(|(by, it)| (*by, it)));
+            choose(&world.fleet, &world.control, Some(&listed), &claims, None).is_some()
+        };
+        assert!(is_routed(2, &[6]));
+        assert_eq!(
+            [is_routed(2, &[4]), is_routed(2, &[6, 4]), is_routed(1, &[6]), is_routed(2, &[])],
+            [false; 4]
+        );
+    }
+
     #[test]
     fn a_route_needs_a_signature_and_two_of_its_nodes_and_no_rival() {
         let world = World::new();
@@ -207,11 +247,7 @@ mod tests {
     #[test]
     fn a_listed_service_gives_way_only_while_no_node_has_a_copy() {
         let mut world = World::new();
-        let listed = serde_json::json!({
-            "id": ServiceId(1), "name": "kv", "address": ADDRESS, "spec": "", "reserve": 0, "cpu": "", "started": true,
-            "placement": { "generation": 2, "members": ["n1", "n2", "n3"], "leaving": [], "state_version": 1, "addresses": {} },
-        });
-        let (listed, claim): (Service, _) = (serde_json::from_value(listed).unwrap(), world.claim(2, "any"));
+        let (listed, claim) = (listed(), world.claim(2, "any"));
         let choose =
             |world: &World, published| world.choose(Some(&listed), &[(1, &claim), (2, &claim)], published);
         assert_eq!(choose(&world, None), None);
@@ -222,12 +258,16 @@ mod tests {
         empty.replica.generation = 2;
         world.fleet.reports.extend([1, 2].map(|it| (node(it), [(listed.id, empty.clone())].into())));
         let route = choose(&world, None).unwrap();
+        assert!(world.fleet.lacks_copy(node(1), listed.id));
+        empty.replica.term = wire::Term(1);
+        world.fleet.reports.insert(node(1), [(listed.id, empty)].into());
+        assert!(!world.fleet.lacks_copy(node(1), listed.id));
         assert_eq!(route.instead_of, Some(listed.id));
 
         world.fleet.reports.retain(|it, _| *it >= node(3));
         assert_eq!([choose(&world, None), choose(&world, Some(&route))], [None, Some(route.clone())]);
         world.fleet.reports.insert(node(4), [(listed.id, report(node(4), 1, node(4), &[], &[]))].into());
-        let unanimous = Provisional { is_unanimous: true, ..route.clone() };
+        let unanimous = Provisional { is_certain: true, ..route.clone() };
         assert_eq!(choose(&world, Some(&unanimous)).as_ref(), Some(&unanimous));
         let mut deleted = World { fleet: world.fleet.clone(), control: world.control.clone() };
         deleted.fleet.reports.extend([1, 2, 3].map(|it| (node(it), Default::default())));

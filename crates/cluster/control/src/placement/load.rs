@@ -130,7 +130,7 @@ impl<'a> Load<'a> {
     pub fn obstacle(&self, need: Need) -> Option<Obstacle> {
         if need.beside.contains(&self.id) || need.instead_of == Some(self.id) {
             Some(Obstacle::Member)
-        } else if !self.alive {
+        } else if !self.alive || self.node.is_stopping {
             Some(Obstacle::Down)
         } else if self.draining {
             Some(Obstacle::Draining)
@@ -140,7 +140,9 @@ impl<'a> Load<'a> {
             Some(Obstacle::Full)
         } else if self.memory.saturating_add(need.demand.memory) > self.node.memory {
             Some(Obstacle::Memory)
-        } else if self.node.disk.is_some_and(|room| self.disk.saturating_add(need.demand.disk) > room) {
+        } else if self.node.disk_is_full
+            || self.node.disk.is_some_and(|room| self.disk.saturating_add(need.demand.disk) > room)
+        {
             Some(Obstacle::Disk)
         } else if !self.node.has_all(need.cpu) || !self.has(need.zmm_layout) {
             Some(Obstacle::LesserCpu)

@@ -47,6 +47,8 @@ impl World {
                 zmm_layout: None,
                 unlisted_gateway: None,
                 disk_hangs: false,
+                disk_is_full: false,
+                is_stopping: false,
                 versions: Versions::of_this_build(),
             };
             fleet.nodes.insert(node(number), record);

@@ -4,6 +4,7 @@
 //! the TUN device and its own UDP socket, and Linux steers packets to those. Handshakes have another thread.
 
 mod backlog;
+mod containers;
 mod device;
 mod handshakes;
 mod hold_down;
@@ -12,10 +13,11 @@ mod offload;
 mod own_addresses;
 mod replicas;
 mod shard;
-mod shown;
 mod starvation;
 mod steering;
+mod tray;
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU8;
@@ -33,12 +35,14 @@ use serde::{Deserialize, Serialize};
 use state::Moment;
 use wire::traffic::Scope;
 use wire::tunnel::{self, Port, ticket};
-use wire::{Credentials, Role};
+use wire::{Credentials, NodeId, Placement, Role, ServiceId};
 
+use self::containers::Containers;
 use self::handshakes::{Handshakes, Masters};
 use self::own_addresses::OwnAddresses;
 use self::shard::Shard;
-use crate::{Counters, Gateway, Update};
+use self::tray::Tray;
+use crate::{Counters, Gateway, Recovery, Update};
 
 const MAIL: Token = Token(0);
 /// Packets that wait to pass from one thread to another. More are lost.
@@ -48,6 +52,8 @@ const MAX_PASSING: usize = 16_384;
 pub struct Config {
     /// The folder with this gateway's credentials, which also give it its name.
     pub credentials: PathBuf,
+    /// The folder for what it saves.
+    pub data: PathBuf,
     /// The tunnel's UDP address.
     pub listen: SocketAddr,
     /// The name of the TUN device to make.
@@ -113,7 +119,8 @@ struct Common {
     is_questioned: AtomicBool,
     hold_down: Arc<hold_down::HoldDown>,
     rejected_handshakes: AtomicU64,
-    shown: shown::Tray,
+    shown: Tray<(NodeId, ServiceId), Placement>,
+    recoveries: Tray<ServiceId, Recovery>,
     rejected_placements: AtomicU64,
 }
 
@@ -142,8 +149,13 @@ impl Handle {
     }
 
     /// Blocks until replicas have shown placements of services in the table. Any node can show anything.
-    pub fn await_shown(&self) -> shown::Unchecked {
+    pub fn await_shown(&self) -> BTreeMap<(NodeId, ServiceId), Placement> {
         self.0.shown.await_all()
+    }
+
+    /// Blocks until it has heard of recoveries, which then wait for an [`Update::Saved`].
+    pub fn await_recoveries(&self) -> BTreeMap<ServiceId, Recovery> {
+        self.0.recoveries.await_all()
     }
 
     /// If it has been asked as a witness since the last call: what to tell it once etcd has shown that it is listed.
@@ -210,21 +222,33 @@ impl Daemon {
             is_questioned: Default::default(),
             hold_down,
             rejected_handshakes,
-            shown: Default::default(),
+            shown: Tray::new(),
+            recoveries: Tray::new(),
             rejected_placements: Default::default(),
         });
 
+        let load = || Containers::load(&config.data).map(Arc::new);
+        let containers = config.clients.is_empty().then(load).transpose()?;
         let mut shards = Vec::new();
         for (index, ((queue, socket), inbox)) in queues.into_iter().zip(sockets).zip(inboxes).enumerate() {
             let (ranges, own) = ([&config.clients[..], &[services]].concat(), OwnAddresses::default());
-            let is_own_client =
-                move |client| ranges.iter().any(|range| range.contains(&client)) || own.contain(client);
-            let (is_local, own) = (config.clients.is_empty(), OwnAddresses::default());
+            let known = containers.clone();
+            let is_own_client = move |client| {
+                ranges.iter().any(|range| range.contains(&client))
+                    || own.contain(client)
+                    || known.as_ref().is_some_and(|it| it.contain(client))
+            };
+            let (containers, own) = (containers.clone(), OwnAddresses::default());
             let of_others = if config.unique_clients { Scope::Unique } else { Scope::Unknown };
-            let scope_of = move |client| match client {
+            // It is asked about each client that is heard for the first time, and about none that is out of reach.
+            let scope_of = move |client| match &containers {
                 _ if services.contains(&client) => Scope::Unique,
-                _ if is_local || own.contain(client) => Scope::Private,
-                _ => of_others,
+                _ if own.contain(client) => Scope::Private,
+                Some(containers) => {
+                    containers.note(client);
+                    Scope::Private
+                }
+                None => of_others,
             };
             let gateway = Gateway::new(rand::random(), is_own_client).with_scopes(scope_of);
             shards.push(Shard::new(index, gateway, queue, Port::new(socket)?, inbox, common.clone())?);

@@ -194,7 +194,7 @@ impl Shard {
                             Outbound { service, body: OutboundBody::Placed(placement), .. },
                         ) => {
                             if self.gateway.has_service(service) {
-                                self.common.shown.put(node, service, *placement);
+                                self.common.shown.put((node, service), *placement);
                             }
                         }
                         Heard::Message(node, message) => {
@@ -208,6 +208,9 @@ impl Shard {
         }
         if self.gateway.take_questioned() {
             self.common.is_questioned.store(true, Ordering::Relaxed);
+        }
+        for (service, recovery) in self.gateway.take_unsaved() {
+            self.common.recoveries.put(service, recovery);
         }
         let has_more = count >= BATCH;
         // A burst is no backlog.

@@ -167,6 +167,7 @@ struct Progress {
     least_flush: AtomicU64,
     checkpointing: AtomicBool,
     installs_gently: AtomicBool,
+    awaits_vote: AtomicBool,
     awaits_blob: AtomicBool,
     forgone: Mutex<HashSet<ContentHash>>,
 }
@@ -409,6 +410,11 @@ impl Store {
     /// Whether a whole image that is installed, or is being, should leave the disk to other stores' logs.
     pub fn install_gently(&self, gently: bool) {
         self.progress.installs_gently.store(gently, Ordering::Relaxed);
+    }
+
+    /// Whether a vote waits behind the backlog, whose own syncs are then of use to nobody.
+    pub fn await_vote(&self, awaits: bool) {
+        self.progress.awaits_vote.store(awaits, Ordering::Relaxed);
     }
 
     fn push(&mut self, record: Record) {

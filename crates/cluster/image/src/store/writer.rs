@@ -19,8 +19,9 @@ use crate::{BlobStore, Export};
 
 /// A backlog is written in batches of about this size, so that its first syncs needn't wait for all of it.
 const LARGE_BATCH: u64 = 4 << 20;
-/// An increment counts only once it is whole, and a failover may be waiting for it. So it is flushed seldom.
-const INCREMENT_BATCH: u64 = 32 << 20;
+/// An increment counts only once it is whole, and a backlog before a vote only once that is saved. A failover may be
+/// waiting for either. So they are flushed seldom.
+const AWAITED_BATCH: u64 = 32 << 20;
 /// A checkpoint is written this many times as fast as the log grows, and no faster, so that its cost is spread
 /// thin. A service's three then take turns in three quarters of the time until the next is due.
 const CHECKPOINT_SPEED: u64 = 8;
@@ -157,7 +158,9 @@ impl Writer {
             if !matches!(job, Job::CheckpointEnded(_)) {
                 self.progress.queued.fetch_sub(1, Ordering::Relaxed);
             }
-            if self.gathered_size >= LARGE_BATCH || !matches!(job, Job::Write(..) | Job::Blobs(_)) {
+            let awaits_vote = self.progress.awaits_vote.load(Ordering::Relaxed);
+            let largest = if awaits_vote { AWAITED_BATCH } else { LARGE_BATCH };
+            if self.gathered_size >= largest || !matches!(job, Job::Write(..) | Job::Blobs(_)) {
                 self.flush(wake)?;
             }
             match job {
@@ -305,7 +308,7 @@ impl Writer {
         self.gather(vec![Record::Increment(changes.since())], None);
         for chunk in changes {
             self.gather(vec![Record::Chunk(chunk.into())], None);
-            if self.gathered_size >= INCREMENT_BATCH {
+            if self.gathered_size >= AWAITED_BATCH {
                 self.flush(wake)?;
             }
         }

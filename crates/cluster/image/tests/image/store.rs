@@ -512,6 +512,33 @@ fn the_sync_of_a_large_entry_does_not_wait_for_the_flush_after_its_own() {
 }
 
 #[test]
+fn the_backlog_before_a_vote_is_one_batch() {
+    let (folder, (begin, begun), (end, ends)) = (TempDir::new().unwrap(), mpsc::channel(), mpsc::channel());
+    let ends = Arc::new(Mutex::new(ends));
+    let device = move || Box::new(Gated(begin.clone(), ends.clone(), DirectWrites::default())) as _;
+    let options = Options { device: Some(Arc::new(device)), ..Options::default() };
+    let (mut store, _) = Store::open(folder.path(), options, |_| None, || {}).unwrap();
+    let mut save = |index, size| {
+        store.append(Entry { index, term: 1, bytes: vec![7; size].into() });
+        store.sync();
+    };
+    save(1, 2000);
+    begun.recv().unwrap();
+    (2..30).for_each(|index| save(index, 1 << 20));
+    store.set_meta(b"a vote");
+    let ticket = store.sync();
+    store.await_vote(true);
+
+    drop(end);
+    let give_up = Instant::now() + Duration::from_secs(90);
+    while store.durable().unwrap() < ticket {
+        assert!(Instant::now() < give_up);
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert_eq!(begun.try_iter().count(), 1);
+}
+
+#[test]
 fn a_slow_disk_rests_between_flushes_so_that_what_a_commit_draws_is_in_the_next() {
     let (folder, (begin, begun), (end, ends)) = (TempDir::new().unwrap(), mpsc::channel(), mpsc::channel());
     let ends = Arc::new(Mutex::new(ends));

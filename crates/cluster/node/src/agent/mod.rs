@@ -25,7 +25,7 @@ use control::membership;
 use control::store::{Session, keys};
 use control::versions::Versions;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use wire::{Credentials, NodeId};
 
 use self::gateways::Gateways;
@@ -51,6 +51,8 @@ pub async fn run(config: Config) -> Result<()> {
     let notify = reports_changed.clone();
     let folder = config.node.data.clone();
     let covered = stopping::watch_folder(folder.clone())?;
+    let disk_is_full = &*record::watch_room(folder.clone())?;
+    let is_stopping = &watch::Sender::new(false);
     let roster = &Roster::load(hosting::folder::Folder(folder.clone()).roster());
     let node = crate::Node::start(config.node, move |_| notify.notify_one())?;
     let record = fleet::Node {
@@ -72,6 +74,8 @@ pub async fn run(config: Config) -> Result<()> {
         versions: Versions::of_this_build(),
         unlisted_gateway: None,
         disk_hangs: false,
+        disk_is_full: false,
+        is_stopping: false,
     };
     let credentials = &node.credentials();
     let control = config.cluster.control.as_slice().into();
@@ -89,7 +93,7 @@ pub async fn run(config: Config) -> Result<()> {
     let follow = membership::take_part(&config.cluster, credentials, is_in_use, |session| async move {
         await_own_name(&session, agent.name, record).await?;
         let mut gateways = Gateways::load(agent, &session).await?;
-        let record = &Record::new(&agent.node, &session, record.clone());
+        let record = &Record::new(&agent.node, disk_is_full, is_stopping, &session, record.clone());
         gateways.register(record).await?;
         let roster = roster.compare(agent, &session).await?;
         tokio::select! {
@@ -97,6 +101,7 @@ pub async fn run(config: Config) -> Result<()> {
             outcome = reports::publish(agent, &session) => outcome,
             outcome = gateways.follow(agent, record) => outcome,
             outcome = record.follow_disk() => outcome,
+            outcome = record.follow_stop() => outcome,
             outcome = assignments::follow(agent, &session) => outcome,
         }
     });
@@ -107,6 +112,7 @@ pub async fn run(config: Config) -> Result<()> {
             dismissal = &mut follow => Err(dismissal),
             Ok(cause) = covered => Err(cause),
         };
+        is_stopping.send_replace(true);
         // Reports go on meanwhile, so that the handovers are seen for what they are.
         tokio::select! {
             handed_over = stopping::hand_over(agent) => handed_over.and(outcome),

@@ -15,8 +15,12 @@ use super::Agent;
 
 /// After this the remaining services fail over, as if the machine had crashed.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
+/// For a successor that can't do without this node yet. To leave would hold its clients for as long as to stay takes.
+const LONGEST_STAY: Duration = Duration::from_secs(60);
 /// Gateways may still be sending here, and the replicas pass that on to their successors.
 const LINGER: Duration = Duration::from_millis(500);
+/// While a replica misses another for a moment, it takes itself to be of no use.
+const LINGER_IF_NEEDED: Duration = Duration::from_secs(4);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 const FOLDER_LOOK_EVERY: Duration = Duration::from_millis(500);
 
@@ -36,21 +40,31 @@ pub fn watch_folder(folder: PathBuf) -> Result<oneshot::Receiver<Error>> {
     Ok(told)
 }
 
-/// Returns once each service that had its primary here has it elsewhere.
+/// Returns once each service that had its primary here has it elsewhere, and can do without this node.
 pub async fn hand_over(agent: &Agent) -> Result<()> {
-    let deadline = Instant::now() + HANDOVER_TIMEOUT;
-    let mut led = BTreeSet::new();
+    let began = Instant::now();
+    // One that is between two primaries may be either end of a handover.
+    let leads = |it: &&Report| it.role == ReplicaRole::Primary || it.changing && it.primary.is_none();
+    let look = || agent.ask(|node| Ok(node.reports()));
+    // Before they resign, since a primary may step down within a millisecond.
+    let mut led = BTreeSet::from_iter(look().await?.iter().filter(leads).map(|it| it.service));
     agent.node.resign();
+    let mut leaves_at = LINGER;
     loop {
-        let reports = agent.ask(|node| Ok(node.reports())).await?;
-        led.extend(reports.iter().filter(|it| it.role == ReplicaRole::Primary).map(|it| it.service));
-        // A successor may need this replica's vote, so it is not enough to have stepped down.
-        let is_unfinished =
-            |it: &&Report| led.contains(&it.service) && it.primary.is_none_or(|node| node == agent.name);
-        let left = reports.iter().filter(is_unfinished).count();
-        if left == 0 || Instant::now() >= deadline {
-            tracing::info!(handed_over = led.len() - left, left, "stopping");
-            sleep(LINGER).await;
+        let reports = look().await?;
+        led.extend(reports.iter().filter(leads).map(|it| it.service));
+        // A successor may need this replica's vote, and then its disk, so it is not enough to have stepped down.
+        let is_unfinished = |it: &&Report| {
+            led.contains(&it.service) && (it.changing || it.primary.is_none_or(|node| node == agent.name))
+        };
+        let left = Vec::from_iter(reports.iter().filter(is_unfinished));
+        let is_needed = left.iter().any(|it| it.primary.is_some_and(|node| node != agent.name));
+        let waited = began.elapsed();
+        if !left.is_empty() && waited < if is_needed { LONGEST_STAY } else { HANDOVER_TIMEOUT } {
+            let linger = if is_needed && waited > 2 * LINGER { LINGER_IF_NEEDED } else { LINGER };
+            leaves_at = leaves_at.max(waited + linger);
+        } else if waited >= leaves_at {
+            tracing::info!(handed_over = led.len() - left.len(), left = left.len(), "stopping");
             return Ok(());
         }
         sleep(LOOK_EVERY).await;

@@ -81,6 +81,8 @@ mod tests {
             versions,
             unlisted_gateway: None,
             disk_hangs: false,
+            disk_is_full: false,
+            is_stopping: false,
         }
     }
 

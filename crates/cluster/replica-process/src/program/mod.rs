@@ -140,7 +140,7 @@ impl Program {
             }
             Run::Sandbox(Box::new(sandbox))
         } else if ledger.state == ProgramState::Starting {
-            ledger.record.run = assignment.intent.run;
+            ledger.record.run = ledger.record.run.max(assignment.intent.run);
             launch(setup, image, &mut ledger)?
         } else {
             Run::Stillborn(Box::new(image))

@@ -10,7 +10,7 @@ use image::Image;
 use image::listing::unstow;
 use model::{Assignment, Exit, Intent, ProgramState, ServiceId, ServiceSpec};
 use operations::{Listing, Operation, OperationId, Outcome};
-use sandbox::{Setup, Signal};
+use sandbox::Setup;
 use serde::{Deserialize, Serialize};
 
 use super::grace::{Grace, OUTAGE};
@@ -80,6 +80,9 @@ impl Program {
         let done = self.ledger.record.revision;
         if let Some(stopping) = saved.filter(|it| it.is_owed(assignment.service, done)) {
             self.pursue(now, stopping);
+        } else if let Run::Sandbox(sandbox) = &mut self.run {
+            // An older release may have finished one, and left the kernel's record of it.
+            sandbox.forget_stop();
         }
     }
 
@@ -101,7 +104,9 @@ impl Program {
 
     /// Takes the next steps of an update, if there is one.
     pub fn advance_update(&mut self, now: Instant) -> Result<()> {
-        let Some(update) = &self.ledger.update else { return Ok(()) };
+        let Some(update) = self.ledger.update.as_ref().filter(|_| !self.awaits_launch()) else {
+            return Ok(());
+        };
         let (intent, has_new_files) =
             (update.intent, update.spec.program.listing != self.ledger.spec.program.listing);
         let must_end = intent.stopped
@@ -111,21 +116,33 @@ impl Program {
         if self.ledger.requests.is_rebasing() || must_end && !self.end_program(now) {
             return Ok(());
         }
+        if intent.is_removal && self.awaits_readers(now) {
+            return Ok(());
+        }
         if has_new_files && self.sandbox().is_some() {
             return self.rebase(intent);
         }
         self.finish_update(must_end)
     }
 
+    /// A program that could never start has no sandbox to restart in. It is `Starting` again, so a promotion launches it.
+    fn awaits_launch(&self) -> bool {
+        matches!(self.run, Run::Stillborn(_)) && self.ledger.state == ProgramState::Starting
+    }
+
+    /// Whether that promotion is due here. It rolls back whatever is not committed.
+    pub fn is_ready_for_launch(&self) -> bool {
+        self.awaits_launch() && !self.ledger.changed && self.uncommitted.is_empty()
+    }
+
     /// When [`Program::advance_update`] next has something to do.
     pub(super) fn update_deadline(&self) -> Option<Instant> {
-        self.ledger.update.as_ref()?;
-        self.ledger
-            .stopping
-            .as_ref()
-            .filter(|stopping| stopping.ended.is_none())?
+        let (update, stopping) = (self.ledger.update.as_ref()?, self.ledger.stopping.as_ref()?);
+        let may_await_readers = update.intent.is_removal && !self.ledger.requests.is_rebasing();
+        stopping
             .grace
             .as_ref()
+            .filter(|_| stopping.ended.is_none() || may_await_readers)
             .map(Grace::next_look)
     }
 
@@ -136,7 +153,12 @@ impl Program {
             return;
         }
         (record.revision, record.run, self.ledger.changed) = (0, 0, true);
-        self.ledger.set_spec(assignment.spec.clone());
+        let mut spec = assignment.spec.clone();
+        // An update that has come during the import is still to be made, from the program that the image has.
+        if assignment.intent.revision > 0 {
+            spec.program.clone_from(&self.ledger.spec.program);
+        }
+        self.ledger.set_spec(spec);
         let (address, hostname) = (assignment.address, assignment.name.to_string());
         self.take_step(None, 0, Step::Adopt, Operation::Adopt { address, hostname });
     }
@@ -170,11 +192,17 @@ impl Program {
         self.ledger.stopping.as_ref().is_some_and(|stopping| stopping.ended.is_some())
     }
 
+    /// Clients have what the program has left of its grace to take its last answers.
+    fn awaits_readers(&mut self, now: Instant) -> bool {
+        let has_readers = self.sandbox().is_some_and(|sandbox| sandbox.may_have_last_readers());
+        let grace = self.ledger.stopping.as_mut().and_then(|stopping| stopping.grace.as_mut());
+        has_readers && grace.is_some_and(|grace| !grace.count(now, false))
+    }
+
     fn pursue(&mut self, now: Instant, mut stopping: Stopping) {
+        stopping.grace = Some(Grace::new(now, stopping.intent.grace));
         if stopping.ended.is_none() {
-            stopping.grace = Some(Grace::new(now, stopping.intent.grace));
-            let terminate = Operation::Signal(Signal::SIGTERM.number() as u8);
-            self.take_step(None, stopping.begun_by, Step::Terminate, terminate);
+            self.take_step(None, stopping.begun_by, Step::Terminate, Operation::Terminate);
         }
         self.ledger.stopping = Some(stopping);
     }
@@ -208,7 +236,18 @@ impl Program {
         let Some(Update { intent, spec, setup }) = ledger.update.take() else { return Ok(()) };
         let ended = ledger.stopping.take().and_then(|stopping| stopping.ended);
         (ledger.record.revision, ledger.record.run, ledger.changed) = (intent.revision, intent.run, true);
-        let Run::Sandbox(sandbox) = &mut self.run else { return Ok(()) };
+        let sandbox = match &mut self.run {
+            Run::Sandbox(sandbox) => sandbox,
+            Run::Stillborn(image) => {
+                setup.program.blobs().for_each(|blob| image.need_blob(blob));
+                ledger.set_spec(spec);
+                if has_ended && !intent.stopped {
+                    ledger.remark(image, "the program starts again");
+                    ledger.set(ProgramState::Starting);
+                }
+                return Ok(());
+            }
+        };
         if intent.is_removal {
             sandbox.send_owed_resets();
         }

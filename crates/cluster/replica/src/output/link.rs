@@ -38,6 +38,7 @@ struct Sent {
     packet: Released,
     /// The gateway has admitted later packets, and not this one.
     skipped: bool,
+    is_taken_back: bool,
 }
 
 pub(super) struct Link {
@@ -116,6 +117,7 @@ impl Link {
                 way: self.way,
                 packet,
                 skipped: false,
+                is_taken_back: false,
             });
         }
         body
@@ -150,13 +152,20 @@ impl Link {
         self.unconfirmed.iter().any(|sent| sent.packet.headers().outbound_flow() == flow)
     }
 
+    /// What it has been given of the flow is not sent again. It may still show that the gateway is gone.
+    pub fn take_back(&mut self, flow: Flow) {
+        for sent in &mut self.unconfirmed {
+            sent.is_taken_back |= sent.packet.headers().outbound_flow() == flow;
+        }
+    }
+
     pub fn is_probed(&self) -> bool {
         self.steps_taken > 0
     }
 
     pub fn take_unconfirmed(&mut self) -> Vec<Released> {
         self.steps_taken = 0;
-        self.unconfirmed.drain(..).map(|sent| sent.packet).collect()
+        self.unconfirmed.drain(..).filter(|sent| !sent.is_taken_back).map(|sent| sent.packet).collect()
     }
 
     pub fn next_step_at(&self) -> Option<Moment> {

@@ -149,6 +149,9 @@ impl Output {
             }
             InboundBody::Packet(packet) => {
                 let Some(headers) = Headers::of(&packet) else { return };
+                if headers.tcp.is_none() && self.unrouted.defer_refusal(now, &packet) {
+                    return;
+                }
                 let age = age.saturating_add(age::at_most(waited));
                 let mut journey = Journey { waited, age, ..Journey::default() };
                 let may_be_another_way = !via.is_private() && !journey.is_late();
@@ -164,7 +167,9 @@ impl Output {
                 } else if self.routes.heard(now, &headers, via) {
                     let shows_the_way = match headers.tcp {
                         // TCP may yet find that it is another machine's.
-                        Some(segment) => !is_bare_reset(segment),
+                        Some(segment) if is_bare_reset(segment) => false,
+                        // The carrier has had what waits, and each copy would draw another such segment.
+                        Some(_) => !self.routes.has_other_carrier(&headers, id),
                         // A stream of datagrams would keep starting a connection's search afresh.
                         None => !self.unrouted.awaits_carrier(headers.inbound_flow()),
                     };
@@ -209,6 +214,11 @@ impl Output {
             self.watch(now, local, id, backups.clone());
         }
         while let Some(packet) = self.held.release(&local.consensus) {
+            if packet.takes_back() {
+                let flow = packet.headers().outbound_flow();
+                self.unrouted.take(flow);
+                self.links.iter_mut().for_each(|link| link.take_back(flow));
+            }
             self.route(now, local, packet);
         }
         self.search(now, local, backups);

@@ -23,6 +23,9 @@ const TIME_TO_ANSWER: Duration = Duration::from_millis(900);
 /// What an earlier primary has sent draws no reset after this long: its lease has ended, and Linux keeps a packet for
 /// 3 s while it seeks the next hop.
 const LATEST_RESET: Duration = Duration::from_secs(5);
+/// A new primary's first ACKs draw resets from peers that have just closed. Those may take another gateway, and get here
+/// before the peers' last bytes. So for this long only a connection's carrier can tell that its peer has gone.
+const TIME_TO_REPLAY: Duration = Duration::from_millis(1500);
 /// The gateway that has heard a datagram's client may only be away, so it is sought again after this long.
 const GUESS_LASTS: Duration = Duration::from_millis(500);
 
@@ -188,12 +191,13 @@ impl Route {
 
     /// Whether a reset without an ACK may come from the machine that had the connection. One that has given up a
     /// handshake may say so through any gateway, and can't use that port again until it is believed.
-    fn believes_reset(&self, via: Via, start: TcpSeqNumber) -> bool {
+    fn believes_reset(&self, via: Via, start: TcpSeqNumber, is_replayed: bool) -> bool {
         let mut carriers = [self.carrier, self.rival].into_iter().flatten();
         let is_one_client = self.opener.is_some_and(|it| it.via == via && it.may_succeed(self.carrier));
         // A peer that has lost its end sends nothing else, so it can't show where it is now. If its gateway is
         // forgotten, TCP still knows the realm.
-        let may_have_moved = self.opener.is_none()
+        let may_have_moved = is_replayed
+            && self.opener.is_none()
             && self.sent.is_some()
             && self.carrier.is_none_or(|it| it.via.is_unique() && via.is_unique());
         carriers.any(|it| it.via.link == via.link)
@@ -211,6 +215,7 @@ pub(super) struct Routes {
     hosts: Hosts,
     /// Until then, segments may have gone out of which no route knows.
     unwatched_until: Moment,
+    began: Moment,
 }
 
 /// Whether a service's packet belongs to a connection that some gateway should know.
@@ -235,7 +240,7 @@ pub(super) fn is_bare_reset(segment: Segment) -> bool {
 
 impl Routes {
     pub fn new(now: Moment) -> Self {
-        Self { unwatched_until: now, ..Self::default() }
+        Self { unwatched_until: now, began: now, ..Self::default() }
     }
 
     pub fn choose(&mut self, now: Moment, headers: &Headers, connect_to: &[Destination]) -> Choice {
@@ -322,7 +327,11 @@ impl Routes {
         let flow = headers.inbound_flow();
         match headers.tcp {
             Some(segment) if is_bare_reset(segment) => {
-                return self.flows.get(&flow).is_some_and(|route| route.believes_reset(via, segment.start));
+                let is_replayed = now >= self.began + TIME_TO_REPLAY;
+                return self
+                    .flows
+                    .get(&flow)
+                    .is_some_and(|it| it.believes_reset(via, segment.start, is_replayed));
             }
             Some(segment) if segment.opens() => {
                 let (route, syn) = (self.flows.entry(flow, Route::default), segment.start);
@@ -415,6 +424,29 @@ mod tests {
 
         routes.heard(Moment(0), &from_client('.', 101, Some(1)), OWN);
         assert!(!routes.heard(Moment(0), &from_client('R', 101, None), OTHER));
+    }
+
+    #[test]
+    fn a_reset_through_another_gateway_does_not_overtake_last_words_in_a_failover() {
+        let [own, other] = [0, 1].map(|link| Via { link: LinkId(link), scope: Scope::Unique });
+        let (began, reset) = (Moment(1 << 40), from_client('R', 101, None));
+        let (mut routes, mut ack) = (Routes::new(began), from_client('.', 1, Some(101)));
+        (ack.source, ack.destination) = (SERVICE, CLIENT);
+        routes.choose(began, &ack, &[]);
+        assert!(!routes.heard(began, &reset, other));
+        routes.heard(began, &from_client('.', 101, Some(1)), own);
+        assert!(!routes.heard(began, &reset, other) && routes.heard(began, &reset, own));
+        assert!(routes.heard(began + Duration::from_secs(2), &reset, other));
+    }
+
+    #[test]
+    fn a_new_primary_learns_that_a_peer_has_gone_whose_gateway_has_died_too() {
+        let (began, other) = (Moment(1 << 40), Via { link: LinkId(1), scope: Scope::Unique });
+        let (mut routes, mut ack) = (Routes::new(began), from_client('.', 1, Some(101)));
+        (ack.source, ack.destination) = (SERVICE, CLIENT);
+        routes.choose(began, &ack, &[]);
+        let verdict = routes.heard(began, &from_client('R', 101, None), other).then_some(());
+        known_bug::shows("unheard-reset", verdict.ok_or("its only reset is dropped".into()));
     }
 
     #[test]

@@ -40,6 +40,8 @@ pub(super) struct Waiting {
     pub guesses: Vec<LinkId>,
     /// The carrier, if there is one. It has had the packets too.
     pub doubted: Option<LinkId>,
+    /// That there is no way for its SYN. The program is told if no other gateway finds one.
+    refusal: Option<bytes::Bytes>,
     /// Whether the first guess has drawn no answer.
     tries_all: bool,
     /// Whether they are datagrams for which the gateway that has heard their client's port is sought first.
@@ -63,7 +65,7 @@ pub(super) struct Search {
     pub sought: Vec<Sought>,
     /// Every second retry takes that way too.
     pub through_backups: bool,
-    /// For the program, about its queries to name servers that no gateway can reach.
+    /// For the program, about its calls and its queries to name servers that no gateway can deliver.
     pub refusals: Vec<bytes::Bytes>,
 }
 
@@ -115,6 +117,23 @@ impl Unrouted {
         if let Some(waiting) = self.flows.get_mut(&flow).filter(|waiting| waiting.doubted.is_some()) {
             self.bytes -= waiting.packets.drain(..).map(|packet| cost(&packet)).sum::<usize>();
         }
+    }
+
+    /// Returns whether the packet says that there is no way for a SYN that is in doubt. Its gateway may only have
+    /// lost its link, so the others are tried at once.
+    pub fn defer_refusal(&mut self, now: Moment, packet: &[u8]) -> bool {
+        let flow = wire::refusal::unreachable_connection(packet);
+        let Some(flow) = flow.filter(|it| self.is_doubted(*it) && !self.awaits_carrier(*it)) else {
+            return false;
+        };
+        let waiting = self.flows.get_mut(&flow).expect("what is doubted is waiting");
+        waiting.refusal = Some(bytes::Bytes::copy_from_slice(packet));
+        if waiting.searches == 1 {
+            self.by_due.remove(&(waiting.due, flow));
+            waiting.due = now;
+            self.by_due.insert((now, flow));
+        }
+        true
     }
 
     pub fn is_doubted(&self, flow: Flow) -> bool {
@@ -172,6 +191,7 @@ impl Unrouted {
             // A doubt comes again with the service's next try.
             let is_over = waiting.doubted.is_some() && waiting.searches > 2 && waiting.guesses.is_empty();
             if waiting.tries_all || is_over || now >= waiting.since + GIVE_UP {
+                search.refusals.extend(waiting.refusal.take());
                 self.take(flow);
                 continue;
             }

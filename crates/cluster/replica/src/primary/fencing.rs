@@ -1,7 +1,7 @@
 //! A recovery's first entry commits only once the old group can get nothing out.
 //!
-//! Those who have stored it may yet go back to that group. So every gateway in touch must have recorded the entry,
-//! and at least one. A quorum must then still follow, or the founder would commit alone long after they had left.
+//! Those who have stored it may yet go back to that group. So every gateway in touch must have the entry on its
+//! disk, and at least one. A quorum must then still follow, or the founder would commit alone long after they had left.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +28,10 @@ impl Fencing {
 
     pub fn note_in_touch(&mut self, stamps: BTreeMap<GatewayId, Stamp>) {
         (self.awaited, self.stamps) = (stamps.keys().copied().collect(), stamps);
+    }
+
+    pub fn first_awaited(&self) -> Option<GatewayId> {
+        self.awaited.first().copied()
     }
 
     pub fn stamp_of(&self, gateway: GatewayId) -> Option<Stamp> {

@@ -43,6 +43,8 @@ pub(crate) struct Primary {
     isolated: bool,
     /// Whether this replica's own disk helps a quorum.
     has_disk: bool,
+    /// How long that disk may take over the term's first entry.
+    opening_takes: Duration,
     feeds: Vec<Feed>,
     output: Output,
     succession: Succession,
@@ -52,7 +54,7 @@ pub(crate) struct Primary {
 }
 
 impl Primary {
-    pub fn new(now: Moment, local: &Local, leases: Leases) -> Self {
+    pub fn new(now: Moment, local: &Local, leases: Leases, slowness: u32) -> Self {
         let opening = local.log().last().index;
         let mut primary = Self {
             opening,
@@ -61,6 +63,7 @@ impl Primary {
             caretaker_until: None,
             isolated: false,
             has_disk: true,
+            opening_takes: OVERDUE * slowness,
             feeds: Vec::new(),
             output: Output::new(now, leases),
             succession: Succession::default(),
@@ -320,7 +323,8 @@ impl Primary {
     fn judge(&mut self, now: Moment, local: &Local) {
         self.feeds.iter_mut().for_each(|feed| feed.judge(now, local));
         let last = local.log().last().index;
-        self.has_disk = local.disk.stored(last) == last || !local.disk.is_stuck(now, OVERDUE);
+        let sync_takes = if self.running { OVERDUE } else { self.opening_takes };
+        self.has_disk = local.disk.stored(last) == last || !local.disk.is_stuck(now, sync_takes);
         // A disk that is stuck is waited for, unless a voter's heir is there, which only a rally could then seat.
         let is_heir_of = |feed: &Feed, seat: &Member| feed.node == seat.node && feed.id != Some(seat.id);
         let is_heir = |feed: &Feed| local.membership().members().any(|seat| is_heir_of(feed, seat));
@@ -452,11 +456,9 @@ impl Primary {
         if let Some(witness) = local.overtaken() {
             return Some(Holding::AnswersLost(witness));
         } else if self.witnesses.is_overdue(now) {
-            return Some(if self.witnesses.fencing.is_some() {
-                Holding::Unfenced
-            } else {
-                Holding::NoWitness
-            });
+            return Some(self.witnesses.fencing.as_ref().map_or(Holding::NoWitness, |fencing| {
+                fencing.first_awaited().map_or(Holding::Unfenced, Holding::Unconfirmed)
+            }));
         } else if !self.running {
             return Some(Holding::Electing);
         }

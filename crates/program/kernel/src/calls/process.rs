@@ -98,6 +98,8 @@ fn start(cx: &mut Call, arguments: CloneArguments) -> Outcome {
     if cx.progress.resumed {
         return await_departure(cx, Pid(cx.progress.note as i32));
     }
+    // Whoever has killed the caller's group, or the whole program, would miss the child.
+    require(!cx.kernel.pending_signals(cx.tid).contains(Signal::SIGKILL), Errno::EINTR)?;
     let signal = i32::try_from(arguments.exit_signal).map_err(|_| Errno::EINVAL)?;
     let how = Spawn {
         flags: arguments.flags,

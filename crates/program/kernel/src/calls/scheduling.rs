@@ -34,10 +34,18 @@ fn all_cpus(cx: &Call) -> u64 {
     u64::MAX >> (64 - cx.host.machine().cpus.clamp(1, 64))
 }
 
+/// As in a cpuset that has shrunk, a thread that has lost all of its CPUs may use any that is left.
+fn allowed_cpus(cx: &Call, thread: &Thread) -> u64 {
+    match all_cpus(cx) & !thread.shunned_cpus {
+        0 => all_cpus(cx),
+        allowed => allowed,
+    }
+}
+
 fn sched_getaffinity(cx: &mut Call, tid: Tid, size: u32, to: UserPtr<u64>) -> Outcome {
     require(size > 0 && size.is_multiple_of(8), Errno::EINVAL)?;
-    let shunned = cx.inspected_thread(tid)?.shunned_cpus;
-    cx.write(to, &(all_cpus(cx) & !shunned))?;
+    let allowed = allowed_cpus(cx, cx.inspected_thread(tid)?);
+    cx.write(to, &allowed)?;
     Ok(8)
 }
 
@@ -46,12 +54,12 @@ fn sched_setaffinity(cx: &mut Call, tid: Tid, size: u32, from: GuestAddr) -> Out
     cx.guest().read(from, &mut wanted[..size.min(8) as usize])?;
     let (tid, wanted) = (cx.named_thread(tid)?, u64::from_le_bytes(wanted));
     require(wanted & all_cpus(cx) != 0, Errno::EINVAL)?;
-    cx.kernel.tasks.threads[tid].shunned_cpus = !wanted & all_cpus(cx);
+    cx.kernel.tasks.threads[tid].shunned_cpus = !wanted;
     Ok(0)
 }
 
 fn getcpu(cx: &mut Call, cpu: UserPtr<u32>, node: UserPtr<u32>) -> Outcome {
-    cx.write_unless_null(cpu, &cx.thread().shunned_cpus.trailing_ones())?;
+    cx.write_unless_null(cpu, &allowed_cpus(cx, cx.thread()).trailing_zeros())?;
     cx.write_unless_null(node, &0)?;
     Ok(0)
 }

@@ -187,15 +187,19 @@ impl Call<'_> {
             let copy = self.inherit_table(false);
             self.leave_table();
             self.thread_mut().files = copy;
+            if self.kernel.tasks.threads_of(self.pid).nth(1).is_some() {
+                crate::fs::set_table_apart(self.kernel, copy);
+            }
         }
     }
 
     /// The last thread to leave a table closes its descriptors.
     pub fn leave_table(&mut self) {
+        let table = self.thread().files;
         if self.owns_table() {
             self.close_range(Descriptors::ALL, false);
+            crate::fs::forget_table(self.kernel, table);
         }
-        let table = self.thread().files;
         self.kernel.files.descriptors.leave(table);
     }
 }

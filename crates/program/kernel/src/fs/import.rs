@@ -9,12 +9,12 @@ use abi::Errno;
 use linux_raw_sys::general::IN_CLOSE_WRITE;
 use operations::{Change, Content, File, Listing, MAX_LISTED};
 
-use super::inode::Data;
+use super::inode::{Data, Timestamp};
 use super::names::put_new;
 use super::start::{HOSTS, add_own_name, own_name_alone};
 use super::tree::{file_footprint, join};
 use super::{BaseEntry, BaseKind, Follow, Inode, InodeId, Kind, Node, Target, Walk};
-use super::{remove, report};
+use super::{databases, detours, is_standard_directory, remove, report};
 use crate::call::{Call, require};
 use crate::file::Fd;
 
@@ -102,21 +102,33 @@ pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Vec<String>, Str
     let needed = footprint_of_rebase(cx, &changes).map_err(|errno| errno.to_string())?;
     require_room(cx, needed)?;
     fix_moved_files(cx, needed)?;
-    let is_folder =
-        |change: &&Change| change.file.as_ref().is_some_and(|it| it.content == Content::Directory);
+    // Before any file is put in, which would look like the program's own.
+    let in_use = databases::in_use(cx, &changes);
+    detours::check(cx, &changes, &in_use)?;
+    let is_folder = |(change, _): &(&Change, bool)| {
+        change.file.as_ref().is_some_and(|it| it.content == Content::Directory)
+    };
     // A folder must be empty before it can go, or make way for a file.
-    let (folders, others): (Vec<_>, Vec<_>) = changes.iter().partition(is_folder);
+    let (folders, others): (Vec<_>, Vec<_>) = changes.iter().zip(in_use).partition(is_folder);
     let mut kept = Vec::new();
+    // Java's class-data archives name their jars' times, and one that is brought can't be remade.
+    let brings_archive = changes.iter().any(|it| it.file.is_some() && it.path.ends_with(".jsa"));
     let whiteouts =
         BTreeMap::from_iter(cx.kernel.fs.whiteouts.iter().map(|(key, path)| (path.clone(), *key)));
-    for change in folders.into_iter().chain(others.into_iter().rev()) {
+    for (change, is_in_use) in folders.into_iter().chain(others.into_iter().rev()) {
         let was_deleted = whiteouts.get(&change.path).and_then(|key| cx.kernel.fs.whiteouts.remove(key));
-        if rebase_one(cx, change, change.existed || was_deleted.is_some()).is_err() && kept.len() < MAX_LISTED
+        let keeps_time = brings_archive && change.path.ends_with(".jar");
+        if rebase_one(cx, change, change.existed || was_deleted.is_some(), is_in_use, keeps_time).is_err()
+            && kept.len() < MAX_LISTED
         {
-            kept.push(change.path[..change.path.floor_char_boundary(LONGEST_KEPT_NAME)].to_owned());
+            kept.push(shortened(&change.path).to_owned());
         }
     }
     Ok(kept)
+}
+
+pub(super) fn shortened(path: &str) -> &str {
+    &path[..path.floor_char_boundary(LONGEST_KEPT_NAME)]
 }
 
 /// That of the new files, and of all that the old base has beside any changed one.
@@ -124,8 +136,7 @@ fn footprint_of_rebase(cx: &mut Call, changes: &[Change]) -> Result<u64, Errno> 
     let mut needed = changes.iter().filter(|it| !it.existed).map(footprint).sum();
     let above = BTreeSet::from_iter(changes.iter().map(|it| it.path.rsplit_once('/').unwrap_or_default().0));
     for path in above {
-        let mut names = path.split('/').filter(|name| is_name(name));
-        if let Some(id) = names.try_fold(InodeId::ROOT, |id, name| child(cx, id, name.as_bytes()).ok()?) {
+        if let Some(id) = find(cx, path) {
             needed += cx.kernel.fs.tree.footprint_to_come(cx.host.base(), id)?;
         }
     }
@@ -148,7 +159,13 @@ fn require_room(cx: &Call, bytes: u64) -> Result<(), String> {
 }
 
 /// Fails if what the program did is in the way.
-fn rebase_one(cx: &mut Call, change: &Change, existed: bool) -> Result<(), Errno> {
+fn rebase_one(
+    cx: &mut Call,
+    change: &Change,
+    existed: bool,
+    is_in_use: bool,
+    keeps_time: bool,
+) -> Result<(), Errno> {
     let Change { path, file, .. } = change;
     let stay_deleted = |cx: &mut Call| {
         if file.is_none() {
@@ -164,6 +181,10 @@ fn rebase_one(cx: &mut Call, change: &Change, existed: bool) -> Result<(), Errno
         directory = match child(cx, directory, name)? {
             Some(id) => id,
             None if existed => return stay_deleted(cx),
+            None if is_in_use => {
+                cx.kernel.fs.tree.complete(cx.host.base(), directory)?;
+                return Err(Errno::EEXIST);
+            }
             None => put_new(cx, directory, name, Kind::EMPTY_DIRECTORY, 0o755)?,
         };
     }
@@ -171,6 +192,7 @@ fn rebase_one(cx: &mut Call, change: &Change, existed: bool) -> Result<(), Errno
     cx.kernel.fs.tree.complete(cx.host.base(), directory)?;
     let Some(id) = child(cx, directory, name)? else {
         return match file {
+            Some(_) if !existed && is_in_use => Err(Errno::EEXIST),
             Some(file) if !existed => put(cx, directory, name, file).map(drop),
             _ => stay_deleted(cx),
         };
@@ -186,16 +208,43 @@ fn rebase_one(cx: &mut Call, change: &Change, existed: bool) -> Result<(), Errno
             (inode.permissions, inode.uid, inode.gid) = (mode & 0o7777, uid, gid);
         }
         Some(File { content: Content::Directory, .. }) if is_folder => {}
+        None if is_folder && is_standard_directory(path) => cx.kernel.fs.tree.complete(cx.host.base(), id)?,
+        _ if is_in_use => {
+            // It must stop naming the base, which is about to be another.
+            match cx.kernel.fs.tree.inodes[id].kind {
+                Kind::Directory { .. } => cx.kernel.fs.tree.complete(cx.host.base(), id)?,
+                Kind::Regular(_) => cx.kernel.fs.tree.pin(cx.host.base(), id)?,
+                _ => {}
+            }
+            return Err(Errno::EEXIST);
+        }
         _ if own_name.is_none() && !(existed && is_as_in_base(cx, id, path.as_bytes())) => {
             return Err(Errno::EEXIST);
         }
         Some(file) => {
-            let file = with_own_rights(cx, id, path.as_bytes(), file);
+            let mut file = with_own_rights(cx, id, path.as_bytes(), file);
+            if !keeps_time {
+                file.modified = distinct_time(cx, id, path.as_bytes(), file.modified);
+            }
             put(cx, directory, name, &file)?;
         }
         None => take_away(cx, directory, name, id)?,
     }
     own_name.map_or(Ok(()), |line| add_own_name(cx, &line))
+}
+
+/// A reproducible build gives every version of a file the same time. What the program has derived from the old one,
+/// as Python does its `.pyc`, would then seem up to date. Such a version gets the time of the update.
+fn distinct_time(cx: &mut Call, id: InodeId, path: &[u8], new: i64) -> i64 {
+    let seconds = |nanos| Timestamp::from_nanos(nanos).seconds;
+    let shown = cx.kernel.fs.tree.inodes[id].modified.seconds;
+    let in_base = cx.host.base().entry(path).ok().flatten().map(|entry| seconds(entry.modified));
+    // A `.pyc` may be that of any earlier version.
+    let looks_old = path.ends_with(b".py") || seconds(new) == shown || Some(seconds(new)) == in_base;
+    if !looks_old {
+        return new;
+    }
+    (cx.wall_time().as_secs() as i64).max(shown.saturating_add(1)).saturating_mul(1_000_000_000)
 }
 
 /// A new version of a file, with the mode, owner and group that the program has given the old one, if it has.
@@ -216,7 +265,7 @@ fn with_own_rights(cx: &mut Call, id: InodeId, path: &[u8], new: &File) -> File 
 
 /// Whether a file holds what the old base has at its path. One that was never written may still be
 /// another: it may have been renamed, linked or copied in.
-fn is_as_in_base(cx: &mut Call, id: InodeId, path: &[u8]) -> bool {
+pub(super) fn is_as_in_base(cx: &mut Call, id: InodeId, path: &[u8]) -> bool {
     let base = cx.host.base();
     let Ok(Some(BaseEntry { kind, .. })) = base.entry(path) else { return false };
     match (&cx.kernel.fs.tree.inodes[id].kind, kind) {
@@ -280,6 +329,12 @@ fn take_away(cx: &mut Call, directory: InodeId, name: &[u8], id: InodeId) -> Res
     let is_directory = cx.kernel.fs.tree.inodes[id].is_directory();
     let (directory, node) = (Node::Inode(directory), Some(Node::Inode(id)));
     remove(cx, &Target { directory, name: name.to_vec(), ends_in_slash: false, node }, is_directory)
+}
+
+/// It follows no link.
+pub(super) fn find(cx: &mut Call, path: &str) -> Option<InodeId> {
+    let mut names = path.split('/').filter(|name| !name.is_empty());
+    names.try_fold(InodeId::ROOT, |id, name| is_name(name).then(|| child(cx, id, name.as_bytes()).ok()?)?)
 }
 
 fn child(cx: &mut Call, directory: InodeId, name: &[u8]) -> Result<Option<InodeId>, Errno> {

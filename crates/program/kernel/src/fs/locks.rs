@@ -10,7 +10,7 @@ use state::Table;
 use super::Node;
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
-use crate::file::{Descriptors, FileId, OpenFile, OpenFlags, Ready, Stat};
+use crate::file::{FileId, OpenFile, OpenFlags, Ready, Stat, TableId};
 use crate::task::{Pid, Tid};
 use crate::wait::{Channel, Wait};
 
@@ -51,6 +51,9 @@ state::saved! {
         held: Table<(Lockable, u64), Lock, 39>,
         /// What threads have waited for on their processes' behalf. A row may outlast its wait.
         wanted: Table<Tid, (Lockable, Lock), 44>,
+        /// Tables of descriptors that own their record locks, as all do on Linux: a process's further ones, and those
+        /// that processes share. Any other is its process's alone, and goes by that name.
+        apart: Table<TableId, (), 54>,
     }
 }
 
@@ -66,6 +69,33 @@ enum Owner {
     Process(Pid),
     OpenFile(FileId),
     Flock(FileId),
+    Table(TableId),
+}
+
+impl Owner {
+    /// Of the caller's `F_SETLK`.
+    fn of_caller(cx: &Call) -> Owner {
+        let table = cx.thread().files;
+        if cx.kernel.fs.locks.apart.contains_key(&table) {
+            Owner::Table(table)
+        } else {
+            Owner::Process(cx.pid)
+        }
+    }
+
+    fn is_a_file(self) -> bool {
+        matches!(self, Owner::OpenFile(_) | Owner::Flock(_))
+    }
+
+    fn pid(self, kernel: &Kernel) -> Option<Pid> {
+        match self {
+            Owner::Process(pid) => Some(pid),
+            Owner::Table(table) => {
+                kernel.tasks.threads.values().find(|it| it.files == table).map(|it| it.pid)
+            }
+            Owner::OpenFile(_) | Owner::Flock(_) => None,
+        }
+    }
 }
 
 abi::user_struct! {
@@ -108,13 +138,13 @@ pub(crate) fn lock_whole_file(
 /// The locking commands of `fcntl`.
 pub(crate) fn lock_records(cx: &mut Call, file: &OpenFile, command: u32, argument: u64) -> Outcome {
     let owner = match command {
-        F_GETLK | F_SETLK | F_SETLKW => Owner::Process(cx.pid),
+        F_GETLK | F_SETLK | F_SETLKW => Owner::of_caller(cx),
         F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW => Owner::OpenFile(file.id),
         _ => return fail(Errno::EINVAL),
     };
     let pointer = GuestAddr(argument).cast::<Request>();
     let request = cx.read(pointer)?;
-    require(request.pid == 0 || matches!(owner, Owner::Process(_)), Errno::EINVAL)?;
+    require(request.pid == 0 || !owner.is_a_file(), Errno::EINVAL)?;
     let kind = u32::from(request.kind);
     require(matches!(kind, F_RDLCK | F_WRLCK | F_UNLCK), Errno::EINVAL)?;
     let (target, size) = (Lockable::of(cx.kernel, file), status_of(cx.kernel, file).size);
@@ -126,7 +156,7 @@ pub(crate) fn lock_records(cx: &mut Call, file: &OpenFile, command: u32, argumen
     if matches!(command, F_GETLK | F_OFD_GETLK) {
         require(kind != F_UNLCK, Errno::EINVAL)?;
         let answer = first_conflict(cx, target, &lock)
-            .map_or(Request { kind: F_UNLCK as u16, ..request }, Request::from);
+            .map_or(Request { kind: F_UNLCK as u16, ..request }, |held| Request::of(cx.kernel, held));
         cx.write(pointer, &answer)?;
         return Ok(0);
     }
@@ -152,26 +182,29 @@ pub(crate) fn has_locks(kernel: &Kernel) -> bool {
 pub(crate) fn drop_process_locks(cx: &mut Call, file: FileId) {
     if has_locks(cx.kernel) && !cx.kernel.files.open[file].flags.contains(OpenFlags::PATH) {
         let target = Lockable::of(cx.kernel, &cx.kernel.files.open[file]);
-        if !is_open_in_main_table(cx, target) {
-            release(cx, target, Owner::Process(cx.pid), EVERYTHING);
-        }
+        release(cx, target, Owner::of_caller(cx), EVERYTHING);
     }
 }
 
-/// Whether the caller has descriptors of its own, and its process's first thread has the file open among others.
-/// On Linux a lock belongs to a table of descriptors, so such a thread can't end the first one's.
-fn is_open_in_main_table(cx: &Call, target: Lockable) -> bool {
-    let (files, leader) = (&cx.kernel.files, cx.kernel.tasks.leader(cx.pid));
-    let is_target =
-        |file: &OpenFile| !file.flags.contains(OpenFlags::PATH) && Lockable::of(cx.kernel, file) == target;
-    leader.is_some_and(|leader| {
-        leader.files != cx.thread().files
-            && held(cx, target).any(|(_, lock)| lock.owner == Owner::Process(cx.pid))
-            && files
-                .descriptors
-                .list(leader.files, Descriptors::ALL)
-                .any(|(_, it)| is_target(&files.open[it.file]))
-    })
+/// A thread gets this new table, beside others of its process. It has none of their locks.
+pub(crate) fn set_table_apart(kernel: &mut Kernel, table: TableId) {
+    kernel.fs.locks.apart.insert(table, ());
+}
+
+/// Another process joins the caller's table, and so shares its locks.
+pub(crate) fn share_process_locks(cx: &mut Call) {
+    let (before, table) = (Owner::of_caller(cx), cx.thread().files);
+    set_table_apart(cx.kernel, table);
+    let held = &mut cx.kernel.fs.locks.held;
+    let own = held.iter().filter(|(_, lock)| lock.owner == before).map(|(key, lock)| (*key, lock.clone()));
+    for (key, lock) in Vec::from_iter(own) {
+        held.insert(key, Lock { owner: Owner::Table(table), ..lock });
+    }
+}
+
+/// Its last thread has closed all of its descriptors.
+pub(crate) fn forget_table(kernel: &mut Kernel, table: TableId) {
+    kernel.fs.locks.apart.remove(&table);
 }
 
 /// The file's body is about to be closed.
@@ -212,7 +245,7 @@ fn first_conflict<'a>(cx: &'a Call, target: Lockable, lock: &Lock) -> Option<&'a
 fn acquire(cx: &mut Call, target: Lockable, mut lock: Lock, wait: bool) -> Outcome {
     if first_conflict(cx, target, &lock).is_some() {
         require(wait, Errno::EAGAIN)?;
-        if let Owner::Process(_) = lock.owner {
+        if !lock.owner.is_a_file() {
             forget_ended_waits(cx);
             require(!would_deadlock(cx, target, &lock), Errno::EDEADLK)?;
             cx.kernel.fs.locks.wanted.insert(cx.tid, (target, lock));
@@ -289,16 +322,14 @@ impl Request {
         require(from.min(to) >= 0, Errno::EINVAL)?;
         Ok(from.min(to) as u64..from.max(to) as u64)
     }
-}
 
-impl From<&Lock> for Request {
-    fn from(lock: &Lock) -> Request {
+    fn of(kernel: &Kernel, lock: &Lock) -> Request {
         let Range { start, end } = lock.bytes;
         Request {
             kind: if lock.exclusive { F_WRLCK } else { F_RDLCK } as u16,
             start: start as i64,
             len: if end == END_OF_ANY_FILE { 0 } else { (end - start) as i64 },
-            pid: if let Owner::Process(pid) = lock.owner { pid.0 } else { -1 },
+            pid: lock.owner.pid(kernel).map_or(-1, |pid| pid.0),
             ..Request::default()
         }
     }

@@ -7,6 +7,8 @@ mod base;
 mod claims;
 mod contents;
 mod context;
+mod databases;
+mod detours;
 mod device;
 mod directory;
 mod dnotify;
@@ -41,7 +43,8 @@ pub(crate) use self::import::{copy_in, rebase};
 pub(crate) use self::inode::{Inode, InodeId, Kind, Regular, Timestamp};
 pub(crate) use self::inotify::{Inotify, report};
 pub(crate) use self::locks::{
-    Lockable, drop_file_locks, drop_process_locks, has_locks, lock_records, lock_whole_file,
+    Lockable, drop_file_locks, drop_process_locks, forget_table, has_locks, lock_records, lock_whole_file,
+    set_table_apart, share_process_locks,
 };
 pub(crate) use self::names::{Renaming, create, find_socket, free_inodes, link, make_socket, remove, rename};
 pub(crate) use self::node::{Node, note_access};

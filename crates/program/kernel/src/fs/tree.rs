@@ -276,7 +276,7 @@ impl Tree {
     /// Whether this is the directory `/dev/shm`.
     pub(super) fn is_shared_memory(&self, id: InodeId) -> bool {
         let up = |id, name: &[u8]| self.inodes.get(&id).filter(|it| it.name == name).map(|it| it.parent);
-        up(id, b"shm").and_then(|it| up(it, b"dev")) == Some(InodeId::ROOT)
+        up(id, b"shm").and_then(|it| up(it, b"dev")) == Some(InodeId::ROOT) && self.inodes[id].is_directory()
     }
 
     /// `/dev/shm`, if it is that or an inode beneath.

@@ -113,6 +113,11 @@ impl Kernel {
         self.net.stack.wants_to_transmit()
     }
 
+    /// The same, or a peer's reset waits to be committed.
+    pub fn wants_cut(&self) -> bool {
+        self.net.stack.wants_cut()
+    }
+
     pub fn unaccepted_connections(&self) -> usize {
         self.net.stack.unaccepted()
     }
@@ -136,6 +141,11 @@ impl Kernel {
     /// Resets every connection with the outside. Listeners stay.
     pub fn reset_connections(&mut self, now: Moment) {
         self.with_stack(|stack| stack.abort_all(now));
+    }
+
+    /// Whether the program has ended, and peers are still taking what it wrote.
+    pub fn has_last_readers(&self) -> bool {
+        self.exit_status().is_some() && self.net.stack.has_readers()
     }
 
     /// Has no reset wait any longer for its peer to take what came before.

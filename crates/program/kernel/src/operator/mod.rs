@@ -3,12 +3,13 @@
 mod sessions;
 
 use abi::{SigInfo, Signal};
+use linux_raw_sys::general::SI_USER;
 use operations::{Event, MAX_LISTED, Operation, OperationId, Outcome, Request};
 use state::Table;
 use tcp::State;
 
 use crate::call::Call;
-use crate::task::Credentials;
+use crate::task::{Credentials, Pid};
 use crate::{ExitStatus, Host, Kernel, fs};
 
 /// Far more operations than can finish while one of them is still being repeated.
@@ -79,7 +80,9 @@ impl Kernel {
     fn carry_out(&mut self, host: &mut dyn Host, id: OperationId, operation: Operation) -> Outcome {
         let is_running = self.exit_status().is_none();
         match operation {
-            Operation::Signal(_) | Operation::Exec(_) if !is_running => refusal("its program is not running"),
+            Operation::Signal(_) | Operation::Terminate | Operation::Exec(_) if !is_running => {
+                refusal("its program is not running")
+            }
             Operation::Signal(number) => match Signal::new(number.into()) {
                 Ok(signal) => {
                     self.signal_program(signal);
@@ -87,6 +90,13 @@ impl Kernel {
                 }
                 Err(_) => refusal(format!("there is no signal {number}")),
             },
+            Operation::Terminate => {
+                for pid in self.main_processes() {
+                    self.tasks.told_to_stop.insert(pid, ());
+                }
+                self.signal_program(Signal::SIGTERM);
+                Outcome::Done
+            }
             Operation::KillAll => {
                 self.kill_all();
                 Outcome::Done
@@ -102,6 +112,7 @@ impl Kernel {
             }
             Operation::Adopt { address, hostname } => {
                 self.close_sessions(host);
+                self.forget_stop();
                 let (before, now) = (self.net.stack.address(), host.now());
                 self.with_stack(|stack| stack.move_to(now, address));
                 // The program may have put anything in the place of /etc/hosts.
@@ -115,6 +126,23 @@ impl Kernel {
     pub(crate) fn kill_all(&mut self) {
         for pid in self.tasks.processes.keys().copied().collect::<Vec<_>>() {
             self.signal_process(pid, SigInfo::from_kernel(Signal::SIGKILL));
+        }
+    }
+
+    /// No [`Operation::KillAll`] is to follow an earlier [`Operation::Terminate`].
+    pub fn forget_stop(&mut self) {
+        self.tasks.told_to_stop.remove_range(Pid(0)..=Pid(i32::MAX));
+    }
+
+    /// Commands are spared. They are killed when the program has ended.
+    pub(crate) fn terminate_all(&mut self) {
+        let programs = self.tasks.processes.keys().copied().filter(|pid| !self.is_outsider(*pid));
+        self.terminate(programs.collect());
+    }
+
+    pub(crate) fn terminate(&mut self, processes: Vec<Pid>) {
+        for pid in processes {
+            self.signal_process(pid, SigInfo::from_process(Signal::SIGTERM, SI_USER as i32, 0, 0, 0));
         }
     }
 

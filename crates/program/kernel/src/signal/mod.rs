@@ -102,15 +102,16 @@ fn first_of(signals: SigSet) -> Option<Signal> {
 impl Kernel {
     /// Sends a signal from outside to the program, or to the daemons that it left.
     pub fn signal_program(&mut self, signal: Signal) {
-        let running = self.tasks.system.first_exit.is_none();
-        let is_daemon = |pid: &Pid| !self.is_outsider(*pid);
-        let targets: Vec<_> = if running {
-            vec![Pid::FIRST]
-        } else {
-            self.tasks.children_of(Pid::INIT).filter(is_daemon).collect()
-        };
-        for pid in targets {
+        for pid in self.main_processes() {
             self.post_signal((pid, ANY_THREAD), SigInfo::from_process(signal, SI_USER as i32, 0, 0, 0));
+        }
+    }
+
+    /// The first process, or the daemons that it left.
+    pub(crate) fn main_processes(&self) -> Vec<Pid> {
+        match self.tasks.system.first_exit {
+            None => vec![Pid::FIRST],
+            Some(_) => self.tasks.children_of(Pid::INIT).filter(|pid| !self.is_outsider(*pid)).collect(),
         }
     }
 

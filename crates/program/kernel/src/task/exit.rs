@@ -103,6 +103,11 @@ impl Kernel {
         self.tasks.processes[pid].life = Life::Zombie(status);
         self.release_terminal(pid);
         let groups = self.groups_tied_by(pid);
+        let was_told_to_stop = self.tasks.told_to_stop.remove(&pid).is_some();
+        if was_told_to_stop && pid != Pid::FIRST && !matches!(status, ExitStatus::Exited(_)) {
+            // A script that had no handler, perhaps. The other daemons have been told, and end their own workers.
+            self.terminate(self.descendants(pid));
+        }
         self.hand_on_children(pid);
         self.hang_up_on_orphans(groups);
         self.notify(Channel::Departure(pid), Ready::READ);
@@ -110,11 +115,23 @@ impl Kernel {
 
         if pid == Pid::FIRST {
             self.tasks.system.first_exit = Some(status);
-            if status != ExitStatus::Exited(0) {
-                self.kill_all();
+            match (status, was_told_to_stop) {
+                (ExitStatus::Exited(0), _) => {}
+                // It may have been a script, whose server has heard of nothing yet.
+                (_, true) => self.terminate_all(),
+                (_, false) => self.kill_all(),
             }
         }
         self.note_end_for_sessions(pid, status);
+    }
+
+    fn descendants(&self, pid: Pid) -> Vec<Pid> {
+        let (mut found, mut remaining) = (Vec::new(), Vec::from_iter(self.tasks.children_of(pid)));
+        while let Some(pid) = remaining.pop() {
+            found.push(pid);
+            remaining.extend(self.tasks.children_of(pid));
+        }
+        found
     }
 
     fn hand_on_children(&mut self, pid: Pid) {

@@ -150,6 +150,8 @@ state::saved! {
         pub quarantined: Table<Pid, (), 59>,
         /// Those that an operator has started, and their descendants.
         pub outsiders: Table<Pid, (), 123>,
+        /// The first process, or each daemon that it left, from an operator's stop to its end.
+        pub told_to_stop: Table<Pid, (), 125>,
     }
     derived {
         /// The sum of `run_time` for each process that has threads.

@@ -43,6 +43,7 @@ impl Kernel {
     ) -> Call<'a> {
         self.tasks.system.last_pid = Pid::FIRST.0;
         self.tasks.system.first_exit = None;
+        self.forget_stop();
         self.create_process(host, Pid::FIRST, Pid::INIT, credentials)
     }
 
@@ -128,6 +129,11 @@ impl Call<'_> {
             robust_list: GuestAddr(0),
             ..parent
         };
+        match (how.has(CLONE_THREAD), how.has(CLONE_FILES)) {
+            (true, false) => fs::set_table_apart(self.kernel, thread.files),
+            (false, true) => fs::share_process_locks(self),
+            _ => {}
+        }
         let mut registers = Registers { rax: 0, ..*self.kernel.registers(self.tid) };
         if !how.stack_pointer.is_null() {
             registers.rsp = how.stack_pointer.0;

@@ -8,7 +8,9 @@ use operations::{Command, Event, Operation, OperationId, Outcome, Request, Sessi
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use state::MemoryRecords;
+use syscalls::x86_64::Sysno;
 
+use crate::caller::{Caller, SCRATCH};
 use crate::fake_host::FakeHost;
 use crate::{Run, for_each_seed, launch, program, supported_calls};
 
@@ -87,4 +89,22 @@ fn a_command_that_is_asked_for_again_after_a_restore_runs_once() {
             assert_eq!(run.host.running.len(), threads);
         }
     });
+}
+
+#[test]
+fn once_a_stop_is_forgotten_the_first_processs_failure_is_the_end_of_all_again() {
+    for is_forgotten in [false, true] {
+        let mut caller = Caller::start();
+        let ignore = caller.put(SCRATCH, [1u64, 0, 0, 0].map(u64::to_le_bytes).as_flattened());
+        caller.call(Sysno::rt_sigaction, &[15, ignore, 0, 8]);
+        caller.call(Sysno::fork, &[]);
+        let stop = Request { ticket: Ticket(1), id: OperationId(1), operation: Operation::Terminate };
+        caller.kernel.operate(&mut caller.host, stop);
+        if is_forgotten {
+            caller.kernel.forget_stop();
+        }
+        caller.trap(caller.tid, Sysno::exit_group, &[1]);
+        while caller.kernel.poll_runnable(&mut caller.host).is_some() {}
+        assert_eq!(caller.kernel.exit_status().is_some(), is_forgotten);
+    }
 }

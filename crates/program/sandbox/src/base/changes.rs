@@ -19,7 +19,9 @@ pub fn changes(
     settings: Option<ContentHash>,
     blobs: &BlobStore,
 ) -> io::Result<Vec<Change>> {
-    let paths = BTreeSet::from_iter(old.copies.iter().chain(&new.copies).map(|file| file.path.as_str()));
+    let mut paths = BTreeSet::from_iter(old.copies.iter().chain(&new.copies).map(|file| file.path.as_str()));
+    let in_the_way = folders_in_the_way(old, new);
+    paths.extend(&in_the_way);
     let [mut old, mut new] =
         [old, new].map(|spec| BaseFiles::new(spec, blobs.clone()).with_settings(settings));
     // Each build of an image gives all its files new times.
@@ -28,7 +30,9 @@ pub fn changes(
     }
     let mut changes = Vec::new();
     for path in paths {
-        if old.manifest.get(path).map(essence) != new.manifest.get(path).map(essence) {
+        if in_the_way.contains(path)
+            || old.manifest.get(path).map(essence) != new.manifest.get(path).map(essence)
+        {
             let existed = old.entry(path.as_bytes())?.is_some();
             changes.push(Change {
                 path: path.to_owned(),
@@ -38,6 +42,17 @@ pub fn changes(
         }
     }
     Ok(changes)
+}
+
+/// The old folders beneath what is now a link or a file. They must go, though they may have no entries of their own.
+fn folders_in_the_way<'a>(old: &'a ProgramSpec, new: &ProgramSpec) -> BTreeSet<&'a str> {
+    let leaves = new.copies.iter().filter(|file| file.content != CopiedContent::Directory);
+    let leaves = BTreeSet::from_iter(leaves.map(|file| file.path.as_str()));
+    let above = |file: &'a CopiedFile| {
+        let folders = file.path.match_indices('/').map(|(end, _)| &file.path[..end]);
+        folders.skip_while(|folder| !leaves.contains(folder)).skip(1)
+    };
+    old.copies.iter().flat_map(above).collect()
 }
 
 fn file_at(base: &mut BaseFiles, path: &[u8]) -> io::Result<Option<File>> {

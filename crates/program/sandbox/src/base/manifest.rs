@@ -36,6 +36,26 @@ impl Manifest {
         self.0.insert(file.path.clone(), file);
     }
 
+    /// Adds copies that lay over the image `old`, parents first. Where a link has taken the place of a folder with files
+    /// of that image, they go where a new service would have them. Otherwise the folder would stay, without those files.
+    pub fn carry_over(&mut self, copies: &[CopiedFile], old: &Manifest) {
+        let is_link = |file: &&CopiedFile| matches!(file.content, CopiedContent::Symlink { .. });
+        let links = self.0.values().filter(is_link).map(|link| link.path.clone());
+        let links = BTreeSet::from_iter(links.filter(|path| old.has_files_beneath(path)));
+        let paths = BTreeSet::from_iter(copies.iter().map(|copy| copy.path.trim_end_matches('/')));
+        for copy in copies {
+            let (parent, name) = copy.path.rsplit_once('/').unwrap_or_default();
+            let mut above = copy.path.match_indices('/').map(|(end, _)| &copy.path[..end]);
+            let moves = links.contains(&copy.path) || above.any(|folder| links.contains(folder));
+            let path = match copy.content == CopiedContent::Directory && !paths.contains(parent) {
+                _ if !moves => None,
+                true => self.resolve(&copy.path, |_| None),
+                false => self.resolve(parent, |_| None).map(|parent| join(&parent, name)),
+            };
+            self.insert(CopiedFile { path: path.unwrap_or_else(|| copy.path.clone()), ..copy.clone() });
+        }
+    }
+
     pub fn remove(&mut self, path: &str) {
         self.empty(path);
         self.0.remove(path);

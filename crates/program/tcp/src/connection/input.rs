@@ -3,8 +3,13 @@
 //! After a takeover, gateways replay what clients sent lately. So any segment may be old, even from
 //! an earlier connection between the same ports, and an old one must change nothing.
 
+use std::time::Duration;
+
+use state::{Journey, Moment};
+
 use super::flight::Flight;
 use super::{Ending, Stream};
+use crate::abandoned::Traffic;
 use crate::buffers::{TIGHT_BUFFER, has_room_to_write};
 use crate::packet::{Control, Segment};
 use crate::socket::Owner;
@@ -26,6 +31,28 @@ impl Stream<'_> {
             _ => self.input_ordinary(segment),
         }
         false
+    }
+
+    /// Returns whether the segment has new bytes that its peer [may have given up](crate::abandoned), and asks it then.
+    pub fn turns_away(&mut self, segment: &Segment, waited: Duration, traffic: &Traffic) -> bool {
+        if segment.is_reset() || segment.control == Control::Syn || self.connection.state == State::SynSent {
+            return false;
+        }
+        let came = Moment(0) + (self.now - Moment(0)).saturating_sub(waited);
+        let seen = self.unsaved.peer_seen.max(came);
+        let is_in_doubt = (seen..=self.now).contains(&(came + Journey::IN_DOUBT_AFTER));
+        if !is_in_doubt || !traffic.has_gone_on(self.now, seen) {
+            self.unsaved.peer_seen = seen;
+            return false;
+        }
+        let start = self.connection.peer_offset(segment.seq);
+        let has_new_bytes = start + segment.payload.len() as i64 > start.max(self.connection.received);
+        // Otherwise its next SYN-ACK asks.
+        if has_new_bytes && !self.connection.state.is_opening() {
+            self.unsaved.is_challenged = true;
+            self.ack_now();
+        }
+        has_new_bytes
     }
 
     fn input_while_connecting(&mut self, segment: &Segment) -> bool {

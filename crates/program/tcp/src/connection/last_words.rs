@@ -20,12 +20,19 @@ use crate::socket::{Owner, Socket, SocketId};
 const ANSWER_WAIT: Duration = Duration::from_secs(3);
 /// The same for an aborted request. What is released may yet be dropped in a handover, on its way to a gateway.
 const REQUEST_WAIT: Duration = Duration::from_secs(1);
+/// A program that aborts a request this long after it was sent has been waiting for the answer.
+const LEAST_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Socket {
     /// Whether it was closed with a linger of zero, or with data unread (RFC 2525, 2.17).
     pub fn owes_reset(&self, id: SocketId, buffers: &Buffers) -> bool {
         self.owner == Owner::Nobody
             && (self.options.linger == Some(Duration::ZERO) || buffers.readable(id, &self.options) > 0)
+    }
+
+    /// Whether the program opened it, and has closed it with a linger of zero.
+    pub fn has_aborted_call(&self) -> bool {
+        self.owner == Owner::Nobody && self.holds_port && self.options.linger == Some(Duration::ZERO)
     }
 }
 
@@ -46,16 +53,25 @@ impl Stream<'_> {
             && !self.buffers.is_outgoing_tight()
     }
 
+    /// Whether the peer would wait for more, even if all that is on its way arrived. A full one drops that.
+    pub fn has_more_to_send(&self) -> bool {
+        let connection = &self.connection;
+        self.stream_end() > if self.unsaved.is_peer_full { connection.acked } else { connection.sent }
+    }
+
     /// Whether they are a request that the program has aborted. A late one could undo a newer.
     pub(super) fn is_taken_back(&self) -> bool {
-        self.owes_reset() && self.socket.holds_port && self.socket.options.linger == Some(Duration::ZERO)
+        self.socket.has_aborted_call()
     }
 
     /// At the close. A program that has waited out a timeout, and sets no time to linger, has given up what it wrote.
     pub fn close_abruptly(&mut self) {
         // A repeat is tried through other gateways until a reset follows it.
         let retries = &self.unsaved.retries;
-        let is_given_up = if self.is_taken_back() { retries.has_repeated() } else { retries.is_overdue() };
+        // Nothing is repeated while output is held, but the program's own timeout runs on.
+        let has_waited = self.next_new().is_none() && self.now >= self.connection.last_active + LEAST_TIMEOUT;
+        let is_given_up =
+            if self.is_taken_back() { retries.has_repeated() || has_waited } else { retries.is_overdue() };
         if is_given_up && self.socket.options.linger == Some(Duration::ZERO) {
             self.abort(Error::ConnectionAborted);
         }

@@ -123,6 +123,11 @@ impl Connection {
         self.state == State::Established && self.received == 1
     }
 
+    /// Whether our FIN has yet to leave, and nothing is on its way: the peer's window is closed.
+    pub fn is_held_up(&self) -> bool {
+        self.state.is_finishing() && self.acked == self.sent
+    }
+
     /// The sequence number of our next new byte.
     pub fn next_seq(&self) -> u32 {
         self.seq(self.sent)
@@ -131,6 +136,11 @@ impl Connection {
     /// The sequence number that we expect next.
     pub fn next_ack(&self) -> u32 {
         self.peer_seq(self.received)
+    }
+
+    /// Whether bytes have come since our last ACK.
+    pub fn has_unannounced(&self) -> bool {
+        self.announced < self.received
     }
 
     /// How far both directions have come together.
@@ -188,8 +198,10 @@ pub(crate) struct Unsaved {
     ack_due: AckDue,
     /// Segments with data since our last ACK.
     arrivals: usize,
-    /// Whether another connection's SYN has come since then.
+    /// Whether another connection's SYN has come since then, or bytes that the peer may have given up.
     is_challenged: bool,
+    /// When the peer's latest segment reached its gateway, of those that were taken.
+    peer_seen: Moment,
     /// Whether the peer's last window was zero. It may have offered more before, and dropped what came.
     is_peer_full: bool,
     /// When a reset that is owed goes, whatever is still unacknowledged.
@@ -202,7 +214,7 @@ pub(crate) struct Unsaved {
 
 impl Unsaved {
     pub fn new(id: SocketId, connection: &Connection, buffers: &Buffers) -> Self {
-        let owes_ack = connection.announced < connection.received;
+        let owes_ack = connection.has_unannounced();
         let window = (connection.edge - connection.received).max(0) as usize;
         Self {
             flight: Flight::presuming_lost(connection.acked..connection.sent, connection.segment_size),
@@ -212,6 +224,7 @@ impl Unsaved {
             ack_due: if owes_ack { AckDue::Now } else { AckDue::Never },
             arrivals: 0,
             is_challenged: false,
+            peer_seen: Moment(0),
             is_peer_full: false,
             reset_at: None,
             corked_until: None,
@@ -221,6 +234,10 @@ impl Unsaved {
 
     pub fn round_trip(&self) -> Duration {
         self.flight.round_trip.smoothed()
+    }
+
+    pub fn has_stalled(&self) -> bool {
+        self.retries.has_stalled()
     }
 }
 

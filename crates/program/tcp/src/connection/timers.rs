@@ -10,7 +10,7 @@ use state::Moment;
 
 use super::{AckDue, Ending, Stream};
 use crate::socket::Owner;
-use crate::{Error, Mark, State};
+use crate::{Error, Mark, Options, State};
 
 pub(super) const ACK_DELAY: Duration = Duration::from_millis(5);
 /// A program that has yet to read a request is only behind, and a packet more would put the machine further behind.
@@ -62,8 +62,20 @@ impl Retries {
         self.timeouts > 0
     }
 
+    /// Whether it has taken nothing for longer than a gateway's failure may last, which is about 3 s.
+    pub fn has_stalled(&self) -> bool {
+        self.timeouts >= BRISK_TIMEOUTS
+    }
+
     pub fn has_repeated(&self) -> bool {
         self.tail_probes > 0 || self.is_overdue()
+    }
+
+    /// When the next keep-alive is due. On Linux a user timeout takes the place of their count (`tcp(7)`).
+    /// Here it only lengthens the wait, or the one answer that a dying gateway loses would end a sound connection.
+    fn is_peer_dead(&self, options: &Options) -> bool {
+        let silence = Duration::from_secs(options.keep_idle_seconds.into()) + self.silence;
+        self.keep_alives >= options.keep_count.max(1) && options.user_timeout.is_none_or(|it| silence >= it)
     }
 
     pub fn probe_is_due(&self) -> bool {
@@ -213,6 +225,10 @@ impl Stream<'_> {
         let Some((deadline, timer)) = self.timer().filter(|(deadline, _)| *deadline <= now) else { return };
 
         let (flight, retries) = (&mut self.unsaved.flight, &mut self.unsaved.retries);
+        if retries.keep_alives > 0 && !matches!(timer, Timer::KeepAlive) {
+            // The program has written since, and that has a wait of its own.
+            (retries.keep_alives, retries.silence) = (0, Duration::ZERO);
+        }
         // Up to the deadline and not up to now: this machine may have been paused meanwhile.
         retries.silence += retries.waiting_since.take().map_or(Duration::ZERO, |since| deadline - since);
         match timer {
@@ -232,11 +248,11 @@ impl Stream<'_> {
                 retries.probe = Probe::Due;
                 self.count_timeout();
             }
-            Timer::KeepAlive if retries.keep_alives >= self.socket.options.keep_count.max(1) => {
+            Timer::KeepAlive if retries.is_peer_dead(&self.socket.options) => {
                 self.abort(Error::TimedOut);
             }
             Timer::KeepAlive => {
-                retries.keep_alives += 1;
+                retries.keep_alives = retries.keep_alives.saturating_add(1);
                 retries.probe = Probe::Due;
             }
             Timer::Orphan => self.ending = Some(Ending::Abandoned(Error::TimedOut)),
@@ -247,9 +263,17 @@ impl Stream<'_> {
         let retries = &mut self.unsaved.retries;
         retries.timeouts = retries.timeouts.saturating_add(1);
         let usual = if self.connection.state.is_opening() { HANDSHAKE_LIMIT } else { SILENCE_LIMIT };
-        if retries.silence >= self.socket.options.user_timeout.unwrap_or(usual) {
+        // Its client may think it open, and Linux applies a listener's timeout only once it is.
+        let is_half_open =
+            self.connection.state.is_opening() && matches!(self.socket.owner, Owner::Listener(_));
+        if retries.silence >= self.socket.options.user_timeout.filter(|_| !is_half_open).unwrap_or(usual) {
             self.ending = Some(Ending::Abandoned(Error::TimedOut));
-            if self.owes_reset() {
+            // Linux says nothing. But only a reset keeps the primary from delivering a request after all.
+            let has_request = self.socket.holds_port && !self.connection.state.is_opening();
+            if has_request {
+                self.give_up_beyond(self.connection.sent);
+            }
+            if has_request || self.owes_reset() {
                 self.abort(Error::TimedOut);
             }
         }

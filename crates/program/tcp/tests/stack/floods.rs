@@ -89,6 +89,20 @@ fn a_cookie_lasts_while_it_is_held_and_is_given_again_though_there_is_room() {
 }
 
 #[test]
+fn a_cookies_client_is_greeted_though_its_last_ack_is_lost() {
+    let mut script = Script::listening();
+    flood_with_syns(&mut script);
+    script.inject("S 0");
+    assert_eq!(answers(&mut script), ["S. 0 ack 1"]);
+    script.wait_ms(3000);
+    let is_asked_again = !answers(&mut script).is_empty();
+    known_bug::shows(
+        "crowd-is-never-greeted",
+        is_asked_again.then_some(()).ok_or("it is left waiting".into()),
+    );
+}
+
+#[test]
 fn a_cookie_opens_one_connection_only() {
     let mut script = Script::listening();
     flood_with_syns(&mut script);

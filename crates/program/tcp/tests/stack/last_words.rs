@@ -191,6 +191,26 @@ fn a_request_that_has_been_repeated_is_reset_as_soon_as_it_is_aborted() {
 }
 
 #[test]
+fn only_the_reset_of_a_request_that_was_given_up_takes_it_back() {
+    let window_of_reset = |mut script: Script| loop {
+        if script.cut().last().is_some_and(|it| it.starts_with('R')) {
+            return script.own_window;
+        }
+        script.release();
+        script.wait_for_timer();
+    };
+    let (mut timed_out, id) = called();
+    timed_out.set(id, |options| options.user_timeout = Some(Duration::from_secs(1)));
+    timed_out.write(id, 3);
+    let (mut with_unread, id) = called();
+    with_unread.inject(". 1:3 ack 1");
+    with_unread.write(id, 3);
+    with_unread.stack.close(with_unread.now, id);
+    assert_eq!([aborted_call(), timed_out].map(window_of_reset), [state::TAKES_BACK; 2]);
+    assert_eq!([closed_with_no_linger(), with_unread].map(window_of_reset), [0; 2]);
+}
+
+#[test]
 fn a_request_before_an_ordinary_close_is_sent_again_though_a_greeting_was_unread() {
     let (mut script, id) = called();
     script.inject(". 1:3 ack 1");
@@ -273,4 +293,94 @@ fn a_stack_that_is_about_to_go_sends_the_resets_that_it_owes() {
     let mut script = closed_with_no_linger();
     script.stack.send_owed_resets(script.now);
     script.expect(&[". 1:4 ack 3", "R. 4 ack 3"]);
+}
+
+/// Its peer has had 1,000 bytes of so many, and then a closed window for that long.
+fn closed_behind_a_full_peer(length: usize, milliseconds: u64) -> Script {
+    let mut script = Script::listening();
+    script.peer_window = 1000;
+    let id = script.handshake();
+    script.write(id, length);
+    script.stack.close(script.now, id);
+    script.expect(&[". 1:1001 ack 1"]);
+    script.peer_window = 0;
+    script.inject(". 1 ack 1001");
+    script.wait_ms(milliseconds);
+    script.cut();
+    script.release();
+    script.inject(". 1 ack 1001");
+    script
+}
+
+/// What a stack that is about to go says to a peer whose window has been closed for that long.
+fn farewell_after(milliseconds: u64) -> Vec<String> {
+    let mut script = closed_behind_a_full_peer(5000, milliseconds);
+    script.stack.send_owed_resets(script.now);
+    script.cut()
+}
+
+#[test]
+fn a_stack_that_is_about_to_go_resets_a_peer_that_has_stopped_reading() {
+    assert_eq!(farewell_after(1000), ["R. 1001 ack 1"]);
+}
+
+#[test]
+fn a_peer_that_reads_slowly_hears_that_the_stack_has_gone() {
+    assert_eq!(farewell_after(10), ["R. 1001 ack 1"]);
+}
+
+#[test]
+fn a_peer_that_reads_slowly_is_waited_for_until_it_has_all() {
+    for (length, rest) in [(1500, "F. 1001:1501 ack 1"), (1000, "F. 1001 ack 1")] {
+        let mut script = closed_behind_a_full_peer(length, 10);
+        assert!(script.stack.has_readers(), "this one may yet get all in time");
+        script.peer_window = 1000;
+        script.inject(". 1 ack 1001");
+        script.expect(&[rest]);
+        assert_eq!(script.stack.has_readers(), length > 1000, "bytes are waited for, and a FIN is not");
+        script.stack.send_owed_resets(script.now);
+        script.expect(&[]);
+        script.inject(&format!(". 1 ack {}", length + 1));
+        assert!(!script.stack.has_readers());
+    }
+}
+
+#[test]
+fn a_peer_that_takes_nothing_for_three_seconds_is_not_waited_for() {
+    for is_alive in [true, false] {
+        let mut script = closed_behind_a_full_peer(5000, 0);
+        for waited in (0..3500).step_by(10) {
+            assert!(script.stack.has_readers() || waited > 2900, "after {waited} ms");
+            script.wait_ms(10);
+            script.cut();
+            script.release();
+            if is_alive {
+                script.inject(". 1 ack 1001");
+            }
+        }
+        assert!(!script.stack.has_readers());
+    }
+}
+
+#[test]
+fn a_request_that_is_aborted_after_a_long_hold_is_reset_at_once() {
+    let (mut script, id) = called();
+    script.write(id, 3);
+    assert_eq!(script.cut(), [". 1:4 ack 1"]);
+    script.wait_ms(1000);
+    abort(&mut script, id);
+    assert_eq!(script.cut(), ["R. 4 ack 1"]);
+}
+
+#[test]
+fn a_request_that_is_aborted_just_after_a_failover_is_reset_at_once() {
+    let (mut script, id) = called();
+    script.write(id, 3);
+    script.expect(&[". 1:4 ack 1"]);
+    script.now = script.now + Duration::from_millis(300);
+    script.take_over();
+    script.cut();
+    abort(&mut script, id);
+    let verdict = (script.cut() == ["R. 4 ack 1"]).then_some(());
+    known_bug::shows("aborted-write-comes-late", verdict.ok_or("it is kept for another second".into()));
 }

@@ -150,3 +150,82 @@ fn a_late_segment_beyond_a_gap_is_not_reported() {
     [". 71:81 ack 1", ". 1:11 ack 1"].into_iter().for_each(|text| inject_after(&mut script, text, late));
     script.expect(&[". 1 ack 11 sack 61:71"]);
 }
+
+/// A request has lain in a gateway for 10 s. `others` are the milliseconds in that time when other packets came.
+fn after_a_long_wait(others: &[u64]) -> (Script, SocketId, Journey) {
+    let (mut script, id) = Script::connected();
+    let (began, own_port) = (script.now, script.peer_port);
+    script.peer_port += 1;
+    for millis in others {
+        script.now = began + Duration::from_millis(*millis);
+        script.inject("R 1");
+    }
+    let waited = Duration::from_secs(10);
+    (script.now, script.peer_port) = (began + waited, own_port);
+    (script, id, Journey { waited, ..Journey::default() })
+}
+
+#[test]
+fn a_request_that_newer_ones_may_have_overtaken_is_taken_only_if_its_peer_is_still_there() {
+    for others in [&[200][..], &[200, 9999], &[8500, 9200, 9999]] {
+        let (mut script, id, late) = after_a_long_wait(others);
+        for text in [". 1:4 ack 1", ". 1 ack 1", ". 1:4 ack 1"] {
+            inject_after(&mut script, text, late);
+        }
+        assert_eq!(script.read(id), Err(Error::WouldBlock), "{others:?}");
+        script.expect(&[". 1 ack 1", ". 0 ack 1"]);
+
+        // Its reset is lost, and its gateway tries the next primary.
+        script.wait_ms(3000);
+        script.take_over();
+        let waited = Duration::from_secs(13);
+        inject_after(&mut script, ". 1:4 ack 1", Journey { waited, ..late });
+        assert_eq!(script.read(id), Err(Error::WouldBlock));
+
+        // In a crowd, the gateway's next try may come long after the answer.
+        script.wait_ms(1);
+        script.inject(". 4 ack 1");
+        script.wait_ms(4000);
+        script.inject("R 5000");
+        let waited = Duration::from_secs(17);
+        inject_after(&mut script, ". 1:4 ack 1", Journey { waited, ..late });
+        assert_eq!(script.read(id), Ok(vec![1, 2, 3]));
+    }
+}
+
+#[test]
+fn after_an_outage_for_everybody_a_request_is_taken_at_once() {
+    for others in [&[][..], &[50], &[50, 9200, 9999]] {
+        let (mut script, id, late) = after_a_long_wait(others);
+        inject_after(&mut script, ". 1:4 ack 1", late);
+        assert_eq!(script.read(id), Ok(vec![1, 2, 3]), "{others:?}");
+    }
+}
+
+#[test]
+fn nor_is_a_request_taken_unasked_that_a_newer_one_has_only_just_overtaken() {
+    let (mut script, id, late) = after_a_long_wait(&[9700]);
+    inject_after(&mut script, ". 1:4 ack 1", late);
+    let verdict = script.read(id).is_err().then_some(());
+    known_bug::shows("abandoned-request-comes-late", verdict.ok_or("it was taken".into()));
+}
+
+#[test]
+fn a_new_primary_knows_that_a_connection_which_has_ended_may_have_overtaken_a_request() {
+    let (mut script, id) = Script::connected();
+    let first = (script.peer_port, script.own_isn);
+    script.wait_ms(2000);
+    (script.peer_port, script.own_isn) = (first.0 + 1, 0);
+    script.handshake();
+    script.inject("R 1");
+    script.wait_ms(8000);
+    script.take_over();
+    (script.peer_port, script.own_isn) = first;
+    let late = Journey { waited: Duration::from_secs(10), ..Journey::default() };
+    inject_after(&mut script, ". 1:4 ack 1", late);
+    assert_eq!(script.read(id), Err(Error::WouldBlock));
+
+    script.inject(". 4 ack 1");
+    inject_after(&mut script, ". 1:4 ack 1", late);
+    assert_eq!(script.read(id), Ok(vec![1, 2, 3]));
+}

@@ -262,6 +262,24 @@ fn keep_alive_ends_a_connection_only_when_its_probes_go_unanswered() {
 }
 
 #[test]
+fn a_user_timeout_lengthens_the_wait_for_keep_alives_and_never_shortens_it() {
+    for (count, seconds, expected) in [(2, 300, 300), (9, 6, 14)] {
+        let (mut script, id) = Script::connected();
+        script.set(id, |options| {
+            (options.keep_alive, options.keep_count) = (true, count);
+            (options.keep_idle_seconds, options.keep_interval_seconds) = (5, 1);
+            options.user_timeout = Some(Duration::from_secs(seconds));
+        });
+        let mut waited = script.wait_for_timer();
+        while script.stack.info(id).state == State::Established {
+            script.expect(&[". 0 ack 1"]);
+            waited += script.wait_for_timer();
+        }
+        assert_eq!(waited.as_secs(), expected);
+    }
+}
+
+#[test]
 fn cork_holds_a_partial_segment_for_a_while() {
     let (mut script, id) = Script::connected();
     script.set(id, |options| options.cork = true);
@@ -498,4 +516,58 @@ fn an_outage_is_not_taken_for_the_length_of_a_round_trip() {
         let waited = script.wait_for_timer();
         assert!(waited < Duration::from_secs(1), "{waited:?}");
     }
+}
+
+#[test]
+fn a_write_has_its_whole_user_timeout_though_keep_alives_went_unanswered() {
+    let (mut script, id) = Script::connected();
+    script.set(id, |options| {
+        (options.keep_alive, options.keep_count) = (true, 2);
+        (options.keep_idle_seconds, options.keep_interval_seconds) = (2, 1);
+        options.user_timeout = Some(Duration::from_secs(10));
+    });
+    for _ in 0..7 {
+        script.wait_for_timer();
+        script.expect(&[". 0 ack 1"]);
+    }
+    script.write(id, 3);
+    let mut waited = Duration::ZERO;
+    while script.stack.info(id).state == State::Established {
+        script.expect(&[". 1:4 ack 1"]);
+        waited += script.wait_for_timer();
+    }
+    assert!((10..=12).contains(&waited.as_secs()), "{waited:?}");
+}
+
+#[test]
+fn a_listeners_user_timeout_ends_no_handshake() {
+    let mut script = Script::listening();
+    script.set(script.listener, |options| options.user_timeout = Some(Duration::from_secs(2)));
+    script.inject("S 0");
+    let mut waited = Duration::ZERO;
+    while waited < Duration::from_secs(6) {
+        script.expect(&["S. 0 ack 1"]);
+        waited += script.wait_for_timer();
+    }
+    script.inject(". 1:4 ack 1");
+    let id = script.stack.accept(script.listener).unwrap().0;
+    assert_eq!(script.read(id), Ok(vec![1, 2, 3]));
+}
+
+#[test]
+fn a_user_timeout_ends_a_connection_whose_peer_never_reads() {
+    let mut script = Script::listening();
+    script.peer_window = 0;
+    let id = script.handshake();
+    script.set(id, |options| options.user_timeout = Some(Duration::from_secs(5)));
+    script.write(id, 3);
+    let mut waited = Duration::ZERO;
+    while script.stack.info(id).state == State::Established && waited < Duration::from_secs(30) {
+        script.cut();
+        script.release();
+        script.inject(". 1 ack 1");
+        waited += script.wait_for_timer();
+    }
+    let verdict = (script.stack.info(id).state != State::Established).then_some(());
+    known_bug::shows("stuck-reader-outlasts-user-timeout", verdict.ok_or("it is still open".into()));
 }

@@ -249,3 +249,33 @@ fn a_stream_that_the_peer_has_finished_ends_cleanly_whatever_follows() {
         assert_eq!(script.stack.take_error(id), Some(error));
     }
 }
+
+#[test]
+fn what_a_peer_sent_before_its_reset_is_committed_though_nothing_answers_it() {
+    let (mut script, _) = Script::connected();
+    script.inject(". 1:4 ack 1");
+    script.inject("R. 4 ack 1");
+    assert!(script.stack.wants_cut());
+    script.expect(&[]);
+    assert!(!script.stack.wants_cut());
+}
+
+#[test]
+fn a_peers_reset_is_committed_once_and_no_other_reset_asks_for_a_cut() {
+    let (mut script, id) = Script::connected();
+    script.inject("R 1");
+    assert!(script.stack.wants_cut());
+    script.expect(&[]);
+    script.take_over();
+    assert_eq!(script.read(id), Err(Error::ConnectionReset));
+    script.inject("R 1");
+    assert!(!script.stack.wants_cut(), "replayed");
+
+    let mut script = Script::listening();
+    script.inject("R 1");
+    assert!(!script.stack.wants_cut(), "without a connection");
+    script.inject("S 0");
+    script.expect(&["S. 0 ack 1"]);
+    script.inject("R 1");
+    assert!(!script.stack.wants_cut(), "in a handshake");
+}

@@ -77,6 +77,26 @@ fn an_export_under_load_goes_on_elsewhere_from_one_instant_and_a_damaged_one_is_
     other.ok("restart copy");
 }
 
+#[test]
+fn an_update_that_comes_during_an_import_is_made_whole() {
+    let cluster = three_nodes();
+    for version in ["1", "2"] {
+        fs::write(cluster.scratch(version), version).unwrap();
+    }
+    let program =
+        "import os, time; open(\"/version\"); heap = os.urandom(200 << 20); print(2 ** 20); time.sleep(600)";
+    cluster.ok(&format!("run app --copy 1:/version -- python3 -uc '{program}'"));
+    await_value(|| cluster.ok("logs app"), |logs| logs.contains("1048576"));
+    cluster.ok("export app first.export");
+    cluster.ok("rm app");
+    let mut import = cluster.command("import app first.export").spawn().unwrap();
+    await_value(|| cluster.command("update app --copy 2:/version").status().unwrap(), |it| it.success());
+    assert!(await_value(|| import.try_wait().unwrap(), Option::is_some).unwrap().success());
+    assert_eq!(cluster.ok("exec app -- cat /version"), "2");
+    cluster.ok("export app second.export");
+    cluster.ok("import twin second.export");
+}
+
 /// The first node of an import reboots before the others have joined it. They are still cut off from it.
 pub(super) fn import_cut_short() -> (TestCluster, Child) {
     let cluster = three_nodes();

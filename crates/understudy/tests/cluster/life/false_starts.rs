@@ -7,14 +7,14 @@ use std::{fs, thread};
 use axum::http::Method;
 use control::agent::Founding;
 use control::daemon::{Admission, Wanted};
-use control::fleet::Service;
+use control::fleet::{Service, SpecDigest};
 use control::health::State;
 use control::https::Connection;
 use hosting::folder::Folder;
 use lab::dev::{Layout, Machine};
 use rustix::net::{Shutdown, getpeername, shutdown};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
-use wire::{Durability, Identity, NodeId, Role, ServiceId};
+use wire::{Durability, Identity, NodeId, Role, ServiceId, ServiceSpec};
 
 use super::three_nodes;
 use crate::harness::{TestCluster, await_value, machine};
@@ -196,10 +196,14 @@ fn nothing_starts_a_service_whose_removal_may_be_on_its_way_even_after_a_reboot(
 
 /// Places a namesake of `like`, as a command does that has yet to give its order.
 fn admit(cluster: &TestCluster, like: &Service, name: &str, is_import: bool) -> Service {
+    admit_spec(cluster, cluster.as_operator(async |it| it.spec(&like.spec).await), name, is_import)
+}
+
+fn admit_spec(cluster: &TestCluster, spec: ServiceSpec, name: &str, is_import: bool) -> Service {
     let (id, name) = (ServiceId(rand::random()), name.parse().unwrap());
-    let services = vec![Wanted { id, name, spec: like.spec.clone(), reserve: like.reserve, address: None }];
-    let [service]: [Service; 1] = cluster.as_operator(async |operator| {
-        let specs = [(like.spec.clone(), operator.spec(&like.spec).await?)].into();
+    let services = vec![Wanted { id, name, spec: SpecDigest::of(&spec), reserve: 0, address: None }];
+    let [service]: [Service; 1] = cluster.as_operator(async |_| {
+        let specs = [(SpecDigest::of(&spec), spec)].into();
         let admission = Admission { specs, services, is_import, ..Admission::default() };
         let (credentials, address) =
             (cluster.lab.home().credentials(Role::Admin)?, Machine::Control(1).address());
@@ -210,6 +214,36 @@ fn admit(cluster: &TestCluster, like: &Service, name: &str, is_import: bool) -> 
     let others = &service.placement.members[1..];
     await_value(|| cluster.fleet(), |fleet| others.iter().all(|node| fleet.has_replica(*node, id)));
     service
+}
+
+#[test]
+fn a_service_whose_program_could_never_start_is_mended_by_an_update() {
+    let cluster = three_nodes();
+    cluster.ok("run like -- sleep 600");
+    let like = cluster.fleet().services.into_values().next().unwrap();
+    let mut spec = cluster.as_operator(async |it| it.spec(&like.spec).await);
+    spec.program.command = vec!["/no/such/program".into()];
+    // As a `run` leaves it that is interrupted once it has given its order.
+    let service = admit_spec(&cluster, spec.clone(), "app", false);
+    let founder = service.placement.members[0];
+    let agent = cluster.fleet().nodes[&founder].agent;
+    cluster.as_operator(async |_| {
+        let credentials = cluster.lab.home().credentials(Role::Admin)?;
+        let mut agent = Connection::open(&credentials, agent, Identity::from(founder).dns_name()).await?;
+        Ok(agent.call::<()>(Method::POST, "/v1/replicas", &Founding { service, spec }).await?)
+    });
+    cluster.await_state("app", State::Exited);
+
+    cluster.refused("start app", "/no/such/program");
+    cluster.refused("update app -- /nor/this", "/nor/this");
+    cluster.ok("stop app");
+    fs::write(cluster.scratch("note"), "mended").unwrap();
+    cluster.ok("update app --copy note:/note -- sleep 600");
+    assert_eq!(cluster.status("app").state, State::Exited);
+    cluster.ok("start app");
+    cluster.ok("exec app -- cp /note /tmp/own");
+    super::with_a_failover(&cluster, "app", |kill| kill());
+    assert_eq!(cluster.ok("exec app -- cat /note /tmp/own"), "mendedmended");
 }
 
 #[test]

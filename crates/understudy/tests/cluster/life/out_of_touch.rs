@@ -5,6 +5,7 @@ use std::process::Stdio;
 use std::time::Duration;
 use std::{fs, thread};
 
+use control::fleet::Fleet;
 use control::health::State;
 use control::status::NodeState;
 use lab::dev::{DiskFault, Layout, Machine, Target};
@@ -47,6 +48,22 @@ fn start_starts_a_program_whose_exit_has_not_reached_etcd() {
     cluster.lab.heal_all().unwrap();
     assert!(start.wait().unwrap().success());
     assert_eq!(cluster.status("app").exit_status, None);
+}
+
+#[test]
+fn apply_does_not_repeat_an_update_whose_failure_has_not_reached_etcd() {
+    let cluster = three_nodes();
+    let write = |command| fs::write(cluster.scratch("fleet"), format!("a -- {command}\nb -- {command}\n"));
+    write("sleep 600").unwrap();
+    cluster.ok("apply -f fleet");
+    cluster.ok("update a -- sleep 601");
+    let is_updated = |fleet: &Fleet| fleet.services.values().any(|it| fleet.health(it).revision() == 1);
+    await_value(|| cluster.fleet(), is_updated);
+    cut_from_etcd(&cluster, &cluster.status("a").members);
+    cluster.ok("kill a");
+    cluster.await_state("a", State::Exited);
+    write("sleep 601").unwrap();
+    cluster.refused("apply -f fleet", "since the very update");
 }
 
 #[test]

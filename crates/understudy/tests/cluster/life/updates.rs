@@ -1,11 +1,14 @@
 //! `stop`, `start`, `restart`, `update`, `apply` and `rm`.
 
-use std::fs;
-use std::io::Read;
+use std::io::{self, ErrorKind, Read};
+use std::net::TcpStream;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+use std::{fs, thread};
 
 use control::health::State;
 use hosting::folder::{self, Folder};
-use model::Assignment;
+use model::{Assignment, ProgramState};
 
 use super::{three_nodes, through_a_failover};
 use crate::harness::{TestCluster, await_value, machine, uninterrupted};
@@ -136,6 +139,347 @@ fn programs_get_sigterm_and_their_grace_and_clients_learn_of_a_removal() {
     assert_eq!(cluster.services(), []);
 }
 
+/// How many bytes and how many segments have come, from Linux's `struct tcp_info`.
+fn received(stream: &TcpStream) -> (u32, u32) {
+    let (mut info, mut size) = ([0u32; 36], 144);
+    // SAFETY: `info` has `size` bytes.
+    let result = unsafe {
+        libc::getsockopt(
+            stream.as_raw_fd(),
+            libc::SOL_TCP,
+            libc::TCP_INFO,
+            info.as_mut_ptr().cast(),
+            &mut size,
+        )
+    };
+    assert_eq!(result, 0);
+    (info[32], info[35])
+}
+
+#[test]
+fn a_client_that_has_stopped_reading_learns_of_the_removal_of_a_stopped_service() {
+    let cluster = three_nodes();
+    let program = "import socket; door = socket.create_server(('', 9)); print('up', flush=True); \
+                   door.accept()[0].sendall(bytes(50_000_000))";
+    cluster.ok(&format!("run app -- /usr/bin/python3 -c \"{program}\""));
+    await_value(|| cluster.ok("logs app"), |it| it.contains("up\n"));
+    let mut client = cluster.connect("app", 9);
+    // Segments that bring nothing are probes of its closed window.
+    let mut at_last_bytes = (0, 0);
+    let probes = || {
+        let (bytes, segments) = received(&client);
+        if bytes != at_last_bytes.0 || bytes == 0 {
+            at_last_bytes = (bytes, segments);
+        }
+        segments - at_last_bytes.1
+    };
+    await_value(probes, |count| *count >= 3);
+    cluster.ok("stop app");
+    cluster.ok("rm app");
+    let end = io::copy(&mut client, &mut io::sink());
+    assert_eq!(end.map_err(|error| error.kind()), Err(ErrorKind::ConnectionReset));
+}
+
+/// The program writes a long answer as it stops. Says how much of it a client gets that reads 200 kB a second, and how it ends.
+fn read_slowly_during(removal: &str) -> (usize, Result<usize, ErrorKind>) {
+    let cluster = three_nodes();
+    let program = "import signal, socket; signal.pthread_sigmask(signal.SIG_BLOCK, [15]); \
+                   door = socket.create_server(('', 9)); client = door.accept()[0]; \
+                   client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2_000_000); client.send(b'!'); \
+                   signal.sigwait([15]); client.sendall(bytes(1_000_000))";
+    cluster.ok(&format!("run app -- /usr/bin/python3 -c \"{program}\""));
+    let mut client = cluster.connect("app", 9);
+    socket2::SockRef::from(&client).set_recv_buffer_size(32 << 10).unwrap();
+    client.read_exact(&mut [0]).unwrap();
+    let reader = thread::spawn(move || {
+        let mut total = 0;
+        loop {
+            match uninterrupted(|| client.read(&mut [0; 2000])) {
+                Ok(count @ 1..) => total += count,
+                end => return (total, end.map_err(|error| error.kind())),
+            }
+            thread::sleep(Duration::from_millis(10));
+        }
+    });
+    cluster.ok(removal);
+    reader.join().unwrap()
+}
+
+#[test]
+fn a_client_that_reads_slowly_gets_all_of_its_answer_before_a_removal() {
+    // With such a grace, this ends only if the client's last ACK ends the wait.
+    assert_eq!(read_slowly_during("rm app --grace 1h"), (1_000_000, Ok(0)));
+}
+
+#[test]
+fn a_client_that_reads_slowly_is_reset_when_the_grace_of_a_removal_ends() {
+    assert_eq!(read_slowly_during("rm app --grace 2s").1, Err(ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn a_client_learns_of_a_removal_though_its_last_packets_are_lost() {
+    let cluster = three_nodes();
+    let program = "import socket; door = socket.create_server(('', 9)); client = door.accept()[0]; \
+                   client.send(b'!'); client.recv(1)";
+    cluster.ok(&format!("run app -- /usr/bin/python3 -c \"{program}\""));
+    let mut client = cluster.connect("app", 9);
+    client.read_exact(&mut [0]).unwrap();
+    cluster.ok("dev fault kill gateways");
+    cluster.ok("rm app --grace 1s");
+    cluster.ok("dev fault restart gateways");
+    client.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+    let end = uninterrupted(|| client.read(&mut [0])).map_err(|error| error.kind());
+    let verdict = (end != Err(ErrorKind::WouldBlock)).then_some(());
+    known_bug::may_show("reader-outlasts-removal", verdict.ok_or("it is left waiting".into()));
+}
+
+#[test]
+fn a_server_behind_start_scripts_gets_sigterm_and_its_grace() {
+    let cluster = three_nodes();
+    let server =
+        "trap 'sleep 1; echo saved >>/tmp/state; exit' TERM; echo up; while :; do sleep 600 & wait; done";
+    fs::write(cluster.scratch("server"), server).unwrap();
+    fs::write(cluster.scratch("inner"), "sh /server; exit").unwrap();
+    cluster.ok("run app --copy server:/server --copy inner:/inner -- sh -c 'sh /inner; exit'");
+    let await_starts =
+        |count| await_value(|| cluster.ok("logs app"), |it| it.matches("up\n").count() == count);
+    await_starts(1);
+    // With such a grace, these end only if no process is left waiting for it.
+    cluster.ok("restart app --grace 1h");
+    await_starts(2);
+    assert_eq!(cluster.ok("exec app -- cat /tmp/state"), "saved\n");
+    through_a_failover(&cluster, "app", "restart app --grace 1h");
+    await_starts(3);
+
+    // Outside a stop no grace would end the wait, so the failure of the first process is still the end of all.
+    cluster.ok("update app --restart never");
+    cluster.ok("kill -s TERM app");
+    cluster.await_state("app", State::Exited);
+    cluster.ok("start app");
+    assert_eq!(cluster.ok("exec app -- cat /tmp/state"), "saved\nsaved\n");
+}
+
+#[test]
+fn a_server_behind_a_script_in_the_background_gets_sigterm_and_other_daemons_end_their_own_workers() {
+    let cluster = three_nodes();
+    let daemon = |last_act: &str| {
+        format!(
+            "while kill -0 2 2>/dev/null; do sleep 0.1; done
+             trap '{last_act}; exit' TERM; sleep 600 & echo up; wait"
+        )
+    };
+    fs::write(cluster.scratch("server"), daemon("echo saved >>/tmp/state")).unwrap();
+    let master = daemon("until [ -s /tmp/state ]; do sleep 0.1; done; kill $! && echo orderly >>/tmp/state");
+    fs::write(cluster.scratch("master"), master).unwrap();
+    fs::write(cluster.scratch("script"), "sh /server; exit").unwrap();
+    let copies = "--copy server:/server --copy master:/master --copy script:/script";
+    cluster.ok(&format!("run app {copies} -- sh -c 'sh /script & sh /master &'"));
+    await_value(|| cluster.ok("logs app"), |it| it.matches("up\n").count() == 2);
+    cluster.ok("restart app --grace 30");
+    assert_eq!(cluster.ok("exec app -- sh -c 'cat /tmp/state || true'"), "saved\norderly\n");
+}
+
+#[test]
+fn a_server_behind_a_background_script_that_catches_sigterm_and_exits_is_told_too() {
+    let cluster = three_nodes();
+    let server = "while kill -0 2 2>/dev/null; do sleep 0.1; done
+        trap 'echo saved >/tmp/state; exit' TERM; sleep 600 & echo up; wait";
+    fs::write(cluster.scratch("server"), server).unwrap();
+    fs::write(cluster.scratch("script"), "trap 'exit 1' TERM; sh /server & wait").unwrap();
+    cluster.ok("run app --copy server:/server --copy script:/script -- sh -c 'sh /script &'");
+    await_value(|| cluster.ok("logs app"), |it| it.contains("up\n"));
+    cluster.ok("restart app --grace 3");
+    let is_saved = cluster.ok("exec app -- sh -c 'cat /tmp/state || true'") == "saved\n";
+    known_bug::shows("script-in-the-background", is_saved.then_some(()).ok_or("it was killed".into()));
+}
+
+#[test]
+fn a_server_whose_background_script_passes_sigterm_on_is_left_to_save() {
+    let cluster = three_nodes();
+    let server = "while kill -0 2 2>/dev/null; do sleep 0.1; done
+        trap 'trap - TERM; sleep 1 && echo saved >/tmp/state; exit' TERM; echo up; while sleep 0.1; do :; done";
+    fs::write(cluster.scratch("server"), server).unwrap();
+    fs::write(cluster.scratch("script"), "trap 'kill $!; sleep 0.5' TERM; sh /server & wait $!").unwrap();
+    cluster.ok("run app --copy server:/server --copy script:/script -- sh -c 'sh /script &'");
+    await_value(|| cluster.ok("logs app"), |it| it.contains("up\n"));
+    cluster.ok("restart app --grace 30");
+    assert_eq!(cluster.ok("exec app -- sh -c 'cat /tmp/state || true'"), "saved\n");
+}
+
+/// A service that was run from the first of two images. `script` fills the folders `1` and `2` for them.
+fn from_first_image(script: &str, options: &str, meanwhile: &str) -> TestCluster {
+    let cluster = three_nodes();
+    let pack = r#"
+        for version in 1 2; do
+            cp /bin/busybox $version; find $version -exec touch -h -d @1000 {} +
+            $PROGRAMS/make-image $version '{"os": "linux", "architecture": "amd64",
+                "config": {"Cmd": ["/busybox", "sleep", "600"]}}' image$version
+        done"#;
+    prepare(&cluster, &format!("mkdir 1 2; {script}; {pack}"));
+    cluster.ok(&format!("run app --image image1 {options}"));
+    in_image(&cluster, meanwhile);
+    cluster
+}
+
+/// The same, updated to the second.
+fn between_images(script: &str, options: &str, meanwhile: &str) -> TestCluster {
+    let cluster = from_first_image(script, options, meanwhile);
+    cluster.ok("update app --image image2");
+    cluster
+}
+
+fn in_image(cluster: &TestCluster, line: &str) -> String {
+    cluster.ok(&format!("exec app -- /busybox sh -c 'echo $({line})'")).trim().to_owned()
+}
+
+#[test]
+fn a_folder_with_a_copy_in_it_makes_way_for_a_new_images_link() {
+    let script = "mkdir -p 1/bin 2/usr/bin; echo own > own
+         echo old > 1/bin/file; echo new > 2/usr/bin/file; ln -s usr/bin 2/bin";
+    let cluster = between_images(script, "--copy own:/bin/own", "");
+    assert_eq!(in_image(&cluster, "cat /bin/own /usr/bin/file"), "own new");
+    assert_eq!(in_image(&cluster, "cat /bin/file || echo gone"), "new");
+}
+
+/// The first image has the folder `/bin`, and the second a link in its place.
+const MERGED: &str = "mkdir -p 1/bin 2/usr/bin tools/deep; echo own | tee own tools/deep/own
+    echo old > 1/bin/file; echo new > 2/usr/bin/file; ln -s usr/bin 2/bin";
+
+#[test]
+fn copies_of_any_depth_follow_a_new_images_link_and_come_back() {
+    let cluster = between_images(MERGED, "--copy tools:/bin --copy own:/bin/un/listed/own", "");
+    let look = || in_image(&cluster, "readlink /bin; cat /bin/file /bin/deep/own /bin/un/listed/own");
+    assert_eq!(look(), "usr/bin new own own");
+    cluster.ok("update app --undo");
+    assert_eq!(look(), "old own own");
+}
+
+#[test]
+fn an_undo_that_would_hide_what_was_done_through_a_link_changes_nothing() {
+    let script = format!("{MERGED}; mkdir 2/store; ln -s /store 2/usr/bin/further");
+    let cluster = between_images(&script, "", "");
+    for (deed, cause, trace, amends) in [
+        ("echo mine > /bin/added", "/usr/bin/added", "added file further new", "rm /bin/added"),
+        ("echo mine > /bin/further/it", "/store/it", "file further new mine", "rm /store/it"),
+        ("rm /bin/file", "/usr/bin/file", "further", ""),
+        ("echo mine > /bin/file", "/usr/bin/file", "file further mine", ""),
+    ] {
+        in_image(&cluster, deed);
+        cluster.refused("update app --undo", cause);
+        cluster.ok("update app --undo");
+        assert_eq!(in_image(&cluster, "ls /bin/; cat /bin/file /bin/further/it"), trace);
+        in_image(&cluster, amends);
+    }
+
+    in_image(&cluster, "rm /bin; mkdir /bin; mv /usr/bin/file /bin");
+    cluster.ok("update app --undo");
+    assert_eq!(in_image(&cluster, "cat /bin/file; ls /store || echo undone"), "mine undone");
+}
+
+#[test]
+fn an_update_that_can_make_no_way_for_a_link_changes_nothing() {
+    let cluster = from_first_image(MERGED, "--copy own:/bin/own", "");
+    let look = || in_image(&cluster, "readlink /bin; ls /bin/ /usr; cat /bin/file /bin/own");
+    for (deed, cause) in [("echo mine > /bin/added", "/bin/added"), ("rm /bin/added /bin/own", "/bin/own")] {
+        in_image(&cluster, deed);
+        let before = look();
+        cluster.refused("update app --image image2", cause);
+        cluster.ok("update app --undo");
+        assert_eq!(look(), before);
+    }
+
+    in_image(&cluster, "echo mine > /bin/own");
+    cluster.refused("update app --image image2", "change /bin yourself");
+    cluster.ok("update app --undo");
+    in_image(&cluster, "mkdir -p /usr/bin; mv /bin/own /usr/bin; rm -r /bin; ln -s usr/bin /bin");
+    cluster.ok("update app --image image2");
+    assert_eq!(in_image(&cluster, "cat /bin/file /bin/own"), "new mine");
+}
+
+#[test]
+fn a_link_to_the_programs_files_may_go_or_get_another_target() {
+    let script = "mkdir -p 1/a 1/b 2/a 2/b; ln -s a 1/data; ln -s b 2/data; ln -s a 2/added";
+    let cluster = between_images(script, "", "");
+    in_image(&cluster, "echo mine | tee /data/it /added/it");
+    cluster.ok("update app --undo");
+    assert_eq!(in_image(&cluster, "readlink /data; readlink /added; cat /a/it /b/it"), "a mine mine");
+}
+
+#[test]
+fn links_and_folders_that_hide_nothing_stop_no_update() {
+    let script = "mkdir -p 1/var 2/var 1/state 2/store 1/v1 2/v2 seed; echo seed > seed/it
+        ln -s /run 1/var/run; ln -s ../run 2/var/run; ln -s v1 1/current; ln -s v2 2/current
+        ln -s /dev/null 1/log; ln -s /dev/stdout 2/log; ln -s store 2/state; ln -s store 2/data";
+    let cluster = between_images(
+        script,
+        "--copy seed:/data",
+        "mkdir /v1/__pycache__; echo mine | tee /var/run/it /state/it /data/it",
+    );
+    let look = || in_image(&cluster, "cat /var/run/it /state/it /data/it; readlink /current; readlink /log");
+    assert_eq!(look(), "mine mine mine v2 /dev/stdout");
+    cluster.ok("update app --undo");
+    assert_eq!(look(), "mine mine mine v1 /dev/null");
+}
+
+#[test]
+fn a_seed_does_not_take_the_place_of_a_link_that_has_gone_with_its_folder() {
+    let script = "mkdir -p 1/srv 1/store 2/store 2/next/data; ln -s ../store 1/srv/data
+        ln -s next 2/srv; echo seed > 2/next/data/db";
+    let cluster = between_images(script, "", "echo mine > /srv/data/db");
+    assert_eq!(in_image(&cluster, "cat /store/db"), "mine");
+    let verdict = (in_image(&cluster, "cat /srv/data/db") == "mine").then_some(());
+    known_bug::shows("update-to-a-link", verdict.ok_or("the seed hides it".into()));
+}
+
+#[test]
+fn a_jar_gets_a_new_time_beside_another_jars_archive() {
+    let cluster = between_images("for it in 1 2; do echo $it | tee $it/app.jar $it/other.jsa; done", "", "");
+    let verdict = (in_image(&cluster, "stat -c %Y /app.jar") != "1000").then_some(());
+    known_bug::shows("update-keeps-a-files-time", verdict.ok_or("it has the old one's".into()));
+}
+
+#[test]
+fn an_update_keeps_the_links_that_every_service_has() {
+    let cluster = between_images("mkdir 1/dev; ln -s /proc/self/fd 1/dev/fd", "", "");
+    let verdict = (in_image(&cluster, "readlink /dev/fd") == "/proc/self/fd").then_some(());
+    known_bug::shows("update-to-a-link", verdict.ok_or("/dev/fd went with the old image".into()));
+}
+
+#[test]
+fn each_version_of_a_file_has_a_time_of_its_own_though_its_images_give_all_the_same() {
+    let cluster = between_images("for it in 1 2; do echo $it > $it/code; echo same > $it/same; done", "", "");
+    let time = |path| in_image(&cluster, &format!("stat -c %Y {path}")).parse::<u64>().unwrap();
+    let second = time("/code");
+    cluster.ok("update app --undo");
+    let third = time("/code");
+    assert!(1000 < second && second < third, "{second}, {third}");
+    assert_eq!(time("/same"), 1000);
+}
+
+#[test]
+fn a_jar_keeps_its_time_beside_its_archive_and_pythons_source_never_gets_an_earlier_versions() {
+    let cluster = three_nodes();
+    let script = "for it in 1 2 3; do
+            mkdir $it; echo $it | tee $it/a.py $it/a.jar; touch -d @1000 $it/*
+        done; touch -d @2000 2/a.py 3/a.jsa";
+    prepare(&cluster, script);
+    cluster.ok("run app --copy 1:/app -- sleep 600");
+    cluster.ok("update app --copy 2:/app");
+    let time = |name| cluster.ok(&format!("exec app -- stat -c %Y /app/{name}"));
+    assert_ne!(time("a.jar"), "1000\n");
+    cluster.ok("update app --copy 3:/app");
+    assert_eq!(["a.jar", "a.py"].map(|name| time(name) == "1000\n"), [true, false]);
+}
+
+#[test]
+fn a_program_that_restarts_with_a_higher_memory_limit_has_that_from_its_start() {
+    let cluster = three_nodes();
+    cluster.ok("run app -- sleep 600");
+    cluster.ok("exec app -- sh -c 'head -c 40M /dev/zero > /dev/shm/large'");
+    cluster.refused("update app --memory 32M -e A=1", "--undo");
+    cluster.ok("update app --undo");
+}
+
 #[test]
 fn undo_takes_back_a_new_reserve_and_nothing_before_it() {
     let cluster = three_nodes();
@@ -216,4 +560,162 @@ fn apply_updates_in_order_and_stops_at_the_first_failure() {
     assert!(argument("s0").contains("601") && argument("s3").contains("600"));
     write(["sleep 601", "sleep 600", "sleep 601", "sleep 601"]);
     assert_eq!(cluster.ok("apply -f fleet"), "0 started, 2 updated, 2 unchanged\n");
+}
+
+#[test]
+fn an_apply_that_has_failed_takes_down_no_more_when_it_is_run_again() {
+    let cluster = three_nodes();
+    let write =
+        |command| fs::write(cluster.scratch("fleet"), format!("a -- {command}\nb -- {command}\n")).unwrap();
+    write("sleep 600");
+    cluster.ok("apply -f fleet");
+    write("false");
+    cluster.refused("apply -f fleet", "a exited");
+    cluster.refused("apply -f fleet", "a has failed since");
+    cluster.ok("exec b -- true");
+    write("sleep 601");
+    assert_eq!(cluster.ok("apply -f fleet"), "0 started, 2 updated, 0 unchanged\n");
+
+    fs::write(cluster.scratch("fleet"), "a -- false 1\nb -- false 2\n").unwrap();
+    cluster.refused("apply -f fleet", "a exited");
+    // Until etcd has heard of that, the update passes for unfinished, and `apply` stops there.
+    let has_exited = |it: &ProgramState| matches!(it, ProgramState::Exited(_));
+    await_value(
+        || cluster.fleet(),
+        |fleet| fleet.services.values().any(|it| has_exited(fleet.health(it).program())),
+    );
+    assert!(!cluster.command("apply -f fleet").status().unwrap().success());
+    let verdict = cluster.command("exec b -- true").status().unwrap().success().then_some(());
+    known_bug::may_show("repeated-apply", verdict.ok_or("a line that differs was tried too".into()));
+}
+
+#[test]
+fn nor_does_one_that_was_cut_short_in_its_first_services_grace() {
+    let cluster = three_nodes();
+    let write =
+        |command| fs::write(cluster.scratch("fleet"), format!("a -- {command}\nb -- {command}\n")).unwrap();
+    write("sh -c 'trap \"echo told\" TERM; echo up; while sleep 0.1; do :; done'");
+    cluster.ok("apply -f fleet");
+    await_value(|| cluster.ok("logs a"), |it| it.contains("up\n"));
+    write("false");
+    let mut first = cluster.command("apply --grace 5 -f fleet").spawn().unwrap();
+    await_value(|| cluster.ok("logs a"), |it| it.contains("told\n"));
+    first.kill().and_then(|()| first.wait()).unwrap();
+    cluster.refused("apply --grace 5 -f fleet", "a has failed since");
+    cluster.ok("exec b -- true");
+}
+
+#[test]
+fn nor_does_one_whose_first_service_keeps_being_restarted() {
+    let cluster = three_nodes();
+    let write = |command| {
+        let lines = ["a", "b"].map(|name| format!("{name} --restart on-failure -- {command}\n"));
+        fs::write(cluster.scratch("fleet"), lines.concat()).unwrap();
+    };
+    write("sleep 600");
+    cluster.ok("apply -f fleet");
+    write("false");
+    cluster.refused("apply -f fleet", "line 1");
+    cluster.refused("apply -f fleet", "a has failed since");
+}
+
+#[test]
+fn a_memory_limit_is_not_lowered_while_nobody_can_say_what_is_used() {
+    let cluster = three_nodes();
+    cluster.ok("run app -- sleep 600");
+    cluster.ok("dev fault kill nodes");
+    await_value(|| cluster.fleet().reports.len(), |alive| *alive == 0);
+    cluster.refused("update app --memory 32M", "fits in less memory");
+}
+
+#[test]
+fn a_tablespace_that_has_never_run_is_updated() {
+    let cluster = three_nodes();
+    prepare(
+        &cluster,
+        "for v in 1 2; do mkdir -p $v/PG_15_202209061; echo $v > $v/PG_15_202209061/table; done",
+    );
+    cluster.ok("run app --copy 1:/app -- sleep 600");
+    cluster.ok("update app --copy 2:/app");
+    let is_new = cluster.ok("exec app -- cat /app/PG_15_202209061/table") == "2\n";
+    known_bug::shows("update-mixes-a-database", is_new.then_some(()).ok_or("it has the old table".into()));
+}
+
+#[test]
+fn an_update_leaves_all_files_of_a_database_that_is_in_use() {
+    let cluster = three_nodes();
+    prepare(
+        &cluster,
+        "for v in 1 2; do
+             mkdir -p $v/pg/global $v/pg/base $v/PG_15_202209061 $v/PG_dump_2026
+             for f in PG_15_202209061/table PG_dump_2026/sql code logged.db written.db read.db pg/global/pg_control pg/base/table pg/hba.conf; do echo $v > $v/$f; done
+             echo \"#!/$v\" > $v/server
+         done
+         mkdir 1/pg/gone 2/pg/new 2/PG_16_202307071; echo 1 > 1/pg/gone/table
+         echo 2 | tee 2/written.db-wal 2/pg/new/table 2/PG_16_202307071/table",
+    );
+    let apply = |options: &str| {
+        let line = format!(
+            "app {} -- sleep 600",
+            options.replace("--copy ", &format!("--copy {}", cluster.scratch("").display()))
+        );
+        fs::write(cluster.scratch("fleet"), line).unwrap();
+        cluster.ok("apply -f fleet");
+    };
+    let files = || cluster.ok("exec app -- sh -c 'cd /app; echo $(grep -r . | LC_ALL=C sort)'");
+    apply("--copy 1:/app --copy 1/code:/var/tmp/code --copy 2/pg/new:/tmp");
+    cluster.ok("exec app -- sh -c 'cd /app; touch read.db-wal; echo own | tee server.wal logged.db-wal written.db pg/global/pg_control'");
+    apply("--copy 2:/app");
+    let spaces = "PG_15_202209061/table:1 PG_16_202307071/table:2";
+    let kept = "logged.db-wal:own logged.db:1 pg/base/table:1 pg/global/pg_control:own pg/gone/table:1";
+    assert_eq!(
+        files(),
+        format!(
+            "{spaces} PG_dump_2026/sql:2 code:2 {kept} pg/hba.conf:2 read.db:2 server.wal:own server:#!/2 written.db:own\n"
+        )
+    );
+    cluster.ok("exec app -- touch /tmp/file /var/tmp/file");
+    apply("");
+    assert_eq!(files(), format!("{spaces} {kept} pg/hba.conf:2 server.wal:own written.db:own\n"));
+}
+
+#[test]
+fn an_update_leaves_a_database_of_an_unknown_kind_whole() {
+    let cluster = three_nodes();
+    prepare(&cluster, "for v in 1 2; do mkdir $v; echo $v | tee $v/table $v/changes; done");
+    cluster.ok("run app --copy 1:/data -- sleep 600");
+    cluster.ok("exec app -- sh -c 'echo own >> /data/changes'");
+    cluster.ok("update app --copy 2:/data");
+    assert_eq!(cluster.ok("exec app -- cat /data/changes"), "1\nown\n");
+    let verdict = (cluster.ok("exec app -- cat /data/table") == "1\n").then_some(());
+    known_bug::shows("update-mixes-a-database", verdict.ok_or("its table is another's".into()));
+}
+
+#[test]
+fn an_update_whose_files_a_recovery_has_lost_can_be_undone() {
+    let cluster = TestCluster::with(lab::dev::Layout { nodes: 5, ..Default::default() });
+    for version in ["1", "2"] {
+        fs::write(cluster.scratch(version), version).unwrap();
+    }
+    cluster.ok("run app --copy 1:/version -- sleep 600");
+    let status = cluster.await_state("app", State::Protected);
+    let (survivor, lost) = (status.backups[0], [status.primary.unwrap(), status.backups[1]]);
+    let spares =
+        Vec::from_iter(cluster.fleet().nodes.into_keys().filter(|it| *it != survivor && !lost.contains(it)));
+    cluster.ok(&format!("dev fault kill {survivor} {} {}", spares[0], spares[1]));
+    cluster.ok("update app --copy 2:/version");
+    cluster.ok(&format!("dev fault kill {} {}", lost[0], lost[1]));
+    cluster.ok(&format!("dev fault restart {survivor} {} {}", spares[0], spares[1]));
+    await_value(
+        || cluster.fleet(),
+        |it| it.reports.len() == 3 && !lost.iter().any(|node| it.is_alive(*node)),
+    );
+    await_value(|| cluster.command("recover app --accept-loss").status().unwrap(), |it| it.success());
+    cluster.await_state("app", State::Protected);
+
+    cluster.refused("update app --memory 5G", "update app --undo");
+    cluster.ok("update app --undo");
+    assert!(cluster.ok("update app --no-patching").contains("restarted"));
+    cluster.ok("update app --copy 2:/version");
+    assert_eq!(cluster.ok("exec app -- cat /version"), "2");
 }

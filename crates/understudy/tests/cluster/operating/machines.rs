@@ -1,10 +1,14 @@
 //! Stopping, watching and retiring machines.
 
+use std::thread;
+use std::time::Duration;
+
 use control::health::State;
 use control::status::NodeState;
+use lab::dev::{DiskFault, Layout};
 
 use super::{history, stop};
-use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
+use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load, machine};
 
 #[test]
 fn a_node_that_is_stopped_hands_over_and_one_that_is_killed_fails_over() {
@@ -24,6 +28,58 @@ fn a_node_that_is_stopped_hands_over_and_one_that_is_killed_fails_over() {
     cluster.ok(&format!("dev fault kill {second}"));
     assert_eq!(await_value(changes, |changes| changes.len() > 1), ["handover", "failover"]);
     assert_unharmed(load);
+}
+
+#[test]
+fn a_node_that_is_stopped_stays_until_a_slow_disk_has_saved_its_successors_term() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let load = cluster.load(&[cluster.run_redis("kv", "--durability memory")], light_load());
+    let status = cluster.await_state("kv", State::Protected);
+    cluster.lab.set_disk_fault(machine(status.backups[0]), Some(DiskFault::Slow(3000))).unwrap();
+    let primary = status.primary.unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| stop(&cluster, machine(primary)));
+        await_value(|| cluster.fleet().nodes[&primary].is_stopping, |is_stopping| *is_stopping);
+        cluster.refused("run other -- sleep 600", "down: 1");
+    });
+    load.wait_for_answers(1000).unwrap();
+    assert_unharmed(load);
+}
+
+#[test]
+fn a_node_that_is_stopped_outstays_the_time_for_handovers_while_its_successor_needs_it() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let load = cluster.load(&[cluster.run_dispatch("jobs", "--durability memory", "")], light_load());
+    let status = cluster.await_state("jobs", State::Protected);
+    let stuck = machine(status.backups[1]);
+    cluster.lab.set_disk_fault(stuck, Some(DiskFault::Slow(600_000))).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| stop(&cluster, machine(status.primary.unwrap())));
+        thread::sleep(Duration::from_secs(12) + PROMISED_STALL);
+        cluster.lab.set_disk_fault(stuck, None).unwrap();
+    });
+    assert_unharmed(load);
+}
+
+#[test]
+fn a_node_that_stays_for_its_successor_does_not_leave_when_a_backup_is_silent_for_a_moment() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.run_dispatch("jobs", "--durability memory", "");
+    let status = cluster.await_state("jobs", State::Protected);
+    let (leaver, stuck) = (status.primary.unwrap(), machine(status.backups[1]));
+    cluster.lab.set_disk_fault(stuck, Some(DiskFault::Slow(600_000))).unwrap();
+    thread::scope(|scope| {
+        let stopping = scope.spawn(|| stop(&cluster, machine(leaver)));
+        await_value(|| cluster.status("jobs").primary, |primary| primary.is_some_and(|it| it != leaver));
+        thread::sleep(Duration::from_secs(2));
+        cluster.ok(&format!("dev fault isolate {stuck}"));
+        thread::sleep(Duration::from_millis(1500));
+        cluster.ok(&format!("dev fault heal {stuck}"));
+        thread::sleep(Duration::from_secs(3));
+        let has_stayed = !stopping.is_finished();
+        cluster.lab.set_disk_fault(stuck, None).unwrap();
+        assert!(has_stayed);
+    });
 }
 
 #[test]

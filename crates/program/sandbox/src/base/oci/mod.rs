@@ -53,8 +53,8 @@ struct Defaults {
 /// An image whose files are in a blob store.
 #[derive(Clone)]
 pub struct OciImage {
-    defaults: ImageDefaults,
-    files: Vec<CopiedFile>,
+    pub defaults: ImageDefaults,
+    pub files: Vec<CopiedFile>,
 }
 
 impl OciImage {
@@ -90,25 +90,24 @@ impl OciImage {
     /// As with `docker run`, the program's command follows the image's entry point and replaces its
     /// default arguments, and the program's own environment, working directory, user and copies win.
     pub fn lay_under(self, program: &mut ProgramSpec) {
-        let (old, new) = (program.image.take().unwrap_or_default(), self.defaults);
-        let own = program.command.strip_prefix(&old.entrypoint[..]).unwrap_or(&program.command);
-        let arguments = if own.is_empty() || own == old.arguments { &new.arguments } else { own };
-        program.command = [&new.entrypoint[..], arguments].concat();
+        let (old, mut new) = (program.image.take().unwrap_or_default(), self.defaults);
+        let arguments = program.command.strip_prefix(&old.entrypoint[..]).unwrap_or(&program.command);
+        let arguments = if arguments == old.arguments { Vec::new() } else { arguments.to_vec() };
+        let env = Vec::from_iter(program.env.drain(..).filter(|pair| !old.env.contains(pair)));
+        let workdir = program.workdir.take().filter(|own| Some(own) != old.workdir.as_ref());
+        let user = Some(program.user).filter(|own| *own != old.user);
 
-        program.env.retain(|pair| !old.env.contains(pair));
-        let is_unset =
-            |pair: &&String| program.env.iter().all(|own| own.split('=').next() != pair.split('=').next());
-        let inherited = Vec::from_iter(new.env.iter().filter(is_unset).cloned());
-        program.env.splice(..0, inherited);
-        if program.workdir == old.workdir {
-            program.workdir.clone_from(&new.workdir);
-        }
-        if program.user == old.user {
-            program.user = new.user;
-        }
+        program.command =
+            [&new.entrypoint[..], if arguments.is_empty() { &new.arguments } else { &arguments }].concat();
+        program.env.clone_from(&new.env);
+        env.iter().for_each(|pair| program.set_variable(pair.clone()));
+        program.workdir = workdir.clone().or(new.workdir.clone());
+        program.user = user.unwrap_or(new.user);
+        new.yield_to(&arguments, &env, workdir.as_deref(), user);
 
         let mut manifest = Manifest::new(&self.files);
-        program.copies.drain(..).filter(|file| !file.is_from_image).for_each(|copy| manifest.insert(copy));
+        let (old_files, copies): (Vec<_>, Vec<_>) = program.copies.drain(..).partition(|it| it.is_from_image);
+        manifest.carry_over(&copies, &Manifest::new(&old_files));
         (program.copies, program.whole_base, program.image) = (manifest.into_files(), true, Some(new));
     }
 }
