@@ -17,7 +17,7 @@ Example:
   understudy kill -s HUP web")]
 pub struct Arguments {
     /// A name, such as HUP or SIGUSR1, or a number
-    #[arg(long, short, default_value = "KILL", value_parser = parse_signal)]
+    #[arg(long, short, default_value = "KILL")]
     signal: Signal,
     #[arg(required = true, value_name = "NAME")]
     names: Vec<ServiceName>,
@@ -33,11 +33,4 @@ pub fn main(home: &Home, Arguments { signal, names }: Arguments) -> Result<()> {
         }
         Ok(())
     })
-}
-
-fn parse_signal(text: &str) -> Result<Signal, &'static str> {
-    let name = format!("SIG{}", text.to_uppercase().trim_start_matches("SIG"));
-    let mut signals = (1..=64).filter_map(|number| Signal::new(number).ok());
-    let found = signals.find(|signal| text.parse() == Ok(signal.number()) || format!("{signal:?}") == name);
-    found.ok_or("give a signal's name, such as HUP or TERM, or a number from 1 to 64")
 }

@@ -60,6 +60,9 @@ pub struct ProgramSpec {
     /// Whether every system call must trap, so that the program's code stays exactly as it is.
     #[serde(default)]
     pub forbids_patches: bool,
+    /// The number of the signal that asks it to stop, if the operator has named one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stop_signal: Option<u8>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -71,6 +74,8 @@ pub struct ImageDefaults {
     pub env: Vec<String>,
     pub workdir: Option<String>,
     pub user: User,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stop_signal: Option<u8>,
 }
 
 impl ImageDefaults {
@@ -108,6 +113,12 @@ impl ProgramSpec {
             Some(old) => *old = pair,
             None => self.env.push(pair),
         }
+    }
+
+    /// The operator's, or else the image's, or else `SIGTERM`.
+    pub fn signal_to_stop(&self) -> u8 {
+        const SIGTERM: u8 = 15;
+        self.stop_signal.or_else(|| self.image.as_ref()?.stop_signal).unwrap_or(SIGTERM)
     }
 
     pub fn disk_limit(&self) -> u64 {

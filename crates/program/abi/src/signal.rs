@@ -49,6 +49,28 @@ impl Signal {
     }
 }
 
+/// A number, or a name as `kill` takes it: `TERM`, `sigquit`, `SIGRTMIN+3`.
+impl std::str::FromStr for Signal {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let name = format!("SIG{}", text.to_uppercase().trim_start_matches("SIG"));
+        let is_named = |&Signal(number): &Signal| match number {
+            _ if text.parse() == Ok(number) => true,
+            34 if name == "SIGRTMIN" => true,
+            64 if name == "SIGRTMAX" => true,
+            34.. => {
+                name == format!("SIGRTMIN+{}", number - 34) || name == format!("SIGRTMAX-{}", 64 - number)
+            }
+            _ => name == format!("{:?}", Signal(number)),
+        };
+        (1..=64)
+            .map(Signal)
+            .find(is_named)
+            .ok_or("give a signal's name, such as HUP or TERM, or a number from 1 to 64")
+    }
+}
+
 crate::user_struct! {
     #[derive(PartialEq, Eq, Serialize, Deserialize)]
     pub struct SigSet {

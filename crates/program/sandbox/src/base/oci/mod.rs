@@ -81,6 +81,7 @@ impl OciImage {
             env: env.unwrap_or_default(),
             workdir: working_dir.filter(|path| !path.is_empty()),
             user: user.transpose()?.unwrap_or_default(),
+            stop_signal: None,
         };
         Ok(Self { defaults, files: bare.copies })
     }
