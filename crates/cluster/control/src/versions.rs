@@ -37,8 +37,8 @@ impl Versions {
     /// What to do about a release that this one doesn't work with.
     pub fn way_to(&self, other: &Self) -> &'static str {
         match self.protocol.min(other.protocol) {
-            1 => {
-                "no later release speaks protocol 1, so stop all daemons, install the new one everywhere, and start them"
+            ..=3 => {
+                "no later release speaks protocol 3, so stop all daemons, install the new one everywhere, and start them"
             }
             _ => "upgrade one release at a time",
         }

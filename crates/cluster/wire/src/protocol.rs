@@ -8,9 +8,9 @@ use crate::tls::Route;
 
 /// Oldest first. The last is how the messages encode themselves, and so has no translation.
 ///
-/// Version 1 can't carry the proof that a rally needs, so it is not spoken. There is no version 2: builds
-/// that are two apart refuse each other by name, from either end.
-const PROTOCOLS: &[Protocol] = &[Protocol { version: 3, translation: None }];
+/// Version 3 knows nothing of a service's record, so it is not spoken. There is no version 4: builds that
+/// are two apart refuse each other by name, from either end.
+const PROTOCOLS: &[Protocol] = &[Protocol { version: 5, translation: None }];
 
 #[derive(Clone, Copy)]
 pub struct Protocol {

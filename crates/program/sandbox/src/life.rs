@@ -99,11 +99,11 @@ impl Sandbox {
     }
 
     pub fn start(setup: Setup, image: Image) -> Result<Self, NotStarted> {
-        let parts = Parts::new(None, Records::for_launch(&setup), Format::oldest());
+        let parts = Parts::new(None, Records::for_launch(&setup), Format::oldest_written());
         let (launch, unsent) = (Some(setup.launch()), Vec::new());
         Self::boot(setup, image, parts.map(|parts| (parts, unsent)), launch)?.unless_failed(|sandbox| {
             sandbox.await_launch()?;
-            Format::oldest().stamp(&mut sandbox.memory.image);
+            Format::oldest_written().stamp(&mut sandbox.memory.image);
             Ok(())
         })
     }
@@ -173,10 +173,10 @@ impl Sandbox {
         kept: Option<(Platform, LivePages)>,
         purpose: Purpose,
         setup: Setup,
-        image: Image,
+        mut image: Image,
     ) -> Result<Self, NotStarted> {
         let load = || -> Result<_, Error> {
-            let format = Format::of(&image)?;
+            let format = Format::to_go_on_with(&mut image)?;
             let (records, unsent) =
                 format.read(&image, |saved| (Records::for_restore(saved, purpose), runs_of(saved)));
             if let Some(blob) = image.blobs().find(|&blob| !setup.blobs.contains(blob)) {

@@ -3,13 +3,21 @@
 //! Records are positional, so any change to a saved type makes a new version. A release knows its own
 //! format and its predecessor's, and keeps an image in the older one until it is told that every machine
 //! reads the newer. So during an upgrade, any replica can take over from any other.
+//!
+//! Version 1 is the exception: it is only read, and an image is migrated when its program is next restored.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Kind, LoadError, MemoryRecords, RecordKey, RecordSink, RecordSource};
+use crate::{Kind, LoadError, MemoryRecords, RecordKey, RecordSink, RecordSource, migration};
 
 /// Oldest first. The last is how the saved types encode themselves, and so has no translation.
-const FORMATS: &[Format] = &[Format { version: StateVersion(1), translation: None }];
+const FORMATS: &[Format] = &[
+    Format {
+        version: StateVersion(1),
+        translation: Some(Translation { read: migration::from_version_1, write: None }),
+    },
+    Format { version: StateVersion(2), translation: None },
+];
 
 /// The one record whose encoding never changes.
 const STAMP: RecordKey = RecordKey { kind: Kind(0), id: 0, part: 0 };
@@ -34,13 +42,36 @@ pub struct Format {
 /// Turns a stored record into what this build's types expect, and back.
 #[derive(Clone, Copy)]
 struct Translation {
-    read: fn(RecordKey, &[u8]) -> Vec<u8>,
-    write: fn(RecordKey, &[u8]) -> Vec<u8>,
+    read: Translate,
+    /// `None` for a format that is only read.
+    write: Option<Translate>,
 }
+
+type Translate = fn(RecordKey, &[u8]) -> Vec<u8>;
 
 impl Format {
     pub fn oldest() -> Self {
         known()[0]
+    }
+
+    /// What a new image begins in.
+    pub fn oldest_written() -> Self {
+        known().iter().copied().find(|format| format.is_written()).expect("the newest is written")
+    }
+
+    fn is_written(self) -> bool {
+        self.translation.is_none_or(|translation| translation.write.is_some())
+    }
+
+    /// The format in which to go on saving `stored`. Records of one that is only read are migrated first.
+    pub fn to_go_on_with(stored: &mut (impl RecordSource + RecordSink)) -> Result<Self, LoadError> {
+        let found = Self::of(stored)?;
+        if found.is_written() {
+            return Ok(found);
+        }
+        let kinds = VERSIONED_KINDS.filter(|kind| migration::changes(Kind(*kind)));
+        found.convert_kinds(kinds, stored, Self::oldest_written());
+        Ok(Self::oldest_written())
     }
 
     pub fn newest() -> Self {
@@ -71,7 +102,7 @@ impl Format {
     pub fn read<T>(self, stored: &dyn RecordSource, load: impl FnOnce(&dyn RecordSource) -> T) -> T {
         match self.translation {
             None => load(stored),
-            Some(_) => load(&self.read_all(stored)),
+            Some(_) => load(&self.read_kinds(VERSIONED_KINDS, stored)),
         }
     }
 
@@ -82,33 +113,42 @@ impl Format {
 
     /// Stores in this format what `save` puts.
     pub fn write(self, stored: &mut dyn RecordSink, save: impl FnOnce(&mut dyn RecordSink)) {
-        match self.translation {
+        match self.translation.map(|it| it.write.expect("such an image is migrated when it is restored")) {
             None => save(stored),
-            Some(translation) => save(&mut Translating { translation, stored }),
+            Some(write) => save(&mut Translating { write, stored }),
         }
     }
 
     /// Rewrites every record of this format in another.
     pub fn convert(self, stored: &mut (impl RecordSource + RecordSink), into: Self) {
-        let records = self.read_all(stored);
+        self.convert_kinds(VERSIONED_KINDS, stored, into);
+    }
+
+    fn convert_kinds(
+        self,
+        kinds: impl Iterator<Item = u8>,
+        stored: &mut (impl RecordSource + RecordSink),
+        into: Self,
+    ) {
+        let records = self.read_kinds(kinds, stored);
         into.write(stored, |sink| records.0.iter().for_each(|(key, value)| sink.put(*key, value)));
         into.stamp(stored);
     }
 
-    fn read_all(self, stored: &dyn RecordSource) -> MemoryRecords {
-        let records = VERSIONED_KINDS.flat_map(|kind| stored.records(Kind(kind)));
+    fn read_kinds(self, kinds: impl Iterator<Item = u8>, stored: &dyn RecordSource) -> MemoryRecords {
+        let records = kinds.flat_map(|kind| stored.records(Kind(kind)));
         MemoryRecords(records.map(|(key, value)| (key, self.read_record(key, value))).collect())
     }
 }
 
 struct Translating<'a> {
-    translation: Translation,
+    write: Translate,
     stored: &'a mut dyn RecordSink,
 }
 
 impl RecordSink for Translating<'_> {
     fn put(&mut self, key: RecordKey, value: &[u8]) {
-        self.stored.put(key, &(self.translation.write)(key, value));
+        self.stored.put(key, &(self.write)(key, value));
     }
 
     fn delete(&mut self, key: RecordKey) {
@@ -127,7 +167,7 @@ fn known() -> &'static [Format] {
     const fn later<const AHEAD: u8>() -> Format {
         let scramble = |_, value: &[u8]| value.iter().map(|byte| !byte ^ AHEAD).collect();
         let version = StateVersion(FORMATS[FORMATS.len() - 1].version.0 + AHEAD as u32);
-        Format { version, translation: Some(Translation { read: scramble, write: scramble }) }
+        Format { version, translation: Some(Translation { read: scramble, write: Some(scramble) }) }
     }
     static FUTURE: [Format; 3] = [FORMATS[FORMATS.len() - 1], later::<1>(), later::<2>()];
     rehearsed(FORMATS, &FUTURE)

@@ -8,6 +8,7 @@
 mod buckets;
 mod format;
 mod journey;
+mod migration;
 mod names;
 mod queues;
 mod record;

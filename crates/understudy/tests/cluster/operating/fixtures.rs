@@ -28,6 +28,8 @@ use crate::harness::await_value;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const CHANGED: &str = "a format has changed: see `make fixtures`";
+/// A later version may still change. Raise this when one is released, and run `make fixtures`.
+const NEWEST_RELEASED: StateVersion = StateVersion(1);
 const META: &[u8] = b"a ballot";
 
 fn fixture(name: impl AsRef<Path>) -> PathBuf {
@@ -41,9 +43,9 @@ fn is_rewriting() -> bool {
 }
 
 #[test]
-fn a_stored_program_of_each_known_state_version_goes_on() {
+fn a_stored_program_of_each_released_state_version_goes_on() {
     let folder = |version: u32| fixture(format!("state-{version}"));
-    let (StateVersion(oldest), StateVersion(newest)) = (Format::oldest().version, Format::newest().version);
+    let (StateVersion(oldest), StateVersion(newest)) = (Format::oldest().version, NEWEST_RELEASED);
     // What an earlier build has stored must go on, so it is never recorded again.
     if is_rewriting() && !folder(newest).exists() {
         store_program(&folder(newest));

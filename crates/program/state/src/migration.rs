@@ -1,0 +1,20 @@
+//! How a record of state version 1 becomes one of version 2. There is no way back.
+//!
+//! A kind that version 2 has added needs no step here, if having no records of it means what version 1 did.
+
+use crate::{Kind, RecordKey};
+
+type Step = fn(&[u8]) -> Vec<u8>;
+
+/// The kinds whose encoding has changed, each with its steps in order. Fields are encoded one after
+/// another, so the step for a new last field appends that field's bytes.
+const STEPS: &[(Kind, Step)] = &[];
+
+pub(crate) fn from_version_1(key: RecordKey, value: &[u8]) -> Vec<u8> {
+    let steps = STEPS.iter().filter(|(kind, _)| *kind == key.kind);
+    steps.fold(value.to_vec(), |value, (_, step)| step(&value))
+}
+
+pub(crate) fn changes(kind: Kind) -> bool {
+    STEPS.iter().any(|(changed, _)| *changed == kind)
+}
