@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use model::bounds::{Bounded, Cuts};
-use model::{NodeAddress, ProgramState, Signature};
+use model::{NodeAddress, ProgramState, Signature, Standing};
+use records::Record;
 use serde::{Deserialize, Serialize};
 use state::StateVersion;
 use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec, Term};
@@ -439,6 +440,13 @@ impl Service {
         self.history.previous_spec.iter().filter(|it| **it != self.spec).chain([&self.spec])
     }
 
+    /// The part that is signed.
+    pub fn record(&self) -> Record {
+        let mut placement = self.placement.located();
+        placement.standing.connect_to.clone_from(&self.connect_to);
+        Record { id: self.id, name: self.name, address: self.address, placement }
+    }
+
     pub fn known_as(&self) -> (ServiceName, Ipv4Addr) {
         (self.name, self.address)
     }
@@ -468,6 +476,8 @@ pub struct Placement {
     pub state_version: StateVersion,
     /// Of `members` and `leaving`, so that a node or gateway needs no list of the whole fleet.
     pub addresses: BTreeMap<NodeId, SocketAddr>,
+    #[serde(default)]
+    pub standing: Standing,
     /// Of what [`Self::located`] gives, by the control daemon that wrote the record.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signature: Option<Signature>,
@@ -476,7 +486,8 @@ pub struct Placement {
 impl Placement {
     /// As nodes hold it, and pass it on.
     pub fn located(&self) -> model::Placement {
-        let Self { generation, members, leaving, hand_to, state_version, addresses, signature } = self;
+        let Self { generation, members, leaving, hand_to, state_version, addresses, standing, signature } =
+            self;
         let locate = |node: &NodeId| Some(NodeAddress { node: *node, address: *addresses.get(node)? });
         model::Placement {
             generation: *generation,
@@ -484,6 +495,7 @@ impl Placement {
             leaving: leaving.iter().filter_map(locate).collect(),
             preferred_primary: *hand_to,
             state_version: *state_version,
+            standing: standing.clone(),
             signature: signature.clone(),
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use state::StateVersion;
 
-use crate::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec, Signature};
+use crate::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec, Signature, Standing};
 
 /// An order to host a replica of a service.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,7 +40,7 @@ pub struct Intent {
 }
 
 /// Where a service should be. Its primary moves the group towards this, one safe step at a time.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Placement {
     /// Grows with each change. An older placement is ignored.
     pub generation: u64,
@@ -50,6 +50,8 @@ pub struct Placement {
     pub preferred_primary: Option<NodeId>,
     /// Every node that may hold a replica reads this version.
     pub state_version: StateVersion,
+    #[serde(default)]
+    pub standing: Standing,
     /// Without one it is believed only from etcd, an operator, or one's own disk.
     #[serde(default)]
     pub signature: Option<Signature>,
@@ -62,7 +64,7 @@ impl Placement {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeAddress {
     pub node: NodeId,
     /// Its daemon's TCP and UDP port.

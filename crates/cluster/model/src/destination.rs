@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 const ALL_PORTS: RangeInclusive<u16> = 0..=u16::MAX;
 
 /// Written `ADDRESS[/LENGTH][:PORT[-PORT]]`, where the address may be `any`. `none` has nothing in it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Destination {
     pub network: Ipv4Net,

@@ -10,6 +10,7 @@ mod names;
 mod report;
 mod signature;
 mod spec;
+mod standing;
 mod timings;
 
 pub use assignment::{Assignment, GatewayAddress, Intent, NodeAddress, Placement};
@@ -22,4 +23,5 @@ pub use signature::Signature;
 pub use spec::{
     CopiedContent, CopiedFile, Durability, ImageDefaults, ProgramSpec, RestartPolicy, ServiceSpec, User,
 };
+pub use standing::{Fence, RecordState, Recovery, Standing};
 pub use timings::Timings;

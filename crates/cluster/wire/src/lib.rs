@@ -28,7 +28,7 @@ pub use model::{
     BadName, CopiedContent, CopiedFile, Destination, Durability, GatewayId, NodeId, Placement, ProgramSpec,
     RestartPolicy, ServiceId, ServiceName, ServiceSpec, Term, User,
 };
-pub use placement::signers_certificate;
+pub use placement::{covers_whole_record, signers_certificate};
 pub use protocol::{Protocol, Topic};
 pub use recent::Recent;
 pub use revoked::Revoked;

@@ -4,7 +4,7 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use model::{Placement, Signature};
+use model::{Placement, RecordState, Signature, Standing};
 
 use crate::{Credentials, CredentialsError, Role, ServiceId, ServiceName};
 
@@ -14,6 +14,9 @@ const PURPOSE: &str = "understudy placement";
 /// A hash of a service's name and address. It travels in the signature, so that one who knows neither can check the rest.
 type Label = [u8; 16];
 
+/// Ends each proof that covers the standing. One without it comes from the release before records had any.
+const WHOLE: u8 = 2;
+
 /// Certificates that were issued together end within this of each other.
 const SAME_ISSUE: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -21,6 +24,16 @@ const SAME_ISSUE: Duration = Duration::from_secs(24 * 60 * 60);
 pub fn signers_certificate(placement_signature: Option<&Signature>) -> Option<&[u8]> {
     postcard::take_from_bytes(&placement_signature?.0).ok().map(|(certificate, _)| certificate)
 }
+
+/// Whether it claims to cover all of a record. The last release's leave out `--connect-to`.
+pub fn covers_whole_record(signature: Option<&Signature>) -> bool {
+    signature
+        .and_then(|it| postcard::take_from_bytes::<Proof>(&it.0).ok())
+        .is_some_and(|(_, rest)| rest == [WHOLE])
+}
+
+/// A certificate, the signature itself, and the label.
+type Proof<'a> = (&'a [u8], &'a [u8], Label);
 
 impl Credentials {
     /// Whether this holder's signature would count for longer than one with that certificate.
@@ -36,7 +49,7 @@ impl Credentials {
         placement: &Placement,
     ) -> Result<Signature, CredentialsError> {
         let label = label(known_as);
-        let proof = (self.chain()[0], self.sign(&statement(service, label, placement))?, label);
+        let proof = (self.chain()[0], self.sign(&statement(service, label, placement, true))?, label, WHOLE);
         Ok(Signature(postcard::to_stdvec(&proof).expect("plain data serializes")))
     }
 
@@ -57,10 +70,16 @@ impl Credentials {
 
     fn signed_label(&self, service: ServiceId, placement: &Placement) -> Option<Label> {
         let Signature(bytes) = placement.signature.as_ref()?;
-        let ((certificate, signature, label), rest) =
-            postcard::take_from_bytes::<(&[u8], &[u8], Label)>(bytes).ok()?;
-        let signer = self.signer_of(&statement(service, label, placement), &[certificate], signature)?;
-        (rest.is_empty() && signer.role() == Role::Control).then_some(label)
+        let ((certificate, signature, label), rest) = postcard::take_from_bytes::<Proof>(bytes).ok()?;
+        let Standing { state, replaces, recovery, connect_to: _ } = &placement.standing;
+        let is_whole = match rest {
+            [WHOLE] => true,
+            [] if *state == RecordState::Live && replaces.is_empty() && recovery.is_none() => false,
+            _ => return None,
+        };
+        let signer =
+            self.signer_of(&statement(service, label, placement, is_whole), &[certificate], signature)?;
+        (signer.role() == Role::Control).then_some(label)
     }
 }
 
@@ -69,11 +88,13 @@ fn label((name, address): (ServiceName, Ipv4Addr)) -> Label {
     *hash.as_bytes().first_chunk().expect("a hash is longer")
 }
 
-fn statement(service: ServiceId, label: Label, placement: &Placement) -> Vec<u8> {
-    let Placement { generation, members, leaving, preferred_primary, state_version, signature: _ } =
+fn statement(service: ServiceId, label: Label, placement: &Placement, is_whole: bool) -> Vec<u8> {
+    let Placement { generation, members, leaving, preferred_primary, state_version, standing, signature: _ } =
         placement;
-    let statement = (PURPOSE, service, label, generation, members, leaving, preferred_primary, state_version);
-    postcard::to_stdvec(&statement).expect("plain data serializes")
+    let placed = (PURPOSE, service, label, generation, members, leaving, preferred_primary, state_version);
+    let bytes =
+        if is_whole { postcard::to_stdvec(&(placed, standing)) } else { postcard::to_stdvec(&placed) };
+    bytes.expect("plain data serializes")
 }
 
 #[cfg(test)]
@@ -143,7 +164,11 @@ mod tests {
         let traced = [("kv", 1), ("kv", 2), ("db", 1)]
             .map(|(name, host)| control.can_trace_as(SERVICE, known_as(name, host), &signed));
         assert_eq!(traced, [true, false, false]);
-        let changes: [fn(&mut Placement); 7] = [
+        let changes: [fn(&mut Placement); 11] = [
+            |it| it.standing.state = RecordState::Suspended,
+            |it| it.standing.replaces.extend([(ServiceId(1), 1)]),
+            |it| it.standing.connect_to.push("any".parse().unwrap()),
+            |it| _ = it.signature.as_mut().unwrap().0.pop(),
             |it| it.generation += 1,
             |it| it.members[0].address.set_port(9),
             |it| it.members.extend(it.leaving.pop()),
@@ -157,6 +182,18 @@ mod tests {
             change(&mut changed);
             assert!(!control.can_trace(SERVICE, &changed), "{changed:?}");
         }
+    }
+
+    #[test]
+    fn the_last_releases_signature_holds_only_for_a_live_record_that_replaces_nothing() {
+        let control = issue(&Authority::generate().unwrap(), Role::Control);
+        let (mut placement, label) = (signed_by(&control), label(known_as("kv", 1)));
+        let signature = control.sign(&statement(SERVICE, label, &placement, false)).unwrap();
+        placement.signature =
+            Some(Signature(postcard::to_stdvec(&(control.chain()[0], signature, label)).unwrap()));
+        assert!(control.can_trace(SERVICE, &placement) && !covers_whole_record(placement.signature.as_ref()));
+        placement.standing.state = RecordState::Removed;
+        assert!(!control.can_trace(SERVICE, &placement));
     }
 
     #[test]

@@ -24,7 +24,7 @@ const STAMP: RecordKey = RecordKey { kind: Kind(0), id: 0, part: 0 };
 /// Later kinds are the node's. Backups read them too, whatever their release, so they never change.
 const VERSIONED_KINDS: std::ops::Range<u8> = 1..160;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StateVersion(pub u32);
 
 impl std::fmt::Display for StateVersion {

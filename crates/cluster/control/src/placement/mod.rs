@@ -150,6 +150,7 @@ impl<'a> Planner<'a> {
             hand_to: Some(primary),
             state_version,
             addresses,
+            standing: Default::default(),
             signature: None,
         };
         self.count(&placement, Some(primary), demand, 1);

@@ -143,14 +143,22 @@ pub fn assignment(service: &Service, mut spec: ServiceSpec) -> Assignment {
 
 /// As much of a service's record as a node remembers: enough for `status`, and not for placement.
 pub fn remembered(assignment: Assignment) -> Option<Service> {
-    let model::Placement { generation, members, leaving, preferred_primary, state_version, signature } =
-        assignment.placement;
+    let model::Placement {
+        generation,
+        members,
+        leaving,
+        preferred_primary,
+        state_version,
+        standing,
+        signature,
+    } = assignment.placement;
     let placement = Placement {
         generation,
         members: members.iter().map(|member| member.node).collect::<Vec<_>>().try_into().ok()?,
         leaving: leaving.iter().map(|member| member.node).collect(),
         hand_to: preferred_primary,
         state_version,
+        standing,
         signature,
         addresses: members.iter().chain(&leaving).map(|member| (member.node, member.address)).collect(),
     };

@@ -1,0 +1,100 @@
+//! A service's record, and the part of it by which records are ordered.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+
+use model::{Assignment, Placement, RecordState, ServiceId, ServiceName};
+use serde::{Deserialize, Serialize};
+
+/// All that a control daemon signs. The generation, the state and the signature are in the placement.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Record {
+    pub id: ServiceId,
+    pub name: ServiceName,
+    pub address: Ipv4Addr,
+    pub placement: Placement,
+}
+
+/// Names a record by its contents, whoever signed it. A restored etcd can give one generation to two records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Digest(pub u64);
+
+/// As much of a record as [`merge`](crate::merge) needs. It is small enough for every node to keep each service's.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Claim {
+    pub id: ServiceId,
+    pub name: ServiceName,
+    pub address: Ipv4Addr,
+    pub generation: u64,
+    pub state: RecordState,
+    pub replaces: BTreeMap<ServiceId, u64>,
+    pub digest: Digest,
+}
+
+impl Record {
+    pub fn of(assignment: &Assignment) -> Self {
+        let Assignment { service: id, name, address, .. } = *assignment;
+        Self { id, name, address, placement: assignment.placement.clone() }
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.placement.generation
+    }
+
+    pub fn state(&self) -> RecordState {
+        self.placement.standing.state
+    }
+
+    pub fn digest(&self) -> Digest {
+        let Placement {
+            generation,
+            members,
+            leaving,
+            preferred_primary,
+            state_version,
+            standing,
+            signature: _,
+        } = &self.placement;
+        let placement = (generation, members, leaving, preferred_primary, state_version, standing);
+        let bytes = postcard::to_stdvec(&(self.id, self.name, self.address, placement));
+        let hash = blake3::hash(&bytes.expect("plain data serializes"));
+        Digest(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
+    }
+
+    pub fn claim(&self) -> Claim {
+        let Self { id, name, address, .. } = *self;
+        let (generation, replaces) = (self.generation(), self.placement.standing.replaces.clone());
+        Claim { id, name, address, generation, state: self.state(), replaces, digest: self.digest() }
+    }
+
+    /// The next generation, in that state, and not signed yet.
+    pub fn next(&self, state: RecordState) -> Self {
+        let mut next = self.clone();
+        next.placement.generation = self.generation().saturating_add(1);
+        (next.placement.standing.state, next.placement.signature) = (state, None);
+        next
+    }
+
+    /// It keeps the generation, so a service that has moved on out of touch outlives the removal of an old record.
+    pub fn tombstone(&self) -> Self {
+        let mut tombstone = self.clone();
+        let standing = &mut tombstone.placement.standing;
+        if standing.state == RecordState::Pending {
+            standing.replaces.clear();
+        }
+        (standing.state, standing.recovery) = (RecordState::Removed, None);
+        tombstone.placement.signature = None;
+        tombstone
+    }
+}
+
+impl Claim {
+    /// Whether it has its name and address.
+    pub fn is_in_force(&self) -> bool {
+        matches!(self.state, RecordState::Live | RecordState::Suspended)
+    }
+
+    pub fn clashes_with(&self, other: &Self) -> bool {
+        self.id != other.id && (self.name == other.name || self.address == other.address)
+    }
+}

@@ -1,0 +1,87 @@
+use model::RecordState::{Live, Pending, Removed, Suspended};
+use model::{Placement, ServiceId, Term};
+
+use crate::*;
+
+fn record(id: u64, generation: u64, state: RecordState, replaces: &[(u64, u64)]) -> Record {
+    let replaces = replaces.iter().map(|&(id, up_to)| (ServiceId(id), up_to)).collect();
+    let standing = Standing { state, replaces, ..Standing::default() };
+    let placement = Placement { generation, standing, ..Placement::default() };
+    Record { id: ServiceId(id), name: "kv".parse().unwrap(), address: [10, 200, 0, 9].into(), placement }
+}
+
+fn verdict(held: &Record, new: &Record) -> Verdict {
+    merge(&held.claim(), &new.claim())
+}
+
+fn in_force(table: &Table<Record>) -> Vec<(u64, u64)> {
+    table.claims().filter(|it| it.is_in_force()).map(|it| (it.id.0, it.generation)).collect()
+}
+
+#[test]
+fn a_tombstone_or_a_successor_beats_its_generation_and_nothing_later() {
+    for winner in [record(1, 2, Removed, &[]), record(2, 1, Live, &[(1, 2)])] {
+        assert_eq!(verdict(&record(1, 2, Live, &[]), &winner), Verdict::Take);
+        assert_eq!(verdict(&winner, &record(1, 2, Live, &[])), Verdict::Keep);
+        assert_ne!(verdict(&record(1, 3, Live, &[]), &winner), Verdict::Take);
+    }
+}
+
+#[test]
+fn a_pending_service_displaces_nothing_even_when_it_is_thrown_away() {
+    let (old, pending) = (record(1, 2, Suspended, &[]), record(2, 1, Pending, &[(1, 2)]));
+    assert_eq!(in_force(&Table::from_iter([old, pending.clone(), pending.tombstone()])), [(1, 2)]);
+}
+
+#[test]
+fn a_conflict_changes_nothing() {
+    let mut table = Table::from_iter([record(1, 3, Live, &[])]);
+    let before = table.clone();
+    for rival in [record(1, 3, Suspended, &[]), record(2, 9, Live, &[]), record(2, 1, Live, &[(1, 2)])] {
+        assert_eq!(table.merge(rival), Outcome::Conflict(ServiceId(1)));
+    }
+    assert_eq!(table, before);
+}
+
+#[test]
+fn the_records_of_one_history_come_to_the_same_in_any_order() {
+    let history = [
+        record(1, 2, Live, &[]),
+        record(1, 2, Removed, &[]),
+        record(2, 1, Pending, &[(1, 2)]),
+        record(2, 2, Live, &[(1, 2)]),
+        record(2, 3, Suspended, &[(1, 2)]),
+        record(3, 2, Suspended, &[(1, 2), (2, 3)]),
+        record(3, 3, Live, &[(1, 2), (2, 3)]),
+    ];
+    for mut order in 0..(1..=history.len()).product() {
+        let (mut left, mut table) = (history.to_vec(), Table::default());
+        for count in (1..=history.len()).rev() {
+            table.merge(left.remove(order % count));
+            order /= count;
+        }
+        assert_eq!(in_force(&table), [(3, 3)]);
+        assert_eq!(table, table.iter().cloned().collect());
+    }
+}
+
+#[test]
+fn a_namesake_elsewhere_leaves_a_tombstone_at_the_old_address() {
+    let old = record(1, 2, Live, &[]);
+    let new = Record { address: [10, 200, 0, 8].into(), ..record(2, 2, Live, &[(1, 2)]) };
+    let table = Table::from_iter([old.clone(), new]);
+    assert!(table.at(old.address).map(|it| it.state).eq([Removed]));
+}
+
+#[test]
+fn only_the_very_record_is_acknowledged_and_the_source_is_always_awaited() {
+    let (gateway, source) = ("g1".parse().unwrap(), "n1".parse().unwrap());
+    let recovery = Recovery { source: Some(source), fence: Fence::Gateways, term: Term(1) };
+    let (asked, machines) =
+        (record(1, 3, Suspended, &[]), [Machine::Gateway(gateway), Machine::Node(source)]);
+    let awaited = |held: &Record| {
+        let saved = machines.map(|it| (it, [held.digest()].into())).into();
+        Acknowledgements { gateways: [gateway].into(), saved }.awaited_in(&recovery, asked.digest()).len()
+    };
+    assert_eq!([&asked, &record(1, 3, Live, &[]), &asked.next(Suspended)].map(awaited), [0, 2, 2]);
+}
