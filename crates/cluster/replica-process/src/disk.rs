@@ -302,7 +302,11 @@ fn import(folder: &Path, store: &mut Store, image: &mut Image, mark: &mut store:
     if mark.index == 0 {
         let assignment: Assignment = folder::load(&folder.with_file_name("assignment"))?;
         image::snapshot::load_into(image, &snapshot)?;
-        let founders = Mark::of_import(image.index(), assignment.placement.members.iter().map(|it| it.node));
+        let founders = Mark::of_import(
+            image.index(),
+            wire::Term(1),
+            assignment.placement.members.iter().map(|it| it.node),
+        );
         *mark = store::Mark { index: founders.index, term: founders.term.0, note: founders.note.clone() };
         store.install(stored(founders), 0, image);
         let ticket = store.sync();

@@ -21,6 +21,7 @@ pub(crate) struct Backoff {
     /// When the running program was first heard of.
     running_since: Option<Moment>,
     until: Moment,
+    is_resolved: bool,
 }
 
 impl Backoff {
@@ -39,7 +40,18 @@ impl Backoff {
             self.failures = 0;
         }
         self.until = now + FIRST_WAIT.saturating_mul(2u32.saturating_pow(self.failures)).min(LONGEST_WAIT);
-        self.failures += 1;
+        (self.failures, self.is_resolved) = (self.failures + 1, false);
+    }
+
+    /// The failures in a row, unless the program has got on since.
+    pub fn unresolved_failures(&self, now: Moment) -> Option<u32> {
+        let has_lasted = self.running_since.is_some_and(|since| now >= since + PROGRESS);
+        (self.failures > 0 && !has_lasted && !self.is_resolved).then_some(self.failures)
+    }
+
+    /// For a backup whose primary has lasted since `since`, and so has got the program on.
+    pub fn note_primary_since(&mut self, now: Moment, since: Moment) {
+        self.is_resolved |= now >= since + PROGRESS;
     }
 
     pub fn is_persistent(&self) -> bool {

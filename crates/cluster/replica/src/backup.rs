@@ -9,7 +9,7 @@ use wire::traffic::{Inbound, InboundBody};
 use wire::{GatewayId, Term};
 
 use crate::consensus::Gap;
-use crate::entry::Timeline;
+use crate::entry::{LastEpoch, Timeline};
 use crate::gone::Gone;
 use crate::membership::Member;
 use crate::message::{Ack, Body, ImageState, LeaderState};
@@ -303,6 +303,9 @@ impl Replica {
         if !following.confirmed {
             return;
         }
+        if matches!(local.settled.last_epoch, LastEpoch::Own(term) if term == following.term) {
+            self.backoff.note_primary_since(now, following.leads_from);
+        }
         // If this replica takes over, the other backup will want from it what it now wants from the primary.
         local.compact(local.floor_for(following.floor, local.config.limits.log_for_catch_up));
 
@@ -322,6 +325,7 @@ impl Replica {
                 image: local.image_state(),
                 backs_off: now < self.backoff.until() || local.lacks_files || local.resigning,
                 cannot_save: local.cannot_save,
+                suspended: local.suspended,
             };
             (following.ack_due, following.acknowledged) = (false, stored);
             local.send(following.leader, Body::Ack(ack));

@@ -228,7 +228,7 @@ mod tests {
         let member = |number: &u64| Member { node: format!("n{number}").parse().unwrap(), id: id(*number) };
         let [voters, outgoing] = [voters, outgoing].map(|set| set.iter().map(member).collect());
         let membership = Membership { voters, outgoing, ..Membership::default() };
-        let log = Log::after(&Summary { position: at(1, 1), membership, epoch_term: None });
+        let log = Log::after(&Summary { position: at(1, 1), membership, ..Summary::default() });
         let mut consensus = Consensus::new(id(1), log, Term(1), None);
         assert!(consensus.append(at(1, 1), epochs(&[at(1, 2), at(1, 3)])).is_ok());
         consensus

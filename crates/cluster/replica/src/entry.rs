@@ -153,13 +153,12 @@ impl Mark {
     }
 
     /// For an image that comes from another group. Nobody holds its seats, so only
-    /// [`Replica::recover`](crate::Replica::recover) can go on from it.
-    pub fn of_import(index: u64, nodes: impl Iterator<Item = wire::NodeId>) -> Self {
+    /// [`Replica::found_on_import`](crate::Replica::found_on_import) can go on from it, in a term after `term`.
+    pub fn of_import(index: u64, term: Term, nodes: impl Iterator<Item = wire::NodeId>) -> Self {
         let seat = |(seat, node)| crate::membership::Member { node, id: crate::ReplicaId::vacant(seat) };
         let membership =
             Membership { voters: nodes.enumerate().map(seat).collect(), ..Membership::default() };
-        Summary { position: Position { term: Term(1), index }, membership, epoch_term: Some(Term(1)) }
-            .to_mark()
+        Summary { position: Position { term, index }, membership, last_epoch: LastEpoch::Inherited }.to_mark()
     }
 }
 
@@ -168,8 +167,18 @@ impl Mark {
 pub(crate) struct Summary {
     pub position: Position,
     pub membership: Membership,
-    /// The term of the last epoch, if there was one.
-    pub epoch_term: Option<Term>,
+    pub last_epoch: LastEpoch,
+}
+
+/// Who made the state that is in the image.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) enum LastEpoch {
+    #[default]
+    None,
+    /// This group's primary of that term.
+    Own(Term),
+    /// Another group.
+    Inherited,
 }
 
 impl Summary {
@@ -178,12 +187,12 @@ impl Summary {
         if position == Position::default() {
             return Ok(Self::default());
         }
-        match decode_with_tail::<(Membership, Option<Term>), _>(&mark.note) {
-            Some(((membership, epoch_term), (gateways, secret, gaps)))
+        match decode_with_tail::<(Membership, LastEpoch), _>(&mark.note) {
+            Some(((membership, last_epoch), (gateways, secret, gaps)))
                 if membership.is_valid() && is_valid_position(position) =>
             {
                 let membership = Membership { gateways, secret, gaps, ..membership };
-                Ok(Self { position, membership, epoch_term })
+                Ok(Self { position, membership, last_epoch })
             }
             _ => Err(Malformed("mark")),
         }
@@ -191,7 +200,7 @@ impl Summary {
 
     pub fn to_mark(&self) -> Mark {
         let Membership { gateways, secret, gaps, .. } = &self.membership;
-        let note = encode(&(&self.membership, self.epoch_term, gateways, secret, gaps));
+        let note = encode(&(&self.membership, self.last_epoch, gateways, secret, gaps));
         Mark { index: self.position.index, term: self.position.term, note }
     }
 
@@ -199,7 +208,7 @@ impl Summary {
         self.position = entry.position();
         match entry.membership() {
             Some(membership) => self.membership = membership,
-            None => self.epoch_term = Some(entry.term),
+            None => self.last_epoch = LastEpoch::Own(entry.term),
         }
     }
 }

@@ -170,7 +170,8 @@ impl Replica {
         let outcome = match founding {
             Founding::Creation { .. } if latest == Term::default() => Ok(Timeline(0)),
             Founding::Creation { .. } => Err(Refusal::Exists),
-            Founding::Import { .. } => self.check_recovery(now).map(|()| next),
+            Founding::Import { .. } if latest > self.local.log().base().term => Err(Refusal::Exists),
+            Founding::Import { .. } => self.check_recovery(now).map(|()| Timeline::of(latest)),
             Founding::Recovery { until, .. } if now >= *until => Err(Refusal::Lapsed),
             Founding::Recovery { at_least, .. } => {
                 let heard = Some(Timeline::of(self.local.evidence.latest_term()).0);
@@ -205,7 +206,7 @@ impl Replica {
                 self.begin_trial(timeline.first_term(), self.last().index + 1, Some(now + ORDER_LASTS));
             }
             self.abort_copy();
-            self.local.consensus.pledge(timeline.first_term(), self.local.config.id);
+            self.local.consensus.pledge(timeline.first_term().max(Term(latest.0 + 1)), self.local.config.id);
             self.shed_old_roles();
             self.local.timeline = timeline;
             self.local.consensus.seize();

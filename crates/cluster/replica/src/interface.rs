@@ -121,6 +121,9 @@ pub enum Input {
         took: Duration,
     },
     Desired(Desired),
+    /// Whether the service's record is anything but live. The group then keeps its log and its members as usual, and
+    /// starts no program, takes no epoch, releases no output and backs no lease.
+    Suspended(bool),
     /// This machine is about to stop. From now on a primary hands over as soon as a backup is fit.
     Resign,
     /// Whether this machine's disk keeps the program from running. Meanwhile a primary acts as after `Resign`.
@@ -214,7 +217,7 @@ pub enum Start {
     /// No epoch was ever committed: launch the program.
     Fresh,
     Resume,
-    /// Answers may have been forgotten. Reset every connection before the first epoch.
+    /// The image is another group's, whose last answers it may lack. No connection in it may go on.
     Recovered,
 }
 

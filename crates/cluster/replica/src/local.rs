@@ -63,6 +63,7 @@ pub(crate) struct Local {
     pub leases_until: Moment,
 
     pub desired: Option<Desired>,
+    pub suspended: bool,
     pub resigning: bool,
     pub hampered: bool,
     pub disk_hangs_since: Option<Moment>,
@@ -140,6 +141,7 @@ impl Local {
             cannot_save: false,
             leases_until: Moment::default(),
             desired: None,
+            suspended: false,
             resigning: false,
             hampered: false,
             disk_hangs_since: None,

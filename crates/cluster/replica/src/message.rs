@@ -117,6 +117,8 @@ pub(crate) struct Ack {
     pub backs_off: bool,
     /// See [`PeerState::cannot_save`].
     pub cannot_save: bool,
+    /// If so, `round` confirms no lease.
+    pub suspended: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -122,6 +122,11 @@ impl Replica {
                     self.local.greet(following.leader.node, false);
                 }
             }
+            Input::Suspended(suspended) => {
+                if std::mem::replace(&mut self.local.suspended, suspended) != suspended {
+                    self.following.iter_mut().for_each(|following| following.ack_due = true);
+                }
+            }
             Input::Hampered(hampered) => self.local.hampered = hampered,
             Input::DiskHangs(hangs) => self.local.disk_hangs_since = hangs.then_some(now),
             Input::Backlogged(backlogged) => self.local.backlogged = backlogged,
@@ -289,7 +294,11 @@ impl Replica {
             (Some(primary), _) if primary.is_caretaker() => {
                 Some(self.backoff.failures(self.latest).map_or(Holding::Electing, Holding::ProgramFails))
             }
-            (Some(primary), _) => primary.holding(self.latest, local),
+            (Some(primary), _) => primary.holding(self.latest, local).map(|holding| {
+                // No input reaches it now, so nothing else would tell of one that fails everywhere.
+                let failures = self.backoff.unresolved_failures(self.latest);
+                failures.filter(|_| holding == Holding::Suspended).map_or(holding, Holding::ProgramFails)
+            }),
             (None, Some(_)) => None,
             (None, None) => {
                 let backoff = || self.backoff.failures(self.latest).map(Holding::ProgramFails);
@@ -297,15 +306,17 @@ impl Replica {
                 Some(obstacle.unwrap_or_else(|| self.why_no_primary(self.latest)))
             }
         };
+        let leading = self.primary.as_ref().filter(|it| it.is_established(local) && !it.is_caretaker());
         Status {
             role,
             term: local.term(),
             primary: running.map(|_| local.config.node).or(leader.map(|following| following.leader.node)),
             generation: local.desired.as_ref().map_or(0, |desired| desired.generation),
-            members: running.map_or_else(Vec::new, |primary| primary.members(local)),
+            members: leading.map_or_else(Vec::new, |primary| primary.members(local)),
             holding,
             handed_over: running.is_some() && local.handed_over,
-            is_changing: running.map_or_else(
+            is_quiet: local.suspended && self.latest >= self.leases_end(),
+            is_changing: leading.map_or_else(
                 || {
                     self.is_needed_after_resigning(self.latest)
                         || local.resigning && self.is_about_to_lead(self.latest)
@@ -313,6 +324,11 @@ impl Replica {
                 |primary| !primary.is_membership_everywhere(local),
             ),
         }
+    }
+
+    fn leases_end(&self) -> Moment {
+        let own = self.primary.iter().map(Primary::leases_until);
+        own.fold(self.local.leases_until.max(self.regroup.started + LONGEST_LEASE), Moment::max)
     }
 
     fn on_message(&mut self, now: Moment, node: NodeId, message: Message) {
@@ -502,6 +518,9 @@ impl Replica {
         }
         self.advance_election(now);
         self.prolong_trial(now);
+        if self.local.suspended {
+            self.local.is_due(now, self.leases_end());
+        }
         self.local.write_to_disk(now);
         self.stirred |= self.local.has_unsettled() && !self.local.backlogged;
     }

@@ -158,6 +158,8 @@ impl Group {
     /// All that is sent in one step arrives together in the next.
     fn wait(&mut self, span: Duration) {
         let (end, mut inputs) = (self.now + span, VecDeque::new());
+        // Only an imported one is ever copied.
+        let image = self.disks[0].mark.clone();
         for _ in 0..MOST_STEPS {
             for (index, (replica, disk)) in self.replicas.iter_mut().zip(&mut self.disks).enumerate() {
                 while let Some(action) = replica.as_mut().and_then(|it| it.poll(self.now)) {
@@ -186,9 +188,10 @@ impl Group {
                             inputs.extend(answer.map(|answer| (node(index), answer)));
                         }
                         Action::Append(entry) => {
-                            disk.entries.truncate(entry.index as usize - 1);
+                            disk.entries.retain(|kept| kept.index < entry.index);
                             disk.entries.push(entry);
                         }
+                        Action::Copy { .. } => inputs.push_back((node(index), Input::Copied(image.clone()))),
                         Action::SetMeta(meta) => disk.meta = Some(meta),
                         Action::SetMarker(marker) => disk.marker = marker,
                         Action::Sync(_) if self.full == Some(index) => {}
@@ -715,7 +718,7 @@ fn the_late_order_of_a_trial_neither_deposes_a_primary_nor_replaces_a_better_cop
 
 #[test]
 fn an_import_can_do_without_the_first_backup_that_answers() {
-    let image = disk_of_first_release(&[membership(1, 1, &[0, 1, 2], &[])]);
+    let image = Saved { mark: crate::Mark::of_import(1, Term(1), (0..3).map(node)), ..Saved::default() };
     let mut group = Group::start(vec![image, Saved::default(), Saved::default()]);
     group.cut_power(2);
     group.restart_process(0);

@@ -11,7 +11,7 @@ pub struct Status {
     pub primary: Option<NodeId>,
     /// That of the latest desired placement seen.
     pub generation: u64,
-    /// On a primary: itself, the voters, and every replica that it feeds.
+    /// On a primary, and on a leader that would be one if it were not suspended: itself, the voters, and every replica that it feeds.
     pub members: Vec<MemberStatus>,
     /// Set when this replica knows of no way to release output.
     pub holding: Option<Holding>,
@@ -20,6 +20,8 @@ pub struct Status {
     /// On a primary: whether some voter has yet to store the membership, and so may count on a replica that has left.
     /// On one that has resigned: the same of its successor's first entry, or whether it is about to lead all the same.
     pub is_changing: bool,
+    /// Whether it is suspended, and every lease that it or the process before it has backed has run out.
+    pub is_quiet: bool,
 }
 
 impl Status {
@@ -58,6 +60,8 @@ pub enum Holding {
     CatchingUp,
     #[error("a primary is being elected")]
     Electing,
+    #[error("it has a majority, and waits for the control plane to let it serve")]
+    Suspended,
     #[error("{0} tries in a row to run the program have failed")]
     ProgramFails(u32),
     #[error("restarted replicas need {} back to compare logs: or see `understudy recover`", list(.0))]

@@ -821,3 +821,43 @@ fn a_new_service_can_do_without_the_first_backup_that_answers() {
     group.wait(Duration::from_secs(30));
     assert!(group.replicas[0].next_epoch().is_some());
 }
+
+impl Group {
+    fn set_suspended(&mut self, suspended: [bool; 3]) {
+        for (replica, suspended) in self.replicas.iter_mut().zip(suspended) {
+            replica.handle(self.now, Input::Suspended(suspended));
+        }
+        self.wait(Duration::from_secs(2));
+    }
+}
+
+#[test]
+fn a_suspended_group_gets_its_copies_and_starts_its_program_only_once_a_majority_is_live() {
+    let mut group = Group::unfounded(Durability::Disk);
+    group.cut_off[2] = true;
+    group.set_suspended([true; 3]);
+    group.replicas[0].create(group.now).unwrap();
+    group.wait(Duration::from_secs(2));
+    group.cut_off[2] = false;
+    for suspended in [[true; 3], [true, false, false], [false, true, true]] {
+        // Backups first, so that no step has a live majority.
+        group.set_suspended([true, suspended[1], suspended[2]]);
+        group.set_suspended(suspended);
+        let status = group.replicas[0].status();
+        assert_eq!((status.role, status.current_voters(), status.is_changing), (Role::Backup, 3, false));
+        assert_eq!((status.holding, status.is_quiet), (Some(Holding::Suspended), suspended[0]));
+    }
+    group.set_suspended([false, false, true]);
+    assert_eq!(group.propose(false), group.settled);
+}
+
+#[test]
+fn a_primary_keeps_its_program_through_a_suspension() {
+    let mut group = Group::new(Durability::Memory);
+    let before = group.replicas[0].status();
+    group.set_suspended([true; 3]);
+    assert_eq!((group.replicas[0].status().role, group.replicas[0].next_epoch()), (Role::Primary, None));
+    assert_eq!(group.deadline(), None);
+    group.set_suspended([false; 3]);
+    assert_eq!(group.replicas[0].status(), before);
+}

@@ -47,6 +47,9 @@ pub(super) struct Feed {
     pub stored: u64,
     pub committed: u64,
     pub round: u64,
+    /// The last round that it repeated while it was not suspended.
+    pub lease_round: u64,
+    pub suspended: Option<bool>,
     pub backs_off: bool,
     pub cannot_save: bool,
     image: ImageState,
@@ -89,6 +92,8 @@ impl Feed {
             stored: 0,
             committed: 0,
             round: 0,
+            lease_round: 0,
+            suspended: None,
             backs_off: false,
             cannot_save: false,
             image: ImageState::Whole,
@@ -171,6 +176,8 @@ impl Feed {
         self.stored = self.stored.max(ack.stored.min(ack.received));
         self.committed = self.committed.max(ack.committed.min(ack.received));
         self.round = self.round.max(ack.round);
+        self.lease_round = self.lease_round.max(if ack.suspended { 0 } else { ack.round });
+        self.suspended = Some(ack.suspended);
 
         let has_gap = ack.gap == Some(self.attempt);
         if has_gap {
@@ -232,6 +239,7 @@ impl Feed {
             && !local.suspects(self.node)
             && !self.gone.is_believed()
             && !self.backs_off
+            && (local.suspended || self.suspended != Some(true))
             && !leader_state.isolated;
         if is_settled && self.committed == leader_state.committed {
             (self.next_check, self.check_interval) = (None, FIRST_CHECK);

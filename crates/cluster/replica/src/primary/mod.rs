@@ -21,7 +21,7 @@ use self::hedge::Hedge;
 use self::reconfiguration::Succession;
 use self::witness::Witnesses;
 pub(crate) use self::witness::is_enrolled;
-use crate::entry::{Kind, Timeline};
+use crate::entry::{Kind, LastEpoch, Timeline};
 use crate::local::Local;
 use crate::membership::Member;
 use crate::message::{Ack, Body, LeaderState, Leases};
@@ -80,6 +80,19 @@ impl Primary {
         self.running
     }
 
+    /// Whether it has committed in its term, and its image has all that came before.
+    pub fn is_established(&self, local: &Local) -> bool {
+        self.running || local.settled.position.index >= self.opening
+    }
+
+    /// Its own node may have lost word of a suspension with its disk, so the backups have a say too.
+    fn is_suspended(&self, local: &Local) -> bool {
+        let is_live = |voter: &Member| self.of(local, voter.id, true, |feed| feed.suspended == Some(false));
+        local.suspended
+            || self.feeds.iter().any(|feed| feed.suspended == Some(true))
+                && !local.membership().is_quorum(is_live)
+    }
+
     pub fn is_isolated(&self) -> bool {
         self.isolated
     }
@@ -95,6 +108,7 @@ impl Primary {
     pub fn takes_epochs(&self, local: &Local) -> bool {
         let uncommitted = local.log().bytes_between(local.consensus.committed(), local.log().last().index);
         self.running
+            && !self.is_suspended(local)
             && !self.succession.is_under_way()
             && uncommitted + self.output.held_bytes() < local.config.limits.uncommitted
     }
@@ -190,7 +204,7 @@ impl Primary {
         }
         self.witnesses.note_heard(gateway);
         // Until then the gateway keeps what it sent, and will replay it when it learns of this term.
-        if !self.running || !is_enrolled(local, gateway) || local.overtaken().is_some() {
+        if !self.serves(local) || !is_enrolled(local, gateway) {
             return;
         }
         if message.body == InboundBody::Ask {
@@ -220,6 +234,10 @@ impl Primary {
         self.output.leases(now)
     }
 
+    pub fn leases_until(&self) -> Moment {
+        self.output.leases_until()
+    }
+
     /// Output that is still held goes with `self`.
     pub fn demote(self, local: &mut Local) {
         local.leases_until = local.leases_until.max(self.output.leases_until());
@@ -240,8 +258,9 @@ impl Primary {
         }
         self.judge(now, local);
         let successor = if is_overtaken { None } else { self.reconcile(now, local) };
-        if self.running && !is_overtaken {
-            self.output.advance(now, local, self.confirmed_round(local), reachable(&self.feeds));
+        if self.serves(local) {
+            let confirmed = self.confirmed_round(local, |feed| feed.lease_round);
+            self.output.advance(now, local, confirmed, reachable(&self.feeds));
         }
         let floor = self.floor(local);
         local.compact(floor);
@@ -257,8 +276,12 @@ impl Primary {
         self.feeds.iter().filter(is_fit).any(|feed| feed.stored == local.log().last().index)
     }
 
-    fn confirmed_round(&self, local: &Local) -> u64 {
-        local.membership().quorum_reached(|member| self.of(local, member.id, u64::MAX, |feed| feed.round))
+    fn serves(&self, local: &Local) -> bool {
+        self.running && !self.is_suspended(local) && local.overtaken().is_none()
+    }
+
+    fn confirmed_round(&self, local: &Local, round: fn(&Feed) -> u64) -> u64 {
+        local.membership().quorum_reached(|member| self.of(local, member.id, u64::MAX, round))
     }
 
     fn stored_by(&self, local: &Local, id: ReplicaId) -> u64 {
@@ -279,7 +302,8 @@ impl Primary {
         local.reached =
             local.reached.max(local.consensus.reached(|id| self.stored_by(local, id)).unwrap_or(0));
         if self.witnesses.is_needed() {
-            let limit = self.witnesses.limit(self.stored_by_all(local), self.confirmed_round(local));
+            let confirmed = self.confirmed_round(local, |feed| feed.round);
+            let limit = self.witnesses.limit(self.stored_by_all(local), confirmed);
             let committed = local.reached.min(limit);
             local.consensus.commit_stored(|_| committed);
         } else {
@@ -298,12 +322,13 @@ impl Primary {
         }
         local.settle(self.running);
         let is_opened = local.consensus.committed() >= self.opening || sabotage::is(Bug::PromoteStale);
-        if !self.running && !self.is_caretaker() && is_opened && !local.has_unsettled() {
+        let is_ready = is_opened && !local.has_unsettled() && !self.is_caretaker();
+        if !self.running && is_ready && !self.is_suspended(local) {
             self.running = true;
-            let start = match local.settled.epoch_term {
-                None => Start::Fresh,
-                Some(term) if Timeline::of(term) == local.timeline => Start::Resume,
-                Some(_) => Start::Recovered,
+            let start = match local.settled.last_epoch {
+                LastEpoch::None => Start::Fresh,
+                LastEpoch::Own(term) if Timeline::of(term) == local.timeline => Start::Resume,
+                LastEpoch::Own(_) | LastEpoch::Inherited => Start::Recovered,
             };
             local.actions.push_back(Action::Promote { term: local.term(), start });
         }
@@ -459,6 +484,8 @@ impl Primary {
             return Some(self.witnesses.fencing.as_ref().map_or(Holding::NoWitness, |fencing| {
                 fencing.first_awaited().map_or(Holding::Unfenced, Holding::Unconfirmed)
             }));
+        } else if self.is_suspended(local) && self.is_established(local) {
+            return Some(Holding::Suspended);
         } else if !self.running {
             return Some(Holding::Electing);
         }

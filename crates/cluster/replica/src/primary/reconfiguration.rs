@@ -44,7 +44,7 @@ impl Primary {
     /// Takes the next step. Returns a successor that has every entry, once all are committed.
     pub(super) fn reconcile(&mut self, now: Moment, local: &mut Local) -> Option<Member> {
         let is_caretaker = self.is_caretaker();
-        if !(self.running || is_caretaker) || local.log().membership_index() > local.consensus.committed() {
+        if !self.is_established(local) || local.log().membership_index() > local.consensus.committed() {
             return None;
         }
         if self.succession.is_under_way() && !is_caretaker {
