@@ -59,6 +59,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Heartbeats that echo each other](echoes.md). Time round trips by one clock, and suspect a node that hears nothing.
 - [Failovers that had no cause](needless-failovers.md). A gateway's start held a core inside Linux for 200 ms. Its device now has no queueing discipline.
 - [Keeping a vote through a restart](keeping-the-vote.md). A marker in memory vouches for the disk; a full disk or a failed sandbox ends no replica.
+- [Fewer syncs in a row after a restart](syncs-in-a-row.md). Six became four, and the simulator counts them.
 - [Two stalls over 3 s](two-stalls.md). Keep the log for a late backup, and let old leases run out while the image loads.
 - [Stalls in copies and restarts](restart-and-copy-stalls.md). Open the window for a slow disk, copy to a far backup over its link, resume a copy, and load past the page cache.
 - [How long a failover stalls](failover-stall.md). Measure each fault at each size of heap, and delete a drained replica's files in small steps.

@@ -53,6 +53,8 @@ pub(crate) struct Disk {
     written_evidence: Evidence,
     wants_evidence: bool,
     marker: Marker,
+    /// The marker's vote is no older than that of this sync.
+    marked_ahead_of: SyncId,
     /// Whether it began with no marker and no log, and has stored neither an entry nor a vote since. It then leaves
     /// no marker, which would disprove the true disk if that is only mounted late.
     is_blank: bool,
@@ -69,38 +71,40 @@ pub(crate) struct Disk {
     backlog: u64,
     syncs: VecDeque<PendingSync>,
     last_sync: SyncId,
+    pub last_sync_took: Duration,
 }
 
 impl Disk {
-    /// What was read at start may have come from the page cache, so it counts only after a sync.
+    /// The log counts only after a sync, which covers the base files that it names. That writes nothing.
     pub fn new(
         config: &Config,
-        hard_state: HardState,
+        (hard_state, evidence): (HardState, &Evidence),
         last: u64,
-        marker: Option<Marker>,
+        marker: Marker,
         is_blank: bool,
     ) -> Self {
-        let blank = Marker { id: config.id, term: Term::default(), vote: None, stored: Position::default() };
         Self {
-            marker: marker.unwrap_or(blank),
+            marker,
+            marked_ahead_of: SyncId::default(),
             is_blank,
             durability: config.durability,
             backlog_limit: config.limits.disk_backlog,
             written: last,
             durable: 0,
             written_hard_state: hard_state,
-            durable_hard_state: HardState::default(),
-            written_evidence: Evidence::default(),
+            durable_hard_state: hard_state,
+            written_evidence: evidence.clone(),
             wants_evidence: false,
             is_marker_lowered: false,
             demanded: (last > 0).then_some((1, last)),
             basis: None,
-            needs_sync: last > 0 || hard_state != HardState::default(),
+            needs_sync: last > 0,
             is_to_be_tried: false,
             loose_bytes: 0,
             backlog: 0,
             syncs: VecDeque::new(),
             last_sync: SyncId::default(),
+            last_sync_took: Duration::ZERO,
         }
     }
 
@@ -115,6 +119,11 @@ impl Disk {
 
     pub fn marker(&self) -> Option<Marker> {
         (self.durability == Durability::Disk && !self.is_blank).then_some(self.marker)
+    }
+
+    /// Puts a vote in the marker that the disk has yet to take.
+    pub fn mark_ahead(&mut self, HardState { term, vote, .. }: HardState) {
+        (self.marker.term, self.marker.vote, self.marked_ahead_of) = (term, vote, self.last_sync);
     }
 
     pub fn holds(&self, hard_state: HardState) -> bool {
@@ -180,12 +189,19 @@ impl Disk {
         self.wants_evidence = true;
     }
 
-    pub fn note_synced(&mut self, id: SyncId) {
+    pub fn lacks_latest_term_of(&self, evidence: &Evidence) -> bool {
+        evidence.latest_term() != self.written_evidence.latest_term()
+    }
+
+    pub fn note_synced(&mut self, now: Moment, id: SyncId) {
         while let Some(sync) = self.syncs.pop_front_if(|sync| sync.id <= id) {
             self.durable = self.durable.max(sync.through);
             self.durable_hard_state = sync.hard_state;
             self.backlog -= sync.bytes;
-            (self.marker.term, self.marker.vote) = (sync.hard_state.term, sync.hard_state.vote);
+            self.last_sync_took = now - sync.asked;
+            if sync.id > self.marked_ahead_of {
+                (self.marker.term, self.marker.vote) = (sync.hard_state.term, sync.hard_state.vote);
+            }
             self.marker.stored = sync.last.unwrap_or(self.marker.stored);
             self.is_blank &= self.marker.stored.index == 0 && self.marker.vote.is_none();
         }
@@ -207,7 +223,6 @@ impl Disk {
         // How far the others are is not worth a write of its own, or it could put off an image for ever.
         let image_waits = self.basis.is_some() && !self.syncs.is_empty();
         let is_worth_writing = std::mem::take(&mut self.wants_evidence)
-            || evidence.latest_term() != self.written_evidence.latest_term()
             || (self.written < log.last().index && !image_waits && *evidence != self.written_evidence);
         if std::mem::take(&mut self.is_to_be_tried)
             || hard_state != self.written_hard_state

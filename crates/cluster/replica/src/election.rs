@@ -11,6 +11,7 @@ use wire::Term;
 
 use crate::backup::Following;
 use crate::consensus::RaftRole;
+use crate::local::Local;
 use crate::membership::Member;
 use crate::message::{Body, Handover, Leases};
 use crate::{Position, Replica, ReplicaId};
@@ -156,7 +157,10 @@ impl Replica {
         }
         let others: Vec<_> =
             local.membership().members().filter(|member| member.id != local.config.id).copied().collect();
-        others.into_iter().for_each(|voter| local.send(voter, Body::RequestVote { pre_vote, term, last }));
+        // If the others can do without it, a disk that hangs must not spend their votes.
+        let can_spare_it = local.membership().is_quorum(|it| others.contains(it) && !local.suspects(it.node));
+        let send = if can_spare_it { Local::send } else { Local::canvass };
+        others.into_iter().for_each(|voter| send(local, voter, Body::RequestVote { pre_vote, term, last }));
     }
 
     pub(crate) fn on_request_vote(

@@ -55,7 +55,7 @@ impl Default for Limits {
     }
 }
 
-/// What the disk held at start. The default is an empty disk. The host's image is that of `mark`.
+/// What the disk held at start, which the host has synced. The default is an empty disk. The host's image is that of `mark`.
 #[derive(Clone, Debug, Default)]
 pub struct Saved {
     /// The last [`Action::SetMeta`].

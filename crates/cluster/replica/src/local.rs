@@ -19,8 +19,8 @@ use crate::membership::{Member, Membership, StoreIdentity};
 use crate::message::{Body, Hello, ImageState, PeerState};
 use crate::trial;
 use crate::{
-    APPLIED_AT_ONCE, Action, Config, Desired, Entry, Malformed, Message, Position, ReplicaId, Saved, Secret,
-    SyncId,
+    APPLIED_AT_ONCE, Action, Config, Desired, Entry, Malformed, Marker, Message, Position, ReplicaId, Saved,
+    Secret, SyncId,
 };
 
 /// Messages that wait for the disk. Their senders repeat them, so the oldest can go.
@@ -115,7 +115,10 @@ impl Local {
         let (term, vote) = latest.unwrap_or_default();
         let mut consensus = Consensus::new(config.id, log, term, vote);
         consensus.commit_to(committed);
-        let disk = Disk::new(&config, hard_state, last.index, marker, found.is_none() && last.index == 0);
+        let own =
+            Marker { id: config.id, term, vote, stored: marker.map(|it| it.stored).unwrap_or_default() };
+        let disk =
+            Disk::new(&config, (hard_state, &evidence), last.index, own, found.is_none() && last.index == 0);
         Ok(Self {
             // No earlier id may come back once this replica has spoken.
             actions: [Action::SetMarker(disk.marker())].into(),
@@ -381,8 +384,8 @@ impl Local {
     }
 
     /// The marker goes ahead of every message that rests on this sync.
-    pub fn note_synced(&mut self, id: SyncId) {
-        self.disk.note_synced(id);
+    pub fn note_synced(&mut self, now: Moment, id: SyncId) {
+        self.disk.note_synced(now, id);
         self.actions.extend(self.disk.marker().map(|marker| Action::SetMarker(Some(marker))));
     }
 
@@ -405,6 +408,16 @@ impl Local {
             self.waiting_for_disk.pop_front();
         }
         self.waiting_for_disk.push_back(action);
+    }
+
+    /// Asks for a vote while this replica's own is being saved, so that the two syncs overlap. Nothing of the term
+    /// leaves before that is done, and the marker keeps this voter from standing in it again with a shorter log.
+    pub fn canvass(&mut self, voter: Member, request: Body) {
+        if !self.is_vote_saved() {
+            self.disk.mark_ahead(self.hard_state());
+            self.actions.push_back(Action::SetMarker(self.disk.marker()));
+        }
+        self.actions.push_back(self.addressed(voter.node, Some(voter.id), request));
     }
 
     /// For whichever replica runs there. Such messages promise nothing, so they don't wait for the disk.

@@ -308,10 +308,14 @@ impl Replica {
         let (term, last) = (rally.term, local.log().last());
         if now >= rally.next_try {
             rally.next_try = now + RETRY;
-            rally.awaited.iter().for_each(|heir| local.send(*heir, Body::Rally { term, last }));
+            rally.awaited.iter().for_each(|heir| local.canvass(*heir, Body::Rally { term, last }));
         }
         local.wake_at(rally.next_try.min(rally.ends));
-        if !rally.awaited.is_empty() || self.following.is_some() || !local.could_lead() {
+        if !rally.awaited.is_empty()
+            || self.following.is_some()
+            || !local.could_lead()
+            || !local.is_vote_saved()
+        {
             return;
         }
         if rally.proof == Proof::Gateways {

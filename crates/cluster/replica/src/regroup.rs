@@ -158,6 +158,17 @@ impl Replica {
         }
         self.local.electable = self.is_electable(now);
         self.say_hello(now);
+        self.save_evidence(now);
+    }
+
+    /// Word of a commit gets a sync of its own only if no log in sight has that commit. A vote may be about to need the disk.
+    fn save_evidence(&mut self, now: Moment) {
+        let evidence = &self.local.evidence;
+        let has_it =
+            |node| self.word_of(now, node).is_some_and(|(_, its)| evidence.knows_better(its.last).is_none());
+        if self.local.disk.lacks_latest_term_of(evidence) && !self.regroup.nodes().any(has_it) {
+            self.local.disk.want_evidence();
+        }
     }
 
     /// A backup that has its place and no doubts is silent, and so is a primary with a majority and a disk.

@@ -146,7 +146,7 @@ impl Replica {
                 self.primary.iter_mut().for_each(Primary::review_gateways);
             }
             Input::ConnectTo(connect_to) => self.local.connect_to = connect_to,
-            Input::Synced(id) => self.local.note_synced(id),
+            Input::Synced(id) => self.local.note_synced(now, id),
             Input::Copied(mark) => self.on_copied(&mark),
             Input::CopyFailed => self.on_copy_failed(),
         }
@@ -206,7 +206,7 @@ impl Replica {
         self.primary.as_ref()?.takes_epochs(&self.local).then(|| self.last().index + 1)
     }
 
-    /// The least time to leave between epochs, so that a slow backup keeps up. Usually none.
+    /// The least time to leave between epochs, for the sake of a slow disk. Usually none.
     pub fn epoch_spacing(&self) -> Duration {
         self.primary.as_ref().map_or(Duration::ZERO, |primary| primary.epoch_spacing(&self.local))
     }

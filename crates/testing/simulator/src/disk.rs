@@ -36,6 +36,8 @@ pub struct Disk {
     pub backup: Contents,
     pub pending: VecDeque<Write>,
     pub is_syncing: bool,
+    /// The place of its last sync in a run of them.
+    pub place_in_chain: u32,
     /// Added to each sync.
     pub slowness: Duration,
     /// No sync begins.

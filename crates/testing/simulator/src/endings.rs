@@ -110,13 +110,13 @@ impl World {
         Ok(())
     }
 
-    fn shuffled_members(&mut self) -> [usize; 3] {
+    pub fn shuffled_members(&mut self) -> [usize; 3] {
         let mut members = self.members();
         members.shuffle(&mut self.random);
         members.try_into().expect("there are three members")
     }
 
-    fn expect_service(&mut self, cause: &str) -> Result<(), Failure> {
+    pub fn expect_service(&mut self, cause: &str) -> Result<(), Failure> {
         self.clients.iter_mut().for_each(|client| client.restart_timing(self.now));
         self.run_for(STALL_LIMIT + LOOK)?;
         self.check_stalls(cause).map(drop)

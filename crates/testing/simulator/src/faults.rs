@@ -150,6 +150,10 @@ impl World {
         }
     }
 
+    pub fn strike(&mut self, faults: impl IntoIterator<Item = Fault>) -> Vec<Damage> {
+        faults.into_iter().filter_map(|fault| self.inflict(fault)).collect()
+    }
+
     pub fn inflict_for_a_while(&mut self, fault: Fault) {
         let longest = *[50, 500, 2_000, 2_000, 10_000].choose(&mut self.random).expect("five choices");
         let duration = self.up_to(Duration::from_millis(longest));

@@ -23,6 +23,7 @@ mod scenario;
 #[cfg(test)]
 mod scripts;
 mod segment;
+mod slow_syncs;
 mod world;
 
 use std::ops::Range;
@@ -65,6 +66,8 @@ pub struct Summary {
     pub ended_with_no_copy: bool,
     /// The longest stall under each fault that came alone, by the fault's name.
     pub stalls: Vec<(&'static str, Duration)>,
+    /// With slow syncs: how many came one after another between each restart and its first answer.
+    pub syncs_in_a_row: Vec<(&'static str, u32)>,
 }
 
 /// A promise that was broken, or a panic.

@@ -76,6 +76,8 @@ struct Running {
     unsettled: VecDeque<(u64, EpochId)>,
     /// The first of those at the last tick that found any.
     oldest_at_tick: Option<u64>,
+    /// The index of the first epoch that has a request.
+    first_request: Option<u64>,
 }
 
 /// What happens to one process.
@@ -282,6 +284,7 @@ impl World {
             }
             Happening::SyncDone(count) => {
                 machine.disk.is_syncing = false;
+                self.sync_chain.length = self.sync_chain.length.max(machine.disk.place_in_chain);
                 if let Some(id) = machine.disk.persist(count, index, &mut self.oracle) {
                     process.replica.handle(now, Input::Synced(id));
                 }
@@ -417,6 +420,7 @@ impl World {
                 (Some(running), Some(segment)) => {
                     if segment.message.is_some() {
                         running.budget.note_request(now, segment.client_endpoint());
+                        running.first_request.get_or_insert(process.replica.last().index + 1);
                     }
                     running.program.deliver(now, segment, &mut self.random);
                 }
@@ -430,9 +434,12 @@ impl World {
             }
             Action::Promote { term, start } => self.promote(index, process, term, start),
             Action::Settle(settled) => {
-                let Running { unsettled, budget, .. } =
+                let Running { unsettled, budget, first_request, .. } =
                     process.running.as_mut().expect("only a primary settles");
                 budget.note_commit(now, settled);
+                if first_request.is_some_and(|index| index <= settled) {
+                    self.sync_chain.at_first_answer.get_or_insert(self.sync_chain.length);
+                }
                 while let Some((_, epoch)) = unsettled.pop_front_if(|(index, _)| *index <= settled) {
                     self.oracle.check_report(epoch);
                     process.image = Some(epoch);
@@ -472,6 +479,7 @@ impl World {
             budget: Budget::new(now, None),
             unsettled: VecDeque::new(),
             oldest_at_tick: None,
+            first_request: None,
         });
         self.happen_after(TICK, index, Happening::Tick(term));
         if !self.restore_time.is_zero() {
@@ -505,7 +513,9 @@ impl World {
         if !disk.is_syncing && !disk.is_full && disk.due() > 0 {
             disk.is_syncing = true;
             let (count, slowness) = (disk.due(), disk.slowness);
-            let duration = slowness + self.up_to(self.setup.sync_time);
+            let flushes = u32::from(disk.pending.iter().take(count).any(|it| !matches!(it, Write::Sync(_))));
+            disk.place_in_chain = self.sync_chain.length + flushes;
+            let duration = slowness + self.setup.least_sync * flushes + self.up_to(self.setup.sync_time);
             self.happen_after(duration, index, Happening::SyncDone(count));
         }
     }

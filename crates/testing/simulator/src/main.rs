@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use clap::Parser;
 use simulator::{Mix, Options, Summary};
@@ -57,7 +56,9 @@ fn main() -> ExitCode {
             }
         }
     }
-    print_stalls(&passed);
+    let stalls = passed.iter().flat_map(|run| &run.stalls);
+    print_spread("simulated stall, ms", stalls.map(|(fault, stall)| (*fault, stall.as_millis() as u32)));
+    print_spread("syncs in a row", passed.iter().flat_map(|run| run.syncs_in_a_row.clone()));
     let total = |count: fn(&Summary) -> u64| passed.iter().map(count).sum::<u64>();
     println!(
         "{} seeds passed, with {} answers, {} promotions, {} copies, {} rallies of a majority and {} recoveries; \
@@ -74,15 +75,15 @@ fn main() -> ExitCode {
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn print_stalls(runs: &[Summary]) {
-    let mut by_fault = BTreeMap::<_, Vec<Duration>>::new();
-    for (fault, stall) in runs.iter().flat_map(|run| &run.stalls) {
-        by_fault.entry(*fault).or_default().push(*stall);
+fn print_spread(unit: &str, samples: impl Iterator<Item = (&'static str, u32)>) {
+    let mut by_fault = BTreeMap::<_, Vec<u32>>::new();
+    samples.for_each(|(fault, sample)| by_fault.entry(fault).or_default().push(sample));
+    if !by_fault.is_empty() {
+        println!("{:<24}{:>8}{:>8}{:>8}{:>8}   {unit}", "fault", "count", "p50", "p99", "max");
     }
-    println!("{:<24}{:>8}{:>8}{:>8}{:>8}   simulated stall, ms", "fault", "count", "p50", "p99", "max");
-    for (fault, mut stalls) in by_fault {
-        stalls.sort();
-        let at = |percent: usize| stalls[(stalls.len() - 1) * percent / 100].as_millis();
-        println!("{fault:<24}{:>8}{:>8}{:>8}{:>8}", stalls.len(), at(50), at(99), at(100));
+    for (fault, mut samples) in by_fault {
+        samples.sort();
+        let at = |percent: usize| samples[(samples.len() - 1) * percent / 100];
+        println!("{fault:<24}{:>8}{:>8}{:>8}{:>8}", samples.len(), at(50), at(99), at(100));
     }
 }

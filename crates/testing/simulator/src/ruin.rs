@@ -53,6 +53,8 @@ pub enum Mix {
     OldAndEmpty,
     /// The same, with any number of either.
     OldDisks,
+    /// None. Machines and processes restart, and every sync takes 100 to 400 ms.
+    SlowSyncs,
 }
 
 /// What has been done to disks since the service was last protected.
@@ -77,6 +79,7 @@ impl Ruin {
             Mix::OneDisk => self.count == 0,
             Mix::OldAndEmpty => wipe || self.roll_backs == 0,
             Mix::OldDisks => true,
+            Mix::SlowSyncs => false,
         }
     }
 }

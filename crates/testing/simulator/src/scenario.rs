@@ -39,6 +39,8 @@ impl World {
         self.create()?;
         if self.options.tries_markers {
             return self.roll_back_the_only_other_copy();
+        } else if self.options.mix == Mix::SlowSyncs {
+            return self.restart_on_slow_disks();
         }
         if self.options.mix == Mix::Usual {
             self.lone_fault()?;
@@ -90,7 +92,7 @@ impl World {
         };
         let (name, faults) = self.draw_lone_fault(primary);
         self.clients.iter_mut().for_each(|client| client.restart_timing(self.now));
-        let damages: Vec<_> = faults.into_iter().filter_map(|fault| self.inflict(fault)).collect();
+        let damages = self.strike(faults);
         self.run_for(STALL_LIMIT + Duration::from_millis(1500))?;
         let stall = self.check_stalls(name)?;
         self.summary.stalls.push((name, stall));

@@ -20,7 +20,8 @@ use crate::network::{Datagram, HOSTS, Network};
 use crate::oracle::Oracle;
 use crate::ruin::Ruin;
 use crate::segment::Segment;
-use crate::{Failure, Options, Summary};
+use crate::slow_syncs::SyncChain;
+use crate::{Failure, Mix, Options, Summary};
 
 /// What a paused host's buffers hold.
 const MAX_BACKLOG: usize = 2000;
@@ -39,6 +40,8 @@ pub struct Setup {
     /// A pair behind one route, or else each client has only one.
     pub shared_gateways: bool,
     pub latency: Duration,
+    /// A sync takes the first of these, and up to the second more.
+    pub least_sync: Duration,
     pub sync_time: Duration,
     pub copy_time: Duration,
     pub think_time: Duration,
@@ -60,6 +63,7 @@ impl Setup {
             },
             shared_gateways: pick(&[0, 1]) == 0,
             latency: Duration::from_micros(pick(&[50, 300, 1_500])),
+            least_sync: Duration::ZERO,
             sync_time: Duration::from_micros(pick(&[500, 5_000])),
             copy_time: Duration::from_millis(pick(&[20, 600])),
             think_time: Duration::from_millis(pick(&[40, 100, 300])),
@@ -174,6 +178,7 @@ pub struct World {
 
     pub oracle: Oracle,
     pub heeds_oracle: bool,
+    pub sync_chain: SyncChain,
     pub summary: Summary,
 }
 
@@ -181,6 +186,7 @@ impl World {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let setup = Setup::draw(&mut random);
+        let setup = if options.mix == Mix::SlowSyncs { setup.with_slow_syncs(&mut random) } else { setup };
         let mut world = Self {
             options,
             setup,
@@ -210,6 +216,7 @@ impl World {
             lost_a_gateway: false,
             oracle: Oracle::new(setup.durability),
             heeds_oracle: !options.garble,
+            sync_chain: SyncChain::default(),
             summary: Summary::default(),
         };
         world.trace(format_args!("{setup:?}"));

@@ -36,6 +36,16 @@ fn every_promise_holds_while_images_lag_behind_logs_and_base_files_are_lost() {
     }
 }
 
+/// One as the store opens, one for the votes, one for the term's first entry, and one for the epoch.
+#[test]
+fn a_restart_costs_four_syncs_in_a_row_and_less_than_three_seconds_on_slow_disks() {
+    let runs = passing(0..200, Options { mix: Mix::SlowSyncs, ..Options::default() });
+    for (fault, count) in runs.into_iter().flat_map(|run| run.syncs_in_a_row) {
+        // With three voters a candidate saves its own vote first, and the vote may be split.
+        assert!(count <= if fault == "all killed" { 6 } else { 4 }, "{fault}: {count}");
+    }
+}
+
 /// Beside a lost machine, the primary and a backup that had rebooted began to rally at the same moment.
 #[test]
 fn two_rallies_that_cross_cost_no_stall() {

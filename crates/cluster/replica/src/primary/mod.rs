@@ -32,6 +32,8 @@ use crate::{Action, Epoch, Holding, MemberStatus, Position, ReplicaId, Start};
 const LIKELY_LAG: u64 = 2 << 20;
 /// How often entries are sent with word of how far each disk has come.
 const EVIDENCE_INTERVAL: Duration = Duration::from_millis(100);
+/// A term's first epoch waits a fraction of a sync for the gateways' replay, which would else wait a whole one behind it.
+const LONGEST_GATHERING: Duration = Duration::from_millis(50);
 
 pub(crate) struct Primary {
     /// The term's first entry. Once it is committed, so is everything that earlier primaries released.
@@ -115,6 +117,9 @@ impl Primary {
 
     /// The only backup can't fall behind, since every commit waits for it.
     pub fn epoch_spacing(&self, local: &Local) -> Duration {
+        if !self.has_epochs {
+            return (local.disk.last_sync_took / 8).min(LONGEST_GATHERING);
+        }
         let is_alone = |feed: &Feed| reachable(&self.feeds).all(|node| node == feed.node);
         let lagging = self.feeds.iter().filter(|feed| !feed.lag.interval().is_zero());
         let wanted = lagging.filter(|feed| local.wants(feed.node) && !is_alone(feed));

@@ -154,9 +154,8 @@ impl Witnesses {
 
     pub fn wanted(&mut self, local: &Local) -> &Vec<GatewayId> {
         let (listed, enrolled) = (&local.gateways, &local.membership().gateways);
-        let kept = enrolled.iter().filter(|it| !is_forgotten(local, it));
         let heard = self.heard.iter().filter(|_| !(listed.is_empty() && enrolled.is_empty()));
-        self.wanted
-            .get_or_insert_with(|| Membership::witnesses(listed.iter().chain(kept).chain(heard).copied()))
+        let kept = enrolled.iter().chain(heard).filter(|it| !is_forgotten(local, it));
+        self.wanted.get_or_insert_with(|| Membership::witnesses(listed.iter().chain(kept).copied()))
     }
 }

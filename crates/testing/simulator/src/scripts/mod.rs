@@ -58,10 +58,6 @@ fn leave_one_gateway_out(world: &mut World) {
 }
 
 impl World {
-    pub fn strike(&mut self, faults: impl IntoIterator<Item = Fault>) -> Vec<Damage> {
-        faults.into_iter().filter_map(|fault| self.inflict(fault)).collect()
-    }
-
     pub fn boot_and_wait(&mut self, machines: &[usize]) {
         machines.iter().for_each(|index| self.repair(Damage::Down(*index)));
         self.run_for(5 * SECOND).unwrap();
