@@ -8,10 +8,11 @@ use crate::harness::{Turn, UNDERSTUDY, assert_went_well};
 
 /// The last figures that it prints.
 fn bench(arguments: &str) -> Value {
-    let (_turn, briefly) =
+    let (turn, briefly) =
         (Turn::wait(), "--json --heap 4M --rate 200 --connections 8 --warm-up 0s --duration 3s");
     let words = ["bench", arguments, briefly].join(" ");
-    let output = Command::new(UNDERSTUDY).args(words.split(' ')).output().unwrap();
+    let output =
+        Command::new(UNDERSTUDY).env("TMPDIR", turn.folder().path()).args(words.split(' ')).output().unwrap();
     serde_json::from_str(assert_went_well(output).lines().last().unwrap()).unwrap()
 }
 

@@ -13,8 +13,9 @@ const FAULTS: &str = "kill,empty-disk,old-disk,pause,isolate,one-way,partial,los
 
 /// Runs one round, and returns whether it passed, and what was printed.
 fn campaign(arguments: &str, bug: Option<Bug>) -> (bool, String) {
-    let (_turn, records) = (Turn::wait(), tempfile::tempdir().unwrap());
+    let (turn, records) = (Turn::on(4), tempfile::tempdir().unwrap());
     let output = Command::new(UNDERSTUDY)
+        .env("TMPDIR", turn.folder().path())
         .args(["campaign", "--out"])
         .arg(records.path())
         .args(arguments.split(' '))

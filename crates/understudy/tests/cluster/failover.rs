@@ -58,13 +58,13 @@ at_both_sizes!(dispatch_with_200_mb_survives_a_kill_a_pause_and_isolation);
 #[test]
 #[cfg_attr(feature = "few-cores", ignore = "needs four cores")]
 fn redis_with_2_gb_survives_a_kill_a_pause_and_isolation() {
-    survives_each_fault(Size::full(), Turn::alone(), Protocol::Redis, 2 << 30);
+    survives_each_fault(Size::full(), Turn::for_gigabytes(), Protocol::Redis, 2 << 30);
 }
 
 #[test]
 #[cfg_attr(feature = "few-cores", ignore = "needs four cores")]
 fn dispatch_with_2_gb_survives_a_kill_a_pause_and_isolation() {
-    survives_each_fault(Size::full(), Turn::alone(), Protocol::Dispatch, 2 << 30);
+    survives_each_fault(Size::full(), Turn::for_gigabytes(), Protocol::Dispatch, 2 << 30);
 }
 
 /// The client sends nothing, so neither it nor its gateway goes looking for the new primary.

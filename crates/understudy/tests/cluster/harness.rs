@@ -22,11 +22,13 @@ use lab::dev::{Alarm, Layout, Machine, TemporaryLab};
 use lab::load::{Figures, Load, Plan, Protocol, Report, Target};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use runner::{LONGEST_WAIT, Needs};
 use rustix::process::Pid;
 use sabotage::Bug;
 use wire::NodeId;
 
 pub use crate::turns::Turn;
+use crate::turns::insist_on;
 
 pub const UNDERSTUDY: &str = env!("CARGO_BIN_EXE_understudy");
 
@@ -58,7 +60,8 @@ impl TestCluster {
 
     /// `program` is the `understudy` command of some build.
     pub fn of_program(program: &Path, turn: Turn, layout: Layout) -> Self {
-        Self { lab: TemporaryLab::up(layout, program).unwrap(), is_sabotaged: false, _turn: turn }
+        let lab = TemporaryLab::up_in(turn.folder(), layout, program).unwrap();
+        Self { lab, is_sabotaged: false, _turn: turn }
     }
 
     /// Three nodes that have a deliberate bug.
@@ -168,7 +171,12 @@ impl TestCluster {
 
     /// Starts a checked load from the clients' network, and returns once it flows.
     pub fn load(&self, targets: &[Target], plan: Plan) -> Load {
-        self.lab.network(Machine::Clients).unwrap().within(|| Load::start(targets, &plan)).unwrap()
+        let start = || self.among_clients(|| Load::start(targets, &plan)).unwrap();
+        if plan.max_stall.is_none() {
+            return start();
+        }
+        insist_on(Needs::CLUSTER);
+        start().witnessed_by(|report| println!("{LONGEST_WAIT}{:.0} ms", report.total.longest_wait_ms))
     }
 
     /// A connection from the clients' network, once the service listens.
@@ -225,7 +233,7 @@ impl TestCluster {
     fn show_logs(&self) {
         let test = thread::current().name().unwrap_or_default().replace("::", "-");
         // Keeps what the last lines don't show; there is nothing to measure. Off because nobody would delete
-        // them. Set it when you hunt a rare failure. The journal has no entry on it.
+        // them. `make test` sets it. See journal/running-the-tests.md.
         let keep = std::env::var_os("UNDERSTUDY_KEEP_LOGS").map(|folder| Path::new(&folder).join(test));
         for machine in self.lab.layout().machines() {
             let log = fs::read_to_string(self.lab.log(machine)).unwrap_or_default();
@@ -328,7 +336,6 @@ fn assert_rightly_answered(load: Load) -> Report {
     let stalls =
         report.services.iter().flat_map(|service| &service.stalls).map(|stall| stall.length_ms as u64);
     println!("{report}\nstalls over 200 ms: {:?}", stalls.filter(|length| *length > 200).collect::<Vec<_>>());
-    println!("longest wait outside outages: {:.0} ms", report.total.longest_wait_ms);
     report
 }
 

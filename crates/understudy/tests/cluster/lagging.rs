@@ -10,8 +10,7 @@ use lab::dev::{DiskFault, Lag, Layout, Machine};
 use lab::load::{Load, Plan};
 
 use crate::harness::{
-    TestCluster, Turn, assert_unharmed, await_flow, await_value, light_load, reference_load,
-    stall_verdict_up_to,
+    TestCluster, assert_unharmed, await_flow, await_value, light_load, reference_load, stall_verdict_up_to,
 };
 use crate::sizes::{Size, at_both_sizes};
 
@@ -90,7 +89,6 @@ at_both_sizes!(a_primary_that_goes_deaf_while_a_backup_copies_from_it_is_replace
 
 /// The other backup is too slow to be the copy's source, and every commit waits for it.
 fn a_primary_that_goes_deaf_during_a_copy_beside_a_slow_disk_is_replaced_in_time(size: Size) {
-    let _turn = Turn::with_the_disk_to_itself();
     let scene = Scene::new(size, 64 << 20);
     let (cluster, [late, other]) = (&scene.cluster, scene.backups);
     scene.strike("pause", late);

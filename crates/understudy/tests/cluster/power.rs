@@ -12,7 +12,8 @@ use lab::load::{Load, Plan, Protocol, Report};
 use rand::prelude::*;
 
 use crate::harness::{
-    TestCluster, UNDERSTUDY, assert_unharmed, await_value, light_load, machine, seeded_random, uninterrupted,
+    TestCluster, Turn, UNDERSTUDY, assert_unharmed, await_value, light_load, machine, seeded_random,
+    uninterrupted,
 };
 
 const SITE: [Target; 3] = [Target::Nodes, Target::Etcd, Target::Control];
@@ -102,6 +103,7 @@ fn a_service_answers_in_time_once_all_its_machines_are_back() {
 /// This also shows that the local cluster's power cuts are real ones.
 #[test]
 fn a_write_that_no_disk_has_synced_is_not_answered_and_is_on_no_disk_after_a_cut() {
+    let _turn = Turn::on_the_real_disk(4);
     let cluster = three_nodes();
     cluster.run_redis("kv", "--durability disk");
     let mut client = cluster.connect("kv", 6379);

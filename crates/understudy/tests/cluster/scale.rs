@@ -35,9 +35,10 @@ fn is_protected(status: &ServiceStatus) -> bool {
 /// The benchmark itself fails on a reset, a wrong answer, a stall of 3 s, or a service that stays unprotected.
 #[test]
 fn a_small_fleet_outlives_a_killed_rack_a_paused_rack_and_drains() {
-    let (_turn, folder) = (Turn::on(8), tempfile::tempdir().unwrap());
+    let (turn, folder) = (Turn::on(8), tempfile::tempdir().unwrap());
     let plot = folder.path().join("plot.svg");
     let output = Command::new(UNDERSTUDY)
+        .env("TMPDIR", turn.folder().path())
         .args("bench scale --nodes 8 --racks 4 --services 24 --busiest 40 --drained 2".split(' '))
         .args("--events kill,pause,drain --calm 1s --impatient --json --plot".split(' '))
         .arg(&plot)

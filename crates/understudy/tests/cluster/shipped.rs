@@ -16,7 +16,7 @@ fn the_release_build_survives_a_crash_a_drain_and_a_power_cut(size: Size) {
     let program = Path::new(UNDERSTUDY).ancestors().nth(2).unwrap().join("release/understudy");
     assert!(program.exists(), "build it first: make build");
     let layout = Layout { nodes: 4, volatile_disks: false, ..Layout::default() };
-    let cluster = TestCluster::of_program(&program, Turn::on(8), layout);
+    let cluster = TestCluster::of_program(&program, Turn::on_the_real_disk(8), layout);
     let jobs = cluster.run_dispatch("jobs", "--durability disk", "--heap 16M --journal /tmp/journal");
     let targets = [jobs, cluster.run_redis("kv", "--durability disk")];
     let start_load = || cluster.load(&targets, Plan { saves: 0.02, ..size.load() });

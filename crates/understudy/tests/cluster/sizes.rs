@@ -4,9 +4,10 @@
 //! feature `few-cores`, by which they are listed as ignored. Without that they fail there at once.
 
 use lab::load::{Load, Plan};
+use runner::Needs;
 
 use crate::harness::reference_load;
-use crate::turns::{CORES_FOR_A_CLUSTER, cores};
+use crate::turns::{CORES_FOR_A_CLUSTER, cores, insist_on};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Size {
@@ -19,6 +20,7 @@ impl Size {
     pub fn full() -> Self {
         let advice = "skip it with `--features understudy/few-cores`, as `make test` does";
         assert!(cores() >= CORES_FOR_A_CLUSTER, "this test needs four cores, and has {}: {advice}", cores());
+        insist_on(Needs::CLUSTER);
         Self::Full
     }
 

@@ -42,7 +42,7 @@ pub use layout::{Layout, Machine, Target};
 pub use namespace::{Namespace, Traffic};
 pub use oddity::Oddity;
 use serde::{Deserialize, Serialize};
-pub use temporary::TemporaryLab;
+pub use temporary::{TemporaryFolder, TemporaryLab};
 
 pub(crate) use self::cgroup::Cgroup;
 use self::cgroup::allow_missing;

@@ -2,26 +2,42 @@
 
 use std::ops::Deref;
 use std::os::unix::process::CommandExt;
+use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
 use anyhow::{Result, ensure};
 use control::home::Home;
 use control::status::{NodeStatus, ServiceStatus};
-use tempfile::TempDir;
 
 use super::{Lab, Layout};
+
+/// It is deleted when this is dropped.
+pub struct TemporaryFolder(pub Box<dyn AsRef<Path> + Send + Sync + UnwindSafe + RefUnwindSafe>);
+
+impl TemporaryFolder {
+    pub fn new() -> Result<Self> {
+        Ok(Self(Box::new(tempfile::Builder::new().prefix("understudy-").tempdir()?)))
+    }
+
+    pub fn path(&self) -> &Path {
+        (*self.0).as_ref()
+    }
+}
 
 pub struct TemporaryLab {
     lab: Lab,
     undertaker: Undertaker,
-    folder: TempDir,
+    folder: TemporaryFolder,
 }
 
 impl TemporaryLab {
     /// `program` is the `understudy` command.
     pub fn up(layout: Layout, program: &Path) -> Result<Self> {
-        let folder = tempfile::Builder::new().prefix("understudy-").tempdir()?;
+        Self::up_in(TemporaryFolder::new()?, layout, program)
+    }
+
+    pub fn up_in(folder: TemporaryFolder, layout: Layout, program: &Path) -> Result<Self> {
         let home = Home::new(folder.path().join("home"))?;
         let undertaker = Undertaker::hire(&home, program)?;
         Ok(Self { lab: Lab::up(&home, layout, program)?, undertaker, folder })

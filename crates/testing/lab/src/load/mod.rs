@@ -70,6 +70,7 @@ pub struct Load {
     patience: Duration,
     workers: Vec<Worker>,
     recorder: Option<JoinHandle<Result<()>>>,
+    witness: fn(&Report),
 }
 
 impl Load {
@@ -101,11 +102,17 @@ impl Load {
             .into_iter()
             .map(|share| Worker::start(share, progress.clone(), plan.closed_loop.is_none()))
             .collect::<Result<_>>()?;
-        let load = Self { progress, counts, patience: plan.patience, workers, recorder };
+        let load = Self { progress, counts, patience: plan.patience, workers, recorder, witness: |_| {} };
         while load.progress.started.load(Ordering::Relaxed) < targets.len() && !load.has_ended() {
             thread::sleep(GLANCE);
         }
         Ok(load)
+    }
+
+    /// Has [`Load::finish`] show its report to `witness` too.
+    pub fn witnessed_by(mut self, witness: fn(&Report)) -> Self {
+        self.witness = witness;
+        self
     }
 
     /// Whether nothing is left to do, because every connection has failed.
@@ -165,7 +172,7 @@ impl Load {
         if let Some(recorder) = self.recorder.take() {
             recorder.join().ok().context("the history's writer failed")??;
         }
-        Ok(Report::of(outcomes))
+        Ok(Report::of(outcomes)).inspect(self.witness)
     }
 
     fn stop(&self) {

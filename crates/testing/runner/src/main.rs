@@ -1,0 +1,107 @@
+//! `run-tests`, which `make test` calls. It runs each test once.
+
+mod host;
+mod jobs;
+mod order;
+mod running;
+mod summary;
+mod timetable;
+mod verdicts;
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::Result;
+use clap::Parser;
+use runner::Room;
+
+use crate::host::Times;
+use crate::jobs::Job;
+use crate::running::{End, Outcome, Running};
+use crate::timetable::Timetable;
+
+const GLANCE: Duration = Duration::from_millis(20);
+
+/// Runs the tests side by side, each on cores of its own.
+#[derive(Parser)]
+struct Arguments {
+    /// What `cargo build --tests --message-format=json` has printed
+    #[arg(long, value_name = "FILE", default_value = "target/tests.json")]
+    built: PathBuf,
+    /// How long each job takes, and what it is given
+    #[arg(long, value_name = "FILE", default_value = "tests/timetable.txt")]
+    timetable: PathBuf,
+    /// Put this run's times into the timetable
+    #[arg(long)]
+    record: bool,
+    /// Each run leaves a folder here, with its tests' output and its failed clusters' logs
+    #[arg(long, value_name = "FOLDER", default_value = "target/test-logs")]
+    logs: PathBuf,
+    /// Run only tests with one of these in their names, or in their executables', such as `drains::` or `tcp/`
+    filters: Vec<String>,
+}
+
+fn main() -> Result<ExitCode> {
+    let arguments = Arguments::parse();
+    let mut timetable = Timetable::read(&arguments.timetable)?;
+    let mut jobs = jobs::find(&arguments.built, &arguments.filters)?;
+    jobs.iter_mut().for_each(|job| timetable.inform(job));
+    if arguments.filters.is_empty() {
+        timetable.keep_only(&jobs);
+    }
+    let run = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().to_string();
+    let logs = std::path::absolute(arguments.logs.join(run))?;
+    fs::create_dir_all(&logs)?;
+    // Or the first tests would share the disk with what the build has written.
+    rustix::fs::syncfs(File::open(&logs)?)?;
+
+    let room = Room::of_this_machine();
+    let cores = room.free_cores().to_vec();
+    let (began, before) = (Instant::now(), Times::of(&cores));
+    let outcomes = run_all(jobs, room, &logs)?;
+    let (seconds, times) = (began.elapsed().as_secs_f64(), Times::of(&cores).since(before));
+    if arguments.record {
+        let passed = outcomes.iter().filter(|it| it.verdicts.failures.is_empty() && it.verdicts.passed > 0);
+        passed.for_each(|it| timetable.note(&it.job, it.seconds));
+        timetable.write(&arguments.timetable)?;
+    }
+    let went_well = summary::print_end(&outcomes, cores.len(), seconds, times);
+    Ok(if went_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn run_all(mut waiting: Vec<Job>, mut room: Room, logs: &Path) -> Result<Vec<Outcome>> {
+    let (all, mut running, mut outcomes) = (waiting.len(), Vec::<Running>::new(), Vec::new());
+    while outcomes.len() < all {
+        order::sort(&mut waiting);
+        while let Some(next) =
+            order::next(&waiting, &room, running.iter().map(|it| (it.seconds_left(), &it.share)).collect())
+        {
+            let job = waiting.remove(next);
+            let share = room.take(job.needs).expect("it was chosen because it has room");
+            running.push(Running::start(job, share, room.machine(), logs)?);
+        }
+        let (ended, status) = await_any(&mut running)?;
+        room.give_back(&ended.share);
+        match ended.end(status)? {
+            End::PutOff(job) => waiting.push(job),
+            End::Judged(outcome) => {
+                summary::print_progress(&outcome, outcomes.len() + 1, all);
+                outcomes.push(outcome);
+            }
+        }
+    }
+    Ok(outcomes)
+}
+
+fn await_any(running: &mut Vec<Running>) -> Result<(Running, std::process::ExitStatus)> {
+    loop {
+        for index in 0..running.len() {
+            if let Some(status) = running[index].status()? {
+                return Ok((running.swap_remove(index), status));
+            }
+        }
+        std::thread::sleep(GLANCE);
+    }
+}
