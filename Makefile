@@ -18,11 +18,17 @@ SKIPS = $(shell [ "$$(nproc)" -ge 4 ] || echo --features understudy/few-cores)
 SKIPS += $(shell [ "$$(nproc)" -ge 16 ] || echo --features understudy/under-16-cores)
 SKIPS += $(shell grep -qw cpuid_fault /proc/cpuinfo || echo --features understudy/no-cpuid-faults)
 
-test: lint build
-	cargo build --locked --workspace $(SKIPS)
-	scripts/as-root cargo test --locked --workspace $(SKIPS) --no-fail-fast
+# For some of them: make test ONLY='drains:: tcp/'
+test: packages
+	@$(MAKE) --no-print-directory --jobs --output-sync lint build build-tests
+	scripts/as-root target/debug/run-tests $(ONLY)
 
-.PHONY: check doc
+.PHONY: build-tests check doc
+
+build-tests:
+	@mkdir -p target
+	cargo build --locked --workspace --bins --tests $(SKIPS) --quiet --message-format json-render-diagnostics >target/tests.json
+	cargo test --locked --workspace --doc $(SKIPS) --quiet >target/doc-tests.txt || { cat target/doc-tests.txt; exit 1; }
 
 # The quick part of `make test`, which needs no root.
 check: lint doc
@@ -31,11 +37,13 @@ check: lint doc
 doc: packages
 	RUSTDOCFLAGS='-D warnings' cargo doc --locked --workspace --no-deps --document-private-items
 
+# Clippy has a folder of its own, so that it doesn't wait for a build's lock.
 lint: packages
 	@cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 	@cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 	cargo fmt --all --check
-	cargo clippy --locked --workspace --all-targets -- -D warnings
+	scripts/lint-python
+	cargo clippy --locked --workspace --all-targets --quiet --target-dir target/lint -- -D warnings
 
 UNDERSTUDY = scripts/as-root target/release/understudy
 
