@@ -192,7 +192,9 @@ impl Fpu {
         }
         // The processor writes only half of this part. In a signal's frame the rest is what lay on the kernel's stack.
         fpu.0[KEY_RIGHTS.1][size_of::<u32>()..].fill(0);
-        fpu.put(IN_USE, &(on_host & layout.mask() | ALWAYS_IN_USE).to_le_bytes());
+        // Rights that a thread has set to zero are in use too. They are absent only after a machine without keys.
+        let in_use = (on_host | 1 << KEY_RIGHTS.0) & layout.mask() | ALWAYS_IN_USE;
+        fpu.put(IN_USE, &in_use.to_le_bytes());
         fpu
     }
 
@@ -201,9 +203,14 @@ impl Fpu {
         let mut area = XsaveArea([0; FPU_SIZE]);
         area.0[X87_AND_SSE].copy_from_slice(&self.0[X87_AND_SSE]);
         area.0[MXCSR + 2..][..2].fill(0);
-        let in_use = in_use(&self.0) & layout.mask() | ALWAYS_IN_USE;
+        let mut in_use = in_use(&self.0) & layout.mask() | ALWAYS_IN_USE;
         for (_, place, to) in layout.components().filter(|(bit, ..)| in_use & bit != 0) {
             area.0[to].copy_from_slice(&self.0[place]);
+        }
+        // To the processor, absent rights are all rights, and so would leave the kernel's heap unguarded.
+        if let Some(place) = layout.place_of_key_rights().filter(|_| in_use & 1 << KEY_RIGHTS.0 == 0) {
+            area.0[place..][..size_of::<u32>()].copy_from_slice(&INITIAL_KEY_RIGHTS.to_le_bytes());
+            in_use |= 1 << KEY_RIGHTS.0;
         }
         area.0[IN_USE..][..8].copy_from_slice(&in_use.to_le_bytes());
         area
@@ -224,6 +231,25 @@ pub(crate) fn describe_with_room_to_move(subleaf: u32, mut answer: [u32; 4]) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_thread_from_a_machine_without_protection_keys_is_guarded_again() {
+        let (with, without) = (XsaveLayout::standard(), XsaveLayout([Some(576), None, None, None, None]));
+        let rights = |fpu: &Fpu| {
+            let area = fpu.to_area(with).0;
+            let saved = u32::from_le_bytes(*area[KEY_RIGHTS.1].first_chunk().unwrap());
+            if in_use(&area) & 1 << KEY_RIGHTS.0 == 0 { 0 } else { saved }
+        };
+        let moved = Fpu::from_area(&Fpu::default().to_area(without), without);
+        assert_eq!(rights(&moved), INITIAL_KEY_RIGHTS);
+        let frames = FrameLayouts { first: without.for_signal_frames(), adopted: None };
+        assert_eq!(
+            rights(&Fpu::from_signal_frame(&moved.to_signal_frame(frames), frames)),
+            INITIAL_KEY_RIGHTS
+        );
+        let with_all_rights = Fpu::from_area(&XsaveArea([0; FPU_SIZE]), with);
+        assert_eq!(rights(&with_all_rights), 0, "a thread keeps the rights that it has set itself");
+    }
 
     #[test]
     fn a_frame_from_before_a_layout_was_adopted_gives_back_its_registers() {
