@@ -108,6 +108,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [A checker that excuses less](stricter-checker.md). Judge each request's wait, and work out from the faults alone who should still have a vote.
 - [Fault tests that had been made lighter](strict-tests.md). Mend the placement bug, restore every load, and have someone else go over the five.
 - [Seeing three copies, and stopping a drain at each step](testing-drains.md). Count copies from the replicas' own traces, and stop a drain at each step with ordinary faults.
+- [Guards against hangs that count progress](hang-guards.md). Leave out waits for a core, start afresh at each step, and cap the CPU time.
 - [Testing zombies](zombie-tests.md). Trace a primary until it enters the call that sends answers, and pause it there.
 - [The stalls that the first release was known to have](stalls-seen.md). They were listed as limits of the promise, and are bugs.
 - [The cluster tests on two cores](two-cores.md). Mend a starved lock. Shrinking the tests' load with the cores was a mistake, and was undone.
@@ -346,6 +347,7 @@ Many of these are mended in part, and a title tells of what first showed. The RE
 
 ### The kernel and memory
 
+- [Answered updates were lost in a failover after Linux had moved a page](bug-moved-page.md).
 - [A store that the host made for the program ended the tracking of its page](bug-host-store-ends-tracking.md).
 - [A call that slept went on with whatever file had got its number](bug-reused-descriptors.md).
 - [A write of over 256 kB could be torn](bug-torn-long-writes.md).

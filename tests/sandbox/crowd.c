@@ -10,6 +10,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include "progress.h"
+
 enum { WORDS = 512, PAGES = 24, CHILDREN = 400, PLOTS = 3 };
 
 #define MUST(condition) ((condition) ? (void)0 : (dprintf(2, "line %d: %s\n", __LINE__, #condition), _exit(1)))
@@ -68,7 +70,7 @@ int main(int count, char **arguments) {
         close(ends[0]), orders[child] = ends[1];
         visit(child);
     }
-    for (int step = 0; step < steps; step++) scribble(), visit(rand() % children);
+    for (int step = 0; step < steps; step++) scribble(), visit(rand() % children), report_progress(step, steps);
     if (!steps) MUST(write(1, "started\n", 8) == 8 && read(0, ends, 1) == 0);
     for (int child = 0; child < children; child++) MUST(write(orders[child], "", 1) == 1);
     for (int child = 0; child < children; child++) MUST(wait(&status) > 0 && status == 0);

@@ -13,6 +13,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include "progress.h"
+
 enum { PAGE = 4096, WORDS = PAGE / 8, GRANULE = 512, PAGES = 4 * GRANULE, THREADS = 3, GENERATIONS = 3 };
 enum { ANY_ACCESS = PROT_READ | PROT_WRITE, OWN = MAP_PRIVATE | MAP_ANONYMOUS };
 
@@ -98,6 +100,7 @@ static void *work(void *argument) {
     pid_t children[2] = {0};
     MUST(pipe(plot->pipe) == 0);
     for (long step = 0; step < plot->steps; step++) {
+        if (!plot->generation) report_progress(step, plot->steps);
         struct span span = some_pages(plot);
         size_t choice = below(plot, 100), stride = 1 + below(plot, 3);
         if (choice < 25) store(plot, span.start, choice < 8);

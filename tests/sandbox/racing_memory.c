@@ -13,6 +13,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "progress.h"
+
 enum { PAGE = 4096, PAGES = 12000, HOT_PAGES = 24, THREADS = 4, ANY_ACCESS = PROT_READ | PROT_WRITE };
 
 #define MUST(condition) ((condition) ? (void)0 : (perror(#condition), _exit(1)))
@@ -91,6 +93,7 @@ static void *race(void *index) {
         else if (choice < 400) clock_gettime(CLOCK_MONOTONIC, (struct timespec *)&pages[page].times[racer.index]);
         else if (choice < 1000) add_through_pipe(&racer, page);
         else add_by_hand(&racer, page);
+        report_progress(step, steps);
     }
     check_total(&racer);
     return NULL;

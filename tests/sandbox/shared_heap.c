@@ -10,6 +10,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include "progress.h"
+
 enum { PAGE = 4096, PAGES = 18000, STRIDE = 16, TOUCHES = 300 };
 
 #define MUST(condition) ((condition) ? (void)0 : (dprintf(2, "line %d: %s\n", __LINE__, #condition), _exit(1)))
@@ -50,6 +52,7 @@ int main(int count, char **arguments) {
         if (child == 0) wander(seed, 1), _exit(0);
         MUST(waitpid(child, &status, 0) == child && status == 0);
         wander(seed, 0);
+        report_progress(step, atoi(arguments[2]));
     }
     for (int page = 0; page < PAGES; page += STRIDE) MUST(heap[page][0] == counts[page]);
 }

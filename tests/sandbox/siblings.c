@@ -11,6 +11,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include "progress.h"
+
 enum { PAGE = 4096, WORDS = PAGE / 8, PLOTS = 12, PAGES = 8, ANY_ACCESS = PROT_READ | PROT_WRITE };
 
 #define MUST(condition) ((condition) ? (void)0 : (dprintf(2, "line %d: %s\n", __LINE__, #condition), _exit(1)))
@@ -80,6 +82,7 @@ int main(int count, char **arguments) {
         change(&plots[rand() % PLOTS]);
         scribble(&plots[rand() % PLOTS]);
         in_child(live);
+        report_progress(step, atoi(arguments[2]));
     }
     check();
 }

@@ -57,6 +57,14 @@ impl Tracker {
         let faults = FaultCount::of(process).doing("open a process's statistics")?;
         Ok(Self { userfault, faults, pagemap: open_pagemap(process).doing("open a page map")? })
     }
+
+    fn take_written(&self, range: Range<u64>, into: &mut Vec<Range<u64>>) -> io::Result<()> {
+        let earlier = into.len();
+        scan(&self.pagemap, range, into)?;
+        // A page that the host was moving as the scan protected it comes back writable, and would never fault again.
+        // This protection holds whenever it is given. The pages that the scan did not find have it already.
+        into[earlier..].iter().try_for_each(|run| self.userfault.set_protected(run, true))
+    }
 }
 
 impl Platform {
@@ -87,7 +95,7 @@ impl Platform {
         range: Range<u64>,
         into: &mut Vec<Range<u64>>,
     ) -> Result<()> {
-        let scanned = scan(&self.tracker(id)?.pagemap, range, into);
+        let scanned = self.tracker(id)?.take_written(range, into);
         self.unless_dead(id, "scan for written pages", scanned)
     }
 
@@ -114,13 +122,14 @@ fn open_pagemap(process: Pid) -> io::Result<File> {
     File::open(format!("/proc/{}/pagemap", process.as_raw_pid()))
 }
 
-/// Appends the written pages in a range, and has the host watch them again.
+/// Appends the written pages in a range, and protects all but those that the host is moving.
 fn scan(pagemap: &File, mut range: Range<u64>, written: &mut Vec<Range<u64>>) -> io::Result<()> {
     // Each request ends with a flush of the TLB, on every core that runs the process.
     let most = ((range.end - range.start) / PAGE).div_ceil(2).clamp(2, 512) as usize;
     let mut regions = vec![page_region { start: 0, end: 0, categories: 0 }; most];
     while !range.is_empty() {
-        // The host has a much faster way for exactly this request.
+        // The host has a much faster way for exactly this request. It finds a page that was written and then
+        // reclaimed too.
         let mut request = pm_scan_arg {
             size: size_of::<pm_scan_arg>() as u64,
             flags: PM_SCAN_WP_MATCHING.into(),
@@ -142,4 +151,76 @@ fn scan(pagemap: &File, mut range: Range<u64>, written: &mut Vec<Range<u64>>) ->
         range.start = if found < regions.len() { range.end } else { request.walk_end };
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::{FromRawFd, OwnedFd};
+    use std::sync::mpsc::{self, TryRecvError};
+    use std::time::Duration;
+    use std::{ptr, thread};
+
+    use rustix::mm::{Advice, MapFlags, ProtFlags};
+
+    use super::*;
+    use crate::fault_log::LARGE_RING;
+
+    /// Of this process's own memory. It is never unmapped.
+    fn tracked_pages(count: u64) -> (Tracker, Range<u64>) {
+        let (length, access) = ((count * PAGE) as usize, ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: the mapping and the descriptor are new, and nobody else's.
+        let (start, descriptor) = unsafe {
+            let start =
+                rustix::mm::mmap_anonymous(ptr::null_mut(), length, access, MapFlags::PRIVATE).unwrap();
+            _ = rustix::mm::madvise(start, length, Advice::LinuxNoHugepage);
+            let descriptor = libc::syscall(libc::SYS_userfaultfd, crate::userfault::USER_MODE_ONLY);
+            assert!(descriptor >= 0, "{}", io::Error::last_os_error());
+            (start as u64, OwnedFd::from_raw_fd(descriptor as i32))
+        };
+        let (range, userfault) =
+            (start..start + count * PAGE, Userfault::new(descriptor, Tracking::Logged).unwrap());
+        userfault.register(&range, false).and_then(|()| userfault.set_protected(&range, true)).unwrap();
+        (Tracker::new(rustix::process::getpid(), userfault).unwrap(), range)
+    }
+
+    /// This moves them even on a machine with one memory node.
+    fn move_pages(range: &Range<u64>) {
+        const MOVE: u64 = 2;
+        let length = range.end - range.start;
+        // SAFETY: the pages keep their addresses and contents.
+        let moved = unsafe {
+            libc::syscall(libc::SYS_mbind, range.start, length, libc::MPOL_LOCAL, 0u64, 0u64, MOVE)
+        };
+        assert_eq!(moved, 0, "{}", io::Error::last_os_error());
+    }
+
+    #[test]
+    fn a_private_page_that_was_moved_during_its_scan_faults_at_its_next_write() {
+        let (tracker, range) = tracked_pages(512);
+        let pages = Vec::from_iter(range.clone().step_by(PAGE as usize));
+        // SAFETY: each page is in this test's mapping.
+        let write = |page: &u64| unsafe { (*page as *mut u8).write_volatile(1) };
+        let (going, ended) = mpsc::channel::<()>();
+        let mover = thread::spawn(move || {
+            while ended.try_recv() == Err(TryRecvError::Empty) {
+                move_pages(&range);
+            }
+        });
+        let mut written = Vec::new();
+        for page in &pages {
+            write(page);
+            // On one core, this is the mover's turn.
+            thread::sleep(Duration::from_millis(1));
+            tracker.take_written(*page..page + PAGE, &mut written).unwrap();
+        }
+        drop(going);
+        mover.join().unwrap();
+        assert_eq!(written.len(), pages.len());
+
+        let (mut log, mut silent) =
+            (FaultLog::open(rustix::thread::gettid(), LARGE_RING).unwrap(), pages.clone());
+        pages.iter().for_each(write);
+        assert!(log.read(|address| silent.retain(|page| *page != address)).is_ok());
+        assert_eq!(silent.len(), 0, "pages were written with no fault");
+    }
 }

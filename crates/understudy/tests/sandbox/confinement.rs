@@ -9,9 +9,8 @@ use std::time::{Duration, Instant};
 use libtest_mimic::Trial;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
-use crate::programs::{
-    Finished, PATIENCE, Running, cases_of, compile, folder, sandbox, sandbox_with, within_patience,
-};
+use crate::hangs::HangGuard;
+use crate::programs::{Finished, Running, cases_of, compile, folder, sandbox, sandbox_with, within_patience};
 
 pub fn all() -> Vec<Trial> {
     let mut trials = crate::trials![
@@ -217,9 +216,9 @@ fn stopping_host_processes_from_outside_only_costs_time() {
     let script = "for i in $(seq 100); do echo $i | cat; done | awk '{ sum += $1 } END { print sum }'";
     let mut running = Running::start(&mut sandbox(&["--restore-every", "30ms", "--", "bash", "-c", script]));
     let mut signals_taken = 0;
-    let start = Instant::now();
+    let mut guard = HangGuard::new();
     while running.child.try_wait().unwrap().is_none() {
-        assert!(start.elapsed() < PATIENCE);
+        guard.check().unwrap();
         for signal in [Signal::STOP, Signal::CONT] {
             kill_process(running.pid(), signal).unwrap();
             // They are the template's group, which doesn't exist at the very start and end.

@@ -15,6 +15,7 @@ use wire::ProgramSpec;
 
 /// `copies` are this machine's files, each with its path inside. Their contents are kept in `blobs`.
 pub fn setup(command: &[&str], copies: &[(&Path, &str)], blobs: &Path) -> Setup {
+    crate::address_space::take_share();
     let blobs = BlobStore::open(blobs).unwrap();
     let command = command.iter().map(|word| word.to_string()).collect();
     let mut program = ProgramSpec { command, memory: 1 << 30, ..ProgramSpec::default() };

@@ -1,12 +1,12 @@
 //! No single call makes a large epoch, however long its replica has to wait before it may cut one.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use libtest_mimic::Trial;
 use sandbox::ExitStatus;
 
 use crate::embedded::{self, run_for};
-use crate::programs::PATIENCE;
+use crate::hangs::HangGuard;
 
 const DIRTY_MARK: u64 = 8 << 20;
 const LARGEST_EPOCH: usize = 24 << 20;
@@ -50,9 +50,9 @@ fn run_with_slow_backups(script: &str) {
     let setup = embedded::setup(&["/bin/sh", "-c", script], &[(&large, "/large")], folder.path());
 
     let mut sandbox = embedded::start(setup);
-    let start = Instant::now();
+    let mut guard = HangGuard::new();
     let exit = loop {
-        assert!(start.elapsed() < PATIENCE);
+        guard.check().unwrap();
         sandbox.set_dirty_mark(DIRTY_MARK);
         run_for(&mut sandbox, Duration::from_millis(50)).unwrap();
         sandbox.set_paused(true);
@@ -77,9 +77,9 @@ fn rewriting_one_page_fills_no_epoch() {
         let count = format!("count={blocks}");
         let command = ["/bin/sh", "-c", "dd if=/dev/zero of=/dev/null bs=8192 $0 status=none", &count];
         let (mut sandbox, mut most) = (embedded::start(embedded::setup(&command, &[], folder.path())), 0);
-        let start = Instant::now();
+        let mut guard = HangGuard::new();
         while sandbox.exit_status().is_none() {
-            assert!(start.elapsed() < PATIENCE);
+            guard.check().unwrap();
             run_for(&mut sandbox, Duration::from_micros(200)).unwrap();
             most = most.max(sandbox.dirty_bytes());
         }

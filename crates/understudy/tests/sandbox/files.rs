@@ -5,12 +5,12 @@ use std::io::Write;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::time::Instant;
 
 use libtest_mimic::Trial;
 use sandbox::Archive;
 
 use crate::embedded::{self, run_for};
+use crate::hangs::HangGuard;
 use crate::programs::{PATIENCE, Running, sandbox};
 
 pub fn all() -> Vec<Trial> {
@@ -232,9 +232,9 @@ fn written_and_copied_files_are_archived_from_an_image() {
     let script = "cd /data; mkdir deep; seq 9999 > deep/written; truncate -s 3 hole; ln -s deep link";
     let setup = embedded::setup(&["sh", "-ec", script], &[(&data, "/data")], &blobs);
     let mut sandbox = embedded::start(setup.clone());
-    let start = Instant::now();
+    let mut guard = HangGuard::new();
     while sandbox.exit_status().is_none() {
-        assert!(start.elapsed() < PATIENCE);
+        guard.check().unwrap();
         run_for(&mut sandbox, PATIENCE).unwrap();
     }
     sandbox.cut(1).unwrap();

@@ -1,6 +1,6 @@
 //! Images that are built from increments hold what the program sees, byte for byte.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use abi::GuestAddr;
 use image::Image;
@@ -11,7 +11,8 @@ use rand::{Rng, SeedableRng};
 use sandbox::{ExitStatus, Stream};
 
 use crate::embedded::{self, run_for};
-use crate::programs::{PATIENCE, compile, folder};
+use crate::hangs::HangGuard;
+use crate::programs::{compile, folder};
 
 const ROUNDS: usize = 12;
 
@@ -19,7 +20,7 @@ pub fn all() -> Vec<Trial> {
     let trial = |seed| {
         crate::trial(module_path!(), &format!("match_live_memory::seed_{seed}"), move || compare(seed))
     };
-    (1..=6).map(trial).collect()
+    (1..=6).chain(crate::racing::further_seeds()).map(trial).collect()
 }
 
 /// What `shuffle_memory.c` printed.
@@ -65,9 +66,9 @@ fn compare(seed: u64) {
     let [mut from_epochs, mut from_exports] = [(); 2].map(|()| Image::new().unwrap());
     let mut random = StdRng::seed_from_u64(seed);
     let (mut printed, mut showings) = (Vec::new(), 0);
-    let start = Instant::now();
+    let mut guard = HangGuard::new();
     let exit = loop {
-        assert!(start.elapsed() < PATIENCE);
+        guard.check().unwrap();
         run_for(&mut sandbox, Duration::from_micros(random.random_range(0..2000))).unwrap();
         let index = sandbox.image().index() + 1;
         let cut = sandbox.cut(index).unwrap();
@@ -84,6 +85,7 @@ fn compare(seed: u64) {
             showing.assert_matches(&from_epochs, "epochs");
             showing.assert_matches(&from_exports, "exports");
             (printed, showings) = (Vec::new(), showings + 1);
+            guard.note_step();
             sandbox.give_input(b".");
         } else if random.random_ratio(1, 50) {
             // Fail over: the backup becomes the primary, and the primary its backup.

@@ -1,13 +1,17 @@
 //! Real programs in the real sandbox. Run one with `cargo test -p understudy --test sandbox -- NAME`.
 
+mod address_space;
 mod command;
 mod compatibility;
 mod confinement;
+mod counter;
 mod embedded;
 mod epoch_size;
 mod files;
+mod hangs;
 mod increments;
 mod makers;
+mod moved_pages;
 mod patches;
 mod pinning;
 mod programs;
@@ -20,6 +24,8 @@ mod syncing;
 mod syscalls;
 mod turns;
 mod unlogged;
+
+use std::panic::{self, AssertUnwindSafe};
 
 use libtest_mimic::{Arguments, Trial};
 
@@ -34,8 +40,9 @@ use trials;
 fn trial(module: &str, name: &str, test: impl FnOnce() + Send + 'static) -> Trial {
     let module = module.rsplit("::").next().unwrap_or(module);
     Trial::test(format!("{module}::{name}"), || {
-        test();
-        Ok(())
+        let outcome = panic::catch_unwind(AssertUnwindSafe(test));
+        address_space::give_back();
+        outcome.map_err(|failure| panic::resume_unwind(failure))
     })
 }
 
@@ -46,8 +53,10 @@ fn main() {
         confinement::all(),
         epoch_size::all(),
         files::all(),
+        hangs::all(),
         increments::all(),
         makers::all(),
+        moved_pages::all(),
         patches::all(),
         pinning::all(),
         racing::all(),

@@ -1,6 +1,6 @@
 //! Intel and AMD save the AVX-512 registers in different layouts. Without those, nothing here can fail.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use image::Image;
 use libtest_mimic::Trial;
@@ -8,7 +8,8 @@ use sandbox::{Error, Purpose, Sandbox, Setup, XsaveLayout};
 use state::{Kind, RecordSink, RecordSource};
 
 use crate::embedded::{self, run_for};
-use crate::programs::{PATIENCE, compile, folder};
+use crate::hangs::HangGuard;
+use crate::programs::{compile, folder};
 
 pub fn all() -> Vec<Trial> {
     crate::trials![
@@ -86,9 +87,9 @@ pub fn commit(sandbox: &mut Sandbox) -> Option<sandbox::ExitStatus> {
 }
 
 pub fn exit_code(sandbox: &mut Sandbox) -> i32 {
-    let start = Instant::now();
+    let mut guard = HangGuard::new();
     loop {
-        assert!(start.elapsed() < PATIENCE);
+        guard.check().unwrap();
         run_for(sandbox, Duration::from_millis(10)).unwrap();
         if let Some(exit) = commit(sandbox) {
             return exit.code().into();

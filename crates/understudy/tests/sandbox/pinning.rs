@@ -4,14 +4,15 @@ use std::io::Write;
 use std::path::Path;
 use std::process::Stdio;
 use std::sync::mpsc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use libtest_mimic::Trial;
 use rustix::process::{Resource, Rlimit, prlimit};
 use sandbox::{Cut, Error, ExitStatus, Sandbox};
 
 use crate::embedded::{self, run_for};
-use crate::programs::{PATIENCE, Running, sandbox};
+use crate::hangs::HangGuard;
+use crate::programs::{Running, sandbox};
 
 pub fn all() -> Vec<Trial> {
     crate::trials![
@@ -27,9 +28,9 @@ fn start(script: &str, folder: &Path) -> Sandbox {
 }
 
 fn run_until(sandbox: &mut Sandbox, mut is_enough: impl FnMut(&Cut) -> bool) -> Result<Cut, Error> {
-    let start = Instant::now();
+    let mut guard = HangGuard::new();
     loop {
-        assert!(start.elapsed() < PATIENCE);
+        guard.check().unwrap();
         run_for(sandbox, Duration::from_millis(10))?;
         let cut = sandbox.cut(sandbox.image().index() + 1)?;
         if is_enough(&cut) || cut.output.exit.is_some() {

@@ -1,15 +1,17 @@
-//! Building the C programs in `tests/`, and running commands with a limit on their time.
+//! Building the C programs in `tests/`, and running commands that must not hang.
 
 use std::fs::File;
 use std::io::Read;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use rustix::process::{Pid, Signal, kill_process_group};
 
-/// Only a hang takes this long.
+use crate::hangs::HangGuard;
+
+/// Only a hang goes this long without progress.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub fn folder(name: &str) -> PathBuf {
@@ -140,10 +142,12 @@ impl Finished {
 }
 
 pub fn within_patience<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
-    let start = Instant::now();
+    let mut guard = HangGuard::new();
     loop {
         match attempt() {
-            None if start.elapsed() < PATIENCE => std::thread::sleep(Duration::from_millis(2)),
+            None if guard.check().inspect_err(|hang| eprintln!("{hang:?}")).is_ok() => {
+                std::thread::sleep(Duration::from_millis(2))
+            }
             outcome => return outcome,
         }
     }

@@ -1,16 +1,17 @@
 //! No write is lost while threads race on the same pages, or a family of processes shares them, across cuts and
 //! failovers, however writes are tracked.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use image::Image;
 use libtest_mimic::Trial;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use sandbox::ExitStatus;
+use sandbox::{Cut, ExitStatus, Stream};
 
 use crate::embedded::{self, run_for};
-use crate::programs::{PATIENCE, compile, folder};
+use crate::hangs::HangGuard;
+use crate::programs::{compile, folder};
 
 /// A program, and how many steps it takes.
 const RACING: (&str, &str) = ("sandbox/racing_memory.c", "6000");
@@ -19,15 +20,31 @@ const SIBLINGS: (&str, &str) = ("sandbox/siblings.c", "1500");
 const CROWD: (&str, &str) = ("sandbox/crowd.c", "600");
 const SHARED_HEAP: (&str, &str) = ("sandbox/shared_heap.c", "60");
 
+const FIRST_FURTHER_SEED: u64 = 100;
+
+// `UNDERSTUDY_MEMORY_SEEDS=N` adds N seeds of each memory test, half of them with whole scrubs. Off because each
+// takes about 25 s of a core. Set it after any change to write tracking. See journal/bug-moved-page.md.
+pub fn further_seeds() -> impl Iterator<Item = u64> {
+    let count =
+        std::env::var("UNDERSTUDY_MEMORY_SEEDS").map_or(0, |it| it.parse().expect("a number of seeds"));
+    (FIRST_FURTHER_SEED..).take(count)
+}
+
 pub fn all() -> Vec<Trial> {
-    crate::trials![
+    let mut trials = crate::trials![
         no_logged_write_is_lost,
         each_process_of_a_family_sees_only_its_own_writes,
         a_child_sees_nothing_of_the_one_whose_host_process_it_gets,
         children_that_pass_host_processes_on_keep_their_memory,
         no_write_is_lost_in_a_large_heap_that_children_share,
         no_write_is_lost_on_a_host_that_refuses_fault_logs,
-    ]
+    ];
+    trials.extend(further_seeds().flat_map(|seed| {
+        [RACING, FAMILY, SIBLINGS, CROWD, SHARED_HEAP].map(|program| {
+            crate::trial(module_path!(), &format!("{}::seed_{seed}", program.0), move || race(program, seed))
+        })
+    }));
+    trials
 }
 
 fn no_logged_write_is_lost() {
@@ -64,14 +81,22 @@ fn race((source, steps): (&str, &str), seed: u64) {
     let program = compile(&folder(source));
     let setup = embedded::setup(&["/race", &seed.to_string(), steps], &[(&program, "/race")], blobs.path());
     let (mut sandbox, mut backup) = (embedded::start(setup), Image::new().unwrap());
-    let (mut random, start, mut failovers) = (StdRng::seed_from_u64(seed), Instant::now(), 0);
-    let exit = loop {
-        assert!(start.elapsed() < PATIENCE);
+    let (mut random, mut guard, mut failovers) = (StdRng::seed_from_u64(seed), HangGuard::new(), 0);
+    loop {
+        guard.check().unwrap();
         // Now and then an epoch is long enough to overrun a fault log.
         let longest = if random.random_ratio(1, 40) { 30_000 } else { 1_000 };
         run_for(&mut sandbox, Duration::from_micros(random.random_range(0..longest))).unwrap();
         let index = sandbox.image().index() + 1;
+        if seed >= FIRST_FURTHER_SEED
+            && seed.is_multiple_of(2)
+            && index.is_multiple_of(16)
+            && source != SHARED_HEAP.0
+        {
+            sandbox.scrub(u64::MAX);
+        }
         let cut = sandbox.cut(index).unwrap();
+        assert_sound(&cut);
         // A fast machine may be done before chance has brought one.
         if index > 1 && random.random_ratio(1, 60) || index >= 20 && failovers == 0 {
             // That epoch is lost, the backup becomes the primary, and the primary its backup.
@@ -84,12 +109,22 @@ fn race((source, steps): (&str, &str), seed: u64) {
         }
         sandbox.image_mut().settle(index);
         backup.apply(index, &cut.epoch).unwrap();
-        let complaint: Vec<u8> = cut.output.console.into_iter().flat_map(|(_, bytes)| bytes).collect();
-        assert_eq!(String::from_utf8_lossy(&complaint), "");
-        if let Some(exit) = cut.output.exit {
-            break exit;
+        if !cut.output.console.is_empty() {
+            guard.note_step();
         }
-    };
-    assert_eq!(exit, ExitStatus::Exited(0));
+        if cut.output.exit.is_some() {
+            break;
+        }
+    }
     assert!(failovers > 0);
+}
+
+/// An epoch that is then lost counts too: the program saw that memory.
+fn assert_sound(cut: &Cut) {
+    for (stream, said) in &cut.output.console {
+        let is_progress = *stream == Stream::Output && said.iter().all(|byte| *byte == b'.');
+        assert!(is_progress, "{}", String::from_utf8_lossy(said));
+    }
+    assert!(matches!(cut.output.exit, None | Some(ExitStatus::Exited(0))), "{:?}", cut.output.exit);
+    assert_eq!(cut.differences, 0);
 }

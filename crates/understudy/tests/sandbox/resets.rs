@@ -1,12 +1,13 @@
 //! A peer's reset asks for a cut, though it makes no output.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use libtest_mimic::Trial;
 use sandbox::{Output, Sandbox};
 
 use crate::embedded::{self, run_for};
-use crate::programs::{PATIENCE, compile, folder};
+use crate::hangs::HangGuard;
+use crate::programs::{compile, folder};
 
 const SYN: u8 = 0x02;
 const RST: u8 = 0x04;
@@ -33,9 +34,9 @@ fn segment(flags: u8, seq: u32, ack: u32) -> Vec<u8> {
 }
 
 fn commit_once_asleep(sandbox: &mut Sandbox) -> Output {
-    let start = Instant::now();
+    let mut guard = HangGuard::new();
     while !(sandbox.is_asleep() && sandbox.has_output()) {
-        assert!(start.elapsed() < PATIENCE, "it wants no cut");
+        assert_eq!(guard.check(), Ok(()), "it wants no cut");
         run_for(sandbox, Duration::from_millis(1)).unwrap();
     }
     let index = sandbox.image().index() + 1;

@@ -1,6 +1,6 @@
 //! A cut is a whole state, and a restored program is no nearer to any limit than it was before.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use image::Image;
 use libtest_mimic::Trial;
@@ -9,8 +9,8 @@ use sandbox::{ExitStatus, Purpose, Sandbox, Signal};
 use state::{Kind, RecordSink, RecordSource};
 
 use crate::embedded::{self, run_for};
+use crate::hangs::HangGuard;
 use crate::makers::{commit, exit_code, restore};
-use crate::programs::PATIENCE;
 
 /// Parent and child share 40 MB at different addresses, which a copy of the image holds twice.
 const SHARE_AND_GROW: &str = r#"
@@ -66,9 +66,9 @@ fn threads_that_a_save_wakes_do_not_tear_its_cut() {
     })));
     (0..PIPE).step_by(MAX_PIECE).for_each(|offset| sandbox.operate(write(offset, MAX_PIECE)));
     let ask_until = |sandbox: &mut Sandbox, request: Request, is_wanted: &dyn Fn(&Outcome) -> bool| {
-        let start = Instant::now();
+        let mut guard = HangGuard::new();
         loop {
-            assert!(start.elapsed() < PATIENCE);
+            guard.check().unwrap();
             sandbox.operate(request.clone());
             let events = run_and_cut(sandbox).output.events;
             if events.iter().any(|event| matches!(event, Event::Answer(_, outcome) if is_wanted(outcome))) {
@@ -86,9 +86,9 @@ fn threads_that_a_save_wakes_do_not_tear_its_cut() {
         read,
         &|outcome| matches!(outcome, Outcome::Output { exit, .. } if *exit == killed),
     );
-    let start = Instant::now();
+    let mut guard = HangGuard::new();
     while !sandbox.is_asleep() {
-        assert!(start.elapsed() < PATIENCE);
+        guard.check().unwrap();
         run_and_cut(&mut sandbox);
     }
 }
@@ -117,9 +117,9 @@ fn a_new_start_after_a_restore_is_not_given_the_old_exit() {
     run_until(&mut sandbox, |cut| cut.output.exit.is_some());
 
     // The restored kernel tells of that exit again, and no cut comes between that and the start.
-    let (mut sandbox, start) = (sandbox.replace_image(Ok).unwrap(), Instant::now());
+    let (mut sandbox, mut guard) = (sandbox.replace_image(Ok).unwrap(), HangGuard::new());
     while sandbox.exit_status().is_none() {
-        assert!(start.elapsed() < PATIENCE);
+        guard.check().unwrap();
         sandbox.prepare_cut();
         run_for(&mut sandbox, Duration::from_millis(20)).unwrap();
     }
@@ -131,9 +131,9 @@ fn a_new_start_after_a_restore_is_not_given_the_old_exit() {
 }
 
 fn run_until(sandbox: &mut Sandbox, is_done: impl Fn(&sandbox::Cut) -> bool) {
-    let start = Instant::now();
+    let mut guard = HangGuard::new();
     loop {
-        assert!(start.elapsed() < PATIENCE);
+        guard.check().unwrap();
         if is_done(&run_and_cut(sandbox)) {
             return;
         }

@@ -1,12 +1,13 @@
 //! A program's wild write onto bytes that the kernel keeps for it reaches nobody.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use libtest_mimic::Trial;
 use sandbox::{Error, Sandbox};
 
 use crate::embedded::{self, on_a_host_that_refuses, run_for};
-use crate::programs::{PATIENCE, compile, folder};
+use crate::hangs::HangGuard;
+use crate::programs::{compile, folder};
 
 pub fn all() -> Vec<Trial> {
     crate::trials![
@@ -55,9 +56,9 @@ fn answer_after(letter: u8) -> Result<char, Error> {
 
 fn exchange(sandbox: &mut Sandbox, letter: u8) -> Result<char, Error> {
     sandbox.give_input(&[letter]);
-    let start = Instant::now();
+    let mut guard = HangGuard::new();
     loop {
-        assert!(start.elapsed() < PATIENCE);
+        guard.check().unwrap();
         run_for(sandbox, Duration::from_millis(10))?;
         let output = sandbox.cut(sandbox.image().index() + 1)?.output;
         assert_eq!(output.exit, None);

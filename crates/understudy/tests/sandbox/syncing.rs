@@ -1,11 +1,11 @@
 //! In `memory` mode, only an epoch that follows a sync waits for two disks. So each way to sync must mark one.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use libtest_mimic::Trial;
 
 use crate::embedded::{self, run_for};
-use crate::programs::PATIENCE;
+use crate::hangs::HangGuard;
 
 /// Each with its flags for `open`, what it does, and whether that is a sync.
 const WAYS: [(&str, &str, &str, bool); 26] = [
@@ -69,9 +69,9 @@ fn marks_an_epoch(flags: &str, action: &str) -> bool {
     let blobs = tempfile::tempdir().unwrap();
     let mut sandbox =
         embedded::start(embedded::setup(&["/usr/bin/python3", "-BSc", &program], &[], blobs.path()));
-    let (start, mut is_marked) = (Instant::now(), false);
+    let (mut guard, mut is_marked) = (HangGuard::new(), false);
     loop {
-        assert!(start.elapsed() < PATIENCE);
+        guard.check().unwrap();
         run_for(&mut sandbox, Duration::from_millis(5)).unwrap();
         let index = sandbox.image().index() + 1;
         let output = sandbox.cut(index).unwrap().output;

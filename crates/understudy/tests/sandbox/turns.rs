@@ -7,7 +7,8 @@ use libtest_mimic::Trial;
 use sandbox::Sandbox;
 
 use crate::embedded::{self, run_for};
-use crate::programs::{PATIENCE, Running, cases_of, compile, folder, sandbox_with};
+use crate::hangs::HangGuard;
+use crate::programs::{Running, cases_of, compile, folder, sandbox_with};
 
 pub fn all() -> Vec<Trial> {
     let (program, mut trials) = (compile(&folder("sandbox/turns.c")), Vec::new());
@@ -63,10 +64,10 @@ fn a_crowd_that_needs_one_turn_each_passes_a_few_host_processes_on() {
     let mut setup = embedded::setup(&["/crowd"], &[(&program, "/crowd")], blobs.path());
     setup.program.cpus = Some(2);
     let mut sandbox = embedded::start(setup);
-    let began = Instant::now();
-    let await_line = |sandbox: &mut Sandbox| {
+    let mut guard = HangGuard::new();
+    let mut await_line = |sandbox: &mut Sandbox| {
         while sandbox.take_output().unwrap().console.is_empty() {
-            assert!(began.elapsed() < PATIENCE);
+            guard.check().unwrap();
             run_for(sandbox, Duration::from_millis(10)).unwrap();
         }
     };
@@ -109,9 +110,9 @@ def connect(): return socket.create_connection(('127.0.0.1', 7000))
     /// Runs until the script waits, and then until it is behind, or isn't.
     #[track_caller]
     fn reach(&mut self, is_behind: bool) {
-        let (began, mut said) = (Instant::now(), Vec::new());
+        let (mut guard, mut said) = (HangGuard::new(), Vec::new());
         while !said.ends_with(b"next\n") || is_behind && !self.sandbox.is_behind() {
-            assert!(began.elapsed() < PATIENCE, "{}", String::from_utf8_lossy(&said));
+            assert_eq!(guard.check(), Ok(()), "{}", String::from_utf8_lossy(&said));
             run_for(&mut self.sandbox, Duration::from_millis(10)).unwrap();
             said.extend(self.sandbox.take_output().unwrap().console.into_iter().flat_map(|(_, text)| text));
         }
@@ -202,11 +203,11 @@ os.wait()
 wait()";
     let blobs = tempfile::tempdir().unwrap();
     let mut sandbox = embedded::start(embedded::setup(&["python3", "-c", PROGRAM], &[], blobs.path()));
-    let began = Instant::now();
+    let mut guard = HangGuard::new();
     for (step, is_behind) in [true, false, true, false].into_iter().enumerate() {
         let mut said = Vec::new();
         while !said.ends_with(b"next\n") || sandbox.is_behind() != is_behind {
-            assert!(began.elapsed() < PATIENCE, "step {step}: {}", String::from_utf8_lossy(&said));
+            assert_eq!(guard.check(), Ok(()), "step {step}: {}", String::from_utf8_lossy(&said));
             run_for(&mut sandbox, Duration::from_millis(10)).unwrap();
             said.extend(sandbox.take_output().unwrap().console.into_iter().flat_map(|(_, text)| text));
         }
@@ -229,9 +230,9 @@ print('late', flush=True)
 while True: os.getppid()";
     let blobs = tempfile::tempdir().unwrap();
     let mut sandbox = embedded::start(embedded::setup(&["python3", "-c", PROGRAM], &[], blobs.path()));
-    let (began, mut said) = (Instant::now(), Vec::new());
+    let (mut guard, mut said) = (HangGuard::new(), Vec::new());
     while !said.ends_with(b"late\n") || sandbox.is_asleep() || sandbox.is_behind() {
-        assert!(began.elapsed() < PATIENCE, "{}", String::from_utf8_lossy(&said));
+        assert_eq!(guard.check(), Ok(()), "{}", String::from_utf8_lossy(&said));
         said.extend(sandbox.take_output().unwrap().console.into_iter().flat_map(|(_, text)| text));
         run_for(&mut sandbox, Duration::from_millis(10)).unwrap();
     }
@@ -254,9 +255,9 @@ while True:
     };
     let mut sandbox = embedded::start(with_cpus(3));
     for (expected, next) in [("[2] 2\n", 1), ("[0] 0\n", 2), ("[0, 1] 0\n", 4), ("[2] 2\n", 4)] {
-        let (began, mut said) = (Instant::now(), Vec::new());
+        let (mut guard, mut said) = (HangGuard::new(), Vec::new());
         while !said.ends_with(b"\n") {
-            assert!(began.elapsed() < PATIENCE, "{}", String::from_utf8_lossy(&said));
+            assert_eq!(guard.check(), Ok(()), "{}", String::from_utf8_lossy(&said));
             run_for(&mut sandbox, Duration::from_millis(10)).unwrap();
             said.extend(sandbox.take_output().unwrap().console.into_iter().flat_map(|(_, text)| text));
         }

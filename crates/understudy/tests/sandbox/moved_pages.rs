@@ -1,0 +1,127 @@
+//! No answered write is lost when the host moves a program's pages, or takes them away. Nothing is scrubbed here.
+//!
+//! On a machine with one memory node, only a process itself can have its private pages moved. So that case is a
+//! test of `platform`'s.
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::sync::mpsc::{self, TryRecvError};
+use std::{io, ptr, thread};
+
+use libtest_mimic::Trial;
+use rustix::mm::{MapFlags, ProtFlags};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
+
+use crate::counter::{ADDRESS, Counter};
+
+const PAGES: usize = 512;
+const LENGTH: usize = PAGES * abi::PAGE_SIZE as usize;
+const PRIVATE: &[&str] = &["/counter"];
+const SHARED: &[&str] = &["/counter", "shared"];
+
+pub fn all() -> Vec<Trial> {
+    crate::trials![
+        no_write_is_lost_after_shared_pages_have_moved_during_cuts,
+        no_write_is_lost_if_its_page_is_reclaimed_before_the_cut,
+        no_write_is_lost_if_the_host_is_asked_for_a_huge_page_before_the_cut,
+    ]
+}
+
+fn no_write_is_lost_after_shared_pages_have_moved_during_cuts() {
+    count_through(SHARED, |counter, host| {
+        let (going, ended) = mpsc::channel::<()>();
+        let mover =
+            thread::spawn(move || host.move_pages_while(|| ended.try_recv() == Err(TryRecvError::Empty)));
+        raise_all(counter, "2", || {});
+        drop(going);
+        mover.join().unwrap();
+    });
+}
+
+/// Without swap, the host only unmaps shared pages, and leaves private ones.
+fn no_write_is_lost_if_its_page_is_reclaimed_before_the_cut() {
+    for command in [PRIVATE, SHARED] {
+        count_through(command, |counter, host| {
+            raise_all(counter, "2", || host.advise(libc::MADV_PAGEOUT).unwrap())
+        });
+    }
+}
+
+fn no_write_is_lost_if_the_host_is_asked_for_a_huge_page_before_the_cut() {
+    for command in [PRIVATE, SHARED] {
+        count_through(command, |counter, host| {
+            raise_all(counter, "2", || assert!(host.advise(libc::MADV_COLLAPSE).is_err()));
+        });
+    }
+}
+
+/// Raises every counter four times: `disturbed` does the second round, and a failover comes before the last.
+fn count_through(command: &'static [&str], disturbed: fn(&mut Counter, HostMapping)) {
+    // Host processes are children of the thread that made the sandbox.
+    let on_its_own_thread = thread::spawn(move || {
+        let mut counter = Counter::start("sandbox/page_counters.c", command);
+        raise_all(&mut counter, "1", || {});
+        disturbed(&mut counter, HostMapping::find());
+        raise_all(&mut counter, "3", || {});
+        raise_all(&mut counter.fail_over(), "4", || {});
+    });
+    on_its_own_thread.join().unwrap();
+}
+
+fn raise_all(counter: &mut Counter, expected: &str, before_cut: impl Fn()) {
+    let wrong = Vec::from_iter((0..PAGES).filter(|_| counter.ask_and(b".", &before_cut) != expected));
+    assert!(wrong.is_empty(), "these counters did not reach {expected}: {wrong:?}");
+}
+
+/// The counters' pages, in the host process.
+struct HostMapping {
+    process: Pid,
+    offset_in_file: u64,
+}
+
+impl HostMapping {
+    fn range() -> String {
+        format!("{ADDRESS:x}-{:x}", ADDRESS + LENGTH as u64)
+    }
+
+    fn find() -> Self {
+        let in_child = |child: &str| {
+            let maps = fs::read_to_string(format!("/proc/{child}/maps")).ok()?;
+            let offset = maps.lines().find(|line| line.starts_with(&Self::range()))?.split(' ').nth(2)?;
+            let process = Pid::from_raw(child.parse().ok()?)?;
+            Some(Self { process, offset_in_file: u64::from_str_radix(offset, 16).ok()? })
+        };
+        let children = fs::read_to_string("/proc/thread-self/children").unwrap();
+        children.split_whitespace().find_map(in_child).expect("a host process maps the counters")
+    }
+
+    fn advise(&self, advice: i32) -> io::Result<()> {
+        let process = pidfd_open(self.process, PidfdFlags::empty()).unwrap();
+        let range = libc::iovec { iov_base: ADDRESS as *mut _, iov_len: LENGTH };
+        // SAFETY: `range` is only read, and its addresses are another process's.
+        match unsafe { libc::syscall(libc::SYS_process_madvise, process.as_raw_fd(), &range, 1, advice, 0) } {
+            ..0 => Err(io::Error::last_os_error()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Maps the same shared pages here, and has the host move them for everyone, as compaction does.
+    fn move_pages_while(&self, goes_on: impl Fn() -> bool) {
+        const MOVE_ALL: u64 = 4;
+        let file =
+            File::open(format!("/proc/{}/map_files/{}", self.process.as_raw_pid(), Self::range())).unwrap();
+        let flags = MapFlags::SHARED | MapFlags::POPULATE;
+        // SAFETY: the host chooses the mapping's address, and nothing here reads it.
+        unsafe {
+            let at =
+                rustix::mm::mmap(ptr::null_mut(), LENGTH, ProtFlags::READ, flags, file, self.offset_in_file)
+                    .unwrap();
+            while goes_on() {
+                let moved =
+                    libc::syscall(libc::SYS_mbind, at, LENGTH, libc::MPOL_LOCAL, 0u64, 0u64, MOVE_ALL);
+                assert_eq!(moved, 0, "{}", io::Error::last_os_error());
+            }
+            rustix::mm::munmap(at, LENGTH).unwrap();
+        }
+    }
+}
