@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use control::home::Home;
-use control::size::parse_size;
+use control::size::{parse_megabits, parse_node_memory, parse_rate};
 use node::agent;
 use wire::Role;
 
@@ -26,13 +26,13 @@ pub struct Arguments {
     #[arg(long, value_name = "FOLDER")]
     markers: Option<PathBuf>,
     /// The memory to offer to replicas [default: seven eighths of the machine's]
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_node_memory)]
     memory: Option<u64>,
     /// The speed of this machine's link, which its replicas share fairly [default: 10000]
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = parse_megabits)]
     link_mbit: Option<u32>,
-    /// What rebuilds may send from this node in a second, and what they may receive
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    /// What rebuilds may send from this node, and what they may receive, such as 150MB/s
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     rebuild_rate: Option<u64>,
     /// How long to keep a base file that no replica here uses [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
@@ -57,7 +57,8 @@ pub struct Arguments {
 
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let Setup { cluster, machine, data, .. } = arguments.daemon.set_up(home, Role::Node)?;
-    let rack = arguments.rack.or(machine.rack).context("say which rack this node is in, with --rack")?;
+    let rack = arguments.rack.or(machine.rack).filter(|rack| !rack.trim().is_empty());
+    let rack = rack.context("say which rack this node is in, with --rack")?;
     let mut node = node::Config::new(home.credentials_folder(), data, machine.listen);
     node.link_mbit = arguments.link_mbit.or(machine.link_mbit).unwrap_or(node.link_mbit);
     node.rebuild_rate = arguments.rebuild_rate.or(machine.rebuild_rate).unwrap_or(node.rebuild_rate);

@@ -58,12 +58,13 @@ pub struct MachineConfig {
     /// A node's: machines that can fail together share one.
     pub rack: Option<String>,
     /// What a node offers to replicas.
-    #[serde(default, deserialize_with = "size::deserialize")]
+    #[serde(default, deserialize_with = "size::node_memory")]
     pub memory: Option<u64>,
     /// The speed of a node's link, in megabits a second.
+    #[serde(default, deserialize_with = "size::megabits")]
     pub link_mbit: Option<u32>,
     /// What a node's rebuilds may send in a second, and what they may receive.
-    #[serde(default, deserialize_with = "size::deserialize")]
+    #[serde(default, deserialize_with = "size::rate")]
     pub rebuild_rate: Option<u64>,
     /// The networks that a gateway delivers to, besides its own machine. By default, all.
     // Output for other networks is then left to other gateways; the gain was not measured. Off because only

@@ -137,7 +137,8 @@ impl Lab {
             config.rack = self.layout().rack_of(machine).map(|rack| format!("r{rack}"));
             config.link_mbit = self.layout().link_mbit;
             config.memory = self.layout().node_memory;
-            let two_fifths = self.layout().link_mbit.map(|mbit| u64::from(mbit) * 50_000);
+            let two_fifths =
+                self.layout().link_mbit.map(|mbit| control::size::LEAST_RATE.max(u64::from(mbit) * 50_000));
             config.rebuild_rate = self.layout().rebuild_rate.or(two_fifths);
         }
         if role == Role::Gateway {

@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 
 use anyhow::{Context, Result};
 use control::home::Home;
-use control::size::parse_size;
+use control::size::parse_node_memory;
 use ipnet::Ipv4Net;
 
 use super::router::route_through_healthy_gateways;
@@ -42,7 +42,7 @@ enum Command {
         #[arg(long, value_name = "N")]
         link_mbit: Option<u32>,
         /// The memory that each node offers [default: most of this machine's]
-        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        #[arg(long, value_name = "SIZE", value_parser = parse_node_memory)]
         node_memory: Option<u64>,
         /// Write straight to this machine's disk, so that `kill` loses no unsynced writes
         // Runs the packaged replica; the gain in speed was not measured. Off because `kill` is then no true
