@@ -1,28 +1,32 @@
 //! `understudy logs`
 
+use std::cell::RefCell;
+use std::convert::Infallible;
 use std::io::{self, Write};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use control::client::{Cluster, POLL, Survey};
+use control::client::{Cluster, LogReader, POLL, Survey};
 use control::events::Time;
 use control::fleet::{Fleet, Scope, Service};
 use control::home::Home;
+use futures::future::try_join_all;
+use hosting::channel::LOG_BYTES;
 use model::Logs;
 use node::ProgramState;
-use tokio::time::{Instant, sleep};
-use wire::ServiceName;
+use tokio::time::sleep;
+use wire::{NodeId, ServiceName};
 
 use crate::operator::{Trust, with_cluster};
 
-/// How long a follower reads from one replica before it looks at the service again.
+/// How often a follower looks where the service is, and whether it has ended.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// Print what a service's program has written, once it is on two machines
 #[derive(clap::Args)]
 #[command(after_help = "\
-A service keeps the last 256 KiB. What has been dropped is noted on standard error.
+A service keeps the last 8 MiB. What has been dropped is noted on standard error.
 
 Example:
   understudy logs kv -f --tail 20")]
@@ -58,9 +62,12 @@ struct Printer {
 impl Printer {
     /// Also returns how many bytes that would have been shown are no longer kept.
     fn render(&mut self, logs: &Logs) -> (Vec<u8>, u64) {
-        let mut offset = logs.next.saturating_sub(logs.bytes.len() as u64);
-        let (dropped, mut text) = (offset.saturating_sub(self.offset), Vec::new());
-        let lines = Vec::from_iter(logs.bytes.split_inclusive(|byte| *byte == b'\n'));
+        let start = logs.next.saturating_sub(logs.bytes.len() as u64);
+        let (dropped, mut text) = (start.saturating_sub(self.offset), Vec::new());
+        // Another replica may have given some of it meanwhile.
+        let mut offset = start.max(self.offset);
+        let news = logs.bytes.get((offset - start) as usize..).unwrap_or_default();
+        let lines = Vec::from_iter(news.split_inclusive(|byte| *byte == b'\n'));
         let first = self.tail.take().map_or(0, |tail| lines.len().saturating_sub(tail));
         let mut skipped_any = false;
         for (number, line) in lines.into_iter().enumerate() {
@@ -80,6 +87,15 @@ impl Printer {
         self.offset = logs.next.max(self.offset);
         (text, if skipped_any { 0 } else { dropped })
     }
+
+    fn print(&mut self, logs: &Logs) -> io::Result<()> {
+        let (text, dropped) = self.render(logs);
+        if dropped > 0 {
+            eprintln!("understudy: {} of the log were dropped here", ByteSize(dropped));
+        }
+        io::stdout().write_all(&text)?;
+        io::stdout().flush()
+    }
 }
 
 fn parse_since(text: &str) -> Result<Time, &'static str> {
@@ -94,25 +110,93 @@ pub fn main(
     Arguments { name, follow, tail, since, timestamps, trust }: Arguments,
 ) -> Result<()> {
     with_cluster(home, async |cluster| {
-        let mut printer =
-            Printer { tail, since: since.unwrap_or_default(), timestamps, ..Printer::default() };
+        let printer = &RefCell::new(Printer {
+            tail,
+            since: since.unwrap_or_default(),
+            timestamps,
+            ..Printer::default()
+        });
         let cluster = &trust.apply_to(cluster);
         let mut survey = cluster.survey_to_read(name).await?;
         loop {
             let (fleet, service) = (&survey.fleet, survey.service(name)?);
-            if !follow || matches!(fleet.health(service).program(), ProgramState::Exited(_)) {
-                return print_new(cluster, fleet, service, &mut printer).await?;
+            let is_last = !follow || has_exited(fleet, service);
+            let Printer { offset, tail, .. } = *printer.borrow();
+            if is_last || tail.is_some() {
+                match read_to_end(cluster, fleet, service, offset).await {
+                    Ok(logs) if is_last => return Ok(printer.borrow_mut().print(&logs)?),
+                    Err(error) if is_last => return Err(error),
+                    Ok(logs) => printer.borrow_mut().print(&logs)?,
+                    Err(_) => {}
+                }
             }
-            let next_look = Instant::now() + LOOK_EVERY;
-            while Instant::now() < next_look {
-                // A replica that has stopped answering is left behind at the next look.
-                let _ = print_new(cluster, fleet, service, &mut printer).await?;
-                sleep(POLL).await;
-            }
-            let Some(next) = find_again(cluster, service).await else { return Ok(()) };
+            // Every replica has only what is committed. To read them all is to wait for no dead one.
+            let readers = service.holders().map(|node| follow_node(cluster, fleet, service, node, printer));
+            let next = tokio::select! {
+                Err(error) = try_join_all(readers) => return Err(error.into()),
+                next = await_change(cluster, fleet, service) => next,
+            };
+            let Some(next) = next else { return Ok(()) };
             survey = next;
         }
     })
+}
+
+fn has_exited(fleet: &Fleet, service: &Service) -> bool {
+    matches!(fleet.health(service).program(), ProgramState::Exited(_))
+}
+
+/// As far as the log goes now. Of one that is dropped faster than it can be read, that is the last stretch.
+async fn read_to_end(cluster: &Cluster, fleet: &Fleet, service: &Service, from: u64) -> Result<Logs> {
+    let mut all = cluster.log_page(fleet, service, from).await?;
+    while all.next < all.end {
+        let page = cluster.log_page(fleet, service, all.next).await?;
+        if page.next <= all.next {
+            break;
+        } else if page.next != all.next + page.bytes.len() as u64 || all.bytes.len() > 2 * LOG_BYTES {
+            all = Logs { end: all.end, ..Logs::default() };
+        }
+        all.bytes.extend(page.bytes);
+        // Both pages have the times of the record in which they meet.
+        all.times.retain(|(offset, _)| page.times.first().is_none_or(|(first, _)| offset < first));
+        all.times.extend(page.times);
+        all.next = page.next;
+    }
+    Ok(all)
+}
+
+/// Fails only if standard output does.
+async fn follow_node(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    service: &Service,
+    node: NodeId,
+    printer: &RefCell<Printer>,
+) -> io::Result<Infallible> {
+    let mut reader = LogReader::new(node);
+    loop {
+        let from = printer.borrow().offset;
+        let logs = reader.read(cluster, fleet, service, from).await.ok();
+        logs.iter().try_for_each(|logs| printer.borrow_mut().print(logs))?;
+        if logs.is_none_or(|logs| logs.next >= logs.end || logs.bytes.is_empty()) {
+            sleep(POLL).await;
+        }
+    }
+}
+
+/// Returns once the program has ended or its replicas are elsewhere, or with nothing once it has been removed.
+async fn await_change(cluster: &Cluster, fleet: &Fleet, service: &Service) -> Option<Survey> {
+    let places = |fleet: &Fleet, service: &Service| {
+        Vec::from_iter(service.holders().map(|node| (node, fleet.nodes.get(&node).map(|it| it.agent))))
+    };
+    loop {
+        sleep(LOOK_EVERY).await;
+        let survey = find_again(cluster, service).await?;
+        let now = &survey.fleet.services[&service.id];
+        if has_exited(&survey.fleet, now) || places(&survey.fleet, now) != places(fleet, service) {
+            return Some(survey);
+        }
+    }
 }
 
 /// Gives nothing if the service has been removed. That takes the control plane's word, and that of one of the
@@ -139,35 +223,19 @@ async fn find_again(cluster: &Cluster, service: &Service) -> Option<Survey> {
     }
 }
 
-/// The outer error is standard output's, and the inner one the cluster's.
-async fn print_new(
-    cluster: &Cluster,
-    fleet: &Fleet,
-    service: &Service,
-    printer: &mut Printer,
-) -> io::Result<Result<()>> {
-    let logs = match cluster.logs(fleet, service, printer.offset).await {
-        Ok(logs) => logs,
-        Err(error) => return Ok(Err(error)),
-    };
-    let (text, dropped) = printer.render(&logs);
-    if dropped > 0 {
-        eprintln!("understudy: {} of the log were dropped here", ByteSize(dropped));
-    }
-    io::stdout().write_all(&text)?;
-    io::stdout().flush().map(Ok)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn lines_are_chosen_and_dated_and_a_gap_is_noted() {
-        let logs = Logs { bytes: b"a\nb\nc".to_vec(), next: 105, times: vec![(90, 1000), (102, 2000)] };
+        let logs =
+            Logs { bytes: b"a\nb\nc".to_vec(), next: 105, end: 105, times: vec![(90, 1000), (102, 2000)] };
         let render = |mut printer: Printer| printer.render(&logs);
         assert_eq!(render(Printer::default()), (logs.bytes.clone(), 100));
         assert_eq!(render(Printer { tail: Some(1), ..Printer::default() }), (b"c".to_vec(), 0));
+        assert_eq!(render(Printer { offset: 102, ..Printer::default() }), (b"b\nc".to_vec(), 0));
+        assert_eq!(render(Printer { offset: 200, ..Printer::default() }), (Vec::new(), 0));
         let dated = render(Printer { since: Time(1500), timestamps: true, ..Printer::default() });
         assert_eq!(dated, (b"1970-01-01T00:00:02.000Z b\n1970-01-01T00:00:02.000Z c".to_vec(), 0));
     }

@@ -1,17 +1,18 @@
 //! The options that say what a program is and what it sees, which `sandbox`, `run` and `update` share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use control::size::parse_size;
 use image::BlobStore;
+use sandbox::Signal;
 use sandbox::base::{self, CopySpec, OciImage, Owners};
 use tempfile::TempDir;
 use wire::ProgramSpec;
 
+use crate::text_file::{place, read_lines};
+
 const DEFAULT_MEMORY: u64 = 4 << 30;
-/// No program's stack and first pages fit in less.
-const LEAST_MEMORY: u64 = 1 << 20;
 
 #[derive(clap::Args, Clone, Debug, PartialEq)]
 #[command(next_help_heading = "Program options")]
@@ -19,6 +20,9 @@ pub struct ProgramOptions {
     /// Set an environment variable
     #[arg(long, short, value_name = "KEY=VALUE", value_parser = parse_variable)]
     env: Vec<String>,
+    /// Set the variables in a file, which has KEY=VALUE on each line; --env wins over it
+    #[arg(long, value_name = "FILE")]
+    env_file: Vec<PathBuf>,
     /// Copy a file or folder in at the start
     #[arg(long, value_name = "HOST_PATH[:GUEST_PATH]")]
     copy: Vec<CopySpec>,
@@ -39,8 +43,14 @@ pub struct ProgramOptions {
     // image. Use it unless the nodes' packages are kept alike. See journal/bug-late-system-file.md.
     #[arg(long, value_name = "OCI_LAYOUT|TAR|REGISTRY/NAME:TAG")]
     image: Option<PathBuf>,
+    /// Where the program writes the id of its main process, which gets the signals, and whose end is the program's
+    #[arg(long, value_name = "PATH", value_parser = parse_path)]
+    pid_file: Option<String>,
+    /// The signal that asks the program to stop [default: the image's, or TERM]
+    #[arg(long, value_name = "SIGNAL")]
+    stop_signal: Option<Signal>,
     /// The limit on pages touched and on the kernel's objects [default: 4G]
-    #[arg(long, short, value_name = "SIZE", value_parser = parse_memory)]
+    #[arg(long, short, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
     /// The limit on what the program writes to files [default: 16G]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
@@ -102,6 +112,9 @@ impl ProgramOptions {
     pub fn apply_to(self, spec: &mut ProgramSpec, image: Option<OciImage>, blobs: &BlobStore) -> Result<()> {
         let Self {
             env,
+            env_file,
+            pid_file,
+            stop_signal,
             copy,
             keep_owners,
             user,
@@ -114,6 +127,8 @@ impl ProgramOptions {
             cpu_features,
             command,
         } = self;
+        let from_files = env_file.iter().map(|file| read_variables(file)).collect::<Result<Vec<_>>>()?;
+        let env = [from_files.concat(), env].concat();
         image.into_iter().for_each(|image| image.lay_under(spec));
         let user = user.map(|name| base::find_user(spec, &name, blobs)).transpose()?;
         spec.image.iter_mut().for_each(|image| image.yield_to(&command, &env, workdir.as_deref(), user));
@@ -124,6 +139,8 @@ impl ProgramOptions {
         env.into_iter().for_each(|pair| spec.set_variable(pair));
         spec.workdir = workdir.or(spec.workdir.take());
         spec.cpu_features = cpu_features.or(spec.cpu_features.take());
+        spec.pid_file = pid_file.or(spec.pid_file.take()).filter(|path| !path.is_empty());
+        spec.stop_signal = stop_signal.map(|signal| signal.number() as u8).or(spec.stop_signal);
         spec.disk = disk.or(spec.disk);
         spec.memory = memory.unwrap_or(spec.memory);
         spec.cpus = millicores.map(|millicores| millicores.div_ceil(1000)).or(spec.cpus);
@@ -142,16 +159,27 @@ pub fn scratch_blobs() -> Result<(BlobStore, TempDir)> {
     Ok((BlobStore::open(folder.path())?, folder))
 }
 
-fn parse_memory(text: &str) -> Result<u64, String> {
-    match parse_size(text)? {
-        bytes @ LEAST_MEMORY.. => Ok(bytes),
-        bytes => {
-            Err(format!("that is {bytes} bytes, and no program fits in it: give a unit, as in 512M or 4G"))
-        }
-    }
+/// For where a program runs already. A stray word must not be taken for the command that is to replace it.
+pub fn only_after_dashes(command: clap::Arg) -> clap::Arg {
+    command.trailing_var_arg(false).last(true)
 }
 
-fn parse_path(text: &str) -> Result<String, &'static str> {
+/// As Docker reads one: a value is all that follows the first `=`, quotes included.
+fn read_variables(file: &Path) -> Result<Vec<String>> {
+    let mut variables = Vec::new();
+    for (index, line) in read_lines(file)?.iter().map(|line| line.trim_start()).enumerate() {
+        if !line.is_empty() && !line.starts_with('#') {
+            let is_pair = line
+                .split_once('=')
+                .is_some_and(|(key, _)| !key.is_empty() && !key.contains(char::is_whitespace));
+            ensure!(is_pair, "{}: write it as KEY=VALUE, with no space in the key", place(file, index));
+            variables.push(line.to_owned());
+        }
+    }
+    Ok(variables)
+}
+
+pub fn parse_path(text: &str) -> Result<String, &'static str> {
     if text.len() < 4096 { Ok(text.into()) } else { Err("a path can have at most 4095 bytes") }
 }
 

@@ -3,22 +3,24 @@
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use control::client::Cluster;
-use control::daemon::Change;
+use control::daemon::{Change, check_fixed_options};
 use control::fleet::{Fleet, Service};
 use control::home::Home;
 use image::{BlobStore, listing};
-use model::{ProgramSpec, ProgramState, ServiceName, ServiceSpec};
+use model::{Overrides, ProgramSpec, ProgramState, ServiceName, ServiceSpec};
 
 use crate::lifecycle::Grace;
 use crate::operator::with_cluster;
-use crate::program::{ProgramOptions, scratch_blobs};
+use crate::program::{ProgramOptions, only_after_dashes, parse_path, scratch_blobs};
 use crate::run::Policies;
 
 /// Change a service's limits, command, environment, image or copies; it keeps its address and its files
 #[derive(clap::Args)]
+#[command(mut_arg("command", only_after_dashes))]
 #[command(after_help = "\
-What is not named stays as it is. Limits change at once. Anything else restarts the program, with SIGTERM.
-A new image or copy replaces the files that the old one brought, except those that the program has changed.
+What is not named stays as it is. Limits change at once. Anything else restarts the program.
+A new image or copy replaces the files that the old one brought. But in a folder where the program has written, only
+executables and libraries change without --overwrite.
 
 Examples:
   understudy update kv --memory 8G
@@ -33,6 +35,8 @@ pub struct Arguments {
     #[arg(long, value_name = "KEY")]
     unset: Vec<String>,
     #[command(flatten)]
+    overrides: OverrideOptions,
+    #[command(flatten)]
     grace: Grace,
     #[command(flatten)]
     policies: Policies,
@@ -40,7 +44,28 @@ pub struct Arguments {
     program: ProgramOptions,
 }
 
-pub fn main(home: &Home, Arguments { name, undo, unset, grace, policies, program }: Arguments) -> Result<()> {
+#[derive(clap::Args)]
+pub struct OverrideOptions {
+    /// Change this file, or those in this folder, though the program has written there; repeatable
+    #[arg(long, value_name = "PATH", value_parser = parse_absolute)]
+    overwrite: Vec<String>,
+    /// Leave this file or folder as it is, whatever the new image or copy has there; repeatable
+    #[arg(long, value_name = "PATH", value_parser = parse_absolute)]
+    keep: Vec<String>,
+}
+
+fn parse_absolute(text: &str) -> Result<String, &'static str> {
+    let names = Vec::from_iter(text.split('/').filter(|name| !matches!(*name, "" | ".")));
+    match text.starts_with('/') && !names.contains(&"..") {
+        true => parse_path(&format!("/{}", names.join("/"))),
+        false => Err("give the path from the root of the service's files, such as /app/data"),
+    }
+}
+
+pub fn main(
+    home: &Home,
+    Arguments { name, undo, unset, overrides, grace, policies, program }: Arguments,
+) -> Result<()> {
     let (blobs, _folder) = scratch_blobs()?;
     // Before `with_cluster`, which may leave the registry's network.
     let image = program.read_image(&blobs)?;
@@ -70,6 +95,7 @@ pub fn main(home: &Home, Arguments { name, undo, unset, grace, policies, program
         spec.program = listing::stow(spec.program, &blobs)?;
         policies.apply_to(&mut spec);
         keep_unchanged_files(cluster, fleet, service, &old, &mut spec, &blobs).await?;
+        keep_unchanged_options(fleet, service, &old, &mut spec, &overrides);
         let reserve = if undo { service.history.previous_reserve } else { policies.reserve };
         let reserve = reserve.unwrap_or(service.reserve);
         let outcome = match () {
@@ -111,6 +137,28 @@ pub async fn keep_unchanged_files(
     Ok(())
 }
 
+/// Keeps a spec from differing in the order of its variables, or in overrides that no file needs.
+pub fn keep_unchanged_options(
+    fleet: &Fleet,
+    service: &Service,
+    old: &ServiceSpec,
+    new: &mut ServiceSpec,
+    OverrideOptions { overwrite, keep }: &OverrideOptions,
+) {
+    if new.program.variables() == old.program.variables() {
+        new.program.env.clone_from(&old.program.env);
+    }
+    let given = Overrides { overwrite: overwrite.clone(), keep: keep.clone() };
+    let are_needed =
+        new.program.listing != old.program.listing || !given.is_empty() && lacks_its_files(fleet, service);
+    new.overrides = if are_needed { given } else { old.overrides.clone() };
+}
+
+/// Whether the files of its last update were refused after its program had stopped.
+pub fn lacks_its_files(fleet: &Fleet, service: &Service) -> bool {
+    matches!(fleet.health(service).program(), ProgramState::Exited(exit) if exit.is_not_updated())
+}
+
 fn is_unfinished(fleet: &Fleet, service: &Service) -> bool {
     let health = fleet.health(service);
     health.is_serving() && health.revision() < service.intent.revision
@@ -125,8 +173,14 @@ pub async fn update(
     Grace { grace }: Grace,
     blobs: &BlobStore,
 ) -> Result<()> {
-    let (old, health, name) = (cluster.spec(&service.spec).await?, fleet.health(service), service.name);
-    if spec.program.memory < old.program.memory && spec.same_program(&old) && !service.intent.stopped {
+    check_options(fleet, service, &cluster.spec(&service.spec).await?, &spec)?;
+    cluster.change(fleet, service, Change::Update { spec: Box::new(spec), reserve }, grace, blobs).await
+}
+
+/// Refuses what can be told to be wrong without asking a replica.
+pub fn check_options(fleet: &Fleet, service: &Service, old: &ServiceSpec, spec: &ServiceSpec) -> Result<()> {
+    let (health, name) = (fleet.health(service), service.name);
+    if spec.program.memory < old.program.memory && spec.same_program(old) && !service.intent.stopped {
         ensure!(
             spec.program.memory >= health.memory(),
             "{name} uses {}, and so would be killed: give it more --memory, or stop it first",
@@ -137,7 +191,7 @@ pub async fn update(
             "can't tell whether {name} fits in less memory while it is not serving: see `understudy status {name}`"
         );
     }
-    cluster.change(fleet, service, Change::Update { spec: Box::new(spec), reserve }, grace, blobs).await
+    check_fixed_options(fleet, service, old, spec).map_err(anyhow::Error::msg)
 }
 
 /// One of a service's programs with its list of files, and in `blobs` the files that name its users.

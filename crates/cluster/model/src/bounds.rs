@@ -191,8 +191,8 @@ impl Bounded for Details {
 /// The bytes are the program's, and are passed on as it wrote them.
 impl Bounded for Logs {
     fn bound(&mut self, cuts: &mut Cuts) {
-        let Self { next, times, bytes: _ } = self;
-        cuts.at_most(next, MOST_FIGURE << 12);
+        let Self { next, end, times, bytes: _ } = self;
+        [next, end].into_iter().for_each(|offset| cuts.at_most(offset, MOST_FIGURE << 12));
         times.iter_mut().for_each(|(_, time)| cuts.at_most(time, LATEST_TIME));
     }
 }

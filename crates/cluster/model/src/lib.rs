@@ -7,6 +7,7 @@ mod assignment;
 pub mod bounds;
 mod destination;
 mod names;
+mod overrides;
 mod report;
 mod signature;
 mod spec;
@@ -16,6 +17,7 @@ mod timings;
 pub use assignment::{Assignment, GatewayAddress, Intent, NodeAddress, Placement};
 pub use destination::Destination;
 pub use names::{BadName, GatewayId, Label, NodeId, ServiceId, ServiceName, Term};
+pub use overrides::{Override, Overrides};
 pub use report::{
     Counters, CpuTime, Details, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Surviving, Usage,
 };

@@ -128,9 +128,17 @@ pub struct Logs {
     pub bytes: Vec<u8>,
     /// The offset to ask for next.
     pub next: u64,
+    /// How far the log goes by now.
+    #[serde(default)]
+    pub end: u64,
     /// When the bytes from each of these offsets on were written, in milliseconds since 1970.
     #[serde(default)]
     pub times: Vec<(u64, u64)>,
+}
+
+impl Logs {
+    /// About the most that a node gives at a time.
+    pub const PAGE: u64 = 256 << 10;
 }
 
 /// What one replica knows of the program, beyond its report.

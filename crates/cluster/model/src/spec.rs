@@ -1,5 +1,6 @@
 //! What a service runs, and how it is protected.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -19,14 +20,24 @@ pub struct ServiceSpec {
     /// Where it may connect to. With none named, anywhere but to the cluster's own daemons.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub connect_to: Vec<crate::Destination>,
+    /// For the update that brought the program's files.
+    #[serde(default, skip_serializing_if = "crate::Overrides::is_empty")]
+    pub overrides: crate::Overrides,
 }
 
 impl ServiceSpec {
     /// Whether a running program can go from one to the other with no restart. Anything else is a limit.
     pub fn same_program(&self, other: &Self) -> bool {
         let (one, other) = (&self.program, &other.program);
-        (&one.command, &one.env, &one.workdir, one.user, one.listing, one.forbids_patches)
-            == (&other.command, &other.env, &other.workdir, other.user, other.listing, other.forbids_patches)
+        (&one.command, one.variables(), &one.workdir, one.user, one.listing, one.forbids_patches)
+            == (
+                &other.command,
+                other.variables(),
+                &other.workdir,
+                other.user,
+                other.listing,
+                other.forbids_patches,
+            )
     }
 }
 
@@ -63,6 +74,9 @@ pub struct ProgramSpec {
     /// The number of the signal that asks it to stop, if the operator has named one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stop_signal: Option<u8>,
+    /// Where it writes the id of its main process.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pid_file: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -107,7 +121,11 @@ pub struct User {
 }
 
 impl ProgramSpec {
-    /// It keeps its place, since another order would count as another program.
+    /// The environment, whose order means nothing.
+    pub fn variables(&self) -> BTreeMap<&str, &str> {
+        self.env.iter().map(|pair| pair.split_once('=').unwrap_or((pair, ""))).collect()
+    }
+
     pub fn set_variable(&mut self, pair: String) {
         match self.env.iter_mut().find(|old| old.split('=').next() == pair.split('=').next()) {
             Some(old) => *old = pair,

@@ -26,6 +26,8 @@ pub struct Launch {
     pub mtu: u16,
     pub uid: u32,
     pub gid: u32,
+    /// The absolute path at which the program writes the id of its main process.
+    pub pid_file: Option<Vec<u8>>,
 }
 
 #[derive(Debug, thiserror::Error, Serialize, Deserialize)]
@@ -68,6 +70,7 @@ impl Kernel {
 fn run_first_program(cx: &mut Call, launch: &Launch) -> Result<(), LaunchError> {
     let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
     fs::start(cx, launch).map_err(|errno| LaunchError::Workdir(text(&launch.workdir), errno))?;
+    cx.kernel.await_pid_file(cx.host, launch.pid_file.as_deref());
 
     let name = launch.command.first().map_or(&[][..], Vec::as_slice);
     let failed = |errno| match errno {
@@ -103,7 +106,7 @@ pub(crate) fn execute(cx: &mut Call, command: &[Vec<u8>], environment: &[Vec<u8>
 }
 
 /// The paths that a shell would try for a command.
-fn candidates(name: &[u8], environment: &[Vec<u8>]) -> Vec<Vec<u8>> {
+pub(crate) fn candidates(name: &[u8], environment: &[Vec<u8>]) -> Vec<Vec<u8>> {
     if name.is_empty() || name.contains(&b'/') {
         return vec![name.to_vec()];
     }

@@ -42,7 +42,7 @@ state::saved! {
 }
 
 /// An open end of a pipe. The open file's access mode says which.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Pipe(PipeId);
 
 impl Pipe {

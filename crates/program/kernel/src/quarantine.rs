@@ -45,11 +45,11 @@ impl Kernel {
         self.tasks.quarantined.iter().map(|(pid, ())| pid).find(is_stopped).map(|pid| pid.0)
     }
 
-    fn files_of(&self, tid: Tid) -> impl Iterator<Item = FileId> + '_ {
+    pub(crate) fn files_of(&self, tid: Tid) -> impl Iterator<Item = FileId> + '_ {
         self.files.descriptors.list(self.tasks.threads[tid].files, Descriptors::ALL).map(|(_, it)| it.file)
     }
 
-    fn takes_clients(&self, file: FileId) -> bool {
+    pub(crate) fn takes_clients(&self, file: FileId) -> bool {
         let Body::Socket(Socket::Inet(socket)) = self.files.open[file].body else { return false };
         match socket.protocol {
             Protocol::Tcp => self.net.stack.info(socket.id).state == State::Listen,

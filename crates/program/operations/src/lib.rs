@@ -6,6 +6,7 @@
 
 #![forbid(unsafe_code)]
 
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 
 use model::bounds::{Bounded, Cuts};
@@ -47,8 +48,8 @@ pub enum Operation {
         name: Option<String>,
         destination: String,
     },
-    /// Brings the files from one base to the next, except those that the program has written. `listing` holds
-    /// a `Vec<Change>`, parents first. Until it is answered, the kernel's host must still show the old base.
+    /// Brings the files from one base to the next, or changes none if that would mix them with the program's own.
+    /// `listing` holds a [`FileUpdate`]. Until it is answered, the kernel's host must still show the old base.
     Rebase {
         listing: Listing,
     },
@@ -58,9 +59,9 @@ pub enum Operation {
         address: Ipv4Addr,
         hostname: String,
     },
-    /// Sends `SIGTERM` to the program. If its first process then fails, those that are left get that too, and not
-    /// `SIGKILL`. So [`Operation::KillAll`] must follow, unless the program ends.
-    Terminate,
+    /// Sends this signal to the main process, and when that has ended, to those that are left. Nothing kills them
+    /// any more, so [`Operation::KillAll`] must follow, unless the program ends.
+    Terminate(u8),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -127,8 +128,10 @@ pub enum Outcome {
         streams: [Vec<u8>; 2],
         exit: Option<u8>,
     },
-    /// Some of the files that a rebase left as the program had them.
+    /// Some of the files that a rebase was told to leave.
     Kept(Vec<String>),
+    /// What speaks against an update, a line for each.
+    Objections(Vec<String>),
 }
 
 impl Outcome {
@@ -138,7 +141,7 @@ impl Outcome {
             Self::Done | Self::Taken(_) => true,
             Self::Refused(reason) | Self::NotRun { reason, .. } => reason.len() <= MAX_PIECE,
             Self::Output { streams, .. } => streams.iter().all(|bytes| bytes.len() <= MAX_PIECE),
-            Self::Kept(paths) => {
+            Self::Kept(paths) | Self::Objections(paths) => {
                 paths.len() <= MAX_LISTED && paths.iter().map(String::len).sum::<usize>() <= MAX_PIECE
             }
         }
@@ -150,7 +153,7 @@ impl Bounded for Outcome {
     fn bound(&mut self, cuts: &mut Cuts) {
         match self {
             Self::Refused(reason) | Self::NotRun { reason, .. } => reason.bound(cuts),
-            Self::Kept(paths) => paths.iter_mut().for_each(|path| path.bound(cuts)),
+            Self::Kept(paths) | Self::Objections(paths) => paths.iter_mut().for_each(|path| path.bound(cuts)),
             Self::Done | Self::Taken(_) | Self::Output { .. } => {}
         }
     }
@@ -161,6 +164,25 @@ impl Bounded for Outcome {
 pub struct Listing {
     pub hash: ContentHash,
     pub size: u64,
+}
+
+/// How one base differs from the next.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FileUpdate {
+    /// In order of path.
+    pub changes: Vec<Change>,
+    pub retimed: Vec<Retimed>,
+    /// The files whose times another new file records. They get those, whatever they had.
+    pub dated: BTreeSet<String>,
+    pub overrides: model::Overrides,
+}
+
+/// A file that differs in nothing but its time, in nanoseconds since 1970.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Retimed {
+    pub path: String,
+    pub from: i64,
+    pub to: i64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

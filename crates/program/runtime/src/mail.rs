@@ -31,7 +31,8 @@ impl World {
             }
             Mail::Released { mark, at } => kernel.released(Mark(mark), at),
             Mail::Input(bytes) => kernel.give_input(bytes),
-            Mail::Signal(signal) => kernel.signal_program(signal),
+            Mail::Signal(signal) => kernel.signal_program(host, signal),
+            Mail::PidFile(path) => kernel.set_pid_file(path),
             Mail::Operate(request) => kernel.operate(host, request),
             Mail::ResetConnections => kernel.reset_connections(host.now()),
             Mail::SendOwedResets => kernel.send_owed_resets(host.now()),

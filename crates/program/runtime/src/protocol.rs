@@ -199,6 +199,7 @@ pub enum Mail<'a> {
     ResetConnections,
     SendOwedResets,
     ForgetStop,
+    PidFile(#[serde(borrow)] Option<&'a [u8]>),
     Quarantine(SpaceId),
     /// Answered with [`Message::Launched`].
     Restart(Launch, FrameLayouts),

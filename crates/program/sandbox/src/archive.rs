@@ -21,6 +21,17 @@ pub fn top_of_archive(path: &str) -> Option<&OsStr> {
     Path::new(path).file_name().filter(|_| !path.ends_with("/."))
 }
 
+/// A copy of the kernel that an image has, which runs nothing, and its base.
+pub(crate) fn load_files(setup: &Setup, image: &Image) -> io::Result<(Kernel, BaseFiles)> {
+    let kernel =
+        Format::of(image).and_then(|format| format.read(image, Kernel::restore)).map_err(io::Error::other)?;
+    image.use_blobs(setup.blobs.clone());
+    let records = Format::of(image).and_then(|format| format.read(image, Records::load));
+    let settings = records.map_err(io::Error::other)?.settings.get(&0).copied();
+    let base = BaseFiles::new(&setup.program, setup.blobs.clone()).with_settings(settings);
+    Ok((kernel, base))
+}
+
 /// A file or folder that has been found in an image.
 pub struct Archive {
     top: PathBuf,
@@ -30,13 +41,7 @@ pub struct Archive {
 
 impl Archive {
     pub fn find(setup: &Setup, image: &Image, path: &str) -> io::Result<Self> {
-        let mut kernel = Format::of(image)
-            .and_then(|format| format.read(image, Kernel::restore))
-            .map_err(io::Error::other)?;
-        image.use_blobs(setup.blobs.clone());
-        let records = Format::of(image).and_then(|format| format.read(image, Records::load));
-        let settings = records.map_err(io::Error::other)?.settings.get(&0).copied();
-        let mut base = BaseFiles::new(&setup.program, setup.blobs.clone()).with_settings(settings);
+        let (mut kernel, mut base) = load_files(setup, image)?;
         let top = Path::new(top_of_archive(path).unwrap_or(".".as_ref()));
         let path = Path::new(setup.program.workdir.as_deref().unwrap_or("/")).join(path);
         let files = kernel.export_files(&mut base, path.as_os_str().as_bytes());

@@ -18,6 +18,7 @@ mod mailbox;
 mod memory;
 mod output;
 mod records;
+mod rehearsal;
 mod requests;
 mod run;
 mod scrub;
@@ -48,6 +49,7 @@ use crate::mailbox::Mailbox;
 use crate::memory::Memory;
 pub use crate::output::Output;
 use crate::records::Records;
+pub use crate::rehearsal::rehearse;
 pub use crate::run::Attention;
 use crate::run::{Announced, Parked, Watch};
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::Ipv4Addr;
+use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
@@ -58,7 +59,12 @@ impl Setup {
         self.known_time.map_or_else(wall_clock, |(at, time)| time + at.elapsed())
     }
 
-    fn launch(&self) -> Launch {
+    fn pid_file(&self) -> Option<Vec<u8>> {
+        let workdir = Path::new("/").join(self.program.workdir.as_deref().unwrap_or_default());
+        Some(workdir.join(self.program.pid_file.as_ref()?).into_os_string().into_encoded_bytes())
+    }
+
+    pub(crate) fn launch(&self) -> Launch {
         let ProgramSpec { command, workdir, user, .. } = &self.program;
         let bytes = |text: &str| text.as_bytes().to_vec();
         Launch {
@@ -70,6 +76,7 @@ impl Setup {
             mtu: self.mtu,
             uid: user.uid,
             gid: user.gid,
+            pid_file: self.pid_file(),
         }
     }
 }
@@ -148,6 +155,7 @@ impl Sandbox {
         self.most_disk = self.records.note_disk_limit(machine.disk_limit, self.most_disk);
         self.most_cpus = self.most_cpus.max(machine.cpus as usize);
         self.post(&Mail::Limits(machine));
+        self.post(&Mail::PidFile(setup.pid_file().as_deref()));
         self.setup = setup;
     }
 

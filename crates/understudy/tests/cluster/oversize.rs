@@ -44,13 +44,13 @@ fn a_long_list_of_gateways_ends_no_replica() {
 }
 
 #[test]
-fn a_very_long_path_is_refused_or_fails_the_start_and_can_be_undone() {
+fn a_very_long_path_is_refused_or_fails_the_start() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     cluster.ok("run app -- sleep 600");
     let path = "/long".repeat(20_000);
     cluster.refused(&format!("update app --workdir {path}"), "at most 4095 bytes");
-    cluster.refused(&format!("update app -- {path}"), "could not start");
-    cluster.ok("update app --undo");
+    cluster.refused(&format!("update app -- {path}"), "can't run /long");
+    cluster.refused(&format!("run other -- {path}"), "could not start");
     cluster.await_state("app", State::Protected);
 }
 

@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::http::Method;
 use futures::TryStreamExt;
 use futures::future::join_all;
-use model::{Details, Logs, ServiceSpec, Surviving};
+use model::{Details, ServiceSpec, Surviving};
 use wire::{NodeId, ServiceName};
 
 use super::{CALL_TIMEOUT, Cluster, POLL, Survey, within};
@@ -17,7 +17,7 @@ use crate::https::{Failure, cut_to_size};
 use crate::status::ServiceDescription;
 
 const DETAILS_TIMEOUT: Duration = Duration::from_millis(300);
-const LOGS_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const LOGS_TIMEOUT: Duration = Duration::from_secs(3);
 /// For calls that may read a whole image from disk.
 pub(super) const SLOW_TIMEOUT: Duration = Duration::from_secs(120);
 pub(super) const MOST_TRIES: usize = 8;
@@ -42,22 +42,6 @@ impl Source {
 }
 
 impl Cluster {
-    /// The program's committed output from an offset on, as far as it goes now.
-    pub async fn logs(&self, fleet: &Fleet, service: &Service, from: u64) -> Result<Logs> {
-        let read = async |node| {
-            let mut agent = self.agent(fleet, node).await?;
-            let path = format!("/v1/replicas/{}/logs/{from}", service.id);
-            within(LOGS_TIMEOUT, agent.get(&path)).await.map(|logs| cut_to_size(node, logs))
-        };
-        if fleet.health(service).primary().is_none() {
-            let answers = join_all(service.holders().filter(|node| fleet.is_alive(*node)).map(&read)).await;
-            if let Some(longest) = answers.into_iter().flatten().max_by_key(|logs: &Logs| logs.next) {
-                return Ok(longest);
-            }
-        }
-        from_best_replica(fleet, service, read).await
-    }
-
     pub async fn details(&self, fleet: &Fleet, service: &Service) -> Result<(ServiceSpec, Details)> {
         from_best_replica(fleet, service, async |node| self.details_from(fleet, service, node).await).await
     }
@@ -197,17 +181,22 @@ impl Cluster {
     }
 }
 
-/// Tries the primary, then the current backups, then any other replica that is alive.
+/// The primary, then the current backups, then any other replica that is alive.
+pub(super) fn best_first(fleet: &Fleet, service: &Service) -> Vec<NodeId> {
+    let health = fleet.health(service);
+    let mut nodes: Vec<_> = service.holders().filter(|node| fleet.is_alive(*node)).collect();
+    nodes.sort_by_key(|node| (health.primary() != Some(*node), !health.is_vouched_for(*node)));
+    nodes
+}
+
 pub(super) async fn from_best_replica<T>(
     fleet: &Fleet,
     service: &Service,
     ask: impl AsyncFn(NodeId) -> Result<T, Failure>,
 ) -> Result<T> {
     let health = fleet.health(service);
-    let mut nodes: Vec<_> = service.holders().filter(|node| fleet.is_alive(*node)).collect();
-    nodes.sort_by_key(|node| (health.primary() != Some(*node), !health.is_vouched_for(*node)));
     let mut first_failure = None;
-    for node in nodes {
+    for node in best_first(fleet, service) {
         match ask(node).await {
             Ok(answer) => return Ok(answer),
             // A replica that is behind could only give an older answer.

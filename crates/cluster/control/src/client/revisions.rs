@@ -10,6 +10,7 @@ use model::{Exit, ProgramState, ServiceSpec};
 use tokio::time::{Instant, sleep};
 
 use super::launch::{LONGEST_WARM_UP, PROBATION};
+use super::rehearsal::files_of;
 use super::{Cluster, POLL, Stock};
 use crate::ahead::ADVICE;
 use crate::daemon::{Change, Revision, may_go};
@@ -19,6 +20,7 @@ use crate::health::State;
 /// How long a primary may take, beyond the program's grace.
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(60);
 const USUAL_GRACE: Duration = Duration::from_secs(10);
+const PAST_ANY_LOG: u64 = 1 << 56;
 const LINES_SHOWN: usize = 15;
 
 impl Cluster {
@@ -50,19 +52,27 @@ impl Cluster {
             service.name
         );
         let (name, mut needed) = (service.name, BTreeSet::new());
-        let mut are_new = false;
+        let (mut are_new, mut replacement) = (false, None);
         if let Change::Update { spec, .. } = &change {
-            are_new = self.spec(&service.spec).await?.program.listing != spec.program.listing;
+            let old = self.spec(&service.spec).await?;
+            are_new = old.program.listing != spec.program.listing;
+            replacement = (!old.same_program(spec)).then_some((old, spec));
             // An earlier update may be waiting for the same files.
             if are_new || fleet.health(service).revision() < service.intent.revision {
-                needed.extend(image::listing::unstow(&spec.program, blobs)?.blobs());
+                needed.extend(files_of(spec, blobs)?);
             }
         }
         let mut stock = match are_new && !needed.is_empty() {
             true => self.stock(fleet, service, &needed, blobs).await?,
             false => Stock { needed: &needed, blobs, nodes: BTreeSet::new() },
         };
-        let log_end = self.logs(fleet, service, 0).await.map_or(0, |logs| logs.next);
+        if let Some((_, new)) = &replacement
+            && let Some(objections) = self.objections(fleet, service, new).await?
+        {
+            bail!("{name} is left as it is, since its update is refused:{objections}");
+        }
+        let (log_end, reserve) =
+            (self.log_page(fleet, service, PAST_ANY_LOG).await.map_or(0, |logs| logs.end), service.reserve);
         let grace = grace_for(service, finished, asked_grace);
         let revised = self.record(service, change.clone(), grace).await?;
         let intent = revised.with_context(|| format!("{name} has been removed"))?.intent;
@@ -86,6 +96,16 @@ impl Cluster {
                     ProgramState::Exited(exit)
                         if matches!(change, Change::Update { .. }) && exit.is_not_updated() =>
                     {
+                        if let Some((old, new)) = replacement.take()
+                            && service.intent == intent
+                            && let Ok(Some(objections)) = self.objections(fleet, service, new).await
+                        {
+                            let refusal = format!("{name} wrote as it stopped, so its update is refused");
+                            self.go_back(fleet, service, old, reserve, blobs)
+                                .await
+                                .context(refusal.clone())?;
+                            bail!("{refusal}, and it has its old options again:{objections}");
+                        }
                         Some(exit.reason.as_str())
                     }
                     _ if !has_started || service.intent.revision > intent.revision => return Ok(()),
@@ -109,6 +129,21 @@ impl Cluster {
             }
             sleep(POLL / 2).await;
         }
+    }
+
+    async fn go_back(
+        &self,
+        fleet: &Fleet,
+        service: &Service,
+        spec: ServiceSpec,
+        reserve: u64,
+        blobs: &BlobStore,
+    ) -> Result<()> {
+        if let Some(listing) = spec.program.listing {
+            self.fetch_blob(fleet, service, listing, blobs).await?;
+        }
+        Box::pin(self.change(fleet, service, Change::Update { spec: Box::new(spec), reserve }, None, blobs))
+            .await
     }
 
     /// Only its nodes know whether etcd has a service's latest record. A change to an older one would get a

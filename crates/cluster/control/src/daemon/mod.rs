@@ -28,7 +28,7 @@ use std::sync::{Arc, Mutex, Weak};
 use anyhow::Result;
 pub use api::{Admission, Wanted};
 pub use observation::PAGE_FILES;
-pub use revisions::{Change, Revision, may_go};
+pub use revisions::{Change, Revision, check_fixed_options, may_go};
 use wire::Credentials;
 
 use crate::home::{ClusterConfig, second_port};

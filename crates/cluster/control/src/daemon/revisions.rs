@@ -97,15 +97,7 @@ fn apply(
         }
         Change::Update { spec, reserve } => {
             let current = current.ok_or(Failure::Refused(format!("{name} has just changed: try again")))?;
-            // A record that was reclaimed has only the features that were granted.
-            let asked = spec.program.cpu_features.as_deref();
-            let keeps_cpu = asked.is_none()
-                || asked == current.program.cpu_features.as_deref()
-                || fleet.cpu_for(asked).parts().0 == before.cpu.parts().0;
-            check_fixed_options(current, spec, keeps_cpu).map_err(|what| {
-                let advice = "copy its files out with `understudy cp`, and run it anew";
-                Failure::Refused(format!("{name} can't change {what}: {advice}"))
-            })?;
+            check_fixed_options(fleet, before, current, spec).map_err(Failure::Refused)?;
             match current.same_program(spec) {
                 // A new limit must not hurry a stop that is under way.
                 true => grace = intent.grace,
@@ -131,15 +123,29 @@ fn apply(
     Ok(service)
 }
 
-/// Names an option that differs, of those that are built into a service's replicas or its saved state.
-fn check_fixed_options(old: &ServiceSpec, new: &ServiceSpec, keeps_cpu: bool) -> Result<(), &'static str> {
+/// Refuses to change an option that is built into a service's replicas or its saved state.
+pub fn check_fixed_options(
+    fleet: &Fleet,
+    service: &Service,
+    old: &ServiceSpec,
+    new: &ServiceSpec,
+) -> Result<(), String> {
+    // A record that was reclaimed has only the features that were granted.
+    let asked = new.program.cpu_features.as_deref();
+    let keeps_cpu = asked.is_none()
+        || asked == old.program.cpu_features.as_deref()
+        || fleet.cpu_for(asked).parts().0 == service.cpu.parts().0;
     let differences = [
         (old.durability != new.durability, "its --durability"),
         (old.epoch != new.epoch, "its --epoch"),
         (!keeps_cpu, "its --cpu-features"),
         (old.program.whole_base != new.program.whole_base, "between an image and the machine's folders"),
     ];
-    differences.into_iter().find(|(differs, _)| *differs).map_or(Ok(()), |(_, what)| Err(what))
+    let Some((_, what)) = differences.into_iter().find(|(differs, _)| *differs) else { return Ok(()) };
+    Err(format!(
+        "{} can't change {what}: copy its files out with `understudy cp`, and run it anew",
+        service.name
+    ))
 }
 
 /// Whether a service is being removed, and its clients have been told, or can't be.

@@ -46,6 +46,7 @@ pub fn routes(agent: Agent) -> Routes {
             post(|agent, id, path| files(agent, id, path, Extent::Logged)),
         )
         .route("/v1/replicas/{id}/operations", post(operate))
+        .route("/v1/replicas/{id}/rehearsal", post(rehearse))
         .route("/v1/imports", post(import))
         .route("/v1/replicas/{id}/export", get(commit).post(export))
         .route("/v1/replicas/{id}/record", get(record))
@@ -160,6 +161,14 @@ async fn operate(
     Json((id, operation)): Json<(OperationId, Operation)>,
 ) -> Answer<Outcome> {
     Ok(Json(agent.ask(move |node| node.operate(service.parse()?, id, operation)).await?))
+}
+
+async fn rehearse(
+    State(agent): State<Agent>,
+    Path(id): Path<String>,
+    Json(spec): Json<ServiceSpec>,
+) -> Answer<Outcome> {
+    Ok(Json(agent.ask(move |node| node.rehearse(id.parse()?, &spec)).await?))
 }
 
 async fn details(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<(ServiceSpec, Details)> {

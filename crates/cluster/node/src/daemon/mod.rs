@@ -308,9 +308,8 @@ impl Node {
             }
             all.bytes.extend(&part.bytes);
             all.times.extend(part.times);
-            all.next = part.next;
-            if part.bytes.len() < hosting::channel::MAX_LOG || all.bytes.len() >= hosting::channel::LOG_BYTES
-            {
+            (all.next, all.end) = (part.next, part.end);
+            if part.bytes.len() < hosting::channel::MAX_LOG || all.bytes.len() >= Logs::PAGE as usize {
                 return Ok(all);
             }
         }

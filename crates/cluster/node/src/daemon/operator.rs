@@ -27,6 +27,14 @@ impl Node {
         }
     }
 
+    /// What speaks against an update to `spec`, whose files the replica must have.
+    pub fn rehearse(&self, service: ServiceId, spec: &ServiceSpec) -> Result<Outcome> {
+        match self.0.hosted(service)?.ask(Question::Rehearse, Some(folder::in_memory(spec)?.as_fd()))? {
+            Answer::Outcome(outcome) => Ok(outcome),
+            _ => bail!("the replica answered another question"),
+        }
+    }
+
     pub fn details(&self, service: ServiceId) -> Result<(ServiceSpec, Details)> {
         let hosted = self.0.hosted(service)?;
         match hosted.ask(Question::Details, None)? {

@@ -165,8 +165,8 @@ pub(crate) fn read_log(records: &dyn RecordSource, from: u64, end: u64, limit: u
     for (key, bytes) in records.records(LOG) {
         let start = key.id * CHUNK;
         let first = from.max(start);
-        let last =
-            end.min(start + bytes.len() as u64).min(first.saturating_add((limit - logs.bytes.len()) as u64));
+        logs.end = end.min(start + bytes.len() as u64);
+        let last = logs.end.min(first.saturating_add((limit - logs.bytes.len()) as u64));
         if first < last {
             logs.bytes.extend_from_slice(&bytes[(first - start) as usize..(last - start) as usize]);
             logs.next = last;
@@ -189,7 +189,7 @@ mod tests {
     fn the_log_keeps_its_end_and_continues_after_a_takeover() {
         let (mut records, mut written) = (MemoryRecords::default(), Vec::new());
         for line in 0..1000 {
-            let text = format!("{line}\n").repeat(line % 400);
+            let text = format!("{line}\n").repeat(line % 400 * 32);
             LogTail::load(&records).append(&mut records, text.as_bytes());
             written.extend(text.bytes());
         }

@@ -9,7 +9,7 @@ use anyhow::Result;
 use image::Image;
 use image::listing::unstow;
 use model::{Assignment, Exit, Intent, ProgramState, ServiceId, ServiceSpec};
-use operations::{Listing, Operation, OperationId, Outcome};
+use operations::{FileUpdate, Listing, Operation, OperationId, Outcome};
 use sandbox::Setup;
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,7 @@ pub(super) struct Update {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Stopping {
     service: Option<ServiceId>,
-    /// The revision for which the program got its `SIGTERM`.
+    /// The revision for which the program was told to stop.
     begun_by: u64,
     intent: Intent,
     spec: ServiceSpec,
@@ -202,7 +202,9 @@ impl Program {
     fn pursue(&mut self, now: Instant, mut stopping: Stopping) {
         stopping.grace = Some(Grace::new(now, stopping.intent.grace));
         if stopping.ended.is_none() {
-            self.take_step(None, stopping.begun_by, Step::Terminate, Operation::Terminate);
+            // That of the program which runs, and not of the one that is to follow it.
+            let signal = self.ledger.spec.program.signal_to_stop();
+            self.take_step(None, stopping.begun_by, Step::Terminate, Operation::Terminate(signal));
         }
         self.ledger.stopping = Some(stopping);
     }
@@ -216,8 +218,9 @@ impl Program {
         // The new files may need the new limit.
         old.program.memory = old.program.memory.max(update.spec.program.memory);
         let changes = sandbox::base::changes(&old.program, &update.setup.program, sandbox.settings(), blobs)?;
-        let (hash, size) = blobs.ingest(&postcard::to_stdvec(&changes)?[..], None)?;
-        let needed = update.setup.program.blobs().chain(operations::blobs_of(&changes)).chain([hash]);
+        let files = FileUpdate { overrides: update.spec.overrides.clone(), ..changes };
+        let (hash, size) = blobs.ingest(&postcard::to_stdvec(&files)?[..], None)?;
+        let needed = update.setup.program.blobs().chain(operations::blobs_of(&files.changes)).chain([hash]);
         needed.for_each(|blob| sandbox.image_mut().need_blob(blob));
         // A rebase for an earlier revision may have ended with no restart after it.
         sandbox.reconfigure(old);
@@ -305,13 +308,17 @@ impl Ledger {
     pub(super) fn rebased(&mut self, image: &mut Image, spec: ServiceSpec, outcome: Outcome) {
         if let Outcome::Kept(paths) = outcome {
             for path in paths {
-                self.remark(image, &format!("{path:?} is not updated, because the program has changed it"));
+                self.remark(image, &format!("{path:?} is not updated"));
             }
             return self.set_spec(spec);
         }
         let Some(Update { intent, .. }) = self.update.take() else { return };
         (self.record.revision, self.stopping) = (intent.revision, None);
-        let cause = if let Outcome::Refused(cause) = &outcome { cause } else { "its sandbox gave no reason" };
+        let cause = match outcome {
+            Outcome::Refused(cause) => cause,
+            Outcome::Objections(lines) => lines.join("; "),
+            _ => "its sandbox gave no reason".to_owned(),
+        };
         self.fail(image, format!("{}: {cause}", Exit::NOT_UPDATED));
     }
 

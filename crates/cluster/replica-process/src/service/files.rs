@@ -1,4 +1,4 @@
-//! Copies files out of a replica, for `understudy cp`.
+//! Looks at a copy of the program's files, in a thread: for `understudy cp`, and to rehearse an update.
 
 use std::fs::File;
 use std::io::{self, BufWriter};
@@ -9,6 +9,8 @@ use anyhow::{Context, Result, ensure};
 use hosting::channel::{Answer, Channel, Extent};
 use hosting::frames::FrameWriter;
 use image::Image;
+use model::ServiceSpec;
+use operations::Outcome;
 use replica::Replica;
 use sandbox::{Archive, Setup};
 
@@ -19,19 +21,26 @@ use crate::program::records;
 
 const FRAME: usize = 256 << 10;
 
+/// Each look loads all of the kernel's state, and the replica has memory for only one more of that.
+static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+
+pub(super) enum Purpose {
+    Archive { path: String, into: File },
+    Rehearsal(Box<ServiceSpec>),
+}
+
 pub(super) struct FilesRequest {
     id: u64,
-    path: String,
+    purpose: Purpose,
     extent: Extent,
-    into: File,
     /// The image's index when the request came.
     asked_after: u64,
 }
 
 impl Service {
     /// A silent program's writes may be in no epoch yet, so a primary first commits one.
-    pub(super) fn request_files(&mut self, id: u64, path: String, extent: Extent, into: File) {
-        self.files_requests.push(FilesRequest { id, path, extent, into, asked_after: self.image().index() });
+    pub(super) fn request_files(&mut self, id: u64, purpose: Purpose, extent: Extent) {
+        self.files_requests.push(FilesRequest { id, purpose, extent, asked_after: self.image().index() });
         if let Some(program) = self.program_mut() {
             program.want_epoch();
         }
@@ -49,16 +58,16 @@ impl Service {
             }
             let request = self.files_requests.remove(0);
             let id = request.id;
-            if let Err(error) = self.start_archive(request, replica, daemon) {
+            if let Err(error) = self.start_look(request, replica, daemon) {
                 daemon.send(&reply(id, Err(error)))?;
             }
         }
         Ok(())
     }
 
-    fn start_archive(
+    fn start_look(
         &self,
-        FilesRequest { id, path, extent, into, asked_after }: FilesRequest,
+        FilesRequest { id, purpose, extent, asked_after }: FilesRequest,
         replica: &Replica,
         daemon: &Arc<Channel>,
     ) -> Result<()> {
@@ -70,18 +79,30 @@ impl Service {
             self.node
         );
         let mut copy = self.whole_log(replica);
-        if extent == Extent::Committed {
+        if extent == Extent::Committed || is_current && matches!(purpose, Purpose::Rehearsal(_)) {
             copy.keep_to_settled();
         }
         let (setup, daemon) = (self.running_setup()?, daemon.clone());
-        let work = move || match find(setup, copy, &path) {
-            Err(error) => drop(daemon.send(&reply(id, Err(error)))),
-            Ok((archive, image)) => {
-                if let Err(error) =
-                    daemon.send(&reply(id, Ok(Answer::Done))).and_then(|()| send(archive, &image, into))
-                {
-                    tracing::info!("a copy of files ended early: {error}");
+        let work: Box<dyn FnOnce() + Send> = match purpose {
+            Purpose::Archive { path, into } => Box::new(move || match find(setup, copy, &path) {
+                Err(error) => drop(daemon.send(&reply(id, Err(error)))),
+                Ok((archive, image)) => {
+                    if let Err(error) =
+                        daemon.send(&reply(id, Ok(Answer::Done))).and_then(|()| send(archive, &image, into))
+                    {
+                        tracing::info!("a copy of files ended early: {error}");
+                    }
                 }
+            }),
+            Purpose::Rehearsal(spec) => {
+                let new =
+                    self.complete_setup(&spec).with_context(|| format!("{} lacks a file", self.node))?;
+                Box::new(move || {
+                    let rehearse =
+                        |old: &Setup, image| Ok(sandbox::rehearse(old, &new, spec.overrides, &image)?);
+                    let answer = look(setup, copy, rehearse).map(Outcome::Objections).map(Answer::Outcome);
+                    drop(daemon.send(&reply(id, answer)));
+                })
             }
         };
         thread::Builder::new().name("files".into()).spawn(work)?;
@@ -89,19 +110,23 @@ impl Service {
     }
 }
 
-/// Returns no more of the image than the files need, since the reader may take any time over them.
-fn find(mut setup: Setup, copy: WholeLog, path: &str) -> Result<(Archive, Image)> {
-    let (_private, mut image) = copy.into_view()?;
-    // This loads all of the kernel's state, and the replica has memory for only one more of that.
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+fn look<T>(mut setup: Setup, copy: WholeLog, work: impl FnOnce(&Setup, Image) -> Result<T>) -> Result<T> {
+    let (_private, image) = copy.into_view()?;
     let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
     // An update may lie between it and the replica's own.
     if let Some(spec) = records::spec(&image) {
         setup.program = image::listing::unstow(&spec.program, &setup.blobs)?;
     }
-    let archive = Archive::find(&setup, &image, path).context("can't copy")?;
-    image.keep_only(&archive.objects());
-    Ok((archive, image))
+    work(&setup, image)
+}
+
+/// Returns no more of the image than the files need, since the reader may take any time over them.
+fn find(setup: Setup, copy: WholeLog, path: &str) -> Result<(Archive, Image)> {
+    look(setup, copy, |setup, mut image| {
+        let archive = Archive::find(setup, &image, path).context("can't copy")?;
+        image.keep_only(&archive.objects());
+        Ok((archive, image))
+    })
 }
 
 fn send(archive: Archive, image: &Image, into: File) -> io::Result<()> {

@@ -75,7 +75,7 @@ impl Service {
         self.setup(records::spec(self.image()).as_ref().unwrap_or(&self.assignment.spec))
     }
 
-    fn complete_setup(&self, spec: &ServiceSpec) -> Result<Setup> {
+    pub(super) fn complete_setup(&self, spec: &ServiceSpec) -> Result<Setup> {
         let (setup, running) = (self.setup(spec)?, records::spec(self.image()));
         let is_new = running.is_none_or(|running| running.program.listing != spec.program.listing);
         ensure!(!is_new || setup.program.blobs().all(|blob| self.blobs.contains(blob)), "one is missing");

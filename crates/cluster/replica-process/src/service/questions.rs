@@ -3,10 +3,11 @@
 use std::os::fd::OwnedFd;
 
 use anyhow::{Context, Result, ensure};
-use hosting::channel::{Answer, MAX_LOG, Notice, Question};
+use hosting::channel::{Answer, Extent, MAX_LOG, Notice, Question};
 use model::Surviving;
 
 use super::Service;
+use super::files::Purpose;
 use crate::program::records;
 use crate::timed_replica::TimedReplica;
 
@@ -37,7 +38,13 @@ impl Service {
                 Answer::Logs(records::read_log(image, from, end, MAX_LOG))
             }
             Question::Files { path, extent } => {
-                self.request_files(id, path, extent, file.context("nowhere to write")?.into());
+                let into = file.context("nowhere to write")?.into();
+                self.request_files(id, Purpose::Archive { path, into }, extent);
+                return Ok(None);
+            }
+            Question::Rehearse => {
+                let spec = hosting::folder::from_memory(file.context("no spec has come")?.into())?;
+                self.request_files(id, Purpose::Rehearsal(spec), Extent::Logged);
                 return Ok(None);
             }
             Question::Operate(operation_id, operation) => {

@@ -8,7 +8,7 @@ use object::LittleEndian as LE;
 use object::elf::{self, FileHeader64, ProgramHeader64};
 use object::read::elf::FileHeader;
 
-use super::Binary;
+use super::{Binary, Reader};
 use crate::Stream;
 use crate::call::{Call, require};
 use crate::memory::{Area, Placement, Sharing, View};
@@ -78,6 +78,10 @@ pub(super) fn load_program(cx: &mut Call, binary: &Binary) -> Result<Loaded, Err
     Ok(Loaded { first_instruction, entry, headers, header_count: program.header_count, linker_base })
 }
 
+pub(super) fn linker(start: &[u8], read: &mut Reader) -> Result<Option<Vec<u8>>, Errno> {
+    Elf::read(start, read).map(|program| program.linker)
+}
+
 impl Elf {
     fn parse(cx: &mut Call, binary: &Binary) -> Result<Elf, Errno> {
         let start = binary.read(cx, 0, size_of::<FileHeader64<LE>>())?;
@@ -85,7 +89,11 @@ impl Elf {
             cx.host.write_console(Stream::Error, b"understudy: 32-bit programs are not supported\n");
             cx.kernel.tasks.note_unsupported("execve of a 32-bit program".into());
         }
-        let header = FileHeader64::<LE>::parse(&start[..]).map_err(|_| Errno::ENOEXEC)?;
+        Self::read(&start, &mut |offset, len| binary.read(cx, offset, len))
+    }
+
+    fn read(start: &[u8], read: &mut Reader) -> Result<Elf, Errno> {
+        let header = FileHeader64::<LE>::parse(start).map_err(|_| Errno::ENOEXEC)?;
         let (kind, count) = (header.e_type.get(LE), usize::from(header.e_phnum.get(LE)));
         let is_runnable = header.is_little_endian()
             && header.e_machine.get(LE) == elf::EM_X86_64
@@ -103,7 +111,7 @@ impl Elf {
             linker: None,
             wants_executable_stack: false,
         };
-        let table = binary.read(cx, parsed.header_offset, count * size_of::<ProgramHeader64<LE>>())?;
+        let table = read(parsed.header_offset, count * size_of::<ProgramHeader64<LE>>())?;
         let (headers, _) =
             object::slice_from_bytes::<ProgramHeader64<LE>>(&table, count).map_err(|()| Errno::ENOEXEC)?;
         for header in headers {
@@ -111,11 +119,8 @@ impl Elf {
                 elf::PT_LOAD if header.p_memsz.get(LE) > 0 => parsed.segments.push(Segment::parse(header)?),
                 elf::PT_GNU_STACK => parsed.wants_executable_stack = header.p_flags.get(LE) & elf::PF_X != 0,
                 elf::PT_INTERP => {
-                    let path = binary.read(
-                        cx,
-                        header.p_offset.get(LE),
-                        header.p_filesz.get(LE).min(LONGEST_PATH) as usize,
-                    )?;
+                    let path =
+                        read(header.p_offset.get(LE), header.p_filesz.get(LE).min(LONGEST_PATH) as usize)?;
                     let path = std::ffi::CStr::from_bytes_until_nul(&path).map_err(|_| Errno::ENOEXEC)?;
                     parsed.linker = Some(path.to_bytes().to_vec());
                 }

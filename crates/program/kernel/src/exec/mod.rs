@@ -17,7 +17,7 @@ use crate::wait::Channel;
 
 /// How much of a script's first line counts, and how many scripts may name one another.
 const FIRST_LINE: usize = 256;
-const DEEPEST_SCRIPT: usize = 4;
+pub(crate) const DEEPEST_SCRIPT: usize = 4;
 const LONGEST_NAME: usize = 15;
 /// The interrupt flag and the bit that is always set.
 const INITIAL_FLAGS: u64 = 0x202;
@@ -161,6 +161,18 @@ fn load(
             depth + 1,
         )
     })
+}
+
+/// Gives up to so many bytes of a file, from an offset on.
+type Reader<'a> = dyn FnMut(u64, usize) -> Result<Vec<u8>, Errno> + 'a;
+
+/// What must be run in order to run a file: a script's interpreter, or a program's dynamic linker.
+pub(crate) fn interpreter(read: &mut Reader) -> Result<Option<Vec<u8>>, Errno> {
+    let start = read(0, FIRST_LINE)?;
+    match start.strip_prefix(b"#!") {
+        Some(line) => Ok(interpreter_line(line)?.into_iter().next()),
+        None => elf::linker(&start, read),
+    }
 }
 
 /// The interpreter that a script names, and the one argument that may follow.

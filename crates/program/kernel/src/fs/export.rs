@@ -2,12 +2,11 @@
 
 use abi::Errno;
 
-use super::inode::Data;
 use super::tree::{Tree, join};
 use super::walk::MAX_LINKS;
-use super::{Base, Inode, InodeId, Kind};
+use super::{Base, Inode, InodeId, Kind, Timestamp};
 use crate::call::require;
-use crate::{Backing, Kernel};
+use crate::{Backing, Host, Kernel};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExportedFile {
@@ -54,12 +53,7 @@ impl Kernel {
                 Kind::Regular(_) => {
                     tree.pin(base, id)?;
                     let regular = tree.inodes[id].regular();
-                    let backing = match regular.data {
-                        Data::Object(object) => Some(Backing::Object(object)),
-                        Data::Blob(blob) => Some(Backing::Blob(blob)),
-                        Data::Zeros | Data::Unpinned(_) => None,
-                    };
-                    ExportedKind::File { size: regular.size, backing }
+                    ExportedKind::File { size: regular.size, backing: regular.backing() }
                 }
                 Kind::Symlink(target) => ExportedKind::Symlink { target: target.clone() },
                 _ => continue,
@@ -68,6 +62,22 @@ impl Kernel {
             files.push(ExportedFile { path, permissions, uid, gid, modified: modified.seconds, kind });
         }
         Ok(files)
+    }
+
+    /// The first bytes of a file that has been written, and the time of that.
+    pub(crate) fn head_of_file(
+        &mut self,
+        host: &mut dyn Host,
+        path: &[u8],
+        most: u64,
+    ) -> Option<(Vec<u8>, Timestamp)> {
+        let id = resolve(&mut self.fs.tree, host.base(), InodeId::ROOT, path, &mut 0).ok()?;
+        let Inode { kind: Kind::Regular(regular), modified, .. } = &self.fs.tree.inodes[id] else {
+            return None;
+        };
+        let mut bytes = vec![0; regular.size.min(most) as usize];
+        regular.backing().filter(|it| matches!(it, Backing::Object(_)))?.read(host, 0, &mut bytes).ok()?;
+        Some((bytes, *modified))
     }
 }
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use state::{ContentHash, ObjectId};
 
 use super::{BaseEntry, BaseKind};
+use crate::Backing;
 use crate::file::Stat;
 
 const TREE_DEVICE: u64 = 1;
@@ -78,6 +79,15 @@ pub(crate) struct Regular {
 }
 
 impl Regular {
+    /// Of a file that is pinned. Without one it is all zeros.
+    pub fn backing(&self) -> Option<Backing> {
+        match self.data {
+            Data::Object(object) => Some(Backing::Object(object)),
+            Data::Blob(blob) => Some(Backing::Blob(blob)),
+            Data::Zeros | Data::Unpinned(_) => None,
+        }
+    }
+
     /// How far it may have data outside its extents: the base's, or what was stored through a mapping.
     pub fn solid_bytes(&self) -> u64 {
         let is_all = self.was_mapped || matches!(self.data, Data::Unpinned(_) | Data::Blob(_));

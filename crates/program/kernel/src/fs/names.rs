@@ -101,6 +101,7 @@ pub(crate) fn remove(cx: &mut Call, target: &Target, as_directory: bool) -> Resu
         _ => {}
     }
     let (directory, id) = removable(cx, target)?;
+    cx.kernel.note_removal(cx.host, &target.name);
     unname(cx, directory, &target.name, id, as_directory)
 }
 

@@ -38,13 +38,21 @@ const STANDARD_LINKS: &[(&str, &str)] = &[
 ];
 
 pub(super) const HOSTS: &[u8] = b"/etc/hosts";
-const LOCALHOST: &str = "127.0.0.1\tlocalhost";
-const LONGEST_PASSWD: u64 = 4 << 20;
+pub(super) const SHADOW: &[u8] = b"/etc/shadow";
+/// What follows an account's name there.
+pub(super) const NO_PASSWORD: &str = ":*:::::::";
+pub(super) const LOCALHOST: &str = "127.0.0.1\tlocalhost";
+pub(super) const LONGEST_PASSWD: u64 = 4 << 20;
 
 const ROOT_USER: Identity = Identity { uid: 0, gid: 0, capabilities: CapabilitySet::all() };
 
 pub fn is_standard_directory(path: &str) -> bool {
     STANDARD_DIRECTORIES.iter().any(|(standard, _)| *standard == path)
+}
+
+/// The target of a link that every service gets.
+pub(super) fn standard_link(path: &[u8]) -> Option<&'static str> {
+    STANDARD_LINKS.iter().find(|(standard, _)| standard.as_bytes() == path).map(|(_, target)| *target)
 }
 
 /// Puts the first process in its working directory, which is made for it if it is missing.
@@ -57,7 +65,7 @@ pub(crate) fn start(cx: &mut Call, launch: &Launch) -> Result<(), Errno> {
     }
     cx.thread_mut().fs = context::first_context(cx);
     if is_new {
-        furnish(cx, launch);
+        furnish(cx);
     }
     let owner = Identity::effective(cx);
     let working = ensure(cx, &launch.workdir, Kind::EMPTY_DIRECTORY, 0o755, owner)?;
@@ -65,7 +73,7 @@ pub(crate) fn start(cx: &mut Call, launch: &Launch) -> Result<(), Errno> {
 }
 
 /// The base may have a file in the way of any of these, and then the program goes without it.
-fn furnish(cx: &mut Call, launch: &Launch) {
+fn furnish(cx: &mut Call) {
     for name in MOUNTS.map(str::as_bytes) {
         let mount_point = Inode::new(Kind::EMPTY_DIRECTORY, 0o555, cx.wall_time().into());
         cx.kernel.fs.tree.add_named(InodeId::ROOT, name, mount_point);
@@ -84,9 +92,14 @@ fn furnish(cx: &mut Call, launch: &Launch) {
     for &(path, target) in STANDARD_LINKS {
         let _ = ensure(cx, path.as_bytes(), Kind::Symlink(target.into()), 0o777, ROOT_USER);
     }
-    let _ = add_own_name(cx, &format!("\n{}\t{}\n", launch.address, launch.hostname));
+    let _ = add_own_name(cx, &own_name(cx));
     let _ = add_shadow(cx);
     let _ = add_system_log(cx);
+}
+
+pub(super) fn own_name(cx: &Call) -> String {
+    let name = String::from_utf8_lossy(&cx.kernel.tasks.system.hostname);
+    format!("\n{}\t{name}\n", cx.kernel.net.stack.address())
 }
 
 /// Many servers look up their own host name as they start, and no name server knows this one.
@@ -95,23 +108,6 @@ pub(super) fn add_own_name(cx: &mut Call, line: &str) -> Result<(), Errno> {
     let (hosts, size) = pin(cx, hosts)?;
     let localhost = if size == 0 { LOCALHOST } else { "" };
     contents::write_at(cx, hosts, size, [localhost, line].concat().as_bytes())
-}
-
-/// What [`add_own_name`] has added to the base's list of hosts, if nothing else has changed it.
-pub(super) fn own_name_alone(cx: &mut Call, hosts: InodeId) -> Option<String> {
-    let (hosts, size) = pin(cx, Node::Inode(hosts)).ok().filter(|(_, size)| *size <= contents::STEP)?;
-    let mut lines = vec![0; size as usize];
-    contents::read_at(cx, hosts, 0, &mut lines).ok()?;
-    let mut original = LOCALHOST.as_bytes().to_vec();
-    if let Ok(blob) = cx.host.base().pin(HOSTS)
-        && (1..size).contains(&blob.size)
-    {
-        original.resize(blob.size as usize, 0);
-        cx.host.read_blob(blob.hash, 0, &mut original).ok()?;
-    }
-    let added = str::from_utf8(lines.strip_prefix(&original[..])?).ok()?;
-    let names = added.strip_prefix(&format!("\n{}\t", cx.kernel.net.stack.address()))?.strip_suffix('\n')?;
-    (!names.contains('\n')).then(|| added.to_owned())
 }
 
 /// The names of a copied service lead to the copy, so that it doesn't take the original for itself.
@@ -130,7 +126,7 @@ pub(crate) fn change_own_name(cx: &mut Call, old: Ipv4Addr, new: Ipv4Addr, name:
 /// So each account gets a line that no password matches.
 fn add_shadow(cx: &mut Call) -> Result<(), Errno> {
     let find = |cx: &mut Call, path| Walk::new(cx, Fd::WORKING_DIRECTORY).acting_as(ROOT_USER).find(path, 0);
-    if find(cx, b"/etc/shadow").is_ok() {
+    if find(cx, SHADOW).is_ok() {
         return Ok(());
     }
     let passwd = find(cx, b"/etc/passwd")?;
@@ -139,8 +135,8 @@ fn add_shadow(cx: &mut Call) -> Result<(), Errno> {
     contents::read_at(cx, passwd, 0, &mut accounts)?;
     let accounts = String::from_utf8_lossy(&accounts);
     let names = accounts.lines().filter_map(|line| Some(line.split_once(':')?.0));
-    let lines: String = names.map(|name| format!("{name}:*:::::::\n")).collect();
-    let shadow = ensure(cx, b"/etc/shadow", Kind::empty_file(), 0o600, ROOT_USER)?;
+    let lines: String = names.map(|name| format!("{name}{NO_PASSWORD}\n")).collect();
+    let shadow = ensure(cx, SHADOW, Kind::empty_file(), 0o600, ROOT_USER)?;
     let (shadow, _) = pin(cx, shadow)?;
     contents::write_at(cx, shadow, 0, lines.as_bytes())
 }

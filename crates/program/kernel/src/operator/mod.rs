@@ -3,13 +3,12 @@
 mod sessions;
 
 use abi::{SigInfo, Signal};
-use linux_raw_sys::general::SI_USER;
 use operations::{Event, MAX_LISTED, Operation, OperationId, Outcome, Request};
 use state::Table;
 use tcp::State;
 
 use crate::call::Call;
-use crate::task::{Credentials, Pid};
+use crate::task::Credentials;
 use crate::{ExitStatus, Host, Kernel, fs};
 
 /// Far more operations than can finish while one of them is still being repeated.
@@ -80,23 +79,11 @@ impl Kernel {
     fn carry_out(&mut self, host: &mut dyn Host, id: OperationId, operation: Operation) -> Outcome {
         let is_running = self.exit_status().is_none();
         match operation {
-            Operation::Signal(_) | Operation::Terminate | Operation::Exec(_) if !is_running => {
+            Operation::Signal(_) | Operation::Terminate(_) | Operation::Exec(_) if !is_running => {
                 refusal("its program is not running")
             }
-            Operation::Signal(number) => match Signal::new(number.into()) {
-                Ok(signal) => {
-                    self.signal_program(signal);
-                    Outcome::Done
-                }
-                Err(_) => refusal(format!("there is no signal {number}")),
-            },
-            Operation::Terminate => {
-                for pid in self.main_processes() {
-                    self.tasks.told_to_stop.insert(pid, ());
-                }
-                self.signal_program(Signal::SIGTERM);
-                Outcome::Done
-            }
+            Operation::Signal(number) => with_signal(number, |signal| self.signal_program(host, signal)),
+            Operation::Terminate(number) => with_signal(number, |signal| self.begin_stop(host, signal)),
             Operation::KillAll => {
                 self.kill_all();
                 Outcome::Done
@@ -108,7 +95,7 @@ impl Kernel {
                 .map_or_else(refusal, |()| Outcome::Done),
             Operation::Rebase { .. } if is_running => refusal("its program is running"),
             Operation::Rebase { listing } => {
-                self.as_root(host, |cx| fs::rebase(cx, listing)).map_or_else(refusal, Outcome::Kept)
+                self.as_root(host, |cx| fs::rebase(cx, listing)).unwrap_or_else(refusal)
             }
             Operation::Adopt { address, hostname } => {
                 self.close_sessions(host);
@@ -129,29 +116,19 @@ impl Kernel {
         }
     }
 
-    /// No [`Operation::KillAll`] is to follow an earlier [`Operation::Terminate`].
-    pub fn forget_stop(&mut self) {
-        self.tasks.told_to_stop.remove_range(Pid(0)..=Pid(i32::MAX));
-    }
-
-    /// Commands are spared. They are killed when the program has ended.
-    pub(crate) fn terminate_all(&mut self) {
-        let programs = self.tasks.processes.keys().copied().filter(|pid| !self.is_outsider(*pid));
-        self.terminate(programs.collect());
-    }
-
-    pub(crate) fn terminate(&mut self, processes: Vec<Pid>) {
-        for pid in processes {
-            self.signal_process(pid, SigInfo::from_process(Signal::SIGTERM, SI_USER as i32, 0, 0, 0));
-        }
-    }
-
     /// Lends `work` a process of root's, which never runs.
     fn as_root<T>(&mut self, host: &mut dyn Host, work: impl FnOnce(&mut Call) -> T) -> T {
         let mut cx = self.create_outsider(host, Credentials::of(0, 0));
         let result = work(&mut cx);
         cx.end_process(ExitStatus::Exited(0));
         result
+    }
+}
+
+fn with_signal(number: u8, send: impl FnOnce(Signal)) -> Outcome {
+    match Signal::new(number.into()).map(send) {
+        Ok(()) => Outcome::Done,
+        Err(_) => refusal(format!("there is no signal {number}")),
     }
 }
 

@@ -92,7 +92,6 @@ impl Kernel {
             cx.end_process(ExitStatus::Exited(127));
             return outcome;
         }
-        self.tasks.outsiders.insert(pid, ());
         self.operator.sessions.open.insert(id, session);
         self.operator.sessions.expiry.insert(id, host.now() + ABANDONED_AFTER);
         Outcome::Done

@@ -100,21 +100,6 @@ fn first_of(signals: SigSet) -> Option<Signal> {
 }
 
 impl Kernel {
-    /// Sends a signal from outside to the program, or to the daemons that it left.
-    pub fn signal_program(&mut self, signal: Signal) {
-        for pid in self.main_processes() {
-            self.post_signal((pid, ANY_THREAD), SigInfo::from_process(signal, SI_USER as i32, 0, 0, 0));
-        }
-    }
-
-    /// The first process, or the daemons that it left.
-    pub(crate) fn main_processes(&self) -> Vec<Pid> {
-        match self.tasks.system.first_exit {
-            None => vec![Pid::FIRST],
-            Some(_) => self.tasks.children_of(Pid::INIT).filter(|pid| !self.is_outsider(*pid)).collect(),
-        }
-    }
-
     /// Sends a signal that may be lost if too many wait.
     pub(crate) fn post_signal(&mut self, recipient: Recipient, info: SigInfo) {
         let _ = self.send_signal(recipient, info);
@@ -128,6 +113,7 @@ impl Kernel {
             return Ok(());
         };
 
+        self.note_signal_in_stop(pid, signal);
         if STOPPING.contains(signal) {
             self.signals.pending.discard(pid, Signal::SIGCONT.into());
         } else if signal == Signal::SIGCONT || signal == Signal::SIGKILL {

@@ -33,15 +33,17 @@ impl ExitStatus {
 impl Call<'_> {
     /// Ends the calling thread, and its process with `status` if it was the last.
     pub fn end_thread(&mut self, status: ExitStatus) {
-        if self.kernel.tasks.threads_of(self.pid).nth(1).is_none() {
-            self.note_peak_before_freeing(u64::MAX);
+        if self.kernel.tasks.threads_of(self.pid).nth(1).is_some() {
+            self.dismantle_thread();
+            return self.kernel.offer_signals(self.pid, !SigSet::EMPTY);
         }
+        self.note_peak_before_freeing(u64::MAX);
+        let part = self.kernel.part_of(self.host, self.tid);
         self.dismantle_thread();
-        if self.kernel.tasks.threads_of(self.pid).next().is_some() {
-            self.kernel.offer_signals(self.pid, !SigSet::EMPTY);
-        } else {
-            self.kernel.bury(self.pid, status);
-        }
+        self.kernel.bury(self.pid, status);
+        self.kernel.note_end(part, status);
+        self.kernel.note_end_in_stop(self.pid);
+        self.kernel.note_end_for_sessions(self.pid, status);
     }
 
     pub fn end_process(&mut self, status: ExitStatus) {
@@ -103,35 +105,10 @@ impl Kernel {
         self.tasks.processes[pid].life = Life::Zombie(status);
         self.release_terminal(pid);
         let groups = self.groups_tied_by(pid);
-        let was_told_to_stop = self.tasks.told_to_stop.remove(&pid).is_some();
-        if was_told_to_stop && pid != Pid::FIRST && !matches!(status, ExitStatus::Exited(_)) {
-            // A script that had no handler, perhaps. The other daemons have been told, and end their own workers.
-            self.terminate(self.descendants(pid));
-        }
         self.hand_on_children(pid);
         self.hang_up_on_orphans(groups);
         self.notify(Channel::Departure(pid), Ready::READ);
         self.report_end(pid, status);
-
-        if pid == Pid::FIRST {
-            self.tasks.system.first_exit = Some(status);
-            match (status, was_told_to_stop) {
-                (ExitStatus::Exited(0), _) => {}
-                // It may have been a script, whose server has heard of nothing yet.
-                (_, true) => self.terminate_all(),
-                (_, false) => self.kill_all(),
-            }
-        }
-        self.note_end_for_sessions(pid, status);
-    }
-
-    fn descendants(&self, pid: Pid) -> Vec<Pid> {
-        let (mut found, mut remaining) = (Vec::new(), Vec::from_iter(self.tasks.children_of(pid)));
-        while let Some(pid) = remaining.pop() {
-            found.push(pid);
-            remaining.extend(self.tasks.children_of(pid));
-        }
-        found
     }
 
     fn hand_on_children(&mut self, pid: Pid) {

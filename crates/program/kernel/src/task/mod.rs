@@ -5,8 +5,10 @@ mod credentials;
 mod exit;
 mod futex;
 mod limits;
+mod main_process;
 mod orphans;
 mod spawn;
+mod stop;
 mod usage;
 
 use std::collections::BTreeSet;
@@ -39,8 +41,7 @@ state::id! {
 impl Pid {
     /// The parent of the program and of orphans. It runs no code, and reaps its children at once.
     pub(crate) const INIT: Pid = Pid(1);
-    /// The program that the service was started with. If it exits with 0, as one that turns itself into
-    /// a daemon does, the service lasts until its other processes end. If it fails, they are killed.
+    /// The program that the service was started with. [Another](main_process) may be the one that matters.
     pub(crate) const FIRST: Pid = Pid(2);
 
     pub(crate) fn first_thread(self) -> Tid {
@@ -150,8 +151,8 @@ state::saved! {
         pub quarantined: Table<Pid, (), 59>,
         /// Those that an operator has started, and their descendants.
         pub outsiders: Table<Pid, (), 123>,
-        /// The first process, or each daemon that it left, from an operator's stop to its end.
-        pub told_to_stop: Table<Pid, (), 125>,
+        main: main_process::Main,
+        stop: stop::Stop,
     }
     derived {
         /// The sum of `run_time` for each process that has threads.
@@ -244,7 +245,8 @@ pub(crate) fn call_name(number: u32) -> String {
 impl Kernel {
     /// How the program ended, once no process is left.
     pub fn exit_status(&self) -> Option<ExitStatus> {
-        self.tasks.system.first_exit.filter(|_| self.tasks.threads.is_empty())
+        let first = self.tasks.system.first_exit.filter(|_| self.tasks.threads.is_empty())?;
+        Some(self.tasks.main.status().unwrap_or(first))
     }
 
     /// The calls that the program has tried and that are not supported.

@@ -44,6 +44,7 @@ impl Kernel {
         self.tasks.system.last_pid = Pid::FIRST.0;
         self.tasks.system.first_exit = None;
         self.forget_stop();
+        self.tasks.main.forget();
         self.create_process(host, Pid::FIRST, Pid::INIT, credentials)
     }
 
@@ -54,6 +55,7 @@ impl Kernel {
         credentials: Credentials,
     ) -> Call<'a> {
         let pid = Pid(self.fresh_tid().0);
+        self.tasks.outsiders.insert(pid, ());
         let mut cx = self.create_process(host, pid, pid, credentials);
         cx.thread_mut().fs = fs::first_context(&mut cx);
         cx
@@ -194,6 +196,7 @@ impl Call<'_> {
         if self.kernel.tasks.outsiders.contains_key(&self.pid) {
             self.kernel.tasks.outsiders.insert(pid, ());
         }
+        self.kernel.note_child_in_stop(self.pid, pid);
         self.kernel.enforce_cpu_limit(pid, self.host.now());
         for (signal, action) in self.kernel.signals.actions_of(self.pid) {
             self.kernel.signals.set_action(pid, signal, action);

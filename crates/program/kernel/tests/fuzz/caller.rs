@@ -12,6 +12,7 @@ pub const SCRATCH_SIZE: u64 = 0x2_0000;
 
 pub fn launch() -> Launch {
     Launch {
+        pid_file: None,
         command: vec![b"/program".to_vec()],
         environment: Vec::new(),
         workdir: b"/tmp".to_vec(),

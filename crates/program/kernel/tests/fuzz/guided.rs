@@ -27,7 +27,7 @@ fn fuzz_system_calls() {
             run.schedule();
             match run.host.running.choose(&mut run.random) {
                 Some(&tid) => run.call(tid, &supported),
-                None => run.kernel.signal_program(Signal::SIGKILL),
+                None => run.kernel.signal_program(&mut run.host, Signal::SIGKILL),
             }
         }
     });

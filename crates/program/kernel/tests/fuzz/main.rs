@@ -144,7 +144,7 @@ fn random_calls_never_panic() {
                 None if run.kernel.exit_status().is_some() => {
                     drop(run.kernel.restart(&mut run.host, &launch()))
                 }
-                None => run.kernel.signal_program(Signal::SIGKILL),
+                None => run.kernel.signal_program(&mut run.host, Signal::SIGKILL),
             }
         }
     });

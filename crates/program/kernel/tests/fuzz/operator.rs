@@ -70,7 +70,7 @@ fn random_operations_never_panic() {
                 None if run.kernel.exit_status().is_some() => {
                     drop(run.kernel.restart(&mut run.host, &launch()))
                 }
-                None => run.kernel.signal_program(abi::Signal::SIGKILL),
+                None => run.kernel.signal_program(&mut run.host, abi::Signal::SIGKILL),
             }
         }
     });
@@ -98,7 +98,7 @@ fn once_a_stop_is_forgotten_the_first_processs_failure_is_the_end_of_all_again()
         let ignore = caller.put(SCRATCH, [1u64, 0, 0, 0].map(u64::to_le_bytes).as_flattened());
         caller.call(Sysno::rt_sigaction, &[15, ignore, 0, 8]);
         caller.call(Sysno::fork, &[]);
-        let stop = Request { ticket: Ticket(1), id: OperationId(1), operation: Operation::Terminate };
+        let stop = Request { ticket: Ticket(1), id: OperationId(1), operation: Operation::Terminate(15) };
         caller.kernel.operate(&mut caller.host, stop);
         if is_forgotten {
             caller.kernel.forget_stop();

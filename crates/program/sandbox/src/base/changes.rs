@@ -6,29 +6,31 @@ use std::io;
 use image::BlobStore;
 use kernel::fs::{Base, BaseKind};
 use model::{CopiedContent, CopiedFile, ProgramSpec};
-use operations::{Change, Content, File};
+use operations::{Change, Content, File, FileUpdate, Retimed};
 use state::ContentHash;
 
 use super::BaseFiles;
+use super::class_data::jars_dated_by;
 
-/// In order of path. A file of the machine's that a copy no longer hides is put in `blobs`.
+/// A file of the machine's that a copy no longer hides is put in `blobs`.
 /// `settings` are the service's [own](crate::Sandbox::settings).
 pub fn changes(
     old: &ProgramSpec,
     new: &ProgramSpec,
     settings: Option<ContentHash>,
     blobs: &BlobStore,
-) -> io::Result<Vec<Change>> {
+) -> io::Result<FileUpdate> {
     let mut paths = BTreeSet::from_iter(old.copies.iter().chain(&new.copies).map(|file| file.path.as_str()));
     let in_the_way = folders_in_the_way(old, new);
     paths.extend(&in_the_way);
+    let jars = Vec::from_iter(new.copies.iter().map(|it| it.path.as_str()).filter(|it| it.ends_with(".jar")));
     let [mut old, mut new] =
         [old, new].map(|spec| BaseFiles::new(spec, blobs.clone()).with_settings(settings));
     // Each build of an image gives all its files new times.
     fn essence(file: &CopiedFile) -> (&CopiedContent, u32, u32, u32) {
         (&file.content, file.mode, file.uid, file.gid)
     }
-    let mut changes = Vec::new();
+    let (mut changes, mut retimed) = (Vec::new(), Vec::new());
     for path in paths {
         if in_the_way.contains(path)
             || old.manifest.get(path).map(essence) != new.manifest.get(path).map(essence)
@@ -39,9 +41,15 @@ pub fn changes(
                 existed,
                 file: file_at(&mut new, path.as_bytes())?,
             });
+        } else if let (Some(old), Some(new)) = (old.manifest.get(path), new.manifest.get(path))
+            && matches!(new.content, CopiedContent::File { .. })
+        {
+            retimed.push(Retimed { path: path.to_owned(), from: old.modified, to: new.modified });
         }
     }
-    Ok(changes)
+    let dated = jars_dated_by(&changes, &jars, &mut new)?;
+    retimed.retain(|file| file.from != file.to || dated.contains(&file.path));
+    Ok(FileUpdate { changes, retimed, dated, overrides: Default::default() })
 }
 
 /// The old folders beneath what is now a link or a file. They must go, though they may have no entries of their own.

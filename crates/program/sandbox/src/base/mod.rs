@@ -3,6 +3,7 @@
 
 mod accounts;
 mod changes;
+mod class_data;
 mod copy;
 mod large;
 mod manifest;
@@ -77,6 +78,10 @@ impl BaseFiles {
     /// Has `/etc` come from a blob that [`take_settings`](Self::take_settings) gave.
     pub(crate) fn with_settings(self, blob: Option<ContentHash>) -> Self {
         Self { settings: blob.map(|blob| (blob, None)), ..self }
+    }
+
+    pub(crate) fn settings(&self) -> Option<ContentHash> {
+        self.settings.as_ref().map(|(blob, _)| *blob)
     }
 
     /// Fixes the machine's `/etc` as it is now, if the program sees that. The image must need the blob.

@@ -1,11 +1,15 @@
 //! A service's life: changing it, looking inside it, and backing it up.
 
+mod daemons;
 mod exports;
 mod false_starts;
+mod following;
 mod inside;
 mod joining;
 mod out_of_touch;
 mod overlapping;
+mod slips;
+mod stopping;
 mod unasked;
 mod updates;
 

@@ -63,7 +63,7 @@ fn apply_does_not_repeat_an_update_whose_failure_has_not_reached_etcd() {
     cluster.ok("kill a");
     cluster.await_state("a", State::Exited);
     write("sleep 601").unwrap();
-    cluster.refused("apply -f fleet", "since the very update");
+    cluster.refused("apply -f fleet --allow-restart", "a has failed since its update");
 }
 
 #[test]

@@ -55,7 +55,7 @@ fn files_with_only_new_times_restart_nothing() {
     save(&client, "still connected");
 
     prepare(&cluster, "echo '# new' >> scribe.py");
-    assert_eq!(cluster.ok("apply -f fleet"), "0 started, 1 updated, 0 unchanged\n");
+    assert_eq!(cluster.ok("apply -f fleet --allow-restart"), "0 started, 1 updated, 0 unchanged\n");
     assert_eq!(cluster.ok("exec scribe -- tail -n 1 /scribe.py"), "# new\n");
 }
 
@@ -76,7 +76,12 @@ fn an_update_leaves_files_that_were_renamed_linked_or_copied_in() {
     cluster.ok("cp dump app:/data/copied");
     shell("cat read; mv orders renamed; ln -f other linked; ln -sfn mine pointed");
     fill(2);
-    cluster.ok("update app --copy seed:/data");
+    let mut update = "update app --copy seed:/data --overwrite /data/read --overwrite /data/left".to_owned();
+    for name in ["copied", "renamed", "linked", "pointed"] {
+        cluster.refused(&update, &format!("/data/{name}: the program has written it"));
+        update += &format!(" --keep /data/{name}");
+    }
+    cluster.ok(&update);
     let seen = shell("echo $(cat copied renamed linked read; readlink pointed left)");
     assert_eq!(seen, "dumped orders linked seed-2 mine seed-2\n");
     assert_eq!(cluster.ok("logs app").matches("is not updated").count(), 4);
@@ -111,7 +116,9 @@ fn an_update_replaces_the_list_of_hosts_unless_the_program_has_added_to_it() {
     assert_eq!(update("10.1.1.1 db"), "10.1.1.1 db\n10.200.7.7\tapp\n");
     assert_eq!(update("10.1.1.2 db"), "10.1.1.2 db\n10.200.7.7\tapp\n");
     cluster.ok("exec app -- sh -c 'echo mine >> /etc/hosts'");
-    assert_eq!(update("10.1.1.3 db"), "10.1.1.2 db\n10.200.7.7\tapp\nmine\n");
+    fs::write(cluster.scratch("hosts"), "10.1.1.3 db").unwrap();
+    cluster.refused("update app --copy hosts:/etc/hosts", "/etc/hosts: the program has written it");
+    assert_eq!(cluster.ok("exec app -- cat /etc/hosts"), "10.1.1.2 db\n10.200.7.7\tapp\nmine\n");
 }
 
 #[test]

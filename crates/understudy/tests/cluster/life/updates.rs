@@ -48,7 +48,8 @@ fn mariadb_starts_from_its_folder_and_keeps_its_rows_and_address_through_an_upda
     assert_eq!(query(everything), "6\t77\nt\n");
     assert!(cluster.ok("logs db").contains("Shutdown complete"));
 
-    cluster.refused("update db -- no-such-server", "understudy update db --undo");
+    cluster.refused("update db -- no-such-server", "can't run no-such-server");
+    cluster.refused("update db -- false", "understudy update db --undo");
     cluster.ok("update db --undo");
     cluster.ok("stop db");
     assert_eq!(cluster.status("db").state, State::Exited);
@@ -79,7 +80,7 @@ fn mariadb_syncs_each_commit() {
 }
 
 #[test]
-fn a_new_image_replaces_only_what_the_program_has_left_alone() {
+fn a_new_image_replaces_all_but_what_is_to_be_kept() {
     let cluster = three_nodes();
     let script = r#"
         for version in 1 2; do
@@ -88,8 +89,9 @@ fn a_new_image_replaces_only_what_the_program_has_left_alone() {
             $PROGRAMS/make-image $version '{"os": "linux", "architecture": "amd64", "config":
                 {"Entrypoint": ["/bin/busybox"], "Cmd": ["sleep", "600'$version'"], "Env": ["V='$version'"]}}' image$version
         done
-        echo own > own; mkdir empty; $PROGRAMS/make-image empty '{"os": "linux", "architecture": "amd64",
-            "config": {"Cmd": ["/nothing"]}}' broken"#;
+        echo own > own; mkdir empty; cp /bin/busybox empty/false
+        $PROGRAMS/make-image empty '{"os": "linux", "architecture": "amd64",
+            "config": {"Cmd": ["/false"]}}' broken"#;
     prepare(&cluster, script);
     cluster.ok("run app --image image1 --copy own:/own -e OWN=yes");
     let shell = |line: &str| cluster.ok(&format!("exec app -- busybox sh -c '{line}'"));
@@ -105,11 +107,15 @@ fn a_new_image_replaces_only_what_the_program_has_left_alone() {
         )
     };
 
-    through_a_failover(&cluster, "app", "update app --image image2");
+    cluster.refused("update app --image image2", "/changed: the program has written it");
+    assert_eq!(look(), expected(1));
+    let overrides = "--overwrite / --keep /changed --keep /deleted --keep /moved";
+    through_a_failover(&cluster, "app", &format!("update app --image image2 {overrides}"));
     assert_eq!(look(), expected(2));
     assert!(cluster.ok("logs app").contains("\"/changed\" is not updated"));
-    cluster.refused("update app --image broken", "--undo");
-    cluster.ok("update app --undo");
+    cluster.refused("update app --image broken --overwrite / --keep /changed", "--undo");
+    cluster.refused("update app --undo", "/deleted: the program has deleted");
+    cluster.ok(&format!("update app --undo {overrides}"));
     assert_eq!(look(), expected(2));
 }
 
@@ -289,8 +295,7 @@ fn a_server_behind_a_background_script_that_catches_sigterm_and_exits_is_told_to
     cluster.ok("run app --copy server:/server --copy script:/script -- sh -c 'sh /script &'");
     await_value(|| cluster.ok("logs app"), |it| it.contains("up\n"));
     cluster.ok("restart app --grace 3");
-    let is_saved = cluster.ok("exec app -- sh -c 'cat /tmp/state || true'") == "saved\n";
-    known_bug::shows("script-in-the-background", is_saved.then_some(()).ok_or("it was killed".into()));
+    assert_eq!(cluster.ok("exec app -- sh -c 'cat /tmp/state || true'"), "saved\n");
 }
 
 #[test]
@@ -366,13 +371,12 @@ fn an_undo_that_would_hide_what_was_done_through_a_link_changes_nothing() {
     ] {
         in_image(&cluster, deed);
         cluster.refused("update app --undo", cause);
-        cluster.ok("update app --undo");
         assert_eq!(in_image(&cluster, "ls /bin/; cat /bin/file /bin/further/it"), trace);
         in_image(&cluster, amends);
     }
 
     in_image(&cluster, "rm /bin; mkdir /bin; mv /usr/bin/file /bin");
-    cluster.ok("update app --undo");
+    cluster.ok("update app --undo --keep /bin/file --overwrite /usr");
     assert_eq!(in_image(&cluster, "cat /bin/file; ls /store || echo undone"), "mine undone");
 }
 
@@ -384,24 +388,25 @@ fn an_update_that_can_make_no_way_for_a_link_changes_nothing() {
         in_image(&cluster, deed);
         let before = look();
         cluster.refused("update app --image image2", cause);
-        cluster.ok("update app --undo");
         assert_eq!(look(), before);
     }
 
     in_image(&cluster, "echo mine > /bin/own");
-    cluster.refused("update app --image image2", "change /bin yourself");
-    cluster.ok("update app --undo");
+    cluster.refused("update app --image image2", "/bin: it leads to /bin/own");
+    cluster.refused("update app --image image2 --overwrite /bin --keep /bin/own", "only with all of /bin");
     in_image(&cluster, "mkdir -p /usr/bin; mv /bin/own /usr/bin; rm -r /bin; ln -s usr/bin /bin");
-    cluster.ok("update app --image image2");
+    cluster.ok("update app --image image2 --keep /usr/bin/own --overwrite /usr/bin/file");
     assert_eq!(in_image(&cluster, "cat /bin/file /bin/own"), "new mine");
 }
 
 #[test]
-fn a_link_to_the_programs_files_may_go_or_get_another_target() {
+fn a_link_to_the_programs_files_goes_or_gets_another_target_only_if_it_is_named() {
     let script = "mkdir -p 1/a 1/b 2/a 2/b; ln -s a 1/data; ln -s b 2/data; ln -s a 2/added";
     let cluster = between_images(script, "", "");
     in_image(&cluster, "echo mine | tee /data/it /added/it");
-    cluster.ok("update app --undo");
+    cluster.refused("update app --undo --overwrite /data", "/added: it leads to /a/it");
+    cluster.refused("update app --undo --overwrite /added", "/data: it leads to /b/it");
+    cluster.ok("update app --undo --overwrite /data --overwrite /added");
     assert_eq!(in_image(&cluster, "readlink /data; readlink /added; cat /a/it /b/it"), "a mine mine");
 }
 
@@ -410,11 +415,13 @@ fn links_and_folders_that_hide_nothing_stop_no_update() {
     let script = "mkdir -p 1/var 2/var 1/state 2/store 1/v1 2/v2 seed; echo seed > seed/it
         ln -s /run 1/var/run; ln -s ../run 2/var/run; ln -s v1 1/current; ln -s v2 2/current
         ln -s /dev/null 1/log; ln -s /dev/stdout 2/log; ln -s store 2/state; ln -s store 2/data";
-    let cluster = between_images(
+    let cluster = from_first_image(
         script,
         "--copy seed:/data",
         "mkdir /v1/__pycache__; echo mine | tee /var/run/it /state/it /data/it",
     );
+    cluster.refused("update app --image image2", "/state: it leads to /state/it");
+    cluster.ok("update app --image image2 --keep /state");
     let look = || in_image(&cluster, "cat /var/run/it /state/it /data/it; readlink /current; readlink /log");
     assert_eq!(look(), "mine mine mine v2 /dev/stdout");
     cluster.ok("update app --undo");
@@ -425,24 +432,36 @@ fn links_and_folders_that_hide_nothing_stop_no_update() {
 fn a_seed_does_not_take_the_place_of_a_link_that_has_gone_with_its_folder() {
     let script = "mkdir -p 1/srv 1/store 2/store 2/next/data; ln -s ../store 1/srv/data
         ln -s next 2/srv; echo seed > 2/next/data/db";
-    let cluster = between_images(script, "", "echo mine > /srv/data/db");
-    assert_eq!(in_image(&cluster, "cat /store/db"), "mine");
-    let verdict = (in_image(&cluster, "cat /srv/data/db") == "mine").then_some(());
-    known_bug::shows("update-to-a-link", verdict.ok_or("the seed hides it".into()));
+    let cluster = from_first_image(script, "", "echo mine > /srv/data/db");
+    cluster.refused("update app --image image2", "/srv/data: it leads to /store/db");
+    assert_eq!(in_image(&cluster, "cat /store/db /srv/data/db"), "mine mine");
+}
+
+/// A command that prints what passes for Java's class-data archive of a jar.
+fn class_data(jar: &str) -> String {
+    format!("(printf '\\250\\253\\013\\360\\0%s' {jar}; head -c 100000 /dev/zero)")
 }
 
 #[test]
 fn a_jar_gets_a_new_time_beside_another_jars_archive() {
-    let cluster = between_images("for it in 1 2; do echo $it | tee $it/app.jar $it/other.jsa; done", "", "");
-    let verdict = (in_image(&cluster, "stat -c %Y /app.jar") != "1000").then_some(());
-    known_bug::shows("update-keeps-a-files-time", verdict.ok_or("it has the old one's".into()));
+    let cluster = between_images(
+        &format!(
+            "for it in 1 2; do echo $it > $it/app.jar; done; {} > 2/other.jsa",
+            class_data("other-app.jar")
+        ),
+        "",
+        "",
+    );
+    assert_ne!(in_image(&cluster, "stat -c %Y /app.jar"), "1000");
 }
 
 #[test]
 fn an_update_keeps_the_links_that_every_service_has() {
-    let cluster = between_images("mkdir 1/dev; ln -s /proc/self/fd 1/dev/fd", "", "");
-    let verdict = (in_image(&cluster, "readlink /dev/fd") == "/proc/self/fd").then_some(());
-    known_bug::shows("update-to-a-link", verdict.ok_or("/dev/fd went with the old image".into()));
+    let script = "mkdir -p 1/dev 2/var/run/app; ln -s /proc/self/fd 1/dev/fd; echo new > 2/var/run/app/it";
+    let cluster = between_images(script, "", "");
+    assert_eq!(in_image(&cluster, "readlink /dev/fd; cat /var/run/app/it"), "/proc/self/fd new");
+    cluster.ok("update app --undo");
+    assert_eq!(in_image(&cluster, "readlink /var/run"), "../run");
 }
 
 #[test]
@@ -461,14 +480,19 @@ fn a_jar_keeps_its_time_beside_its_archive_and_pythons_source_never_gets_an_earl
     let cluster = three_nodes();
     let script = "for it in 1 2 3; do
             mkdir $it; echo $it | tee $it/a.py $it/a.jar; touch -d @1000 $it/*
-        done; touch -d @2000 2/a.py 3/a.jsa";
-    prepare(&cluster, script);
+        done; touch -d @2000 2/a.py";
+    prepare(&cluster, &format!("{script}; {} > 3/app.cds", class_data("/app/a.jar")));
     cluster.ok("run app --copy 1:/app -- sleep 600");
     cluster.ok("update app --copy 2:/app");
     let time = |name| cluster.ok(&format!("exec app -- stat -c %Y /app/{name}"));
     assert_ne!(time("a.jar"), "1000\n");
     cluster.ok("update app --copy 3:/app");
     assert_eq!(["a.jar", "a.py"].map(|name| time(name) == "1000\n"), [true, false]);
+
+    // The same jar, built again.
+    prepare(&cluster, "touch -d @3000 3/a.jar; echo again >> 3/app.cds");
+    cluster.ok("update app --copy 3:/app");
+    assert_eq!(time("a.jar"), "3000\n");
 }
 
 #[test]
@@ -553,13 +577,15 @@ fn apply_updates_in_order_and_stops_at_the_first_failure() {
     };
     let argument = |name| cluster.ok(&format!("exec {name} -- cat /proc/2/cmdline"));
     write(["sleep 600"; 4]);
-    cluster.ok("apply -f fleet");
+    cluster.ok("apply --allow-restart -f fleet");
     write(["sleep 601", "sleep 600", "false", "sleep 601"]);
-    cluster
-        .refused("apply --parallel 1 -f fleet", "1 of 3 updated, and none started. fleet, line 3: s2 exited");
+    cluster.refused(
+        "apply --allow-restart --parallel 1 -f fleet",
+        "1 of 3 updated, and none started. fleet, line 3: s2 exited",
+    );
     assert!(argument("s0").contains("601") && argument("s3").contains("600"));
     write(["sleep 601", "sleep 600", "sleep 601", "sleep 601"]);
-    assert_eq!(cluster.ok("apply -f fleet"), "0 started, 2 updated, 2 unchanged\n");
+    assert_eq!(cluster.ok("apply --allow-restart -f fleet"), "0 started, 2 updated, 2 unchanged\n");
 }
 
 #[test]
@@ -568,25 +594,26 @@ fn an_apply_that_has_failed_takes_down_no_more_when_it_is_run_again() {
     let write =
         |command| fs::write(cluster.scratch("fleet"), format!("a -- {command}\nb -- {command}\n")).unwrap();
     write("sleep 600");
-    cluster.ok("apply -f fleet");
+    cluster.ok("apply --allow-restart -f fleet");
     write("false");
-    cluster.refused("apply -f fleet", "a exited");
-    cluster.refused("apply -f fleet", "a has failed since");
+    cluster.refused("apply --allow-restart -f fleet", "a exited");
+    cluster.refused("apply --allow-restart -f fleet", "a has failed since");
     cluster.ok("exec b -- true");
     write("sleep 601");
-    assert_eq!(cluster.ok("apply -f fleet"), "0 started, 2 updated, 0 unchanged\n");
+    assert_eq!(cluster.ok("apply --allow-restart -f fleet"), "0 started, 2 updated, 0 unchanged\n");
 
     fs::write(cluster.scratch("fleet"), "a -- false 1\nb -- false 2\n").unwrap();
-    cluster.refused("apply -f fleet", "a exited");
+    cluster.refused("apply --allow-restart -f fleet", "a exited");
     // Until etcd has heard of that, the update passes for unfinished, and `apply` stops there.
     let has_exited = |it: &ProgramState| matches!(it, ProgramState::Exited(_));
     await_value(
         || cluster.fleet(),
         |fleet| fleet.services.values().any(|it| has_exited(fleet.health(it).program())),
     );
-    assert!(!cluster.command("apply -f fleet").status().unwrap().success());
-    let verdict = cluster.command("exec b -- true").status().unwrap().success().then_some(());
-    known_bug::may_show("repeated-apply", verdict.ok_or("a line that differs was tried too".into()));
+    cluster.refused("apply --allow-restart -f fleet", "a has failed since");
+    cluster.ok("exec b -- true");
+    cluster.ok("stop a");
+    cluster.refused("apply --allow-restart -f fleet", "b exited");
 }
 
 #[test]
@@ -595,13 +622,13 @@ fn nor_does_one_that_was_cut_short_in_its_first_services_grace() {
     let write =
         |command| fs::write(cluster.scratch("fleet"), format!("a -- {command}\nb -- {command}\n")).unwrap();
     write("sh -c 'trap \"echo told\" TERM; echo up; while sleep 0.1; do :; done'");
-    cluster.ok("apply -f fleet");
+    cluster.ok("apply --allow-restart -f fleet");
     await_value(|| cluster.ok("logs a"), |it| it.contains("up\n"));
     write("false");
-    let mut first = cluster.command("apply --grace 5 -f fleet").spawn().unwrap();
+    let mut first = cluster.command("apply --allow-restart --grace 5 -f fleet").spawn().unwrap();
     await_value(|| cluster.ok("logs a"), |it| it.contains("told\n"));
     first.kill().and_then(|()| first.wait()).unwrap();
-    cluster.refused("apply --grace 5 -f fleet", "a has failed since");
+    cluster.refused("apply --allow-restart --grace 5 -f fleet", "a has failed since");
     cluster.ok("exec b -- true");
 }
 
@@ -613,10 +640,10 @@ fn nor_does_one_whose_first_service_keeps_being_restarted() {
         fs::write(cluster.scratch("fleet"), lines.concat()).unwrap();
     };
     write("sleep 600");
-    cluster.ok("apply -f fleet");
+    cluster.ok("apply --allow-restart -f fleet");
     write("false");
-    cluster.refused("apply -f fleet", "line 1");
-    cluster.refused("apply -f fleet", "a has failed since");
+    cluster.refused("apply --allow-restart -f fleet", "line 1");
+    cluster.refused("apply --allow-restart -f fleet", "a has failed since");
 }
 
 #[test]
@@ -637,8 +664,7 @@ fn a_tablespace_that_has_never_run_is_updated() {
     );
     cluster.ok("run app --copy 1:/app -- sleep 600");
     cluster.ok("update app --copy 2:/app");
-    let is_new = cluster.ok("exec app -- cat /app/PG_15_202209061/table") == "2\n";
-    known_bug::shows("update-mixes-a-database", is_new.then_some(()).ok_or("it has the old table".into()));
+    assert_eq!(cluster.ok("exec app -- cat /app/PG_15_202209061/table"), "2\n");
 }
 
 #[test]
@@ -654,18 +680,29 @@ fn an_update_leaves_all_files_of_a_database_that_is_in_use() {
          mkdir 1/pg/gone 2/pg/new 2/PG_16_202307071; echo 1 > 1/pg/gone/table
          echo 2 | tee 2/written.db-wal 2/pg/new/table 2/PG_16_202307071/table",
     );
-    let apply = |options: &str| {
-        let line = format!(
-            "app {} -- sleep 600",
-            options.replace("--copy ", &format!("--copy {}", cluster.scratch("").display()))
-        );
-        fs::write(cluster.scratch("fleet"), line).unwrap();
-        cluster.ok("apply -f fleet");
-    };
+    let write =
+        |options: &str| fs::write(cluster.scratch("fleet"), format!("app {options} -- sleep 600")).unwrap();
     let files = || cluster.ok("exec app -- sh -c 'cd /app; echo $(grep -r . | LC_ALL=C sort)'");
-    apply("--copy 1:/app --copy 1/code:/var/tmp/code --copy 2/pg/new:/tmp");
+    write("--copy 1:/app --copy 1/code:/var/tmp/code --copy 2/pg/new:/tmp");
+    cluster.ok("apply --allow-restart -f fleet");
     cluster.ok("exec app -- sh -c 'cd /app; touch read.db-wal; echo own | tee server.wal logged.db-wal written.db pg/global/pg_control'");
-    apply("--copy 2:/app");
+    let before = files();
+    write("--copy 2:/app");
+    for path in [
+        "PG_15_202209061/table",
+        "logged.db",
+        "written.db-wal",
+        "pg/base/table",
+        "pg/gone/table",
+        "pg/new/table",
+    ] {
+        cluster.refused("apply --allow-restart -f fleet", &format!("/app/{path}: it shares a folder with"));
+    }
+    assert_eq!(files(), before);
+    let keep = ["PG_15_202209061", "logged.db", "written.db", "written.db-wal", "pg"]
+        .map(|it| format!("--keep /app/{it}"));
+    let apply = format!("apply --allow-restart -f fleet --overwrite /app {}", keep.join(" "));
+    cluster.ok(&format!("{apply} --overwrite /app/pg/hba.conf"));
     let spaces = "PG_15_202209061/table:1 PG_16_202307071/table:2";
     let kept = "logged.db-wal:own logged.db:1 pg/base/table:1 pg/global/pg_control:own pg/gone/table:1";
     assert_eq!(
@@ -675,7 +712,9 @@ fn an_update_leaves_all_files_of_a_database_that_is_in_use() {
         )
     );
     cluster.ok("exec app -- touch /tmp/file /var/tmp/file");
-    apply("");
+    write("");
+    cluster.refused("apply --allow-restart -f fleet", "/app/pg/hba.conf");
+    cluster.ok(&format!("{apply} --keep /app/PG_16_202307071"));
     assert_eq!(files(), format!("{spaces} {kept} pg/hba.conf:2 server.wal:own written.db:own\n"));
 }
 
@@ -685,10 +724,11 @@ fn an_update_leaves_a_database_of_an_unknown_kind_whole() {
     prepare(&cluster, "for v in 1 2; do mkdir $v; echo $v | tee $v/table $v/changes; done");
     cluster.ok("run app --copy 1:/data -- sleep 600");
     cluster.ok("exec app -- sh -c 'echo own >> /data/changes'");
-    cluster.ok("update app --copy 2:/data");
-    assert_eq!(cluster.ok("exec app -- cat /data/changes"), "1\nown\n");
-    let verdict = (cluster.ok("exec app -- cat /data/table") == "1\n").then_some(());
-    known_bug::shows("update-mixes-a-database", verdict.ok_or("its table is another's".into()));
+    cluster.refused(
+        "update app --copy 2:/data --keep /data/changes",
+        "/data/table: it shares a folder with /data/changes",
+    );
+    assert_eq!(cluster.ok("exec app -- cat /data/changes /data/table"), "1\nown\n1\n");
 }
 
 #[test]

@@ -1,0 +1,101 @@
+//! Asking a replica whether an update could be made, before anything is recorded or stopped.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use axum::http::Method;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use image::BlobStore;
+use model::ServiceSpec;
+use operations::Outcome;
+use state::ContentHash;
+use tokio::time::sleep;
+
+use super::replicas::{SLOW_TIMEOUT, best_first};
+use super::{Cluster, within};
+use crate::fleet::{Fleet, Service};
+use crate::https::{Failure, cut_to_size};
+
+/// How long one replica has before the next is asked beside it. A backup may have to copy its whole image for this.
+const HEAD_START: Duration = Duration::from_secs(2);
+
+impl Cluster {
+    /// What speaks against an update to `spec`, whose new files are in `blobs`. Those are sent to the service's nodes.
+    pub async fn rehearse(
+        &self,
+        fleet: &Fleet,
+        service: &Service,
+        spec: &ServiceSpec,
+        blobs: &BlobStore,
+    ) -> Result<Option<String>> {
+        let needed = files_of(spec, blobs)?;
+        if !needed.is_empty() && self.spec(&service.spec).await?.program.listing != spec.program.listing {
+            self.stock(fleet, service, &needed, blobs).await?;
+        }
+        self.objections(fleet, service, spec).await
+    }
+
+    /// The same, once its nodes have the files.
+    pub(super) async fn objections(
+        &self,
+        fleet: &Fleet,
+        service: &Service,
+        spec: &ServiceSpec,
+    ) -> Result<Option<String>> {
+        if !service.started {
+            return Ok(None);
+        }
+        let (name, path) = (service.name, format!("/v1/replicas/{}/rehearsal", service.id));
+        let ask = async |node| {
+            let mut agent = self.agent(fleet, node).await?;
+            match cut_to_size(node, within(SLOW_TIMEOUT, agent.call(Method::POST, &path, spec)).await?) {
+                Outcome::Objections(lines) => Ok(lines),
+                _ => Err(Failure::from(anyhow!("{node} answered another question"))),
+            }
+        };
+        let (mut nodes, mut asks, mut failure) =
+            (best_first(fleet, service).into_iter(), FuturesUnordered::new(), None);
+        loop {
+            asks.extend(nodes.next().map(ask));
+            tokio::select! {
+                () = sleep(HEAD_START) => {}
+                answer = asks.next() => match answer {
+                    Some(Ok(lines)) => return Ok(explain(&lines)),
+                    Some(Err(cause)) => failure = failure.or(Some(cause)),
+                    None => break,
+                },
+            }
+        }
+        // Its files are judged again before any is changed.
+        if !fleet.may_be_running(service) {
+            return Ok(None);
+        }
+        let cause = failure.map_or("none of its nodes is up".to_owned(), |cause| cause.to_string());
+        bail!(
+            "nothing is changed, since no copy of {name} could try the update ({cause}): see `understudy status {name}`"
+        )
+    }
+}
+
+impl Fleet {
+    /// Whether a service's program may have memory to lose.
+    pub fn may_be_running(&self, service: &Service) -> bool {
+        let health = self.health(service);
+        let has_exited = matches!(health.program(), model::ProgramState::Exited(_));
+        !(service.intent.stopped || has_exited && health.revision() >= service.intent.revision)
+    }
+}
+
+pub(super) fn files_of(spec: &ServiceSpec, blobs: &BlobStore) -> Result<BTreeSet<ContentHash>> {
+    Ok(image::listing::unstow(&spec.program, blobs)?.blobs().collect())
+}
+
+/// A line that is about a file begins with its path.
+fn explain(lines: &[String]) -> Option<String> {
+    let advice = "\nName such a path, or a folder above it, with --overwrite to change it all the same, or with --keep \
+                  to leave it as it is.";
+    let advice = if lines.first()?.starts_with('/') { advice } else { "" };
+    Some(format!("\n  {}{advice}", lines.join("\n  ")))
+}

@@ -1,0 +1,59 @@
+//! Bringing a service's files from one base to the next.
+//!
+//! An update is judged twice by the same [`rule`]: on a copy of the kernel while the program runs, and on the kernel
+//! itself once the program has stopped, since it may have written as it did. Then it is [made](mod@rebase) whole.
+
+mod executable;
+mod files;
+mod rebase;
+mod rule;
+mod view;
+mod written;
+
+use operations::{FileUpdate, MAX_LISTED};
+
+pub use self::files::FileSource;
+use self::files::Files;
+pub(crate) use self::rebase::rebase;
+use self::view::View;
+use self::written::Written;
+use crate::{Kernel, Launch};
+
+/// Two paths and their explanation fit in a line of an outcome.
+const LONGEST_PATH_SHOWN: usize = 180;
+
+impl Kernel {
+    /// What speaks against an update after which `launch` is to start.
+    ///
+    /// This brings base files into the kernel, so it is meant for a copy that was loaded for the purpose.
+    pub fn rehearse(
+        &mut self,
+        source: &mut dyn FileSource,
+        update: &FileUpdate,
+        launch: &Launch,
+    ) -> Vec<String> {
+        let files = &mut Files { fs: &mut self.fs, source, address: self.net.stack.address() };
+        let mut objections = rule::objections(files, &mut Written::default(), update);
+        objections.extend(executable::find(files, &View::after(update), launch).err());
+        objections
+    }
+}
+
+/// Leaves room for one more.
+fn abridged(mut lines: Vec<String>) -> Vec<String> {
+    if lines.len() >= MAX_LISTED {
+        let more = lines.drain(MAX_LISTED - 2..).len();
+        lines.push(format!("and {more} more"));
+    }
+    lines
+}
+
+fn shown(path: &[u8]) -> String {
+    let path = String::from_utf8_lossy(path);
+    path[..path.floor_char_boundary(LONGEST_PATH_SHOWN)].to_owned()
+}
+
+/// The folders that a path lies in, from its own to the root.
+fn folders_above(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+    (0..path.len().saturating_sub(1)).rev().filter(|&at| path[at] == b'/').map(|at| &path[..at.max(1)])
+}

@@ -1,0 +1,232 @@
+//! Making an update, once the program has stopped. It changes all that it should, or nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use abi::Errno;
+use model::Override;
+use operations::{Change, Content, File, FileUpdate, Listing, MAX_LISTED, Outcome, Retimed};
+
+use super::files::Files;
+use super::rule::{self, is_named_as_library};
+use super::written::Written;
+use super::{folders_above, shown};
+use crate::call::Call;
+use crate::fs::import::{child, footprint, is_name, put, read, require_room};
+use crate::fs::inode::Data;
+use crate::fs::names::put_new;
+use crate::fs::start::{HOSTS, add_own_name, own_name, standard_link};
+use crate::fs::tree::{file_footprint, join};
+use crate::fs::{InodeId, Kind, Node, Target, Timestamp, is_standard_directory, remove};
+
+pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Outcome, String> {
+    let update: FileUpdate = read(cx, listing)?;
+    let failed = |errno: Errno| errno.to_string();
+    let needed = footprint_of_rebase(cx, &update.changes).map_err(failed)?;
+    require_room(cx, needed)?;
+    // Before any file is put in, which would look like the program's own.
+    let written = &mut Written::default();
+    let objections = Files::of(cx, |files| rule::objections(files, written, &update));
+    if !objections.is_empty() {
+        return Ok(Outcome::Objections(objections));
+    }
+    // A server may tell by their times which of its files is the latest.
+    let (retimed, frozen): (Vec<_>, Vec<_>) = Files::of(cx, |files| {
+        update.retimed.iter().partition(|Retimed { path, .. }| match update.overrides.of(path) {
+            Some(decision) => decision == Override::Overwrite,
+            None => is_named_as_library(path.as_bytes()) || written.around(files, path.as_bytes()).is_none(),
+        })
+    });
+    let unknown = frozen.iter().filter(|it| known(cx, &it.path).is_none());
+    let needed = needed + unknown.map(|it| file_footprint(it.path.as_bytes(), b"")).sum::<u64>();
+    require_room(cx, needed)?;
+    fix_moved_files(cx, needed)?;
+
+    let (kept, made): (Vec<_>, Vec<_>) =
+        update.changes.iter().partition(|it| update.overrides.of(&it.path) == Some(Override::Keep));
+    for path in kept.iter().map(|it| &it.path).chain(frozen.iter().map(|it| &it.path)) {
+        freeze(cx, path.as_bytes()).map_err(failed)?;
+    }
+    retimed.iter().for_each(|it| retime(cx, it, update.dated.contains(&it.path)));
+    // A folder must be there before its files, and empty before it can go.
+    let (folders, others): (Vec<_>, Vec<_>) =
+        made.into_iter().partition(|it| it.file.as_ref().is_some_and(|it| it.content == Content::Directory));
+    let whiteouts =
+        BTreeMap::from_iter(cx.kernel.fs.whiteouts.iter().map(|(key, path)| (path.clone(), *key)));
+    let mut left = kept;
+    for change in folders.into_iter().chain(others.into_iter().rev()) {
+        whiteouts.get(&change.path).and_then(|key| cx.kernel.fs.whiteouts.remove(key));
+        if make(cx, change, update.dated.contains(&change.path)).is_err() {
+            left.push(change);
+        }
+    }
+    Ok(Outcome::Kept(left.iter().take(MAX_LISTED).map(|it| shown(it.path.as_bytes())).collect()))
+}
+
+/// That of the new files, and of all that the old base has beside any changed one.
+fn footprint_of_rebase(cx: &mut Call, changes: &[Change]) -> Result<u64, Errno> {
+    let mut needed = changes.iter().filter(|it| !it.existed).map(footprint).sum();
+    let above = BTreeSet::from_iter(changes.iter().map(|it| it.path.rsplit_once('/').unwrap_or_default().0));
+    for path in above {
+        if let Some(id) = Files::of(cx, |files| files.find(path.as_bytes())) {
+            needed += cx.kernel.fs.tree.footprint_to_come(cx.host.base(), id)?;
+        }
+    }
+    Ok(needed)
+}
+
+/// What is at a path, if the program has ever named it.
+fn known(cx: &Call, path: &str) -> Option<InodeId> {
+    let mut names = path.split('/').filter(|name| !name.is_empty());
+    names.try_fold(InodeId::ROOT, |id, name| cx.kernel.fs.tree.known_child(id, name.as_bytes()))
+}
+
+/// Has a path stay as it is, also if nothing is there, though the base is about to be another.
+fn freeze(cx: &mut Call, path: &[u8]) -> Result<(), Errno> {
+    let mut paths = [path].into_iter().chain(folders_above(path));
+    let Some(nearest) = Files::of(cx, |files| paths.find_map(|path| files.find(path))) else { return Ok(()) };
+    match cx.kernel.fs.tree.inodes[nearest].kind {
+        Kind::Directory { .. } => cx.kernel.fs.tree.complete(cx.host.base(), nearest),
+        Kind::Regular(_) => cx.kernel.fs.tree.pin(cx.host.base(), nearest),
+        _ => Ok(()),
+    }
+}
+
+/// One that is not in the tree yet will have its time from the new base. A time that the program or an earlier
+/// update has given it stays.
+fn retime(cx: &mut Call, Retimed { path, from, to }: &Retimed, is_dated: bool) {
+    let Some(id) = known(cx, path) else { return };
+    let inode = &cx.kernel.fs.tree.inodes[id];
+    if matches!(inode.kind, Kind::Regular(_))
+        && (is_dated || inode.modified == Timestamp::from_nanos(*from))
+        && !Files::of(cx, |files| files.is_own(id, path.as_bytes()))
+    {
+        cx.kernel.fs.tree.inodes[id].modified = Timestamp::from_nanos(*to);
+    }
+}
+
+/// Whatever is in the way goes: the rule, or the operator, has allowed that.
+fn make(cx: &mut Call, Change { path, file, .. }: &Change, is_dated: bool) -> Result<(), Errno> {
+    let stay_deleted = |cx: &mut Call| {
+        let key = cx.kernel.fresh_id();
+        cx.kernel.fs.whiteouts.insert(key, path.clone());
+        Ok(())
+    };
+    let mut names = path.split('/').filter(|name| is_name(name)).map(str::as_bytes);
+    let Some(name) = names.next_back() else { return Ok(()) };
+    let mut directory = InodeId::ROOT;
+    for name in names {
+        directory = match child(cx, directory, name)? {
+            Some(id) if cx.kernel.fs.tree.inodes[id].is_directory() => id,
+            _ if file.is_none() => return stay_deleted(cx),
+            _ => put_new(cx, directory, name, Kind::EMPTY_DIRECTORY, 0o755)?,
+        };
+    }
+    // The old base may be asked once more, for the last time: the new one would bring its own names.
+    cx.kernel.fs.tree.complete(cx.host.base(), directory)?;
+    let present = child(cx, directory, name)?;
+    let line_in_hosts = present
+        .filter(|_| path.as_bytes() == HOSTS)
+        .map(|id| Files::of(cx, |files| files.own_name_alone(id)).unwrap_or_else(|| own_name(cx)));
+    match (present, file) {
+        (None, None) => stay_deleted(cx)?,
+        (None, Some(file)) => put(cx, directory, name, file).map(drop)?,
+        (Some(id), Some(file)) => replace(cx, (directory, name, id), path.as_bytes(), file, is_dated)?,
+        (Some(id), None) => {
+            cx.kernel.fs.tree.complete(cx.host.base(), id)?;
+            if !is_standard_directory(path) && cx.kernel.fs.tree.entries_from(id, 0).next().is_none() {
+                take_away(cx, directory, name, id)?;
+                if let Some(target) = standard_link(path.as_bytes()) {
+                    put_new(cx, directory, name, Kind::Symlink(target.into()), 0o777)?;
+                }
+            }
+        }
+    }
+    match line_in_hosts {
+        Some(line) if child(cx, directory, name)? != present => add_own_name(cx, &line),
+        _ => Ok(()),
+    }
+}
+
+fn replace(
+    cx: &mut Call,
+    (directory, name, id): (InodeId, &[u8], InodeId),
+    path: &[u8],
+    new: &File,
+    is_dated: bool,
+) -> Result<(), Errno> {
+    let (mut file, has_same_content) =
+        Files::of(cx, |files| (files.with_own_rights(path, new), files.base_has(path, &new.content)));
+    let stays_a_folder = cx.kernel.fs.tree.inodes[id].is_directory() && new.content == Content::Directory;
+    let is_own = Files::of(cx, |files| files.is_own(id, path));
+    if has_same_content && (is_own || cx.kernel.fs.tree.inodes[id].is_directory()) {
+        // A seed that has another mode or owner is no reason to give up what was written to it.
+        let inode = &mut cx.kernel.fs.tree.inodes[id];
+        (inode.permissions, inode.uid, inode.gid) = (file.mode & 0o7777, file.uid, file.gid);
+    } else if !stays_a_folder {
+        if !is_dated && (!has_same_content || path.ends_with(b".py")) {
+            file.modified = distinct_time(cx, id, path, file.modified);
+        }
+        empty(cx, id)?;
+        put(cx, directory, name, &file)?;
+    }
+    Ok(())
+}
+
+/// For a folder that makes way. What the base had in it has gone already.
+fn empty(cx: &mut Call, top: InodeId) -> Result<(), Errno> {
+    let (mut remaining, mut found) = (vec![top], Vec::new());
+    while let Some(folder) = remaining.pop() {
+        if cx.kernel.fs.tree.inodes[folder].is_directory() {
+            cx.kernel.fs.tree.inodes[folder].kind = Kind::EMPTY_DIRECTORY;
+        }
+        for (_, entry) in cx.kernel.fs.tree.entries_from(folder, 0) {
+            found.push((folder, entry.name.clone(), entry.inode));
+            remaining.push(entry.inode);
+        }
+    }
+    found.into_iter().rev().try_for_each(|(folder, name, id)| take_away(cx, folder, &name, id))
+}
+
+fn take_away(cx: &mut Call, directory: InodeId, name: &[u8], id: InodeId) -> Result<(), Errno> {
+    let is_directory = cx.kernel.fs.tree.inodes[id].is_directory();
+    let (directory, node) = (Node::Inode(directory), Some(Node::Inode(id)));
+    remove(cx, &Target { directory, name: name.to_vec(), ends_in_slash: false, node }, is_directory)
+}
+
+/// A reproducible build gives every version of a file the same time. What the program has derived from the old one,
+/// as Python does its `.pyc`, would then seem up to date. Such a version gets the time of the update.
+fn distinct_time(cx: &mut Call, id: InodeId, path: &[u8], new: i64) -> i64 {
+    let seconds = |nanos| Timestamp::from_nanos(nanos).seconds;
+    let shown = cx.kernel.fs.tree.inodes[id].modified.seconds;
+    let in_base = cx.host.base().entry(path).ok().flatten().map(|entry| seconds(entry.modified));
+    // A `.pyc` may be that of any earlier version.
+    let looks_old = path.ends_with(b".py") || seconds(new) == shown || Some(seconds(new)) == in_base;
+    if !looks_old {
+        return new;
+    }
+    (cx.wall_time().as_secs() as i64).max(shown.saturating_add(1)).saturating_mul(1_000_000_000)
+}
+
+/// Files of the base that were renamed, or whose folders were, still name their old paths in it.
+/// This changes nothing that a program sees, and leaves `spare` bytes of room.
+fn fix_moved_files(cx: &mut Call, spare: u64) -> Result<(), String> {
+    let failed = |errno: Errno| errno.to_string();
+    let mut remaining = vec![(b"/".to_vec(), InodeId::ROOT)];
+    while let Some((path, id)) = remaining.pop() {
+        let tree = &mut cx.kernel.fs.tree;
+        match &tree.inodes[id].kind {
+            Kind::Directory { origin: Some(origin) } if *origin != path => {
+                let needed = tree.footprint_to_come(cx.host.base(), id).map_err(failed)?;
+                require_room(cx, needed + spare)?;
+                cx.kernel.fs.tree.complete(cx.host.base(), id).map_err(failed)?
+            }
+            Kind::Regular(file) if matches!(&file.data, Data::Unpinned(origin) if *origin != path) => {
+                tree.pin(cx.host.base(), id).map_err(failed)?
+            }
+            _ => {}
+        }
+        let entries = cx.kernel.fs.tree.entries_from(id, 0);
+        remaining.extend(entries.map(|(_, entry)| (join(&path, &entry.name), entry.inode)));
+    }
+    Ok(())
+}

@@ -1,0 +1,195 @@
+//! Which process stands for the program: it gets an operator's signals, and its end is the program's.
+//!
+//! That is the process which the pid file names, if there is one. Otherwise it is the first, until that exits with 0,
+//! as one does that goes into the background. Then it is the *daemons*: all that have no parent left.
+
+use abi::{SigInfo, Signal};
+use linux_raw_sys::general::SI_USER;
+use serde::{Deserialize, Serialize};
+use state::Table;
+
+use super::{ExitStatus, Pid, Tid};
+use crate::fs::Timestamp;
+use crate::{Host, Kernel};
+
+const LONGEST_FIRST_LINE: u64 = 64;
+const SUCCESS: ExitStatus = ExitStatus::Exited(0);
+
+state::saved! {
+    /// Each table has one row at most.
+    #[derive(Default)]
+    pub(super) struct Main {
+        pid_file: Table<u8, PidFile, 57>,
+        ending: Table<u8, Ending, 58>,
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct PidFile {
+    path: Vec<u8>,
+    /// The time of the one that an earlier run has left. Each run hands out the same ids.
+    stale: Option<Timestamp>,
+    /// The living process that it last named. A daemon removes the file before it ends.
+    named: Option<Pid>,
+}
+
+/// How the program has ended, unless a weightier end is yet to come.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Ending {
+    status: ExitStatus,
+    weight: Weight,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Weight {
+    /// It counts if it is the last.
+    Latest,
+    /// A helper that exits later does not make up for it.
+    Crash,
+    Final,
+}
+
+/// What a process was to the program, just before its end.
+pub(super) struct Part {
+    pid: Pid,
+    is_named: bool,
+    is_daemon: bool,
+    has_children: bool,
+    takes_clients: bool,
+}
+
+impl Main {
+    pub fn forget(&mut self) {
+        self.pid_file.remove(&0);
+        self.ending.remove(&0);
+    }
+
+    pub fn status(&self) -> Option<ExitStatus> {
+        Some(self.ending.get(&0)?.status)
+    }
+
+    fn named(&self) -> Option<Pid> {
+        self.pid_file.get(&0)?.named
+    }
+}
+
+impl ExitStatus {
+    /// Not the signals by which one process ends another that it needs no more.
+    fn is_crash(self) -> bool {
+        use Signal as S;
+        let crashes =
+            [S::SIGILL, S::SIGTRAP, S::SIGABRT, S::SIGBUS, S::SIGFPE, S::SIGSEGV, S::SIGSYS, S::SIGXCPU];
+        self == Self::OutOfMemory || matches!(self, Self::Killed(signal) if crashes.contains(&signal))
+    }
+}
+
+impl Kernel {
+    /// Sends a signal from outside.
+    pub fn signal_program(&mut self, host: &mut dyn Host, signal: Signal) {
+        self.main_processes(host).into_iter().for_each(|pid| self.signal_from_outside(pid, signal));
+    }
+
+    pub(super) fn signal_from_outside(&mut self, pid: Pid, signal: Signal) {
+        self.signal_process(pid, SigInfo::from_process(signal, SI_USER as i32, 0, 0, 0));
+    }
+
+    pub(super) fn main_processes(&mut self, host: &mut dyn Host) -> Vec<Pid> {
+        self.read_pid_file(host);
+        match (self.tasks.main.named(), self.tasks.system.first_exit) {
+            (Some(named), _) => vec![named],
+            (None, None) => vec![Pid::FIRST],
+            (None, Some(_)) => {
+                self.tasks.children_of(Pid::INIT).filter(|pid| !self.is_outsider(*pid)).collect()
+            }
+        }
+    }
+
+    /// For a program that is about to start.
+    pub(crate) fn await_pid_file(&mut self, host: &mut dyn Host, path: Option<&[u8]>) {
+        self.set_pid_file(path);
+        if let Some((_, written)) = path.and_then(|path| self.head_of_file(host, path, 0)) {
+            self.tasks.main.pid_file[0].stale = Some(written);
+        }
+    }
+
+    /// For a program that may have written it already.
+    pub fn set_pid_file(&mut self, path: Option<&[u8]>) {
+        let pid_file = &mut self.tasks.main.pid_file;
+        if pid_file.get(&0).map(|known| &known.path[..]) != path {
+            pid_file.remove(&0);
+            path.map(|path| pid_file.insert(0, PidFile { path: path.to_vec(), stale: None, named: None }));
+        }
+    }
+
+    /// A file of this name is about to be removed.
+    pub(crate) fn note_removal(&mut self, host: &mut dyn Host, name: &[u8]) {
+        if self.tasks.main.pid_file.get(&0).is_some_and(|file| file.path.ends_with(name)) {
+            self.read_pid_file(host);
+        }
+    }
+
+    fn read_pid_file(&mut self, host: &mut dyn Host) {
+        let Some(PidFile { path, stale, named }) = self.tasks.main.pid_file.get(&0) else { return };
+        let (path, stale, named) = (path.clone(), *stale, *named);
+        if let Some((text, written)) = self.head_of_file(host, &path, LONGEST_FIRST_LINE)
+            && stale != Some(written)
+            && let Some(Ok(number)) = String::from_utf8_lossy(&text).split_whitespace().next().map(str::parse)
+            && named != Some(Pid(number))
+            && self.tasks.threads_of(Pid(number)).next().is_some()
+            && !self.is_outsider(Pid(number))
+        {
+            self.tasks.main.pid_file[0].named = Some(Pid(number));
+        }
+    }
+
+    /// Of the process whose last thread this is.
+    pub(super) fn part_of(&mut self, host: &mut dyn Host, tid: Tid) -> Part {
+        self.read_pid_file(host);
+        let pid = self.tasks.threads[tid].pid;
+        let is_daemon = self.tasks.processes[pid].parent == Pid::INIT && !self.is_outsider(pid);
+        Part {
+            pid,
+            is_named: self.tasks.main.named() == Some(pid),
+            is_daemon,
+            has_children: self.tasks.children_of(pid).any(|child| self.tasks.leader(child).is_some()),
+            takes_clients: is_daemon && self.files_of(tid).any(|file| self.takes_clients(file)),
+        }
+    }
+
+    pub(super) fn note_end(&mut self, part: Part, status: ExitStatus) {
+        let Part { pid, is_named, is_daemon, has_children, takes_clients } = part;
+        // A later process may be given its id.
+        let is_first = pid == Pid::FIRST && self.tasks.system.first_exit.is_none();
+        if is_first {
+            self.tasks.system.first_exit = Some(status);
+        }
+        if is_named {
+            self.tasks.main.pid_file[0].named = None;
+        }
+        let (has_failed, is_left_to_daemons) = (status != SUCCESS, self.tasks.system.first_exit.is_some());
+        let weight = match () {
+            () if self.tasks.main.named().is_some() || !is_named && !is_daemon => return,
+            // After a success, a parent may have more to do, and a child may be about to take its place.
+            () if is_named && (has_failed || is_daemon && !has_children && is_left_to_daemons) => {
+                Weight::Final
+            }
+            () if is_first && has_failed => Weight::Final,
+            () if has_failed && takes_clients && is_left_to_daemons && !self.takes_any_clients() => {
+                Weight::Final
+            }
+            () if status.is_crash() || has_failed && takes_clients => Weight::Crash,
+            () => Weight::Latest,
+        };
+        let earlier = self.tasks.main.ending.get(&0).map(|ending| ending.weight);
+        if earlier.is_none_or(|earlier| earlier <= weight && earlier < Weight::Final) {
+            self.tasks.main.ending.insert(0, Ending { status, weight });
+        }
+        if weight == Weight::Final && !self.tasks.stop.is_under_way() {
+            self.kill_all();
+        }
+    }
+
+    fn takes_any_clients(&self) -> bool {
+        self.files.open.iter().any(|(file, _)| self.takes_clients(*file))
+    }
+}

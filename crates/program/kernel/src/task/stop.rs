@@ -1,0 +1,127 @@
+//! An operator's stop: its signal goes to the [main process](super::main_process), and when that has ended, to those
+//! that are left. The replica keeps the grace, and kills whatever outlasts it.
+//!
+//! No process is told twice, since many take a second signal for an order to give up saving.
+
+use std::collections::BTreeSet;
+
+use abi::Signal;
+use serde::{Deserialize, Serialize};
+use state::Table;
+
+use super::Pid;
+use crate::file::{Body, Fd};
+use crate::pipe::Pipe;
+use crate::signal::{ANY_THREAD, DEFAULT_HANDLER};
+use crate::{Host, Kernel};
+
+state::saved! {
+    #[derive(Default)]
+    pub(super) struct Stop {
+        /// The living processes that know of the stop. While there is one, [`Pid::INIT`] has a row too.
+        told: Table<Pid, Told, 125>,
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Told {
+    signal: Signal,
+    is_main: bool,
+}
+
+impl Stop {
+    pub fn is_under_way(&self) -> bool {
+        !self.told.is_empty()
+    }
+
+    fn signal(&self) -> Option<Signal> {
+        Some(self.told.get(&Pid::INIT)?.signal)
+    }
+}
+
+impl Kernel {
+    pub(crate) fn begin_stop(&mut self, host: &mut dyn Host, signal: Signal) {
+        self.tasks.stop.told.insert(Pid::INIT, Told { signal, is_main: false });
+        for pid in self.main_processes(host) {
+            self.tasks.stop.told.insert(pid, Told { signal, is_main: true });
+            self.tell_to_stop(pid, signal);
+        }
+    }
+
+    /// Nothing is going to kill what an earlier stop has left.
+    pub fn forget_stop(&mut self) {
+        self.tasks.stop.told.remove_range(Pid(0)..=Pid(i32::MAX));
+    }
+
+    /// A script may pass the signal on.
+    pub(crate) fn note_signal_in_stop(&mut self, pid: Pid, signal: Signal) {
+        let stop = &mut self.tasks.stop;
+        if stop.signal().is_some_and(|own| signal == own || signal == Signal::SIGTERM)
+            && !stop.told.contains_key(&pid)
+            && !self.signals.is_ignored(pid, signal)
+        {
+            stop.told.insert(pid, Told { signal, is_main: false });
+        }
+    }
+
+    /// What a process starts once it has taken the signal is a part of its way to stop, such as a child that saves.
+    pub(super) fn note_child_in_stop(&mut self, parent: Pid, child: Pid) {
+        if let Some(&Told { signal, .. }) = self.tasks.stop.told.get(&parent)
+            && !self.signals.pending.signals((parent, ANY_THREAD)).contains(signal)
+            && !self.signals.is_ignored(parent, signal)
+        {
+            self.tasks.stop.told.insert(child, Told { signal, is_main: false });
+        }
+    }
+
+    pub(super) fn note_end_in_stop(&mut self, pid: Pid) {
+        let Some(signal) = self.tasks.stop.signal() else { return };
+        let told = &mut self.tasks.stop.told;
+        if told.remove(&pid).is_some_and(|it| it.is_main) || !told.values().any(|it| it.is_main) {
+            self.left_to_tell(signal).into_iter().for_each(|pid| self.tell_to_stop(pid, signal));
+        }
+    }
+
+    /// A shell has what it starts in the background ignore `SIGINT` and `SIGQUIT`.
+    fn tell_to_stop(&mut self, pid: Pid, signal: Signal) {
+        let is_lost = self.signals.is_ignored(pid, signal) && !self.is_blocked(pid, signal);
+        let signal = if is_lost { Signal::SIGTERM } else { signal };
+        let is_main = self.tasks.stop.told.get(&pid).is_some_and(|it| it.is_main);
+        self.tasks.stop.told.insert(pid, Told { signal, is_main });
+        self.signal_from_outside(pid, signal);
+    }
+
+    /// Of several daemons, each that still runs is left to end its own workers.
+    fn left_to_tell(&self, signal: Signal) -> Vec<Pid> {
+        let told = &self.tasks.stop.told;
+        let (mut left, mut remaining) = (Vec::new(), Vec::from_iter(self.tasks.children_of(Pid::INIT)));
+        while let Some(pid) = remaining.pop() {
+            if !self.is_outsider(pid) && !told.get(&pid).is_some_and(|it| it.is_main) {
+                left.extend((!told.contains_key(&pid) && self.tasks.leader(pid).is_some()).then_some(pid));
+                remaining.extend(self.tasks.children_of(pid));
+            }
+        }
+        if !left.is_empty() {
+            let outputs =
+                self.tasks.processes.keys().flat_map(|&pid| [1, 2].map(|fd| self.pipe_at(pid, Fd(fd))));
+            let outputs = BTreeSet::from_iter(outputs.flatten());
+            // In `server | tee log`, the end of the second would have `SIGPIPE` end the first at its next word.
+            left.retain(|&pid| {
+                self.signals.action(pid, signal).handler != DEFAULT_HANDLER
+                    || self.is_blocked(pid, signal)
+                    || !self.pipe_at(pid, Fd(0)).is_some_and(|input| outputs.contains(&input))
+            });
+        }
+        left
+    }
+
+    /// It may wait for the signal then.
+    fn is_blocked(&self, pid: Pid, signal: Signal) -> bool {
+        self.tasks.threads_of(pid).any(|tid| self.tasks.threads[tid].mask.contains(signal))
+    }
+
+    fn pipe_at(&self, pid: Pid, fd: Fd) -> Option<Pipe> {
+        let descriptor = self.files.descriptors.get(self.tasks.leader(pid)?.files, fd)?;
+        if let Body::Pipe(pipe) = self.files.open[descriptor.file].body { Some(pipe) } else { None }
+    }
+}

@@ -1,0 +1,81 @@
+//! How one spec differs from another, in the words of the options.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use image::BlobStore;
+use image::listing::unstow;
+use model::{CopiedFile, ServiceSpec};
+
+/// Two images may differ in all their files.
+const MOST_FILES: usize = 100;
+
+/// A line for each difference. Each spec comes with its reserve, and its list of files must be in `blobs`.
+pub fn differences(
+    old: (&ServiceSpec, u64),
+    new: (&ServiceSpec, u64),
+    blobs: &BlobStore,
+) -> Result<Vec<String>> {
+    let options = [old, new].map(|(spec, reserve)| options(spec, reserve));
+    let shown = |value: Option<&String>| value.map_or("none", String::as_str).to_owned();
+    let mut lines = compare(&options, |name, old, new| {
+        (old != new).then(|| format!("{name}: {} -> {}", shown(old), shown(new)))
+    });
+    if old.0.program.listing != new.0.program.listing {
+        let programs = [unstow(&old.0.program, blobs)?, unstow(&new.0.program, blobs)?];
+        let files =
+            programs.map(|it| BTreeMap::from_iter(it.copies.into_iter().map(|it| (it.path.clone(), it))));
+        let mut files =
+            compare(&files, |path, old, new| Some(format!("{path}: {}", change_of_file(old, new)?)));
+        let more = files.drain(files.len().min(MOST_FILES)..).len();
+        lines.extend(files.into_iter().chain((more > 0).then(|| format!("and {more} more files"))));
+    }
+    Ok(lines.iter().map(|line| model::bounds::printable(line, usize::MAX)).collect())
+}
+
+fn compare<T>(
+    [old, new]: &[BTreeMap<String, T>; 2],
+    describe: impl Fn(&str, Option<&T>, Option<&T>) -> Option<String>,
+) -> Vec<String> {
+    let keys = BTreeSet::from_iter(old.keys().chain(new.keys()));
+    keys.into_iter().filter_map(|key| describe(key, old.get(key), new.get(key))).collect()
+}
+
+fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
+    let (program, size) = (&spec.program, |bytes| Some(ByteSize(bytes).to_string()));
+    let destinations = Vec::from_iter(spec.connect_to.iter().map(ToString::to_string));
+    let options = [
+        ("command", Some(format!("{:?}", program.command))),
+        ("--connect-to", Some(if destinations.is_empty() { "any".into() } else { destinations.join(",") })),
+        ("--cpu-features", program.cpu_features.as_ref().map(|names| names.join(","))),
+        ("--cpus", spec.millicores.map(|millicores| (f64::from(millicores) / 1000.0).to_string())),
+        ("--disk", size(program.disk_limit())),
+        ("--durability", Some(spec.durability.to_string())),
+        ("--epoch", spec.epoch.map(|epoch| format!("{epoch:?}"))),
+        ("--image", program.image.as_ref().map(|image| image.id.clone())),
+        ("--memory", size(program.memory)),
+        ("--no-patching", Some(program.forbids_patches.to_string())),
+        ("--pid-file", program.pid_file.clone()),
+        ("--reserve", size(reserve).filter(|_| reserve > 0)),
+        ("--restart", Some(spec.restart.to_string())),
+        ("--stop-signal", Some(program.signal_to_stop().to_string())),
+        ("--user", Some(format!("{}:{}", program.user.uid, program.user.gid))),
+        ("--workdir", program.workdir.clone()),
+    ];
+    let variables =
+        program.variables().into_iter().map(|(key, value)| (format!("--env {key}"), format!("{value:?}")));
+    options.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).chain(variables).collect()
+}
+
+fn change_of_file(old: Option<&CopiedFile>, new: Option<&CopiedFile>) -> Option<String> {
+    let rights = |file: &CopiedFile| format!("mode {:o}, owner {}:{}", file.mode, file.uid, file.gid);
+    match (old, new) {
+        (None, _) => Some("added".into()),
+        (_, None) => Some("removed".into()),
+        (Some(old), Some(new)) if old.content != new.content => Some("changed".into()),
+        (Some(old), Some(new)) => {
+            (rights(old) != rights(new)).then(|| format!("{} -> {}", rights(old), rights(new)))
+        }
+    }
+}

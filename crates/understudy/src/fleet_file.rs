@@ -1,0 +1,110 @@
+//! The file that `understudy apply` reads: a line for each service, with what would follow `understudy run`.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::Parser;
+use clap::error::ErrorKind;
+
+use crate::program::only_after_dashes;
+use crate::run::ServiceOptions;
+use crate::text_file::place;
+
+#[derive(Parser)]
+#[command(no_binary_name = true, disable_help_flag = true, mut_arg("command", only_after_dashes))]
+struct Line {
+    #[command(flatten)]
+    service: ServiceOptions,
+}
+
+/// Each service, with the file and line at which it begins.
+pub fn parse(lines: &[String], file: &Path) -> Result<Vec<(String, ServiceOptions)>> {
+    let (mut services, mut lines_by_name) = (Vec::new(), BTreeMap::new());
+    let mut unfinished = None;
+    for (index, line) in lines.iter().enumerate() {
+        let (first, mut text) = unfinished.take().unwrap_or((index, String::new()));
+        text += line;
+        if let Some(start) = continued(&text) {
+            unfinished = Some((first, start.to_owned()));
+            continue;
+        }
+        let place = place(file, first);
+        let Some(options) = parse_line(&text).with_context(|| place.clone())? else { continue };
+        if let Some(earlier) = lines_by_name.insert(options.name, first + 1) {
+            bail!("{place}: {} is on line {earlier} too: give one of them another name", options.name);
+        }
+        services.push((place, options));
+    }
+    ensure!(unfinished.is_none(), "{}: no line follows its backslash", place(file, lines.len() - 1));
+    Ok(services)
+}
+
+/// What comes before a last backslash, unless that is escaped, in a comment, or in single quotes.
+fn continued(text: &str) -> Option<&str> {
+    let text = text.trim_end();
+    let start = text.strip_suffix('\\').filter(|_| shlex::split(text).is_none())?;
+    shlex::split(start).or_else(|| shlex::split(&format!("{start}\""))).map(|_| start)
+}
+
+fn parse_line(line: &str) -> Result<Option<ServiceOptions>> {
+    let words = shlex::split(line).context("a quotation is not closed")?;
+    if words.is_empty() {
+        return Ok(None);
+    }
+    Line::try_parse_from(words).map(|line| Some(line.service)).map_err(|error| {
+        let message = error.to_string();
+        let gist = message.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
+        let advice = match error.kind() {
+            ErrorKind::UnknownArgument => "quote a value that has spaces, and put the command after --",
+            _ => "see `understudy apply --help`",
+        };
+        anyhow!("{} ({advice})", gist.split_ascii_whitespace().collect::<Vec<_>>().join(" "))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::program::ProgramOptions;
+    use crate::text_file::lines_of;
+
+    fn programs(bytes: impl AsRef<[u8]>) -> Result<Vec<ProgramOptions>, String> {
+        let file = Path::new("fleet");
+        let services = lines_of(bytes.as_ref(), file).and_then(|lines| parse(&lines, file));
+        Ok(services.map_err(|error| format!("{error:#}"))?.into_iter().map(|(_, it)| it.program).collect())
+    }
+
+    #[test]
+    fn a_file_means_the_same_however_it_was_saved() {
+        let clean = "# One \\\na -e 'S=Nörth Yard' -- sleep 1\n\nb -- echo \"x y\" \\\\\nc -- true\n";
+        let expected = programs(clean).unwrap();
+        assert_eq!(expected.len(), 3);
+        let continued = clean.replace(" -- ", " \\ \n\t-- ").replace("x y", "x \\\ny");
+        let marked = format!("\u{feff}{clean}");
+        let wide = Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes));
+        let ends = ["\n", "\r\n", "\r"].map(|end| continued.replace('\n', end).into_bytes());
+        for bytes in ends.into_iter().chain([marked.into_bytes(), wide]) {
+            assert_eq!(programs(&bytes).as_ref(), Ok(&expected), "{}", bytes.escape_ascii());
+        }
+    }
+
+    #[test]
+    fn a_slip_is_refused_with_its_line_and_its_cause() {
+        for (line, cause) in [
+            (&b"b -e SITE=North Yard -- true"[..], "'Yard'"),
+            (b"b --disk 20 G -- true", "'G'"),
+            (b"b --disk 20 -- true", "give a unit"),
+            (b"b --reserve 512 -- true", "give a unit"),
+            ("b \u{2013}memory 8G -- true".as_bytes(), "memory'"),
+            (b"b true", "after --"),
+            (b"b -- echo 'open", "not closed"),
+            (b"b -- true \\", "backslash"),
+            (b"b -e S=N\xf6rth -- true", "UTF-8"),
+            (b"a -- true", "line 1 too"),
+        ] {
+            let error = programs([b"a \\\n -- true\n", line].concat()).unwrap_err();
+            assert!(error.starts_with("fleet, line 3: ") && error.contains(cause), "{error}");
+        }
+    }
+}

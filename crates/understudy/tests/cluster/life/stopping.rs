@@ -1,0 +1,50 @@
+//! Which processes a stop tells, and with which signal.
+
+use std::fs;
+
+use super::three_nodes;
+use crate::harness::await_value;
+
+/// Counts the signals that it gets in half a second, and says so before it saves.
+const SERVER: &str = "
+import signal, time
+got = []
+for number in signal.SIGTERM, signal.SIGUSR1: signal.signal(number, lambda number, _: got.append(number))
+print('up', flush=True)
+while not got: time.sleep(0.01)
+time.sleep(0.5)
+print('saving', flush=True)
+open('/tmp/state', 'w').write(str(got))
+";
+
+#[test]
+fn a_server_is_told_once_whatever_has_started_it() {
+    let cluster = three_nodes();
+    fs::write(cluster.scratch("server"), SERVER).unwrap();
+    let cases = [
+        ("quits", "", "trap 'exit 0' TERM; python3 /server & wait", "[15]"),
+        ("passes", "", "trap 'kill $!; sleep 0.1; exit 1' TERM; python3 /server & wait", "[15]"),
+        ("defers", "", "(trap : TERM; python3 /server; exit); exit", "[15]"),
+        ("piped", "", "python3 /server | cat | cat", "[15]"),
+        ("other", "--stop-signal USR1", "python3 /server; exit", "[10]"),
+        (
+            "named",
+            "--pid-file /tmp/pid",
+            "trap : TERM; sh -c 'echo $$ > /tmp/pid; exec python3 /server'; exit",
+            "[15]",
+        ),
+    ];
+    let lines = cases.map(|(name, options, script, _)| {
+        fs::write(cluster.scratch(name), script).unwrap();
+        format!("{name} {options} --copy server:/server --copy {name}:/start -- sh /start\n")
+    });
+    fs::write(cluster.scratch("fleet"), lines.concat()).unwrap();
+    cluster.ok("apply -f fleet");
+    for (name, .., signals) in cases {
+        await_value(|| cluster.ok(&format!("logs {name}")), |log| log.contains("up\n"));
+        // With such a grace, this ends only if no process is left waiting for it.
+        cluster.ok(&format!("stop {name} --grace 1h"));
+        cluster.ok(&format!("cp {name}:/tmp/state state"));
+        assert_eq!(fs::read_to_string(cluster.scratch("state")).unwrap(), signals, "{name}");
+    }
+}
