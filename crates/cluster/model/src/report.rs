@@ -154,7 +154,7 @@ pub struct Details {
 }
 
 /// What one copy of a service holds, for choosing the best: the greatest `(term, index)`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Surviving {
     pub term: Term,
     pub index: u64,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Destination, NodeId, ServiceId, Term};
+use crate::{Destination, NodeId, ServiceId, Surviving};
 
 /// It is signed with the placement, changes only with its generation, and travels wherever that does.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -13,8 +13,10 @@ pub struct Standing {
     pub state: RecordState,
     /// Earlier services with this name or address, each up to a generation. It has no effect while this one is pending.
     pub replaces: BTreeMap<ServiceId, u64>,
-    /// Set on both the old service and its successor while a recovery is under way.
+    /// Set on a recovery's successor, until that is live.
     pub recovery: Option<Box<Recovery>>,
+    /// Whether it goes on from an export, which a command uploads to its first member.
+    pub is_import: bool,
     /// As in the spec, which gateways may not read.
     pub connect_to: Vec<Destination>,
 }
@@ -34,11 +36,13 @@ pub enum RecordState {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Recovery {
-    /// The node whose copy the successor starts from, once that is chosen.
+    /// The service that it takes over from.
+    pub of: ServiceId,
+    /// The node whose copy it starts from, unless that has been declared gone since.
     pub source: Option<NodeId>,
     pub fence: Fence,
-    /// The successor's terms begin above this.
-    pub term: Term,
+    /// How far that copy goes. The successor's terms begin above its term.
+    pub copy: Surviving,
 }
 
 /// All output needs a holder and a gateway, so it ends once either set has stopped.

@@ -7,8 +7,10 @@
 #![forbid(unsafe_code)]
 
 mod acknowledgements;
+pub mod founding;
 mod merge;
 mod record;
+pub mod recovery;
 mod table;
 #[cfg(test)]
 mod tests;

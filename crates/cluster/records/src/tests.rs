@@ -1,5 +1,5 @@
 use model::RecordState::{Live, Pending, Removed, Suspended};
-use model::{Placement, ServiceId, Term};
+use model::{Placement, ServiceId};
 
 use crate::*;
 
@@ -76,7 +76,8 @@ fn a_namesake_elsewhere_leaves_a_tombstone_at_the_old_address() {
 #[test]
 fn only_the_very_record_is_acknowledged_and_the_source_is_always_awaited() {
     let (gateway, source) = ("g1".parse().unwrap(), "n1".parse().unwrap());
-    let recovery = Recovery { source: Some(source), fence: Fence::Gateways, term: Term(1) };
+    let recovery =
+        Recovery { of: ServiceId(1), source: Some(source), fence: Fence::Gateways, copy: Default::default() };
     let (asked, machines) =
         (record(1, 3, Suspended, &[]), [Machine::Gateway(gateway), Machine::Node(source)]);
     let awaited = |held: &Record| {

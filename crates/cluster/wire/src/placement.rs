@@ -71,7 +71,7 @@ impl Credentials {
     fn signed_label(&self, service: ServiceId, placement: &Placement) -> Option<Label> {
         let Signature(bytes) = placement.signature.as_ref()?;
         let ((certificate, signature, label), rest) = postcard::take_from_bytes::<Proof>(bytes).ok()?;
-        let Standing { state, replaces, recovery, connect_to: _ } = &placement.standing;
+        let Standing { state, replaces, recovery, is_import: _, connect_to: _ } = &placement.standing;
         let is_whole = match rest {
             [WHOLE] => true,
             [] if *state == RecordState::Live && replaces.is_empty() && recovery.is_none() => false,
