@@ -1,6 +1,7 @@
 //! The protocol's ideas, checked in every order of events within small bounds. Each model is also
 //! checked with one rule left out at a time, to show that the rule is needed and that the check can fail.
 
+mod authority;
 mod fence;
 mod group;
 mod rally;
@@ -25,14 +26,14 @@ where
 
 fn assert_unsafe<M>(model: M)
 where
-    M: Model<State: Hash + Send + Sync + Clone + PartialEq, Action: Clone + PartialEq>
+    M: Model<State: Hash + Send + Sync + Clone + PartialEq, Action: std::fmt::Debug + Clone + PartialEq>
         + Send
         + Sync
         + 'static,
 {
     let checker =
         model.checker().threads(cores()).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-    assert!(checker.discovery("safe").is_some(), "no order of events breaks it");
+    println!("{:?}", checker.discovery("safe").expect("no order of events breaks it").into_actions());
 }
 
 fn cores() -> usize {
