@@ -123,7 +123,7 @@ fn sockets(caller: &mut Caller, epoll: u64, connections: &[[u64; 2]]) {
     measure(caller, "poll of 64 that sleeps for 1 ms", |caller, _| {
         caller.trap(caller.tid, poll, &[list, BUSY as u64, 1]);
         caller.host.now = caller.host.now + Duration::from_millis(1);
-        caller.kernel.advance(caller.host.now);
+        caller.kernel.advance(&mut caller.host);
         next_thread(caller);
     });
     let no_time = caller.put(SCRATCH, &[0; 16]);
@@ -137,7 +137,7 @@ fn sockets(caller: &mut Caller, epoll: u64, connections: &[[u64; 2]]) {
             .into_iter()
             .for_each(|end| _ = caller.trap(caller.tid, close, &[end]));
         caller.host.now = caller.host.now + Duration::from_secs(2);
-        caller.kernel.advance(caller.host.now);
+        caller.kernel.advance(&mut caller.host);
     });
     measure(caller, "a low descriptor closed, and two made", |caller, _| {
         caller.call(close, &[0]);
@@ -191,7 +191,7 @@ fn processes(caller: &mut Caller, descriptors: &str) {
             }
             caller.trap(child, exit_group, &[0]);
             while caller.kernel.deadline().is_some_and(|due| due <= caller.host.now) {
-                caller.kernel.advance(caller.host.now);
+                caller.kernel.advance(&mut caller.host);
                 caller.kernel.poll_runnable(&mut caller.host);
             }
             caller.trap(parent, wait4, &[pid]);

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use state::{Key, Map, Moment};
 
-use crate::Kernel;
 use crate::file::Ready;
 use crate::task::{Pid, Tid};
 use crate::wait::Channel;
+use crate::{Host, Kernel};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Alarm {
@@ -77,7 +77,7 @@ impl Alarms {
 }
 
 impl Kernel {
-    /// [`Host::boot_time`](crate::Host::boot_time) has grown by `step`, as if someone had set the wall clock.
+    /// [`Host::boot_time`] has grown by `step`, as if someone had set the wall clock.
     /// Deadlines that are times of day come that much sooner, and the others stay.
     pub fn step_wall_clock(&mut self, step: Duration, now: Moment) {
         for (_, alarm) in self.alarms.in_order.clone() {
@@ -91,13 +91,12 @@ impl Kernel {
     }
 
     /// A timer that sets itself again must choose a time after `now`.
-    pub(crate) fn ring_alarms(&mut self, now: Moment) {
+    pub(crate) fn ring_alarms(&mut self, host: &mut dyn Host, now: Moment) {
         while let Some(&(_, alarm)) = self.alarms.in_order.first().filter(|(due, _)| *due <= now) {
             self.alarms.set(alarm, None);
             match alarm {
                 Alarm::Wake(tid) => drop(self.wake(tid, false)),
-                Alarm::Timer(pid, timer) => self.expire_timer(pid, timer, now),
-
+                Alarm::Timer(pid, timer) => self.expire_timer(host, pid, timer),
                 Alarm::TimerFile(id) => self.notify(Channel::Object(id), Ready::READ),
             }
         }

@@ -10,7 +10,10 @@ use state::Moment;
 
 use crate::call::Call;
 use crate::task::Tasks;
-use crate::{Pid, Tid};
+use crate::{Host, Kernel, Pid, Tid};
+
+/// How often, at most, a CPU clock is looked at for a timer or a sleeper.
+pub(crate) const CPU_TICK: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Clock {
@@ -32,6 +35,33 @@ impl Clock {
 
     pub fn is_cpu(self) -> bool {
         matches!(self, Clock::Process(_) | Clock::Thread(_))
+    }
+
+    /// How long it takes at least to gain `left`. A process's clock goes fastest when that has every CPU.
+    pub fn soonest(self, left: Duration, cpus: u32) -> Duration {
+        match self {
+            Clock::Process(_) => (left / cpus.max(1)).max(CPU_TICK),
+            Clock::Thread(_) => left.max(CPU_TICK),
+            Clock::Monotonic | Clock::Wall => left,
+        }
+    }
+}
+
+impl Kernel {
+    /// Adds to a CPU clock what running threads have used since they last trapped.
+    pub(crate) fn update_clock(&mut self, host: &mut dyn Host, clock: Clock) {
+        match clock {
+            Clock::Process(owner) => self.update_run_times(host, |pid, _| pid == owner),
+            Clock::Thread(owner) => self.update_run_times(host, |_, tid| tid == owner),
+            Clock::Monotonic | Clock::Wall => {}
+        }
+    }
+
+    pub(crate) fn update_run_times(&mut self, host: &mut dyn Host, wanted: impl Fn(Pid, Tid) -> bool) {
+        let is_wanted = |tid| self.tasks.threads.get(&tid).is_some_and(|thread| wanted(thread.pid, tid));
+        for (tid, ran) in host.take_run_times(&is_wanted) {
+            self.tasks.add_run_time(tid, ran);
+        }
     }
 }
 
@@ -59,7 +89,8 @@ impl Call<'_> {
         }
     }
 
-    pub fn read_clock(&self, clock: Clock) -> Duration {
+    pub fn read_clock(&mut self, clock: Clock) -> Duration {
+        self.kernel.update_clock(self.host, clock);
         match clock {
             Clock::Monotonic => self.now() - Moment(0),
             Clock::Wall => self.wall_time(),
@@ -68,7 +99,7 @@ impl Call<'_> {
     }
 
     /// When a clock will read `reading`. For a CPU clock this assumes one busy CPU.
-    pub fn moment_at(&self, clock: Clock, reading: Duration) -> Moment {
+    pub fn moment_at(&mut self, clock: Clock, reading: Duration) -> Moment {
         match clock {
             Clock::Monotonic => Moment(0) + reading,
             Clock::Wall => Moment(0) + reading.saturating_sub(self.host.boot_time()),

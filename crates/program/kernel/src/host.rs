@@ -96,6 +96,11 @@ pub trait Processor {
     fn drop_space(&mut self, space: SpaceId);
     /// Stops the thread if it runs, and forgets it. It traps no more.
     fn drop_thread(&mut self, thread: Tid);
+    /// The CPU time that these threads have used, if they are running, and that the kernel has not been told of.
+    /// For a thread on another CPU, the last few milliseconds may be left for later.
+    fn take_run_times(&mut self, _wanted: &dyn Fn(Tid) -> bool) -> Vec<(Tid, Duration)> {
+        Vec::new()
+    }
     /// Makes every running thread finish its stores, and fetch its next instruction afresh.
     fn fence(&mut self);
     /// The floating-point state of a thread that is not running, as Linux lays it out in a signal frame:

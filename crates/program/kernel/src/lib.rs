@@ -100,8 +100,9 @@ impl Kernel {
     }
 
     /// Fires the timers that are due.
-    pub fn advance(&mut self, now: Moment) {
-        self.ring_alarms(now);
+    pub fn advance(&mut self, host: &mut dyn Host) {
+        let now = host.now();
+        self.ring_alarms(host, now);
         self.advance_sessions(now);
         self.with_stack(|stack| stack.advance(now));
     }

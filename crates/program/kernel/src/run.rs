@@ -185,14 +185,6 @@ impl Kernel {
         self.tasks.add_run_time(tid, ran);
     }
 
-    /// Whether the caller's run time should be up to date for a call with this number.
-    pub fn reads_run_time(number: u64) -> bool {
-        use syscalls::Sysno::*;
-        let calls = [clock_gettime, getrusage, times, exit, exit_group, execve];
-        let timers = [getitimer, setitimer, timer_gettime, timer_settime];
-        calls.iter().chain(&timers).any(|call| call.id() as u64 == number)
-    }
-
     /// For a thread that has just got [`Next::Leave`].
     pub fn sleep_of(&self, tid: Tid, now: Moment) -> Sleep {
         match self.waits.channels_of(tid) {

@@ -131,6 +131,10 @@ impl CpuFeatures {
             (7, 0) => host_cpuid(leaf, subleaf),
             // Later additions to the instruction set, AMX among them, and the hypervisor's leaves.
             (7 | 0x14 | 0x19 | 0x1d | 0x1e | 0x24 | 0x4000_0000..0x8000_0000, _) => [0; 4],
+            // The rate of `rdtsc`, which counts nanoseconds: as a ratio to a crystal, and in MHz.
+            (0x15, _) => [1, 40, 25_000_000, 0],
+            (0x16, _) => [1000, 1000, 100, 0],
+            (0x8000_0002..=0x8000_0004, _) => brand_part(leaf as usize - 0x8000_0002),
             (0xd, _) => crate::fpu::describe_with_room_to_move(subleaf, host_cpuid(leaf, subleaf)),
             _ => host_cpuid(leaf, subleaf),
         };
@@ -141,6 +145,13 @@ impl CpuFeatures {
         }
         answer
     }
+}
+
+/// Programs take the rate of `rdtsc` from the end of the processor's name.
+fn brand_part(part: usize) -> [u32; 4] {
+    const BRAND: &[u8] = b"Understudy virtual CPU @ 1.00GHz";
+    let words = BRAND.as_chunks().0;
+    std::array::from_fn(|index| words.get(4 * part + index).copied().map_or(0, u32::from_le_bytes))
 }
 
 fn bits<'a>(features: impl IntoIterator<Item = &'a (u32, &'a str)>) -> u32 {
@@ -196,6 +207,16 @@ mod tests {
         assert_eq!(none.cpuid(7, 0)[EBX] & 1 << 5, 0);
         assert_eq!(none.cpuid(1, 99)[ECX] & 1 << 20, 0, "leaf 1 ignores the subleaf");
         assert_ne!(CpuFeatures::of_machine().cpuid(1, 0)[ECX] & 1 << 20, 0);
+    }
+
+    #[test]
+    fn cpuid_gives_the_rate_at_which_rdtsc_counts() {
+        let features = CpuFeatures::default();
+        let [divisor, factor, crystal, _] = features.cpuid(0x15, 0);
+        assert_eq!((crystal * factor / divisor, features.cpuid(0x16, 0)[EAX]), (1_000_000_000, 1000));
+        let name = (0x8000_0002..=0x8000_0004).flat_map(|leaf| features.cpuid(leaf, 0));
+        let name = Vec::from_iter(name.flat_map(u32::to_le_bytes).take_while(|&byte| byte != 0));
+        assert!(name.ends_with(b"@ 1.00GHz"));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! The seccomp filter of every host process.
 //!
-//! A call is trapped, and so goes to our kernel, unless it comes from one of seven instructions. Three
-//! of those only ask the supervisor. The other four may each make one call that reaches nothing
+//! A call is trapped, and so goes to our kernel, unless it comes from one of eight instructions. Three
+//! of those only ask the supervisor. The other five may each make one call that reaches nothing
 //! outside the sandbox, so it does no harm that the program can jump to them.
 
 use libc::{SECCOMP_RET_ALLOW, SECCOMP_RET_TRAP, SECCOMP_RET_USER_NOTIF};
@@ -34,12 +34,13 @@ pub(crate) fn program(base: u64) -> Vec<Instruction> {
     let from = |address: u64| (ADDRESS_LOW, address as u32);
     let call = |number: i64| (NUMBER, number as u32);
     let monotonic = (FIRST_ARGUMENT, libc::CLOCK_MONOTONIC as u32);
+    let own_cpu_time = (FIRST_ARGUMENT, libc::CLOCK_THREAD_CPUTIME_ID as u32);
     // Only on the kernel's own words: base files are mapped by other services too.
     let futex = |operation: i32| {
         let ours = (FIRST_ARGUMENT_HIGH, (base >> 32) as u32);
         [from(LABELS.futex_called), call(libc::SYS_futex), ours, (SECOND_ARGUMENT, operation as u32)]
     };
-    let rules: [(&[(u32, u32)], u32); 8] = [
+    let rules: [(&[(u32, u32)], u32); 9] = [
         (&[from(LABELS.clock_read), call(libc::SYS_clock_gettime), monotonic], SECCOMP_RET_ALLOW),
         (&futex(libc::FUTEX_WAIT), SECCOMP_RET_ALLOW),
         (&futex(libc::FUTEX_WAKE), SECCOMP_RET_ALLOW),
@@ -47,6 +48,7 @@ pub(crate) fn program(base: u64) -> Vec<Instruction> {
         (&[from(LABELS.asked)], SECCOMP_RET_USER_NOTIF),
         (&[from(LABELS.control_waits)], SECCOMP_RET_USER_NOTIF),
         (&[from(LABELS.control_calls)], SECCOMP_RET_USER_NOTIF),
+        (&[from(LABELS.cpu_time_read), call(libc::SYS_clock_gettime), own_cpu_time], SECCOMP_RET_ALLOW),
         (&[from(LABELS.exited), call(libc::SYS_exit_group)], SECCOMP_RET_ALLOW),
     ];
 

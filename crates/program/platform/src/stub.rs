@@ -15,6 +15,7 @@ std::arch::global_asm!(
     BOARD_MONOTONIC = const layout::BOARD + layout::BOARD_MONOTONIC as u64,
     WALL_AFTER_MONOTONIC = const layout::BOARD_WALL - layout::BOARD_MONOTONIC,
     CLOCK_MONOTONIC = const libc::CLOCK_MONOTONIC,
+    CLOCK_OF_THREAD = const libc::CLOCK_THREAD_CPUTIME_ID,
     SYS_CLOCK_GETTIME = const libc::SYS_clock_gettime,
     SYS_EXIT_GROUP = const libc::SYS_exit_group,
     SYS_FUTEX = const libc::SYS_futex,
@@ -32,6 +33,7 @@ pub struct Labels {
     // Entry points of the stub.
     pub ask: u64,
     pub futex: u64,
+    pub cpu_time: u64,
     pub(crate) signal_return: u64,
     pub exit: u64,
     pub(crate) control: u64,
@@ -45,6 +47,7 @@ pub struct Labels {
     // The addresses just after `syscall` instructions, which is what seccomp sees.
     pub(crate) asked: u64,
     pub(crate) futex_called: u64,
+    pub(crate) cpu_time_read: u64,
     pub(crate) returned: u64,
     pub(crate) control_waits: u64,
     pub(crate) control_calls: u64,

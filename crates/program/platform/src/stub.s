@@ -9,7 +9,7 @@
 .globl understudy_stub
 understudy_stub:
 
-// The kernel's three ways to the host. Each is a function, with the arguments of its call.
+// The kernel's four ways to the host. Each is a function.
 .Lask:
     mov     eax, {WAIT}
     syscall
@@ -21,6 +21,14 @@ understudy_stub:
     mov     eax, {SYS_FUTEX}
     syscall
 .Lfutex_called:
+    ret
+
+.Lcpu_time:
+    mov     rsi, rdi
+    mov     edi, {CLOCK_OF_THREAD}
+    mov     eax, {SYS_CLOCK_GETTIME}
+    syscall
+.Lcpu_time_read:
     ret
 
 .Lreturn:
@@ -255,6 +263,7 @@ understudy_stub_labels:
     .quad   .Lboot - understudy_stub, .Lboot_end - understudy_stub
     .quad   {STUB} + (.Lask - understudy_stub)
     .quad   {STUB} + (.Lfutex - understudy_stub)
+    .quad   {STUB} + (.Lcpu_time - understudy_stub)
     .quad   {STUB} + (.Lreturn - understudy_stub)
     .quad   {STUB} + (.Lorphaned - understudy_stub)
     .quad   {STUB} + (.Lcontrol - understudy_stub)
@@ -265,6 +274,7 @@ understudy_stub_labels:
     .quad   {VDSO} + (.Lclock_retry - .Lvdso)
     .quad   {STUB} + (.Lasked - understudy_stub)
     .quad   {STUB} + (.Lfutex_called - understudy_stub)
+    .quad   {STUB} + (.Lcpu_time_read - understudy_stub)
     .quad   {STUB} + (.Lreturned - understudy_stub)
     .quad   {STUB} + (.Lcontrol_waits - understudy_stub)
     .quad   {STUB} + (.Lcontrol_calls - understudy_stub)

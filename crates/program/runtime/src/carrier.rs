@@ -5,12 +5,15 @@ use std::cell::Cell;
 use std::mem::MaybeUninit;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
 
 use abi::Registers;
 use platform::layout::{CARRIER_SIZE, CARRIERS, MAX_CPUS, STACKS, THREAD_POINTER};
 use platform::{CODE_SEGMENT, CarrierId, STACK_SEGMENT, Stop, XsaveArea, executable_base};
+use state::Moment;
 
 use crate::lock::{futex_wait, futex_wake};
+use crate::meter::{Meter, own_cpu_time};
 
 /// Long enough for another carrier to wake on an idle core, and answer.
 const SPINS_BEFORE_SLEEP: u32 = 3000;
@@ -51,6 +54,10 @@ pub(crate) struct Carrier {
     pub announced_at: Cell<u64>,
     /// How many more times it goes straight to sleep, and how many that was when it last watched in vain.
     skipped_watches: Cell<(u32, u32)>,
+    meter: Cell<Meter>,
+    /// While it sleeps for the lock, this is set, and its CPU time is there for the holder, in nanoseconds.
+    shows_cpu_time: AtomicU32,
+    cpu_time: AtomicU64,
 }
 
 const _: () = assert!(size_of::<Carrier>() <= platform::Carrier::ROOM);
@@ -138,6 +145,36 @@ impl Carrier {
         while self.is_in(platform::Carrier::IN_PROGRAM) {
             futex_wait(&self.shared.state, platform::Carrier::IN_PROGRAM);
         }
+    }
+
+    /// Call it on the carrier's own host thread, when that is about to sleep for the lock.
+    pub fn show_cpu_time(&self) {
+        self.cpu_time.store(own_cpu_time().as_nanos() as u64, Relaxed);
+        self.shows_cpu_time.store(1, SeqCst);
+        if self.shared.is_kicked.load(SeqCst) != 0 {
+            futex_wake(&self.shows_cpu_time);
+        }
+    }
+
+    /// It has got the lock.
+    pub fn withdraw_cpu_time(&self) {
+        self.shows_cpu_time.store(0, Relaxed);
+    }
+
+    /// For the holder of the lock, which has kicked this carrier.
+    pub fn await_cpu_time(&self) -> Duration {
+        while self.shows_cpu_time.load(SeqCst) == 0 {
+            futex_wait(&self.shows_cpu_time, 0);
+        }
+        Duration::from_nanos(self.cpu_time.load(Relaxed))
+    }
+
+    /// See [`Meter::measure`].
+    pub fn measure(&self, span: Duration, now: Moment, cpu_time: impl FnOnce() -> Duration) -> Duration {
+        let mut meter = self.meter.get();
+        let ran = meter.measure(span, now, cpu_time);
+        self.meter.set(meter);
+        ran
     }
 
     /// Processes that answer each other need no help from the host if each watches for its summons. Where that

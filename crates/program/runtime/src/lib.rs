@@ -21,6 +21,7 @@ mod link;
 mod lock;
 mod logging;
 mod mail;
+mod meter;
 mod patches;
 pub mod protocol;
 mod queue;

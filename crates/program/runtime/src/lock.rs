@@ -19,13 +19,14 @@ impl Lock {
     }
 
     /// Says whether it had to wait.
-    pub fn take(&self) -> bool {
+    pub fn take(&self, before_sleeping: impl FnOnce()) -> bool {
         for spins in 0..SPINS {
             if self.0.load(Relaxed) == FREE && self.0.compare_exchange(FREE, HELD, Acquire, Relaxed).is_ok() {
                 return spins > 0;
             }
             std::hint::spin_loop();
         }
+        before_sleeping();
         while self.0.swap(CONTENDED, Acquire) != FREE {
             futex_wait(&self.0, CONTENDED);
         }

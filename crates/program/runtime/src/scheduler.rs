@@ -99,6 +99,8 @@ struct Turn {
     /// From then on, woken threads may end it.
     is_safe_until: Moment,
     charged_until: Moment,
+    /// How much of the time until then has yet to go into its thread's CPU time.
+    unmeasured: Duration,
     /// Whether it comes out of the computing threads' share.
     is_shared: bool,
     /// How many calls it has made in this turn.
@@ -160,9 +162,13 @@ impl Scheduler {
     /// Notes which carrier has taken the lock. It is one that is awake.
     pub fn begin(&mut self, carrier: CarrierId) {
         if self.own.0 != carrier || self.cpus[self.own.1].as_ref().is_none_or(|cpu| cpu.carrier != carrier) {
-            let place = self.cpus.iter().position(|cpu| cpu.as_ref().is_some_and(|it| it.carrier == carrier));
-            self.own = (carrier, place.expect("a carrier is given a CPU before it is summoned"));
+            self.own =
+                (carrier, self.place_of(carrier).expect("a carrier is given a CPU before it is summoned"));
         }
+    }
+
+    fn place_of(&self, carrier: CarrierId) -> Option<usize> {
+        self.cpus.iter().position(|cpu| cpu.as_ref().is_some_and(|it| it.carrier == carrier))
     }
 
     pub fn note_entry(&mut self, has_waited: bool) {
@@ -325,6 +331,7 @@ impl Scheduler {
             ends: now + TIME_SLICE,
             is_safe_until: now + safe,
             charged_until: now,
+            unmeasured: Duration::ZERO,
             is_shared,
             calls: 0,
         });
@@ -428,28 +435,38 @@ impl Scheduler {
         }
     }
 
-    /// How long the carrier's thread has run since it was last charged.
-    pub fn charge_own(&mut self, now: Moment) -> Duration {
-        let place = self.own.1;
-        self.charge(place, now).map_or(Duration::ZERO, |(_, ran)| ran)
+    /// How long a carrier's turn has lasted since this was last asked.
+    pub fn take_unmeasured(&mut self, carrier: CarrierId, now: Moment) -> Duration {
+        let place = if carrier == self.own.0 { Some(self.own.1) } else { self.place_of(carrier) };
+        let turn = place.and_then(|place| self.charge(place, now));
+        turn.map_or(Duration::ZERO, |turn| std::mem::take(&mut turn.unmeasured))
     }
 
-    pub fn charge_all(&mut self, now: Moment, mut report: impl FnMut(Tid, Duration)) {
-        (0..self.cpus.len())
-            .filter_map(|place| self.charge(place, now))
-            .for_each(|(tid, ran)| report(tid, ran));
+    /// The other carriers for which that is at least `span`, with their threads.
+    pub fn unmeasured_for(&self, span: Duration, now: Moment) -> impl Iterator<Item = (CarrierId, Tid)> {
+        self.awake().filter(|cpu| cpu.carrier != self.own.0).filter_map(move |cpu| {
+            let turn = cpu.turn.filter(|turn| turn.unmeasured + (now - turn.charged_until) >= span)?;
+            Some((cpu.carrier, turn.tid))
+        })
     }
 
-    fn charge(&mut self, place: usize, now: Moment) -> Option<(Tid, Duration)> {
+    pub fn charge_all(&mut self, now: Moment) {
+        for place in 0..self.cpus.len() {
+            self.charge(place, now);
+        }
+    }
+
+    fn charge(&mut self, place: usize, now: Moment) -> Option<&mut Turn> {
         let turn = self.cpus[place].as_mut()?.turn.as_mut()?;
         let ran = now - std::mem::replace(&mut turn.charged_until, now);
+        turn.unmeasured += ran;
         self.threads.get_mut(&turn.tid)?.burst += ran;
         if turn.is_shared {
             self.share.repay(ran);
         } else if !self.computing.is_empty() {
             self.share.borrow(ran);
         }
-        Some((turn.tid, ran))
+        Some(turn)
     }
 
     /// Ends a turn only because all threads are held. The thread may have a lock, and goes on first.

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use abi::{GuestAddr, Protection, Registers, Signal};
-use kernel::{Host as _, Kernel, Next, SpaceId, Tid, Trap};
+use kernel::{Host as _, Next, SpaceId, Tid, Trap};
 use platform::{Fault, LABELS, Stop};
 
 use crate::carrier::Carrier;
@@ -53,7 +53,7 @@ impl World {
                 Trap::Interrupted
             }
         };
-        if stop != Stop::Call || Kernel::reads_run_time(registers.rax) {
+        if stop != Stop::Call {
             self.charge(tid);
         }
         let is_return = registers.rax == RT_SIGRETURN;

@@ -48,7 +48,10 @@ enum Step {
 /// Returns when the carrier has a thread to run.
 pub(crate) fn serve(carrier: &'static Carrier) {
     loop {
-        let has_waited = LOCK.take();
+        let has_waited = LOCK.take(|| carrier.show_cpu_time());
+        if has_waited {
+            carrier.withdraw_cpu_time();
+        }
         let world = &raw mut WORLD;
         // SAFETY: we hold the lock, and the reference ends before we release it.
         let world = unsafe { &mut *world }.get_or_insert_with(|| World::boot(carrier));
@@ -156,8 +159,8 @@ impl World {
         if let Some(now) = self.host.clock.last_reading()
             && self.kernel.deadline().is_some_and(|deadline| deadline <= now)
         {
-            self.host.scheduler.charge_all(now, |tid, ran| self.kernel.add_run_time(tid, ran));
-            self.kernel.advance(now);
+            self.host.scheduler.charge_all(now);
+            self.kernel.advance(&mut self.host);
         }
         self.admit();
         attention & HOLD != 0
@@ -208,8 +211,7 @@ impl World {
     }
 
     pub fn charge(&mut self, tid: Tid) {
-        let ran = self.host.scheduler.charge_own(self.host.clock.now());
-        self.kernel.add_run_time(tid, ran);
+        self.kernel.add_run_time(tid, self.host.measure_own_turn());
     }
 
     /// For a carrier that has nothing to run. Gives nothing if it should look again.

@@ -111,8 +111,7 @@ fn a_program_is_not_charged_for_the_time_that_its_cpu_limit_holds_it_back() {
     let timed =
         cluster.ok("exec box -- bash -c 'TIMEFORMAT=%P; { time while ((SECONDS < 3)); do :; done; } 2>&1'");
     let percent: f64 = timed.trim().parse().unwrap();
-    let verdict = (percent < 25.0).then_some(()).ok_or(format!("it was charged {percent}% of a core"));
-    known_bug::may_show("throttled-time-is-charged", verdict);
+    assert!(percent < 25.0, "it was charged {percent}% of a core");
 }
 
 #[test]

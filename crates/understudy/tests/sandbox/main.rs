@@ -1,6 +1,7 @@
 //! Real programs in the real sandbox. Run one with `cargo test -p understudy --test sandbox -- NAME`.
 
 mod address_space;
+mod charges;
 mod command;
 mod compatibility;
 mod confinement;
@@ -48,6 +49,7 @@ fn trial(module: &str, name: &str, test: impl FnOnce() + Send + 'static) -> Tria
 
 fn main() {
     let trials = [
+        charges::all(),
         command::all(),
         compatibility::all(),
         confinement::all(),

@@ -20,7 +20,8 @@ calls![
 ];
 
 fn clock_gettime(cx: &mut Call, clock: i32, to: UserPtr<TimeSpec>) -> Outcome {
-    cx.write(to, &cx.read_clock(cx.clock(clock)?).into())?;
+    let reading = cx.read_clock(cx.clock(clock)?);
+    cx.write(to, &reading.into())?;
     Ok(0)
 }
 
@@ -118,13 +119,6 @@ fn clock_nanosleep(
     if !is_absolute && cx.is_interrupted() {
         cx.write_unless_null(remaining, &left.into())?;
     }
-    let owner = match clock {
-        Clock::Process(pid) => Some(pid),
-        Clock::Thread(tid) => Some(cx.kernel.tasks.threads[tid].pid),
-        Clock::Monotonic | Clock::Wall => None,
-    };
-    // A CPU clock goes fastest when every CPU is its owner's.
-    let span =
-        owner.map_or(left, |owner| cx.kernel.await_run_time(owner, left / cx.host.machine().cpus.max(1)));
+    let span = clock.soonest(left, cx.host.machine().cpus);
     Wait::default().until(Some(cx.now() + span)).on_signal(OnSignal::Interrupt).block()
 }

@@ -65,7 +65,9 @@ fn interval_timer(cx: &mut Call, which: u32) -> Result<i32, Errno> {
     Ok(id)
 }
 
-fn setting(cx: &Call, id: i32) -> Result<Setting, Errno> {
+fn setting(cx: &mut Call, id: i32) -> Result<Setting, Errno> {
+    let clock = cx.kernel.signals.timers.get(&(cx.pid, id)).ok_or(Errno::EINVAL)?.clock;
+    cx.kernel.update_clock(cx.host, clock);
     cx.kernel.timer_setting(cx.pid, id, cx.now()).ok_or(Errno::EINVAL)
 }
 
@@ -91,7 +93,8 @@ fn setitimer(cx: &mut Call, which: u32, new: UserPtr<IntervalVal>, old: UserPtr<
 
 fn getitimer(cx: &mut Call, which: u32, to: UserPtr<IntervalVal>) -> Outcome {
     let id = interval_timer(cx, which)?;
-    cx.write(to, &setting(cx, id)?.export())?;
+    let setting = setting(cx, id)?;
+    cx.write(to, &setting.export())?;
     Ok(0)
 }
 
@@ -145,7 +148,7 @@ fn timer_settime(
     }
     let before = replace(cx, id, new)?;
     if let Some(late) = late {
-        cx.kernel.expire_timer_as_of(cx.pid, id, late, cx.host.now());
+        cx.kernel.expire_timer_as_of(cx.pid, id, late, cx.host.now(), cx.host.machine().cpus);
     }
     if clock == Clock::Wall && flags & TIMER_ABSTIME != 0 {
         cx.kernel.signals.times_of_day.insert((cx.pid, id), ());
@@ -158,7 +161,8 @@ fn timer_settime(
 
 fn timer_gettime(cx: &mut Call, id: i32, to: UserPtr<IntervalSpec>) -> Outcome {
     created(cx, id)?;
-    cx.write(to, &setting(cx, id)?.export())?;
+    let setting = setting(cx, id)?;
+    cx.write(to, &setting.export())?;
     Ok(0)
 }
 

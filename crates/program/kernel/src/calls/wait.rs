@@ -8,6 +8,7 @@ use linux_raw_sys::general::*;
 use super::calls;
 use crate::Pid;
 use crate::call::{Call, Outcome, fail, require};
+use crate::clock::Clock;
 use crate::file::{Body, Fd};
 use crate::task::{Life, Process};
 use crate::wait::{Channel, Wait};
@@ -150,8 +151,8 @@ fn write_usage(cx: &mut Call, to: UserPtr<Usage>, ran: Duration, peak: u64) -> R
 fn getrusage(cx: &mut Call, who: i32, to: UserPtr<Usage>) -> Outcome {
     let ran = match who {
         RUSAGE_CHILDREN => cx.process().children_run_time,
-        _ if who as u32 == RUSAGE_SELF => cx.kernel.tasks.process_run_time(cx.pid),
-        _ if who as u32 == RUSAGE_THREAD => cx.kernel.tasks.run_time[cx.tid],
+        _ if who as u32 == RUSAGE_SELF => cx.read_clock(Clock::Process(cx.pid)),
+        _ if who as u32 == RUSAGE_THREAD => cx.read_clock(Clock::Thread(cx.tid)),
         _ => return fail(Errno::EINVAL),
     };
     require(!to.is_null(), Errno::EFAULT)?;
@@ -165,7 +166,7 @@ fn getrusage(cx: &mut Call, who: i32, to: UserPtr<Usage>) -> Outcome {
 
 fn times(cx: &mut Call, to: UserPtr<[u64; 4]>) -> Outcome {
     let ticks = |span: Duration| span.as_millis() as u64 / 10;
-    let (own, children) = (cx.kernel.tasks.process_run_time(cx.pid), cx.process().children_run_time);
+    let (own, children) = (cx.read_clock(Clock::Process(cx.pid)), cx.process().children_run_time);
     cx.write_unless_null(to, &[ticks(own), 0, ticks(children), 0])?;
     Ok(ticks(cx.now() - state::Moment(0)))
 }

@@ -9,12 +9,10 @@ use serde::{Deserialize, Serialize};
 use state::Moment;
 
 use crate::alarm::Alarm;
-use crate::clock::Clock;
+use crate::clock::{CPU_TICK, Clock};
 use crate::task::Limit;
-use crate::{Kernel, Pid, Tid};
+use crate::{Host, Kernel, Pid, Tid};
 
-/// How often, at most, a timer on a CPU clock is looked at.
-const CPU_TICK: Duration = Duration::from_millis(1);
 /// A shorter interval is still counted in overruns, but doesn't get to keep the kernel busy.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(50);
 
@@ -73,7 +71,9 @@ impl Kernel {
         let timer = &mut self.signals.timers[(pid, id)];
         timer.due = setting.remaining.map(|remaining| reading.saturating_add(remaining));
         timer.interval = if timer.due.is_some() { setting.interval } else { Duration::ZERO };
-        self.alarms.set(Alarm::Timer(pid, id), setting.remaining.map(|remaining| now + remaining));
+        // The first look at a CPU clock finds when the next is due.
+        let longest = if timer.clock.is_cpu() { CPU_TICK } else { Duration::MAX };
+        self.alarms.set(Alarm::Timer(pid, id), setting.remaining.map(|left| now + left.min(longest)));
     }
 
     /// getrlimit(2): `SIGXCPU` each second from the soft limit on, and `SIGKILL` at the hard one.
@@ -104,12 +104,20 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn expire_timer(&mut self, pid: Pid, id: i32, now: Moment) {
-        self.expire_timer_as_of(pid, id, Duration::ZERO, now);
+    pub(crate) fn expire_timer(&mut self, host: &mut dyn Host, pid: Pid, id: i32) {
+        self.update_clock(host, self.signals.timers[(pid, id)].clock);
+        self.expire_timer_as_of(pid, id, Duration::ZERO, host.now(), host.machine().cpus);
     }
 
     /// As if it had been due so much `earlier`, which may be before its clock began.
-    pub(crate) fn expire_timer_as_of(&mut self, pid: Pid, id: i32, earlier: Duration, now: Moment) {
+    pub(crate) fn expire_timer_as_of(
+        &mut self,
+        pid: Pid,
+        id: i32,
+        earlier: Duration,
+        now: Moment,
+        cpus: u32,
+    ) {
         let mut timer = self.signals.timers[(pid, id)];
         let Some(due) = timer.due else { return };
         let reading = self.timer_reading(&timer, now);
@@ -122,7 +130,7 @@ impl Kernel {
             timer.missed = timer.missed.saturating_add(missed.unwrap_or(0)).saturating_add(merged.into());
         }
         let left = timer.due.map(|due| due.saturating_sub(reading).max(SHORTEST_SLEEP));
-        let span = left.map(|left| if timer.clock.is_cpu() { self.await_run_time(pid, left) } else { left });
+        let span = left.map(|left| timer.clock.soonest(left, cpus));
         self.alarms.set(Alarm::Timer(pid, id), span.map(|span| now + span));
         self.signals.timers[(pid, id)] = timer;
     }
@@ -130,18 +138,11 @@ impl Kernel {
     /// For a timer that was set for a time of day, `step` has passed besides what the monotonic clock shows.
     pub(crate) fn step_timer(&mut self, pid: Pid, id: i32, step: Duration, now: Moment) {
         if self.signals.times_of_day.contains_key(&(pid, id)) {
-            self.expire_timer(pid, id, now + step);
+            self.expire_timer_as_of(pid, id, Duration::ZERO, now + step, 1);
             let due = &mut self.signals.timers[(pid, id)].due;
             *due = due.map(|due| due.saturating_sub(step));
             self.alarms.bring_forward(Alarm::Timer(pid, id), step);
         }
-    }
-
-    /// When to look at a CPU clock again, which could reach its mark in `soonest`. Run time is only counted at
-    /// traps, so the process's threads are brought in.
-    pub(crate) fn await_run_time(&mut self, pid: Pid, soonest: Duration) -> Duration {
-        self.tasks.threads_of(pid).for_each(|tid| self.scheduler.interrupt(tid));
-        soonest.max(CPU_TICK)
     }
 
     /// Returns false if the timer's last signal is still pending.

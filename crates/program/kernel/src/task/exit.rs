@@ -6,6 +6,7 @@ use linux_raw_sys::general::*;
 use super::{ExitStatus, Life, Pid, Thread, Tid};
 use crate::alarm::Alarm;
 use crate::call::Call;
+use crate::clock::Clock;
 use crate::file::Ready;
 use crate::signal::{ANY_THREAD, IGNORING_HANDLER};
 use crate::wait::Channel;
@@ -52,6 +53,7 @@ impl Call<'_> {
     }
 
     pub fn end_other_threads(&mut self) {
+        self.kernel.update_clock(self.host, Clock::Process(self.pid));
         let others: Vec<Tid> =
             self.kernel.tasks.threads_of(self.pid).filter(|&tid| tid != self.tid).collect();
         // None of them may run on and see what the end of another does.
@@ -71,6 +73,7 @@ impl Call<'_> {
     }
 
     fn dismantle_thread(&mut self) {
+        self.kernel.update_clock(self.host, Clock::Thread(self.tid));
         self.host.drop_thread(self.tid);
         self.release_futexes();
         self.let_go();

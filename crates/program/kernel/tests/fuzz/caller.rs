@@ -64,7 +64,7 @@ impl Caller {
         while !has_ended {
             assert!(self.kernel.deadline().is_some_and(|due| due <= self.host.now), "{number} blocked");
             self.host.copied = 0;
-            self.kernel.advance(self.host.now);
+            self.kernel.advance(&mut self.host);
             has_ended = self.kernel.poll_runnable(&mut self.host).is_some();
             (self.turns, self.longest_turn) = (self.turns + 1, self.longest_turn.max(self.host.copied));
         }

@@ -64,7 +64,7 @@ fn wait_across(step: Duration, wait: Wait, flags: u64) -> (i64, Duration) {
     caller.kernel.step_wall_clock(step, start);
     while caller.kernel.poll_runnable(&mut caller.host).is_none() {
         caller.host.now = caller.kernel.deadline().expect("it waits for a time").max(caller.host.now);
-        caller.kernel.advance(caller.host.now);
+        caller.kernel.advance(&mut caller.host);
     }
     let taken = Duration::from_secs((caller.host.now - start).as_secs_f64().round() as u64);
     (caller.kernel.registers(caller.tid).rax as i64, taken)

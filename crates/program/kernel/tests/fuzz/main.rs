@@ -61,7 +61,7 @@ impl Run {
 
     /// Hands out threads until the kernel has no more to say.
     fn schedule(&mut self) {
-        self.kernel.advance(self.host.now);
+        self.kernel.advance(&mut self.host);
         loop {
             if let Some(tid) = self.kernel.poll_runnable(&mut self.host) {
                 assert!(!self.host.running.contains(&tid), "{tid:?} was handed out twice");

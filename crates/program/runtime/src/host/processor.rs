@@ -1,14 +1,20 @@
-//! The calling thread's memory and vector registers, and the ends of threads and mappings.
+//! The calling thread's memory and vector registers, threads' CPU time, and the ends of threads and mappings.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use abi::{GuestAddr, USER_TOP};
 use kernel::{Processor, SpaceId, Tid};
 use platform::{Fpu, XsaveArea};
 
 use super::Host;
+use crate::carrier::Carrier;
 use crate::imports::{understudy_guarded_copy, understudy_guarded_exchange};
+use crate::meter::own_cpu_time;
 use crate::protocol::{Message, Writes};
+
+/// How old the CPU time of a thread that runs on another carrier may be. On Linux that is a tick.
+const STALEST_RUN_TIME: Duration = Duration::from_millis(4);
 
 impl Host {
     /// Lets `access` touch some bytes of a space, if that is the carrier's own. Says whether it met no fault.
@@ -37,6 +43,12 @@ impl Host {
             self.unpatch(space, range.clone());
             self.tell_before_running(&Message::Unmap(space, range, writes));
         }
+    }
+
+    /// The CPU time that the carrier's thread has used since this was last asked.
+    pub fn measure_own_turn(&mut self) -> Duration {
+        let (carrier, now) = (self.scheduler.own_carrier(), self.clock.now());
+        Carrier::of(carrier).measure(self.scheduler.take_unmeasured(carrier, now), now, own_cpu_time)
     }
 
     pub fn take_missed(&mut self) -> Option<(GuestAddr, bool)> {
@@ -105,6 +117,22 @@ impl Processor for Host {
         self.halt(|other, _| other == tid);
         self.scheduler.forget_thread(tid);
         self.set_float_state(tid, None);
+    }
+
+    fn take_run_times(&mut self, wanted: &dyn Fn(Tid) -> bool) -> Vec<(Tid, Duration)> {
+        let (now, own) = (self.clock.now(), self.scheduler.own_thread().filter(|&tid| wanted(tid)));
+        let mut times = Vec::from_iter(own.map(|tid| (tid, self.measure_own_turn())));
+        let stale = self.scheduler.unmeasured_for(STALEST_RUN_TIME, now).filter(|&(_, tid)| wanted(tid));
+        let stale = Vec::from_iter(stale);
+        if !self.halt(|tid, _| stale.iter().any(|&(_, other)| other == tid)).is_empty() {
+            self.clock.forget();
+        }
+        let now = self.clock.now();
+        for (id, tid) in stale {
+            let (carrier, span) = (Carrier::of(id), self.scheduler.take_unmeasured(id, now));
+            times.push((tid, carrier.measure(span, now, || carrier.await_cpu_time())));
+        }
+        times
     }
 
     fn fence(&mut self) {

@@ -153,14 +153,16 @@ pub(super) fn cpu_list(cx: &mut Call) -> String {
 }
 
 /// The flags are those that every x86-64 machine has. Programs learn of the rest from `cpuid`.
+/// The rate is that of `rdtsc`, which counts nanoseconds.
 fn cpuinfo(cx: &mut Call) -> String {
     let cpus = cx.host.machine().cpus;
     let describe = |cpu| {
         format!(
             "processor\t: {cpu}\nvendor_id\t: Understudy\ncpu family\t: 6\nmodel\t\t: 0\n\
-             model name\t: Understudy virtual CPU\ncpu MHz\t\t: 2000.000\nphysical id\t: 0\nsiblings\t: {cpus}\n\
+             model name\t: Understudy virtual CPU\ncpu MHz\t\t: 1000.000\nphysical id\t: 0\nsiblings\t: {cpus}\n\
              core id\t\t: {cpu}\ncpu cores\t: {cpus}\nfpu\t\t: yes\n\
-             flags\t\t: fpu tsc cx8 cmov clflush mmx fxsr sse sse2 syscall nx lm\ncache_alignment\t: 64\n\n"
+             flags\t\t: fpu tsc cx8 cmov clflush mmx fxsr sse sse2 syscall nx lm constant_tsc nonstop_tsc\n\
+             bogomips\t: 2000.00\ncache_alignment\t: 64\n\n"
         )
     };
     (0..cpus).map(describe).collect()
@@ -210,6 +212,7 @@ fn vmstat(cx: &mut Call) -> String {
 }
 
 fn stat(cx: &mut Call) -> String {
+    cx.kernel.update_run_times(cx.host, |_, _| true);
     let (tasks, cpus) = (&cx.kernel.tasks, cx.host.machine().cpus.max(1));
     let run_time =
         |(&pid, process): (_, &crate::task::Process)| tasks.process_run_time(pid) + process.children_run_time;

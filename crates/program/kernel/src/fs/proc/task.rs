@@ -10,6 +10,7 @@ use zerocopy::IntoBytes;
 use super::system::{MOUNT_TABLE, cpu_list, ticks};
 use crate::Kernel;
 use crate::call::Call;
+use crate::clock::Clock;
 use crate::file::{Fd, FileId, OpenFlags};
 use crate::memory::{Area, Space};
 use crate::task::{Ids, Life, Limit, Pid, Process, Size, Thread, Tid, Traffic};
@@ -238,11 +239,10 @@ fn area_details(area: &Area) -> String {
 }
 
 fn stat(cx: &mut Call, task: Task) -> Vec<u8> {
+    let run_time = cx.read_clock(task.thread.map_or(Clock::Process(task.pid), Clock::Thread));
     let kernel = &*cx.kernel;
     let (process, nothing) = (task.record(kernel), Space::default());
     let Space { heap, stack, arguments, environment, .. } = task.space(kernel).unwrap_or(&nothing);
-    let run_time =
-        task.thread.map_or_else(|| kernel.tasks.process_run_time(task.pid), |tid| kernel.tasks.run_time[tid]);
     let nice = task.speaker(kernel).map_or(0, |thread| thread.nice);
     let Size { mapped, resident } = cx.kernel.size_of(cx.host, task.pid);
     let stack_start = stack.start.max((arguments.start - 1).page_floor()).min(stack.end);
