@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <signal.h>
 #include <sys/file.h>
+#include <sys/sysmacros.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 
@@ -217,4 +218,31 @@ TEST(both_ends_of_a_pipe_are_one_thing_to_lock) {
 TEST(standard_error_can_be_locked) {
     CHECK_EQ(lock(2, F_SETLK, F_WRLCK, 0, 0), 0);
     await_child(IN_CHILD(CHECK_ERRNO(lock(2, F_SETLK, F_WRLCK, 0, 0), EAGAIN)));
+}
+
+static int is_listed(int fd, const char *kind, const char *access, pid_t pid, const char *range) {
+    struct stat about;
+    char wanted[128], line[256];
+    int found = 0;
+    CHECK_EQ(fstat(fd, &about), 0);
+    snprintf(wanted, sizeof wanted, ": %-6s ADVISORY  %s %d %02x:%02x:%lu %s\n", kind, access, pid,
+             major(about.st_dev), minor(about.st_dev), about.st_ino, range);
+    // Linux may skip a row when other programs' locks go between two reads.
+    for (int round = 0; round < 10 && !found; round++) {
+        FILE *locks = fopen("/proc/locks", "r");
+        CHECK(locks);
+        while (fgets(line, sizeof line, locks)) found |= strstr(line, wanted) != NULL;
+        fclose(locks);
+    }
+    return found;
+}
+
+TEST(proc_lists_each_kind_of_lock) {
+    int fd = memfd_create("locked", 0);
+    CHECK_EQ(flock(fd, LOCK_EX), 0);
+    CHECK_EQ(fcntl(fd, F_SETLK, &(struct flock){.l_type = F_WRLCK, .l_start = 2, .l_len = 3}), 0);
+    CHECK_EQ(fcntl(fd, F_OFD_SETLK, &(struct flock){.l_type = F_RDLCK, .l_start = 9}), 0);
+    CHECK(is_listed(fd, "FLOCK", "WRITE", getpid(), "0 EOF") && is_listed(fd, "POSIX", "WRITE", getpid(), "2 4"));
+    CHECK(is_listed(fd, "OFDLCK", "READ", -1, "9 EOF"));
+    CHECK(flock(fd, LOCK_UN) == 0 && !is_listed(fd, "FLOCK", "WRITE", getpid(), "0 EOF"));
 }

@@ -2,16 +2,19 @@
 
 use abi::{Errno, GuestAddr, IoVec, Signal, UserPtr};
 use linux_raw_sys::general::*;
-use linux_raw_sys::ioctl::{FIOASYNC, FIOCLEX, FIONBIO, FIONCLEX};
+use linux_raw_sys::ioctl::{
+    FICLONE, FICLONERANGE, FIOASYNC, FIOCLEX, FIONBIO, FIONCLEX, SIOCGIFNAME, TCGETS,
+};
 
 use super::calls;
-use crate::call::{Call, Outcome, fail, require};
+use crate::call::{Call, Outcome, Stop, fail, require};
 use crate::file::{Body, Buffer, Descriptor, Fd, OpenFile, OpenFlags, Target, Transfer};
 use crate::{Pid, Tid};
 
 calls![
     read, write, pread64, pwrite64, readv, writev, preadv, pwritev, preadv2, pwritev2, lseek, close,
-    close_range, dup, dup2, dup3, ioctl, fcntl: "no leases",
+    close_range, dup, dup2, dup3, fcntl: "no leases",
+    ioctl: "only for descriptors, pseudo-terminals, sockets and interfaces; `status` names any other",
 ];
 
 fn read(cx: &mut Call, fd: Fd, to: GuestAddr, len: u64) -> Outcome {
@@ -248,7 +251,16 @@ fn ioctl(cx: &mut Call, fd: Fd, request: u32, argument: GuestAddr) -> Outcome {
             let flag = if request == FIONBIO { OpenFlags::NONBLOCK } else { OpenFlags::ASYNC };
             cx.kernel.change_file(file.id, |file| file.flags.set(flag, on));
         }
-        _ => return file.body.ioctl(cx, &file, request, argument),
+        // As on ext4. `cp` tries this first.
+        FICLONE | FICLONERANGE => return fail(Errno::EOPNOTSUPP),
+        _ => {
+            // Programs try the requests of terminals and sockets on any file, to find out what it is.
+            let is_a_probe = [TCGETS >> 8, SIOCGIFNAME >> 8].contains(&(request >> 8 & 0xff));
+            return match file.body.ioctl(cx, &file, request, argument) {
+                Err(Stop::Fail(Errno::ENOTTY)) if !is_a_probe => fail(cx.refuse_ioctl(request)),
+                outcome => outcome,
+            };
+        }
     }
     Ok(0)
 }

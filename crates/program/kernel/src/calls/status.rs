@@ -171,6 +171,7 @@ fn describe_file_system(cx: &mut Call, node: Node, to: UserPtr<FileSystemStat>) 
     const RELATIVE_ACCESS_TIMES: u64 = 0x1000;
     let magic = match node {
         Node::Proc(_) => PROC_SUPER_MAGIC,
+        _ if fs::is_among_terminals(cx, node) => DEVPTS_SUPER_MAGIC,
         // Of the kinds that need syncing, no program mistrusts this one.
         _ if node.is_on_disk(cx.kernel) => EXT4_SUPER_MAGIC,
         _ => TMPFS_MAGIC,

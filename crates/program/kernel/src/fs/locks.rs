@@ -4,13 +4,14 @@ use std::ops::{Range, RangeInclusive};
 
 use abi::{Errno, GuestAddr};
 use linux_raw_sys::general::*;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use state::Table;
 
 use super::Node;
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
-use crate::file::{FileId, OpenFile, OpenFlags, Ready, Stat, TableId};
+use crate::file::{Descriptors, FileId, OpenFile, OpenFlags, Ready, Stat, TableId};
 use crate::task::{Pid, Tid};
 use crate::wait::{Channel, Wait};
 
@@ -176,6 +177,36 @@ pub(crate) fn lock_records(cx: &mut Call, file: &OpenFile, command: u32, argumen
 
 pub(crate) fn has_locks(kernel: &Kernel) -> bool {
     !kernel.fs.locks.held.is_empty()
+}
+
+/// The text of `/proc/locks`.
+pub(super) fn list_locks(kernel: &Kernel) -> String {
+    if !has_locks(kernel) {
+        return String::new();
+    }
+    let files =
+        FxHashMap::from_iter(kernel.files.open.values().map(|file| (Lockable::of(kernel, file), file)));
+    // An `flock` is shown as that of the first process that has its file open.
+    let mut openers = FxHashMap::default();
+    for thread in kernel.tasks.processes.keys().rev().filter_map(|&pid| kernel.tasks.leader(pid)) {
+        let descriptors = kernel.files.descriptors.list(thread.files, Descriptors::ALL);
+        openers.extend(descriptors.map(|(_, descriptor)| (descriptor.file, thread.pid)));
+    }
+    let locks =
+        kernel.fs.locks.held.iter().filter_map(|((target, _), lock)| Some((*files.get(target)?, lock)));
+    let describe = |(row, (file, lock)): (u32, (&OpenFile, &Lock))| {
+        let Stat { device, inode, .. } = Node::of(kernel, file).shown_stat(kernel);
+        let (kind, pid) = match lock.owner {
+            Owner::Flock(file) => ("FLOCK", openers.get(&file).copied()),
+            Owner::OpenFile(_) => ("OFDLCK", None),
+            owner => ("POSIX", owner.pid(kernel)),
+        };
+        let (access, pid) = (if lock.exclusive { "WRITE" } else { "READ" }, pid.map_or(-1, |pid| pid.0));
+        let (Range { start, end }, major, minor) = (lock.bytes.clone(), device >> 8, device & 0xff);
+        let last = if end == END_OF_ANY_FILE { "EOF".to_owned() } else { (end - 1).to_string() };
+        format!("{row}: {kind:6} ADVISORY  {access} {pid} {major:02x}:{minor:02x}:{inode} {start} {last}\n")
+    };
+    (1..).zip(locks).map(describe).collect()
 }
 
 /// The caller has closed a descriptor of the file. One of only its path does not count.

@@ -56,7 +56,7 @@ pub(crate) use self::regular::{RegularFile, sync_if_asked};
 pub use self::space::DiskUse;
 pub use self::start::is_standard_directory;
 pub(crate) use self::start::{change_own_name, start};
-pub(crate) use self::terminals::{add_slave_device, remove_slave_device};
+pub(crate) use self::terminals::{add_slave_device, is_among_terminals, remove_slave_device};
 pub use self::update::FileSource;
 pub(crate) use self::update::rebase;
 pub(crate) use self::walk::{Follow, NAME_MAX, Restrictions, Target, Walk};

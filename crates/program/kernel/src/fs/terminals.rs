@@ -3,7 +3,7 @@
 use abi::Errno;
 
 use super::node::free_if_unused;
-use super::{Identity, Inode, InodeId, Kind};
+use super::{Identity, Inode, InodeId, Kind, Node};
 use crate::call::{Call, require};
 use crate::terminal::FIRST_SLAVE;
 
@@ -11,6 +11,14 @@ fn directory(cx: &Call) -> Option<InodeId> {
     let tree = &cx.kernel.fs.tree;
     let found = tree.known_child(tree.known_child(InodeId::ROOT, b"dev")?, b"pts")?;
     tree.inodes[found].is_directory().then_some(found)
+}
+
+/// Whether a program is to think that the node is on a devpts. Older C libraries open no terminal without one.
+pub(crate) fn is_among_terminals(cx: &Call, node: Node) -> bool {
+    let Node::Inode(id) = node else { return false };
+    let is_slave = |device: u64| device >> 8 == FIRST_SLAVE >> 8;
+    directory(cx) == Some(id)
+        || matches!(cx.kernel.fs.tree.inodes[id].kind, Kind::CharacterDevice(it) if is_slave(it))
 }
 
 pub(crate) fn add_slave_device(cx: &mut Call, number: u8) -> Result<(), Errno> {

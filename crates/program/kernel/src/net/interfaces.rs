@@ -100,6 +100,7 @@ pub(super) fn ioctl(cx: &mut Call, request: u32, argument: GuestAddr) -> Outcome
         SIOCGIFNETMASK => |it| v4_name(it.netmask(), 0).to_vec(),
         SIOCGIFBRDADDR => |_| v4_name(Ipv4Addr::UNSPECIFIED, 0).to_vec(),
         SIOCGIFHWADDR => |it| [it.hardware_type.as_bytes(), &it.hardware_address].concat(),
+        _ if request >> 8 & 0xff == SIOCGIFNAME >> 8 => return fail(cx.refuse_ioctl(request)),
         _ => return fail(Errno::ENOTTY),
     };
     let asked: Request = cx.read(argument.cast())?;

@@ -256,6 +256,12 @@ impl Kernel {
 }
 
 impl Call<'_> {
+    /// For a request that Linux may know for this kind of file. Gives the error.
+    pub fn refuse_ioctl(&mut self, request: u32) -> Errno {
+        self.kernel.tasks.note_unsupported(format!("ioctl {request:#x}"));
+        Errno::ENOTTY
+    }
+
     /// The thread that a call's argument names; 0 is the caller.
     pub fn named_thread(&self, tid: Tid) -> Result<Tid, Errno> {
         let tid = if tid == Tid(0) { self.tid } else { tid };

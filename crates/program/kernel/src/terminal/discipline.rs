@@ -1,4 +1,4 @@
-//! The line discipline: editing, echo, signal keys and newlines, as termios(3) describes them.
+//! The line discipline's input: editing, echo, signal keys and newlines, as termios(3) describes them.
 
 use std::collections::VecDeque;
 
@@ -6,92 +6,11 @@ use abi::Signal;
 use linux_raw_sys::general::*;
 use serde::{Deserialize, Serialize};
 
+use super::line::{Flow, Line, Notices};
+use super::screen::Screen;
+use super::settings::Settings;
+
 const LONGEST_LINE: usize = 4095;
-const DISABLED_KEY: u8 = 0;
-const RUB_OUT: &[u8] = b"\x08 \x08";
-
-abi::user_struct! {
-    /// The kernel's `struct termios`.
-    #[derive(Serialize, Deserialize)]
-    pub(super) struct Settings {
-        input: u32,
-        output: u32,
-        control: u32,
-        local: u32,
-        discipline: u8,
-        keys: [u8; 19],
-    }
-
-    /// System V's `struct termio`, which has the start of each part.
-    pub(super) struct OldSettings {
-        flags: [u16; 4],
-        discipline: u8,
-        keys: [u8; 8],
-        padding: u8,
-    }
-}
-
-impl From<Settings> for OldSettings {
-    fn from(Settings { input, output, control, local, discipline, keys }: Settings) -> Self {
-        let flags = [input, output, control, local].map(|flags| flags as u16);
-        Self { flags, discipline, keys: std::array::from_fn(|index| keys[index]), padding: 0 }
-    }
-}
-
-impl Settings {
-    const STANDARD: Settings = Settings {
-        input: ICRNL | IXON,
-        output: OPOST | ONLCR,
-        control: B38400 | CS8 | CREAD,
-        local: ISIG | ICANON | ECHO | ECHOE | ECHOK | ECHOCTL | ECHOKE | IEXTEN,
-        discipline: 0,
-        keys: *b"\x03\x1c\x7f\x15\x04\x00\x01\x00\x11\x13\x1a\x00\x12\x0f\x17\x16\x00\x00\x00",
-    };
-
-    pub fn changed_by(mut self, old: OldSettings) -> Settings {
-        for (flags, low) in
-            [&mut self.input, &mut self.output, &mut self.control, &mut self.local].into_iter().zip(old.flags)
-        {
-            *flags = *flags & !0xffff | u32::from(low);
-        }
-        self.keys[..old.keys.len()].copy_from_slice(&old.keys);
-        self
-    }
-
-    fn has(&self, local: u32) -> bool {
-        self.local & local == local
-    }
-
-    pub fn is_canonical(&self) -> bool {
-        self.has(ICANON)
-    }
-
-    pub fn key(&self, index: u32) -> u8 {
-        self.keys[index as usize]
-    }
-
-    fn is_key(&self, byte: u8, index: u32) -> bool {
-        byte != DISABLED_KEY && byte == self.key(index)
-    }
-
-    /// Adds a byte to what the terminal shows.
-    pub fn show(&self, byte: u8, screen: &mut Vec<u8>) {
-        let converts = |flag| self.output & (OPOST | flag) == OPOST | flag;
-        match byte {
-            b'\n' if converts(ONLCR) => screen.extend(b"\r\n"),
-            b'\r' if converts(OCRNL) => screen.push(b'\n'),
-            _ => screen.push(byte),
-        }
-    }
-
-    fn echo(&self, byte: u8, screen: &mut Vec<u8>) {
-        if self.has(ECHO | ECHOCTL) && byte.is_ascii_control() && !matches!(byte, b'\t' | b'\n') {
-            screen.extend([b'^', byte ^ 0x40]);
-        } else if self.has(ECHO) || byte == b'\n' && self.has(ICANON | ECHONL) {
-            self.show(byte, screen);
-        }
-    }
-}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Discipline {
@@ -145,55 +64,128 @@ impl Discipline {
     }
 
     /// Takes one key. Returns the signal that it stands for, if any.
-    pub fn press(&mut self, byte: u8, screen: &mut Vec<u8>) -> Option<Signal> {
+    pub fn press(&mut self, byte: u8, line: &mut Line) -> Option<Signal> {
         let settings = self.settings;
-        let byte = match if settings.input & ISTRIP != 0 { byte & 0x7f } else { byte } {
-            b'\r' if settings.input & IGNCR != 0 => return None,
-            b'\r' if settings.input & ICRNL != 0 => b'\n',
-            b'\n' if settings.input & INLCR != 0 => b'\r',
-            byte => byte,
-        };
+        let byte = if settings.on_input(ISTRIP) { byte & 0x7f } else { byte };
+        let byte =
+            if settings.on_input(IUCLC) && settings.has(IEXTEN) { byte.to_ascii_lowercase() } else { byte };
+        if settings.has(EXTPROC) {
+            self.store(byte);
+            return None;
+        }
+        let is_literal = std::mem::take(&mut line.is_next_literal);
+        let is = |key| !is_literal && settings.is_key(byte, key);
+        if settings.on_input(IXON) && (is(VSTART) || is(VSTOP)) {
+            line.press_flow_key(if is(VSTART) { Flow::Running } else { Flow::Paused });
+            return None;
+        }
         let signal_keys = [(VINTR, Signal::SIGINT), (VQUIT, Signal::SIGQUIT), (VSUSP, Signal::SIGTSTP)];
-        let signal =
-            signal_keys.into_iter().find(|&(key, _)| settings.has(ISIG) && settings.is_key(byte, key));
-        if signal.is_some() {
-            settings.echo(byte, screen);
-            if !settings.has(NOFLSH) {
-                self.discard_input();
-            }
-        } else if settings.is_canonical() {
-            self.edit(byte, screen);
-        } else {
-            settings.echo(byte, screen);
-            self.typed.resize_with(1, Vec::new);
-            self.typed[0].push(byte);
+        let signal = signal_keys.into_iter().find(|&(key, _)| settings.has(ISIG) && is(key));
+        if settings.on_input(IXON) && (signal.is_some() || settings.on_input(IXANY)) {
+            line.press_flow_key(Flow::Running);
+        }
+        if signal.is_some() && !settings.has(NOFLSH) {
+            self.discard_input();
+            line.unshown.clear();
+            line.announce(Notices::INPUT_FLUSHED | Notices::OUTPUT_FLUSHED, Notices::empty());
+        }
+        let screen = &mut Screen { settings, line };
+        match byte {
+            _ if signal.is_some() => screen.echo(byte),
+            _ if is_literal => self.enter(byte, screen),
+            b'\r' if settings.on_input(IGNCR) => {}
+            b'\r' if settings.on_input(ICRNL) => self.edit(b'\n', screen),
+            b'\n' if settings.on_input(INLCR) => self.edit(b'\r', screen),
+            _ if settings.is_canonical() => self.edit(byte, screen),
+            _ => self.enter(byte, screen),
         }
         signal.map(|(_, signal)| signal)
     }
 
-    fn edit(&mut self, byte: u8, screen: &mut Vec<u8>) {
-        let settings = self.settings;
-        let ends_line = byte == b'\n' || settings.is_key(byte, VEOL) || settings.is_key(byte, VEOL2);
-        if settings.is_key(byte, VERASE) {
-            self.erase_from(self.editing.len().saturating_sub(1), screen);
-        } else if settings.is_key(byte, VKILL) {
-            self.erase_from(0, screen);
-        } else if settings.is_key(byte, VWERASE) && settings.has(IEXTEN) {
-            let gap = self.editing.trim_ascii_end().iter().rposition(u8::is_ascii_whitespace);
-            self.erase_from(gap.map_or(0, |gap| gap + 1), screen);
-        } else if settings.is_key(byte, VEOF) {
-            self.typed.push_back(std::mem::take(&mut self.editing));
-        } else if ends_line || self.editing.len() < LONGEST_LINE {
-            settings.echo(byte, screen);
-            self.editing.push(byte);
-            self.typed.extend(ends_line.then(|| std::mem::take(&mut self.editing)));
+    /// For a key with no meaning of its own.
+    fn enter(&mut self, byte: u8, screen: &mut Screen) {
+        if self.editing.is_empty() {
+            screen.begin_line();
+        }
+        screen.echo(byte);
+        // With `PARMRK`, a lone 0xff would announce a damaged byte.
+        for _ in 0..=usize::from(byte == 0xff && self.settings.on_input(PARMRK)) {
+            self.store(byte);
         }
     }
 
-    fn erase_from(&mut self, start: usize, screen: &mut Vec<u8>) {
-        let erased = self.editing.drain(start..).count();
-        if self.settings.has(ECHO | ECHOE) {
-            screen.extend(RUB_OUT.repeat(erased));
+    fn store(&mut self, byte: u8) {
+        if !self.settings.is_canonical() {
+            self.typed.resize_with(1, Vec::new);
+            self.typed[0].push(byte);
+        } else if self.editing.len() < LONGEST_LINE {
+            self.editing.push(byte);
+        }
+    }
+
+    fn edit(&mut self, byte: u8, screen: &mut Screen) {
+        let settings = self.settings;
+        let is = |key| settings.is_canonical() && settings.is_key(byte, key);
+        let is_extended = |key| settings.has(IEXTEN) && is(key);
+        if is(VERASE) {
+            self.erase_character(screen, settings.has(ECHOE));
+        } else if is_extended(VWERASE) {
+            let is_in_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_' || !byte.is_ascii();
+            let end = self.editing.iter().rposition(is_in_word).unwrap_or(0);
+            let gap = self.editing[..end].iter().rposition(|byte| !is_in_word(byte));
+            self.erase_from(gap.map_or(0, |gap| gap + 1), screen);
+        } else if is(VKILL) {
+            self.erase_line(screen);
+        } else if is_extended(VLNEXT) {
+            screen.line.is_next_literal = true;
+            screen.show_if(ECHO | ECHOCTL, b"^\x08");
+        } else if is_extended(VREPRINT) && settings.has(ECHO) {
+            screen.echo(byte);
+            screen.show(b'\n');
+            self.editing.iter().for_each(|&byte| screen.echo(byte));
+        } else if byte == b'\n' && !settings.is_canonical() {
+            screen.show_if(ECHO, b"\n");
+            self.store(byte);
+        } else if byte == b'\n' {
+            screen.show_if(if settings.has(ECHO) { ECHO } else { ECHONL }, b"\n");
+            self.end_line(Some(byte));
+        } else if is(VEOF) {
+            self.end_line(None);
+        } else if is(VEOL) || is_extended(VEOL2) {
+            screen.echo(byte);
+            self.end_line(Some(byte));
+        } else {
+            self.enter(byte, screen);
+        }
+    }
+
+    fn end_line(&mut self, end: Option<u8>) {
+        self.editing.extend(end);
+        self.typed.push_back(std::mem::take(&mut self.editing));
+    }
+
+    fn erase_line(&mut self, screen: &mut Screen) {
+        if self.settings.has(ECHO | ECHOE | ECHOK | ECHOKE) {
+            self.erase_from(0, screen);
+        } else if !std::mem::take(&mut self.editing).is_empty() {
+            screen.echo(self.settings.key(VKILL));
+            screen.show_if(ECHO | ECHOK, b"\n");
+        }
+    }
+
+    fn erase_from(&mut self, start: usize, screen: &mut Screen) {
+        while self.editing.len() > start {
+            self.erase_character(screen, true);
+        }
+    }
+
+    fn erase_character(&mut self, screen: &mut Screen, rubs_out: bool) {
+        let start = self.editing.iter().rposition(|&byte| !self.settings.continues(byte)).unwrap_or(0);
+        let Some(erased) = self.editing.drain(start..).next() else { return };
+        if rubs_out {
+            screen.rub_out(erased, &self.editing);
+        } else {
+            screen.echo(self.settings.key(VERASE));
         }
     }
 }

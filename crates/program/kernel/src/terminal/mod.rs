@@ -1,20 +1,26 @@
 //! Pseudo-terminals. What the master writes is typed at the slave, and what the slave writes is shown
-//! to the master. There is no flow control, and background jobs are never stopped for using a terminal.
+//! to the master.
 
 mod discipline;
+mod line;
 mod requests;
+mod screen;
+mod settings;
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use abi::{Errno, GuestAddr, SigInfo, Signal};
-use linux_raw_sys::general::{VEOF, VMIN, VTIME};
+use linux_raw_sys::general::{TOSTOP, VEOF, VMIN, VTIME};
 use serde::{Deserialize, Serialize};
 use state::{Queues, Table};
 
 use self::discipline::Discipline;
+use self::line::{Flow, Line};
+use self::screen::Screen;
 use crate::call::{Call, Outcome, fail, guest, require};
 use crate::file::{Buffer, FileOps, OpenFile, OpenFlags, Ready, Transfer};
-use crate::task::{Pid, Tid};
+use crate::task::{CapabilitySet, Pid, Tid};
 use crate::turn::cost;
 use crate::wait::{Channel, Wait};
 use crate::{Kernel, fs};
@@ -28,6 +34,7 @@ const INPUT_CAPACITY: usize = 4096;
 const SCREEN_CAPACITY: usize = 64 << 10;
 /// The screen overflows by up to this much, so that no other writer's bytes land within a line.
 const LONGEST_WHOLE_WRITE: usize = 4096;
+const LONGEST_HELD_ECHO: usize = 4096;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Terminal {
@@ -48,6 +55,8 @@ state::saved! {
         all: Table<u8, Terminal, 81>,
         /// What the master has yet to read.
         screens: Queues<u8, 82>,
+        /// Only those that differ from the default.
+        lines: Table<u8, Line, 87>,
     }
 }
 
@@ -67,13 +76,13 @@ pub(crate) struct TerminalFile {
 }
 
 impl TerminalFile {
-    /// Opens a device by its number.
     /// Whether a device number is one of a terminal that there may be.
     pub fn answers_to(device: u64) -> bool {
         [MULTIPLEXER, OWN_TERMINAL].contains(&device)
             || (FIRST_SLAVE..=FIRST_SLAVE + u64::from(u8::MAX)).contains(&device)
     }
 
+    /// Opens a device by its number.
     pub fn open(cx: &mut Call, device: u64, flags: OpenFlags) -> Result<TerminalFile, Errno> {
         let terminals = &cx.kernel.terminals;
         let number = match device {
@@ -82,6 +91,10 @@ impl TerminalFile {
             _ => device.checked_sub(FIRST_SLAVE).and_then(|number| number.try_into().ok()),
         };
         let slave = TerminalFile { number: number.ok_or(Errno::ENXIO)?, is_master: false };
+        require(
+            !slave.line(cx.kernel).is_exclusive || cx.credentials().has(CapabilitySet::SYS_ADMIN),
+            Errno::EBUSY,
+        )?;
         let terminal = cx.kernel.terminals.all.get_mut(&slave.number).ok_or(Errno::ENXIO)?;
         require(terminal.unlocked && !terminal.master_closed, Errno::EIO)?;
         *terminal.slaves.get_or_insert(0) += 1;
@@ -120,8 +133,67 @@ impl TerminalFile {
         &mut kernel.terminals.all[self.number]
     }
 
+    fn line(self, kernel: &Kernel) -> &Line {
+        static USUAL: LazyLock<Line> = LazyLock::new(Line::default);
+        kernel.terminals.lines.get(&self.number).unwrap_or(&USUAL)
+    }
+
+    /// Acts on the terminal, and then sees to what follows: bytes for the master, and news for those that wait.
+    fn change<T>(self, kernel: &mut Kernel, act: impl FnOnce(&mut Discipline, &mut Line) -> T) -> T {
+        let mut line = kernel.terminals.lines.remove(&self.number).unwrap_or_default();
+        let (flow, notices) = (line.flow, line.notices);
+        let result = act(&mut self.terminal_mut(kernel).discipline, &mut line);
+        if line.flow == Flow::Running {
+            self.show(kernel, &std::mem::take(&mut line.unshown));
+        }
+        line.unshown.truncate(LONGEST_HELD_ECHO);
+        if line.flow != flow {
+            kernel.notify(self.side(false), Ready::WRITE);
+        }
+        if line.has_notices() && line.notices != notices {
+            kernel.notify(self.side(true), Ready::READ | Ready::PRIORITY);
+        }
+        if line != Line::default() {
+            kernel.terminals.lines.insert(self.number, line);
+        }
+        result
+    }
+
+    /// Echo that nobody reads is lost.
+    fn show(self, kernel: &mut Kernel, bytes: &[u8]) {
+        if !bytes.is_empty() && kernel.terminals.screens.get(self.number).len() < SCREEN_CAPACITY {
+            kernel.terminals.screens.get_mut(self.number).push(bytes);
+            kernel.notify(self.side(true), Ready::READ);
+        }
+    }
+
+    fn notify_both(self, kernel: &mut Kernel) {
+        for is_master in [true, false] {
+            kernel.notify(self.side(is_master), Ready::READ | Ready::WRITE);
+        }
+    }
+
+    /// A job in the background that uses its terminal gets `signal`, and tries again once it goes on.
+    fn require_foreground(self, cx: &mut Call, signal: Signal, orphans_error: Errno) -> Outcome<()> {
+        let (session, group) = (cx.process().session, cx.process().group);
+        let job = self.terminal(cx.kernel).job;
+        if self.is_master || job.is_none_or(|(owner, foreground)| owner != session || foreground == group) {
+            return Ok(());
+        }
+        if cx.thread().mask.contains(signal) || cx.kernel.signals.is_ignored(cx.pid, signal) {
+            return Ok(require(signal != Signal::SIGTTIN, Errno::EIO)?);
+        }
+        require(!cx.kernel.is_orphaned(group), orphans_error)?;
+        cx.kernel.signal_group(group, SigInfo::from_kernel(signal));
+        Wait::default().block()
+    }
+
+    fn side(self, is_master: bool) -> Channel {
+        Channel::Terminal(TerminalFile { is_master, ..self })
+    }
+
     fn other_side(self) -> Channel {
-        Channel::Terminal(TerminalFile { is_master: !self.is_master, ..self })
+        self.side(!self.is_master)
     }
 
     fn is_hung_up(self, kernel: &Kernel) -> bool {
@@ -131,6 +203,8 @@ impl TerminalFile {
 
     pub fn room(self, kernel: &Kernel) -> usize {
         match self.is_master {
+            true if self.line(kernel).is_master_suspended => 0,
+            false if self.line(kernel).flow != Flow::Running => 0,
             true => INPUT_CAPACITY.saturating_sub(self.terminal(kernel).discipline.load()),
             false => SCREEN_CAPACITY.saturating_sub(kernel.terminals.screens.get(self.number).len()),
         }
@@ -148,17 +222,26 @@ impl TerminalFile {
     }
 
     fn read_screen(self, cx: &mut Call, buffer: &mut Buffer, how: Transfer) -> Outcome<usize> {
-        let screen = cx.kernel.terminals.screens.get(self.number);
-        if screen.is_empty() {
+        let line = self.line(cx.kernel);
+        let (notices, has_notices) = (line.notices, line.has_notices());
+        if cx.kernel.terminals.screens.get(self.number).is_empty() && !has_notices {
             require(!self.is_hung_up(cx.kernel), Errno::EIO)?;
             return self.wait_for(Ready::READ, how)?.block();
         }
+        // In packet mode a read gives either notices, or a zero and then output.
+        let heading = buffer.put(&mut guest!(cx), notices.as_slice())?;
+        if has_notices {
+            self.change(cx.kernel, |_, line| line.notices = Some(0));
+            return Ok(heading);
+        }
+        let screen = cx.kernel.terminals.screens.get(self.number);
         let count = buffer.put_both(&mut guest!(cx), screen.slices(0, buffer.remaining()))?;
         cx.kernel.terminals.screens.get_mut(self.number).consume(count);
-        Ok(count)
+        Ok(heading + count)
     }
 
     fn read_input(self, cx: &mut Call, buffer: &mut Buffer, how: Transfer) -> Outcome<usize> {
+        self.require_foreground(cx, Signal::SIGTTIN, Errno::EIO)?;
         let discipline = &self.terminal(cx.kernel).discipline;
         let (settings, unread) = (discipline.settings(), discipline.unread());
         let (least, tenths) = (usize::from(settings.key(VMIN)), u32::from(settings.key(VTIME)));
@@ -181,6 +264,9 @@ impl TerminalFile {
 
     fn write_some(self, cx: &mut Call, buffer: &mut Buffer, how: Transfer) -> Outcome<()> {
         require(self.is_master || !self.is_hung_up(cx.kernel), Errno::EIO)?;
+        if self.terminal(cx.kernel).discipline.settings().has(TOSTOP) {
+            self.require_foreground(cx, Signal::SIGTTOU, Errno::EIO)?;
+        }
         let room = self.room(cx.kernel);
         let most = if room > 0 && !self.is_master { room.max(LONGEST_WHOLE_WRITE) } else { room };
         let mut bytes = vec![0; most.min(buffer.remaining())];
@@ -195,19 +281,15 @@ impl TerminalFile {
 
     /// Writes to the other side. The caller has made sure of the room.
     pub fn transfer(self, kernel: &mut Kernel, bytes: &[u8]) {
-        let (settings, mut shown) = (self.terminal(kernel).discipline.settings(), Vec::new());
-        for &byte in bytes {
-            if !self.is_master {
-                settings.show(byte, &mut shown);
-            } else if let Some(signal) = self.terminal_mut(kernel).discipline.press(byte, &mut shown) {
-                self.signal_foreground(kernel, signal);
+        let signals = self.change(kernel, |discipline, line| {
+            if self.is_master {
+                return Vec::from_iter(bytes.iter().filter_map(|&byte| discipline.press(byte, line)));
             }
-        }
-        // Echo that nobody reads is lost.
-        if !shown.is_empty() && (TerminalFile { is_master: false, ..self }).room(kernel) > 0 {
-            kernel.terminals.screens.get_mut(self.number).push(&shown);
-            kernel.notify(Channel::Terminal(TerminalFile { is_master: true, ..self }), Ready::READ);
-        }
+            let mut screen = Screen { settings: discipline.settings(), line };
+            bytes.iter().for_each(|&byte| screen.show(byte));
+            Vec::new()
+        });
+        signals.into_iter().for_each(|signal| self.signal_foreground(kernel, signal));
         kernel.notify(self.other_side(), Ready::READ);
     }
 
@@ -289,7 +371,9 @@ impl FileOps for TerminalFile {
             false => self.terminal(kernel).discipline.next_input().is_some() || self.is_hung_up(kernel),
         };
         let mut ready = Ready::empty();
-        ready.set(Ready::READ, has_input);
+        let has_notices = self.is_master && self.line(kernel).has_notices();
+        ready.set(Ready::READ, has_input || has_notices);
+        ready.set(Ready::PRIORITY, has_notices);
         ready.set(Ready::WRITE, self.room(kernel) > 0);
         ready.set(Ready::HANG_UP, self.is_hung_up(kernel));
         ready
@@ -303,8 +387,7 @@ impl FileOps for TerminalFile {
         if !self.is_master && self.is_hung_up(cx.kernel) {
             return fail(Errno::EIO);
         }
-        self.answer(cx, request, argument)?;
-        Ok(0)
+        self.answer(cx, request, argument)
     }
 
     fn close(&self, cx: &mut Call, _: &OpenFile) {
@@ -322,6 +405,7 @@ impl FileOps for TerminalFile {
         cx.kernel.notify(self.other_side(), Ready::HANG_UP);
         if let Terminal { master_closed: true, slaves: None | Some(0), .. } = self.terminal(cx.kernel) {
             cx.kernel.terminals.all.remove(&self.number);
+            cx.kernel.terminals.lines.remove(&self.number);
             cx.kernel.terminals.screens.clear(self.number);
         }
     }

@@ -134,6 +134,7 @@ pub(super) const ITEMS: &[(&str, Item)] = &[
     ("/proc/sys/net/ipv4/tcp_keepalive_intvl", Text("75\n")),
     ("/proc/sys/net/ipv4/tcp_keepalive_probes", Text("9\n")),
     ("/proc/sys/net/ipv4/tcp_keepalive_time", Text("7200\n")),
+    ("/proc/locks", Computed(|cx| crate::fs::locks::list_locks(cx.kernel))),
 ];
 
 /// A time in the unit of `USER_HZ`.
