@@ -201,7 +201,7 @@ impl Stack {
 
     /// As `recv`, but leaves the data in place.
     pub fn peek(&mut self, id: SocketId, into: &mut [u8]) -> Result<Received> {
-        let of_stream = |copied| Ok(Received { copied, length: copied, from: None });
+        let of_stream = |copied| Ok(Received { copied, length: copied, from: None, arrival: None });
         let (socket, incoming) = (&self.saved.sockets[id], self.saved.buffers.incoming(id));
         let readable = self.unread_len(id);
         if socket.protocol == Protocol::Tcp && readable > 0 {

@@ -10,12 +10,13 @@
 //! that all unacknowledged data was lost, and sends it again.
 //!
 //! Left out on purpose: timestamps (a clock that a peer checks is one more thing that could go
-//! back) and Nagle's algorithm (epochs already gather small writes). Missing: ECN, multicast, and
-//! IPv6 other than `::1` and IPv4-mapped addresses.
+//! back) and Nagle's algorithm (epochs already gather small writes). Missing: ECN, multicast
+//! beyond this stack, and IPv6 other than `::1` and IPv4-mapped addresses.
 
 #![forbid(unsafe_code)]
 
 mod abandoned;
+mod arrivals;
 mod buffers;
 mod calls;
 mod connection;
@@ -23,6 +24,8 @@ mod cookies;
 mod error;
 mod fragments;
 mod icmp;
+mod ip_options;
+mod multicast;
 mod network;
 mod opening;
 mod options;
@@ -34,7 +37,10 @@ mod stack;
 mod time_wait;
 mod udp;
 
+pub use arrivals::Arrival;
+pub use connection::Statistics;
 pub use error::{Error, Result};
+pub use ip_options::{IpOptions, Link};
 pub use network::{Counters, Mark};
 pub use options::{GROWING_BUFFER, MAX_BUFFER, Options};
 pub use socket::{Family, Info, Protocol, Ready, Received, SocketId, State};

@@ -11,7 +11,7 @@ use crate::abandoned::Traffic;
 use crate::connection::{Connection, Ending};
 use crate::packet::{Control, Malformed, Route, Segment};
 use crate::time_wait::Ended;
-use crate::{Error, SocketId, Stack};
+use crate::{Arrival, Error, Link, SocketId, Stack};
 
 /// Connections active this long before the last activity of all may have lost output in a takeover.
 const RECENT: Duration = Duration::from_secs(10);
@@ -115,7 +115,14 @@ impl Stack {
                 self.receive_segment(now, route, &segment, journey);
                 Ok(())
             }
-            IpProtocol::Udp => self.receive_udp(now, from, body),
+            IpProtocol::Udp => {
+                let (hop_limit, class) = (ip.hop_limit(), ip.dscp() << 2 | ip.ecn());
+                self.receive_udp(
+                    Arrival { at: now, to: to.into(), link: Link::Outside, hop_limit, class },
+                    from,
+                    body,
+                )
+            }
             IpProtocol::Icmp => self.receive_icmp(now, from, body),
             _ => Err(Malformed),
         }

@@ -45,6 +45,10 @@ impl Backlog {
         self.half_open.len() <= MAX_HALF_OPEN
     }
 
+    pub fn ready_count(&self) -> usize {
+        self.ready.len()
+    }
+
     pub fn has_ready(&self) -> bool {
         !self.ready.is_empty()
     }

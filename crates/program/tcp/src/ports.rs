@@ -7,9 +7,10 @@ use std::ops::Range;
 use rustc_hash::FxBuildHasher;
 use state::Moment;
 
+use crate::multicast::is_for_many;
 use crate::packet::Route;
 use crate::socket::{Role, Socket};
-use crate::{Error, Protocol, Result, SocketId, Stack};
+use crate::{Error, Link, Protocol, Result, SocketId, Stack};
 
 const EPHEMERAL: Range<u16> = 32768..61000;
 
@@ -27,6 +28,10 @@ fn shares_port(socket: &Socket) -> bool {
     socket.protocol == Protocol::Tcp && is_connection && socket.requested.port() == 0
 }
 
+fn loopback_like(address: IpAddr) -> IpAddr {
+    if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() }
+}
+
 impl Stack {
     pub fn bind(&mut self, id: SocketId, address: SocketAddr) -> Result<()> {
         let socket = &self.saved.sockets[id];
@@ -35,7 +40,8 @@ impl Stack {
         if socket.local.port() != 0 || (ip.is_ipv4() && socket.is_v6_only()) {
             return Err(Error::Invalid);
         }
-        if !(ip.is_unspecified() || ip.is_loopback() || ip == self.address()) {
+        let is_own = ip.is_unspecified() || ip.is_loopback() || ip == self.address();
+        if !is_own && !is_for_many(ip) && !self.ip_options(id).binds_freely {
             return Err(Error::AddressNotAvailable);
         }
         let port = match address.port() {
@@ -52,7 +58,11 @@ impl Stack {
     }
 
     /// A socket that was closed abruptly is in nobody's way.
-    fn holders(&self, protocol: Protocol, port: u16) -> impl Iterator<Item = (SocketId, &Socket)> + Clone {
+    pub(crate) fn holders(
+        &self,
+        protocol: Protocol,
+        port: u16,
+    ) -> impl Iterator<Item = (SocketId, &Socket)> + Clone {
         let holders = self.ports.range((protocol, port, SocketId(0))..=(protocol, port, SocketId(u64::MAX)));
         let holders = holders.map(|&(_, _, id)| (id, &self.saved.sockets[id]));
         holders.filter(|(id, socket)| !socket.owes_reset(*id, &self.saved.buffers))
@@ -132,7 +142,8 @@ impl Stack {
         };
         let willing = self
             .holders(protocol, route.local.port())
-            .filter(|(_, socket)| takes(socket) && socket.covers(route.local.ip()));
+            .filter(|(_, socket)| takes(socket) && socket.covers(route.local.ip()))
+            .filter(|&(id, _)| self.may_use(id, Link::of(route.local.ip())));
         let best = willing.clone().map(|(_, socket)| rank(socket)).max()?;
         let mut equals = willing.filter(|(_, socket)| rank(socket) == best).map(|(id, _)| id);
         let newest = equals.clone().last()?;
@@ -143,25 +154,35 @@ impl Stack {
         equals.nth((FxBuildHasher.hash_one(route.peer) >> 32) as usize % count)
     }
 
+    /// The address that an unbound socket has for a peer.
+    pub(crate) fn own_address_for(&self, peer: IpAddr) -> IpAddr {
+        if peer.is_loopback() { loopback_like(peer) } else { self.address().into() }
+    }
+
     /// The route that a socket takes to an address which the program gave. Its port may still be zero.
     pub(crate) fn route_to(&self, id: SocketId, to: SocketAddr) -> Result<Route> {
         let socket = &self.saved.sockets[id];
         let mut peer = socket.canonical(to)?;
-        let loopback =
-            if peer.is_ipv4() { IpAddr::from(Ipv4Addr::LOCALHOST) } else { Ipv6Addr::LOCALHOST.into() };
         if peer.ip().is_unspecified() {
-            peer.set_ip(loopback);
+            peer.set_ip(loopback_like(peer.ip()));
         }
-        let own = match socket.local.ip() {
-            bound if !bound.is_unspecified() => bound,
-            _ if peer.ip().is_loopback() => loopback,
-            _ => self.address().into(),
+        let (to, bound) = (peer.ip(), socket.local.ip());
+        let stays_here = is_for_many(to) && socket.protocol == Protocol::Udp;
+        let own = match () {
+            () if !bound.is_unspecified() && !is_for_many(bound) => bound,
+            () if stays_here && (to.is_ipv6() || self.link_to_many(id, to) == Link::Loopback) => {
+                loopback_like(to)
+            }
+            () => self.own_address_for(to),
         };
-        let reachable = peer.ip().is_loopback() || (peer.is_ipv4() && !peer.ip().is_multicast());
-        if !reachable || !socket.covers(own) || own.is_ipv4() != peer.is_ipv4() || own.is_unspecified() {
+        let reachable = to.is_loopback() || (to.is_ipv4() && !to.is_multicast());
+        let reachable = stays_here || reachable && self.may_use(id, Link::of(to));
+        let is_usable =
+            (own.is_loopback() || own == self.address()) && (socket.covers(own) || is_for_many(bound));
+        if !reachable || !is_usable || own.is_ipv4() != to.is_ipv4() || own.is_unspecified() {
             return Err(Error::NetworkUnreachable);
         }
-        if own.is_loopback() && !peer.ip().is_loopback() && peer.ip() != self.address() {
+        if own.is_loopback() && !to.is_loopback() && to != self.address() && !stays_here {
             return Err(Error::Invalid);
         }
         match socket.protocol {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Options, Result};
+use crate::{Arrival, Error, Options, Result};
 
 state::id! {
     /// Never used twice. Calls take only ids that `open` or `accept` gave, and that are not yet closed.
@@ -48,6 +48,7 @@ pub struct Received {
     pub length: usize,
     /// A datagram's sender.
     pub from: Option<SocketAddr>,
+    pub arrival: Option<Arrival>,
 }
 
 /// Numbered as in `tcp_info` and `/proc/net/tcp`.

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use state::{LoadError, Map, Moment, RecordSink, RecordSource, Saved, Single};
+use state::{LoadError, Map, Moment, Queues, RecordSink, RecordSource, Saved, Single};
 
 use crate::abandoned::Traffic;
 use crate::buffers::Buffers;
-use crate::connection::{Connection, Ending, Stream, Unsaved};
+use crate::connection::{Connection, Ending, Histories, Stream, Unsaved};
 use crate::cookies::Cookies;
 use crate::fragments::Fragments;
 use crate::network::Outbox;
@@ -19,7 +19,7 @@ use crate::packet::Route;
 use crate::provenance::Provenance;
 use crate::socket::{Owner, Socket};
 use crate::time_wait::{Ended, TimeWait};
-use crate::{Counters, Error, Mark, Protocol, Ready, SocketId, State};
+use crate::{Counters, Error, IpOptions, Mark, Protocol, Ready, SocketId, State};
 
 /// The least that every IPv4 host takes.
 pub(crate) const LEAST_MTU: u16 = 576;
@@ -47,6 +47,9 @@ state::saved! {
         pub connections: Map<SocketId, Connection, 99>,
         /// Sockets whose connection failed after the peer's FIN. That is news only to a writer.
         pub finished_by_peer: Map<SocketId, (), 110>,
+        histories: Histories,
+        pub ip_options: Map<SocketId, IpOptions, 117>,
+        pub arrivals: Queues<SocketId, 118>,
         pub buffers: Buffers,
         pub time_wait: TimeWait,
         pub cookies: Cookies,
@@ -121,6 +124,9 @@ impl Stack {
             sockets: Map::default(),
             connections: Map::default(),
             finished_by_peer: Map::default(),
+            histories: Map::default(),
+            ip_options: Map::default(),
+            arrivals: Queues::default(),
             buffers: Buffers::default(),
             time_wait: TimeWait::default(),
             cookies: Cookies::default(),
@@ -206,7 +212,9 @@ impl Stack {
     pub(crate) fn index_connection(&mut self, id: SocketId, now: Moment) {
         let connection = &self.saved.connections[id];
         self.routes.insert(connection.route, id);
-        self.unsaved.insert(id, Unsaved::new(id, connection, &self.saved.buffers));
+        let mut unsaved = Unsaved::new(id, connection, &self.saved.buffers);
+        unsaved.history = self.saved.histories.get(&id).copied().unwrap_or(unsaved.history);
+        self.unsaved.insert(id, unsaved);
         self.drive(id, now, |stream, _| stream.reconsider_window());
     }
 
@@ -214,6 +222,9 @@ impl Stack {
     pub(crate) fn remove_socket(&mut self, id: SocketId) {
         self.release_port(id);
         self.saved.finished_by_peer.remove(&id);
+        if self.saved.ip_options.remove(&id).is_some() {
+            self.saved.arrivals.clear(id);
+        }
         self.saved.buffers.consume_incoming(id, usize::MAX);
         match self.saved.sockets.remove(&id).map(|socket| socket.owner) {
             Some(Owner::Listener(listener)) => self.backlogs.entry(listener).or_default().remove(id),
@@ -293,6 +304,7 @@ impl Stack {
         }
         if after != before {
             self.saved.connections.insert(id, after);
+            stream.unsaved.history.save(id, &after, &mut self.saved.histories);
         }
 
         match owner {
@@ -320,6 +332,7 @@ impl Stack {
         self.routes.remove(&route);
         self.saved.buffers.end_connection(id);
         self.saved.provenance.remove(id);
+        self.saved.histories.remove(&id);
 
         let (next_seq, next_ack) = (connection.next_seq(), connection.next_ack());
         let ended = |last_ack| Ended { at: now, peer_isn: connection.peer_isn, next_seq, last_ack };

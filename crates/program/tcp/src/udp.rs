@@ -6,19 +6,29 @@ use smoltcp::phy::ChecksumCapabilities;
 use smoltcp::wire::{IpProtocol, UdpPacket, UdpRepr};
 use state::Moment;
 
+use crate::multicast::is_for_many;
 use crate::packet::{Malformed, Route, start_packet};
-use crate::{Error, Protocol, Ready, Received, Result, SocketId, Stack};
+use crate::{Arrival, Error, Link, Protocol, Ready, Received, Result, SocketId, Stack};
 
 pub(crate) const LONGEST_DATAGRAM: usize = 65_507;
 /// The datagram's length, then the sender's port and its address as IPv6.
 const QUEUED_HEADER: usize = 2 + 2 + 16;
+
+pub(crate) fn as_v6(address: IpAddr) -> Ipv6Addr {
+    match address {
+        IpAddr::V4(address) => address.to_ipv6_mapped(),
+        IpAddr::V6(address) => address,
+    }
+}
 
 impl Stack {
     pub(crate) fn connect_udp(&mut self, id: SocketId, to: SocketAddr) -> Result<()> {
         let route = self.route_to(id, to)?;
         self.ensure_port(id).ok_or(Error::WouldBlock)?;
         let socket = &mut self.saved.sockets[id];
-        socket.local.set_ip(route.local.ip());
+        if !is_for_many(socket.local.ip()) {
+            socket.local.set_ip(route.local.ip());
+        }
         socket.peer = Some(route.peer);
         Ok(())
     }
@@ -43,9 +53,18 @@ impl Stack {
         }
         let mut route = self.route_to(id, to)?;
         route.local.set_port(self.ensure_port(id).ok_or(Error::WouldBlock)?);
-        if !route.is_internal() {
+        let (to, options) = (route.peer.ip(), self.ip_options(id));
+        let link = if is_for_many(to) { self.link_to_many(id, to) } else { Link::of(to) };
+        let hop_limit = if to.is_multicast() { options.multicast_hop_limit } else { options.hop_limit };
+        let arrival = Arrival { at: now, to, link, hop_limit, class: options.class };
+        if is_for_many(to) {
+            let comes_back = options.multicast_loops || link == Link::Loopback || !to.is_multicast();
+            for receiver in self.audience(route.reversed(), link).into_iter().filter(|_| comes_back) {
+                self.queue_datagram(receiver, route.local, arrival, bytes);
+            }
+        } else if !route.is_internal() {
             self.send_udp_packet(now, route, bytes);
-        } else if !self.deliver_datagram(route.reversed(), bytes) {
+        } else if !self.deliver_datagram(route.reversed(), arrival, bytes) {
             self.refuse_datagram(route);
         }
         Ok(bytes.len())
@@ -71,42 +90,41 @@ impl Stack {
 
     pub(crate) fn receive_udp(
         &mut self,
-        now: Moment,
+        arrival: Arrival,
         from: Ipv4Addr,
         body: &[u8],
     ) -> std::result::Result<(), Malformed> {
         let (to, packet) = (self.address(), UdpPacket::new_checked(body)?);
         let udp = UdpRepr::parse(&packet, &from.into(), &to.into(), &ChecksumCapabilities::default())?;
         let route = Route { local: (to, udp.dst_port).into(), peer: (from, udp.src_port).into() };
-        if !self.deliver_datagram(route, packet.payload()) {
-            self.send_port_unreachable(now, from, body);
+        if !self.deliver_datagram(route, arrival, packet.payload()) {
+            self.send_port_unreachable(arrival.at, from, body);
         }
         Ok(())
     }
 
     /// Returns whether any socket is there for it.
-    fn deliver_datagram(&mut self, route: Route, bytes: &[u8]) -> bool {
+    fn deliver_datagram(&mut self, route: Route, arrival: Arrival, bytes: &[u8]) -> bool {
         let Some(id) = self.receiver(Protocol::Udp, route) else { return false };
+        self.queue_datagram(id, route.peer, arrival, bytes);
+        true
+    }
+
+    fn queue_datagram(&mut self, id: SocketId, from: SocketAddr, arrival: Arrival, bytes: &[u8]) {
         let buffers = &mut self.saved.buffers;
         if buffers.incoming(id).len() >= buffers.incoming_limit(self.saved.sockets[id].options.receive_buffer)
         {
             self.counters.overflowed += 1;
-            return true;
+            return;
         }
-        let sender = match route.peer.ip() {
-            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
-            IpAddr::V6(ip) => ip,
-        };
-        for part in [
-            &(bytes.len() as u16).to_le_bytes(),
-            &route.peer.port().to_le_bytes(),
-            &sender.octets()[..],
-            bytes,
-        ] {
+        let (length, sender) = (bytes.len() as u16, as_v6(from.ip()).octets());
+        for part in [&length.to_le_bytes(), &from.port().to_le_bytes(), &sender[..], bytes] {
             buffers.push_incoming(id, part);
         }
+        if self.ip_options(id).notes_arrivals {
+            self.push_arrival(id, arrival);
+        }
         self.notify(id, Ready::READ);
-        true
     }
 
     /// Nothing listens at the far end of a route. Only a connected socket is told.
@@ -119,21 +137,42 @@ impl Stack {
         }
     }
 
-    /// The socket must have a datagram.
-    pub(crate) fn peek_datagram(&self, id: SocketId, into: &mut [u8]) -> Received {
-        let incoming = self.saved.buffers.incoming(id);
+    /// The length and the sender of the datagram that is queued at an offset.
+    fn header_at(&self, id: SocketId, offset: usize) -> (usize, SocketAddr) {
         let mut header = [0; QUEUED_HEADER];
-        incoming.peek(0, &mut header);
+        self.saved.buffers.incoming(id).peek(offset, &mut header);
         let [length_low, length_high, port_low, port_high, sender @ ..] = header;
-        let length = usize::from(u16::from_le_bytes([length_low, length_high]));
         let from =
             SocketAddr::new(Ipv6Addr::from(sender).to_canonical(), u16::from_le_bytes([port_low, port_high]));
+        (u16::from_le_bytes([length_low, length_high]).into(), from)
+    }
+
+    /// Of each datagram that is queued.
+    pub(crate) fn senders(&self, id: SocketId) -> Vec<IpAddr> {
+        let (mut senders, mut offset) = (Vec::new(), 0);
+        while offset < self.saved.buffers.incoming(id).len() {
+            let (length, from) = self.header_at(id, offset);
+            senders.push(from.ip());
+            offset += QUEUED_HEADER + length;
+        }
+        senders
+    }
+
+    /// The socket must have a datagram.
+    pub(crate) fn peek_datagram(&self, id: SocketId, into: &mut [u8]) -> Received {
+        let (length, from) = self.header_at(id, 0);
         let wanted = length.min(into.len());
-        let copied = incoming.peek(QUEUED_HEADER, &mut into[..wanted]);
-        Received { copied, length, from: Some(self.saved.sockets[id].shown(from)) }
+        let copied = self.saved.buffers.incoming(id).peek(QUEUED_HEADER, &mut into[..wanted]);
+        Received {
+            copied,
+            length,
+            from: Some(self.saved.sockets[id].shown(from)),
+            arrival: self.peek_arrival(id),
+        }
     }
 
     pub(crate) fn consume_datagram(&mut self, id: SocketId, length: usize) {
         self.saved.buffers.consume_incoming(id, QUEUED_HEADER + length);
+        self.consume_arrival(id);
     }
 }

@@ -21,6 +21,7 @@ pub fn all() -> Vec<Trial> {
         a_program_that_passes_its_memory_limit_is_killed,
         forking_and_opening_without_end_are_refused,
         an_unsupported_call_fails_and_is_named_once,
+        an_unknown_ioctl_or_socket_option_is_named_and_a_probe_is_not,
         a_program_that_makes_no_calls_is_still_restored,
         a_program_gets_on_though_restores_come_faster_than_its_pages,
         more_processes_than_the_host_keeps_all_finish,
@@ -136,6 +137,25 @@ for _ in range(3):
     let finished = python(&[], script);
     assert!(finished.status.success(), "{}", finished.stderr);
     assert_eq!(finished.stderr.matches("io_uring_setup").count(), 1, "{}", finished.stderr);
+}
+
+fn an_unknown_ioctl_or_socket_option_is_named_and_a_probe_is_not() {
+    let script = "
+import ctypes, os, socket
+libc, room, tcp = ctypes.CDLL(None), ctypes.create_string_buffer(256), socket.socket()
+file, terminal = os.open('/etc/passwd', 0), os.openpty()[1]
+for fd, request in (file, 0x80086601), (terminal, 0x541d), (tcp.fileno(), 0x8954):
+    assert libc.ioctl(fd, request, room) == -1
+assert libc.setsockopt(tcp.fileno(), 6, 14, room, 4) == libc.getsockopt(tcp.fileno(), 1, 55, room, room) == -1
+tcp.setsockopt(6, socket.TCP_SYNCNT, 2)
+assert not os.isatty(file) and not os.isatty(tcp.fileno()) and os.system('cp /etc/passwd /tmp') == 0";
+    let finished = python(&[], script);
+    assert!(finished.status.success(), "{}", finished.stderr);
+    let named = finished.stderr.lines().filter_map(|line| line.split_once("tried ")?.1.split(',').next());
+    let ioctls = ["ioctl 0x80086601", "ioctl 0x541d", "ioctl 0x8954"];
+    let options =
+        ["setsockopt 14 of level 6", "getsockopt 55 of level 1", "setsockopt TCP_SYNCNT (no effect)"];
+    assert_eq!(Vec::from_iter(named), [ioctls, options].concat());
 }
 
 fn a_program_that_makes_no_calls_is_still_restored() {

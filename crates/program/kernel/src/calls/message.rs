@@ -117,10 +117,11 @@ fn recvmsg(cx: &mut Call, fd: Fd, message: UserPtr<Header>, flags: Flags) -> Out
     let received = socket.receive(cx, &mut buffer, flags)?;
     let (length, sender) = (reported_length(&received, flags), received.envelope.name.clone());
     let room = if header.control.is_null() { 0 } else { header.control_len };
-    let control = Delivery::new(cx, socket, received.envelope, room, flags);
+    let is_truncated = received.length > received.copied;
+    let control = Delivery::new(cx, socket, received, room, flags);
 
     let mut report = flags & (Flags::CLOSE_ON_EXEC | Flags::OUT_OF_BAND);
-    report.set(Flags::TRUNCATED, received.length > received.copied);
+    report.set(Flags::TRUNCATED, is_truncated);
     report.set(Flags::CONTROL_TRUNCATED, control.truncated);
     cx.write_bytes(header.control, &control.bytes)?;
     cx.write(message, &Header { control_len: control.bytes.len(), flags: report.bits(), ..header })?;

@@ -14,8 +14,8 @@ use crate::net::{Inet, Kind, Name, Netlink, Socket, Unix, options};
 calls![
     socket: "only unix, TCP, UDP and route netlink; IPv6 reaches only ::1 and IPv4-mapped addresses",
     socketpair, bind, listen, accept, accept4, connect, shutdown, getsockname, getpeername,
-    getsockopt: "TCP_INFO has only the state, segment size and round trip",
-    setsockopt: "hints about routing and packets are only remembered; no multicast groups or filters",
+    getsockopt: "TCP_INFO ends with the bytes received",
+    setsockopt: "hints about routing and packets are only remembered; multicast stays within the service; no filters",
 ];
 
 /// Like `net.core.somaxconn`.
@@ -155,7 +155,7 @@ fn getpeername(cx: &mut Call, fd: Fd, to: GuestAddr, len: UserPtr<i32>) -> Outco
 fn getsockopt(cx: &mut Call, fd: Fd, level: u32, name: u32, to: GuestAddr, len: UserPtr<i32>) -> Outcome {
     let socket = cx.socket(fd)?;
     let room = usize::try_from(cx.read(len)?).map_err(|_| Errno::EINVAL)?;
-    let mut value = options::get(cx.kernel, socket, (level, name))?;
+    let mut value = options::get(cx, socket, (level, name))?;
     value.truncate(room);
     cx.write_bytes(to, &value)?;
     cx.write(len, &(value.len() as i32))?;

@@ -167,6 +167,7 @@ fn fstatfs(cx: &mut Call, fd: Fd, to: UserPtr<FileSystemStat>) -> Outcome {
 }
 
 fn describe_file_system(cx: &mut Call, node: Node, to: UserPtr<FileSystemStat>) -> Outcome {
+    const DEVPTS_SUPER_MAGIC: u32 = 0x1cd1;
     const FLAGS_ARE_VALID: u64 = 0x20;
     const RELATIVE_ACCESS_TIMES: u64 = 0x1000;
     let magic = match node {

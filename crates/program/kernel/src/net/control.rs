@@ -5,7 +5,7 @@ use linux_raw_sys::net::{SCM_CREDENTIALS, SCM_RIGHTS, SOL_SOCKET};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::segments::UDP_SEGMENT;
-use super::transport::{Envelope, Flags, OptionName, PeerCredentials};
+use super::transport::{Envelope, Flags, OptionName, PeerCredentials, Received};
 use super::{OpenSocket, packet_reports};
 use crate::call::{Call, require};
 use crate::file::{Descriptor, Fd};
@@ -75,9 +75,10 @@ pub(crate) struct Delivery {
 
 impl Delivery {
     /// Gives descriptors to those of the envelope's files that fit, and gives up its references.
-    pub fn new(cx: &mut Call, open: OpenSocket, envelope: Envelope, room: usize, flags: Flags) -> Delivery {
+    pub fn new(cx: &mut Call, open: OpenSocket, received: Received, room: usize, flags: Flags) -> Delivery {
+        let Received { envelope, arrival, .. } = received;
         let mut delivery = Delivery { bytes: Vec::new(), truncated: false, room };
-        for (name, data) in packet_reports::for_datagram(cx, open, &envelope.name).unwrap_or_default() {
+        for (name, data) in packet_reports::for_datagram(cx, open, arrival).unwrap_or_default() {
             delivery.add(name, &data);
         }
         if let Some(credentials) = envelope.credentials {

@@ -145,7 +145,7 @@ impl Inbox {
         let wanted = cx.kernel.net.inboxes.bytes.get(self).slices(0, length.min(buffer.remaining()));
         let copied = buffer.put_both(&mut guest!(cx), wanted)?;
         envelope.files.iter().for_each(|&file| cx.retain_file(file));
-        Ok(Received { copied, length, envelope })
+        Ok(Received { copied, length, envelope, arrival: None })
     }
 
     /// Drops bytes of the first message. Its files go with its first byte.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tcp::{Family, Protocol, SocketId};
 
 use super::transport::{Envelope, Flags, Kind, Name, OptionName, Received, Transport, family_of};
-use super::{Socket, inet_address, inet_options};
+use super::{Socket, inet_address, inet_options, ip_options};
 use crate::Kernel;
 use crate::call::{Call, Outcome, Stop, fail, guest, require};
 use crate::file::{Buffer, Fd, Ready};
@@ -100,7 +100,7 @@ impl Inet {
             let now = cx.now();
             cx.kernel.with_stack(|stack| stack.consume(now, self.id, copied));
         }
-        Ok(Received { copied, length: copied, envelope: Envelope::default() })
+        Ok(Received { copied, length: copied, ..Received::default() })
     }
 
     fn receive_datagram(&self, cx: &mut Call, buffer: &mut Buffer, flags: Flags) -> Outcome<Received> {
@@ -112,7 +112,8 @@ impl Inet {
         let datagram = datagram.map_err(|error| self.stop(error, Ready::READ))?;
         let copied = buffer.put(&mut cx.guest(), &bytes)?;
         let name = datagram.from.map(inet_address::to_name).unwrap_or_default();
-        Ok(Received { copied, length: datagram.length, envelope: Envelope { name, ..Envelope::default() } })
+        let envelope = Envelope { name, ..Envelope::default() };
+        Ok(Received { copied, length: datagram.length, envelope, arrival: datagram.arrival })
     }
 }
 
@@ -215,13 +216,16 @@ impl Transport for Inet {
         (info.unread, info.unacknowledged)
     }
 
-    fn option(&self, kernel: &mut Kernel, option: OptionName) -> Option<Vec<u8>> {
-        inet_options::get(&mut kernel.net.stack, self, option)
+    fn option(&self, cx: &mut Call, option: OptionName) -> Option<Vec<u8>> {
+        inet_options::get(&mut cx.kernel.net.stack, cx.host.now(), self, option)
     }
 
     fn set_option(&self, cx: &mut Call, option: OptionName, value: &[u8]) -> Result<(), Errno> {
         let now = cx.now();
-        let options = inet_options::changed(&cx.kernel.net.stack, self, option, value)?;
+        let options = match inet_options::changed(cx.kernel, self, option, value) {
+            Err(Errno::ENOPROTOOPT) => return ip_options::set_membership(cx, *self, option, value),
+            options => options?,
+        };
         cx.kernel.with_stack(|stack| stack.set_options(now, self.id, options));
         Ok(())
     }

@@ -5,46 +5,18 @@ use std::time::Duration;
 
 use abi::Errno;
 use linux_raw_sys::net::*;
-use tcp::{Family, Info, Options, Protocol, Stack, State};
+use state::Moment;
+use tcp::{Family, Options, Protocol, Stack, State};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::Inet;
-use super::options::{buffer_size, integer};
+use super::options::{buffer_size, integer, note_ignored};
+use super::tcp_info::TcpInfo;
 use super::transport::OptionName;
+use crate::Kernel;
 use crate::call::require;
 
 const CONGESTION_CONTROL: &[u8; 16] = b"reno\0\0\0\0\0\0\0\0\0\0\0\0";
-
-abi::user_struct! {
-    /// `struct tcp_info`, as far as glibc declares it.
-    struct TcpInfo {
-        state: u8,
-        retransmission_state: [u8; 7],
-        timeouts: [u32; 2],
-        send_segment_size: u32,
-        receive_segment_size: u32,
-        unacknowledged_segments: u32,
-        loss_counts: [u32; 4],
-        idle_times: [u32; 4],
-        path_mtu: u32,
-        receive_threshold: u32,
-        round_trip_micros: u32,
-        congestion: [u32; 8],
-    }
-}
-
-impl From<Info> for TcpInfo {
-    fn from(info: Info) -> TcpInfo {
-        TcpInfo {
-            state: info.state as u8,
-            send_segment_size: info.segment_size.into(),
-            receive_segment_size: info.segment_size.into(),
-            unacknowledged_segments: info.unacknowledged.div_ceil(info.segment_size.max(1).into()) as u32,
-            round_trip_micros: info.round_trip.as_micros() as u32,
-            ..TcpInfo::default()
-        }
-    }
-}
 
 fn applies(socket: &Inet, (level, _): OptionName) -> bool {
     match level {
@@ -69,7 +41,7 @@ fn switch(options: &mut Options, option: OptionName) -> Option<&mut bool> {
     })
 }
 
-pub(super) fn get(stack: &mut Stack, socket: &Inet, option: OptionName) -> Option<Vec<u8>> {
+pub(super) fn get(stack: &mut Stack, now: Moment, socket: &Inet, option: OptionName) -> Option<Vec<u8>> {
     let mut options = applies(socket, option).then(|| stack.options(socket.id).clone())?;
     let value: u32 = match option {
         (SOL_SOCKET, SO_ERROR) => stack.take_error(socket.id).map_or(0, |error| error.errno().into()),
@@ -87,7 +59,14 @@ pub(super) fn get(stack: &mut Stack, socket: &Inet, option: OptionName) -> Optio
         (SOL_TCP, TCP_USER_TIMEOUT) => options.user_timeout.unwrap_or_default().as_millis() as u32,
         (SOL_TCP, TCP_MAXSEG) => stack.info(socket.id).segment_size.into(),
         (SOL_TCP, TCP_DEFER_ACCEPT) => options.defer_accept_seconds.into(),
-        (SOL_TCP, TCP_INFO) => return Some(TcpInfo::from(stack.info(socket.id)).as_bytes().to_vec()),
+        (SOL_TCP, TCP_INFO) => {
+            return Some(
+                TcpInfo::new(stack.info(socket.id), stack.statistics(now, socket.id)).as_bytes().to_vec(),
+            );
+        }
+        (SOL_IP, IP_MTU) | (SOL_IPV6, IPV6_MTU) => {
+            Some(stack.statistics(now, socket.id).path_mtu).filter(|&mtu| mtu > 0)?
+        }
         (SOL_TCP, TCP_CONGESTION) => return Some(CONGESTION_CONTROL.to_vec()),
         _ => (*switch(&mut options, option)?).into(),
     };
@@ -96,7 +75,7 @@ pub(super) fn get(stack: &mut Stack, socket: &Inet, option: OptionName) -> Optio
 
 /// The socket's options, with this one set.
 pub(super) fn changed(
-    stack: &Stack,
+    kernel: &mut Kernel,
     socket: &Inet,
     option: OptionName,
     value: &[u8],
@@ -105,6 +84,7 @@ pub(super) fn changed(
     let within = |range: RangeInclusive<i32>| {
         integer(value).and_then(|value| require(range.contains(&value), Errno::EINVAL).map(|()| value as u32))
     };
+    let stack = &kernel.net.stack;
     let mut options = stack.options(socket.id).clone();
     match option {
         (SOL_SOCKET, SO_SNDBUF | SO_SNDBUFFORCE) => options.send_buffer = buffer_size(value)?,
@@ -126,8 +106,14 @@ pub(super) fn changed(
         (SOL_TCP, TCP_MAXSEG) if integer(value)? == 0 => options.max_segment = None,
         (SOL_TCP, TCP_MAXSEG) => options.max_segment = Some(within(88..=32767)? as u16),
         (SOL_TCP, TCP_DEFER_ACCEPT) => options.defer_accept_seconds = integer(value)?.clamp(0, 32767) as u16,
-        // There is one algorithm, whichever is asked for.
-        (SOL_TCP, TCP_CONGESTION) => {}
+        // There is one algorithm. A program that asks for another of Linux's may not start without it.
+        (SOL_TCP, TCP_CONGESTION) => match value.split(|&byte| byte == 0).next().unwrap_or_default() {
+            b"reno" => {}
+            b"cubic" | b"bbr" | b"bic" | b"htcp" | b"vegas" | b"westwood" | b"dctcp" => {
+                note_ignored(kernel, "TCP_CONGESTION")
+            }
+            _ => return Err(Errno::ENOENT),
+        },
         (SOL_IPV6, IPV6_V6ONLY) if stack.local_address(socket.id).port() != 0 => return Err(Errno::EINVAL),
         _ => {
             let switch = switch(&mut options, option).ok_or(Errno::ENOPROTOOPT)?;

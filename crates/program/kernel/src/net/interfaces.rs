@@ -4,7 +4,9 @@ use std::net::Ipv4Addr;
 
 use abi::{Errno, GuestAddr};
 use linux_raw_sys::ioctl::*;
-use linux_raw_sys::net::net_device_flags::{IFF_BROADCAST, IFF_LOOPBACK, IFF_LOWER_UP, IFF_RUNNING, IFF_UP};
+use linux_raw_sys::net::net_device_flags::{
+    IFF_BROADCAST, IFF_LOOPBACK, IFF_LOWER_UP, IFF_MULTICAST, IFF_RUNNING, IFF_UP,
+};
 use zerocopy::IntoBytes;
 
 use super::inet_address::v4_name;
@@ -34,6 +36,10 @@ impl Interface {
         self.hardware_type == LOOPBACK
     }
 
+    pub fn link(&self) -> tcp::Link {
+        tcp::Link::of(self.address.into())
+    }
+
     fn netmask(&self) -> Ipv4Addr {
         (u32::MAX << (32 - self.prefix_length)).into()
     }
@@ -55,7 +61,7 @@ pub(crate) fn all(kernel: &Kernel) -> impl Iterator<Item = Interface> + use<> {
     let outside = Interface {
         index: 2,
         name: "eth0",
-        flags: UP | IFF_BROADCAST as u32,
+        flags: UP | IFF_BROADCAST as u32 | IFF_MULTICAST as u32,
         hardware_type: ETHERNET,
         hardware_address: [0x02, 0, a, b, c, d],
         address,
@@ -63,6 +69,17 @@ pub(crate) fn all(kernel: &Kernel) -> impl Iterator<Item = Interface> + use<> {
         mtu: kernel.net.stack.mtu().into(),
     };
     [loopback].into_iter().chain((!address.is_loopback() && !address.is_unspecified()).then_some(outside))
+}
+
+/// The name ends at its first zero, if it has one.
+pub(super) fn named(kernel: &Kernel, name: &[u8]) -> Result<Interface, Errno> {
+    all(kernel)
+        .find(|it| name.split(|&byte| byte == 0).next() == Some(it.name.as_bytes()))
+        .ok_or(Errno::ENODEV)
+}
+
+pub(super) fn numbered(kernel: &Kernel, index: i32) -> Result<Interface, Errno> {
+    all(kernel).find(|it| it.index as i32 == index).ok_or(Errno::ENODEV)
 }
 
 abi::user_struct! {
@@ -104,11 +121,10 @@ pub(super) fn ioctl(cx: &mut Call, request: u32, argument: GuestAddr) -> Outcome
         _ => return fail(Errno::ENOTTY),
     };
     let asked: Request = cx.read(argument.cast())?;
-    let is_meant = |interface: &Interface| match request {
-        SIOCGIFNAME => asked.value.starts_with(interface.index.as_bytes()),
-        _ => asked.name.split(|&byte| byte == 0).next() == Some(interface.name.as_bytes()),
-    };
-    let interface = all(cx.kernel).find(is_meant).ok_or(Errno::ENODEV)?;
+    let interface = match request {
+        SIOCGIFNAME => numbered(cx.kernel, super::options::integer(&asked.value)?),
+        _ => named(cx.kernel, &asked.name),
+    }?;
     cx.write(argument.cast(), &Request::answer(&interface, &value(&interface)))?;
     Ok(0)
 }

@@ -12,12 +12,15 @@ mod inet;
 mod inet_address;
 mod inet_options;
 mod interfaces;
+mod ip_options;
 pub(crate) mod listing;
 mod netlink;
+mod numeric_options;
 pub(crate) mod options;
 mod packet_reports;
 mod segments;
 mod socket;
+mod tcp_info;
 mod transport;
 mod unix;
 
@@ -134,6 +137,7 @@ impl Kernel {
 
     /// After a restore that may have lost packets: sends again whatever a peer may have missed.
     pub fn resume_after_takeover(&mut self, now: Moment) {
+        options::apply_remembered(self, now);
         self.with_stack(|stack| stack.resume_after_takeover(now));
         self.guess_held_closes(now);
     }

@@ -6,48 +6,20 @@ use std::time::Duration;
 use abi::{Errno, TimeVal};
 use linux_raw_sys::net::*;
 use serde::{Deserialize, Serialize};
+use state::Moment;
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::cork::{SOL_UDP, UDP_CORK};
+use super::numeric_options::{Values, name_if_ignored};
 use super::transport::{Kind, OptionName};
-use super::{OpenSocket, Socket};
+use super::{OpenSocket, Socket, interfaces, ip_options};
 use crate::Kernel;
 use crate::call::{Call, require};
-use crate::file::Ready;
+use crate::file::{Body, Ready};
 
 /// Like `net.core.wmem_default`.
 pub(super) const DEFAULT_BUFFER: u32 = 212_992;
 const SMALLEST_BUFFER: u32 = 4608;
-
-/// Options that are kept as plain numbers, by level and with their defaults. Some ask for reports on
-/// datagrams, and one corks them. The rest are hints about a network card or a route, and change nothing here.
-#[rustfmt::skip]
-const REMEMBERED: [(u32, &[(u32, i32)]); 6] = [
-    (SOL_SOCKET, &[
-        (SO_DEBUG, 0), (SO_REUSEADDR, 0), (SO_REUSEPORT, 0), (SO_DONTROUTE, 0), (SO_BROADCAST, 0),
-        (SO_KEEPALIVE, 0), (SO_OOBINLINE, 0), (SO_NO_CHECK, 0), (SO_PRIORITY, 0), (SO_MARK, 0),
-        (SO_PASSCRED, 0), (SO_PASSSEC, 0), (SO_RCVLOWAT, 1), (SO_TIMESTAMP, 0), (SO_TIMESTAMPNS, 0),
-        (SO_BUSY_POLL, 0), (SO_INCOMING_CPU, -1), (SO_MAX_PACING_RATE, -1), (SO_LINGER, 0),
-        (SO_SNDBUF, DEFAULT_BUFFER as i32), (SO_RCVBUF, DEFAULT_BUFFER as i32),
-    ]),
-    (SOL_IP, &[
-        (IP_TOS, 0), (IP_TTL, 64), (IP_MTU_DISCOVER, 1), (IP_RECVERR, 0), (IP_PKTINFO, 0), (IP_RECVTOS, 0),
-        (IP_RECVTTL, 0), (IP_FREEBIND, 0), (IP_BIND_ADDRESS_NO_PORT, 0), (IP_MULTICAST_TTL, 1),
-        (IP_MULTICAST_LOOP, 1), (IP_MULTICAST_ALL, 1), (IP_MULTICAST_IF, 0),
-    ]),
-    (SOL_IPV6, &[
-        (IPV6_TCLASS, 0), (IPV6_UNICAST_HOPS, 64), (IPV6_MTU_DISCOVER, 1), (IPV6_RECVERR, 0),
-        (IPV6_RECVPKTINFO, 0), (IPV6_RECVTCLASS, 0), (IPV6_RECVHOPLIMIT, 0), (IPV6_DONTFRAG, 0),
-        (IPV6_FLOWINFO_SEND, 0), (IPV6_MULTICAST_HOPS, 1), (IPV6_MULTICAST_LOOP, 1), (IPV6_MULTICAST_ALL, 1),
-        (IPV6_MULTICAST_IF, 0),
-    ]),
-    (SOL_TCP, &[
-        (TCP_QUICKACK, 1), (TCP_SYNCNT, 6), (TCP_LINGER2, 60),
-        (TCP_WINDOW_CLAMP, 0), (TCP_NOTSENT_LOWAT, 0), (TCP_FASTOPEN, 0), (TCP_FASTOPEN_CONNECT, 0),
-    ]),
-    (SOL_UDP, &[(UDP_CORK.1, 0)]),
-    (SOL_NETLINK, &[(linux_raw_sys::netlink::NETLINK_EXT_ACK, 0), (linux_raw_sys::netlink::NETLINK_CAP_ACK, 0)]),
-];
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Settings {
@@ -103,9 +75,20 @@ fn has_level(socket: Socket, level: u32) -> bool {
     }
 }
 
-fn default_of((level, name): OptionName) -> Result<i32, Errno> {
-    let at_level = REMEMBERED.iter().filter(|(known, _)| *known == level).flat_map(|(_, options)| *options);
-    at_level.copied().find(|(known, _)| *known == name).map(|(_, default)| default).ok_or(Errno::ENOPROTOOPT)
+pub(super) fn note_ignored(kernel: &mut Kernel, name: &str) {
+    kernel.tasks.note_unsupported(format!("setsockopt {name} (no effect)"));
+}
+
+fn note_if_unknown(kernel: &mut Kernel, call: &str, option @ (level, name): OptionName, errno: Errno) {
+    // Many a Linux refuses these too, and programs that try them do without.
+    let is_a_probe = matches!(
+        option,
+        (SOL_SOCKET, SO_PEERSEC | SO_SNDLOWAT)
+            | (SOL_NETLINK, linux_raw_sys::netlink::NETLINK_GET_STRICT_CHK)
+    );
+    if errno == Errno::ENOPROTOOPT && !is_a_probe {
+        kernel.tasks.note_unsupported(format!("{call} {name} of level {level}"));
+    }
 }
 
 /// `SO_RCVLOWAT`: how many bytes of a stream a blocking read waits for.
@@ -119,24 +102,33 @@ pub(super) fn low_water(kernel: &Kernel, open: OpenSocket) -> usize {
     set.map_or(1, |bytes| *bytes as u32 as usize)
 }
 
-pub(crate) fn get(kernel: &mut Kernel, open: OpenSocket, option: OptionName) -> Result<Vec<u8>, Errno> {
+pub(crate) fn get(cx: &mut Call, open: OpenSocket, option: OptionName) -> Result<Vec<u8>, Errno> {
     require(has_level(open.socket, option.0), Errno::EOPNOTSUPP)?;
-    if let Some(value) = open.socket.option(kernel, option) {
-        return Ok(value);
-    }
+    let value = open.socket.option(cx, option).map_or_else(|| get_common(cx.kernel, open, option), Ok);
+    value.inspect_err(|&errno| note_if_unknown(cx.kernel, "getsockopt", option, errno))
+}
+
+fn get_common(kernel: &Kernel, open: OpenSocket, option: OptionName) -> Result<Vec<u8>, Errno> {
     let settings = kernel.net.settings.get(&open.file).cloned().unwrap_or_default();
     let time = |timeout: Option<Duration>| TimeVal::from(timeout.unwrap_or_default()).as_bytes().to_vec();
     let value = match option {
         (SOL_SOCKET, SO_RCVTIMEO_OLD | SO_RCVTIMEO_NEW) => return Ok(time(settings.receive_timeout)),
         (SOL_SOCKET, SO_SNDTIMEO_OLD | SO_SNDTIMEO_NEW) => return Ok(time(settings.send_timeout)),
         (SOL_SOCKET, SO_PEERCRED) => return Ok([0, -1, -1].as_bytes().to_vec()),
-        (SOL_SOCKET, SO_BINDTODEVICE) | (SOL_IP, IP_OPTIONS) => return Ok(Vec::new()),
+        (SOL_SOCKET, SO_COOKIE) => return Ok(open.file.0.as_bytes().to_vec()),
+        (SOL_SOCKET, SO_BINDTODEVICE) => {
+            let index = settings.remembered.get(&(SOL_SOCKET, SO_BINDTOIFINDEX));
+            let bound = interfaces::all(kernel).find(|it| index == Some(&(it.index as i32)));
+            return Ok(bound.map_or(Vec::new(), |it| [it.name.as_bytes(), &[0]].concat()));
+        }
+        (SOL_IP, IP_OPTIONS) => return Ok(Vec::new()),
+        (SOL_IP, IP_MTU) | (SOL_IPV6, IPV6_MTU) => return Err(Errno::ENOTCONN),
         (SOL_SOCKET, SO_TYPE) => open.socket.kind() as i32,
         (SOL_SOCKET, SO_DOMAIN) => open.socket.family_and_protocol().0 as i32,
         (SOL_SOCKET, SO_PROTOCOL) => open.socket.family_and_protocol().1 as i32,
-        (SOL_SOCKET, SO_ERROR | SO_ACCEPTCONN) => 0,
+        (SOL_SOCKET, SO_ERROR | SO_ACCEPTCONN | SO_BSDCOMPAT) => 0,
         (SOL_SOCKET, SO_SNDLOWAT) => 1,
-        _ => settings.remembered.get(&option).copied().map_or_else(|| default_of(option), Ok)?,
+        _ => settings.remembered.get(&option).copied().unwrap_or(Values::of(option)?.initial()),
     };
     Ok(value.as_bytes().to_vec())
 }
@@ -149,29 +141,67 @@ pub(crate) fn set(cx: &mut Call, open: OpenSocket, option: OptionName, value: &[
             Errno::ENOPROTOOPT
         });
     }
-    match open.socket.set_option(cx, option, value) {
-        Err(Errno::ENOPROTOOPT) => {}
-        result => return result,
+    let outcome = match open.socket.set_option(cx, option, value) {
+        Err(Errno::ENOPROTOOPT) => set_common(cx, open, option, value),
+        outcome => outcome,
+    };
+    outcome.inspect_err(|&errno| note_if_unknown(cx.kernel, "setsockopt", option, errno))
+}
+
+/// State of version 1 has the options of its UDP sockets only as numbers, of which the stack knows nothing.
+pub(super) fn apply_remembered(kernel: &mut Kernel, now: Moment) {
+    let changes = kernel.net.settings.iter().filter_map(|(file, settings)| {
+        let Body::Socket(Socket::Inet(socket)) = kernel.files.open.get(file)?.body else { return None };
+        let mut options = kernel.net.stack.ip_options(socket.id).clone();
+        for (&option, &value) in settings.remembered.iter().filter(|_| socket.protocol == tcp::Protocol::Udp)
+        {
+            // That version took any number for an interface.
+            let _ = ip_options::apply(kernel, &mut options, option, value);
+        }
+        (options != *kernel.net.stack.ip_options(socket.id)).then_some((socket.id, options))
+    });
+    for (id, options) in Vec::from_iter(changes) {
+        kernel.net.stack.set_ip_options(now, id, options);
     }
+}
+
+/// The option as it is remembered, and its number.
+fn as_number(kernel: &Kernel, option: OptionName, value: &[u8]) -> Result<(OptionName, i32), Errno> {
+    Ok(match (option, value) {
+        ((SOL_SOCKET, SO_BINDTODEVICE), [] | [0, ..]) => ((SOL_SOCKET, SO_BINDTOIFINDEX), 0),
+        ((SOL_SOCKET, SO_BINDTODEVICE), _) => {
+            ((SOL_SOCKET, SO_BINDTOIFINDEX), interfaces::named(kernel, value)?.index as i32)
+        }
+        ((SOL_SOCKET, SO_SNDBUF | SO_SNDBUFFORCE), _) => {
+            ((SOL_SOCKET, SO_SNDBUF), buffer_size(value)? as i32)
+        }
+        ((SOL_SOCKET, SO_RCVBUF | SO_RCVBUFFORCE), _) => {
+            ((SOL_SOCKET, SO_RCVBUF), buffer_size(value)? as i32)
+        }
+        ((SOL_IP, IP_MULTICAST_IF), _) => (option, ip_options::multicast_interface(kernel, value)?),
+        // ip(7): a single byte will do.
+        ((SOL_IP, _), &[byte]) => (option, Values::of(option)?.admit(byte.into())?),
+        _ => (option, Values::of(option)?.admit(integer(value)?)?),
+    })
+}
+
+fn set_common(cx: &mut Call, open: OpenSocket, option: OptionName, value: &[u8]) -> Result<(), Errno> {
     let mut settings = cx.kernel.net.settings.get(&open.file).cloned().unwrap_or_default();
     match option {
         (SOL_SOCKET, SO_RCVTIMEO_OLD | SO_RCVTIMEO_NEW) => settings.receive_timeout = timeout(value)?,
         (SOL_SOCKET, SO_SNDTIMEO_OLD | SO_SNDTIMEO_NEW) => settings.send_timeout = timeout(value)?,
-        // There is only one way out.
-        (SOL_SOCKET, SO_BINDTODEVICE) => {}
-        (SOL_SOCKET, SO_SNDBUF | SO_RCVBUF) => {
-            settings.remembered.insert(option, buffer_size(value)? as i32);
-        }
-        (SOL_IP, IP_ADD_MEMBERSHIP | MCAST_JOIN_GROUP)
-        | (SOL_IPV6, IPV6_ADD_MEMBERSHIP | MCAST_JOIN_GROUP) => {
-            cx.kernel.tasks.note_unsupported("setsockopt to join a multicast group".into());
-            return Err(Errno::ENODEV);
-        }
+        (SOL_SOCKET, SO_BSDCOMPAT) => return integer(value).map(drop),
+        (SOL_IP, IP_OPTIONS) if value.is_empty() => return Ok(()),
         _ => {
-            default_of(option)?;
-            // ip(7): a single byte will do.
-            let value =
-                if let (SOL_IP, [byte]) = (option.0, value) { (*byte).into() } else { integer(value)? };
+            let (option, value) = as_number(cx.kernel, option, value)?;
+            if let Socket::Inet(socket) = open.socket {
+                ip_options::change(cx, socket, |kernel, it| ip_options::apply(kernel, it, option, value))?;
+            }
+            if let Some(name) = name_if_ignored(option)
+                && value != Values::of(option)?.initial()
+            {
+                note_ignored(cx.kernel, name);
+            }
             settings.remembered.insert(option, value);
         }
     }

@@ -1,47 +1,65 @@
 //! The control messages that a UDP socket can ask to get with each datagram.
-//!
-//! The stack keeps only a datagram's sender. The address that it came to follows from that; the hop limit
-//! and the class are the defaults, and the time is that of the read.
 
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
+use std::time::Duration;
 
 use abi::{TimeSpec, TimeVal};
 use linux_raw_sys::net::*;
-use tcp::Protocol;
+use state::Moment;
+use tcp::Arrival;
 use zerocopy::IntoBytes;
 
 use super::transport::OptionName;
-use super::{OpenSocket, Socket, inet_address, interfaces};
+use super::{Inet, OpenSocket, interfaces, ip_options};
 use crate::call::Call;
 
-const HOP_LIMIT: i32 = 64;
+fn wall_time_of(cx: &Call, moment: Moment) -> Duration {
+    cx.host.boot_time() + (moment - Moment(0))
+}
+
+/// `SIOCGSTAMP`: when the datagram came that was read last. As on Linux, the first answer is the present time.
+pub(super) fn last_arrival(cx: &mut Call, socket: Inet) -> Duration {
+    let now = cx.now();
+    let at = ip_options::change(cx, socket, |_, options| {
+        options.notes_arrivals = true;
+        *options.last_arrival.get_or_insert(now)
+    });
+    wall_time_of(cx, at)
+}
 
 /// Each message's level and type, and its data.
-pub(super) fn for_datagram(cx: &Call, open: OpenSocket, sender: &[u8]) -> Option<Vec<(OptionName, Vec<u8>)>> {
-    let Socket::Inet(socket) = open.socket else { return None };
-    let settings = cx.kernel.net.settings.get(&open.file).filter(|_| socket.protocol == Protocol::Udp)?;
-    let sender = inet_address::from_name(socket.family, sender).ok()?.ip().to_canonical();
-    let interface = interfaces::all(cx.kernel).find(|it| it.is_loopback() == sender.is_loopback())?;
-    let (index, address) = (interface.index.as_bytes(), interface.address);
-
-    let time = cx.wall_time();
+pub(super) fn for_datagram(
+    cx: &Call,
+    open: OpenSocket,
+    arrival: Option<Arrival>,
+) -> Option<Vec<(OptionName, Vec<u8>)>> {
+    let (Arrival { at, to, link, hop_limit, class }, settings) =
+        (arrival?, cx.kernel.net.settings.get(&open.file)?);
+    let interface = interfaces::all(cx.kernel).find(|it| it.link() == link)?;
+    let (index, time, hop_limit) = (interface.index.as_bytes(), wall_time_of(cx, at), i32::from(hop_limit));
     let mut offered = vec![
         (SO_TIMESTAMP, (SOL_SOCKET, SCM_TIMESTAMP), TimeVal::from(time).as_bytes().to_vec()),
         (SO_TIMESTAMPNS, (SOL_SOCKET, SCM_TIMESTAMPNS), TimeSpec::from(time).as_bytes().to_vec()),
     ];
-    let as_v6 = if sender.is_ipv4() { address.to_ipv6_mapped() } else { Ipv6Addr::LOCALHOST };
-    offered.push((IPV6_RECVPKTINFO, (SOL_IPV6, IPV6_PKTINFO), [&as_v6.octets(), index].concat()));
-    offered.extend(match sender {
-        IpAddr::V4(_) => vec![
-            (IP_PKTINFO, (SOL_IP, IP_PKTINFO), [index, &address.octets(), &address.octets()].concat()),
-            (IP_RECVTTL, (SOL_IP, IP_TTL), HOP_LIMIT.as_bytes().to_vec()),
-            (IP_RECVTOS, (SOL_IP, IP_TOS), vec![0]),
-        ],
-        IpAddr::V6(_) => vec![
-            (IPV6_RECVHOPLIMIT, (SOL_IPV6, IPV6_HOPLIMIT), HOP_LIMIT.as_bytes().to_vec()),
-            (IPV6_RECVTCLASS, (SOL_IPV6, IPV6_TCLASS), 0i32.as_bytes().to_vec()),
-        ],
-    });
+    let as_v6 = match to {
+        IpAddr::V4(to) => {
+            let own = if to.is_loopback() { to } else { interface.address };
+            offered.extend([
+                (IP_PKTINFO, (SOL_IP, IP_PKTINFO), [index, &own.octets(), &to.octets()].concat()),
+                (IP_RECVTTL, (SOL_IP, IP_TTL), hop_limit.as_bytes().to_vec()),
+                (IP_RECVTOS, (SOL_IP, IP_TOS), vec![class]),
+            ]);
+            to.to_ipv6_mapped()
+        }
+        IpAddr::V6(to) => {
+            offered.extend([
+                (IPV6_RECVHOPLIMIT, (SOL_IPV6, IPV6_HOPLIMIT), hop_limit.as_bytes().to_vec()),
+                (IPV6_RECVTCLASS, (SOL_IPV6, IPV6_TCLASS), i32::from(class).as_bytes().to_vec()),
+            ]);
+            to
+        }
+    };
+    offered.insert(2, (IPV6_RECVPKTINFO, (SOL_IPV6, IPV6_PKTINFO), [&as_v6.octets(), index].concat()));
     let wanted = offered.into_iter().filter(|&(option, (level, _), _)| settings.is_on((level, option)));
     Some(wanted.map(|(_, name, data)| (name, data)).collect())
 }

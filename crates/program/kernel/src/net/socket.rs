@@ -2,11 +2,13 @@
 
 use std::ops::Deref;
 
-use abi::{Errno, GuestAddr, Signal};
+use abi::{Errno, GuestAddr, Signal, TimeSpec, TimeVal};
 use linux_raw_sys::general::S_IFSOCK;
-use linux_raw_sys::ioctl::{FIOGETOWN, FIONREAD, FIOSETOWN, SIOCATMARK, SIOCGPGRP, SIOCSPGRP, TIOCOUTQ};
+use linux_raw_sys::ioctl::*;
 use serde::{Deserialize, Serialize};
+use zerocopy::IntoBytes;
 
+use super::packet_reports::last_arrival;
 use super::transport::{Envelope, Flags, Kind, Name, Received, Transport};
 use super::{Inet, Netlink, Unix, interfaces, options};
 use crate::Kernel;
@@ -15,6 +17,9 @@ use crate::file::{Body, Buffer, Fd, FileId, FileOps, OpenFile, OpenFlags, Ready,
 use crate::task::Tid;
 use crate::turn::TURN;
 use crate::wait::{Channel, OnSignal, Wait};
+
+const SIOCGSTAMPNS: u32 = 0x8907;
+const SIOCOUTQNSD: u32 = 0x894b;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Socket {
@@ -303,6 +308,17 @@ impl FileOps for Socket {
     }
 
     fn ioctl(&self, cx: &mut Call, file: &OpenFile, request: u32, argument: GuestAddr) -> Outcome {
+        if let (Socket::Inet(inet), SIOCGSTAMP | SIOCGSTAMPNS | SIOCOUTQNSD) = (*self, request) {
+            let answer = match request {
+                SIOCGSTAMP => TimeVal::from(last_arrival(cx, inet)).as_bytes().to_vec(),
+                SIOCGSTAMPNS => TimeSpec::from(last_arrival(cx, inet)).as_bytes().to_vec(),
+                _ => (cx.kernel.net.stack.statistics(cx.now(), inet.id).bytes_unsent as i32)
+                    .as_bytes()
+                    .to_vec(),
+            };
+            cx.write_bytes(argument, &answer)?;
+            return Ok(0);
+        }
         let answer = match request {
             FIONREAD => self.queued(cx.kernel).0 as i32,
             TIOCOUTQ => self.queued(cx.kernel).1 as i32,

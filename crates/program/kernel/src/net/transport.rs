@@ -73,6 +73,7 @@ pub(crate) struct Received {
     pub length: usize,
     /// The receiver owns a reference to each of its files.
     pub envelope: Envelope,
+    pub arrival: Option<tcp::Arrival>,
 }
 
 impl Received {
@@ -129,7 +130,7 @@ pub(crate) trait Transport {
     fn queued(&self, kernel: &Kernel) -> (usize, usize);
 
     /// `None` if the option is not one that this family acts on.
-    fn option(&self, _kernel: &mut Kernel, _option: OptionName) -> Option<Vec<u8>> {
+    fn option(&self, _cx: &mut Call, _option: OptionName) -> Option<Vec<u8>> {
         None
     }
 

@@ -29,6 +29,11 @@ impl Congestion {
         self.window
     }
 
+    /// The window and the threshold.
+    pub fn in_segments(&self) -> [u32; 2] {
+        [self.window, self.threshold].map(|bytes| (bytes / self.segment).min(i32::MAX.into()) as u32)
+    }
+
     pub fn is_in_slow_start(&self) -> bool {
         self.window < self.threshold
     }
@@ -66,7 +71,7 @@ const GUESS: Duration = Duration::from_millis(100);
 #[derive(Debug, Default)]
 pub(super) struct RoundTrip {
     smoothed: Option<Duration>,
-    variation: Duration,
+    pub variation: Duration,
 }
 
 impl RoundTrip {

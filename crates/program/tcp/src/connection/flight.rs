@@ -9,7 +9,7 @@ use std::ops::Range;
 use state::Moment;
 
 use super::congestion::{Congestion, RoundTrip};
-use crate::Mark;
+use crate::{Mark, Statistics};
 
 /// A segment overtaken by this many is lost without waiting.
 const REORDERING: u64 = 3;
@@ -115,6 +115,20 @@ impl Flight {
 
     pub fn travelling_bytes(&self) -> i64 {
         self.tally.travelling_bytes
+    }
+
+    /// Its own part of them.
+    pub fn statistics(&self) -> Statistics {
+        let [congestion_window, slow_start_threshold] = self.congestion.in_segments();
+        Statistics {
+            timeout: self.round_trip.timeout(),
+            round_trip_variation: self.round_trip.variation,
+            unacknowledged: self.segments.len() as u32,
+            lost: self.tally.lost as u32,
+            congestion_window,
+            slow_start_threshold,
+            ..Statistics::default()
+        }
     }
 
     pub fn is_overtaken(&self) -> bool {

@@ -137,7 +137,7 @@ impl Stream<'_> {
         }
         let is_old = start < connection.received && end <= connection.received;
 
-        self.connection.last_active = self.now;
+        (self.connection.last_active, self.unsaved.history.ack_received) = (self.now, self.now);
         if self.connection.state == State::SynReceived {
             self.establish();
         }
@@ -250,6 +250,7 @@ impl Stream<'_> {
             self.ack_now();
         } else {
             let bytes = &segment.payload[(wanted.start - start) as usize..(wanted.end - start) as usize];
+            self.unsaved.history.data_received = self.now;
             if wanted.start == self.connection.received {
                 self.input_in_order(bytes);
             } else {

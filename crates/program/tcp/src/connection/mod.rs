@@ -10,6 +10,7 @@ mod input;
 mod last_words;
 mod output;
 mod reassembly;
+mod statistics;
 mod timers;
 
 use std::time::Duration;
@@ -20,6 +21,8 @@ use state::Moment;
 use self::autotuning::Autotuning;
 use self::flight::Flight;
 use self::reassembly::Reassembly;
+pub use self::statistics::Statistics;
+pub(crate) use self::statistics::{Histories, History};
 use self::timers::Retries;
 use crate::buffers::Buffers;
 use crate::packet::{Control, Route, Segment};
@@ -210,6 +213,7 @@ pub(crate) struct Unsaved {
     corked_until: Option<Moment>,
     /// This connection's entry in the stack's timers.
     pub deadline: Option<Moment>,
+    pub history: History,
 }
 
 impl Unsaved {
@@ -229,6 +233,7 @@ impl Unsaved {
             reset_at: None,
             corked_until: None,
             deadline: None,
+            history: History::presumed(connection),
         }
     }
 

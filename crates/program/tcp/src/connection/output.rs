@@ -34,10 +34,14 @@ impl Stream<'_> {
         while let Some(range) = self.unsaved.flight.resend(from, mark) {
             from = range.end;
             self.counters.resent += 1;
+            self.unsaved.history.resent = self.unsaved.history.resent.wrapping_add(1);
             self.emit_range(range, window, emit);
             asked = true;
         }
         while let Some(range) = self.next_new() {
+            if range.start < self.written() {
+                self.unsaved.history.data_sent = self.now;
+            }
             self.connection.sent = range.end;
             self.unsaved.flight.send(range.clone(), mark);
             self.emit_range(range, window, emit);

@@ -78,6 +78,11 @@ impl Retries {
         self.keep_alives >= options.keep_count.max(1) && options.user_timeout.is_none_or(|it| silence >= it)
     }
 
+    /// How many timeouts there have been, and how many keep-alives.
+    pub fn unanswered(&self) -> [u8; 2] {
+        [self.timeouts, self.keep_alives]
+    }
+
     pub fn probe_is_due(&self) -> bool {
         self.probe == Probe::Due
     }

@@ -7,6 +7,7 @@ mod last_words;
 mod linux;
 mod lossy;
 mod provenance;
+mod reports;
 mod script;
 mod segments;
 mod takeover;

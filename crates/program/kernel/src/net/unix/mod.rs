@@ -341,7 +341,8 @@ impl Transport for Unix {
         (unread, self.peer(kernel).map_or(0, |peer| peer.inbox.bytes(kernel)))
     }
 
-    fn option(&self, kernel: &mut Kernel, (_, name): OptionName) -> Option<Vec<u8>> {
+    fn option(&self, cx: &mut Call, (_, name): OptionName) -> Option<Vec<u8>> {
+        let kernel = &mut *cx.kernel;
         let own = self.endpoint(kernel);
         let value: u32 = match name {
             SO_PEERCRED => return Some(own.peer.as_ref()?.credentials?.as_bytes().to_vec()),

@@ -1,0 +1,79 @@
+//! The options that say which packets a socket gets, and what it is told of them. Few sockets have any.
+
+use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
+use state::Moment;
+
+use crate::{SocketId, Stack};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Link {
+    Loopback,
+    Outside,
+}
+
+impl Link {
+    /// The one that has an address, or leads to it.
+    pub fn of(address: IpAddr) -> Link {
+        if address.is_loopback() { Link::Loopback } else { Link::Outside }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IpOptions {
+    /// The only link that it uses (`SO_BINDTODEVICE`).
+    pub link: Option<Link>,
+    /// Whether it may bind to an address that the stack doesn't have (`IP_FREEBIND`).
+    pub binds_freely: bool,
+    /// What a receiver in this stack is told of its datagrams.
+    pub hop_limit: u8,
+    pub multicast_hop_limit: u8,
+    pub class: u8,
+    /// Whether each datagram is kept with its [`Arrival`](crate::Arrival). Once on, it stays on.
+    pub notes_arrivals: bool,
+    /// When the datagram came that was read last, if the program has ever asked (`SIOCGSTAMP`).
+    pub last_arrival: Option<Moment>,
+    pub groups: Vec<(IpAddr, Link)>,
+    /// Whether it also hears the groups that only other sockets have joined (`IP_MULTICAST_ALL`).
+    pub hears_all_groups: bool,
+    pub multicast_link: Option<Link>,
+    pub multicast_loops: bool,
+}
+
+static USUAL: IpOptions = IpOptions {
+    link: None,
+    binds_freely: false,
+    hop_limit: 64,
+    multicast_hop_limit: 1,
+    class: 0,
+    notes_arrivals: false,
+    last_arrival: None,
+    groups: Vec::new(),
+    hears_all_groups: true,
+    multicast_link: None,
+    multicast_loops: true,
+};
+
+impl Stack {
+    pub fn ip_options(&self, id: SocketId) -> &IpOptions {
+        self.saved.ip_options.get(&id).unwrap_or(&USUAL)
+    }
+
+    pub fn set_ip_options(&mut self, now: Moment, id: SocketId, mut options: IpOptions) {
+        let has_noted = self.ip_options(id).notes_arrivals;
+        if options.notes_arrivals && !has_noted {
+            self.presume_arrivals(now, id);
+        }
+        options.notes_arrivals |= has_noted;
+        if options == USUAL {
+            self.saved.ip_options.remove(&id);
+        } else {
+            self.saved.ip_options.insert(id, options);
+        }
+    }
+
+    pub(crate) fn may_use(&self, id: SocketId, link: Link) -> bool {
+        self.ip_options(id).link.is_none_or(|only| only == link)
+    }
+}
