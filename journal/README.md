@@ -111,6 +111,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Guards against hangs that count progress](hang-guards.md). Leave out waits for a core, start afresh at each step, and cap the CPU time.
 - [Testing zombies](zombie-tests.md). Trace a primary until it enters the call that sends answers, and pause it there.
 - [The stalls that the first release was known to have](stalls-seen.md). They were listed as limits of the promise, and are bugs.
+- [Packets outside their stream](port-reuse-in-a-check.md). They were late repeats of an earlier connection on the same port.
 - [The cluster tests on two cores](two-cores.md). Mend a starved lock. Shrinking the tests' load with the cores was a mistake, and was undone.
 - [On separate virtual machines](separate-machines.md). Run the faults on three servers and a client, under the reference load.
 
@@ -148,7 +149,6 @@ Many of these are mended in part, and a title tells of what first showed. The RE
 - [Commands believed a node that had left a service, where nothing later was known](bug-former-nodes-word.md).
 - [A system file that is first opened after a move comes from the new machine](bug-late-system-file.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).
-- [A program is charged for time that it waited for a core](bug-throttled-time-is-charged.md).
 - [After failures on every machine, clients wait for the next try](bug-long-back-off.md).
 - [One client's fatal input holds the service for all](bug-fatal-input.md).
 - [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
@@ -349,6 +349,8 @@ Many of these are mended in part, and a title tells of what first showed. The RE
 
 - [Answered updates were lost in a failover after Linux had moved a page](bug-moved-page.md).
 - [A store that the host made for the program ended the tracking of its page](bug-host-store-ends-tracking.md).
+- [A program is charged for time that it waited for a core](bug-throttled-time-is-charged.md).
+- [Terminals and sockets accepted requests, and ignored them](bug-accepted-and-ignored.md).
 - [A call that slept went on with whatever file had got its number](bug-reused-descriptors.md).
 - [A write of over 256 kB could be torn](bug-torn-long-writes.md).
 - [Other threads saw a private mapping of a file half made](bug-half-made-mappings.md).

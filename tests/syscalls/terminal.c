@@ -120,7 +120,9 @@ TEST(lines_of_two_writers_are_not_mixed_when_the_screen_is_full) {
 
 static void expect_notice(int bits) {
     char got[8];
-    await_events(master, POLLPRI);
+    // Linux does not wake those who wait only for POLLPRI.
+    await_events(master, POLLIN);
+    CHECK(events_now(master) & POLLPRI);
     CHECK_EQ(read(master, got, sizeof got), 1);
     CHECK_EQ(got[0], bits);
 }

@@ -14,8 +14,8 @@ use crate::net::{Envelope, Flags, Received};
 calls![
     sendto: "urgent data only over TCP", sendmsg: "as sendto", sendmmsg: "as sendto",
     recvfrom,
-    recvmsg: "no error queue; a datagram's hop limit and class are not kept",
-    recvmmsg: "no error queue; a datagram's hop limit and class are not kept",
+    recvmsg: "no error queue",
+    recvmmsg: "no error queue",
 ];
 
 /// `UIO_MAXIOV`, which also limits a batch.
