@@ -120,14 +120,16 @@ pub fn main(
         let mut survey = cluster.survey_to_read(name).await?;
         loop {
             let (fleet, service) = (&survey.fleet, survey.service(name)?);
-            let is_last = !follow || has_exited(fleet, service);
             let Printer { offset, tail, .. } = *printer.borrow();
-            if is_last || tail.is_some() {
-                match read_to_end(cluster, fleet, service, offset).await {
-                    Ok(logs) if is_last => return Ok(printer.borrow_mut().print(&logs)?),
-                    Err(error) if is_last => return Err(error),
-                    Ok(logs) => printer.borrow_mut().print(&logs)?,
-                    Err(_) => {}
+            if !follow {
+                let logs = read_to_end(cluster, fleet, service, offset).await?;
+                return Ok(printer.borrow_mut().print(&logs)?);
+            } else if (has_exited(fleet, service) || tail.is_some())
+                && let Ok(logs) = read_to_end(cluster, fleet, service, offset).await
+            {
+                printer.borrow_mut().print(&logs)?;
+                if has_exited(fleet, service) && is_the_end(cluster, fleet, service, logs.next).await {
+                    return Ok(());
                 }
             }
             // Every replica has only what is committed. To read them all is to wait for no dead one.
@@ -146,14 +148,27 @@ fn has_exited(fleet: &Fleet, service: &Service) -> bool {
     matches!(fleet.health(service).program(), ProgramState::Exited(_))
 }
 
+/// A primary may have died just after it told of the exit, and before a backup knew that to be committed.
+async fn is_the_end(cluster: &Cluster, fleet: &Fleet, service: &Service, offset: u64) -> bool {
+    let Some(primary) = fleet.health(service).primary().filter(|node| fleet.is_alive(*node)) else {
+        return true;
+    };
+    LogReader::new(primary)
+        .read(cluster, fleet, service, offset)
+        .await
+        .is_ok_and(|rest| rest.bytes.is_empty())
+}
+
 /// As far as the log goes now. Of one that is dropped faster than it can be read, that is the last stretch.
 async fn read_to_end(cluster: &Cluster, fleet: &Fleet, service: &Service, from: u64) -> Result<Logs> {
     let mut all = cluster.log_page(fleet, service, from).await?;
-    while all.next < all.end {
+    // A node that lies could go on for ever.
+    let mut pages = 0..2 * LOG_BYTES as u64 / Logs::PAGE;
+    while all.next < all.end && pages.next().is_some() {
         let page = cluster.log_page(fleet, service, all.next).await?;
         if page.next <= all.next {
             break;
-        } else if page.next != all.next + page.bytes.len() as u64 || all.bytes.len() > 2 * LOG_BYTES {
+        } else if page.next != all.next + page.bytes.len() as u64 {
             all = Logs { end: all.end, ..Logs::default() };
         }
         all.bytes.extend(page.bytes);

@@ -49,11 +49,14 @@ impl Kernel {
         self.files.descriptors.list(self.tasks.threads[tid].files, Descriptors::ALL).map(|(_, it)| it.file)
     }
 
+    pub(crate) fn listens(&self, file: FileId) -> bool {
+        matches!(self.files.open[file].body, Body::Socket(Socket::Inet(socket))
+            if socket.protocol == Protocol::Tcp && self.net.stack.info(socket.id).state == State::Listen)
+    }
+
     pub(crate) fn takes_clients(&self, file: FileId) -> bool {
-        let Body::Socket(Socket::Inet(socket)) = self.files.open[file].body else { return false };
-        match socket.protocol {
-            Protocol::Tcp => self.net.stack.info(socket.id).state == State::Listen,
-            Protocol::Udp => self.net.stack.peer_address(socket.id).is_err(),
-        }
+        self.listens(file)
+            || matches!(self.files.open[file].body, Body::Socket(Socket::Inet(socket))
+                if socket.protocol == Protocol::Udp && self.net.stack.peer_address(socket.id).is_err())
     }
 }

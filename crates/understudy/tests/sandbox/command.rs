@@ -12,6 +12,7 @@ use crate::programs::{Finished, Running, compile, folder, sandbox, sandbox_with}
 pub fn all() -> Vec<Trial> {
     crate::trials![
         streams_and_exit_status_pass_through,
+        the_status_is_that_of_a_daemon_and_not_of_a_helper,
         a_static_program_runs,
         options_set_the_environment_folder_and_files,
         a_mapped_base_file_may_be_larger_than_its_copies_in_memory,
@@ -51,6 +52,16 @@ fn streams_and_exit_status_pass_through() {
     assert_eq!((finished.status.code(), finished.stderr.as_str()), (Some(7), "oops\n"));
     assert!(finished.stdout == text, "the output is not the input");
     assert_eq!(shell(&[], "kill -ABRT $$").status.code(), Some(128 + 6));
+}
+
+fn the_status_is_that_of_a_daemon_and_not_of_a_helper() {
+    let orphaned = r#"until grep -q "^PPid:.1$" /proc/$$/status; do sleep 0.01; done"#;
+    let crash = format!("sh -c '{orphaned}; kill -SEGV $$' &");
+    assert_eq!(shell(&["--restore-every", "10ms"], &crash).status.code(), Some(128 + 11));
+    assert_eq!(shell(&[], &format!("({crash}) | cat")).status.code(), Some(0));
+    let resolver = r#"exec python3 -c "import os, socket; it = socket.socket(type=2); os._exit(9)""#;
+    let beside = shell(&[], &format!("sh -c '{orphaned}; {resolver}' | (cat; echo goes on) &"));
+    assert_eq!(beside.expect_success(), "goes on\n");
 }
 
 fn a_static_program_runs() {

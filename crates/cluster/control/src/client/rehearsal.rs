@@ -44,7 +44,7 @@ impl Cluster {
         service: &Service,
         spec: &ServiceSpec,
     ) -> Result<Option<String>> {
-        if !service.started {
+        if !service.started && !fleet.health(service).is_serving() {
             return Ok(None);
         }
         let (name, path) = (service.name, format!("/v1/replicas/{}/rehearsal", service.id));

@@ -39,7 +39,7 @@ impl Call<'_> {
             return self.kernel.offer_signals(self.pid, !SigSet::EMPTY);
         }
         self.note_peak_before_freeing(u64::MAX);
-        let part = self.kernel.part_of(self.host, self.tid);
+        let part = self.kernel.part_of(self.host, self.tid, status);
         self.dismantle_thread();
         self.kernel.bury(self.pid, status);
         self.kernel.note_end(part, status);

@@ -143,16 +143,18 @@ impl Kernel {
     }
 
     /// Of the process whose last thread this is.
-    pub(super) fn part_of(&mut self, host: &mut dyn Host, tid: Tid) -> Part {
+    pub(super) fn part_of(&mut self, host: &mut dyn Host, tid: Tid, status: ExitStatus) -> Part {
         self.read_pid_file(host);
         let pid = self.tasks.threads[tid].pid;
         let is_daemon = self.tasks.processes[pid].parent == Pid::INIT && !self.is_outsider(pid);
+        // Any tool that gives up on a name server exits with a UDP socket open.
+        let serves = |file| self.listens(file) || status.is_crash() && self.takes_clients(file);
         Part {
             pid,
             is_named: self.tasks.main.named() == Some(pid),
             is_daemon,
             has_children: self.tasks.children_of(pid).any(|child| self.tasks.leader(child).is_some()),
-            takes_clients: is_daemon && self.files_of(tid).any(|file| self.takes_clients(file)),
+            takes_clients: is_daemon && self.files_of(tid).any(serves),
         }
     }
 
@@ -177,7 +179,7 @@ impl Kernel {
             () if has_failed && takes_clients && is_left_to_daemons && !self.takes_any_clients() => {
                 Weight::Final
             }
-            () if status.is_crash() || has_failed && takes_clients => Weight::Crash,
+            () if status.is_crash() && is_left_to_daemons || has_failed && takes_clients => Weight::Crash,
             () => Weight::Latest,
         };
         let earlier = self.tasks.main.ending.get(&0).map(|ending| ending.weight);

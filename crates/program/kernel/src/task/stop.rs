@@ -3,6 +3,7 @@
 //!
 //! No process is told twice, since many take a second signal for an order to give up saving.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use abi::Signal;
@@ -42,7 +43,8 @@ impl Stop {
 impl Kernel {
     pub(crate) fn begin_stop(&mut self, host: &mut dyn Host, signal: Signal) {
         self.tasks.stop.told.insert(Pid::INIT, Told { signal, is_main: false });
-        for pid in self.main_processes(host) {
+        let main = self.main_processes(host);
+        for pid in if main.len() > 1 { self.without_filters(main, signal) } else { main } {
             self.tasks.stop.told.insert(pid, Told { signal, is_main: true });
             self.tell_to_stop(pid, signal);
         }
@@ -92,7 +94,7 @@ impl Kernel {
     }
 
     /// Of several daemons, each that still runs is left to end its own workers.
-    fn left_to_tell(&self, signal: Signal) -> Vec<Pid> {
+    fn left_to_tell(&mut self, signal: Signal) -> Vec<Pid> {
         let told = &self.tasks.stop.told;
         let (mut left, mut remaining) = (Vec::new(), Vec::from_iter(self.tasks.children_of(Pid::INIT)));
         while let Some(pid) = remaining.pop() {
@@ -101,18 +103,28 @@ impl Kernel {
                 remaining.extend(self.tasks.children_of(pid));
             }
         }
-        if !left.is_empty() {
-            let outputs =
-                self.tasks.processes.keys().flat_map(|&pid| [1, 2].map(|fd| self.pipe_at(pid, Fd(fd))));
-            let outputs = BTreeSet::from_iter(outputs.flatten());
-            // In `server | tee log`, the end of the second would have `SIGPIPE` end the first at its next word.
-            left.retain(|&pid| {
-                self.signals.action(pid, signal).handler != DEFAULT_HANDLER
-                    || self.is_blocked(pid, signal)
-                    || !self.pipe_at(pid, Fd(0)).is_some_and(|input| outputs.contains(&input))
+        self.without_filters(left, signal)
+    }
+
+    /// In `server | tee log`, the end of the second would have `SIGPIPE` end the first at its next word. So one that
+    /// reads another's output, and that the signal would only kill, is told by the end of its input instead.
+    fn without_filters(&mut self, processes: Vec<Pid>, signal: Signal) -> Vec<Pid> {
+        let (filters, others): (Vec<_>, _) = {
+            let outputs = LazyCell::new(|| {
+                let outputs =
+                    self.tasks.processes.keys().flat_map(|&pid| [1, 2].map(|fd| self.pipe_at(pid, Fd(fd))));
+                BTreeSet::from_iter(outputs.flatten())
             });
+            processes.into_iter().partition(|&pid| {
+                self.signals.action(pid, signal).handler == DEFAULT_HANDLER
+                    && !self.is_blocked(pid, signal)
+                    && self.pipe_at(pid, Fd(0)).is_some_and(|input| outputs.contains(&input))
+            })
+        };
+        for pid in filters {
+            self.tasks.stop.told.insert(pid, Told { signal, is_main: false });
         }
-        left
+        others
     }
 
     /// It may wait for the signal then.

@@ -93,12 +93,13 @@ fn apply_restarts_nothing_if_a_later_line_is_wrong() {
 fn only_code_changes_freely_where_the_program_has_written() {
     let cluster = three_nodes();
     let script =
-        "mkdir -p app/data/tables; cd app; echo 1 | tee settings data/snapshot data/tables/one data/lib.py
+        "mkdir -p app/data/tables; cd app; echo 1 | tee >/dev/null settings data/snapshot data/tables/one data/lib.py
         cp /bin/true data/server; chmod +x data/snapshot; touch -d @1000 data/snapshot";
     prepare(&cluster, script);
     cluster.ok(&format!("run {KV} --copy app:/app {REDIS} --dir /app/data"));
     ask(&cluster, "save");
-    let code = "cd app; echo 2 | tee settings data/lib.py; cp /bin/echo data/server; touch data/snapshot";
+    let code =
+        "cd app; echo 2 | tee >/dev/null settings data/lib.py; cp /bin/echo data/server; touch data/snapshot";
     prepare(&cluster, code);
     cluster.ok("update kv --copy app:/app");
     let look = || {
@@ -108,7 +109,7 @@ fn only_code_changes_freely_where_the_program_has_written() {
     assert_eq!(look(), "2 2 1 1 1000 dump.rdb\n");
 
     await_value(|| ask(&cluster, "set key remembered"), |answer| answer == "OK");
-    prepare(&cluster, "cd app/data; echo 3 | tee snapshot tables/one; touch -d @3000 snapshot");
+    prepare(&cluster, "cd app/data; echo 3 | tee >/dev/null snapshot tables/one; touch -d @3000 snapshot");
     let update = "update kv --copy app:/app";
     cluster.refused(update, "/app/data/snapshot: it shares a folder with /app/data/dump.rdb");
     cluster.refused(&format!("{update} --overwrite /app/data/snapshot"), "/app/data/tables/one");

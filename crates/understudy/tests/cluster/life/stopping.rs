@@ -26,6 +26,7 @@ fn a_server_is_told_once_whatever_has_started_it() {
         ("passes", "", "trap 'kill $!; sleep 0.1; exit 1' TERM; python3 /server & wait", "[15]"),
         ("defers", "", "(trap : TERM; python3 /server; exit); exit", "[15]"),
         ("piped", "", "python3 /server | cat | cat", "[15]"),
+        ("left", "", "(while kill -0 2; do sleep 0.05; done; exec python3 /server) | cat &", "[15]"),
         ("other", "--stop-signal USR1", "python3 /server; exit", "[10]"),
         (
             "named",
@@ -46,5 +47,6 @@ fn a_server_is_told_once_whatever_has_started_it() {
         cluster.ok(&format!("stop {name} --grace 1h"));
         cluster.ok(&format!("cp {name}:/tmp/state state"));
         assert_eq!(fs::read_to_string(cluster.scratch("state")).unwrap(), signals, "{name}");
+        assert!(cluster.ok(&format!("logs {name}")).contains("saving\n"), "{name}");
     }
 }
