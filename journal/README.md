@@ -20,6 +20,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Files at the cost of disk](files-on-disk.md). A file's pages are unchanging blocks in one page file for each replica, found through a persistent map. A checkpoint names their places.
 - [Pipes and sockets in a kernel that can't sleep](pipes-and-sockets.md). Let a sleeping call keep its file, decide about blocking in one place, and collect descriptors in flight by trial deletion.
 - [epoll](epoll.md). Keep an unsaved set of candidates, and save only edges that are not yet reported.
+- [Standing in for an old machine](old-machines.md). Keep its name, MAC address and sysctls in the spec, and multicast within the service.
 - [A TCP for held output](tcp.md). Write our own TCP, which makes segments only at the cut, saves only what it has promised, and starts timers at release.
 - [Receive buffers that grow as they are read](growing-buffers.md). Start at 64 kB, so that an overload's backlog stays with the clients.
 - [Running programs as their packages expect](ordinary-programs.md). Show the folders of `/var` and `/run` without their files, and add capabilities and a locked shadow file.

@@ -53,7 +53,9 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
         ("--disk", size(program.disk_limit())),
         ("--durability", Some(spec.durability.to_string())),
         ("--epoch", spec.epoch.map(|epoch| format!("{epoch:?}"))),
+        ("--hostname", program.identity.hostname.clone()),
         ("--image", program.image.as_ref().map(|image| image.id.clone())),
+        ("--mac-address", program.identity.mac_address.map(|address| address.to_string())),
         ("--memory", size(program.memory)),
         ("--no-patching", Some(program.forbids_patches.to_string())),
         ("--pid-file", program.pid_file.clone()),
@@ -65,7 +67,14 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
     ];
     let variables =
         program.variables().into_iter().map(|(key, value)| (format!("--env {key}"), format!("{value:?}")));
-    options.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).chain(variables).collect()
+    let sysctls =
+        program.identity.sysctls.iter().map(|(key, value)| (format!("--sysctl {key}"), value.clone()));
+    options
+        .into_iter()
+        .filter_map(|(name, value)| Some((name.to_owned(), value?)))
+        .chain(variables)
+        .chain(sysctls)
+        .collect()
 }
 
 fn change_of_file(old: Option<&CopiedFile>, new: Option<&CopiedFile>) -> Option<String> {

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use control::size::parse_size;
 use image::BlobStore;
+use model::{MacAddress, Sysctl};
 use sandbox::Signal;
 use sandbox::base::{self, CopySpec, OciImage, Owners};
 use tempfile::TempDir;
@@ -49,6 +50,15 @@ pub struct ProgramOptions {
     /// The signal that asks the program to stop [default: the image's, or TERM]
     #[arg(long, value_name = "SIGNAL")]
     stop_signal: Option<Signal>,
+    /// The name of the program's machine [default: the service's name]
+    #[arg(long, value_name = "NAME", value_parser = parse_hostname)]
+    hostname: Option<String>,
+    /// The MAC address that the program sees, as for a licence. No packet has it
+    #[arg(long, value_name = "MAC")]
+    mac_address: Option<MacAddress>,
+    /// Set one of the kernel's values for keep-alive, backlogs, socket buffers or System V limits
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_sysctl)]
+    sysctl: Vec<(String, String)>,
     /// The limit on pages touched and on the kernel's objects [default: 4G]
     #[arg(long, short, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
@@ -115,6 +125,9 @@ impl ProgramOptions {
             env_file,
             pid_file,
             stop_signal,
+            hostname,
+            mac_address,
+            sysctl,
             copy,
             keep_owners,
             user,
@@ -141,6 +154,10 @@ impl ProgramOptions {
         spec.cpu_features = cpu_features.or(spec.cpu_features.take());
         spec.pid_file = pid_file.or(spec.pid_file.take()).filter(|path| !path.is_empty());
         spec.stop_signal = stop_signal.map(|signal| signal.number() as u8).or(spec.stop_signal);
+        let identity = &mut spec.identity;
+        identity.hostname = hostname.or(identity.hostname.take()).filter(|name| !name.is_empty());
+        identity.mac_address = mac_address.or(identity.mac_address);
+        identity.sysctls.extend(sysctl);
         spec.disk = disk.or(spec.disk);
         spec.memory = memory.unwrap_or(spec.memory);
         spec.cpus = millicores.map(|millicores| millicores.div_ceil(1000)).or(spec.cpus);
@@ -188,6 +205,22 @@ pub fn parse_variable(text: &str) -> Result<String, &'static str> {
         Some((key, _)) if !key.is_empty() => Ok(text.into()),
         _ => Err("write it as KEY=VALUE"),
     }
+}
+
+fn parse_hostname(text: &str) -> Result<String, &'static str> {
+    let is_fit =
+        text.len() <= 64 && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte));
+    is_fit
+        .then(|| text.into())
+        .ok_or("a host name has at most 64 letters, digits, dots, hyphens and underscores")
+}
+
+/// As a line of `sysctl.conf`.
+fn parse_sysctl(text: &str) -> Result<(String, String), String> {
+    let (name, value) = text.split_once('=').ok_or("write it as KEY=VALUE")?;
+    let name = name.trim().replace('/', ".");
+    let numbers = Vec::from_iter(Sysctl::parse(&name, value)?.iter().map(|(_, number)| number.to_string()));
+    Ok((name, numbers.join(" ")))
 }
 
 fn parse_millicores(text: &str) -> Result<u32, &'static str> {

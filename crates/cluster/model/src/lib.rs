@@ -6,6 +6,7 @@
 mod assignment;
 pub mod bounds;
 mod destination;
+mod identity;
 mod names;
 mod overrides;
 mod report;
@@ -16,6 +17,7 @@ mod timings;
 
 pub use assignment::{Assignment, GatewayAddress, Intent, NodeAddress, Placement};
 pub use destination::Destination;
+pub use identity::{MacAddress, MachineIdentity, Sysctl};
 pub use names::{BadName, GatewayId, Label, NodeId, ServiceId, ServiceName, Term};
 pub use overrides::{Override, Overrides};
 pub use report::{

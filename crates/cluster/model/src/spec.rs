@@ -38,6 +38,7 @@ impl ServiceSpec {
                 other.listing,
                 other.forbids_patches,
             )
+            && one.identity == other.identity
     }
 }
 
@@ -77,6 +78,8 @@ pub struct ProgramSpec {
     /// Where it writes the id of its main process.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pid_file: Option<String>,
+    #[serde(default, skip_serializing_if = "crate::MachineIdentity::is_usual")]
+    pub identity: crate::MachineIdentity,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

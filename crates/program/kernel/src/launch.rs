@@ -1,5 +1,6 @@
 //! Starting a service's program.
 
+use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
 use abi::Errno;
@@ -21,6 +22,8 @@ pub struct Launch {
     pub environment: Vec<Vec<u8>>,
     pub workdir: Vec<u8>,
     pub hostname: String,
+    pub mac_address: Option<model::MacAddress>,
+    pub sysctls: BTreeMap<String, String>,
     pub address: Ipv4Addr,
     /// The largest IP packet that may be sent.
     pub mtu: u16,
@@ -56,6 +59,12 @@ impl Kernel {
     /// Starts the program again after it has exited, with the files that it left.
     pub fn restart(&mut self, host: &mut dyn Host, launch: &Launch) -> Result<(), LaunchError> {
         self.tasks.system.hostname = launch.hostname.clone().into_bytes();
+        crate::net::interfaces::set_hardware_address(self, launch.mac_address);
+        self.sysctls.remove_range(..);
+        for (name, value) in &launch.sysctls {
+            // The command has checked them. One that is refused all the same shows in `status`.
+            let _ = self.set_sysctl(name, value);
+        }
         self.forget_sessions_pids();
         self.fs.tree.has_memory_device.insert(0, true);
         let mut cx = self.create_first_process(host, Credentials::of(launch.uid, launch.gid));

@@ -29,6 +29,7 @@ mod posix_queue;
 mod quarantine;
 mod run;
 mod signal;
+mod sysctl;
 mod system_v;
 mod task;
 mod terminal;
@@ -46,11 +47,14 @@ pub use crate::task::{ExitStatus, Pid, Tid};
 
 /// The version of Linux that programs are told they run on.
 const RELEASE: &str = "6.1.0-understudy";
+const RELEASE_AS_2_6: &str = "2.6.61-understudy";
 
 state::saved! {
     #[derive(Default)]
     pub struct Kernel {
         last_id: Single<u64, 1>,
+        /// Those that have been set.
+        sysctls: state::Table<u8, u64, 90>,
         tasks: task::Tasks,
         signals: signal::Signals,
         waits: wait::Waits,

@@ -85,7 +85,7 @@ understudy_stub:
     .quad   0, 0, 0, 4096, 4096, 4096
     .long   2, 4                    // PT_DYNAMIC, readable
     .quad   .Ldynamic - .Lvdso, .Ldynamic - .Lvdso, .Ldynamic - .Lvdso
-    .quad   .Lsymbols - .Ldynamic, .Lsymbols - .Ldynamic, 8
+    .quad   .Lversions - .Ldynamic, .Lversions - .Ldynamic, 8
 .Ldynamic:
     .quad   4, .Lhash - .Lvdso                  // DT_HASH
     .quad   5, .Lnames - .Lvdso                 // DT_STRTAB
@@ -97,22 +97,6 @@ understudy_stub:
     .quad   0x6ffffffc, .Lversions - .Lvdso     // DT_VERDEF
     .quad   0x6ffffffd, 2                       // DT_VERDEFNUM
     .quad   0, 0
-
-.macro understudy_symbol name, code
-    .long   \name - .Lnames
-    .byte   0x12, 0                 // a global function
-    .short  1
-    .quad   \code - .Lvdso, 0
-.endm
-
-.Lsymbols:
-    .quad   0, 0, 0
-    understudy_symbol .Lname_clock_gettime, .Lclock_gettime
-    understudy_symbol .Lname_gettimeofday, .Lgettimeofday
-    understudy_symbol .Lname_time, .Ltime
-    understudy_symbol .Lname_getcpu, .Lgetcpu
-.Lhash:
-    .long   1, 5, 1, 0, 2, 3, 4, 0  // one bucket, whose chain holds every symbol
 // Go's runtime reads the versions without checking that there are any.
 .Lversions:
     .short  1, 1, 1, 1              // the object's own
@@ -120,7 +104,7 @@ understudy_stub:
     .short  1, 0, 2, 1              // that of every symbol
     .long   0x3ae75f6, 20, 0, .Lversion - .Lnames, 0
 .Lsymbol_versions:
-    .short  0, 2, 2, 2, 2
+    .short  0, 2, 2, 2, 2, 2, 2, 2, 2
 .Lnames:
     .byte   0
 .Lsoname:               .asciz "linux-vdso.so.1"
@@ -131,12 +115,14 @@ understudy_stub:
 .Lname_getcpu:          .asciz "__vdso_getcpu"
 .Lnames_end:
 
+// Saved programs hold addresses of this code, so none of it may move.
+.org .Lvdso + 656
+
 // Reads the service's clock: seconds in rax and nanoseconds in rdx. r8 is all ones for the wall clock,
 // and zero for the monotonic one. Keeps rdi and rsi.
 //
 // The offset from the host's clock is read before and after. If the thread moved to another machine in
 // between, the two differ, and the host's reading is thrown away.
-.balign 16
 .Lnow:
     push    rdi
     push    rsi
@@ -220,6 +206,26 @@ understudy_stub:
     jz      7f
     mov     [rsi], eax
 7:  ret
+
+.macro understudy_symbol name, code
+    .long   \name - .Lnames
+    .byte   0x12, 0                 // a global function
+    .short  1
+    .quad   \code - .Lvdso, 0
+.endm
+
+.balign 8
+.Lsymbols:
+    .quad   0, 0, 0
+// Older C libraries look for the names without their prefix.
+.irp skipped, 0, 7
+    understudy_symbol .Lname_clock_gettime+\skipped, .Lclock_gettime
+    understudy_symbol .Lname_gettimeofday+\skipped, .Lgettimeofday
+    understudy_symbol .Lname_time+\skipped, .Ltime
+    understudy_symbol .Lname_getcpu+\skipped, .Lgetcpu
+.endr
+.Lhash:
+    .long   1, 9, 1, 0, 2, 3, 4, 5, 6, 7, 8, 0  // one bucket, whose chain holds every symbol
 .Lvdso_end:
 
 // ---- Boot: runs the template's script, and becomes its control thread ---------------------------

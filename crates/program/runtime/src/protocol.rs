@@ -202,7 +202,7 @@ pub enum Mail<'a> {
     PidFile(#[serde(borrow)] Option<&'a [u8]>),
     Quarantine(SpaceId),
     /// Answered with [`Message::Launched`].
-    Restart(Launch, FrameLayouts),
+    Restart(Box<Launch>, FrameLayouts),
     Limits(Machine),
     /// The space has taken the service past its memory limit.
     OutOfMemory(SpaceId),

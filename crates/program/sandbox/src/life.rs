@@ -65,13 +65,15 @@ impl Setup {
     }
 
     pub(crate) fn launch(&self) -> Launch {
-        let ProgramSpec { command, workdir, user, .. } = &self.program;
+        let ProgramSpec { command, workdir, user, identity, .. } = &self.program;
         let bytes = |text: &str| text.as_bytes().to_vec();
         Launch {
             command: command.iter().map(|word| bytes(word)).collect(),
             environment: environment(&self.program).map(bytes).collect(),
             workdir: bytes(workdir.as_deref().unwrap_or("/")),
-            hostname: self.hostname.clone(),
+            hostname: identity.hostname.as_ref().unwrap_or(&self.hostname).clone(),
+            mac_address: identity.mac_address,
+            sysctls: identity.sysctls.clone(),
             address: self.address,
             mtu: self.mtu,
             uid: user.uid,
@@ -165,7 +167,7 @@ impl Sandbox {
         self.wait_until(|sandbox| sandbox.launched.is_some())?;
         self.launched = None;
         self.records.take_machines_layout();
-        self.post(&Mail::Restart(self.setup.launch(), self.records.signal_frames()));
+        self.post(&Mail::Restart(Box::new(self.setup.launch()), self.records.signal_frames()));
         self.await_launch()
     }
 

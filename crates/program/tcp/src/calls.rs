@@ -18,7 +18,11 @@ const MAX_ORPHANS: usize = 65_536;
 
 impl Stack {
     pub fn open(&mut self, protocol: Protocol, family: Family) -> SocketId {
-        self.add_socket(Socket::new(protocol, family))
+        self.open_with(protocol, family, Options::default())
+    }
+
+    pub fn open_with(&mut self, protocol: Protocol, family: Family, options: Options) -> SocketId {
+        self.add_socket(Socket { options, ..Socket::new(protocol, family) })
     }
 
     /// Gives up the id. The connection goes on alone until it has ended in order, or its reset is due.

@@ -12,7 +12,7 @@ use crate::socket::{Owner, Role, Socket};
 use crate::time_wait::Ended;
 use crate::{Error, Protocol, Ready, Result, SocketId, Stack, State};
 
-const LONGEST_BACKLOG: u32 = 4096;
+const LONGEST_BACKLOG: u32 = 65535;
 /// Held SYN-ACKs keep handshakes open for longer than programs expect, so this is not their backlog.
 /// Beyond it SYNs get cookies. Evicting instead could reset a client that has had its SYN-ACK.
 const MAX_HALF_OPEN: usize = 1024;

@@ -10,6 +10,7 @@ mod embedded;
 mod epoch_size;
 mod files;
 mod hangs;
+mod identity;
 mod increments;
 mod makers;
 mod moved_pages;
@@ -56,6 +57,7 @@ fn main() {
         epoch_size::all(),
         files::all(),
         hangs::all(),
+        identity::all(),
         increments::all(),
         makers::all(),
         moved_pages::all(),

@@ -158,9 +158,9 @@ impl Program {
         if assignment.intent.revision > 0 {
             spec.program.clone_from(&self.ledger.spec.program);
         }
+        let hostname = spec.program.identity.hostname.clone().unwrap_or_else(|| assignment.name.to_string());
         self.ledger.set_spec(spec);
-        let (address, hostname) = (assignment.address, assignment.name.to_string());
-        self.take_step(None, 0, Step::Adopt, Operation::Adopt { address, hostname });
+        self.take_step(None, 0, Step::Adopt, Operation::Adopt { address: assignment.address, hostname });
     }
 
     /// Says whether the program has ended.

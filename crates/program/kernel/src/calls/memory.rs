@@ -33,7 +33,7 @@ fn brk(cx: &mut Call, wanted: GuestAddr) -> Outcome {
     if new_top > old_top {
         // brk(2) reports failure by returning the old end.
         let Ok(added) = cx.place(Placement::Only(old_top), new_top - old_top) else { return Ok(heap.end.0) };
-        cx.map(Area::anonymous(added, Protection::READ | Protection::WRITE))?;
+        cx.map(Area::anonymous(added, cx.granted(Protection::READ | Protection::WRITE)))?;
     } else {
         cx.note_peak_before_freeing(old_top - new_top);
         cx.unmap(&(new_top..old_top));
@@ -51,7 +51,7 @@ fn mmap(
     fd: Fd,
     offset: u64,
 ) -> Outcome {
-    let protection = Protection::from_bits_truncate(protection as u8);
+    let protection = cx.granted(Protection::from_bits_truncate(protection as u8));
     if cx.progress.resumed {
         return finish_private_mapping(cx, page_range(GuestAddr(cx.progress.note), len)?, protection);
     }
@@ -179,7 +179,7 @@ fn mprotect(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32) -> Outcom
     if protection & PROT_GROWSDOWN != 0 {
         range.start = cx.kernel.memory.area_at(cx.space, addr).ok_or(Errno::ENOMEM)?.start;
     }
-    protect(cx, &range, rights.ok_or(Errno::EINVAL)?)?;
+    protect(cx, &range, cx.granted(rights.ok_or(Errno::EINVAL)?))?;
     cx.kernel.memory.parts(cx.space, &range).iter().for_each(|part| note_stores(cx, part));
     Ok(0)
 }

@@ -1,14 +1,13 @@
 //! System V message queues.
 
 use abi::{Errno, GuestAddr, UserPtr};
+use model::Sysctl;
 
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::Ready;
-use crate::system_v::messages::{DEFAULT_CAPACITY, LONGEST_MESSAGE, Message, Queue};
-use crate::system_v::{
-    Family, Found, INFO, IpcId, MAX_RESOURCES, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE,
-};
+use crate::system_v::messages::{Message, Queue};
+use crate::system_v::{Family, Found, INFO, IpcId, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE};
 use crate::task::CapabilitySet;
 use crate::wait::{Channel, OnSignal, Wait};
 
@@ -37,13 +36,14 @@ fn msgget(cx: &mut Call, key: i32, flags: u32) -> Outcome {
         return Ok(id.0 as u64);
     }
     let id = cx.create_resource(Family::Messages, key, flags)?;
-    cx.kernel.system_v.messages.queues.insert(id, Queue { capacity: DEFAULT_CAPACITY, ..Queue::default() });
+    let capacity = cx.kernel.sysctl(Sysctl::QueueCapacity);
+    cx.kernel.system_v.messages.queues.insert(id, Queue { capacity, ..Queue::default() });
     Ok(id.0 as u64)
 }
 
 fn msgsnd(cx: &mut Call, id: IpcId, from: UserPtr<i64>, len: usize, flags: u32) -> Outcome {
     let kind = cx.read(from)?;
-    require(len <= LONGEST_MESSAGE && kind > 0, Errno::EINVAL)?;
+    require(len as u64 <= cx.kernel.sysctl(Sysctl::LongestMessage) && kind > 0, Errno::EINVAL)?;
     let text = cx.read_array(from.at(1).addr.cast(), len)?;
     let channel = cx.resource(Family::Messages, id, WRITE)?.channel;
     let queue = cx.kernel.system_v.messages.queues[id];
@@ -51,7 +51,7 @@ fn msgsnd(cx: &mut Call, id: IpcId, from: UserPtr<i64>, len: usize, flags: u32) 
     if bytes.max(count) > queue.capacity {
         return wait(Wait::default().or(channel, Ready::WRITE), flags, Errno::EAGAIN);
     }
-    if bytes.max(count) > DEFAULT_CAPACITY {
+    if bytes.max(count) > Sysctl::QueueCapacity.initial() {
         let loads = cx
             .kernel
             .system_v
@@ -126,9 +126,11 @@ fn msgctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome 
                     queues.values().map(|it| it.bytes).sum(),
                 ],
             };
+            let [longest, capacity, most] =
+                [Sysctl::LongestMessage, Sysctl::QueueCapacity, Sysctl::MostQueues]
+                    .map(|it| cx.kernel.sysctl(it));
             // `struct msginfo`.
-            let info =
-                [pool, map, LONGEST_MESSAGE as u64, DEFAULT_CAPACITY, MAX_RESOURCES as u64, 0, total, 0];
+            let info = [pool, map, longest, capacity, most, 0, total, 0];
             cx.write(status.cast(), &info.map(|figure| figure as u32))?;
             return Ok(cx.kernel.system_v.last_position(Family::Messages));
         }
@@ -140,7 +142,8 @@ fn msgctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome 
             let (capacity, channel) =
                 (cx.read(status.cast::<Status>())?.capacity, cx.resource(Family::Messages, id, 0)?.channel);
             require(
-                capacity <= DEFAULT_CAPACITY || cx.credentials().has(CapabilitySet::SYS_RESOURCE),
+                capacity <= cx.kernel.sysctl(Sysctl::QueueCapacity)
+                    || cx.credentials().has(CapabilitySet::SYS_RESOURCE),
                 Errno::EPERM,
             )?;
             cx.set_permissions(Family::Messages, id, status.cast())?;

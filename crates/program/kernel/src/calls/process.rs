@@ -16,7 +16,7 @@ use crate::{ExitStatus, Pid, fs};
 
 calls![
     fork, vfork, execve, execveat, exit, exit_group, set_tid_address, pidfd_open,
-    clone: "no namespaces; CLONE_SIGHAND without CLONE_THREAD copies the handlers",
+    clone: "no namespaces",
     clone3: "as clone; no set_tid or cgroup",
     unshare: "no namespaces",
 ];

@@ -1,15 +1,14 @@
 //! System V shared memory.
 
 use abi::{Errno, GuestAddr, PAGE_SIZE, Protection};
+use model::Sysctl;
 
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Body, Contents, OpenFlags};
 use crate::memory::{Area, Placement, Sharing, View};
 use crate::system_v::segments::{LARGEST_SEGMENT, Segment};
-use crate::system_v::{
-    Family, Found, INFO, IpcId, MAX_RESOURCES, Permissions, READ, REMOVE, SET, STAT, WRITE,
-};
+use crate::system_v::{Family, Found, INFO, IpcId, Permissions, READ, REMOVE, SET, STAT, WRITE};
 
 calls![shmget, shmat, shmdt, shmctl];
 
@@ -33,7 +32,15 @@ fn shmget(cx: &mut Call, key: i32, size: u64, flags: u32) -> Outcome {
         require(size <= cx.kernel.system_v.segments[id].size, Errno::EINVAL)?;
         return Ok(id.0 as u64);
     }
-    require((1..=LARGEST_SEGMENT).contains(&size), Errno::EINVAL)?;
+    require(
+        (1..=LARGEST_SEGMENT.min(cx.kernel.sysctl(Sysctl::LargestSegment))).contains(&size),
+        Errno::EINVAL,
+    )?;
+    let sizes = cx.kernel.system_v.segments.values().map(|segment| segment.size).chain([size]);
+    require(
+        sizes.map(|size| size.div_ceil(PAGE_SIZE)).sum::<u64>() <= cx.kernel.sysctl(Sysctl::MostSharedPages),
+        Errno::ENOSPC,
+    )?;
     require(flags & HUGE_PAGES == 0, Errno::ENOMEM)?;
     let id = cx.create_resource(Family::Segment, key, flags)?;
     let (object, file) = (cx.create_object(), cx.open_file(Body::Segment(id), OpenFlags::READ_WRITE));
@@ -99,11 +106,10 @@ fn shmctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome 
     match command {
         INFO => {
             // `struct shminfo64`.
-            let most = MAX_RESOURCES as u64;
-            cx.write(
-                status.cast(),
-                &[LARGEST_SEGMENT, 1, most, most, LARGEST_SEGMENT / PAGE_SIZE, 0, 0, 0, 0],
-            )?;
+            let [largest, most, pages] =
+                [Sysctl::LargestSegment, Sysctl::MostSegments, Sysctl::MostSharedPages]
+                    .map(|it| cx.kernel.sysctl(it));
+            cx.write(status.cast(), &[largest, 1, most, most, pages, 0, 0, 0, 0])?;
             return Ok(cx.kernel.system_v.last_position(Family::Segment));
         }
         USAGE => {

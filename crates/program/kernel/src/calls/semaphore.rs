@@ -3,17 +3,14 @@
 use std::collections::BTreeMap;
 
 use abi::{Errno, GuestAddr, TimeSpec, UserPtr};
+use model::Sysctl;
 use zerocopy::IntoBytes;
 
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::Ready;
-use crate::system_v::semaphores::{
-    LARGEST_SET, LARGEST_VALUE, MAX_OPERATIONS, MAX_SEMAPHORES, ONLY_LOOKS, Semaphore, Set,
-};
-use crate::system_v::{
-    Family, Found, INFO, IpcId, MAX_RESOURCES, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE,
-};
+use crate::system_v::semaphores::{LARGEST_VALUE, ONLY_LOOKS, Semaphore, Set};
+use crate::system_v::{Family, Found, INFO, IpcId, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE};
 use crate::wait::{Channel, OnSignal, Wait};
 
 calls![semget, semop, semtimedop, semctl];
@@ -40,14 +37,15 @@ abi::user_struct! {
 }
 
 fn semget(cx: &mut Call, key: i32, size: i32, flags: u32) -> Outcome {
-    require((0..=LARGEST_SET).contains(&size), Errno::EINVAL)?;
+    require((0..=cx.kernel.sysctl(Sysctl::LargestSemaphoreSet) as i32).contains(&size), Errno::EINVAL)?;
     let size = size as u16;
     if let Found::Existing(id) = cx.find_resource(Family::Semaphores, key, flags)? {
         require(size <= cx.kernel.system_v.semaphores.sets[id].size, Errno::EINVAL)?;
         return Ok(id.0 as u64);
     }
     require(size > 0, Errno::EINVAL)?;
-    require(cx.kernel.system_v.semaphores.members.len() < MAX_SEMAPHORES, Errno::ENOSPC)?;
+    let total = cx.kernel.system_v.semaphores.members.len() as u64 + size as u64;
+    require(total <= cx.kernel.sysctl(Sysctl::MostSemaphores), Errno::ENOSPC)?;
     let id = cx.create_resource(Family::Semaphores, key, flags)?;
     let semaphores = &mut cx.kernel.system_v.semaphores;
     semaphores.sets.insert(id, Set { size, operated: 0 });
@@ -69,7 +67,7 @@ fn semtimedop(
     timeout: UserPtr<TimeSpec>,
 ) -> Outcome {
     require(count > 0, Errno::EINVAL)?;
-    require(count <= MAX_OPERATIONS, Errno::E2BIG)?;
+    require(count as u64 <= cx.kernel.sysctl(Sysctl::MostSemaphoreOperations), Errno::E2BIG)?;
     let operations = cx.read_array(operations, count)?;
     let timeout = cx.read_timeout(timeout)?;
     let alters = operations.iter().any(|operation| operation.change != 0);
@@ -122,17 +120,17 @@ fn semctl(cx: &mut Call, id: IpcId, member: i32, command: u32, argument: GuestAd
             let (sets, members) =
                 if command == USAGE { (semaphores.sets.len(), semaphores.members.len()) } else { (0, 0) };
             // `struct seminfo`.
-            let (largest_set, largest_value) = (LARGEST_SET as usize, LARGEST_VALUE as usize);
+            let limit = |sysctl| cx.kernel.sysctl(sysctl) as usize;
             let info = [
                 0,
-                MAX_RESOURCES,
-                MAX_SEMAPHORES,
+                limit(Sysctl::MostSemaphoreSets),
+                limit(Sysctl::MostSemaphores),
                 0,
-                largest_set,
-                MAX_OPERATIONS,
+                limit(Sysctl::LargestSemaphoreSet),
+                limit(Sysctl::MostSemaphoreOperations),
                 0,
                 sets,
-                largest_value,
+                LARGEST_VALUE as usize,
                 members,
             ];
             cx.write(argument.cast(), &info.map(|figure| figure as u32))?;

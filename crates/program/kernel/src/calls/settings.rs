@@ -7,13 +7,13 @@ use linux_raw_sys::prctl::*;
 use super::calls;
 use crate::Pid;
 use crate::call::{Call, Outcome, fail, require};
-use crate::task::{CapabilitySet, Limit};
+use crate::task::{CapabilitySet, Limit, Personality};
 
 calls![
     getrlimit, setrlimit, prlimit64,
     prctl: "no seccomp, no changes to the memory map, and of the secure bits only KEEP_CAPS",
     arch_prctl: "only the FS and GS bases",
-    personality: "only Linux's own, with or without ADDR_NO_RANDOMIZE",
+    personality: "only Linux's own two; no MMAP_PAGE_ZERO or STICKY_TIMEOUTS; ADDR_COMPAT_LAYOUT has no effect",
 ];
 
 const NAME_SIZE: usize = 16;
@@ -111,11 +111,12 @@ fn arch_prctl(cx: &mut Call, option: u32, argument: GuestAddr) -> Outcome {
 
 fn personality(cx: &mut Call, wanted: u32) -> Outcome {
     const QUERY: u32 = u32::MAX;
-    const FIXED_LAYOUT: u32 = 0x4_0000;
-    let before = if cx.process().has_fixed_layout { FIXED_LAYOUT } else { 0 };
-    if wanted != QUERY {
-        require(wanted & !FIXED_LAYOUT == 0, Errno::EINVAL)?;
-        cx.process_mut().has_fixed_layout = wanted == FIXED_LAYOUT;
+    let before = cx.personality();
+    if let Some(wanted) = Personality::from_bits(wanted) {
+        cx.set_personality(wanted);
+    } else if wanted != QUERY {
+        cx.kernel.tasks.note_unsupported(format!("personality {wanted:#x}"));
+        return fail(Errno::EINVAL);
     }
-    Ok(before.into())
+    Ok(before.bits().into())
 }

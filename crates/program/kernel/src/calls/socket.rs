@@ -4,6 +4,7 @@ use std::net::Shutdown;
 
 use abi::{Errno, GuestAddr, UserPtr};
 use linux_raw_sys::net::*;
+use model::Sysctl;
 use tcp::Family;
 
 use super::calls;
@@ -18,8 +19,6 @@ calls![
     setsockopt: "hints about routing and packets are only remembered; multicast stays within the service; no filters",
 ];
 
-/// Like `net.core.somaxconn`.
-const LONGEST_BACKLOG: u32 = 4096;
 /// The size of `sockaddr_storage`.
 pub(super) const LONGEST_NAME: u32 = 128;
 /// No option that we know is longer.
@@ -104,7 +103,7 @@ fn bind(cx: &mut Call, fd: Fd, name: GuestAddr, len: u32) -> Outcome {
 }
 
 fn listen(cx: &mut Call, fd: Fd, backlog: u32) -> Outcome {
-    cx.socket(fd)?.socket.listen(cx, backlog.min(LONGEST_BACKLOG))?;
+    cx.socket(fd)?.socket.listen(cx, backlog.min(cx.kernel.sysctl(Sysctl::LongestBacklog) as u32))?;
     Ok(0)
 }
 

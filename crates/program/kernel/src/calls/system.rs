@@ -6,7 +6,7 @@ use state::Moment;
 
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
-use crate::task::CapabilitySet;
+use crate::task::{CapabilitySet, Personality};
 
 calls![
     uname, sethostname, setdomainname, sysinfo, getrandom,
@@ -31,7 +31,10 @@ abi::user_struct! {
 fn uname(cx: &mut Call, to: GuestAddr) -> Outcome {
     let system = &cx.kernel.tasks.system;
     let (hostname, domain) = (&system.hostname[..], system.domain_name.as_deref().unwrap_or(b"(none)"));
-    let fields = [b"Linux", hostname, crate::RELEASE.as_bytes(), b"#1 SMP Understudy", b"x86_64", domain];
+    let has = |wish| cx.personality().contains(wish);
+    let release = if has(Personality::RELEASE_2_6) { crate::RELEASE_AS_2_6 } else { crate::RELEASE };
+    let machine = if has(Personality::MACHINE_OF_32_BITS) { "i686" } else { "x86_64" };
+    let fields = [b"Linux", hostname, release.as_bytes(), b"#1 SMP Understudy", machine.as_bytes(), domain];
     let padded = |field: &&[u8]| {
         field
             .iter()

@@ -13,6 +13,7 @@ use crate::file::{Contents, Descriptors, FileId, Ready};
 use crate::fs;
 use crate::memory::Backing;
 use crate::task::Credentials;
+use crate::task::Personality;
 use crate::wait::Channel;
 
 /// How much of a script's first line counts, and how many scripts may name one another.
@@ -120,6 +121,9 @@ impl Call<'_> {
         (process.has_executed, process.undumpable, process.exit_signal) =
             (true, is_borrowed, Some(Signal::SIGCHLD));
 
+        // Linux lets no 64-bit program start with readable memory executable.
+        let lost = if is_borrowed { Personality::UNSAFE } else { Personality::READ_IMPLIES_EXECUTE };
+        self.set_personality(self.personality() - lost);
         self.unshare_table();
         self.close_range(Descriptors::ALL, true);
         self.kernel.signals.reset_handlers(self.pid);

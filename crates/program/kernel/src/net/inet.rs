@@ -4,6 +4,7 @@ use std::net::Shutdown;
 
 use abi::Errno;
 use linux_raw_sys::net::{AF_INET, AF_INET6, AF_UNSPEC, IPPROTO_TCP, IPPROTO_UDP};
+use model::Sysctl;
 use serde::{Deserialize, Serialize};
 use tcp::{Family, Protocol, SocketId};
 
@@ -48,7 +49,13 @@ impl Inet {
         };
         require(protocol == 0 || protocol == socket.family_and_protocol().1, Errno::EPROTONOSUPPORT)?;
         kernel.net.open_sockets += 1;
-        Ok(Inet { id: kernel.net.stack.open(socket.protocol, family), ..socket })
+        let options = tcp::Options {
+            keep_idle_seconds: kernel.sysctl(Sysctl::KeepAliveTime) as u16,
+            keep_interval_seconds: kernel.sysctl(Sysctl::KeepAliveInterval) as u16,
+            keep_count: kernel.sysctl(Sysctl::KeepAliveProbes) as u8,
+            ..tcp::Options::default()
+        };
+        Ok(Inet { id: kernel.net.stack.open_with(socket.protocol, family, options), ..socket })
     }
 
     fn stop(&self, error: tcp::Error, awaited: Ready) -> Stop {

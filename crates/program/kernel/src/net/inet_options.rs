@@ -87,8 +87,12 @@ pub(super) fn changed(
     let stack = &kernel.net.stack;
     let mut options = stack.options(socket.id).clone();
     match option {
-        (SOL_SOCKET, SO_SNDBUF | SO_SNDBUFFORCE) => options.send_buffer = buffer_size(value)?,
-        (SOL_SOCKET, SO_RCVBUF | SO_RCVBUFFORCE) => options.receive_buffer = buffer_size(value)?,
+        (SOL_SOCKET, SO_SNDBUF | SO_SNDBUFFORCE) => {
+            options.send_buffer = buffer_size(kernel, option.1, value)?
+        }
+        (SOL_SOCKET, SO_RCVBUF | SO_RCVBUFFORCE) => {
+            options.receive_buffer = buffer_size(kernel, option.1, value)?
+        }
         (SOL_SOCKET, SO_RCVLOWAT) => {
             options.receive_low_water = (integer(value)? as u32).min(options.receive_buffer / 2).max(1);
         }

@@ -7,16 +7,20 @@ use linux_raw_sys::ioctl::*;
 use linux_raw_sys::net::net_device_flags::{
     IFF_BROADCAST, IFF_LOOPBACK, IFF_LOWER_UP, IFF_MULTICAST, IFF_RUNNING, IFF_UP,
 };
+use model::MacAddress;
 use zerocopy::IntoBytes;
 
 use super::inet_address::v4_name;
 use crate::Kernel;
-use crate::call::{Call, Outcome, fail};
+use crate::call::{Call, Outcome, fail, require};
+use crate::task::CapabilitySet;
 
 const UP: u32 = IFF_UP as u32 | IFF_RUNNING as u32 | IFF_LOWER_UP as u32;
 /// `ARPHRD_ETHER` and `ARPHRD_LOOPBACK`.
 const ETHERNET: u16 = 1;
 const LOOPBACK: u16 = 772;
+const OUTSIDE: u32 = 2;
+const SIOCETHTOOL: u32 = 0x8946;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Interface {
@@ -59,11 +63,16 @@ pub(crate) fn all(kernel: &Kernel) -> impl Iterator<Item = Interface> + use<> {
     let address = kernel.net.stack.address();
     let [a, b, c, d] = address.octets();
     let outside = Interface {
-        index: 2,
+        index: OUTSIDE,
         name: "eth0",
         flags: UP | IFF_BROADCAST as u32 | IFF_MULTICAST as u32,
         hardware_type: ETHERNET,
-        hardware_address: [0x02, 0, a, b, c, d],
+        hardware_address: kernel
+            .net
+            .hardware_addresses
+            .get(&OUTSIDE)
+            .copied()
+            .unwrap_or([0x02, 0, a, b, c, d]),
         address,
         prefix_length: 32,
         mtu: kernel.net.stack.mtu().into(),
@@ -72,7 +81,7 @@ pub(crate) fn all(kernel: &Kernel) -> impl Iterator<Item = Interface> + use<> {
 }
 
 /// The name ends at its first zero, if it has one.
-pub(super) fn named(kernel: &Kernel, name: &[u8]) -> Result<Interface, Errno> {
+pub(crate) fn named(kernel: &Kernel, name: &[u8]) -> Result<Interface, Errno> {
     all(kernel)
         .find(|it| name.split(|&byte| byte == 0).next() == Some(it.name.as_bytes()))
         .ok_or(Errno::ENODEV)
@@ -80,6 +89,28 @@ pub(super) fn named(kernel: &Kernel, name: &[u8]) -> Result<Interface, Errno> {
 
 pub(super) fn numbered(kernel: &Kernel, index: i32) -> Result<Interface, Errno> {
     all(kernel).find(|it| it.index as i32 == index).ok_or(Errno::ENODEV)
+}
+
+/// Of `eth0`. With none, it is made from the service's address.
+pub(crate) fn set_hardware_address(kernel: &mut Kernel, address: Option<MacAddress>) {
+    match address {
+        Some(address) => kernel.net.hardware_addresses.insert(OUTSIDE, address.0),
+        None => kernel.net.hardware_addresses.remove(&OUTSIDE),
+    };
+}
+
+/// The same, at the program's request.
+pub(super) fn change_hardware_address(
+    cx: &mut Call,
+    interface: Interface,
+    bytes: &[u8],
+) -> Result<(), Errno> {
+    require(cx.credentials().has(CapabilitySet::NET_ADMIN), Errno::EPERM)?;
+    require(!interface.is_loopback(), Errno::EOPNOTSUPP)?;
+    let address = MacAddress(*bytes.first_chunk().ok_or(Errno::EINVAL)?);
+    require(address.is_assignable(), Errno::EADDRNOTAVAIL)?;
+    set_hardware_address(cx.kernel, Some(address));
+    Ok(())
 }
 
 abi::user_struct! {
@@ -109,6 +140,7 @@ impl Request {
 pub(super) fn ioctl(cx: &mut Call, request: u32, argument: GuestAddr) -> Outcome {
     let value: fn(&Interface) -> Vec<u8> = match request {
         SIOCGIFCONF => return list(cx, argument),
+        SIOCSIFHWADDR | SIOCETHTOOL => return act_on_card(cx, request, argument),
         SIOCGIFNAME | SIOCGIFINDEX => |it| it.index.as_bytes().to_vec(),
         SIOCGIFFLAGS => |it| (it.flags as u16).as_bytes().to_vec(),
         SIOCGIFMTU => |it| it.mtu.as_bytes().to_vec(),
@@ -126,6 +158,21 @@ pub(super) fn ioctl(cx: &mut Call, request: u32, argument: GuestAddr) -> Outcome
         _ => named(cx.kernel, &asked.name),
     }?;
     cx.write(argument.cast(), &Request::answer(&interface, &value(&interface)))?;
+    Ok(0)
+}
+
+fn act_on_card(cx: &mut Call, request: u32, argument: GuestAddr) -> Outcome {
+    const IS_LINK_UP: u32 = 0xa;
+    let Request { name, value } = cx.read(argument.cast())?;
+    let (interface, command) =
+        (named(cx.kernel, &name)?, GuestAddr(u64::from_le_bytes(value.as_chunks().0[0])));
+    if request == SIOCSIFHWADDR {
+        change_hardware_address(cx, interface, &value[size_of_val(&ETHERNET)..])?;
+    } else {
+        // Any card may refuse the rest.
+        require(cx.read(command.cast::<u32>())? == IS_LINK_UP, Errno::EOPNOTSUPP)?;
+        cx.write(command.cast(), &[IS_LINK_UP, 1])?;
+    }
     Ok(0)
 }
 

@@ -89,7 +89,9 @@ pub(crate) fn statistics(kernel: &Kernel) -> String {
     let sockets = kernel.net.stack.sockets();
     let established = sockets.filter(|(_, it)| it.protocol == Protocol::Tcp && is_established(it)).count();
     format!(
-        "Ip: Forwarding DefaultTTL InReceives InDelivers OutRequests\nIp: 2 64 0 0 0\n\
+        "Ip: Forwarding DefaultTTL InReceives InHdrErrors InAddrErrors ForwDatagrams InUnknownProtos InDiscards \
+         InDelivers OutRequests OutDiscards OutNoRoutes ReasmTimeout ReasmReqds ReasmOKs ReasmFails FragOKs \
+         FragFails FragCreates\nIp: 2 64 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0\n\
          Tcp: RtoAlgorithm RtoMin RtoMax MaxConn ActiveOpens PassiveOpens AttemptFails EstabResets CurrEstab \
          InSegs OutSegs RetransSegs InErrs OutRsts\nTcp: 1 200 120000 -1 0 0 0 0 {established} 0 0 0 0 0\n\
          Udp: InDatagrams NoPorts InErrors OutDatagrams\nUdp: 0 0 0 0\n"

@@ -11,7 +11,7 @@ mod inbox;
 mod inet;
 mod inet_address;
 mod inet_options;
-mod interfaces;
+pub(crate) mod interfaces;
 mod ip_options;
 pub(crate) mod listing;
 mod netlink;
@@ -48,6 +48,8 @@ state::saved! {
         unix: unix::Endpoints,
         /// The netlink sockets that chose their own port.
         netlink_ports: Table<u64, u32, 73>,
+        /// By interface, those that have been chosen.
+        hardware_addresses: Table<u32, [u8; 6], 91>,
     }
     derived {
         /// Where bytes stop between the program and the stack.
@@ -67,6 +69,7 @@ impl Network {
             inboxes: inbox::Inboxes::default(),
             unix: unix::Endpoints::default(),
             netlink_ports: Table::default(),
+            hardware_addresses: Table::default(),
             scratch: Vec::new(),
             open_sockets: 0,
             held_closes: Default::default(),

@@ -1,6 +1,6 @@
-//! `NETLINK_ROUTE` sockets, which can list interfaces, addresses and routes. None of those ever changes.
+//! `NETLINK_ROUTE` sockets, which describe interfaces, addresses and routes. Only a MAC address can be changed.
 
-use std::net::Ipv6Addr;
+use std::net::{Ipv4Addr, Ipv6Addr};
 
 use abi::Errno;
 use linux_raw_sys::net::{AF_INET, AF_INET6, AF_NETLINK, AF_UNSPEC};
@@ -124,9 +124,11 @@ fn describe_address(it: Interface, family: u32, address: &[u8], prefix_length: u
     with_attributes(message, if family == AF_INET { &attributes } else { &attributes[..1] })
 }
 
-fn describe_default_route(it: Interface) -> Vec<u8> {
+/// Without a destination, it is the default route.
+fn describe_route(it: Interface, to: Option<Ipv4Addr>) -> Vec<u8> {
     let message = RouteMessage {
         family: AF_INET as u8,
+        selectors: [to.map_or(0, |_| 32), 0, 0],
         table: rt_class_t::RT_TABLE_MAIN as u8,
         origin: RTPROT_BOOT as u8,
         scope: rt_scope_t::RT_SCOPE_LINK as u8,
@@ -134,7 +136,10 @@ fn describe_default_route(it: Interface) -> Vec<u8> {
         ..RouteMessage::default()
     };
     let (interface, source) = (rtattr_type_t::RTA_OIF as u16, rtattr_type_t::RTA_PREFSRC as u16);
-    with_attributes(message, &[(interface, it.index.as_bytes()), (source, &it.address.octets())])
+    let (own, to) = (it.address.octets(), to.map(|to| to.octets()));
+    let mut attributes = vec![(interface, it.index.as_bytes()), (source, &own)];
+    attributes.extend(to.as_ref().map(|to| (rtattr_type_t::RTA_DST as u16, &to[..])));
+    with_attributes(message, &attributes)
 }
 
 /// The type and the bodies of the messages that answer a request for a list.
@@ -151,11 +156,59 @@ fn list(kernel: &Kernel, request: u16, family: u32) -> Option<(u16, Vec<Vec<u8>>
     } else if request == RTM_GETROUTE as u16 {
         Some((
             RTM_NEWROUTE as u16,
-            all(AF_INET).filter(|it| !it.is_loopback()).map(describe_default_route).collect(),
+            all(AF_INET).filter(|it| !it.is_loopback()).map(|it| describe_route(it, None)).collect(),
         ))
     } else {
         None
     }
+}
+
+fn attribute(mut attributes: &[u8], wanted: u16) -> Option<&[u8]> {
+    loop {
+        let ([length, kind], _) = <[u16; 2]>::read_from_prefix(attributes).ok()?;
+        let value = attributes.get(size_of::<[u16; 2]>()..length.into())?;
+        if kind == wanted {
+            return Some(value);
+        }
+        attributes = attributes.get(usize::from(length).next_multiple_of(ALIGNMENT)..)?;
+    }
+}
+
+fn describe_route_to(kernel: &Kernel, request: &[u8]) -> Result<Vec<u8>, Errno> {
+    let (asked, attributes) = RouteMessage::read_from_prefix(request).map_err(|_| Errno::EINVAL)?;
+    require(u32::from(asked.family) == AF_INET, Errno::ENETUNREACH)?;
+    let to = attribute(attributes, rtattr_type_t::RTA_DST as u16).and_then(<[u8]>::first_chunk);
+    let to = Ipv4Addr::from(to.copied().unwrap_or([0; 4]));
+    let interface = interfaces::all(kernel).find(|it| it.is_loopback() == to.is_loopback());
+    Ok(describe_route(interface.ok_or(Errno::ENETUNREACH)?, Some(to)))
+}
+
+/// Carries out a request that is not for a list. Gives the type and the body of its answer, if it has one.
+fn serve(cx: &mut Call, kind: u16, request: &[u8]) -> Result<Option<(u16, Vec<u8>)>, Errno> {
+    if kind == RTM_GETROUTE as u16 {
+        return Ok(Some((RTM_NEWROUTE as u16, describe_route_to(cx.kernel, request)?)));
+    }
+    if [RTM_GETLINK, RTM_NEWLINK, RTM_SETLINK].iter().any(|&it| kind == it as u16) {
+        let (asked, attributes) = LinkMessage::read_from_prefix(request).map_err(|_| Errno::EINVAL)?;
+        let name = attribute(attributes, IFLA_IFNAME as u16);
+        let interface = match asked.index {
+            0 => interfaces::named(cx.kernel, name.unwrap_or_default()),
+            index => interfaces::numbered(cx.kernel, index as i32),
+        }?;
+        if kind == RTM_GETLINK as u16 {
+            return Ok(Some((RTM_NEWLINK as u16, describe_link(interface))));
+        }
+        let address = attribute(attributes, IFLA_ADDRESS as u16);
+        let room_for = |value: &[u8]| size_of::<[u16; 2]>() + value.len().next_multiple_of(ALIGNMENT);
+        let understood: usize =
+            address.into_iter().chain(name.filter(|_| asked.index == 0)).map(room_for).sum();
+        if attributes.len() <= understood && (asked.flags ^ interface.flags) & asked.changed == 0 {
+            address.map(|address| interfaces::change_hardware_address(cx, interface, address)).transpose()?;
+            return Ok(None);
+        }
+    }
+    cx.kernel.tasks.note_unsupported(format!("netlink request {kind}"));
+    Err(Errno::EOPNOTSUPP)
 }
 
 impl Netlink {
@@ -169,25 +222,31 @@ impl Netlink {
         kernel.net.netlink_ports.get(&self.inbox.0).copied().unwrap_or(self.inbox.0 as u32)
     }
 
-    fn answer(&self, cx: &mut Call, request: Header, family: u32) -> Result<(), Errno> {
-        let port = self.port(cx.kernel);
+    fn answer(&self, cx: &mut Call, request: Header, body: &[u8]) -> Result<(), Errno> {
+        let (port, family) = (self.port(cx.kernel), body.first().copied().unwrap_or_default().into());
         let frame = |kind, flags: u32, body: &[u8]| {
             let len = (size_of::<Header>() + body.len()) as u32;
             [Header { len, kind, flags: flags as u16, sequence: request.sequence, port }.as_bytes(), body]
                 .concat()
         };
-        let wants_list = u32::from(request.flags) & NLM_F_DUMP != 0;
-        let reply: Vec<u8> = match list(cx.kernel, request.kind, family).filter(|_| wants_list) {
-            Some((kind, bodies)) => {
-                let done = frame(NLMSG_DONE as u16, NLM_F_MULTI, 0i32.as_bytes());
-                bodies.iter().flat_map(|body| frame(kind, NLM_F_MULTI, body)).chain(done).collect()
-            }
-            None => {
-                let error = -i32::from(Errno::EOPNOTSUPP.0);
-                frame(NLMSG_ERROR as u16, 0, &[error.as_bytes(), request.as_bytes()].concat())
-            }
-        };
-        self.deliver(cx, &reply)
+        let has = |flags: u32| u32::from(request.flags) & flags != 0;
+        if let Some((kind, bodies)) = list(cx.kernel, request.kind, family).filter(|_| has(NLM_F_DUMP)) {
+            let done = frame(NLMSG_DONE as u16, NLM_F_MULTI, 0i32.as_bytes());
+            let parts = bodies.iter().flat_map(|body| frame(kind, NLM_F_MULTI, body));
+            return self.deliver(cx, &Vec::from_iter(parts.chain(done)));
+        }
+        let outcome = serve(cx, request.kind, body);
+        if let Ok(Some((kind, body))) = &outcome {
+            self.deliver(cx, &frame(*kind, 0, body))?;
+        }
+        let error = outcome.err().map_or(0, |errno| -i32::from(errno.0));
+        if error != 0 || has(NLM_F_ACK) {
+            self.deliver(
+                cx,
+                &frame(NLMSG_ERROR as u16, 0, &[error.as_bytes(), request.as_bytes()].concat()),
+            )?;
+        }
+        Ok(())
     }
 
     /// Queues a message from the kernel.
@@ -244,7 +303,7 @@ impl Transport for Netlink {
         while let Ok((request, _)) = Header::read_from_prefix(rest)
             && let Some(body) = rest.get(size_of::<Header>()..request.len as usize)
         {
-            self.answer(cx, request, body.first().copied().unwrap_or_default().into())?;
+            self.answer(cx, request, body)?;
             rest = rest.get((request.len as usize).next_multiple_of(ALIGNMENT)..).unwrap_or_default();
         }
         Ok(bytes.len())

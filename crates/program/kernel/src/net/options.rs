@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use abi::{Errno, TimeVal};
 use linux_raw_sys::net::*;
+use model::Sysctl;
 use serde::{Deserialize, Serialize};
 use state::Moment;
 use zerocopy::{FromBytes, IntoBytes};
@@ -53,8 +54,11 @@ pub(super) fn integer(value: &[u8]) -> Result<i32, Errno> {
 }
 
 /// socket(7): Linux doubles the size that is asked for.
-pub(super) fn buffer_size(value: &[u8]) -> Result<u32, Errno> {
-    Ok((integer(value)? as u32).saturating_mul(2).clamp(SMALLEST_BUFFER, tcp::MAX_BUFFER))
+pub(super) fn buffer_size(kernel: &Kernel, name: u32, value: &[u8]) -> Result<u32, Errno> {
+    let sends = matches!(name, SO_SNDBUF | SO_SNDBUFFORCE);
+    let most = kernel.sysctl(if sends { Sysctl::LargestSendBuffer } else { Sysctl::LargestReceiveBuffer });
+    let most = if matches!(name, SO_SNDBUFFORCE | SO_RCVBUFFORCE) { u32::MAX } else { most as u32 };
+    Ok((integer(value)? as u32).min(most).saturating_mul(2).clamp(SMALLEST_BUFFER, tcp::MAX_BUFFER))
 }
 
 /// Zero means no limit, and less than zero means no waiting.
@@ -173,10 +177,10 @@ fn as_number(kernel: &Kernel, option: OptionName, value: &[u8]) -> Result<(Optio
             ((SOL_SOCKET, SO_BINDTOIFINDEX), interfaces::named(kernel, value)?.index as i32)
         }
         ((SOL_SOCKET, SO_SNDBUF | SO_SNDBUFFORCE), _) => {
-            ((SOL_SOCKET, SO_SNDBUF), buffer_size(value)? as i32)
+            ((SOL_SOCKET, SO_SNDBUF), buffer_size(kernel, option.1, value)? as i32)
         }
         ((SOL_SOCKET, SO_RCVBUF | SO_RCVBUFFORCE), _) => {
-            ((SOL_SOCKET, SO_RCVBUF), buffer_size(value)? as i32)
+            ((SOL_SOCKET, SO_RCVBUF), buffer_size(kernel, option.1, value)? as i32)
         }
         ((SOL_IP, IP_MULTICAST_IF), _) => (option, ip_options::multicast_interface(kernel, value)?),
         // ip(7): a single byte will do.

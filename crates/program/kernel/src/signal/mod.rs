@@ -6,6 +6,7 @@ mod timers;
 
 use abi::{Errno, GuestAddr, SigAction, SigInfo, SigSet, Signal, UserPtr};
 use linux_raw_sys::general::*;
+use smallvec::SmallVec;
 use state::Table;
 
 pub(crate) use self::timers::{Expiry, Setting, Timer};
@@ -42,6 +43,8 @@ state::saved! {
     pub(crate) struct Signals {
         /// Only those that differ from the default.
         actions: Table<(Pid, i32), SigAction, 19>,
+        /// Processes that share their actions form a ring, in which each names the next. Each has a copy of them.
+        sharers: Table<Pid, Pid, 89>,
         pub pending: pending::Pending,
         pub timers: Table<(Pid, i32), Timer, 21>,
         /// The timers that were last set for a time of day.
@@ -69,15 +72,38 @@ impl Signals {
     }
 
     pub fn set_action(&mut self, pid: Pid, signal: Signal, action: SigAction) {
-        if action == SigAction::default() {
-            self.actions.remove(&(pid, signal.number()));
-        } else {
-            self.actions.insert((pid, signal.number()), action);
+        for pid in self.ring_of(pid) {
+            if action == SigAction::default() {
+                self.actions.remove(&(pid, signal.number()));
+            } else {
+                self.actions.insert((pid, signal.number()), action);
+            }
         }
     }
 
-    /// Returns every signal that has a handler to its default, as `execve` does.
+    fn ring_of(&self, first: Pid) -> SmallVec<[Pid; 1]> {
+        std::iter::successors(Some(first), |pid| self.sharers.get(pid).copied().filter(|&next| next != first))
+            .collect()
+    }
+
+    /// For a new process, which has a copy of the actions already.
+    pub fn share_actions(&mut self, parent: Pid, child: Pid) {
+        let next = self.sharers.insert(parent, child).unwrap_or(parent);
+        self.sharers.insert(child, next);
+    }
+
+    fn stop_sharing(&mut self, pid: Pid) {
+        match self.ring_of(pid)[..] {
+            [_, other] => self.sharers.remove(&other),
+            [_, next, .., previous] => self.sharers.insert(previous, next),
+            _ => return,
+        };
+        self.sharers.remove(&pid);
+    }
+
+    /// Returns every signal that has a handler to its default, as `execve` does, for this process alone.
     pub fn reset_handlers(&mut self, pid: Pid) {
+        self.stop_sharing(pid);
         for (signal, action) in self.actions_of(pid) {
             let handler = if action.handler == IGNORING_HANDLER { IGNORING_HANDLER } else { DEFAULT_HANDLER };
             self.set_action(pid, signal, SigAction { handler, ..SigAction::default() });
@@ -90,6 +116,7 @@ impl Signals {
     }
 
     pub fn forget_process(&mut self, pid: Pid) {
+        self.stop_sharing(pid);
         self.actions.remove_range((pid, 0)..=(pid, i32::MAX));
         self.pending.discard(pid, !SigSet::EMPTY);
     }

@@ -6,10 +6,6 @@ use state::{Table, Weighed, Weight};
 use super::IpcId;
 use crate::Pid;
 
-/// Linux's defaults for `kernel.msgmax` and `kernel.msgmnb`.
-pub(crate) const LONGEST_MESSAGE: usize = 8192;
-pub(crate) const DEFAULT_CAPACITY: u64 = 16384;
-
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Queue {
     /// The most bytes, and the most messages.

@@ -5,6 +5,7 @@ pub(crate) mod segments;
 pub(crate) mod semaphores;
 
 use abi::{Errno, UserPtr};
+use model::Sysctl;
 use serde::{Deserialize, Serialize};
 use state::{Single, Table};
 
@@ -25,7 +26,6 @@ pub(crate) const WRITE: u32 = 0o2;
 const PRIVATE_KEY: i32 = 0;
 const CREATE: u32 = 0o1000;
 const EXCLUSIVE: u32 = 0o2000;
-pub(crate) const MAX_RESOURCES: usize = 4096;
 
 state::id! {
     pub(crate) struct IpcId(i32);
@@ -105,7 +105,15 @@ impl Call<'_> {
                 self.resource(family, id, (flags >> 6 | flags >> 3 | flags) & 7).map(|_| Found::Existing(id))
             }
             None if key != PRIVATE_KEY && flags & CREATE == 0 => Err(Errno::ENOENT),
-            None => require(resources.len() < MAX_RESOURCES, Errno::ENOSPC).map(|()| Found::Nothing),
+            None => {
+                let most = self.kernel.sysctl(match family {
+                    Family::Segment => Sysctl::MostSegments,
+                    Family::Semaphores => Sysctl::MostSemaphoreSets,
+                    Family::Messages => Sysctl::MostQueues,
+                });
+                require((self.kernel.system_v.listed(family).count() as u64) < most, Errno::ENOSPC)?;
+                Ok(Found::Nothing)
+            }
         }
     }
 

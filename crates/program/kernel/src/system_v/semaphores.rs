@@ -7,9 +7,6 @@ use super::IpcId;
 use crate::file::Ready;
 use crate::{Kernel, Pid};
 
-pub(crate) const LARGEST_SET: i32 = 32000;
-pub(crate) const MAX_SEMAPHORES: usize = 1 << 20;
-pub(crate) const MAX_OPERATIONS: usize = 500;
 pub(crate) const LARGEST_VALUE: i32 = 32767;
 
 /// Marks the wait of an operation that changes no value.

@@ -104,6 +104,7 @@ impl Kernel {
     fn bury(&mut self, pid: Pid, status: ExitStatus) {
         self.delete_timers(pid, i32::MIN..=i32::MAX);
         self.signals.forget_process(pid);
+        self.tasks.personalities.remove(&pid);
         self.undo_semaphores(pid);
         self.tasks.processes[pid].life = Life::Zombie(status);
         self.release_terminal(pid);

@@ -7,6 +7,7 @@ mod futex;
 mod limits;
 mod main_process;
 mod orphans;
+mod personality;
 mod spawn;
 mod stop;
 mod usage;
@@ -24,6 +25,7 @@ pub(crate) use self::capabilities::{Capabilities, CapabilitySet};
 pub(crate) use self::credentials::{Credentials, Ids};
 pub(crate) use self::futex::{ANY_WAITER, OWNER_DIED, OWNER_MASK, WAITERS};
 pub(crate) use self::limits::{Limit, Limits};
+pub(crate) use self::personality::Personality;
 pub(crate) use self::spawn::Spawn;
 pub(crate) use self::usage::{Size, Traffic};
 use crate::call::Call;
@@ -142,6 +144,8 @@ state::saved! {
         pub run_time: Map<Tid, Duration, 11>,
         pub processes: Table<Pid, Process, 12>,
         pub traffic: Map<Pid, Traffic, 60>,
+        /// Those that have more of a [`Personality`] than a fixed layout.
+        personalities: Table<Pid, u32, 88>,
         members: Table<(Pid, Tid), (), 13>,
         children: Table<(Pid, Pid), (), 14>,
         pub system: Single<System, 15>,

@@ -201,7 +201,12 @@ impl Call<'_> {
         for (signal, action) in self.kernel.signals.actions_of(self.pid) {
             self.kernel.signals.set_action(pid, signal, action);
         }
-        if how.has(CLONE_CLEAR_SIGHAND) {
+        if let Some(&personality) = self.kernel.tasks.personalities.get(&self.pid) {
+            self.kernel.tasks.personalities.insert(pid, personality);
+        }
+        if how.has(CLONE_SIGHAND) {
+            self.kernel.signals.share_actions(self.pid, pid);
+        } else if how.has(CLONE_CLEAR_SIGHAND) {
             self.kernel.signals.reset_handlers(pid);
         }
         pid

@@ -17,6 +17,8 @@ pub fn launch() -> Launch {
         environment: Vec::new(),
         workdir: b"/tmp".to_vec(),
         hostname: "fuzz".into(),
+        mac_address: None,
+        sysctls: Default::default(),
         address: [10, 200, 0, 1].into(),
         mtu: 1400,
         uid: 0,

@@ -4,6 +4,7 @@ mod daemons;
 mod exports;
 mod false_starts;
 mod following;
+mod identity;
 mod inside;
 mod joining;
 mod out_of_touch;

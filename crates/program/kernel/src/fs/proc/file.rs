@@ -3,7 +3,7 @@
 use abi::{Errno, GuestAddr, PAGE_SIZE};
 use serde::{Deserialize, Serialize};
 
-use super::system::{ITEMS, Item};
+use super::system::{ITEMS, Item, sysctl_at};
 use super::task::{FILES, Task, descriptor_info};
 use super::{Part, ProcNode};
 use crate::Kernel;
@@ -11,10 +11,12 @@ use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Buffer, FileOps, OpenFile, Stat, Transfer};
 use crate::fs::directory::seek_without_end;
 use crate::memory::{Guest, SpaceId};
+use crate::net::interfaces;
 
 /// Snapshots live in the host's memory. A file that loses its own is generated again.
 const MAX_SNAPSHOTS: usize = 16;
 const LONGEST_THREAD_NAME: usize = 15;
+const LONGEST_SETTING: usize = 256;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct ProcFile(pub(in crate::fs) ProcNode);
@@ -25,6 +27,11 @@ impl ProcFile {
             ProcNode::System(item) => match ITEMS[item].1 {
                 Item::Text(text) => Ok(text.into()),
                 Item::Computed(compute) => Ok(compute(cx).into_bytes()),
+                Item::Setting => Ok(cx.kernel.show_sysctl(&sysctl_at(ITEMS[item].0)).into_bytes()),
+                Item::OfInterface(describe) => {
+                    let name = ITEMS[item].0.rsplit('/').nth(1).unwrap_or_default();
+                    Ok((describe(interfaces::named(cx.kernel, name.as_bytes())?) + "\n").into_bytes())
+                }
                 Item::Directory | Item::Link(_) => Err(Errno::EINVAL),
             },
             ProcNode::Task(task, Part::File(file)) => {
@@ -111,6 +118,17 @@ impl FileOps for ProcFile {
     }
 
     fn write(&self, cx: &mut Call, file: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
+        if let ProcNode::System(item) = self.0 {
+            require(buffer.remaining() <= LONGEST_SETTING, Errno::EINVAL)?;
+            let mut text = vec![0; buffer.remaining()];
+            buffer.take(&mut cx.guest(), &mut text)?;
+            let text = String::from_utf8_lossy(&text);
+            // A line's end may come in a write of its own.
+            if !text.trim().is_empty() {
+                cx.kernel.set_sysctl(&sysctl_at(ITEMS[item].0), text.trim_end_matches('\0'))?;
+            }
+            return Ok(buffer.done());
+        }
         let ProcNode::Task(task, part) = self.0 else { return fail(Errno::EINVAL) };
         if part == Part::Memory {
             return reach_memory(cx, task, file, buffer, how, |cx, space, address, buffer, piece| {

@@ -243,7 +243,8 @@ impl ProcNode {
             ProcNode::System(item) => match ITEMS[item].1 {
                 Item::Directory => S_IFDIR | 0o555,
                 Item::Link(_) => S_IFLNK | 0o777,
-                Item::Text(_) | Item::Computed(_) => S_IFREG | 0o444,
+                Item::Text(_) | Item::Computed(_) | Item::OfInterface(_) => S_IFREG | 0o444,
+                Item::Setting => S_IFREG | 0o644,
             },
             ProcNode::Cpu(_)
             | ProcNode::Task(

@@ -6,13 +6,12 @@ use abi::PAGE_SIZE;
 use state::Moment;
 use tcp::{Family, Protocol};
 
-use self::Item::{Computed, Directory, Link, Text};
+use self::Item::{Computed, Directory, Link, OfInterface, Setting, Text};
 use super::system_v;
 use crate::RELEASE;
 use crate::call::Call;
+use crate::net::interfaces::Interface;
 use crate::net::listing;
-use crate::system_v::semaphores::{LARGEST_SET, MAX_OPERATIONS, MAX_SEMAPHORES};
-use crate::system_v::{MAX_RESOURCES, messages, segments};
 
 #[derive(Clone, Copy)]
 pub(super) enum Item {
@@ -20,6 +19,14 @@ pub(super) enum Item {
     Text(&'static str),
     Computed(fn(&mut Call) -> String),
     Link(fn(&Call) -> String),
+    /// The sysctl that its path names.
+    Setting,
+    /// A fact about the interface that its directory is named for.
+    OfInterface(fn(Interface) -> String),
+}
+
+pub(super) fn sysctl_at(path: &str) -> String {
+    path.trim_start_matches("/proc/sys/").replace('/', ".")
 }
 
 pub(super) const MOUNT_TABLE: &str = "\
@@ -28,6 +35,12 @@ proc /proc proc rw,nosuid,nodev,noexec 0 0
 sysfs /sys sysfs ro,nosuid,nodev,noexec 0 0
 shm /dev/shm tmpfs rw,nosuid,nodev 0 0
 ";
+
+const HARDWARE_ADDRESS: Item = OfInterface(|it| model::MacAddress(it.hardware_address).to_string());
+const HARDWARE_TYPE: Item = OfInterface(|it| it.hardware_type.to_string());
+const FLAGS: Item = OfInterface(|it| format!("{:#x}", it.flags as u16));
+const INDEX: Item = OfInterface(|it| it.index.to_string());
+const MTU: Item = OfInterface(|it| it.mtu.to_string());
 
 /// Saved state names these by their index, so a new one goes at the end.
 pub(super) const ITEMS: &[(&str, Item)] = &[
@@ -68,7 +81,7 @@ pub(super) const ITEMS: &[(&str, Item)] = &[
     ("/proc/sys/kernel/random/uuid", Computed(random_uuid)),
     ("/proc/sys/net", Directory),
     ("/proc/sys/net/core", Directory),
-    ("/proc/sys/net/core/somaxconn", Text("4096\n")),
+    ("/proc/sys/net/core/somaxconn", Setting),
     ("/proc/sys/net/ipv4", Directory),
     ("/proc/sys/net/ipv4/ip_local_port_range", Text("32768\t60999\n")),
     ("/proc/sys/vm", Directory),
@@ -96,19 +109,16 @@ pub(super) const ITEMS: &[(&str, Item)] = &[
     ("/proc/net/tcp6", Computed(|cx| listing::sockets(cx.kernel, Protocol::Tcp, Family::V6))),
     ("/proc/net/udp", Computed(|cx| listing::sockets(cx.kernel, Protocol::Udp, Family::V4))),
     ("/proc/net/udp6", Computed(|cx| listing::sockets(cx.kernel, Protocol::Udp, Family::V6))),
-    ("/proc/sys/kernel/msgmax", Computed(|_| format!("{}\n", messages::LONGEST_MESSAGE))),
-    ("/proc/sys/kernel/msgmnb", Computed(|_| format!("{}\n", messages::DEFAULT_CAPACITY))),
-    ("/proc/sys/kernel/msgmni", Computed(|_| format!("{MAX_RESOURCES}\n"))),
-    (
-        "/proc/sys/kernel/sem",
-        Computed(|_| format!("{LARGEST_SET}\t{MAX_SEMAPHORES}\t{MAX_OPERATIONS}\t{MAX_RESOURCES}\n")),
-    ),
-    ("/proc/sys/kernel/shmall", Computed(|_| format!("{}\n", segments::LARGEST_SEGMENT / PAGE_SIZE))),
-    ("/proc/sys/kernel/shmmax", Computed(|_| format!("{}\n", segments::LARGEST_SEGMENT))),
-    ("/proc/sys/kernel/shmmni", Computed(|_| format!("{MAX_RESOURCES}\n"))),
+    ("/proc/sys/kernel/msgmax", Setting),
+    ("/proc/sys/kernel/msgmnb", Setting),
+    ("/proc/sys/kernel/msgmni", Setting),
+    ("/proc/sys/kernel/sem", Setting),
+    ("/proc/sys/kernel/shmall", Setting),
+    ("/proc/sys/kernel/shmmax", Setting),
+    ("/proc/sys/kernel/shmmni", Setting),
     ("/proc/sys/kernel/random/boot_id", Computed(|cx| uuid(cx.kernel.tasks.system.boot_id))),
-    ("/proc/sys/net/core/rmem_max", Computed(|_| format!("{}\n", tcp::MAX_BUFFER / 2))),
-    ("/proc/sys/net/core/wmem_max", Computed(|_| format!("{}\n", tcp::MAX_BUFFER / 2))),
+    ("/proc/sys/net/core/rmem_max", Setting),
+    ("/proc/sys/net/core/wmem_max", Setting),
     ("/proc/diskstats", Text("")),
     ("/proc/vmstat", Computed(vmstat)),
     ("/proc/net/snmp", Computed(|cx| listing::statistics(cx.kernel))),
@@ -131,10 +141,30 @@ pub(super) const ITEMS: &[(&str, Item)] = &[
     ("/proc/sys/fs/mqueue/queues_max", Text("256\n")),
     ("/proc/sys/kernel/randomize_va_space", Text("2\n")),
     ("/proc/sys/kernel/tainted", Text("0\n")),
-    ("/proc/sys/net/ipv4/tcp_keepalive_intvl", Text("75\n")),
-    ("/proc/sys/net/ipv4/tcp_keepalive_probes", Text("9\n")),
-    ("/proc/sys/net/ipv4/tcp_keepalive_time", Text("7200\n")),
+    ("/proc/sys/net/ipv4/tcp_keepalive_intvl", Setting),
+    ("/proc/sys/net/ipv4/tcp_keepalive_probes", Setting),
+    ("/proc/sys/net/ipv4/tcp_keepalive_time", Setting),
     ("/proc/locks", Computed(|cx| crate::fs::locks::list_locks(cx.kernel))),
+    ("/sys/class", Directory),
+    ("/sys/class/net", Directory),
+    ("/sys/class/net/lo", Directory),
+    ("/sys/class/net/lo/address", HARDWARE_ADDRESS),
+    ("/sys/class/net/lo/addr_len", Text("6\n")),
+    ("/sys/class/net/lo/carrier", Text("1\n")),
+    ("/sys/class/net/lo/flags", FLAGS),
+    ("/sys/class/net/lo/ifindex", INDEX),
+    ("/sys/class/net/lo/mtu", MTU),
+    ("/sys/class/net/lo/operstate", Text("up\n")),
+    ("/sys/class/net/lo/type", HARDWARE_TYPE),
+    ("/sys/class/net/eth0", Directory),
+    ("/sys/class/net/eth0/address", HARDWARE_ADDRESS),
+    ("/sys/class/net/eth0/addr_len", Text("6\n")),
+    ("/sys/class/net/eth0/carrier", Text("1\n")),
+    ("/sys/class/net/eth0/flags", FLAGS),
+    ("/sys/class/net/eth0/ifindex", INDEX),
+    ("/sys/class/net/eth0/mtu", MTU),
+    ("/sys/class/net/eth0/operstate", Text("up\n")),
+    ("/sys/class/net/eth0/type", HARDWARE_TYPE),
 ];
 
 /// A time in the unit of `USER_HZ`.

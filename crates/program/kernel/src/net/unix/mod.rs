@@ -358,7 +358,9 @@ impl Transport for Unix {
     fn set_option(&self, cx: &mut Call, (_, name): OptionName, value: &[u8]) -> Result<(), Errno> {
         match name {
             SO_PASSCRED => self.endpoint_mut(cx.kernel).wants_credentials = integer(value)? != 0,
-            SO_SNDBUF | SO_SNDBUFFORCE => self.endpoint_mut(cx.kernel).send_buffer = buffer_size(value)?,
+            SO_SNDBUF | SO_SNDBUFFORCE => {
+                self.endpoint_mut(cx.kernel).send_buffer = buffer_size(cx.kernel, name, value)?
+            }
             _ => return Err(Errno::ENOPROTOOPT),
         }
         Ok(())
