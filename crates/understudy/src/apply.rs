@@ -12,7 +12,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use image::BlobStore;
 use model::ProgramState;
-use wire::{Durability, ProgramSpec, ServiceSpec};
+use wire::{ProgramSpec, ServiceSpec};
 
 use crate::differences::differences;
 use crate::fleet_file;
@@ -106,7 +106,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         }
         check(cluster, &fleet, &plan, &blobs).await?;
         let Plan { launches, outdated, unchanged, abandoned } = plan;
-        remove_abandoned(cluster, &fleet, &abandoned).await?;
+        remove_abandoned(cluster, &abandoned).await?;
         update_all(cluster, &outdated, &arguments, &blobs).await?;
         let progress = progress_bar("starting".to_owned(), launches.len() as u64);
         let mut failures = Vec::new();
@@ -208,7 +208,7 @@ async fn disregard_trifles(
     overrides: &OverrideOptions,
     blobs: &BlobStore,
 ) -> Result<Specs> {
-    let running = fleet.services.values().filter(|service| !fleet.awaits_founding(service));
+    let running = fleet.services.values().filter(|service| !service.is_pending());
     let running: BTreeMap<_, _> = running.map(|service| (service.name, service)).collect();
     // Many services go from one list of files to the same other.
     let (mut listings, mut old_specs) = (BTreeMap::new(), Specs::new());
@@ -332,10 +332,10 @@ fn sort_out<'a>(fleet: &'a Fleet, entries: &'a [Entry], old_specs: &'a Specs) ->
         let launch @ Launch { name, reserve, address, .. } = options.to_launch(spec);
         match existing.get(&name) {
             None => plan.launches.push(launch),
-            Some(service) if fleet.awaits_founding(service) => {
+            Some(service) if service.is_pending() => {
                 ensure!(
-                    !service.history.is_import,
-                    "{place}: {name} is being imported: try again later, or if that was cut short, `understudy rm {name}`"
+                    !service.placement.standing.is_import,
+                    "{place}: {name} is being imported: try again later"
                 );
                 plan.abandoned.push((place, *service));
                 plan.launches.push(launch);
@@ -364,11 +364,11 @@ fn sort_out<'a>(fleet: &'a Fleet, entries: &'a [Entry], old_specs: &'a Specs) ->
     Ok(plan)
 }
 
-async fn remove_abandoned(cluster: &Cluster, fleet: &Fleet, abandoned: &[(&String, &Service)]) -> Result<()> {
+async fn remove_abandoned(cluster: &Cluster, abandoned: &[(&String, &Service)]) -> Result<()> {
     for (place, service @ Service { name, .. }) in abandoned {
         ensure!(
-            cluster.remove_if_it_can_never_start(fleet, service, Durability::Disk).await?,
-            "{place}: {name} may have been started meanwhile, and is kept: see `understudy status {name}`, and try again"
+            cluster.is_discarded(service).await?,
+            "{place}: {name} has been started by another command: see `understudy status {name}`, and try again"
         );
     }
     Ok(())

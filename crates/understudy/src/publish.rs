@@ -71,7 +71,10 @@ pub fn main(home: &Home, Arguments { name, port }: Arguments) -> Result<()> {
         tokio::spawn(forward(tokio::net::TcpListener::from_std(listener)?, (service.address, port).into()));
         let is_kept = async || {
             let fleet = tokio::time::timeout(LOOK_EVERY, cluster.fleet(Scope::Service(name))).await;
-            fleet.ok().and_then(Result::ok).is_none_or(|it| it.services.contains_key(&service.id))
+            fleet
+                .ok()
+                .and_then(Result::ok)
+                .is_none_or(|it| it.services.values().any(|it| it.is_same_to_users(&service)))
         };
         while home.holds_a_cluster() && is_kept().await {
             tokio::time::sleep(LOOK_EVERY).await;

@@ -1,9 +1,11 @@
 //! `understudy reclaim`
 
-use anyhow::{Result, bail};
-use control::fleet::Scope;
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail};
+use control::fleet::{Fleet, Scope, Service};
 use control::home::Home;
-use wire::NodeId;
+use wire::{NodeId, ServiceId};
 
 use crate::operator::with_cluster;
 
@@ -21,19 +23,52 @@ pub struct Arguments {
     // back. See journal/bug-impostor-node.md.
     #[arg(long, value_name = "NODE")]
     trust: Vec<NodeId>,
+    /// Settle a conflict: keep the service with this id, and delete all others with its name or address; repeatable
+    #[arg(long, value_name = "ID")]
+    keep: Vec<ServiceId>,
 }
 
-pub fn main(home: &Home, Arguments { trust }: Arguments) -> Result<()> {
+pub fn main(home: &Home, Arguments { trust, keep }: Arguments) -> Result<()> {
     with_cluster(home, async |cluster| {
-        let (fleet, mut failures) = (cluster.fleet(Scope::All).await?, Vec::new());
-        for (id, ahead) in &fleet.ahead {
-            let Some(name) = ahead.values().next().map(|held| held.name) else { continue };
-            match cluster.reclaim(&fleet, *id, &trust).await {
+        let (mut fleet, mut failures) = (cluster.fleet(Scope::All).await?, Vec::new());
+        let known_as = |fleet: &Fleet, id| {
+            let held = fleet.ahead.get(&id).and_then(|ahead| ahead.values().next());
+            let listed = fleet.services.get(&id).map(Service::known_as);
+            listed
+                .or(held.map(|it| (it.name, it.address)))
+                .with_context(|| format!("no service in reach has the id {id}"))
+        };
+        let kept =
+            keep.iter().map(|id| Ok((*id, known_as(&fleet, *id)?))).collect::<Result<BTreeMap<_, _>>>()?;
+        for (id, (name, address)) in &kept {
+            if let Some((other, _)) =
+                kept.iter().find(|(other, it)| *other != id && (it.0 == *name || it.1 == *address))
+            {
+                bail!("{id} and {other} have one name or one address, so only one of them can be kept");
+            }
+        }
+        for (id, (name, _)) in &kept {
+            cluster.reclaim(&fleet, *id, &trust, true).await.with_context(|| name.to_string())?;
+            println!("{name} is kept");
+            fleet = cluster.fleet(Scope::All).await?;
+        }
+        for &id in fleet.ahead.keys().filter(|id| !fleet.was_removed(**id)) {
+            let (name, _) = known_as(&fleet, id)?;
+            match cluster.reclaim(&fleet, id, &trust, false).await {
                 Ok(()) => println!("{name} is reclaimed"),
                 Err(error) => failures.push(format!("{name}: {error:#}")),
             }
         }
-        if fleet.ahead.is_empty() {
+        cluster.finish_reclaiming().await?;
+        let after = cluster.fleet(Scope::All).await?;
+        for &id in after.ahead.keys().filter(|id| fleet.was_removed(**id)) {
+            failures.push(format!(
+                "{}: {id} and a later service have one name or address, and one of them was removed. Bring back the later \
+                 one's nodes, or if it is gone for good: `understudy reclaim --keep {id}`",
+                known_as(&after, id)?.0
+            ));
+        }
+        if fleet.ahead.is_empty() && kept.is_empty() {
             println!("none of the {} nodes that have reported is ahead of etcd", fleet.reports.len());
         }
         if failures.is_empty() { Ok(()) } else { bail!(failures.join("\n")) }

@@ -1,11 +1,16 @@
 //! `understudy recover`
 
-use anyhow::{Context, Result, anyhow, ensure};
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use control::client::{Cluster, POLL};
-use control::fleet::Scope;
+use control::fleet::{CommandId, Fleet, Scope, Service};
 use control::health::State;
 use control::home::Home;
+use control::status::ServiceStatus;
 use futures::future::join_all;
+use futures::{StreamExt, stream};
+use model::{RecordState, Surviving};
 use tokio::time::{Duration, Instant, sleep};
 use wire::{NodeId, ServiceName};
 
@@ -13,8 +18,9 @@ use crate::operator::{print_table, with_cluster};
 
 const ROLLBACK_WARNING: &str =
     "If either disk was rolled back, as from a snapshot or a backup, answered updates are lost.";
+/// How long a recovery may get no further.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
-const LONGEST_COPY: Duration = Duration::from_secs(3600);
+const SERVICES_AT_ONCE: usize = 32;
 const REPEAT_EVERY: Duration = Duration::from_millis(250);
 /// After this long the command says what it waits for.
 const SILENT_FOR: Duration = Duration::from_secs(15);
@@ -27,13 +33,20 @@ const REFUSED_FOR: Duration = Duration::from_secs(10);
 Example:
   understudy recover kv                  # changes nothing
   understudy recover kv --trust-disks    # keeps connections
-  understudy recover kv --accept-loss")]
+  understudy recover kv --accept-loss
+  understudy recover --all --trust-disks")]
 pub struct Arguments {
-    name: ServiceName,
+    #[arg(required_unless_present = "all")]
+    name: Option<ServiceName>,
+    /// List every service that holds, or with --trust-disks, have each go on
+    // Saves a command for each service after a fault of the whole site; there is nothing to measure. A loss is
+    // accepted for one service at a time. See journal/successors.md.
+    #[arg(long, conflicts_with_all = ["name", "accept_loss"])]
+    all: bool,
     /// Go on from the best copy. Answers given after it are forgotten, and all connections are reset
     // Ends a hold that nothing else can; how long it takes was not measured. Off because it gives up answers
     // and connections. Turn it on only if the missing copies will not return. See
-    // journal/bug-recover-from-one-copy.md.
+    // journal/successors.md.
     #[arg(long)]
     accept_loss: bool,
     /// Go on from two copies without the third, and keep all connections. If either disk was rolled back, as
@@ -45,9 +58,15 @@ pub struct Arguments {
     trust_disks: bool,
 }
 
-pub fn main(home: &Home, Arguments { name, accept_loss, trust_disks }: Arguments) -> Result<()> {
+type Copies = Vec<(NodeId, Result<Option<Surviving>>)>;
+
+pub fn main(home: &Home, Arguments { name, all: _, accept_loss, trust_disks }: Arguments) -> Result<()> {
     with_cluster(home, async |cluster| {
-        let survey = cluster.survey(Scope::Service(name)).await?;
+        let Some(name) = name else { return recover_all(cluster, trust_disks).await };
+        let survey = match accept_loss {
+            true => cluster.survey_with_record(name).await?,
+            false => cluster.survey(Scope::Service(name)).await?,
+        };
         let (fleet, service) = (&survey.fleet, survey.service(name)?);
         let health = fleet.health(service);
         ensure!(
@@ -55,50 +74,27 @@ pub fn main(home: &Home, Arguments { name, accept_loss, trust_disks }: Arguments
             "{name} has its majority, and needs no recovery: see `understudy status {name}`"
         );
 
-        let ask = async |node| (node, cluster.surviving(fleet, service, node).await);
-        let copies = join_all(service.holders().map(ask)).await;
-        let rows = copies.iter().map(|(node, copy)| match copy {
-            Ok(Some(copy)) => {
-                let source = if copy.was_set_aside { ", in files that were set aside" } else { "" };
-                [node.to_string(), format!("term {}, epoch {}{source}", copy.term, copy.index)]
-            }
-            Ok(None) => [node.to_string(), "nothing usable".to_owned()],
-            Err(error) => [node.to_string(), format!("unknown, and perhaps the newest: {error:#}")],
-        });
-        print_table(["NODE", "HOLDS"], rows)?;
-
-        let usable = copies.iter().filter_map(|(node, copy)| Some(((*copy.as_ref().ok()?)?, *node)));
-        let (_, best) = usable
-            .clone()
+        let copies = ask_for_copies(cluster, fleet, service).await;
+        print_copies(&copies)?;
+        let (_, best) = usable(&copies)
             .max_by_key(|(copy, node)| (*copy, !health.has_disk_error(*node), *node))
             .with_context(|| format!("no usable copy of {name} answers: bring its nodes back"))?;
-        let sound = Vec::from_iter(usable.filter(|(copy, _)| !copy.was_set_aside).map(|(_, node)| node));
         if trust_disks {
             println!("\nWarning: going on from the disks that answer. {ROLLBACK_WARNING}");
-            let order = async || {
-                let ask = async |node: &NodeId| cluster.trust_disks(fleet, service, *node).await;
-                let answers = join_all(sound.iter().map(ask)).await.into_iter();
-                answers.reduce(Result::or).unwrap_or_else(|| Err(anyhow!("no sound copy answers")))
-            };
-            let cannot = || format!("{name} can't go on so: see `understudy recover {name}`");
-            order().await.with_context(cannot)?;
-            let state = insist(cluster, name, order).await.with_context(cannot)?;
+            let state = go_on_from_disks(cluster, fleet, service, &copies).await?;
             println!("\n{name} goes on from its disks, and is {state}");
         } else if accept_loss {
-            cluster.recover(fleet, service, best).await?;
-            let prolong = async |span| cluster.prolong_recovery(fleet, service, best, span).await;
-            let outcome = insist(cluster, name, async || Ok(prolong(RECOVERY_TIMEOUT).await?)).await;
-            // If this is not heard, the order lapses all the same.
-            let _ = prolong(Duration::ZERO).await;
-            match outcome.with_context(|| format!("the order to go on from {best} has ended"))? {
-                state if prolong(Duration::ZERO).await.is_ok() => {
-                    println!("\n{name} goes on from the copy on {best}, and is {state}")
+            let command = CommandId(rand::random());
+            let (now, state) = cluster.attend(command, replace(cluster, service, command)).await?;
+            match now.id == service.id {
+                true => println!("\n{name} goes on from a better copy than that on {best}, and is {state}"),
+                false => {
+                    println!("\n{name} goes on from the copy on {}, and is {state}", now.placement.members[0])
                 }
-                state => println!("\n{name} goes on from a better copy than that on {best}, and is {state}"),
             }
         } else {
             println!("\nThe best copy is on {best}. Nothing has been changed.");
-            if sound.len() > 1 {
+            if sound(&copies).count() > 1 {
                 println!(
                     "Unless `understudy status {name}` says that later answers were given, or were only in memory,\n\
                      `understudy recover {name} --trust-disks` goes on from the copies that answer, with all connections.\n\
@@ -114,52 +110,146 @@ pub fn main(home: &Home, Arguments { name, accept_loss, trust_disks }: Arguments
     })
 }
 
-/// Repeats an order until the service no longer holds. Replicas forget one that is not repeated.
-async fn insist(cluster: &Cluster, name: ServiceName, repeat: impl AsyncFn() -> Result<()>) -> Result<State> {
-    let keep_up = async {
-        let mut last_taken = Instant::now();
+/// One service that can't go on keeps no other from it.
+async fn recover_all(cluster: &Cluster, trust_disks: bool) -> Result<()> {
+    let survey = cluster.survey(Scope::All).await?;
+    let mut holding = ServiceStatus::all(&survey.fleet);
+    holding.retain(|it| it.state == State::Holding || it.state == State::Exited && it.backups.is_empty());
+    if holding.is_empty() {
+        println!("No service is holding.");
+        return Ok(());
+    } else if !trust_disks {
+        let rows = holding.into_iter().map(|it| [it.name.to_string(), it.reason.unwrap_or_default()]);
+        print_table(["NAME", "WHY IT HOLDS"], rows)?;
+        println!(
+            "\nNothing has been changed. `understudy recover NAME` shows a service's copies, and\n\
+             `understudy recover --all --trust-disks` has each go on from those that answer, with all connections.\n\
+             {ROLLBACK_WARNING}"
+        );
+        return Ok(());
+    }
+    println!("Warning: going on from the disks that answer. {ROLLBACK_WARNING}\n");
+    let recover = async |name| {
+        let service = survey.service(name)?;
+        let copies = ask_for_copies(cluster, &survey.fleet, service).await;
+        anyhow::Ok((name, go_on_from_disks(cluster, &survey.fleet, service, &copies).await?))
+    };
+    let mut outcomes = stream::iter(&holding).map(|it| recover(it.name)).buffer_unordered(SERVICES_AT_ONCE);
+    let mut failures = 0;
+    while let Some(outcome) = outcomes.next().await {
+        match outcome {
+            Ok((name, state)) => println!("{name} goes on from its disks, and is {state}"),
+            Err(error) => {
+                eprintln!("understudy: {error:#}");
+                failures += 1;
+            }
+        }
+    }
+    ensure!(
+        failures == 0,
+        "{failures} of {} services still hold: see `understudy recover --all`",
+        holding.len()
+    );
+    Ok(())
+}
+
+async fn ask_for_copies(cluster: &Cluster, fleet: &Fleet, service: &Service) -> Copies {
+    join_all(service.holders().map(async |node| (node, cluster.surviving(fleet, service, node).await))).await
+}
+
+fn print_copies(copies: &Copies) -> Result<()> {
+    let rows = copies.iter().map(|(node, copy)| match copy {
+        Ok(Some(copy)) => {
+            let source = if copy.was_set_aside { ", in files that were set aside" } else { "" };
+            [node.to_string(), format!("term {}, epoch {}{source}", copy.term, copy.index)]
+        }
+        Ok(None) => [node.to_string(), "nothing usable".to_owned()],
+        Err(error) => [node.to_string(), format!("unknown, and perhaps the newest: {error:#}")],
+    });
+    print_table(["NODE", "HOLDS"], rows)
+}
+
+fn usable(copies: &Copies) -> impl Iterator<Item = (Surviving, NodeId)> {
+    copies.iter().filter_map(|(node, copy)| Some(((*copy.as_ref().ok()?)?, *node)))
+}
+
+fn sound(copies: &Copies) -> impl Iterator<Item = NodeId> {
+    usable(copies).filter(|(copy, _)| !copy.was_set_aside).map(|(_, node)| node)
+}
+
+/// Repeats the order until the service no longer holds. Replicas forget one that is not repeated.
+async fn go_on_from_disks(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    service: &Service,
+    copies: &Copies,
+) -> Result<State> {
+    let name = service.name;
+    let insist = async {
+        let mut last_taken = None;
         loop {
-            sleep(REPEAT_EVERY).await;
-            match repeat().await {
-                Ok(()) => last_taken = Instant::now(),
-                Err(error) if last_taken.elapsed() > REFUSED_FOR => return error,
+            let answers = join_all(sound(copies).map(|node| cluster.trust_disks(fleet, service, node))).await;
+            match answers
+                .into_iter()
+                .reduce(Result::or)
+                .unwrap_or_else(|| Err(anyhow!("no sound copy answers")))
+            {
+                Ok(()) => last_taken = Some(Instant::now()),
+                Err(refusal) if last_taken.is_none_or(|at| at.elapsed() > REFUSED_FOR) => return refusal,
                 Err(_) => {}
             }
+            sleep(REPEAT_EVERY).await;
         }
     };
-    let watch = async {
-        let (deadline, mut first_timeline, mut has_said) = (Instant::now() + RECOVERY_TIMEOUT, None, false);
-        let mut explains_at = Some(Instant::now() + SILENT_FOR);
-        loop {
-            let survey = cluster.survey(Scope::Service(name)).await?;
-            let service = survey.service(name)?;
-            let health = survey.fleet.health(service);
-            if health.is_serving() {
-                return Ok(health.state(true));
-            }
-            let troubles = health.troubles(&service.placement.members).join("; ");
-            if explains_at.take_if(|at| Instant::now() >= *at).is_some() {
-                eprintln!("understudy: {name} holds so far: {troubles}");
-            }
-            // A large copy takes longer, and ends with the order.
-            let timeline = health.term().timeline();
-            let is_under_way = timeline > *first_timeline.get_or_insert(timeline);
-            if Instant::now() >= deadline {
-                ensure!(
-                    is_under_way && Instant::now() < deadline + LONGEST_COPY,
-                    "{name} still holds: {troubles}"
-                );
-                if !std::mem::replace(&mut has_said, true) {
-                    eprintln!(
-                        "understudy: {name} is still being recovered ({troubles}). To give that up, end this command"
-                    );
-                }
-            }
-            sleep(POLL).await;
-        }
+    let outcome = tokio::select! {
+        serving = await_serving(cluster, name, async |_| Ok(())) => serving.map(|(_, state)| state),
+        refusal = insist => Err(refusal),
     };
-    tokio::select! {
-        state = watch => state,
-        refusal = keep_up => Err(refusal),
+    outcome.with_context(|| format!("{name} can't go on so: see `understudy recover {name}`"))
+}
+
+/// Returns the successor, or the old service if that has got its majority back first.
+async fn replace(cluster: &Cluster, old: &Service, command: CommandId) -> Result<(Service, State)> {
+    cluster.recover(old, command).await?;
+    let mut last_taken = Instant::now();
+    // The controller gives up if it misses this command, or if a majority is back for a moment.
+    let insist = async |now: &Service| {
+        if now.id != old.id || now.state() != RecordState::Live {
+            last_taken = Instant::now();
+        } else if last_taken.elapsed() > REFUSED_FOR {
+            cluster.recover(old, command).await?;
+            last_taken = Instant::now();
+        }
+        Ok(())
+    };
+    let (now, state) = await_serving(cluster, old.name, insist).await?;
+    if now.history.created > old.history.created && now.history.command != CommandId::default() {
+        bail!("{} was removed meanwhile, and another service has its name", old.name);
+    }
+    Ok((now, state))
+}
+
+async fn await_serving(
+    cluster: &Cluster,
+    name: ServiceName,
+    mut meanwhile: impl AsyncFnMut(&Service) -> Result<()>,
+) -> Result<(Service, State)> {
+    let (mut seen, mut since, mut has_said) = (BTreeSet::new(), Instant::now(), false);
+    loop {
+        let survey = cluster.survey(Scope::Service(name)).await?;
+        let (fleet, service) = (&survey.fleet, survey.service_to_show(name)?);
+        if fleet.health(service).is_serving() {
+            return Ok((service.clone(), fleet.health(service).state(true)));
+        }
+        meanwhile(service).await?;
+        if seen.insert(fleet.recoveries.get(&service.id).cloned()) {
+            (since, has_said) = (Instant::now(), false);
+        }
+        let reason = ServiceStatus::of(fleet, service).reason.unwrap_or_default();
+        ensure!(since.elapsed() < RECOVERY_TIMEOUT, "{name} still holds: {reason}");
+        if since.elapsed() >= SILENT_FOR && !std::mem::replace(&mut has_said, true) {
+            eprintln!("understudy: {name} holds so far: {reason}");
+        }
+        sleep(POLL).await;
     }
 }

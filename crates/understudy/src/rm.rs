@@ -65,12 +65,14 @@ async fn refuse_a_namesake(cluster: &Cluster, fleet: &Fleet, service: &Service) 
     let began = Instant::now();
     while fleet.unrecorded().flatten().any(|(_, held)| held.name == name || held.address == service.address) {
         let now = cluster.survey(Scope::Service(name)).await?.fleet;
-        if service.holders().all(|node| !now.is_alive(node) || now.lacks_copy(node, service.id)) {
+        if fleet.was_removed(service.id)
+            || service.holders().all(|node| !now.is_alive(node) || now.lacks_copy(node, service.id))
+        {
             break;
         }
         ensure!(
             began.elapsed() < REPLICAS_START,
-            "a service that etcd lacks has the name or the address of {name}, and both may have copies, so none is removed: see \"A lost etcd\" in the guide to operations"
+            "a service that etcd lacks has the name or the address of {name}, and both may have copies, so none is removed: run `understudy reclaim`"
         );
         sleep(POLL).await;
     }

@@ -31,7 +31,7 @@ fn bound_remembered(service: &mut Service, cuts: &mut Cuts) {
         .for_each(|figure| cuts.figure(figure));
 }
 
-/// A whole record. As an order to start the service's program, it must be given only once.
+/// A whole record.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Founding {
     pub service: Service,

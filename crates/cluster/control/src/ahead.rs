@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
 use anyhow::{Result, bail, ensure};
+use records::{Digest, Dispute, Tombstone};
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId, ServiceName};
 
@@ -21,47 +22,28 @@ pub struct Held {
     pub address: Ipv4Addr,
     pub generation: u64,
     pub revision: u64,
+    /// Of the record, unless the last release signed that.
+    #[serde(default)]
+    pub digest: Option<Digest>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_pending: bool,
 }
 
 impl Held {
     fn is_ahead_of(&self, record: Option<&Service>, tombstone: Option<&Tombstone>) -> bool {
         match record {
-            Some(it) => self.generation > it.placement.generation || self.revision > it.intent.revision,
+            Some(it) => {
+                self.generation > it.placement.generation
+                    || self.generation == it.placement.generation
+                        && self.digest.is_some_and(|own| own != it.record().digest())
+                    || self.revision > it.intent.revision
+            }
             None => tombstone.is_none_or(|it| !it.covers(self.generation)),
         }
     }
 }
 
-/// What a service's removal leaves in etcd.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(untagged)]
-pub enum Tombstone {
-    /// Of the record that was removed. One out of a backup shows a service with no copy, if that has moved since
-    /// to nodes that are out of touch.
-    UpTo { generation: u64 },
-    /// As earlier builds wrote it.
-    Named(ServiceName),
-}
-
-pub type Tombstones = BTreeMap<ServiceId, Tombstone>;
-
-impl Tombstone {
-    /// It takes a service off the nodes' rosters, and removes no replica and no route.
-    pub const OF_ADDRESS: Self = Self::UpTo { generation: 0 };
-
-    pub fn of(service: &Service) -> Self {
-        Self::UpTo { generation: service.placement.generation }
-    }
-
-    /// Whether a replica or a route of this generation is to go.
-    pub fn covers(self, held: u64) -> bool {
-        held <= self.generation()
-    }
-
-    pub fn generation(self) -> u64 {
-        if let Self::UpTo { generation } = self { generation } else { u64::MAX }
-    }
-}
+type Tombstones = BTreeMap<ServiceId, Tombstone>;
 
 /// The nodes that have a later record of one service than etcd, which may have none.
 pub type Ahead = BTreeMap<NodeId, Held>;
@@ -79,6 +61,35 @@ impl Fleet {
     pub fn require_latest(&self, service: &Service) -> Result<()> {
         ensure!(!self.is_behind_on(service.id), "{}: {ADVICE}", service.name);
         Ok(())
+    }
+
+    /// What other records say against a service's, and what settles that.
+    pub fn explain_dispute(&self, &Service { id, name, .. }: &Service) -> Option<String> {
+        Some(match self.disputes.get(&id)? {
+            Dispute::Overtaken(_) => ADVICE.to_owned(),
+            Dispute::Removed(_) => format!(
+                "it was removed or replaced, and etcd has lost that: run `understudy rm {name}` if etcd lists it, and then \
+                 `understudy reclaim`. To bring it back instead: `understudy reclaim --keep {id}`"
+            ),
+            Dispute::Rival(rival) => format!(
+                "it is {id}, and {} ({} at {}) has its name or address too: `understudy reclaim --keep ID` keeps one, \
+                 and deletes the other",
+                rival.id, rival.name, rival.address
+            ),
+        })
+    }
+
+    /// For a change that takes a new generation.
+    pub fn require_undisputed(&self, service: &Service) -> Result<()> {
+        match self.explain_dispute(service).filter(|_| self.disputes[&service.id].forbids_change()) {
+            Some(why) => bail!("{}: {why}", service.name),
+            None => self.require_latest(service),
+        }
+    }
+
+    /// Whether a tombstone or a successor is known, which etcd has lost.
+    pub fn was_removed(&self, id: ServiceId) -> bool {
+        matches!(self.disputes.get(&id), Some(Dispute::Removed(_)))
     }
 
     /// For a service that has no record: etcd may only have lost that.

@@ -16,7 +16,8 @@ use wire::Identity;
 use crate::https::{Failure, LARGEST_JSON};
 
 /// They carry a question in their body, and change nothing.
-const QUESTIONS: &[&str] = &["/v1/fleet", "/v1/events", "/v1/events/of", "/v1/specs", "/v1/blobs/missing"];
+const QUESTIONS: &[&str] =
+    &["/v1/fleet", "/v1/events", "/v1/events/of", "/v1/specs", "/v1/blobs/missing", "/v1/commands"];
 /// Their bodies are streams of any length.
 const UPLOADS: &[&str] = &["/v1/blobs", "/v1/imports"];
 /// Commands, environments and contents may be secret.

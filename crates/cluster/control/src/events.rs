@@ -89,6 +89,7 @@ pub struct EventTracker {
 }
 
 struct Seen {
+    created: Time,
     status: ServiceStatus,
     /// A state is announced at the second look that finds it: a handover passes through others for a moment.
     announced: State,
@@ -137,13 +138,22 @@ impl EventTracker {
             tell(node.as_str(), Kind::Forgotten, String::new());
         }
 
-        for (id, service) in &fleet.services {
+        for (id, service) in fleet.services.iter().filter(|(_, it)| it.predecessor().is_none()) {
+            if !self.services.contains_key(id) {
+                let is_same = |id: &_, seen: &mut Seen| {
+                    (seen.status.name, seen.created) == (service.name, service.history.created)
+                        && !fleet.services.contains_key(id)
+                };
+                let under_earlier_id = self.services.extract_if(.., is_same).next();
+                self.services.extend(under_earlier_id.map(|(_, seen)| (*id, seen)));
+            }
             let status = ServiceStatus::of(fleet, service);
             let mut tell = |kind, detail| tell(service.name.as_str(), kind, detail);
             let seen = self.services.entry(*id).or_insert_with(|| {
                 tell(Kind::Created, format!("at {}, on {}", status.address, list(&status.members)));
                 let (spec, run) = (service.spec.clone(), service.intent.run);
                 Seen {
+                    created: service.history.created,
                     announced: status.state,
                     last_primary: None,
                     disk_warnings: 0,

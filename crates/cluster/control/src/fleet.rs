@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use model::bounds::{Bounded, Cuts};
-use model::{NodeAddress, ProgramState, Signature, Standing};
-use records::Record;
+use model::{NodeAddress, RecordState, Signature, Standing};
+use records::{Acknowledgements, Dispute, Record};
 use serde::{Deserialize, Serialize};
 use state::StateVersion;
-use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec, Term};
+use wire::{GatewayId, NodeId, ServiceId, ServiceName, ServiceSpec};
 
 use crate::events::Time;
 use crate::health::{Health, Report};
@@ -35,6 +35,15 @@ pub struct Fleet {
     /// Nor is this, which follows from the reports.
     #[serde(default)]
     pub ahead: BTreeMap<ServiceId, crate::ahead::Ahead>,
+    /// Nor is this: what each recovery waits for, in words.
+    #[serde(default)]
+    pub recoveries: BTreeMap<ServiceId, String>,
+    /// Nor is this: what the records that machines hold say against etcd's, or against each other.
+    #[serde(default)]
+    pub disputes: BTreeMap<ServiceId, Dispute>,
+    /// Only control daemons have these.
+    #[serde(skip)]
+    pub acknowledgements: Acknowledgements,
     /// In a survey: the nodes that have answered, and whose reports etcd lacks.
     #[serde(skip)]
     pub lacking_etcd: BTreeSet<NodeId>,
@@ -76,17 +85,16 @@ impl Fleet {
     }
 
     /// Whether that node says that it has nothing of a program that has run. A restored etcd has nodes make empty
-    /// replicas of removed services. One whose process is restarting reports no generation, and no program either.
-    /// Nor does one that has yet to learn that its only epoch is committed, but that has a term.
+    /// replicas of removed services. One that has yet to load its store says nothing.
     pub fn lacks_copy(&self, node: NodeId, service: ServiceId) -> bool {
-        let is_empty = |Report { replica, .. }: &Report| {
-            replica.generation > 0
-                && replica.term == Term::default()
-                && replica.holding.is_some()
-                && !replica.lacks_memory
-                && replica.program == ProgramState::Starting
-        };
-        self.reports.get(&node).is_some_and(|reports| reports.get(&service).is_none_or(is_empty))
+        self.reports
+            .get(&node)
+            .is_some_and(|reports| reports.get(&service).is_none_or(|it| it.replica.is_empty))
+    }
+
+    /// From each node that remembers a gateway which etcd has lost, one of those.
+    pub fn unlisted_gateways(&self) -> impl Iterator<Item = GatewayId> {
+        self.reports.keys().filter_map(|node| self.nodes.get(node)?.unlisted_gateway)
     }
 
     /// Whether most of a service's members [lack a copy](Self::lacks_copy).
@@ -96,8 +104,14 @@ impl Fleet {
 
     pub fn service_named(&self, name: ServiceName) -> Option<&Service> {
         // A restored etcd may list a namesake that has been removed since, and a node may have kept one.
-        let rank =
-            |it: &&Service| (!self.is_disowned(it.id, &it.placement.members), self.is_behind_on(it.id));
+        let rank = |it: &&Service| {
+            (
+                !self.was_removed(it.id),
+                it.predecessor().is_none(),
+                !self.is_disowned(it.id, &it.placement.members),
+                self.is_behind_on(it.id),
+            )
+        };
         self.services.values().filter(|it| it.name == name).max_by_key(rank)
     }
 
@@ -122,7 +136,11 @@ impl Fleet {
                 .any(|held| held.name == name || services.values().any(|it| it.address == held.address)),
             Scope::Node(node) => ahead.contains_key(&node),
         });
+        let disputes =
+            self.disputes.iter().filter(|(id, _)| services.contains_key(id) || self.ahead.contains_key(id));
         Self {
+            disputes: disputes.map(|(id, dispute)| (*id, dispute.clone())).collect(),
+            acknowledgements: Acknowledgements::default(),
             ahead: ahead.map(|(id, ahead)| (*id, ahead.clone())).collect(),
             nodes: self.nodes.clone(),
             draining: self.draining.clone(),
@@ -131,6 +149,7 @@ impl Fleet {
             services,
             controller: self.controller.clone(),
             parts: self.parts.clone(),
+            recoveries: self.recoveries.clone(),
             lacking_etcd: self.lacking_etcd.clone(),
             expired: self.expired.clone(),
             unconfirmed: self.unconfirmed.clone(),
@@ -219,24 +238,10 @@ impl Fleet {
         self.nodes.get(&node).is_some_and(|it| it.disk_hangs)
     }
 
-    /// Whether the process that `founder` told to found the service has ended, and nothing is known to have come of it.
-    pub fn has_lost_founder(&self, service: &Service, founder: NodeId) -> bool {
-        let is_lost = match self.reports.get(&founder) {
-            Some(reports) => reports.get(&service.id).is_none_or(|it| it.replica.lacks_order),
-            None => !self.is_alive(founder),
-        };
-        is_lost && !service.started && !self.is_behind_on(service.id) && !self.health(service).has_begun()
-    }
-
-    /// Whether a service has been placed, and its nodes all say that its program was never started.
-    pub fn awaits_founding(&self, service: &Service) -> bool {
-        let founder_has_nothing =
-            |node| self.reports.get(&node).is_some_and(|it| !it.contains_key(&service.id));
-        service.founder().is_some_and(founder_has_nothing)
-            && !self.is_behind_on(service.id)
-            && service.holders().all(|node| self.is_alive(node))
-            && *self.health(service).program() == ProgramState::Starting
-            && self.health(service).term() == Term::default()
+    /// Whether a pending service's first node waits for the files or the export that a command has.
+    pub fn awaits_upload(&self, service: &Service) -> bool {
+        service.is_pending()
+            && self.health(service).of(service.placement.members[0]).is_some_and(|it| it.awaits_upload)
     }
 
     /// Where each of `nodes` listens.
@@ -401,9 +406,9 @@ pub struct Service {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct History {
     pub created: Time,
-    /// It was to go on from an export, so no fresh start can stand in for it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_import: bool,
+    /// The command that last asked for it to be founded or recovered.
+    #[serde(default)]
+    pub command: CommandId,
     /// The spec that `update --undo` goes back to.
     pub previous_spec: Option<SpecDigest>,
     /// And the reserve that went with it, if that is on record.
@@ -418,6 +423,10 @@ pub struct History {
     pub highest_limits: Option<(u64, u64)>,
 }
 
+/// Chosen at random by a command that waits for the controller.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CommandId(pub u64);
+
 impl History {
     pub fn note_limits(&mut self, spec: &ServiceSpec) {
         let (memory, disk) = self.highest_limits.unwrap_or_default();
@@ -431,9 +440,23 @@ impl Service {
         self.placement.members.iter().chain(&self.placement.leaving).copied()
     }
 
-    /// The node on which the program is to start, while the service is still as it was first placed.
-    pub fn founder(&self) -> Option<NodeId> {
-        (self.placement.generation == 1).then_some(self.placement.members[0])
+    pub fn state(&self) -> RecordState {
+        self.placement.standing.state
+    }
+
+    pub fn is_pending(&self) -> bool {
+        self.state() == RecordState::Pending
+    }
+
+    /// The service that it is to replace, while it is the pending successor of a recovery. Users see only that one.
+    pub fn predecessor(&self) -> Option<ServiceId> {
+        self.placement.standing.recovery.as_ref().filter(|_| self.is_pending()).map(|it| it.of)
+    }
+
+    /// Whether users know the two as one service. It gets a new id when it starts over, or is recovered.
+    pub fn is_same_to_users(&self, other: &Self) -> bool {
+        self.id == other.id
+            || self.known_as() == other.known_as() && self.history.created == other.history.created
     }
 
     pub fn specs(&self) -> impl Iterator<Item = &SpecDigest> {
@@ -445,6 +468,13 @@ impl Service {
         let mut placement = self.placement.located();
         placement.standing.connect_to.clone_from(&self.connect_to);
         Record { id: self.id, name: self.name, address: self.address, placement }
+    }
+
+    /// In the generation and the standing of a later record.
+    pub fn with_record(&self, Record { placement: later, .. }: Record) -> Self {
+        let mut service = self.clone();
+        (service.placement.generation, service.placement.standing) = (later.generation, later.standing);
+        service
     }
 
     pub fn known_as(&self) -> (ServiceName, Ipv4Addr) {
@@ -484,6 +514,23 @@ pub struct Placement {
 }
 
 impl Placement {
+    /// From one that a node or gateway holds, if that is complete.
+    pub fn of(held: model::Placement) -> Option<Self> {
+        let addresses = held.nodes().map(|member| (member.node, member.address)).collect();
+        let model::Placement {
+            generation,
+            members,
+            leaving,
+            preferred_primary: hand_to,
+            state_version,
+            standing,
+            signature,
+        } = held;
+        let members = Vec::from_iter(members.iter().map(|member| member.node)).try_into().ok()?;
+        let leaving = leaving.iter().map(|member| member.node).collect();
+        Some(Self { generation, members, leaving, hand_to, state_version, addresses, standing, signature })
+    }
+
     /// As nodes hold it, and pass it on.
     pub fn located(&self) -> model::Placement {
         let Self { generation, members, leaving, hand_to, state_version, addresses, standing, signature } =
@@ -508,12 +555,13 @@ impl Placement {
 
     /// Whether it is later than the one that a node has, or is the same and brings another signer's signature.
     pub fn supersedes(&self, held: &model::Placement) -> bool {
-        let [signer, held_signer] =
-            [&self.signature, &held.signature].map(|it| wire::signers_certificate(it.as_ref()));
-        self.generation > held.generation
-            || signer.is_some()
-                && signer != held_signer
-                && model::Placement { signature: held.signature.clone(), ..self.located() } == *held
+        let [signer, held_signer] = [&self.signature, &held.signature]
+            .map(|it| (wire::signers_certificate(it.as_ref()), wire::covers_whole_record(it.as_ref())));
+        let mut same = model::Placement { signature: held.signature.clone(), ..self.located() };
+        if !held_signer.1 {
+            same.standing.connect_to.clone_from(&held.standing.connect_to);
+        }
+        self.generation > held.generation || signer.0.is_some() && signer != held_signer && same == *held
     }
 }
 

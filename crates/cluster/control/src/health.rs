@@ -30,7 +30,7 @@ pub struct Report {
 impl Bounded for Report {
     fn bound(&mut self, cuts: &mut Cuts) {
         let Self { replica, memory, disk, millicores, held } = self;
-        if let Some(Held { generation, revision, name: _, address: _ }) = held {
+        if let Some(Held { generation, revision, name: _, address: _, digest: _, is_pending: _ }) = held {
             [generation, revision].into_iter().for_each(|figure| cuts.figure(figure));
         }
         replica.bound(cuts);
@@ -90,9 +90,14 @@ impl<'a> Health<'a> {
         backups.filter_map(|(node, replica)| Some((node, replica.primary?)))
     }
 
-    /// What the primary says of the replica on `node`, if that is in its group.
+    /// What the leader says of the replica on `node`, if that is in its group.
     pub fn member(&self, node: NodeId) -> Option<&'a MemberReport> {
-        self.primarys_report()?.1.members.iter().find(|member| member.node == node)
+        self.primarys_report()
+            .map(|(_, it)| it)
+            .or_else(|| self.waiting_leader())?
+            .members
+            .iter()
+            .find(|member| member.node == node)
     }
 
     pub fn is_vouched_for(&self, node: NodeId) -> bool {
@@ -136,15 +141,13 @@ impl<'a> Health<'a> {
         })
     }
 
-    /// Whether an operator has told one copy to go on, which it can't without a second machine.
-    pub fn is_recovering(&self) -> bool {
-        self.replicas().any(|(_, replica)| replica.recovering)
+    pub fn of(&self, node: NodeId) -> Option<&'a model::Report> {
+        self.replicas().find(|(from, _)| *from == node).map(|(_, replica)| replica)
     }
 
-    /// Whether a replica tells of a primary, or of a program that has run in this service.
-    pub fn has_begun(&self) -> bool {
-        let has_run = |it: &model::Report| it.program != ProgramState::Starting && !it.import_cut_short;
-        self.replicas().any(|(_, replica)| replica.primary.is_some() || has_run(replica))
+    /// The report of the replica that would be the primary, if the record were live.
+    pub fn waiting_leader(&self) -> Option<&'a model::Report> {
+        self.replicas().map(|(_, replica)| replica).filter(|it| it.could_serve).max_by_key(|it| it.term)
     }
 
     pub fn is_forked(&self, node: NodeId) -> bool {

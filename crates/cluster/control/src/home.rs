@@ -21,6 +21,8 @@ pub const DEFAULT_SERVICE_NETWORK: Ipv4Net = Ipv4Net::new_assert(std::net::Ipv4A
 
 const CLUSTER_FILE: &str = "cluster.toml";
 const MACHINE_FILE: &str = "machine.toml";
+/// It is there from `init` until this home has seen a service.
+const NEW_CLUSTER_FILE: &str = "new-cluster";
 const AUTHORITY_FOLDER: &str = "authority";
 
 /// Where a daemon listens unless it is told otherwise.
@@ -132,7 +134,13 @@ impl Home {
         create_private_folder(&self.0)?;
         let authority = Authority::open(&self.0.join(AUTHORITY_FOLDER))?;
         authority.issue(Identity::new(Role::Admin, "admin")?, &[])?.save(&self.credentials_folder())?;
+        replace_file(&self.new_cluster_token(), b"")?;
         self.write(CLUSTER_FILE, cluster)
+    }
+
+    /// Only this file tells a new cluster's etcd from one that was wiped.
+    pub fn new_cluster_token(&self) -> PathBuf {
+        self.0.join(NEW_CLUSTER_FILE)
     }
 
     /// Fills `into` with all that one daemon or operator needs.

@@ -117,8 +117,8 @@ impl ServiceDescription {
 impl ServiceStatus {
     pub fn of(fleet: &Fleet, service: &Service) -> Self {
         let (health, members) = (fleet.health(service), service.placement.members);
-        let (state, primary, racks) =
-            (health.state(service.started), health.primary(), fleet.racks_among(members));
+        let state = if service.is_pending() { State::Starting } else { health.state(service.started) };
+        let (primary, racks) = (health.primary(), fleet.racks_among(members));
         let mut backups = health.copies();
         backups.retain(|node| Some(*node) != primary);
         backups.sort_by_key(|node| natural_order(node.as_str()));
@@ -127,21 +127,16 @@ impl ServiceStatus {
         if service.started && health.are_most_empty(&members) {
             reasons.push("no replica that answers has a usable copy: see `understudy recover`".to_owned());
         }
-        if fleet.awaits_founding(service) {
-            let name = service.name;
-            reasons = vec![format!(
-                "its program has yet to be started: if that was interrupted, `understudy rm {name}`"
-            )];
-        } else if let Some(founder) = service.founder().filter(|it| fleet.has_lost_founder(service, *it))
-            && fleet.reports.get(&founder).is_none_or(|its| its.contains_key(&service.id))
-            && health.term() == Term::default()
-        {
+        if fleet.awaits_upload(service) {
+            reasons = vec![format!("{} waits for the command to upload its files", members[0])];
+        } else if !service.is_pending() && service.placement.generation == 1 && primary.is_none() {
+            // Only a release without pending records has left one so.
             reasons.push(format!(
-                "{founder} has failed before it could start the program: unless it is back and the command still \
-                 runs, `understudy rm {}` and give that again",
+                "its start was cut short: unless it goes on by itself, `understudy rm {}` and give the command again",
                 service.name
             ));
         }
+        reasons.splice(..0, fleet.recoveries.get(&service.id).cloned());
         let expired = members.iter().filter(|node| fleet.expired.contains(node));
         reasons.extend(
             expired.map(|node| format!("the certificate of {node} has expired: see `understudy renew`")),
@@ -162,7 +157,9 @@ impl ServiceStatus {
                 reasons.insert(0, exit.reason.clone());
             }
         }
-        if fleet.is_behind_on(service.id) {
+        if let Some(dispute) = fleet.explain_dispute(service) {
+            reasons.push(dispute);
+        } else if fleet.is_behind_on(service.id) {
             reasons.push(crate::ahead::ADVICE.to_owned());
         } else if service.history.remove_by.is_some() {
             reasons.push("being removed".to_owned());

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use state::Moment;
 use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::refusal::{self, Reason};
-use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Scope, Sought, Source, Stamp};
+use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Scope, Sought, Source};
 use wire::witness::{LISTING_LASTS, Purpose};
 use wire::{NodeId, Term};
 
@@ -280,6 +280,14 @@ impl Forwarder {
         }
     }
 
+    pub fn seek_lease(&mut self, now: Moment, shared: &mut Shared) -> bool {
+        // While a service is idle, nothing shows that the hop has become the wrong way.
+        for to in self.hop.map(|hop| hop.address).into_iter().chain(self.service.nodes.values().copied()) {
+            self.send(now, shared, to, InboundBody::Ask);
+        }
+        self.fence.was_open(now)
+    }
+
     /// Returns whether that is all that is to be done with the message.
     fn bear_witness(
         &mut self,
@@ -367,31 +375,15 @@ impl Forwarder {
                 self.service.address
             );
         }
-        self.ask_to_show(shared, from);
+        shared.ask_to_show(self.service.id, from);
     }
 
     /// A service that is idle says nothing unasked.
     pub fn ask_all_to_show(&mut self, now: Moment, shared: &mut Shared) {
         if now >= self.next_ask_to_show {
             self.next_ask_to_show = now + FIRST_ASK;
-            self.service.nodes.values().for_each(|node| self.ask_to_show(shared, *node));
+            self.service.nodes.values().for_each(|node| shared.ask_to_show(self.service.id, *node));
         }
-    }
-
-    pub fn ask_to_show(&self, shared: &mut Shared, to: SocketAddr) {
-        let (term, admitted, stamp) =
-            (Term::default(), Admitted::default(), Stamp { session: 0, nanos: 0, lease_millis: 0 });
-        shared.outbox.push_back((
-            to,
-            Inbound {
-                service: self.service.id,
-                term,
-                stamp,
-                admitted,
-                source: Source::default(),
-                body: InboundBody::Stranger,
-            },
-        ));
     }
 
     pub fn has_output(&self) -> bool {

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use state::Moment;
 use wire::packet::Headers;
 use wire::refusal::{self, Reason};
-use wire::traffic::{Inbound, MTU, Outbound, Scope, Sought};
-use wire::{Destination, NodeId, ServiceId};
+use wire::traffic::{Inbound, InboundBody, MTU, Outbound, OutboundBody, Scope, Sought, Stamp};
+use wire::{Destination, NodeId, RecordState, ServiceId, Term};
 
 use crate::clients::Clients;
 use crate::egress::Daemons;
@@ -33,8 +33,19 @@ pub struct Service {
     pub nodes: BTreeMap<NodeId, SocketAddr>,
     /// Where it may connect to. With none named, anywhere but to the cluster's own daemons.
     pub connect_to: Vec<Destination>,
-    /// It carries nothing. Its nodes are only asked to show their placement, which may be later than the removed one.
-    pub is_removed: bool,
+    /// One that is suspended keeps its witness and its replay queue, and only its packets stop. The nodes of one that is
+    /// removed are only asked to show their record, which may be later.
+    pub state: RecordState,
+}
+
+impl Service {
+    pub(crate) fn is_removed(&self) -> bool {
+        self.state == RecordState::Removed
+    }
+
+    fn passes_packets(&self) -> bool {
+        self.state == RecordState::Live
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -124,6 +135,14 @@ impl Shared {
         is_service || self.clients.can_claim(service, sought)
     }
 
+    /// Asks a replica for its service's record.
+    pub fn ask_to_show(&mut self, service: ServiceId, to: SocketAddr) {
+        let (term, stamp) = (Term::default(), Stamp { session: 0, nanos: 0, lease_millis: 0 });
+        let (admitted, source) = Default::default();
+        self.outbox
+            .push_back((to, Inbound { service, term, stamp, admitted, source, body: InboundBody::Stranger }));
+    }
+
     pub fn replay_room(&self) -> usize {
         MAX_REPLAY_BYTES.saturating_sub(self.replay_bytes)
     }
@@ -134,7 +153,7 @@ impl Shared {
 pub struct Gateway {
     session: u64,
     forwarders: FxHashMap<ServiceId, Forwarder>,
-    /// The addresses of those that are [removed](Service::is_removed).
+    /// The addresses of those that are removed.
     removed: FxHashMap<Ipv4Addr, ServiceId>,
     /// Also of services that are not in the table, and may come back.
     saved: FxHashMap<ServiceId, Recovery>,
@@ -231,6 +250,11 @@ impl Gateway {
             && std::mem::take(&mut self.has_missed[0])
     }
 
+    /// Whether a service has lately had a lease. It is asked for one too, since an idle service grants none.
+    pub fn seek_lease(&mut self, now: Moment, service: ServiceId) -> bool {
+        self.with(service, |forwarder, shared| forwarder.seek_lease(now, shared)).unwrap_or(false)
+    }
+
     pub fn counters(&self) -> Counters {
         self.shared.counters
     }
@@ -265,16 +289,25 @@ impl Gateway {
         }
         let packet = self.shared.clients.hear(id, &headers, packet, came);
         self.shared.counters.packets_in += 1;
-        self.with(id, |forwarder, shared| forwarder.on_client_packet(now, shared, &headers, packet));
+        self.with(id, |forwarder, shared| {
+            if forwarder.service.passes_packets() {
+                forwarder.on_client_packet(now, shared, &headers, packet);
+            }
+        });
     }
 
     /// `from` is the replica's own address, which packets will be sent to.
     pub fn handle_replica(&mut self, now: Moment, node: NodeId, from: SocketAddr, message: Outbound) {
         let id = message.service;
         let has_output = self.with(id, |forwarder, shared| {
-            if forwarder.service.is_removed {
+            if forwarder.service.is_removed() {
                 shared.counters.unknown_service += 1;
-                forwarder.ask_to_show(shared, from);
+                shared.ask_to_show(id, from);
+            } else if !forwarder.service.passes_packets()
+                && matches!(message.body, OutboundBody::Packet { .. })
+            {
+                shared.counters.fenced += 1;
+                shared.ask_to_show(id, from);
             } else if forwarder.service.nodes.contains_key(&node) {
                 forwarder.reunion.note_heard(node);
                 forwarder.on_replica_message(now, shared, from, message);
@@ -289,6 +322,7 @@ impl Gateway {
             None => {
                 self.shared.counters.unknown_service += 1;
                 self.has_missed[1] = true;
+                self.shared.ask_to_show(id, from);
             }
         }
     }
@@ -303,7 +337,7 @@ impl Gateway {
             let id = *self.ready.front()?;
             let next = self.with(id, |forwarder, shared| {
                 forwarder.drop_expired(now, shared);
-                forwarder.admit(now, shared)
+                forwarder.service.passes_packets().then(|| forwarder.admit(now, shared))?
             });
             let Some((to, packet)) = next.flatten() else {
                 self.ready.pop_front();
@@ -320,7 +354,11 @@ impl Gateway {
     /// The same service's next packet, if it passes the fence and can go in the same write as the last.
     pub fn admit_if(&mut self, now: impl Fn() -> Moment, joins: impl Fn(&[u8]) -> bool) -> Option<Bytes> {
         let id = *self.ready.front()?;
-        self.forwarders.get(&id)?.next_output().filter(|next| joins(next))?;
+        self.forwarders
+            .get(&id)
+            .filter(|it| it.service.passes_packets())?
+            .next_output()
+            .filter(|next| joins(next))?;
         let (_, packet) = self.with(id, |forwarder, shared| forwarder.admit(now(), shared))??;
         self.shared.counters.packets_out += 1;
         Some(packet)
@@ -370,7 +408,7 @@ impl Gateway {
 
     fn put(&mut self, service: Service) {
         let is_same =
-            |known: &Service| (known.address, known.is_removed) == (service.address, service.is_removed);
+            |known: &Service| (known.address, known.is_removed()) == (service.address, service.is_removed());
         if let Some(forwarder) = self.forwarders.get_mut(&service.id).filter(|known| is_same(&known.service))
         {
             forwarder.service = service;
@@ -382,7 +420,7 @@ impl Gateway {
         {
             self.remove(*former);
         }
-        let addresses = if service.is_removed { &mut self.removed } else { &mut self.shared.addresses };
+        let addresses = if service.is_removed() { &mut self.removed } else { &mut self.shared.addresses };
         addresses.insert(service.address, service.id);
         let mut forwarder = Forwarder::new(service, self.session);
         let id = forwarder.service.id;

@@ -42,7 +42,7 @@ fn route() -> Service {
         address: SERVICE.into(),
         nodes: [(node(), replica(0))].into(),
         connect_to: Vec::new(),
-        is_removed: false,
+        state: wire::RecordState::Live,
     }
 }
 
@@ -217,7 +217,7 @@ fn a_removed_route_carries_nothing_and_only_asks_for_the_placement() {
         address,
         nodes,
         connect_to: Vec::new(),
-        is_removed: true,
+        state: wire::RecordState::Removed,
     }));
     assert!(!bench.output(1, stamp, 0));
     (0..2).for_each(|_| {
@@ -253,7 +253,7 @@ fn a_service_opens_connections_only_to_where_it_may() {
             address: SERVICE.into(),
             nodes,
             connect_to,
-            is_removed: false,
+            state: wire::RecordState::Live,
         }));
         let listeners = vec!["10.9.0.1:80".parse().unwrap()];
         bench.gateway.update(Update::Daemons(Daemons { listeners, services: None }));
@@ -286,8 +286,13 @@ fn a_service_answers_a_datagram_only_at_the_port_that_it_came_from() {
     let reaches = |(protocol, heard): (u8, [u8; 8]), port: u8| {
         let mut bench = Bench::new(1);
         let (nodes, connect_to) = ([(node(), replica(0))].into(), vec!["10.1.0.1:1".parse().unwrap()]);
-        let service =
-            Service { id: ServiceId(1), address: SERVICE.into(), nodes, connect_to, is_removed: false };
+        let service = Service {
+            id: ServiceId(1),
+            address: SERVICE.into(),
+            nodes,
+            connect_to,
+            state: wire::RecordState::Live,
+        };
         bench.gateway.update(Update::Put(service));
         bench.gateway.handle_client(bench.now, packet(CLIENT, SERVICE, protocol, heard));
         let (stamp, packet) = (bench.stamp(1), packet(SERVICE, CLIENT, UDP, [0, 9, 0, port, 0, 8, 0, 0]));
@@ -644,7 +649,7 @@ fn the_more_services_are_late_the_more_seldom_each_is_asked() {
                 address,
                 nodes,
                 connect_to: Vec::new(),
-                is_removed: false,
+                state: wire::RecordState::Live,
             }));
             gateway.handle_client(now, segment(CLIENT, address.octets(), SYN, 0, 0, b""));
         }
@@ -835,7 +840,7 @@ fn after_a_silence(has_etcd: bool) -> (Bench, [wire::NodeId; 2]) {
         address,
         nodes,
         connect_to: Vec::new(),
-        is_removed: false,
+        state: wire::RecordState::Live,
     }));
     bench.gateway.update(Update::Followed(bench.now));
     for _ in 0..10 {
@@ -912,7 +917,13 @@ fn three_quiet_services_in_a_row_answer_in_time_without_etcd_and_a_node() {
         let (id, address) = (ServiceId(number.into()), address(number).into());
         let nodes = [(node(), replica(0)), ("dead".parse().unwrap(), replica(20))].into();
         let connect_to = Vec::new();
-        bench.gateway.update(Update::Put(Service { id, address, nodes, connect_to, is_removed: false }));
+        bench.gateway.update(Update::Put(Service {
+            id,
+            address,
+            nodes,
+            connect_to,
+            state: wire::RecordState::Live,
+        }));
     }
     bench.gateway.update(Update::Followed(bench.now));
     bench.now = bench.now + Duration::from_secs(10);

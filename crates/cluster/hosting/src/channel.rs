@@ -53,8 +53,8 @@ pub enum Order {
     Place(Placement),
     /// Comes with the assignment, in a file in memory. It has another spec or intent, or files have come for it.
     Reload,
-    /// Start the service's group, on the nodes of the placement that came before.
-    Found,
+    /// The command that starts the service has checked the files that its spec names, and they are all here.
+    Uploaded,
     Gateways(Vec<GatewayAddress>),
     /// Keys for the tunnel to those gateways.
     Tickets(Vec<(GatewayAddress, Ticket)>),
@@ -161,9 +161,8 @@ pub enum Question {
         at_least: Option<wire::witness::Position>,
     },
     Surviving,
-    Recover,
-    /// Keeps that order good for so long from now.
-    ProlongRecovery(Duration),
+    /// Comes with the pipe for a snapshot of all that is logged, in frames. The answer says how far that goes.
+    Snapshot,
     TrustDisks,
 }
 

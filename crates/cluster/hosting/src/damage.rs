@@ -5,13 +5,12 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use image::BlobStore;
-use image::store::{self, Recovered, Store};
+use image::store::{self, Recovered};
+use image::{BlobStore, Image};
 use model::Surviving;
 use replica::Entry;
 use state::ContentHash;
@@ -117,25 +116,14 @@ impl Salvage {
         Surviving { term: Term(term), index, was_set_aside: true }
     }
 
-    /// Replaces `store`, which no process may be using. The ballot is left out, so that this copy, which may
-    /// lack what it once acknowledged, is not taken for a witness.
-    pub fn put_in(self, store: &Path) -> Result<()> {
-        if store.exists() {
-            fs::remove_dir_all(store)?;
+    /// With all of its log applied.
+    pub fn into_image(self, blobs: BlobStore) -> Result<Image> {
+        let Recovered { mut image, entries, .. } = self.0;
+        image.use_blobs(blobs);
+        for (index, epoch) in entries.into_iter().filter_map(|entry| Some((entry.index, epoch_in(entry)?))) {
+            image.apply(index, &epoch)?;
         }
-        let (wake, woken) = mpsc::channel();
-        let (mut store, _) =
-            Store::open(store, store::Options::default(), epoch_in, move || wake.send(()).unwrap_or(()))?;
-        let Recovered { image, mark, entries, .. } = self.0;
-        if mark.index > 0 {
-            store.install(mark, 0, &image);
-        }
-        entries.into_iter().for_each(|entry| store.append(entry));
-        let ticket = store.sync();
-        while store.durable()? < ticket {
-            woken.recv()?;
-        }
-        Ok(())
+        Ok(image)
     }
 }
 

@@ -5,7 +5,6 @@
 //! node
 //! gateways
 //! roster
-//! abandoned/SERVICE_ID
 //! blobs/
 //! discarded/
 //! replicas/SERVICE_ID/assignment
@@ -90,11 +89,6 @@ impl Folder {
         self.0.join("roster")
     }
 
-    /// If this exists, the service must never start here. It outlasts the removal, as a late order may.
-    pub fn abandoned(&self, service: ServiceId) -> PathBuf {
-        self.0.join("abandoned").join(service.to_string())
-    }
-
     pub fn blobs(&self) -> PathBuf {
         self.0.join("blobs")
     }
@@ -129,7 +123,7 @@ fn delete_later(folder: PathBuf) {
     });
 }
 
-fn create_private(folder: &Path) -> io::Result<()> {
+pub fn create_private(folder: &Path) -> io::Result<()> {
     if folder.is_dir() {
         return Ok(());
     }

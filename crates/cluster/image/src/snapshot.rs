@@ -20,7 +20,7 @@ pub fn write(path: &Path, export: Export) -> Result<(), Error> {
     written.map_err(|cause| in_file(path, cause))
 }
 
-pub(crate) fn write_to(into: &mut impl Write, mut export: Export) -> Result<(), Error> {
+pub fn write_to(into: &mut impl Write, mut export: Export) -> Result<(), Error> {
     into.write_all(MAGIC)?;
     export.try_for_each(|chunk| write_sized(into, &chunk))?;
     export.finish()

@@ -21,7 +21,8 @@ pub use identity::{MacAddress, MachineIdentity, Sysctl};
 pub use names::{BadName, GatewayId, Label, NodeId, ServiceId, ServiceName, Term};
 pub use overrides::{Override, Overrides};
 pub use report::{
-    Counters, CpuTime, Details, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Surviving, Usage,
+    Counters, CpuTime, Details, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Stopped,
+    Surviving, Usage,
 };
 pub use signature::Signature;
 pub use spec::{

@@ -26,15 +26,15 @@ pub struct Report {
     pub revision: u64,
     /// Why no output can be released, when this replica knows that none can.
     pub holding: Option<String>,
-    /// Whether an operator's order stands to go on from this copy, which waits for a second machine.
+    /// Whether it is to found the group, and lacks the files or the export that a command uploads.
     #[serde(default)]
-    pub recovering: bool,
-    /// Whether it waits for a group, and its process was not told to found one. Its daemon fills this in.
+    pub awaits_upload: bool,
+    /// Whether it leads a majority, and would serve if its record were live. It then fills in `members`.
     #[serde(default)]
-    pub lacks_order: bool,
-    /// Whether it holds with nothing but an imported image, and knows of no answer that was given since.
+    pub could_serve: bool,
+    /// Set while its record is suspended, once every lease that it has backed has run out.
     #[serde(default)]
-    pub import_cut_short: bool,
+    pub stopped: Option<Stopped>,
     /// Whether its copy has epochs that the service went on without. Only an operator gives those up.
     #[serde(default)]
     pub forked: bool,
@@ -48,6 +48,9 @@ pub struct Report {
     /// Whether its process was killed for want of memory, and no later one has loaded a copy. The daemon says this.
     #[serde(default)]
     pub lacks_memory: bool,
+    /// Whether it has loaded its store, and has nothing of a program.
+    #[serde(default)]
+    pub is_empty: bool,
     /// Why the program is being slowed down.
     pub throttled: Option<String>,
     /// Whether that is because it wants more of its machine's link or cores than there is.
@@ -160,6 +163,12 @@ pub struct Surviving {
     pub index: u64,
     /// Whether it is what can be read of files that were found damaged.
     pub was_set_aside: bool,
+}
+
+/// What a suspended replica can give to a recovery.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stopped {
+    pub copy: Option<Surviving>,
 }
 
 /// A replica's use of its machine. Counters start again with its process.

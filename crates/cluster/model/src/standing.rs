@@ -21,7 +21,7 @@ pub struct Standing {
     pub connect_to: Vec<Destination>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum RecordState {
     /// It is getting its copies. It has no route and displaces nothing, so its id can be thrown away.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::str::FromStr;
 
 use model::{Fence, GatewayId, NodeId, Recovery};
 
@@ -11,6 +12,24 @@ use crate::Digest;
 pub enum Machine {
     Gateway(GatewayId),
     Node(NodeId),
+}
+
+impl Machine {
+    pub fn node(self) -> Option<NodeId> {
+        if let Self::Node(node) = self { Some(node) } else { None }
+    }
+}
+
+impl FromStr for Machine {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        match text.split_once(' ') {
+            Some(("gateway", name)) => name.parse().map(Self::Gateway).map_err(drop),
+            Some(("node", name)) => name.parse().map(Self::Node).map_err(drop),
+            _ => Err(()),
+        }
+    }
 }
 
 /// As `understudy forget` takes it.

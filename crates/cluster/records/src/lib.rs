@@ -11,6 +11,7 @@ pub mod founding;
 mod merge;
 mod record;
 pub mod recovery;
+mod registry;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -19,4 +20,5 @@ pub use acknowledgements::{Acknowledgements, Machine};
 pub use merge::{Verdict, merge};
 pub use model::{Fence, RecordState, Recovery, Standing};
 pub use record::{Claim, Digest, Record};
+pub use registry::{Dispute, Listing, Registry, Support, Tombstone};
 pub use table::{Claims, Outcome, Table};

@@ -34,8 +34,14 @@ pub fn merge(held: &Claim, new: &Claim) -> Verdict {
         (true, false) => Verdict::Keep,
         (false, true) => Verdict::Take,
         _ if held.is_in_force() && new.is_in_force() && held.clashes_with(new) => Verdict::Conflict,
+        _ if is_outrun(new, held) => Verdict::Conflict,
         _ => Verdict::Unrelated,
     }
+}
+
+/// Whether the service that a successor was copied from has gone on since, even if it has ended by now.
+fn is_outrun(successor: &Claim, old: &Claim) -> bool {
+    successor.is_in_force() && successor.copied_from == Some(old.id) && !replaces(successor, old)
 }
 
 fn replaces(later: &Claim, earlier: &Claim) -> bool {

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
-use model::{Assignment, Placement, RecordState, ServiceId, ServiceName};
-use serde::{Deserialize, Serialize};
+use model::{Assignment, Placement, RecordState, ServiceId, ServiceName, Standing};
+use serde::{Deserialize, Serialize, Serializer};
 
 /// All that a control daemon signs. The generation, the state and the signature are in the placement.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,18 +20,46 @@ pub struct Record {
 pub struct Digest(pub u64);
 
 /// As much of a record as [`merge`](crate::merge) needs. It is small enough for every node to keep each service's.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 pub struct Claim {
     pub id: ServiceId,
+    pub generation: u64,
     pub name: ServiceName,
     pub address: Ipv4Addr,
-    pub generation: u64,
     pub state: RecordState,
     pub replaces: BTreeMap<ServiceId, u64>,
+    /// The service that a recovery has copied it from, until it is live.
+    pub copied_from: Option<ServiceId>,
     pub digest: Digest,
 }
 
+/// Without the names of its fields, which would double the size of a whole fleet's claims.
+impl Serialize for Claim {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        let Self { id, generation, name, address, state, replaces, copied_from, digest } = self;
+        (id, generation, name, address, state, replaces, copied_from, digest).serialize(out)
+    }
+}
+
+impl Digest {
+    /// A tombstone says only which generations of a service have ended.
+    pub fn of_tombstone(id: ServiceId, up_to: u64) -> Self {
+        Self::of(&(id, up_to))
+    }
+
+    fn of(contents: &impl Serialize) -> Self {
+        let hash = blake3::hash(&postcard::to_stdvec(contents).expect("plain data serializes"));
+        Self(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
+    }
+}
+
 impl Record {
+    /// For a tombstone of which only the claim is known.
+    pub fn without_nodes(Claim { id, generation, name, address, state, replaces, .. }: Claim) -> Self {
+        let standing = Standing { state, replaces, ..Standing::default() };
+        Self { id, name, address, placement: Placement { generation, standing, ..Placement::default() } }
+    }
+
     pub fn of(assignment: &Assignment) -> Self {
         let Assignment { service: id, name, address, .. } = *assignment;
         Self { id, name, address, placement: assignment.placement.clone() }
@@ -56,15 +84,26 @@ impl Record {
             signature: _,
         } = &self.placement;
         let placement = (generation, members, leaving, preferred_primary, state_version, standing);
-        let bytes = postcard::to_stdvec(&(self.id, self.name, self.address, placement));
-        let hash = blake3::hash(&bytes.expect("plain data serializes"));
-        Digest(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
+        match standing.state {
+            RecordState::Removed => Digest::of_tombstone(self.id, *generation),
+            _ => Digest::of(&(self.id, self.name, self.address, placement)),
+        }
     }
 
     pub fn claim(&self) -> Claim {
         let Self { id, name, address, .. } = *self;
         let (generation, replaces) = (self.generation(), self.placement.standing.replaces.clone());
-        Claim { id, name, address, generation, state: self.state(), replaces, digest: self.digest() }
+        let copied_from = self.placement.standing.recovery.as_ref().map(|recovery| recovery.of);
+        Claim {
+            id,
+            name,
+            address,
+            generation,
+            state: self.state(),
+            replaces,
+            copied_from,
+            digest: self.digest(),
+        }
     }
 
     /// The next generation, in that state, and not signed yet.

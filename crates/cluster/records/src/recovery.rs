@@ -7,6 +7,7 @@
 //!    the old service nor make a second successor.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use model::{Fence, NodeId, RecordState, Recovery, Surviving};
 
@@ -39,6 +40,18 @@ pub enum Step {
     DiscardSuccessor,
     /// In one transaction: write this record of the successor, and remove the old service.
     Commit(Record),
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Wait(awaited) => write!(out, "wait for {awaited:?}"),
+            Self::Resume(old) => write!(out, "resume {}", old.id),
+            Self::Found(recovery) => write!(out, "found a successor by {recovery:?}"),
+            Self::DiscardSuccessor => write!(out, "discard the successor"),
+            Self::Commit(successor) => write!(out, "commit {}", successor.id),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

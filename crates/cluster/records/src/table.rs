@@ -6,7 +6,7 @@ use std::net::Ipv4Addr;
 use model::{RecordState, ServiceId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Claim, Record, Verdict, merge};
+use crate::{Claim, Digest, Record, Verdict, merge};
 
 /// A whole record, or only its claim.
 pub trait Claims: Clone {
@@ -23,7 +23,14 @@ impl Claims for Claim {
     fn removed_at(&self, generation: u64) -> Self {
         let replaces =
             if self.state == RecordState::Pending { BTreeMap::new() } else { self.replaces.clone() };
-        Self { generation, state: RecordState::Removed, replaces, ..*self }
+        Self {
+            generation,
+            state: RecordState::Removed,
+            replaces,
+            copied_from: None,
+            digest: Digest::of_tombstone(self.id, generation),
+            ..*self
+        }
     }
 }
 
@@ -87,6 +94,22 @@ impl<T: Claims> Table<T> {
         under(&self.successors, id).map(|id| &self.held[&id].0)
     }
 
+    /// Whether no generation of a service is in force here, and none up to this one ever will be.
+    pub fn has_removed(&self, id: ServiceId, up_to: u64) -> bool {
+        match self.held.get(&id) {
+            Some((held, _)) => held.state == RecordState::Removed && held.generation >= up_to,
+            None => {
+                self.successors(id).any(|it| it.state != RecordState::Pending && it.replaces[&id] >= up_to)
+            }
+        }
+    }
+
+    /// Whether a record would bring back into use an address that is held to be free, and may be older than that fact.
+    pub fn has_released_address_of(&self, new: &Claim) -> bool {
+        let is_unexplained = |it: &Claim| it.id == new.id || merge(it, new) != Verdict::Take;
+        !self.at(new.address).any(Claim::is_in_force) && self.at(new.address).any(is_unexplained)
+    }
+
     /// What [`Self::merge`] would do.
     pub fn judge(&self, new: &Claim) -> Outcome {
         let own = self.held.get(&new.id).map(|(claim, _)| claim);
@@ -121,6 +144,33 @@ impl<T: Claims> Table<T> {
             self.insert(claim, new);
         }
         outcome
+    }
+
+    /// For records that are heard together, so that none is here first. Those in conflict, with a held one or with each
+    /// other, go to `waiting`. Returns whether any was taken.
+    pub fn merge_all(&mut self, records: impl IntoIterator<Item = T>, waiting: &mut Vec<T>) -> bool {
+        let mut by_address = BTreeMap::<_, Vec<_>>::new();
+        for (claim, record) in records.into_iter().map(|it| (it.claim(), it)) {
+            if !matches!(self.judge(&claim), Outcome::Known | Outcome::Beaten(_)) {
+                by_address.entry(claim.address).or_default().push((claim, record));
+            }
+        }
+        let mut has_changed = false;
+        for all in by_address.values() {
+            let is_unbeaten =
+                |(own, _): &&(Claim, T)| all.iter().all(|(it, _)| merge(own, it) != Verdict::Take);
+            let mut best = Vec::from_iter(all.iter().filter(is_unbeaten));
+            best.sort_by_key(|(claim, _)| claim.is_in_force());
+            for (claim, record) in &best {
+                let has_rival = !self.held.get(&claim.id).is_some_and(|(held, _)| held.is_in_force())
+                    && best.iter().any(|(it, _)| it.id != claim.id && merge(claim, it) == Verdict::Conflict);
+                match (!has_rival).then(|| self.merge(record.clone())) {
+                    None | Some(Outcome::Conflict(_)) => waiting.push(record.clone()),
+                    Some(outcome) => has_changed |= outcome == Outcome::Taken,
+                }
+            }
+        }
+        has_changed
     }
 
     /// Takes another copy of a record that is held, as for its newer signature. Returns whether it did.

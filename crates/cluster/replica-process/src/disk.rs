@@ -21,6 +21,7 @@ use wire::{Durability, Term};
 
 use super::base_files::BaseFiles;
 use super::checkpoint_turns::CheckpointTurns;
+use super::program::records;
 use super::service::Service;
 use super::timed_replica::TimedReplica;
 
@@ -302,11 +303,16 @@ fn import(folder: &Path, store: &mut Store, image: &mut Image, mark: &mut store:
     if mark.index == 0 {
         let assignment: Assignment = folder::load(&folder.with_file_name("assignment"))?;
         image::snapshot::load_into(image, &snapshot)?;
-        let founders = Mark::of_import(
-            image.index(),
-            wire::Term(1),
-            assignment.placement.members.iter().map(|it| it.node),
-        );
+        let Assignment { service, placement, .. } = assignment;
+        let mut term = Term(1);
+        if let Some(recovery) = &placement.standing.recovery {
+            let (first, index) = (records::identity(image, recovery.of), image.index() + 1);
+            records::set_identity(image, service, first);
+            image.cut(index);
+            image.settle(index);
+            term = recovery.copy.term;
+        }
+        let founders = Mark::of_import(image.index(), term, placement.members.iter().map(|it| it.node));
         *mark = store::Mark { index: founders.index, term: founders.term.0, note: founders.note.clone() };
         store.install(stored(founders), 0, image);
         let ticket = store.sync();

@@ -11,11 +11,12 @@ use bytes::BytesMut;
 use hosting::Config;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use model::GatewayAddress;
+use model::{Assignment, GatewayAddress};
+use wire::showing::Shown;
 use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody};
 use wire::tunnel::ticket::{self, MasterId, Session, Ticket};
 use wire::tunnel::{KEY_LIFETIME, MAX_DATAGRAM, Port, SESSIONS_PER_PEER};
-use wire::{GatewayId, Placement, Role, ServiceId, Term};
+use wire::{GatewayId, Placement, Role, Term};
 
 /// Datagrams read before the program and the links get their turn.
 const BURST: usize = 256;
@@ -39,9 +40,9 @@ impl Key {
     }
 
     /// It goes ahead of the first message, so that a gateway without etcd knows of a move before any failover.
-    fn show(&mut self, placed: Option<&[u8]>) {
-        if let Some(placed) = placed.filter(|_| self.shown.is_none()) {
-            self.session().queue(placed);
+    fn show(&mut self, placed: &[Vec<u8>]) {
+        if self.shown.is_none() {
+            placed.iter().for_each(|piece| self.session().queue(piece));
             self.shown = Some(Instant::now());
         }
     }
@@ -55,8 +56,8 @@ pub(super) struct Gateways {
     queued: Vec<MasterId>,
     /// Masters that their gateways don't know, for the daemon to be told of.
     pub stale: Vec<MasterId>,
-    /// The message that shows the placement, if that is signed.
-    placed: Option<Vec<u8>>,
+    /// The messages that show the record, if that is signed.
+    placed: Vec<Vec<u8>>,
     token: Token,
     wakes: bool,
     pub readable: bool,
@@ -76,7 +77,7 @@ impl Gateways {
             masters,
             queued,
             stale,
-            placed: None,
+            placed: Vec::new(),
             token,
             wakes: true,
             readable: true,
@@ -105,10 +106,14 @@ impl Gateways {
         });
     }
 
-    pub fn place(&mut self, service: ServiceId, placement: &Placement) {
-        let (body, mut placed) = (OutboundBody::Placed(placement.clone().into()), Vec::new());
-        Outbound::plain(service, Term::default(), body).encode(&mut placed);
-        self.placed = placement.signature.is_some().then_some(placed);
+    pub fn place(&mut self, &Assignment { service, name, address, .. }: &Assignment, placement: &Placement) {
+        let encode = |piece| {
+            let mut bytes = Vec::new();
+            Outbound::plain(service, Term::default(), OutboundBody::Placed(piece)).encode(&mut bytes);
+            bytes
+        };
+        let pieces = Shown { name, address, placement: placement.clone() }.pieces();
+        self.placed = pieces.into_iter().filter(|_| placement.signature.is_some()).map(encode).collect();
         self.keys.values_mut().for_each(|key| key.shown = None);
         // An idle service says nothing else, and a gateway should not go on believing a node that has left.
         let spoken_to = self.keys.values().filter(|key| key.session.is_some()).map(|key| key.gateway.gateway);
@@ -139,7 +144,7 @@ impl Gateways {
         let Some(master) = self.masters.get(&to).and_then(VecDeque::back) else { return };
         let Some(key) = self.keys.get_mut(master) else { return };
         self.queued.extend((!key.session().has_queued()).then_some(*master));
-        key.show(self.placed.as_deref());
+        key.show(&self.placed);
         let (address, session) = (key.gateway.address, key.session());
         message.encode(&mut self.buffer);
         session.queue(&self.buffer);
@@ -154,7 +159,7 @@ impl Gateways {
         let Some(key) = self.keys.get_mut(master) else { return };
         key.shown.take_if(|at| at.elapsed() >= SHOW_AGAIN_AFTER);
         let had_queued = key.session().has_queued();
-        key.show(self.placed.as_deref());
+        key.show(&self.placed);
         self.queued.extend((!had_queued && key.session().has_queued()).then_some(*master));
     }
 

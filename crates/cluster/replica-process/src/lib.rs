@@ -48,7 +48,7 @@ use image::{BlobStore, store};
 use jail::Jail;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
-use model::{Assignment, Counters};
+use model::{Assignment, Counters, RecordState};
 use replica::{Holding, Input, Limits, Replica, ReplicaId};
 use sandbox::Attention;
 use state::Moment;
@@ -190,8 +190,10 @@ impl Process {
             durability,
             limits: Limits::default(),
         };
-        let replica = Replica::new(Moment(0), replica_config, saved)
+        let mut replica = Replica::new(Moment(0), replica_config, saved)
             .map_err(|damage| set_aside(&folder.store(service), damage.into()))?;
+        // The daemon may have a later record than the disk, and tells of that first.
+        replica.handle(Moment(0), Input::Suspended(true));
         let own = Own { node: name, incarnation, service, credentials: credentials.clone(), uplink };
         Ok(Self {
             daemon: Daemon::new(daemon),
@@ -221,6 +223,7 @@ impl Process {
         let now = Instant::now();
         self.obey_daemon(now)?;
         self.hear_peers(now)?;
+        self.service.found_if_due(&mut self.replica);
         if self.disk.base_files.review(now, self.service.image()) {
             self.peers.seek_blobs(self.disk.base_files.lost(), &self.service.assignment.placement);
             if self.disk.has_waited_in_vain(now) {
@@ -267,13 +270,14 @@ impl Process {
         match order {
             Order::Start { .. } | Order::Marker | Order::TryJail(_) => bail!("told to start twice"),
             Order::Enclosed => bail!("an order came without its file"),
-            Order::Found => replica.found(now, service.is_imported())?,
+            Order::Uploaded => service.note_upload(replica),
             Order::Renew(delegation) => _ = delegation.succeed(&self.credentials),
             Order::Resign => replica.tell(Input::Resign),
             Order::Reload => service.reload_assignment(file.context("no assignment")?.into())?,
             Order::Place(placement) => {
+                replica.tell(Input::Suspended(placement.standing.state != RecordState::Live));
                 peers.place(now, &placement, replica);
-                gateways.place(service.assignment.service, &placement);
+                gateways.place(&service.assignment, &placement);
                 service.place(placement);
                 peers.suspect_unplaced(replica);
             }

@@ -1,7 +1,7 @@
 //! The [`Replica`], which reads no clock, on the host's time.
 
 use std::ops::Deref;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Instant;
 
 use anyhow::Result;
 use replica::{Action, Epoch, Input, Replica};
@@ -52,13 +52,13 @@ impl TimedReplica {
     }
 
     /// Starts a new service's group: from nothing, or from the image that `is_imported`.
-    pub fn found(&mut self, now: Instant, is_imported: bool) -> Result<()> {
-        if is_imported {
-            self.replica.found_on_import(self.clock.moment(now))?;
-        } else if let Err(refusal) = self.replica.create(self.clock.moment(now)) {
+    pub fn found(&mut self, is_imported: bool) {
+        let now = self.clock.now();
+        if let Err(refusal) =
+            if is_imported { self.replica.found_on_import(now) } else { self.replica.create(now) }
+        {
             tracing::warn!("not founding a group: {refusal}");
         }
-        Ok(())
     }
 
     pub fn take_back_uncommitted(&mut self) -> Option<u64> {
@@ -67,13 +67,5 @@ impl TimedReplica {
 
     pub fn trust_disks(&mut self) -> Result<()> {
         Ok(self.replica.trust_disks(self.clock.now())?)
-    }
-
-    pub fn prolong_recovery(&mut self, span: Duration) -> Result<()> {
-        Ok(self.replica.prolong_recovery(self.clock.now(), span)?)
-    }
-
-    pub fn recover(&mut self) -> Result<()> {
-        Ok(self.replica.recover(self.clock.now(), SystemTime::UNIX_EPOCH.elapsed()?.as_secs())?)
     }
 }

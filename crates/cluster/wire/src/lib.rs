@@ -15,6 +15,7 @@ pub mod quic;
 mod recent;
 pub mod refusal;
 mod revoked;
+pub mod showing;
 pub mod tls;
 pub mod traffic;
 pub mod tunnel;
@@ -26,7 +27,7 @@ pub use delegation::Delegation;
 pub use identity::{Identity, Role};
 pub use model::{
     BadName, CopiedContent, CopiedFile, Destination, Durability, GatewayId, NodeId, Placement, ProgramSpec,
-    RestartPolicy, ServiceId, ServiceName, ServiceSpec, Term, User,
+    RecordState, RestartPolicy, ServiceId, ServiceName, ServiceSpec, Term, User,
 };
 pub use placement::{covers_whole_record, signers_certificate};
 pub use protocol::{Protocol, Topic};

@@ -102,6 +102,7 @@ mod tests {
     use model::NodeAddress;
 
     use super::*;
+    use crate::showing::{Assembly, Shown};
     use crate::traffic::{Outbound, OutboundBody};
     use crate::tunnel::ticket::MAX_MESSAGE;
     use crate::{Authority, Identity, Term};
@@ -197,11 +198,19 @@ mod tests {
     }
 
     #[test]
-    fn eight_nodes_with_the_longest_names_fit_the_tunnel() {
-        let body =
-            OutboundBody::Placed(signed_by(&issue(&Authority::generate().unwrap(), Role::Control)).into());
-        let mut bytes = Vec::new();
-        Outbound::plain(SERVICE, Term::default(), body).encode(&mut bytes);
-        assert!(bytes.len() <= MAX_MESSAGE, "{}", bytes.len());
+    fn a_record_of_any_size_passes_the_tunnel_in_pieces() {
+        let mut placement = signed_by(&issue(&Authority::generate().unwrap(), Role::Control));
+        placement.standing.replaces.extend((0..200).map(|id| (ServiceId(!id), 1)));
+        let (name, address) = known_as("kv", 1);
+        let (shown, mut assembly, mut whole) =
+            (Shown { name, address, placement }, Assembly::default(), None);
+        assert_eq!(assembly.add(shown.pieces().pop().unwrap()), None);
+        for piece in shown.pieces() {
+            let mut bytes = Vec::new();
+            Outbound::plain(SERVICE, Term::default(), OutboundBody::Placed(piece.clone())).encode(&mut bytes);
+            assert!(bytes.len() <= MAX_MESSAGE, "{}", bytes.len());
+            whole = assembly.add(piece);
+        }
+        assert_eq!(whole, Some(shown));
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::packet::{Flow, Headers, TcpSeqNumber};
 use crate::witness::{self, Gap, Proof, Question, Record, Seal};
-use crate::{Placement, ServiceId, Term};
+use crate::{ServiceId, Term};
 
 /// The largest IP packet that fits one tunnel message, and so one 1500-byte datagram.
 pub const MTU: u16 = 1348;
@@ -233,8 +233,8 @@ pub enum OutboundBody {
     Probe,
     /// The SYN with this number is between the ports of a connection that another gateway carries.
     Taken { flow: Flow, syn: u32 },
-    /// From any replica, and in no term: where the service is, for a gateway that etcd may not have told.
-    Placed(Box<Placement>),
+    /// From any replica, and in no term: part of the service's record, for a gateway that etcd may not have told.
+    Placed(crate::showing::Piece),
     /// Tells the term, whose first entry `follows` this one, and what earlier rallies may have left out.
     Announce { follows: witness::Position, gaps: Vec<Gap> },
     /// Wants `committed` recorded, and a `Witness` to say so. The program may not be running yet.

@@ -116,7 +116,7 @@ impl World {
                 address: *SERVICE.ip(),
                 nodes,
                 connect_to: Vec::new(),
-                is_removed: false,
+                state: wire::RecordState::Live,
             }));
         }
     }

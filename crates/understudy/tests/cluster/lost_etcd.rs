@@ -13,6 +13,7 @@ use control::store::{self, keys};
 use etcd_client::Txn;
 use lab::dev::{Layout, Machine, Target};
 use lab::load::Load;
+use records::Record;
 
 use crate::harness::{PATIENCE, TestCluster, assert_unharmed, await_value, light_load, machine};
 use crate::oversize::with_etcd;
@@ -32,8 +33,12 @@ pub fn restore(cluster: &TestCluster) {
     cluster.ok("dev fault restart etcd");
 }
 
-pub fn routes_at(cluster: &TestCluster, gateway: u16, file: &str) -> String {
-    fs::read_to_string(cluster.lab.disk(Machine::Gateway(gateway)).join(file)).unwrap_or_default()
+/// The records in force on a gateway's disk, as text.
+pub fn routes_at(cluster: &TestCluster, gateway: u16) -> String {
+    let file = fs::read(cluster.lab.disk(Machine::Gateway(gateway)).join("records.json"));
+    let mut records: Vec<Record> = file.map_or(Vec::new(), |file| serde_json::from_slice(&file).unwrap());
+    records.retain(|it| it.claim().is_in_force());
+    serde_json::to_string(&records).unwrap()
 }
 
 #[track_caller]
@@ -165,7 +170,9 @@ fn a_removed_service_does_not_keep_its_successors_address_at_gateways_with_empty
     cluster.ok("reclaim");
     client.write_all(PING).unwrap();
     assert_pong(&mut client);
-    await_value(|| routes_at(&cluster, 1, "provisional.json"), |routes| routes == "{}");
+    let listed =
+        || serde_json::to_string(&[cluster.fleet().services.pop_first().unwrap().1.record()]).unwrap();
+    await_value(|| routes_at(&cluster, 1), |routes| *routes == listed());
 }
 
 #[test]
@@ -174,7 +181,7 @@ fn a_gateway_that_heard_nothing_of_a_move_keeps_the_route_when_the_old_record_is
     cluster.run_redis("kv", "");
     let mut client = cluster.connect("kv", 6379);
     let (id, leaver) = (cluster.fleet().services.pop_first().unwrap().0, cluster.status("kv").backups[0]);
-    let is_routed = || routes_at(&cluster, 1, "routes.json").contains("\"kv\"");
+    let is_routed = || routes_at(&cluster, 1).contains("\"kv\"");
     await_value(is_routed, |routed| *routed);
     back_up(&cluster);
     cluster.ok("dev fault kill g1");
@@ -469,17 +476,21 @@ fn run_avoids_the_address_of_a_service_of_which_no_machine_in_touch_has_a_trace(
     let others = (1..=6).map(Machine::Node).filter(|it| !old.members.map(machine).contains(it));
     let others = Vec::from_iter(others.map(|node| node.to_string())).join(" ");
     cluster.ok(&format!("dev fault wipe etcd control g1 g2 {others}"));
-    await_value(|| cluster.command("run new -- sleep 600").status().unwrap(), |status| status.success());
-    assert_ne!(cluster.status("new").address, old.address);
+    let assert_run_waits_for_reclaim = || {
+        await_value(|| cluster.lab.nodes().map_or(0, |nodes| nodes.len()), |count| *count == 3);
+        await_value(|| cluster.fleet(), |it| (it.reports.len(), it.gateways.len()) == (3, 2));
+        cluster.refused("run new -- sleep 600", ADVICE);
+        cluster.ok("reclaim");
+        cluster.ok("run new -- sleep 600");
+        assert_ne!(cluster.status("new").address, old.address);
+    };
+    assert_run_waits_for_reclaim();
 
     // Nor has the operator's, from here on.
     cluster.ok(&format!("dev fault kill g1 g2 control {others}"));
     cluster.ok(&format!("dev fault wipe etcd control g1 g2 {others}"));
     fs::remove_file(cluster.lab.home().cache_folder().join("placements.json")).unwrap();
-    await_value(|| cluster.command("run new -- sleep 600").status().unwrap(), |status| status.success());
-    let is_shared = cluster.status("new").address == old.address;
-    let verdict = if is_shared { Err(format!("both have {}", old.address)) } else { Ok(()) };
-    known_bug::shows("address-of-an-unheard-service", verdict);
+    assert_run_waits_for_reclaim();
 }
 
 #[test]
@@ -487,14 +498,13 @@ fn the_removal_of_an_old_record_takes_no_later_replica_or_route_that_lacks_a_rec
     let cluster = TestCluster::with(Layout { nodes: 4, gateways: 1, ..Layout::default() });
     cluster.ok("run app -- sleep 600");
     let (first, gateway) = (cluster.status("app").members, Machine::Gateway(1));
-    let says = |file| fs::read_to_string(cluster.lab.disk(gateway).join(file)).unwrap_or_default();
-    await_value(|| says("routes.json"), |routes| routes.contains("\"app\""));
+    await_value(|| routes_at(&cluster, 1), |routes| routes.contains("\"app\""));
     back_up(&cluster);
     // The gateway hears of the move only from the nodes.
     cluster.lab.partition(&[gateway.into()], &[Target::Etcd]).unwrap();
     cluster.ok(&format!("drain {}", first[0]));
     let newcomer = cluster.status("app").members.into_iter().find(|node| !first.contains(node)).unwrap();
-    await_value(|| says("shown.json"), |shown| shown.contains("generation"));
+    await_value(|| routes_at(&cluster, 1), |routes| routes.contains(&format!("\"{newcomer}\"")));
     cluster.ok("dev fault kill nodes");
     let replicas = cluster.lab.disk(machine(newcomer)).join("replicas");
     let assignment = fs::read_dir(replicas).unwrap().next().unwrap().unwrap().path().join("assignment");
@@ -507,7 +517,7 @@ fn the_removal_of_an_old_record_takes_no_later_replica_or_route_that_lacks_a_rec
     await_value(|| cluster.fleet().is_alive(newcomer), |alive| *alive);
     // Time to drop both, if they were going to.
     thread::sleep(Duration::from_secs(1));
-    assert_eq!((assignment.exists(), says("routes.json").contains("\"app\"")), (true, true));
+    assert_eq!((assignment.exists(), routes_at(&cluster, 1).contains("\"app\"")), (true, true));
 }
 
 #[test]
@@ -598,8 +608,7 @@ fn a_tombstone_with_only_a_name_still_removes_a_service_from_machines_that_were_
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     cluster.ok("run app -- sleep 600");
     let (id, away) = (cluster.fleet().services.pop_first().unwrap().0, cluster.status("app").backups[0]);
-    let routes = cluster.lab.disk(Machine::Gateway(2)).join("routes.json");
-    let is_routed = || fs::read_to_string(&routes).is_ok_and(|it| it.contains("\"app\""));
+    let is_routed = || routes_at(&cluster, 2).contains("\"app\"");
     await_value(is_routed, |routed| *routed);
     cluster.ok(&format!("dev fault kill {away} g2"));
     cluster.ok("rm app");

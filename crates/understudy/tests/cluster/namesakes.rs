@@ -1,7 +1,6 @@
 //! No command takes a removed service for the one that has its name now.
 
 use std::fs;
-use std::time::Instant;
 
 use control::fleet::Service;
 use control::health::State;
@@ -38,6 +37,36 @@ fn replaced_after(step: fn(&TestCluster)) -> (TestCluster, Service, Service) {
     (cluster, old, new)
 }
 
+/// The old service's nodes are off, and all other machines have lost their disks, so the new one replaces nothing.
+fn in_conflict() -> (TestCluster, Service, Service) {
+    let cluster = TestCluster::with(Layout { nodes: 6, ..Layout::default() });
+    let old = run(&cluster, "old");
+    let others = Vec::from_iter(
+        cluster.fleet().nodes.keys().filter(|it| !old.is_held_by(**it)).map(NodeId::to_string),
+    );
+    cluster.ok("dev fault kill nodes gateways control");
+    cluster.ok(&format!("dev fault wipe etcd control gateways {}", others.join(" ")));
+    await_value(|| cluster.command("reclaim").status().unwrap(), |status| status.success());
+    await_value(|| cluster.fleet(), |it| (it.reports.len(), it.gateways.len()) == (3, 2));
+    let new = run(&cluster, "new");
+    (cluster, old, new)
+}
+
+fn await_copies(cluster: &TestCluster, count: usize) {
+    let holders = || cluster.lab.nodes().unwrap_or_default().iter().filter(|it| it.memory_used > 0).count();
+    await_value(holders, |holders| *holders == count);
+}
+
+fn await_deletion(cluster: &TestCluster, service: &Service) {
+    let folders =
+        service.placement.members.map(|node| Folder(cluster.lab.disk(machine(node))).replica(service.id));
+    await_value(|| folders.iter().any(|it| it.exists()), |is_left| !is_left);
+}
+
+fn is_routed(cluster: &TestCluster, gateway: u16, service: &Service) -> bool {
+    routes_at(cluster, gateway).contains(&format!("\"id\":{},", service.id.0))
+}
+
 fn strike(cluster: &TestCluster, fault: &str, service: &Service) {
     let machines = service.placement.members.map(|node| machine(node).to_string());
     cluster.ok(&format!("dev fault {fault} {}", machines.join(" ")));
@@ -53,6 +82,17 @@ fn assert_reads_the_new_one(cluster: &TestCluster, trusted: Option<NodeId>) {
 fn without_etcd_a_removed_service_that_comes_back_is_not_read() {
     let (cluster, old, new) = replaced();
     cluster.ok("dev fault kill etcd");
+    strike(&cluster, "restart", &old);
+    await_copies(&cluster, 6);
+    assert_reads_the_new_one(&cluster, None);
+    strike(&cluster, "kill", &new);
+    cluster.refused(READ, DOUBT);
+}
+
+#[test]
+fn without_etcd_neither_of_two_services_in_conflict_is_read() {
+    let (cluster, old, new) = in_conflict();
+    cluster.ok("dev fault kill etcd");
     assert_reads_the_new_one(&cluster, None);
     strike(&cluster, "restart", &old);
     await_value(|| cluster.lab.services().map_or(0, |all| all.len()), |count| *count == 2);
@@ -63,25 +103,62 @@ fn without_etcd_a_removed_service_that_comes_back_is_not_read() {
 }
 
 #[test]
-fn a_removed_service_whose_tombstone_is_lost_is_not_read_nor_its_successor_removed() {
+fn a_removed_service_whose_tombstone_is_lost_is_not_read_and_its_copies_go() {
     let (cluster, old, _) = replaced();
     cluster.ok("dev fault wipe etcd");
     await_value(|| cluster.lab.services().map_or(0, |all| all.len()), |count| *count == 1);
     await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 3);
     cluster.ok("reclaim");
     strike(&cluster, "restart", &old);
-    await_value(|| cluster.fleet().ahead.get(&old.id).map_or(0, |it| it.len()), |nodes| *nodes == 3);
-    cluster.refused(READ, DOUBT);
-    cluster.refused("rm app", "none is removed");
-
-    strike(&cluster, "kill", &old);
-    for node in old.placement.members {
-        fs::remove_dir_all(Folder(cluster.lab.disk(machine(node))).replica(old.id)).unwrap();
-    }
-    strike(&cluster, "restart", &old);
-    await_value(|| cluster.fleet().ahead.len(), |services| *services == 0);
-    cluster.await_state("app", State::Protected);
     assert_reads_the_new_one(&cluster, None);
+    await_deletion(&cluster, &old);
+    assert_reads_the_new_one(&cluster, None);
+}
+
+#[test]
+fn a_conflict_changes_nothing_until_one_command_settles_it() {
+    let (cluster, old, new) = in_conflict();
+    await_value(|| [1, 2].map(|it| is_routed(&cluster, it, &new)), |routed| *routed == [true; 2]);
+    strike(&cluster, "restart", &old);
+    // From the first report on, and so also while they load.
+    let have_loaded = || {
+        let fleet = cluster.fleet();
+        assert!(!old.holders().any(|node| fleet.lacks_copy(node, old.id)), "{:?}", fleet.reports);
+        fleet.health(&old).copies().len() == 3
+    };
+    await_value(|| cluster.fleet().ahead.get(&old.id).map_or(0, |it| it.len()), |nodes| *nodes == 3);
+    have_loaded();
+    cluster.refused(READ, DOUBT);
+    await_value(have_loaded, |have_loaded| *have_loaded);
+    cluster.refused("rm app", "none is removed");
+    cluster.refused("reclaim", "--keep");
+    cluster.refused(&format!("reclaim --keep {} --keep {}", old.id, new.id), "only one of them");
+    assert!(
+        cluster
+            .services()
+            .iter()
+            .all(|it| it.reason.as_ref().is_some_and(|it| it.contains("reclaim --keep")))
+    );
+    assert!([1, 2].iter().all(|it| is_routed(&cluster, *it, &new)));
+
+    cluster.ok(&format!("reclaim --keep {}", old.id));
+    await_deletion(&cluster, &new);
+    await_value(|| [1, 2].map(|it| is_routed(&cluster, it, &old)), |routed| *routed == [true; 2]);
+    await_value(|| cluster.status("app"), |it| it.state == State::Protected && it.reason.is_none());
+    cluster.ok(READ);
+    assert_eq!(fs::read_to_string(cluster.scratch("read")).unwrap(), "old");
+}
+
+#[test]
+fn reclaim_takes_the_service_that_has_replaced_its_namesake() {
+    let (cluster, old, new) = replaced();
+    cluster.ok("dev fault wipe etcd");
+    strike(&cluster, "restart", &old);
+    await_copies(&cluster, 6);
+    await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 6);
+    assert_eq!(cluster.ok("reclaim"), "app is reclaimed\n");
+    assert!(cluster.fleet().services.into_keys().eq([new.id]));
+    await_deletion(&cluster, &old);
 }
 
 #[test]
@@ -99,7 +176,7 @@ fn a_removed_service_with_no_copy_leaves_no_doubt() {
 
 #[test]
 fn reclaim_does_not_guess_between_two_services_with_one_name() {
-    let (cluster, old, new) = replaced();
+    let (cluster, old, new) = in_conflict();
     cluster.ok("dev fault wipe etcd");
     strike(&cluster, "restart", &old);
     await_value(|| cluster.lab.services().map_or(0, |all| all.len()), |count| *count == 2);
@@ -123,7 +200,7 @@ fn a_backup_of_etcd_does_not_make_a_machine_forget_the_later_service() {
 
 #[test]
 fn one_node_of_a_removed_service_is_enough_to_keep_rm_from_its_successor() {
-    let (cluster, old, new) = replaced();
+    let (cluster, old, new) = in_conflict();
     cluster.ok("dev fault wipe etcd");
     await_value(|| cluster.lab.services().map_or(0, |all| all.len()), |count| *count == 1);
     await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 3);
@@ -142,7 +219,7 @@ fn one_node_of_a_removed_service_is_enough_to_keep_rm_from_its_successor() {
     await_value(is_in_doubt, |is_in_doubt| *is_in_doubt);
 }
 
-/// Whether a gateway has been told to route to the new service, which a restored etcd lacks.
+/// Whether a new gateway's first route is to the new service, which a restored etcd lacks.
 fn is_routed_at_g1(before_the_restore: &str) -> bool {
     let (cluster, old, new) = replaced_after(back_up);
     cluster.ok(before_the_restore);
@@ -151,14 +228,9 @@ fn is_routed_at_g1(before_the_restore: &str) -> bool {
     let are_both_up =
         |all: &[ServiceStatus]| all.iter().filter(|it| it.state == State::Protected).count() == 2;
     await_value(|| cluster.lab.services().unwrap_or_default(), |all| are_both_up(all));
-    let is_routed =
-        || routes_at(&cluster, 1, "provisional.json").contains(&serde_json::to_string(&new.id).unwrap());
-    let end = Instant::now() + 3 * PROMISED_STALL;
-    await_value(is_routed, |is_routed| *is_routed || Instant::now() > end);
     cluster.ok("dev fault wipe g1");
-    await_value(|| routes_at(&cluster, 1, "routes.json"), |routes| !routes.is_empty());
-    let end = Instant::now() + PROMISED_STALL;
-    await_value(is_routed, |is_routed| *is_routed || Instant::now() > end)
+    await_value(|| routes_at(&cluster, 1), |routes| routes != "[]");
+    is_routed(&cluster, 1, &new)
 }
 
 #[test]
@@ -182,16 +254,15 @@ fn a_gateway_that_was_away_for_a_removal_does_not_lead_the_others_back() {
     cluster.ok("reclaim");
     strike(&cluster, "restart", &old);
     cluster.ok("dev fault restart g1");
-    await_value(|| cluster.fleet(), |it| it.ahead.contains_key(&old.id) && it.gateways.len() == 2);
+    await_value(|| cluster.fleet(), |it| it.reports.len() == 6 && it.gateways.len() == 2);
     std::thread::sleep(PROMISED_STALL);
-    assert!(routes_at(&cluster, 2, "routes.json").contains(&serde_json::to_string(&new.id).unwrap()));
-    assert!(!routes_at(&cluster, 2, "provisional.json").contains(&serde_json::to_string(&old.id).unwrap()));
+    assert!(is_routed(&cluster, 2, &new) && !is_routed(&cluster, 2, &old));
+    await_value(|| is_routed(&cluster, 1, &new), |routed| *routed);
 }
 
 #[test]
 fn nor_does_it_need_another_gateway_to_remember_the_later_service() {
-    let verdict = is_routed_at_g1("dev fault kill g1 g2").then_some(());
-    known_bug::may_show("removed-namesake", verdict.ok_or("it routes to the removed one".into()));
+    assert!(is_routed_at_g1("dev fault kill g1 g2"));
 }
 
 #[test]
@@ -207,13 +278,9 @@ fn reclaim_does_not_take_a_namesake_of_a_service_whose_nodes_are_away() {
 
 #[test]
 fn nor_does_rm_delete_a_service_whose_address_a_removed_one_had() {
-    let (cluster, old, _) = replaced();
+    let (cluster, old, _) = in_conflict();
     cluster.ok("rm app");
     cluster.ok("run other --address 10.200.0.9 -- sleep 600");
-    cluster.ok("dev fault wipe etcd");
-    await_value(|| cluster.lab.services().map_or(0, |all| all.len()), |count| *count == 1);
-    await_value(|| cluster.fleet().unrecorded().flatten().count(), |nodes| *nodes == 3);
-    cluster.ok("reclaim");
     strike(&cluster, "restart", &old);
     await_value(|| cluster.fleet().ahead.contains_key(&old.id), |is_back| *is_back);
     cluster.refused("rm other", "none is removed");

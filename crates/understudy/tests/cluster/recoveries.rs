@@ -1,13 +1,16 @@
 //! `recover --accept-loss` with one copy left: it works, and does only what it was told.
 
+use std::io::{ErrorKind, Read};
+use std::net::TcpStream;
 use std::process::Stdio;
 use std::time::Duration;
 use std::{fs, thread};
 
 use control::health::State;
+use futures::future::join_all;
 use lab::dev::{Action, Layout, Machine, Target};
 
-use crate::harness::{TestCluster, await_value};
+use crate::harness::{TestCluster, await_value, machine, uninterrupted};
 use crate::old_disks::{Counter, await_hold, strike};
 use crate::power::three_nodes;
 
@@ -56,19 +59,19 @@ fn an_order_to_recover_ends_with_its_command() {
 }
 
 #[test]
-fn an_order_to_recover_waits_beside_a_majority_that_only_the_gateways_reach() {
-    assert_recovery_waits(|_, _| {});
+fn an_order_to_recover_is_refused_beside_a_majority_that_only_the_gateways_reach() {
+    assert_recovery_is_refused(|_, _| {});
 }
 
 #[test]
-fn an_order_to_recover_waits_beside_an_idle_primary_that_they_reach_only_through_its_backup() {
-    assert_recovery_waits(|cluster, primary| {
+fn an_order_to_recover_is_refused_beside_an_idle_primary_that_they_reach_only_through_its_backup() {
+    assert_recovery_is_refused(|cluster, primary| {
         cluster.lab.partition(&[primary.into()], &[Target::Gateways]).unwrap()
     });
 }
 
 /// The primary and one backup are cut off from all but the gateways.
-fn assert_recovery_waits(then: fn(&TestCluster, Machine)) {
+fn assert_recovery_is_refused(then: fn(&TestCluster, Machine)) {
     let cluster = TestCluster::with(Layout { nodes: 5, ..Layout::default() });
     let (mut counter, [primary, backup, _]) = Counter::start(&cluster);
     let nodes = (1..=5).map(Machine::Node).filter(|it| ![primary, backup].contains(it));
@@ -76,20 +79,19 @@ fn assert_recovery_waits(then: fn(&TestCluster, Machine)) {
     cluster.lab.partition(&[primary.into(), backup.into()], &Vec::from_iter(others)).unwrap();
     await_value(|| cluster.fleet().reports.len(), |alive| *alive == 3);
     then(&cluster, primary);
-    let mut command = cluster.command("recover kv --accept-loss").stdout(Stdio::null()).spawn().unwrap();
-    await_hold(&cluster, "still hears from a primary");
-    // For longer than a gateway's bare word counts. Only the order's own questions keep an idle service's lease.
-    thread::sleep(Duration::from_secs(15));
+    // Its last lease is long over, so only the order's own questions can show that it lives.
+    thread::sleep(Duration::from_secs(3));
+    cluster.refused("recover kv --accept-loss", "still hears from a primary");
     counter.count(1);
-    assert!(command.try_wait().unwrap().is_none());
-    command.kill().and_then(|()| command.wait()).unwrap();
 }
 
-/// The old disk is what a follower has that has gone back as its founder committed.
+/// The old disk and the one that was away both have the old service, as live.
 #[test]
-fn gateways_that_have_restarted_keep_the_old_group_from_going_on_without_a_recoverys_founder() {
+fn the_old_majority_answers_nobody_after_a_recovery_though_all_that_knew_of_it_have_restarted() {
     let cluster = three_nodes();
     let (mut counter, [founder, partner, late]) = Counter::start(&cluster);
+    let before = cluster.fleet();
+    let old = before.services.values().next().unwrap();
     strike(&cluster, Action::Kill, [late]);
     counter.count(1);
     strike(&cluster, Action::Kill, [founder, partner]);
@@ -99,28 +101,113 @@ fn gateways_that_have_restarted_keep_the_old_group_from_going_on_without_a_recov
     cluster.ok("recover kv --accept-loss");
     Counter::resume(&cluster, 6).count(5);
 
+    let control_plane = [Target::Etcd, Target::Control];
+    cluster.lab.fault(Action::Kill, &control_plane).unwrap();
     cluster.lab.fault(Action::Kill, &[Target::Gateways, founder.into(), partner.into()]).unwrap();
     cluster.lab.roll_back_disk(partner).unwrap();
     cluster.lab.fault(Action::Restart, &[Target::Gateways, partner.into(), late.into()]).unwrap();
-    await_hold(&cluster, "knows of later answers");
-    cluster.refused("recover kv --trust-disks", "knows of later answers");
-    cluster.ok("recover kv --accept-loss");
-    Counter::resume(&cluster, 6).count(1);
+    cluster.await_route_via(&[1, 2]);
+    // An operator even vouches for their disks.
+    let trust = || {
+        let nodes = old.holders().filter(|node| machine(*node) != founder);
+        cluster
+            .as_operator(async |it| Ok(join_all(nodes.map(|node| it.trust_disks(&before, old, node))).await))
+    };
+    await_value(trust, |answers| answers.iter().any(Result::is_ok));
+    for _ in 0..8 {
+        trust();
+        let connect = || TcpStream::connect_timeout(&(old.address, 6379).into(), Duration::from_millis(500));
+        assert!(cluster.among_clients(connect).is_err());
+    }
+
+    cluster.lab.fault(Action::Restart, &control_plane).unwrap();
+    strike(&cluster, Action::Restart, [founder]);
+    await_value(|| cluster.command("recover kv --accept-loss").output().unwrap(), |it| it.status.success());
+    Counter::resume(&cluster, 11).count(1);
+}
+
+/// Two copies are back from a power cut, and the gateways can't vouch for them.
+fn hold_with_two_copies() -> (TestCluster, Counter) {
+    let cluster = three_nodes();
+    let (mut counter, [primary, backup, lost]) = Counter::start(&cluster);
+    counter.count_without(&cluster, lost, 1);
+    cut_power_for_good_at(&cluster, lost, [primary, backup]);
+    await_hold(&cluster, "back to compare logs");
+    (cluster, counter)
+}
+
+fn cut_power_for_good_at(cluster: &TestCluster, lost: Machine, [one, other]: [Machine; 2]) {
+    strike(cluster, Action::Kill, [lost, one, other]);
+    cluster.lab.fault(Action::Restart, &[Target::Gateways, one.into(), other.into()]).unwrap();
 }
 
 #[test]
 fn a_recovery_waits_for_a_gateway_that_can_not_save_it() {
-    let cluster = three_nodes();
-    let (_, nodes @ [one, other, _]) = Counter::start(&cluster);
+    let (cluster, _) = hold_with_two_copies();
     // No file can take the place of a folder.
-    let file = cluster.lab.disk(Machine::Gateway(2)).join("recoveries.json");
-    fs::create_dir(&file).unwrap();
-    strike(&cluster, Action::Kill, nodes);
-    strike(&cluster, Action::Restart, [one, other]);
-    await_hold(&cluster, "back to compare logs");
+    let file = cluster.lab.disk(Machine::Gateway(2)).join("routes.json");
+    await_value(|| fs::remove_file(&file).and_then(|()| fs::create_dir(&file)), Result::is_ok).unwrap();
     let mut command = cluster.command("recover kv --accept-loss").stdout(Stdio::null()).spawn().unwrap();
-    await_hold(&cluster, "waits for g2, which has fallen silent or can't write");
+    await_hold(&cluster, "waits for gateway g2 to save");
     fs::remove_dir(&file).unwrap();
     assert!(command.wait().unwrap().success());
-    Counter::resume(&cluster, 5).count(1);
+    Counter::resume(&cluster, 6).count(1);
+}
+
+#[test]
+fn a_recovery_waits_for_a_dead_gateway_until_that_is_forgotten() {
+    let (cluster, _) = hold_with_two_copies();
+    cluster.ok("dev fault kill g2");
+    let mut command = cluster.command("recover kv --accept-loss").stdout(Stdio::null()).spawn().unwrap();
+    await_hold(&cluster, "`understudy forget gateway g2`");
+    cluster.ok("forget gateway g2");
+    assert!(command.wait().unwrap().success());
+    Counter::resume(&cluster, 6).count(1);
+}
+
+#[test]
+fn a_recovery_needs_no_dead_gateway_if_every_holder_has_stopped_and_the_service_keeps_its_past() {
+    let cluster = three_nodes();
+    cluster.run_redis("kv", "--durability memory");
+    cluster.ok("restart kv");
+    cluster.ok("dev fault kill g2");
+    cluster.await_route_via(&[1]);
+    for round in 0..2 {
+        let mut idle = cluster.connect("kv", 6379);
+        Counter::resume(&cluster, round).count(1);
+        cluster.ok("exec kv -- sh -c 'echo > /tmp/file; sync /tmp/file'");
+        let before = cluster.status("kv");
+        cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
+        await_hold(&cluster, "may be forgotten");
+        cluster.ok("recover kv --accept-loss");
+        assert!(cluster.await_state("kv", State::Protected).term > before.term);
+        assert_eq!(uninterrupted(|| idle.read(&mut [0])).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    }
+    // The restart is not carried out again, and the next one is.
+    Counter::resume(&cluster, 2).count(1);
+    cluster.ok("restart kv");
+    assert_eq!(cluster.ok("logs kv").matches("the program starts again").count(), 2);
+    await_value(|| cluster.fleet(), |it| it.reports.values().all(|replicas| replicas.len() == 1));
+    assert!(!cluster.ok("events").contains("removed"));
+}
+
+#[test]
+fn all_services_that_hold_go_on_from_their_disks_by_one_command() {
+    let cluster = three_nodes();
+    let (mut counter, [primary, backup, lost]) = Counter::start(&cluster);
+    cluster.ok("run other -- sleep 600");
+    cluster.ok("run forgetful --durability memory -- sleep 600");
+    assert_eq!(cluster.ok("recover --all"), "No service is holding.\n");
+    cut_power_for_good_at(&cluster, lost, [primary, backup]);
+    let listing = || cluster.ok("recover --all");
+    await_value(listing, |it| {
+        it.matches("understudy recover`").count() >= 3 && it.matches("no word").count() == 3
+    });
+    for name in ["kv", "other"] {
+        await_value(|| cluster.ok(&format!("recover {name}")), |it| it.matches(", epoch ").count() == 2);
+    }
+    cluster.refused("recover --all --trust-disks", "1 of 3 services still hold");
+    let states = ["kv", "other", "forgetful"].map(|name| cluster.status(name).state);
+    assert_eq!(states, [State::Degraded, State::Degraded, State::Holding]);
+    counter.count(1);
 }

@@ -58,6 +58,13 @@ pub(super) fn piece_together<'a>(
     best.map(|(_, claim)| (claim.id, claim.clone())).collect()
 }
 
+/// Two nodes may speak for their own service, whose signer may have expired, but not against another.
+pub(super) fn drop_unsigned_replaces(credentials: &Credentials, record: &mut Service) {
+    if !record.placement.standing.replaces.is_empty() && !is_signed(credentials, record) {
+        record.placement.standing.replaces.clear();
+    }
+}
+
 fn is_signed(credentials: &Credentials, record: &Service) -> bool {
     credentials.can_trace_as(record.id, record.known_as(), &record.placement.located())
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{Read, Seek, SeekFrom, Take, Write};
+use std::io::{Seek, SeekFrom, Take, Write};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -16,16 +16,14 @@ use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::io::ReaderStream;
 use wire::witness::Position;
-use wire::{Durability, NodeId, ServiceId, ServiceName};
+use wire::{NodeId, ServiceId, ServiceName};
 
 use super::blobs::{SLOWEST_UPLOAD, upload_missing};
-use super::false_starts::{FalseStarts, Unconfirmed};
-use super::launch::{ATTEMPTS, false_start, unprotected};
 use super::replicas::{MOST_TRIES, SLOW_TIMEOUT};
 use super::{CALL_TIMEOUT, Cluster, POLL, Source, within};
-use crate::agent::Founding;
 use crate::daemon::{Admission, Wanted};
-use crate::fleet::{COPIES, Fleet, Scope, Service, SpecDigest};
+use crate::fleet::{Fleet, Scope, Service, SpecDigest};
+use crate::https::{Connection, Failure};
 use crate::status::ServiceStatus;
 
 /// A current backup is nearer than this to its primary. After it, the primary is asked too.
@@ -143,82 +141,26 @@ impl Cluster {
         );
 
         let (start, length) = (snapshot.get_ref().stream_position()?, snapshot.limit());
-        let mut admission = Admission {
-            specs: [(SpecDigest::of(spec), spec.clone())].into(),
-            is_import: true,
-            ..self.new_admission()
-        };
-        for _ in 0..ATTEMPTS {
-            let wanted =
-                Wanted { id: ServiceId(rand::random()), name, spec: SpecDigest::of(spec), reserve, address };
-            admission.false_starts.insert(wanted.id);
-            admission.services = vec![wanted];
-            let [service]: [Service; 1] = self.decide(Method::POST, "/v1/services", &admission).await?;
-            let mut file = snapshot.get_ref().try_clone()?;
-            file.seek(SeekFrom::Start(start))?;
-            let fleet = self.fleet(Scope::Service(name)).await?;
-            if let Err(order) =
-                self.send_import(&fleet, &service, &header, Read::take(file, length), blobs).await
-                && self.withdraw(&service, &order, spec.durability).await?
-            {
-                return Err(order.failure.into());
-            }
-            if let Some(status) = self.await_import(&service, spec.durability).await? {
-                return Ok(status);
-            }
-        }
-        Err(false_start(name))
-    }
-
-    async fn send_import(
-        &self,
-        fleet: &Fleet,
-        service: &Service,
-        header: &Header,
-        snapshot: Take<File>,
-        blobs: &BlobStore,
-    ) -> Result<(), Unconfirmed> {
-        let mut founder =
-            self.agent(fleet, service.placement.members[0]).await.map_err(Unconfirmed::before_sending)?;
+        let wanted =
+            Wanted { id: ServiceId(rand::random()), name, spec: SpecDigest::of(spec), reserve, address };
+        let specs = [(SpecDigest::of(spec), spec.clone())].into();
+        let admission = Admission { specs, services: vec![wanted], is_import: true, ..self.new_admission() };
         let needed = BTreeSet::from_iter(header.blobs.iter().map(|(blob, _)| *blob));
-        upload_missing(&mut founder, &needed, blobs).await.map_err(Unconfirmed::before_sending)?;
-        let founding = Founding { service: service.clone(), spec: header.spec.clone() };
-        let first_line =
-            Bytes::from(serde_json::to_string(&(founding, needed)).expect("it is plain data") + "\n");
-        let length = snapshot.limit();
-        let rest = ReaderStream::with_capacity(
-            tokio::fs::File::from_std(snapshot.into_inner()).take(length),
-            1 << 18,
-        );
-        let body = Body::from_stream(stream::iter([Ok(first_line)]).chain(rest));
-        let limit = CALL_TIMEOUT + Duration::from_secs(length / SLOWEST_UPLOAD);
-        within(limit, founder.upload("/v1/imports", body)).await.map_err(Unconfirmed::after_sending)
-    }
-
-    /// `None` if it was removed after a false start.
-    async fn await_import(
-        &self,
-        admitted: &Service,
-        durability: Durability,
-    ) -> Result<Option<ServiceStatus>> {
-        let (name, mut false_starts, mut has_served) = (admitted.name, FalseStarts::default(), false);
-        let (mut percent, mut since) = (0, Instant::now());
-        loop {
-            let survey = self.survey(Scope::Service(name)).await?;
-            let (fleet, service) = (&survey.fleet, survey.same_service(admitted)?);
-            let (health, status) = (fleet.health(service), ServiceStatus::of(fleet, service));
-            has_served |= health.primary().is_some();
-            if health.is_serving() && health.copies().len() >= COPIES {
-                return Ok(Some(status));
-            } else if !has_served && false_starts.withdraw(self, fleet, admitted, durability).await? {
-                return Ok(None);
-            } else if std::mem::replace(&mut percent, fleet.copied_percent(service)) != percent {
-                since = Instant::now();
-            }
-            if since.elapsed() >= STUCK_AFTER {
-                return Err(unprotected(&status, STUCK_AFTER));
-            }
-            sleep(POLL).await;
-        }
+        let upload = async |founder: &mut Connection, service: &Service| {
+            upload_missing(founder, &needed, blobs).await?;
+            let mut file = snapshot.get_ref().try_clone().map_err(Failure::refused)?;
+            file.seek(SeekFrom::Start(start)).map_err(Failure::refused)?;
+            let first_line = serde_json::to_string(&(service.id, &needed)).expect("it is plain data") + "\n";
+            let rest = ReaderStream::with_capacity(tokio::fs::File::from_std(file).take(length), 1 << 18);
+            let body = Body::from_stream(stream::iter([Ok(Bytes::from(first_line))]).chain(rest));
+            within(
+                CALL_TIMEOUT + Duration::from_secs(length / SLOWEST_UPLOAD),
+                founder.upload("/v1/imports", body),
+            )
+            .await
+        };
+        let (patient, mut outcome) = (Self { patience: STUCK_AFTER, ..self.clone() }, None);
+        patient.start(&admission, upload, |(_, status)| outcome = Some(status)).await?;
+        outcome.context("nothing was started")?
     }
 }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::path::Path;
 
+use records::{Claim, Verdict, merge};
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId, ServiceName};
 
@@ -26,9 +27,26 @@ struct Seen {
     address: Option<Ipv4Addr>,
     #[serde(default)]
     created: Time,
+    /// The last release kept none.
+    #[serde(default)]
+    claim: Option<Claim>,
+}
+
+impl Seen {
+    fn is_later_than(&self, other: &Self) -> bool {
+        match self.claim.as_ref().zip(other.claim.as_ref()).map(|(own, other)| merge(own, other)) {
+            Some(Verdict::Keep) => true,
+            Some(Verdict::Take) => false,
+            _ => self.created > other.created,
+        }
+    }
 }
 
 impl LastSeen {
+    pub fn claims(&self) -> impl Iterator<Item = &Claim> {
+        self.0.values().filter_map(|seen| seen.claim.as_ref())
+    }
+
     pub fn load(file: &Path) -> Self {
         std::fs::read(file).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()
     }
@@ -36,16 +54,17 @@ impl LastSeen {
     /// `fleet` is as etcd has it.
     pub fn update(file: &Path, fleet: &Fleet) {
         let (mut all, mut has_changed) = (Self::load(file), false);
-        for Service { id, name, address, history, placement, .. } in fleet.services.values() {
+        for service @ Service { id, name, address, history, placement, .. } in fleet.services.values() {
             let seen = Seen {
                 id: *id,
+                claim: Some(service.record().claim()),
                 created: history.created,
                 generation: placement.generation,
                 members: placement.members,
                 address: Some(*address),
             };
             // A backup of etcd may list one whose name has gone to another.
-            let is_outlived = all.0.get(name).is_some_and(|it| it.id != *id && it.created > seen.created);
+            let is_outlived = all.0.get(name).is_some_and(|it| it.id != *id && it.is_later_than(&seen));
             if !fleet.is_behind_on(*id) && !is_outlived && all.0.get(name) != Some(&seen) {
                 all.0.insert(*name, seen);
                 has_changed = true;
@@ -65,6 +84,7 @@ impl LastSeen {
     pub fn namesakes(&self, fleet: &Fleet) -> BTreeMap<ServiceName, Bearers> {
         let namesake = |service: &Service| {
             let seen = self.0.get(&service.name).filter(|it| it.id != service.id)?;
+            (service.placement.standing.replaces.get(&seen.id) < Some(&seen.generation)).then_some(())?;
             Some((service.name, [(seen.id, seen.members)].into()))
         };
         fleet.services.values().filter_map(namesake).collect()

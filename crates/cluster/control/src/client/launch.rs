@@ -1,6 +1,6 @@
-//! Starting services: have them placed, send each first primary its files, tell it once to start the
-//! program, and wait for three copies.
+//! Starting services. The controller founds them: a command has them placed, uploads their files, and watches.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -12,18 +12,15 @@ use model::{Exit, ProgramState};
 use tokio::time::{Instant, sleep};
 use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
 
-use super::false_starts::{FalseStarts, Unconfirmed};
-use super::{CALL_TIMEOUT, Cluster, POLL, within};
-use crate::agent::Founding;
-use crate::daemon::Wanted;
-use crate::fleet::{Fleet, Scope, Service, SpecDigest};
+use super::blobs::upload_missing;
+use super::{CALL_TIMEOUT, Cluster, POLL, Survey, within};
+use crate::daemon::{Admission, Wanted};
+use crate::fleet::{COPIES, Fleet, Scope, Service, SpecDigest};
 use crate::health::State;
 use crate::https::{Connection, Failure};
 use crate::status::ServiceStatus;
 
 const NODES_AT_ONCE: usize = 16;
-/// A node that has just died is still given services, until its lease runs out.
-pub(super) const ATTEMPTS: usize = 6;
 /// How long a program must have run before it counts as started. One with a bad flag is gone by then.
 pub const PROBATION: Duration = Duration::from_millis(500);
 /// Or this long, if it has not waited for anything yet: a server listens before it first waits.
@@ -47,132 +44,162 @@ impl Cluster {
         &self,
         launches: &[Launch<'_>],
         blobs: &BlobStore,
-        mut done: impl FnMut(Launched),
+        done: impl FnMut(Launched),
     ) -> Result<()> {
-        let mut admission = self.new_admission();
+        let (mut admission, mut files) = (self.new_admission(), BTreeMap::new());
         for Launch { name, spec, reserve, address } in launches {
             let digest = SpecDigest::of(spec);
-            admission.specs.entry(digest.clone()).or_insert_with(|| (*spec).clone());
+            if !files.contains_key(&digest) {
+                let program = image::listing::unstow(&spec.program, blobs)?;
+                files.insert(digest.clone(), BTreeSet::from_iter(program.blobs()));
+                admission.specs.insert(digest.clone(), (*spec).clone());
+            }
+            let id = ServiceId(rand::random());
             admission.services.push(Wanted {
-                id: ServiceId(0),
+                id,
                 name: *name,
                 spec: digest,
                 reserve: *reserve,
                 address: *address,
             });
         }
-        let (all, mut founded) = (admission.services.clone(), Vec::new());
-        for attempt in 1..=ATTEMPTS {
-            // A service whose founding may have failed is never founded again: it starts over under a new id.
-            admission.services.iter_mut().for_each(|wanted| wanted.id = ServiceId(rand::random()));
-            admission.false_starts.extend(admission.services.iter().map(|wanted| wanted.id));
-            let admitted = self.decide(Method::POST, "/v1/services", &admission).await?;
-            for (service, outcome) in self.found_all(admitted, &admission.specs, blobs).await? {
-                let durability = admission.specs[&service.spec].durability;
-                let outcome = match outcome {
-                    Err(order) if self.withdraw(&service, &order, durability).await? => Err(order.failure),
-                    _ => Ok(()),
-                };
-                let name = service.name;
-                match outcome {
-                    Ok(()) => founded.push(service),
-                    Err(Failure::Unavailable(_)) if attempt < ATTEMPTS => continue,
-                    Err(failure) => done((name, Err(anyhow!("{name} could not be started: {failure}")))),
-                }
-                admission.services.retain(|wanted| wanted.name != name);
+        // Many services on one node have the same files.
+        let supplied = RefCell::new(BTreeSet::new());
+        let upload = async |agent: &mut Connection, service: &Service| {
+            let key = (service.placement.members[0], service.spec.clone());
+            if let Some(needed) = files.get(&service.spec).filter(|_| !supplied.borrow().contains(&key)) {
+                upload_missing(agent, needed, blobs).await?;
+                supplied.borrow_mut().insert(key.clone());
             }
-            if admission.services.is_empty() {
-                for Service { name, .. } in
-                    self.await_protection(std::mem::take(&mut founded), &admission.specs, &mut done).await?
-                {
-                    if attempt == ATTEMPTS {
-                        done((name, Err(false_start(name))));
-                    }
-                    admission.services.extend(all.iter().find(|wanted| wanted.name == name).cloned());
-                }
-            }
-            if admission.services.is_empty() {
-                break;
-            }
-            sleep(Duration::from_secs(1)).await;
-        }
-        Ok(())
+            let path = format!("/v1/replicas/{}/uploaded", service.id);
+            let told = within(CALL_TIMEOUT, agent.call(Method::POST, &path, &())).await;
+            // It may have lost its disk since.
+            told.inspect_err(|_| _ = supplied.borrow_mut().remove(&key))
+        };
+        self.start(&admission, upload, done).await
     }
 
-    async fn found_all(
+    /// `upload` gives a service's first node what it starts from. It is called whenever that node asks.
+    pub(super) async fn start(
         &self,
-        services: Vec<Service>,
-        specs: &BTreeMap<SpecDigest, ServiceSpec>,
-        blobs: &BlobStore,
-    ) -> Result<Vec<(Service, Result<(), Unconfirmed>)>> {
-        let fleet = &self.fleet(Scope::All).await?;
-        let mut by_founder = BTreeMap::<NodeId, Vec<Service>>::new();
-        for service in services {
+        admission: &Admission,
+        upload: impl AsyncFn(&mut Connection, &Service) -> Result<(), Failure>,
+        done: impl FnMut(Launched),
+    ) -> Result<()> {
+        let work = async {
+            let admitted = self.decide(Method::POST, "/v1/services", admission).await?;
+            self.await_protection(admitted, upload, done).await
+        };
+        self.attend(admission.command, work).await
+    }
+
+    /// Waits for what becomes of a pending service that another command has asked for.
+    pub async fn is_discarded(&self, pending: &Service) -> Result<bool> {
+        let began = Instant::now();
+        loop {
+            match find(&self.fleet(Scope::Service(pending.name)).await?, pending) {
+                Some(service) if service.is_pending() && began.elapsed() < self.patience => sleep(POLL).await,
+                found => return Ok(found.is_none()),
+            }
+        }
+    }
+
+    /// Returns the outcomes that are final. A node that is out of reach is tried again, until the controller replaces it.
+    async fn upload_all(
+        &self,
+        fleet: &Fleet,
+        services: impl Iterator<Item = &Service>,
+        upload: &impl AsyncFn(&mut Connection, &Service) -> Result<(), Failure>,
+    ) -> Vec<(ServiceId, Result<(), String>)> {
+        let mut by_founder = BTreeMap::<NodeId, Vec<&Service>>::new();
+        for service in services.filter(|it| fleet.awaits_upload(it)) {
             by_founder.entry(service.placement.members[0]).or_default().push(service);
         }
-        // A founder is a backup of other services too, and would fetch from their primaries what it is about to
-        // be sent. What fails here is tried again below.
-        let supply = async |(node, services): (&NodeId, &Vec<Service>)| {
-            let mut agent = self.agent(fleet, *node).await?;
-            for digest in BTreeSet::from_iter(services.iter().map(|service| &service.spec)) {
-                upload_files(&mut agent, &specs[digest], blobs).await?;
-            }
-            Ok::<_, Failure>(())
-        };
-        if by_founder.len() > 1 {
-            stream::iter(&by_founder).map(supply).buffer_unordered(NODES_AT_ONCE).count().await;
-        }
-        let found_on = |(node, services): (NodeId, Vec<Service>)| async move {
+        let upload_to = async |(node, services): (NodeId, Vec<&Service>)| {
             let mut outcomes = Vec::new();
-            let mut agent = self.agent(fleet, node).await.map_err(|failure| failure.to_string());
+            let Ok(mut agent) = self.agent(fleet, node).await else { return outcomes };
             for service in services {
-                let outcome = match &mut agent {
-                    Ok(agent) => found(agent, &service, &specs[&service.spec], blobs).await,
-                    Err(cause) => Err(Unconfirmed::before_sending(anyhow!("{cause}").into())),
+                let outcome = tokio::select! {
+                    outcome = upload(&mut agent, service) => outcome,
+                    () = self.await_end_of(service) => break,
                 };
-                if let Err(Unconfirmed { failure: Failure::Unavailable(cause), .. }) = &outcome {
-                    agent = Err(format!("{cause:#}"));
+                match outcome {
+                    Ok(()) => outcomes.push((service.id, Ok(()))),
+                    Err(Failure::Refused(cause)) => outcomes.push((service.id, Err(cause))),
+                    Err(Failure::Unavailable(_)) => break,
                 }
-                outcomes.push((service, outcome));
             }
             outcomes
         };
-        Ok(stream::iter(by_founder).map(found_on).buffer_unordered(NODES_AT_ONCE).concat().await)
+        stream::iter(by_founder).map(upload_to).buffer_unordered(NODES_AT_ONCE).concat().await
     }
 
-    /// Returns those that were removed after a false start, and for which `done` has not been called.
+    /// A machine that has lost its power ends no connection.
+    async fn await_end_of(&self, service: &Service) {
+        loop {
+            sleep(10 * POLL).await;
+            if self
+                .fleet(Scope::Service(service.name))
+                .await
+                .is_ok_and(|it| !it.services.contains_key(&service.id))
+            {
+                return;
+            }
+        }
+    }
+
     async fn await_protection(
         &self,
         mut waiting: Vec<Service>,
-        specs: &BTreeMap<SpecDigest, ServiceSpec>,
+        upload: impl AsyncFn(&mut Connection, &Service) -> Result<(), Failure>,
         mut done: impl FnMut(Launched),
-    ) -> Result<Vec<Service>> {
-        let (mut false_starts, mut withdrawn) = (FalseStarts::default(), Vec::new());
-        let mut running_since = BTreeMap::new();
+    ) -> Result<()> {
+        let (mut refusals, mut running_since, mut copied) =
+            (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         let mut last_progress = Instant::now();
         while let Some(first) = waiting.first() {
             let scope = if waiting.len() == 1 { Scope::Service(first.name) } else { Scope::All };
-            let fleet = self.survey(scope).await?.fleet;
+            let Survey { fleet, control_plane_trouble } = self.survey(scope).await?;
             let stuck = last_progress.elapsed() > self.patience;
             for asked in std::mem::take(&mut waiting) {
-                let Some(service) = fleet.services.get(&asked.id) else {
-                    done((asked.name, Err(anyhow!("{} was removed while it was starting", asked.name))));
+                let name = asked.name;
+                let Some(service) = find(&fleet, &asked) else {
+                    match &control_plane_trouble {
+                        Some(_) if !stuck => waiting.push(asked),
+                        Some(trouble) => done((name, Err(anyhow!("{name} may not have started: {trouble}")))),
+                        None => done((name, Err(anyhow!("{name} was removed while it was starting")))),
+                    }
                     continue;
                 };
-                if !running_since.contains_key(&asked.id)
-                    && false_starts.withdraw(self, &fleet, &asked, specs[&asked.spec].durability).await?
-                {
-                    withdrawn.push(asked);
-                    continue;
+                let (status, health) = (ServiceStatus::of(&fleet, service), fleet.health(service));
+                let percent = fleet.copied_percent(service);
+                if copied.get(&name).is_none_or(|most| percent > *most) {
+                    copied.insert(name, percent);
+                    last_progress = Instant::now();
                 }
-                let (status, program) = (ServiceStatus::of(&fleet, service), fleet.health(service).program());
-                let probation =
-                    if fleet.health(service).is_warming_up() { LONGEST_WARM_UP } else { PROBATION };
-                let has_run = *program != ProgramState::Starting
+                let probation = if health.is_warming_up() { LONGEST_WARM_UP } else { PROBATION };
+                let has_run = *health.program() != ProgramState::Starting
                     && running_since.entry(service.id).or_insert_with(Instant::now).elapsed() >= probation;
-                let outcome = match program {
-                    ProgramState::Exited(Exit { status: 0, .. }) => Ok(status),
-                    ProgramState::Exited(exit) => Err(self.give_up(&fleet, service, &exit.reason).await),
+                // An import's program has been tried already, and may have ended long ago.
+                let is_import = asked.placement.standing.is_import;
+                let outcome = match (health.program(), refusals.get(&service.id)) {
+                    (_, Some(cause)) if service.is_pending() => {
+                        Err(self.abandon(service, String::as_str(cause)).await)
+                    }
+                    _ if stuck && service.is_pending() => {
+                        let reason = status.reason.unwrap_or_default();
+                        Err(self
+                            .abandon(
+                                service,
+                                &format!("it has no three copies after {:?} ({reason})", self.patience),
+                            )
+                            .await)
+                    }
+                    _ if is_import && health.is_serving() && health.copies().len() >= COPIES => Ok(status),
+                    (ProgramState::Exited(Exit { status: 0, .. }), _) if !is_import => Ok(status),
+                    (ProgramState::Exited(exit), _) if !is_import => {
+                        Err(self.give_up(&fleet, service, &exit.reason).await)
+                    }
                     _ if has_run && status.state == State::Protected => Ok(status),
                     _ if stuck => Err(unprotected(&status, self.patience)),
                     _ => {
@@ -181,13 +208,29 @@ impl Cluster {
                     }
                 };
                 last_progress = Instant::now();
-                done((asked.name, outcome));
+                done((name, outcome));
+            }
+            let current = waiting.iter().filter_map(|asked| find(&fleet, asked));
+            for (id, outcome) in self.upload_all(&fleet, current, &upload).await {
+                // A service that keeps starting over is getting nowhere.
+                if waiting.iter().any(|asked| asked.id == id) {
+                    last_progress = Instant::now();
+                }
+                refusals.extend(outcome.err().map(|cause| (id, cause)));
             }
             if !waiting.is_empty() {
                 sleep(POLL).await;
             }
         }
-        Ok(withdrawn)
+        Ok(())
+    }
+
+    /// Discards a service if it is still pending when the call arrives, so that its name is free at once.
+    async fn abandon(&self, Service { id, name, .. }: &Service, cause: &str) -> anyhow::Error {
+        match self.decide(Method::DELETE, &format!("/v1/services/{id}?pending"), &()).await {
+            Ok(()) => anyhow!("{name} could not be started: {cause}"),
+            Err(_) => anyhow!("{name} may not have started: {cause}. See `understudy status {name}`"),
+        }
     }
 
     /// Explains why a service did not start, with the program's own words. It is removed only if it is known
@@ -217,39 +260,16 @@ impl Cluster {
     }
 }
 
-pub(super) fn false_start(name: ServiceName) -> anyhow::Error {
-    anyhow!(
-        "{name} could not be started: its first node failed each time before another had joined it. See \
-         `understudy nodes`, and the nodes' logs"
-    )
+/// The service that was admitted as `asked`, under its latest id.
+fn find<'a>(fleet: &'a Fleet, asked: &Service) -> Option<&'a Service> {
+    fleet.services.get(&asked.id).or_else(|| fleet.services.values().find(|it| it.is_same_to_users(asked)))
 }
 
 /// For a new service that is waited for no longer. It may be serving with two copies, so it stays.
-pub(super) fn unprotected(
-    ServiceStatus { name, state, reason, .. }: &ServiceStatus,
-    waited: Duration,
-) -> anyhow::Error {
+fn unprotected(ServiceStatus { name, state, reason, .. }: &ServiceStatus, waited: Duration) -> anyhow::Error {
     anyhow!(
         "{name} is {state}, and not protected after {waited:?} ({}). It is kept, and gets its copies when it can: \
          see `understudy status {name}`, or remove it with `understudy rm {name}`",
         reason.as_deref().unwrap_or_default()
     )
-}
-
-async fn found(
-    agent: &mut Connection,
-    service: &Service,
-    spec: &ServiceSpec,
-    blobs: &BlobStore,
-) -> Result<(), Unconfirmed> {
-    upload_files(agent, spec, blobs).await.map_err(Unconfirmed::before_sending)?;
-    let founding = Founding { service: service.clone(), spec: spec.clone() };
-    within(CALL_TIMEOUT, agent.call(Method::POST, "/v1/replicas", &founding))
-        .await
-        .map_err(Unconfirmed::after_sending)
-}
-
-async fn upload_files(agent: &mut Connection, spec: &ServiceSpec, blobs: &BlobStore) -> Result<(), Failure> {
-    let program = image::listing::unstow(&spec.program, blobs).map_err(Failure::refused)?;
-    super::blobs::upload_missing(agent, &program.blobs().collect(), blobs).await.map(drop)
 }

@@ -6,7 +6,6 @@
 mod blobs;
 mod claims;
 mod exports;
-mod false_starts;
 mod last_seen;
 mod launch;
 mod logs;
@@ -32,11 +31,12 @@ pub use replicas::Source;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use survey::Survey;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use wire::{Credentials, GatewayId, Identity, NodeId, Role, ServiceId};
 
 use crate::events::{Event, Time};
-use crate::fleet::{Fleet, Scope, Service};
+use crate::fleet::{CommandId, Fleet, Scope, Service};
 use crate::home::{ClusterConfig, Home};
 use crate::https::{Connection, Failure};
 use crate::overview::Overview;
@@ -49,6 +49,7 @@ pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Long enough for etcd to elect a leader, and for the control daemons to find it.
 const RETRY_FOR: Duration = Duration::from_secs(10);
+const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
 /// How often a command that waits for something looks again.
 pub const POLL: Duration = Duration::from_millis(100);
 
@@ -137,6 +138,22 @@ impl Cluster {
         let fleet = self.decide(Method::POST, "/v1/fleet", &scope).await?;
         self.remember(&fleet);
         Ok(fleet)
+    }
+
+    /// Tells the controller that `command` still runs, for as long as `work` does.
+    pub async fn attend<T>(&self, command: CommandId, work: impl Future<Output = T>) -> T {
+        let cluster = self.clone();
+        // A task of its own, since `work` may read large files.
+        let mut announcer = JoinSet::new();
+        announcer.spawn(async move {
+            loop {
+                sleep(ANNOUNCE_EVERY).await;
+                let _ =
+                    timeout(2 * ANNOUNCE_EVERY, cluster.call::<()>(Method::POST, "/v1/commands", &command))
+                        .await;
+            }
+        });
+        work.await
     }
 
     /// Makes a call to the control plane, again and again if need be.

@@ -11,20 +11,22 @@ use super::claims::of_own_nodes;
 use super::{CALL_TIMEOUT, Cluster, within};
 use crate::agent::Founding;
 use crate::ahead::Held;
-use crate::fleet::Fleet;
+use crate::daemon::Reclaimed;
+use crate::fleet::{Fleet, Service};
 use crate::https::cut_to_size;
 
 impl Cluster {
     /// Of two that etcd lacks and that share a name or an address, one was removed. Gateways would be sent to the one
     /// that is reclaimed. A single node's claim counts only if this machine has seen that service.
-    fn require_no_rival(&self, fleet: &Fleet, id: ServiceId, trusted: &[NodeId]) -> Result<()> {
+    fn require_no_rival(&self, fleet: &Fleet, service: &Service, trusted: &[NodeId]) -> Result<()> {
+        let (id, replaces) = (service.id, &service.placement.standing.replaces);
         let Some(own) = fleet.ahead.get(&id).filter(|_| !fleet.services.contains_key(&id)) else {
             return Ok(());
         };
         let (last_seen, mut rivals) = (self.last_seen(), BTreeMap::<_, Vec<NodeId>>::new());
         let clashes = |it: &&Held| own.values().any(|own| own.name == it.name || own.address == it.address);
         for (rival, theirs) in &fleet.ahead {
-            let claims = Vec::from_iter(theirs.values().filter(clashes));
+            let claims = Vec::from_iter(theirs.values().filter(clashes).filter(|it| !it.is_pending));
             let is_seen = |it: &&Held| last_seen.bearer_of(it.name).is_some_and(|(seen, _)| seen == *rival);
             if claims.len() > 1 || claims.iter().any(is_seen) {
                 rivals.insert(*rival, theirs.keys().copied().collect());
@@ -32,16 +34,18 @@ impl Cluster {
         }
         // Its nodes may all be away.
         for (rival, members) in own.values().filter_map(|held| last_seen.bearer_of(held.name)) {
-            if !fleet.is_disowned(rival, &members) {
+            if !fleet.is_disowned(rival, &members) && !replaces.contains_key(&rival) {
                 rivals.entry(rival).or_insert_with(|| members.into());
             }
         }
-        for (rival, theirs) in rivals.iter().filter(|(it, _)| **it != id && !fleet.services.contains_key(it))
+        for (rival, theirs) in rivals
+            .iter()
+            .filter(|(it, _)| **it != id && !fleet.services.contains_key(it) && !fleet.was_removed(**it))
         {
             ensure!(
                 trusted.iter().any(|node| own.contains_key(node) && !theirs.contains(node)),
-                "{id} on {} has the name or the address of {rival} on {}, so one of them was removed: give \
-                 `--trust NODE`, for a node that has only the right one",
+                "{id} on {} has the name or the address of {rival} on {}, so one of them was removed: \
+                 `understudy reclaim --keep ID` keeps one, and deletes the other",
                 Vec::from_iter(own.keys().map(NodeId::to_string)).join(", "),
                 Vec::from_iter(theirs.iter().map(NodeId::to_string)).join(", ")
             );
@@ -49,11 +53,28 @@ impl Cluster {
         Ok(())
     }
 
+    /// With `keep`, it wins against every other service with its name or address, and those are deleted.
+    pub async fn reclaim(&self, fleet: &Fleet, id: ServiceId, trusted: &[NodeId], keep: bool) -> Result<()> {
+        let mut held = None;
+        if fleet.ahead.contains_key(&id) {
+            let record = self.latest_record(fleet, id, trusted).await?;
+            if !keep && record.service.predecessor().is_none() {
+                self.require_no_rival(fleet, &record.service, trusted)?;
+            }
+            held = Some(record);
+        }
+        self.decide(Method::POST, "/v1/reclaimed", &Reclaimed { id, held, keep }).await
+    }
+
+    /// Says that there is no more to hear, so that an etcd which was empty gives out addresses again.
+    pub async fn finish_reclaiming(&self) -> Result<()> {
+        self.decide(Method::POST, "/v1/reclaimed/all", &()).await
+    }
+
     /// The latest placement, and the latest intent and spec, each need the word of two nodes or of a `trusted`
     /// one. A single node may be lying, or may have been away when its service was removed. A signature that
     /// doesn't hold is as good as none: its signer may have expired.
-    pub async fn reclaim(&self, fleet: &Fleet, id: ServiceId, trusted: &[NodeId]) -> Result<()> {
-        self.require_no_rival(fleet, id, trusted)?;
+    async fn latest_record(&self, fleet: &Fleet, id: ServiceId, trusted: &[NodeId]) -> Result<Founding> {
         let ask = async |&node: &NodeId| {
             let path = format!("/v1/replicas/{id}/record");
             let record =
@@ -91,7 +112,7 @@ impl Cluster {
         )?;
         let mut record = Founding { service: placed.service.clone(), spec: intended.spec.clone() };
         record.service.intent = intended.service.intent;
-        self.decide(Method::POST, "/v1/reclaimed", &record).await
+        Ok(record)
     }
 }
 

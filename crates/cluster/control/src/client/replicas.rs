@@ -12,7 +12,7 @@ use model::{Details, ServiceSpec, Surviving};
 use wire::{NodeId, ServiceName};
 
 use super::{CALL_TIMEOUT, Cluster, POLL, Survey, within};
-use crate::fleet::{Fleet, Scope, Service};
+use crate::fleet::{CommandId, Fleet, Scope, Service};
 use crate::https::{Failure, cut_to_size};
 use crate::status::ServiceDescription;
 
@@ -160,24 +160,10 @@ impl Cluster {
         Ok(within(CALL_TIMEOUT, agent.call(Method::POST, &path, &())).await?)
     }
 
-    /// Keeps the order of [`recover`](Self::recover) good for `span` more. Refused if it has ended in vain.
-    pub async fn prolong_recovery(
-        &self,
-        fleet: &Fleet,
-        service: &Service,
-        node: NodeId,
-        span: Duration,
-    ) -> Result<(), Failure> {
-        let mut agent = self.agent(fleet, node).await?;
-        let path = format!("/v1/replicas/{}/prolong-recovery", service.id);
-        within(CALL_TIMEOUT, agent.call(Method::POST, &path, &span)).await
-    }
-
-    /// Goes on from the copy on `node`, and gives up whatever came after it.
-    pub async fn recover(&self, fleet: &Fleet, service: &Service, node: NodeId) -> Result<()> {
-        let mut agent = self.agent(fleet, node).await?;
-        let path = format!("/v1/replicas/{}/recover", service.id);
-        Ok(within(SLOW_TIMEOUT, agent.call(Method::POST, &path, &())).await?)
+    /// Has the controller replace a service by a successor from its best copy, unless `command` ends first: see
+    /// [`attend`](Self::attend).
+    pub async fn recover(&self, service: &Service, command: CommandId) -> Result<()> {
+        self.decide(Method::POST, "/v1/recoveries", &(service.id, command)).await
     }
 }
 

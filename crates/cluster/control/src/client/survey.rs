@@ -14,12 +14,12 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 use wire::{NodeId, ServiceId, ServiceName};
 
-use super::claims::{is_borne_out, of_own_nodes, piece_together};
+use super::claims::{drop_unsigned_replaces, is_borne_out, of_own_nodes, piece_together};
 use super::last_seen::LastSeen;
 use super::{Cluster, POLL, namesakes, persist, within};
 use crate::agent::Holdings;
 use crate::daemon::Admission;
-use crate::fleet::{Fleet, Scope, Service};
+use crate::fleet::{CommandId, Fleet, Scope, Service};
 use crate::health::State;
 use crate::home::replace_file;
 use crate::https::{Failure, cut_to_size};
@@ -67,7 +67,10 @@ impl Survey {
     /// To read from, or to send to.
     pub fn service(&self, name: ServiceName) -> Result<&Service> {
         let service = self.service_to_show(name)?;
-        if self.fleet.unconfirmed.contains(&service.id) {
+        if let Some(why) = self.fleet.explain_dispute(service).filter(|_| self.fleet.was_removed(service.id))
+        {
+            bail!("can't tell which service {name} is, since only an earlier one answers: {why}");
+        } else if self.fleet.unconfirmed.contains(&service.id) {
             let survivor = service.holders().find(|node| self.fleet.has_replica(*node, service.id));
             let salvage = survivor.map(|node| {
                 format!(". If {node} has its last copy, `cp`, `export`, `logs` and `reclaim` take `--trust {node}`")
@@ -263,6 +266,10 @@ impl Cluster {
 
     fn check_nodes_word(&self, fleet: &mut Fleet, last_seen: &LastSeen, services: Vec<ServiceId>) {
         services.iter().for_each(|id| last_seen.check(fleet, *id, &self.trusted));
+        namesakes::note_replaced(fleet, last_seen.claims());
+        let is_trusted = |id| self.trusted.iter().any(|node| fleet.has_replica(*node, id));
+        let trusted = Vec::from_iter(fleet.disputes.keys().copied().filter(|id| is_trusted(*id)));
+        trusted.iter().for_each(|id| drop(fleet.disputes.remove(id)));
         let remembered = last_seen.namesakes(fleet);
         namesakes::settle(fleet, remembered, &self.trusted);
     }
@@ -315,7 +322,11 @@ impl Cluster {
         let ask_one = async |&node: &NodeId| {
             let holdings = async { self.agent(fleet, node).await?.get("/v1/holdings").await };
             match within(timeout(node), holdings).await {
-                Ok(holdings) => Ok((node, cut_to_size(node, holdings))),
+                Ok(holdings) => {
+                    let mut holdings: Holdings = cut_to_size(node, holdings);
+                    holdings.services.iter_mut().for_each(|it| drop_unsigned_replaces(&self.credentials, it));
+                    Ok((node, holdings))
+                }
                 Err(failure) => Err(failure.is_expired_peer().then_some(node)),
             }
         };
@@ -331,6 +342,9 @@ impl Cluster {
     }
 
     pub(super) fn remember(&self, fleet: &Fleet) {
+        if !fleet.services.is_empty() || !fleet.ahead.is_empty() {
+            let _ = std::fs::remove_file(self.home.new_cluster_token());
+        }
         LastSeen::update(&self.placements_file(), fleet);
         let roster =
             Fleet { nodes: fleet.nodes.clone(), draining: fleet.draining.clone(), ..Fleet::default() };
@@ -342,7 +356,12 @@ impl Cluster {
     }
 
     pub(super) fn new_admission(&self) -> Admission {
-        Admission { seen: LastSeen::load(&self.placements_file()).addresses(), ..Admission::default() }
+        Admission {
+            command: CommandId(rand::random()),
+            seen: LastSeen::load(&self.placements_file()).addresses(),
+            is_first: self.home.new_cluster_token().exists(),
+            ..Admission::default()
+        }
     }
 
     fn placements_file(&self) -> PathBuf {

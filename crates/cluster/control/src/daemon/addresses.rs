@@ -1,53 +1,41 @@
-//! Which addresses may be those of services that etcd has lost.
-//!
-//! Such a service's nodes say so, but they may all be out of touch. So the gateways are asked too, and every other
-//! node's roster, and no address is picked while enough of them are silent to hide a service.
+//! Which address a new service may have: none that a machine holds a record for, and none that a silent one might.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
-use wire::{Credentials, GatewayId, NodeId, ServiceId, ServiceName};
+use ipnet::Ipv4Net;
+use rand::seq::IteratorRandom;
+use records::Machine;
+use wire::{GatewayId, NodeId, ServiceName};
 
-use crate::ahead::{ADVICE, Tombstones};
-use crate::fleet::{COPIES, Fleet};
-use crate::store::{Change, Revision, keys};
-use crate::unlisted::Unlisted;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Claimant {
-    Gateway(GatewayId),
-    Node(NodeId),
-}
+use super::api::Admission;
+use super::view::Mirror;
+use crate::ahead::ADVICE;
+use crate::fleet::COPIES;
 
 /// Those who say that one address belongs to a service which etcd lacks.
 #[derive(Default)]
-pub struct Claims<'a> {
-    by: BTreeMap<Claimant, Option<&'a Unlisted>>,
+pub struct Claimants {
+    all: BTreeSet<Machine>,
+    is_proven: bool,
+    /// A node that had a replica when it was last in touch. Striking the service off the rosters leaves its claim.
+    last_holder: Option<NodeId>,
     replica: Option<(NodeId, ServiceName)>,
 }
 
-impl Claims<'_> {
-    /// One holder's bare word would let any stolen key stop `run`.
-    pub fn are_believed(&self, credentials: &Credentials) -> bool {
-        self.by.len() > 1 || self.by.values().flatten().any(|it| it.is_proven(credentials))
+impl Claimants {
+    fn are_believed(&self) -> bool {
+        self.all.len() > 1 || self.is_proven
     }
 
     pub fn are_only_rosters(&self) -> bool {
         self.replica.is_none()
-            && self.last_holder().is_none()
-            && self.by.keys().all(|it| matches!(it, Claimant::Node(_)))
-    }
-
-    /// A node that had a replica when it was last in touch. Striking the service off the rosters leaves its claim.
-    fn last_holder(&self) -> Option<NodeId> {
-        self.by.iter().find_map(|claim| match claim {
-            (Claimant::Node(node), Some(Unlisted(_, _, 1.., _))) => Some(*node),
-            _ => None,
-        })
+            && self.last_holder.is_none()
+            && self.all.iter().all(|it| matches!(it, Machine::Node(_)))
     }
 
     pub fn explain(&self, address: Ipv4Addr) -> String {
-        match (self.replica, self.last_holder()) {
+        match (self.replica, self.last_holder) {
             (Some((node, name)), _) => format!("{name} has it, as {node} says, and {ADVICE}"),
             (_, Some(node)) => format!(
                 "{node} has a replica of a service there which etcd has lost. Bring that node back, or if it is gone \
@@ -62,116 +50,125 @@ impl Claims<'_> {
     }
 }
 
-#[derive(Default)]
+pub fn claimed(mirror: &Mirror) -> BTreeMap<Ipv4Addr, Claimants> {
+    let mut all = BTreeMap::<_, Claimants>::new();
+    for (node, held) in mirror.fleet.unrecorded().flatten() {
+        let claimants = all.entry(held.address).or_default();
+        claimants.all.insert(Machine::Node(*node));
+        claimants.replica = Some((*node, held.name));
+    }
+    for (claim, support) in mirror.registry.lost().filter(|(claim, _)| mirror.may_be_running(claim)) {
+        let claimants = all.entry(claim.address).or_default();
+        claimants.all.extend(support.machines());
+        claimants.is_proven |= support.proof.is_some();
+        claimants.last_holder = claimants.last_holder.or(support.offering.iter().find_map(|it| it.node()));
+    }
+    all
+}
+
+/// Why nothing can be decided until another machine is heard. It may be about to speak.
+pub fn awaited(mirror: &Mirror, admission: &Admission, network: Ipv4Net) -> Option<String> {
+    let routed = mirror.still_routed();
+    let mut chosen = admission.services.iter().filter_map(|wanted| wanted.address);
+    let picks = chosen.clone().count() < admission.services.len();
+    let is_full =
+        mirror.fleet.services.len() + routed.len() + admission.services.len() > network.hosts().count();
+    let needed = chosen.find_map(|it| routed.get_key_value(&it));
+    if let Some((address, gateway)) = needed.or(routed.first_key_value().filter(|_| picks && is_full)) {
+        return Some(format!(
+            "{gateway} has not heard that the last service at {address} was removed, or can't save that, and may still \
+             send clients to it. Bring it back in touch, mend its disk, or stop it for good and run `understudy forget {gateway}`"
+        ));
+    } else if !picks {
+        return None;
+    } else if let Some(gateway) = silent_gateway(mirror) {
+        return Some(format!(
+            "no address is given out until gateway {gateway} is in touch, since it may route to a service that etcd \
+             has lost. Bring it back, or choose an --address that you know to be free. If it is gone for good: \
+             `understudy forget gateway {gateway} --unlisted`"
+        ));
+    }
+    let is_remembered = mirror.registry.believed().next().is_some();
+    (!mirror.plan.is_whole && !admission.is_first && !is_remembered).then(|| {
+        "etcd is empty, and no machine in touch remembers which addresses are in use. Bring back all nodes that have \
+         services and run `understudy reclaim`, even if there are none, or choose an --address that you know to be free"
+            .to_owned()
+    })
+}
+
+/// A gateway that may route to a service which nobody in touch knows of.
+fn silent_gateway(mirror @ Mirror { fleet, heard_gateways, .. }: &Mirror) -> Option<GatewayId> {
+    // etcd has lost it, and so perhaps nodes too. It takes two nodes' word, as all such news does.
+    fleet.unlisted_gateways().nth(1).or_else(|| {
+        let silent_nodes = fleet.nodes.keys().filter(|node| !mirror.has_answered(**node)).count();
+        // Otherwise one dead gateway would stop `run` after each start of a control daemon.
+        let others_would_know = silent_nodes < COPIES
+            && fleet.ahead.is_empty()
+            && fleet.gateways.keys().any(|it| heard_gateways.contains(it));
+        fleet.gateways.keys().find(|it| !heard_gateways.contains(it) && !others_would_know).copied()
+    })
+}
+
+/// The addresses for one admission.
 pub struct Addresses {
-    /// Of the services that this daemon knew before etcd went back.
-    pub earlier: BTreeSet<Ipv4Addr>,
-    unlisted: BTreeMap<Claimant, Vec<Unlisted>>,
-    /// An answer from before this may have come out of a backup.
-    roll_call: Revision,
-    heard: BTreeSet<GatewayId>,
+    network: Ipv4Net,
+    taken: BTreeMap<Ipv4Addr, ServiceName>,
+    claimed: BTreeMap<Ipv4Addr, Claimants>,
+    free: std::vec::IntoIter<Ipv4Addr>,
 }
 
 impl Addresses {
-    pub fn new(roll_call: Revision) -> Self {
-        Self { roll_call, ..Self::default() }
+    pub fn new(mirror: &Mirror, admission: &Admission, network: Ipv4Net) -> Self {
+        let taken = BTreeMap::from_iter(mirror.fleet.services.values().map(|it| (it.address, it.name)));
+        let (claimed, routed) = (claimed(mirror), mirror.still_routed());
+        let chosen = BTreeSet::from_iter(admission.services.iter().filter_map(|wanted| wanted.address));
+        let unheard_of =
+            admission.seen.iter().filter(|(id, _)| !mirror.registry.listing.removed.contains_key(id));
+        let seen = BTreeSet::from_iter(unheard_of.map(|(_, address)| *address));
+        // It goes round the network, so that a removed service's address rests for as long as it can. The first
+        // addresses are the likeliest to be those of services that a lost etcd has never heard of.
+        let last = mirror.plan.last_address.or_else(|| {
+            let is_lost = !mirror.plan.is_whole && !admission.is_first;
+            is_lost.then(|| any_address(network))?
+        });
+        let mut free = Vec::from_iter(network.hosts().filter(|it| {
+            !(taken.contains_key(it)
+                || chosen.contains(it)
+                || routed.contains_key(it)
+                || claimed.get(it).is_some_and(Claimants::are_believed))
+        }));
+        // A claim that is not believed may yet be true, so its address goes last.
+        free.sort_by_cached_key(|it| (claimed.contains_key(it) || seen.contains(it), Some(*it) <= last));
+        Self { network, taken, claimed, free: free.into_iter() }
     }
 
-    pub fn apply(&mut self, change: &Change) {
-        let gateway = change.name(keys::UNLISTED.0).map(Claimant::Gateway);
-        if let Some(claimant) = gateway.or(change.name(keys::REMEMBERED.0).map(Claimant::Node)) {
-            self.unlisted.insert(claimant, change.value().ok().flatten().unwrap_or_default());
-        } else if change.lease().is_some() && change.revision() > self.roll_call {
-            self.heard.extend(change.name::<GatewayId>(keys::PRESENT.0));
+    pub fn take(&mut self, name: ServiceName, choice: Option<Ipv4Addr>) -> Result<Ipv4Addr, String> {
+        let network = self.network;
+        let address = choice.or_else(|| self.free.next()).ok_or_else(|| {
+            let claimed = match self.claimed.len() {
+                0 => String::new(),
+                count => format!(". {count} belong to services which etcd lacks: `understudy reclaim` those"),
+            };
+            format!(
+                "every address in {network} is taken: remove a service, or widen service_network{claimed}"
+            )
+        })?;
+        let refuse = |why: String| Err(format!("{name} can't have {address}: {why}"));
+        if let Some(holder) = self.taken.insert(address, name) {
+            refuse(format!("{holder} has it. Choose another address, or remove {holder}"))
+        } else if let Some(claimants) = self.claimed.get(&address).filter(|it| it.are_believed()) {
+            refuse(claimants.explain(address))
+        } else if !network.contains(&address)
+            || network.prefix_len() < 31 && [network.network(), network.broadcast()].contains(&address)
+        {
+            refuse(format!("choose one of the hosts of {network}, which clients route to the gateways"))
+        } else {
+            Ok(address)
         }
-    }
-
-    /// Takes over what this daemon's last view knew, which was of `lost` if etcd has gone back since.
-    pub fn succeed(&mut self, earlier: &Self, lost: Option<&Fleet>) {
-        self.earlier.clone_from(&earlier.earlier);
-        match lost {
-            Some(lost) => self.earlier.extend(lost.services.values().map(|service| service.address)),
-            None => self.heard.extend(&earlier.heard),
-        }
-    }
-
-    pub fn claims(&self, fleet: &Fleet, removed: &Tombstones) -> BTreeMap<Ipv4Addr, Claims<'_>> {
-        let mut all = BTreeMap::<_, Claims>::new();
-        for (node, held) in fleet.unrecorded().flatten() {
-            let claims = all.entry(held.address).or_default();
-            claims.by.insert(Claimant::Node(*node), None);
-            claims.replica = Some((*node, held.name));
-        }
-        for (claimant, unlisted) in self.lost(fleet, removed) {
-            all.entry(unlisted.1).or_default().by.insert(claimant, Some(unlisted));
-        }
-        all
-    }
-
-    /// The services that are said to have an address, though etcd has no trace of them.
-    pub fn lost_at(&self, address: Ipv4Addr, fleet: &Fleet, removed: &Tombstones) -> BTreeSet<ServiceId> {
-        let there = self.lost(fleet, removed).filter(|(_, it)| it.1 == address);
-        there.map(|(_, it)| it.0).filter(|id| !removed.contains_key(id)).collect()
-    }
-
-    /// Whether a signed placement shows that etcd has lost a service of that name.
-    pub fn has_lost(
-        &self,
-        name: ServiceName,
-        fleet: &Fleet,
-        removed: &Tombstones,
-        judge: &Credentials,
-    ) -> bool {
-        self.lost(fleet, removed)
-            .any(|(_, it)| it.3.as_ref().is_some_and(|it| it.name == name) && it.is_proven(judge))
-    }
-
-    /// Whether no machine can be hiding that a service has outlived its removal.
-    pub fn is_gone(&self, id: ServiceId, fleet: &Fleet, removed: &Tombstones) -> bool {
-        removed.get(&id).is_some_and(|it| it.covers(1))
-            && !fleet.ahead.contains_key(&id)
-            && self.lost(fleet, removed).all(|(_, it)| it.0 != id)
-            && fleet.nodes.keys().all(|node| fleet.is_alive(*node))
-            && fleet.gateways.keys().all(|gateway| self.heard.contains(gateway))
-    }
-
-    /// All that is said of services which etcd neither lists nor has removed.
-    pub fn lost(&self, fleet: &Fleet, removed: &Tombstones) -> std::vec::IntoIter<(Claimant, &Unlisted)> {
-        let is_known = |Unlisted(id, _, generation, ..): &Unlisted| {
-            fleet.services.contains_key(id) || removed.get(id).is_some_and(|it| it.covers(*generation))
-        };
-        let all = self.unlisted.iter().flat_map(|(claimant, all)| all.iter().map(|it| (*claimant, it)));
-        Vec::from_iter(all.filter(|(_, it)| !is_known(it))).into_iter()
-    }
-
-    /// A gateway that may route to a service which nobody in touch knows of.
-    pub fn awaited(&self, fleet: &Fleet, has_only_fresh_reports: bool) -> Option<GatewayId> {
-        // etcd has lost it, and so perhaps nodes too. It takes two nodes' word, as all such news does.
-        let mut lost = fleet.reports.keys().filter_map(|node| fleet.nodes.get(node)?.unlisted_gateway);
-        lost.nth(1).or_else(|| {
-            let is_heard = |gateway: &&GatewayId| self.heard.contains(gateway);
-            let down = fleet.nodes.keys().filter(|node| !fleet.is_alive(**node)).count();
-            // Otherwise one dead gateway would stop `run` after each start of a control daemon.
-            let others_would_know = has_only_fresh_reports
-                && down < COPIES
-                && fleet.ahead.is_empty()
-                && fleet.gateways.keys().any(|it| is_heard(&it));
-            fleet.gateways.keys().find(|it| !is_heard(it) && !others_would_know).copied()
-        })
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::health::tests::node;
-
-    #[test]
-    fn an_address_that_a_dead_nodes_replica_claims_is_not_said_to_be_only_on_rosters() {
-        let (id, address, mut addresses) = (ServiceId(1), Ipv4Addr::new(10, 200, 0, 9), Addresses::default());
-        addresses.unlisted.insert(Claimant::Node(node(1)), vec![Unlisted::on_roster(id, address)]);
-        addresses.unlisted.insert(Claimant::Node(node(2)), vec![Unlisted(id, address, 2, None)]);
-        let claims = &addresses.claims(&Fleet::default(), &Tombstones::new())[&address];
-        assert!(!claims.are_only_rosters() && claims.explain(address).contains("forget node n2"));
-    }
+/// But for the last, after which the first would come.
+pub fn any_address(network: Ipv4Net) -> Option<Ipv4Addr> {
+    network.hosts().rev().skip(1).choose(&mut rand::rng())
 }

@@ -4,11 +4,11 @@ use std::net::Ipv4Addr;
 
 use anyhow::Result;
 use etcd_client::TxnOp;
+use records::{Claim, Machine, RecordState, Tombstone};
 use wire::{Credentials, GatewayId, NodeId, ServiceId, ServiceSpec};
 
 use super::view::Plan;
-use crate::ahead::Tombstone;
-use crate::fleet::{Fleet, Service, SpecDigest};
+use crate::fleet::{CommandId, Fleet, Service, SpecDigest};
 use crate::store::{self, keys};
 
 /// etcd takes 128 operations in a transaction, and one is the plan's.
@@ -34,29 +34,74 @@ impl Changes {
 
     /// Writes a service's record, and the copies of it that its nodes watch, with its placement signed.
     pub fn put_service(&mut self, fleet: &Fleet, service: &Service) {
+        self.step(self.writes_of(fleet, service));
+    }
+
+    /// Gives a service a new id, with the same specs.
+    pub fn replace_service(&mut self, fleet: &Fleet, old: &Service, new: &Service) {
+        self.step([self.writes_of(fleet, new), Self::removal_of(old)].concat());
+    }
+
+    pub fn note_command(&mut self, command: CommandId) {
+        self.step(vec![store::put(keys::COMMAND, &command)]);
+    }
+
+    fn writes_of(&self, fleet: &Fleet, service: &Service) -> Vec<TxnOp> {
         let service = &self.signed(service.clone());
         let mut writes = vec![store::put(&keys::SERVICES.key(service.id), service)];
         writes.extend(service.holders().map(|node| store::put(&keys::assignment(node, service.id), service)));
-        // A release that signed nothing kept no roster either.
-        if fleet.services.get(&service.id).is_none_or(|earlier| earlier.placement.signature.is_none()) {
-            writes.push(store::put(&keys::ROSTER.key(service.id), &service.address));
+        // Every node watches the roster, so a mere move is left out. The last release kept only addresses there.
+        let is_only_moved =
+            fleet.services.get(&service.id).is_some_and(|Service { placement: earlier, .. }| {
+                service.state() == RecordState::Live
+                    && earlier.standing == service.placement.standing
+                    && wire::covers_whole_record(earlier.signature.as_ref())
+            });
+        if !service.is_pending() && (!is_only_moved || fleet.disputes.contains_key(&service.id)) {
+            writes.push(store::put(&keys::ROSTER.key(service.id), &service.record().claim()));
         }
         let earlier = fleet.services.get(&service.id).into_iter().flat_map(Service::holders);
         let former = earlier.filter(|node| !service.is_held_by(*node));
         writes.extend(former.map(|node| store::delete(&keys::assignment(node, service.id))));
-        self.step(writes);
+        writes
     }
 
     pub fn remove_service(&mut self, fleet: &Fleet, service: &Service) {
-        let mut writes = vec![
-            store::delete(&keys::SERVICES.key(service.id)),
-            store::put(&keys::REMOVED.key(service.id), &Tombstone::of(service)),
-            store::delete(&keys::ROSTER.key(service.id)),
-            store::put(&keys::VACATED.key(service.id), &service.address),
-        ];
-        writes.extend(service.holders().map(|node| store::delete(&keys::assignment(node, service.id))));
-        self.step(writes);
+        self.step(Self::removal_of(service));
         service.specs().for_each(|spec| self.release_spec(fleet, service, spec));
+    }
+
+    /// Leaves its specs, which the service that takes its place may share.
+    pub fn remove_record(&mut self, service: &Service) {
+        self.step(Self::removal_of(service));
+    }
+
+    /// For a removal that etcd has lost.
+    pub fn restore_tombstone(&mut self, tombstone: &Claim) {
+        self.step(Self::withdrawal(tombstone).into());
+    }
+
+    pub fn declare_whole(&mut self, last_address: Option<Ipv4Addr>) {
+        self.plan = Plan { last_address, is_whole: true };
+        self.step(Vec::new());
+    }
+
+    fn withdrawal(tombstone @ &Claim { id, generation, address, .. }: &Claim) -> [TxnOp; 3] {
+        [
+            store::put(&keys::REMOVED.key(id), &Tombstone::UpTo { generation }),
+            store::put(&keys::ROSTER.key(id), tombstone),
+            store::put(&keys::VACATED.key(id), &address),
+        ]
+    }
+
+    fn removal_of(service: &Service) -> Vec<TxnOp> {
+        let [tombstone, claim, address] = Self::withdrawal(&service.record().tombstone().claim());
+        let mut writes = vec![store::delete(&keys::SERVICES.key(service.id)), tombstone];
+        if !service.is_pending() {
+            writes.extend([claim, address]);
+        }
+        writes.extend(service.holders().map(|node| store::delete(&keys::assignment(node, service.id))));
+        writes
     }
 
     /// Takes a service that etcd has lost off the nodes' rosters. Only a key that was there is seen to go.
@@ -66,9 +111,19 @@ impl Changes {
         self.transactions.extend([vec![store::put(&key, &address)], vec![store::delete(&key), tombstone]]);
     }
 
+    /// For a service that etcd has lost, and that another record replaces.
+    pub fn put_tombstone(&mut self, id: ServiceId, generation: u64) {
+        self.step(vec![store::put(&keys::REMOVED.key(id), &Tombstone::UpTo { generation })]);
+    }
+
+    /// For an entry that has done its work.
+    pub fn delete(&mut self, key: &str) {
+        self.step(vec![store::delete(key)]);
+    }
+
     /// For a service that has outlived the removal of an older record.
     pub fn revoke_tombstone(&mut self, service: &Service) {
-        self.step(vec![store::delete(&keys::REMOVED.key(service.id))]);
+        self.step([keys::REMOVED, keys::VACATED].map(|it| store::delete(&it.key(service.id))).into());
     }
 
     /// Deletes a spec that `service` has given up, unless another has it.
@@ -85,17 +140,17 @@ impl Changes {
     }
 
     pub fn forget_node(&mut self, node: NodeId) {
-        self.step(
-            [keys::NODES, keys::DRAINS, keys::REMEMBERED].map(|it| store::delete(&it.key(node))).into(),
-        );
+        self.forget(Machine::Node(node), [keys::NODES, keys::DRAINS].map(|it| store::delete(&it.key(node))));
     }
 
     pub fn forget_gateway(&mut self, gateway: GatewayId) {
-        self.step(vec![
-            store::delete(&keys::GATEWAYS.key(gateway)),
-            store::delete(&keys::UNLISTED.key(gateway)),
-            store::put(&keys::FORGOTTEN.key(gateway), &()),
-        ]);
+        let writes =
+            [store::delete(&keys::GATEWAYS.key(gateway)), store::put(&keys::FORGOTTEN.key(gateway), &())];
+        self.forget(Machine::Gateway(gateway), writes);
+    }
+
+    fn forget(&mut self, machine: Machine, writes: [TxnOp; 2]) {
+        self.step(keys::said_by(machine).iter().map(|key| store::delete(key)).chain(writes).collect());
     }
 
     pub fn into_transactions(self) -> impl Iterator<Item = Vec<TxnOp>> {
@@ -106,7 +161,8 @@ impl Changes {
     }
 
     /// One that can't be signed still reaches all who have etcd, and the controller tries again.
-    pub fn signed(&self, mut service: Service) -> Service {
+    fn signed(&self, mut service: Service) -> Service {
+        service.placement.standing.connect_to.clone_from(&service.connect_to);
         let signature =
             self.signer.sign_placement(service.id, service.known_as(), &service.placement.located());
         service.placement.signature = signature.inspect_err(|error| tracing::error!("{error}")).ok();

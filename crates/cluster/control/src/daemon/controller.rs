@@ -5,13 +5,16 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use model::RecordState;
 use tokio::time::{sleep, timeout};
 use wire::{Credentials, signers_certificate};
 
-use super::revisions;
+use super::changes::Changes;
+use super::founding::{self, Attempts};
 use super::view::{Mirror, View};
+use super::{recovery, revisions};
 use crate::fleet::{Fleet, Service};
-use crate::placement::{Timeouts, Timers, reconcile};
+use crate::placement::{Planner, Timeouts, Timers, reconcile};
 use crate::store::{self, keys};
 
 /// Lets the reports of one event gather, and bounds the controller's share of a core.
@@ -34,6 +37,7 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
 
         tracing::info!("elected controller");
         let mut timers = Timers::new(timeouts, Instant::now());
+        let mut attempts = Attempts::default();
         while is_elected(&mirror.borrow_and_update()) {
             let decided = view.change(Some(session.holds(keys::CONTROLLER)), |mirror, changes| {
                 timers.observe(&mirror.fleet, Instant::now());
@@ -45,10 +49,18 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
                     changes.remove_service(&mirror.fleet, service);
                     return Ok(Vec::new());
                 }
-                // A generation that the nodes have used already would hide that they are ahead.
-                let may_place = is_elected(mirror) && !mirror.may_show_a_backup();
-                let mut services = if may_place { reconcile(&mirror.fleet, &timers) } else { Vec::new() };
-                services.retain(|service| !mirror.awaits_answers_on(service.id));
+                attempts.observe(&mirror.fleet);
+                if is_elected(mirror) {
+                    found_and_recover(mirror, &attempts, changes);
+                }
+                let mut services = Vec::new();
+                if is_elected(mirror) {
+                    mirror.spent_keys().iter().for_each(|key| changes.delete(key));
+                    services = reconcile(&mirror.fleet, &timers);
+                    // A generation that the nodes have used already would hide that they are ahead.
+                    services.retain(|service| !mirror.awaits_answers_on(service.id));
+                    services.extend(super::reclaiming::outbidding(mirror));
+                }
                 services.iter().for_each(|service| changes.put_service(&mirror.fleet, service));
                 // Its generation stays, since nothing moves.
                 for service in due_a_signature(&mirror.fleet, &view.credentials)
@@ -68,11 +80,28 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
     }
 }
 
-/// Records from before placements were signed, and those whose signer has since been renewed.
+/// Takes the next step for each service that is not live, unless etcd may be behind on it.
+fn found_and_recover(mirror: &Mirror, attempts: &Attempts, changes: &mut Changes) {
+    let (fleet, mut planner) = (&mirror.fleet, None);
+    let unfinished = fleet.services.values().filter(|it| it.state() != RecordState::Live);
+    for service in unfinished.filter(|it| !fleet.is_behind_on(it.id) && !mirror.awaits_answers_on(it.id)) {
+        let planner = planner.get_or_insert_with(|| Planner::new(fleet));
+        if recovery::is_orphan(fleet, service) {
+            changes.remove_service(fleet, service);
+        } else if service.state() == RecordState::Suspended {
+            recovery::advance(mirror, service, attempts, planner, changes);
+        } else if service.predecessor().is_none() {
+            founding::advance(mirror, service, attempts, planner, changes);
+        }
+    }
+}
+
+/// Records that the last release signed, and those whose signer has since been renewed.
 fn due_a_signature<'a>(fleet: &'a Fleet, own: &'a Credentials) -> impl Iterator<Item = &'a Service> {
     let mut verdicts = BTreeMap::new();
-    fleet.services.values().filter(move |service| {
-        signers_certificate(service.placement.signature.as_ref())
-            .is_none_or(|signer| *verdicts.entry(signer).or_insert_with(|| own.outlasts(signer)))
+    fleet.services.values().filter(|it| it.state() == RecordState::Live).filter(move |service| {
+        !wire::covers_whole_record(service.placement.signature.as_ref())
+            || signers_certificate(service.placement.signature.as_ref())
+                .is_none_or(|signer| *verdicts.entry(signer).or_insert_with(|| own.outlasts(signer)))
     })
 }

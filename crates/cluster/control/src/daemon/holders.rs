@@ -4,12 +4,14 @@ use anyhow::Result;
 use axum::extract::State;
 use axum::routing::post;
 use axum::{Extension, Json, Router};
+use records::Machine;
 use wire::{Credentials, Identity, Role, ServiceId, ServiceSpec};
 
 use super::api::Api;
 use super::view::Mirror;
 use crate::fleet::{COPIES, Service, SpecDigest};
 use crate::https::Failure;
+use crate::reporting::machine_of;
 use crate::store::{self, Session, keys};
 
 pub fn for_members(api: Api) -> Router {
@@ -41,11 +43,10 @@ async fn is_spare(
 ) -> Result<Json<bool>, Failure> {
     let (node, view) =
         (member.node().ok_or(Failure::refused("only a node has replicas"))?, api.view_as_it_is()?);
-    let mirror @ Mirror { fleet, addresses, removed, .. } = &*view.mirror.borrow();
+    let mirror @ Mirror { fleet, .. } = &*view.mirror.borrow();
     let is_protected = |it: &Service| !it.is_held_by(node) && fleet.health(it).copies().len() >= COPIES;
-    let is_known = view.has_only_fresh_reports() && !mirror.awaits_answers_on(id) && !fleet.is_behind_on(id);
-    let record = fleet.services.get(&id);
-    Ok(Json(is_known && record.map_or_else(|| addresses.is_gone(id, fleet, removed), is_protected)))
+    let is_known = !mirror.awaits_answers_on(id) && !fleet.is_behind_on(id);
+    Ok(Json(is_known && fleet.services.get(&id).map_or_else(|| mirror.is_gone(id), is_protected)))
 }
 
 async fn revoke(
@@ -74,19 +75,13 @@ pub async fn repeat_revocations(session: &Session, credentials: &Credentials) ->
 
 async fn shut_out(session: &Session, holder: Identity) -> Result<()> {
     session.transact(Vec::new(), vec![store::put(&keys::REVOKED.key(holder.dns_name()), &())]).await?;
-    let name = holder.name();
-    let writes = match holder.role() {
-        Role::Node => {
-            vec![store::delete(&keys::REPORTS.key(name)), store::delete(&keys::REMEMBERED.key(name))]
+    let Some(machine) = machine_of(holder) else { return Ok(()) };
+    let mut writes = Vec::from(keys::said_by(machine).map(|key| store::delete(&key)));
+    writes.extend(match machine {
+        Machine::Node(node) => vec![store::delete(&keys::REPORTS.key(node))],
+        Machine::Gateway(name) => {
+            vec![store::delete(&keys::GATEWAYS.key(name)), store::put(&keys::FORGOTTEN.key(name), &())]
         }
-        Role::Gateway => {
-            vec![
-                store::delete(&keys::GATEWAYS.key(name)),
-                store::delete(&keys::UNLISTED.key(name)),
-                store::put(&keys::FORGOTTEN.key(name), &()),
-            ]
-        }
-        _ => return Ok(()),
-    };
+    });
     session.transact(Vec::new(), writes).await.map(drop)
 }

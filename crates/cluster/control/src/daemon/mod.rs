@@ -7,17 +7,18 @@ mod activity;
 mod addresses;
 mod api;
 mod changes;
+mod commands;
 mod controller;
+mod founding;
 mod history;
 mod holders;
 mod joining;
-mod lost_routes;
 mod observation;
 mod probes;
 mod reclaiming;
+mod recovery;
 mod revisions;
 mod upkeep;
-mod vacated;
 mod view;
 
 use std::cell::{Cell, RefCell};
@@ -28,6 +29,7 @@ use std::sync::{Arc, Mutex, Weak};
 use anyhow::Result;
 pub use api::{Admission, Wanted};
 pub use observation::PAGE_FILES;
+pub use reclaiming::Reclaimed;
 pub use revisions::{Change, Revision, check_fixed_options, may_go};
 use wire::Credentials;
 
@@ -75,7 +77,6 @@ pub async fn run(
             outcome = feed => outcome,
             Err(error) = membership::follow_revocations(&session, credentials) => Err(error),
             outcome = history.follow(&view) => outcome,
-            outcome = lost_routes::publish(&view) => outcome,
             outcome = controller::stand(&view, name.name(), timeouts) => outcome,
         }
     });

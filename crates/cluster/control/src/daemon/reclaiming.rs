@@ -1,36 +1,161 @@
-//! Writing back a service's record, which an operator has taken from its nodes.
+//! Bringing etcd up to the records that machines hold, and settling conflicts between records.
+
+use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::extract::State;
+use records::{Claim, Dispute, RecordState};
+use serde::{Deserialize, Serialize};
+use wire::ServiceId;
 
+use super::addresses::any_address;
 use super::api::Api;
 use super::changes::Changes;
+use super::view::Mirror;
 use crate::agent::Founding;
 use crate::events::Time;
-use crate::fleet::{Fleet, Service, SpecDigest};
+use crate::fleet::{Fleet, Placement, Service, SpecDigest};
 use crate::https::Failure;
 
-pub async fn reclaim(State(api): State<Api>, Json(held): Json<Founding>) -> Result<Json<()>, Failure> {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Reclaimed {
+    pub id: ServiceId,
+    /// What its nodes hold, if they are ahead of etcd.
+    pub held: Option<Founding>,
+    /// Whether it is to win against every other record of its name or address, and those services are to be deleted.
+    pub keep: bool,
+}
+
+pub async fn reclaim(State(api): State<Api>, Json(reclaimed): Json<Reclaimed>) -> Result<Json<()>, Failure> {
     let view = api.view().await?;
-    view.change(None, |mirror, changes| write(&mirror.fleet, held.clone(), changes)).await.map(Json)
+    view.change(None, |mirror, changes| write(mirror, reclaimed.clone(), changes)).await.map(Json)
+}
+
+/// The operator's word that the machines in touch are all that there is to hear from.
+pub async fn finish(State(api): State<Api>) -> Result<Json<()>, Failure> {
+    let view = api.view().await?;
+    let finished = view.change(None, |Mirror { fleet, plan, registry, .. }, changes| {
+        // Nodes that were away for a removal then delete their copies, so no two nodes' keys are enough for this.
+        for (claim, support) in registry.lost().filter(|(it, _)| it.state == RecordState::Removed) {
+            let is_vouched_for = support.is_believed() && support.machines().any(|it| it.node().is_none());
+            let is_latest = fleet.disputes.get(&claim.id) == Some(&Dispute::Removed(claim.clone()));
+            if is_vouched_for && is_latest && !fleet.services.contains_key(&claim.id) {
+                changes.restore_tombstone(claim);
+            }
+        }
+        if !plan.is_whole {
+            changes.declare_whole(plan.last_address.or_else(|| any_address(api.service_network)));
+        }
+        Ok(())
+    });
+    finished.await.map(Json)
+}
+
+fn write(
+    mirror: &Mirror,
+    Reclaimed { id, held, keep }: Reclaimed,
+    changes: &mut Changes,
+) -> Result<(), Failure> {
+    let Mirror { fleet, registry, .. } = mirror;
+    let known = fleet.services.get(&id);
+    let mut service = match (held.filter(|it| it.service.id == id && fleet.ahead.contains_key(&id)), known) {
+        (Some(held), _) => later_of(fleet, held, changes)?,
+        (None, Some(known)) if keep => known.clone(),
+        (None, None) if keep => {
+            return Err(Failure::Refused(format!("neither etcd nor a node in touch has {id}")));
+        }
+        (None, _) => return Ok(()),
+    };
+    let own = service.record().claim();
+    let listed_rivals = fleet.services.values().filter(|it| {
+        it.record().claim().clashes_with(&own)
+            && it.predecessor() != Some(id)
+            && service.predecessor() != Some(it.id)
+    });
+    for rival @ Service { name, address, .. } in listed_rivals {
+        // To users a recovered service is the same one, and `rm` would sound like its end.
+        let is_predecessor = own.replaces.get(&rival.id) >= Some(&rival.placement.generation)
+            && rival.state() == RecordState::Suspended;
+        if !keep && !is_predecessor {
+            return Err(Failure::Refused(format!(
+                "etcd has another service, {name} at {address}. If that was removed or recovered after the backup, \
+                 `understudy rm {name}` removes it again, and leaves this one alone. So does `understudy reclaim --keep {id}`"
+            )));
+        }
+        changes.remove_record(rival);
+    }
+    if keep {
+        let mut replaces = BTreeMap::new();
+        let on_nodes = fleet.ahead.iter().flat_map(|(id, ahead)| {
+            ahead.values().map(|it| Claim {
+                id: *id,
+                generation: it.generation,
+                name: it.name,
+                address: it.address,
+                ..own.clone()
+            })
+        });
+        for rival in registry.known().cloned().chain(on_nodes).filter(|it| it.clashes_with(&own)) {
+            let up_to = replaces.entry(rival.id).or_default();
+            *up_to = rival.generation.max(*up_to);
+        }
+        service.placement.standing.replaces.extend(replaces);
+    } else if registry.known().any(|it| matches!(Dispute::between(&own, it), Some(Dispute::Removed(_)))) {
+        let why = fleet.explain_dispute(&service);
+        return Err(Failure::Refused(why.unwrap_or_else(|| "it was removed or replaced".to_owned())));
+    }
+    outbid(mirror, &mut service);
+    changes.revoke_tombstone(&service);
+    let replaced = service.placement.standing.replaces.iter().filter(|_| !service.is_pending());
+    for (&replaced, &up_to) in replaced.filter(|(id, _)| !fleet.services.contains_key(id)) {
+        if !registry.listing.has_removed(replaced, up_to) {
+            changes.put_tombstone(replaced, up_to);
+        }
+    }
+    changes.put_service(fleet, &service);
+    let given_up =
+        known.into_iter().flat_map(Service::specs).filter(|old| service.specs().all(|it| it != *old));
+    given_up.for_each(|old| changes.release_spec(fleet, &service, old));
+    Ok(())
+}
+
+/// The services whose nodes are not ahead of etcd, although another machine is. A gateway may have saved a suspension
+/// just before etcd went back, and would drop their packets for ever.
+pub fn outbidding(mirror: &Mirror) -> impl Iterator<Item = Service> {
+    mirror.fleet.disputes.iter().filter_map(|(id, dispute)| {
+        let Dispute::Overtaken(later) = dispute else { return None };
+        let mut service = mirror.fleet.services.get(id).filter(|_| !mirror.fleet.is_behind_on(*id))?.clone();
+        outbid(mirror, &mut service);
+        // One that is being recovered may have only one copy left.
+        let has_spoken = |node| mirror.has_answered(node) && !mirror.fleet.lacks_copy(node, *id);
+        let is_heard = mirror.have_most_answered(*id, service.holders())
+            || later.state == RecordState::Suspended
+                && service.state() == later.state
+                && service.holders().any(has_spoken);
+        // A successor that was committed takes its predecessor's place only by `reclaim`.
+        (is_heard && mirror.fleet.services[id].predecessor().is_none()).then_some(service)
+    })
+}
+
+/// Gives a service the latest placement that anyone can prove, in a generation that reaches every machine.
+fn outbid(Mirror { registry, .. }: &Mirror, service: &mut Service) {
+    let (id, own) = (service.id, service.placement.generation);
+    let later = registry.believed().filter(|it| it.id == id && it.generation > own && it.is_in_force());
+    let proven = later.filter_map(|it| Placement::of(registry.proof_of(it)?.placement.clone())).last();
+    service.placement = proven.unwrap_or_else(|| service.placement.clone());
+    let used = registry
+        .known()
+        .filter_map(|it| if it.id == id { Some(it.generation) } else { it.replaces.get(&id).copied() });
+    (service.placement.generation, service.placement.hand_to) =
+        (used.fold(own, u64::max).saturating_add(1), None);
 }
 
 /// Of the placement, and of the intent with its spec, it takes whichever is later: etcd's or the nodes'.
-fn write(
+fn later_of(
     fleet: &Fleet,
     Founding { service: held, mut spec }: Founding,
     changes: &mut Changes,
-) -> Result<(), Failure> {
-    if !fleet.ahead.contains_key(&held.id) {
-        return Ok(());
-    }
-    let clashes = |it: &&Service| it.id != held.id && (it.name == held.name || it.address == held.address);
-    if let Some(Service { name, address, .. }) = fleet.services.values().find(clashes) {
-        return Err(Failure::Refused(format!(
-            "etcd has another service, {name} at {address}. If that was removed after the backup, `understudy rm {name}` \
-             removes it again, and leaves this one alone. If it is in use, see \"A lost etcd\" in the guide to operations"
-        )));
-    }
+) -> Result<Service, Failure> {
     let known = fleet.services.get(&held.id);
     let mut service = known.cloned().unwrap_or_else(|| {
         let cpu = spec.program.cpu_features.iter().flatten().map(String::as_str).collect();
@@ -49,13 +174,6 @@ fn write(
     if service.placement.generation <= held.placement.generation {
         service.placement = held.placement;
     }
-    // A new generation reaches every node, and lets those that are not named delete what they have.
-    service.placement.generation = service.placement.generation.saturating_add(1);
-    (service.placement.hand_to, service.started) = (None, service.started || held.started);
-    changes.revoke_tombstone(&service);
-    changes.put_service(fleet, &service);
-    let given_up =
-        known.into_iter().flat_map(Service::specs).filter(|old| service.specs().all(|it| it != *old));
-    given_up.for_each(|old| changes.release_spec(fleet, &service, old));
-    Ok(())
+    service.started |= held.started;
+    Ok(service)
 }

@@ -107,7 +107,11 @@ fn apply(
             (service.spec, service.reserve) = (SpecDigest::of(spec), *reserve);
             [current, spec].into_iter().for_each(|spec| service.history.note_limits(spec));
             service.asked_cpu = spec.program.cpu_features.clone().or(service.asked_cpu);
-            service.connect_to.clone_from(&spec.connect_to);
+            if service.connect_to != spec.connect_to {
+                fleet.require_undisputed(before).map_err(Failure::refused)?;
+                service.connect_to.clone_from(&spec.connect_to);
+                service.placement.generation += 1;
+            }
             if (&service.spec, service.reserve) != (&before.spec, before.reserve) {
                 service.history.previous_spec = Some(before.spec.clone());
                 service.history.previous_reserve = Some(before.reserve);

@@ -1,7 +1,8 @@
 //! Which keys and leases are a node's or a gateway's to use.
 
-use wire::{Identity, Role};
+use wire::Identity;
 
+use crate::reporting::machine_of;
 use crate::store::keys;
 
 /// etcd keeps a thousand revisions, and so many of this size leave half of its room.
@@ -21,31 +22,20 @@ pub struct Rights {
 
 impl Rights {
     pub fn of(holder: Identity) -> Self {
-        let for_all = [keys::SERVICES.0, keys::REMOVED.0, keys::REVOKED.0, keys::VERSIONS, keys::ECHO]
-            .map(String::from);
-        let (readable, own) = match (holder.role(), holder.node()) {
-            (_, Some(node)) => (
-                [
-                    &for_all[..],
-                    &[keys::GATEWAYS.0.to_owned(), keys::ROSTER.0.to_owned(), keys::assignments(node)],
-                ]
-                .concat(),
-                vec![
-                    (keys::NODES.key(node), LARGEST_NODE),
-                    (keys::REPORTS.key(node), LARGEST_REPORTS),
-                    (keys::REMEMBERED.key(node), LARGEST_REPORTS),
-                ],
-            ),
-            (Role::Gateway, _) => (
-                for_all.to_vec(),
-                vec![
-                    (keys::GATEWAYS.key(holder.name()), LARGEST_ADDRESS),
-                    (keys::UNLISTED.key(holder.name()), LARGEST_REPORTS),
-                    (keys::PRESENT.key(holder.name()), LARGEST_ADDRESS),
-                ],
-            ),
-            _ => Default::default(),
-        };
+        let for_all =
+            [keys::SERVICES.0, keys::ROSTER.0, keys::REMOVED.0, keys::REVOKED.0, keys::VERSIONS, keys::ECHO];
+        let (mut readable, mut own) = (Vec::new(), Vec::new());
+        if let Some(node) = holder.node() {
+            readable.extend([keys::GATEWAYS.0.to_owned(), keys::assignments(node)]);
+            own.extend([(keys::NODES.key(node), LARGEST_NODE), (keys::REPORTS.key(node), LARGEST_REPORTS)]);
+        } else if let Some(gateway) = holder.gateway() {
+            readable.extend([keys::OFFERED.0, keys::VACATED.0].map(String::from));
+            own.push((keys::GATEWAYS.key(gateway), LARGEST_ADDRESS));
+        }
+        if let Some(machine) = machine_of(holder) {
+            readable.extend(for_all.map(String::from));
+            own.extend(keys::said_by(machine).map(|key| (key, LARGEST_REPORTS)));
+        }
         let hash = blake3::hash(holder.dns_name().as_bytes());
         let hash = i64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
         Self { readable, own, first_lease: hash & i64::MAX & !LEASE_LOT }

@@ -157,6 +157,34 @@ impl<'a> Planner<'a> {
         Ok(placement)
     }
 
+    /// Places a new id for `service`, on `members`. Those that are unfit are replaced, where there is room.
+    pub fn place_anew(
+        &self,
+        service: &Service,
+        mut members: [NodeId; COPIES],
+        is_unfit: impl Fn(NodeId) -> bool,
+    ) -> Placement {
+        for seat in 0..COPIES {
+            let member = members[seat];
+            if is_unfit(member) {
+                let beside = Vec::from_iter(members.into_iter().filter(|other| *other != member));
+                let need = self.need(service, &beside, member);
+                members[seat] = self.choose(need, |load| !is_unfit(load.id)).unwrap_or(member);
+            }
+        }
+        // A node that has been down since etcd was lost is not listed.
+        let mut addresses = service.placement.addresses.clone();
+        addresses.retain(|node, _| members.contains(node));
+        addresses.extend(self.fleet.addresses(members.into_iter()));
+        let (leaving, hand_to) = ([].into(), Some(members[0]));
+        Placement { generation: 1, members, leaving, hand_to, addresses, ..service.placement.clone() }
+    }
+
+    /// Takes note of such a placement, so that the next goes elsewhere.
+    pub fn expect(&mut self, service: &Service, placement: &Placement) {
+        self.count(placement, placement.hand_to, Demand::of(service, &self.fleet.health(service)), 1);
+    }
+
     /// Tries every move that draining `nodes` needs, together with those of the drains under way.
     pub fn check_drain(mut self, nodes: &[NodeId]) -> Result<(), Refusal> {
         self.loads.values_mut().for_each(|load| load.draining |= nodes.contains(&load.id));

@@ -5,6 +5,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use model::RecordState;
 use wire::NodeId;
 
 use super::load::{Demand, Load};
@@ -24,6 +25,8 @@ const NEARLY_AS_EMPTY: i32 = 2;
 pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
     // A change to an old record would sooner or later outrank the true one, and leave out its replicas.
     let known = fleet.services.values().filter(|service| !fleet.is_behind_on(service.id));
+    // Any other record must stay as it is, until founding or recovery takes its next step.
+    let known = known.filter(|service| service.state() == RecordState::Live);
     let mut cases: Vec<_> = known.map(|service| (service.clone(), fleet.health(service))).collect();
     cases.sort_by_cached_key(|(service, health)| exposure(fleet, service, health));
     // Without a majority a group can't change, and each replica that it has may hold the last good copy.
@@ -41,7 +44,6 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
     }
     for (service, health) in &mut stuck {
         pass.relieve_silent_primary(service, health);
-        pass.assist_recovery(service, health);
     }
     let (mut urgent_moves_wait, mut homeless) = (false, Vec::new());
     for (index, (service, health)) in cases.iter_mut().enumerate() {
@@ -167,23 +169,6 @@ impl Pass<'_> {
         if is_due && heirs.len() > COPIES / 2 && !has_heir {
             let is_fit = |it: &NodeId| members.contains(it) && self.planner.can_follow(service, *it, primary);
             service.placement.hand_to = heirs.into_iter().find(is_fit).or(service.placement.hand_to);
-        }
-    }
-
-    /// Finds machines for a copy that an operator has told to go on. Those that they replace are only leaving,
-    /// so nothing is deleted, and the old group can still rally if it returns first.
-    fn assist_recovery(&mut self, service: &mut Service, health: &Health) {
-        if !health.is_recovering() {
-            return;
-        }
-        service.no_room = None;
-        for member in service.placement.members {
-            if !self.planner.fleet.is_alive(member)
-                && self.timers.is_lost(service.id, member)
-                && self.try_move(service, member, usize::MAX, |_| true) == Outcome::Nowhere
-            {
-                service.no_room = Some(self.why_nowhere(service, member));
-            }
         }
     }
 

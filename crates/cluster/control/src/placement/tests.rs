@@ -277,16 +277,17 @@ fn a_deposed_primarys_word_deletes_no_replica() {
 }
 
 #[test]
-fn a_lone_copy_gets_new_machines_only_while_an_operator_wants_it_recovered() {
+fn a_lone_copy_gets_new_machines_only_for_a_successor() {
     let mut world = World::new(5, 5).with_services(1);
     let (id, members @ [survivor, ..]) = (ServiceId(0), world.members());
     members[1..].iter().for_each(|lost| _ = world.fleet.reports.remove(lost));
     world.pass(20);
     assert_eq!(world.members(), members);
-    world.fleet.reports.get_mut(&survivor).unwrap().get_mut(&id).unwrap().replica.recovering = true;
-    let placement = world.decide().remove(0).placement;
-    assert!(placement.members.iter().all(|member| world.fleet.is_alive(*member)));
-    assert_eq!(placement.leaving, members[1..].iter().copied().collect());
+    let fleet = &world.fleet;
+    let successor =
+        Planner::new(fleet).place_anew(&fleet.services[&id], members, |node| !fleet.is_alive(node));
+    assert!(successor.members.iter().all(|member| fleet.is_alive(*member)));
+    assert_eq!((successor.members[0], successor.addresses.len()), (survivor, 3));
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! Where things are in etcd. Values are JSON.
 //!
-//! Control daemons watch all of `fleet/`. A gateway watches `fleet/services/`, and a node only
-//! `fleet/gateways/`, `fleet/roster/` and its own assignments. Both watch the roll call. What they may read and write is in `front/rights.rs`.
+//! Control daemons watch all of `fleet/`. A gateway watches all records, and a node only the gateways, the roster and
+//! its own assignments. Both watch the roll call. What they may read and write is in `front/rights.rs`.
 
 use std::fmt::Display;
 
+use records::Machine;
 use wire::{NodeId, ServiceId};
 
 use crate::fleet::SpecDigest;
@@ -17,29 +18,32 @@ pub const PLAN: &str = "understudy/fleet/plan";
 pub const CONTROLLER: &str = "understudy/fleet/controller";
 
 /// Written by a control daemon that has begun to watch, which is up to date once it sees this come back.
-/// It is also a roll call, which gateways answer in [`PRESENT`], and nodes by writing their reports again.
+/// It is also a roll call, which gateways answer in [`SAVED`], and nodes by writing their reports again.
 /// It is named as a folder, so that they can watch it.
 pub const ECHO: &str = "understudy/fleet/echo/";
+
+/// Written again and again with the id of each command that waits for a founding or a recovery.
+pub const COMMAND: &str = "understudy/fleet/command";
 
 pub const NODES: Folder = Folder("understudy/fleet/nodes/");
 /// Each node's reports, under its lease.
 pub const REPORTS: Folder = Folder("understudy/fleet/reports/");
 pub const DRAINS: Folder = Folder("understudy/fleet/drains/");
 pub const GATEWAYS: Folder = Folder("understudy/fleet/gateways/");
-/// The services that each gateway routes to, and that etcd has lacked since it last connected.
-pub const UNLISTED: Folder = Folder("understudy/fleet/unlisted/");
-/// Under its lease, each gateway's word that this list is up to date, with the revision up to which its table is.
-pub const PRESENT: Folder = Folder("understudy/fleet/present/");
-/// The addresses of removed services, by their ids, until every gateway has heard of the removal.
+/// The addresses of removed services, by their ids, until every gateway has saved the tombstone.
 pub const VACATED: Folder = Folder("understudy/fleet/vacated/");
-/// The address of each service, by its id. Every node keeps a copy.
+/// Each service's claim, as of its last change of state, until another replaces it at its address. Every node keeps a copy.
 pub const ROSTER: Folder = Folder("understudy/fleet/roster/");
-/// What each node's copy had, when it last connected, that etcd lacked.
+/// The claims that each node holds and etcd lacks.
 pub const REMEMBERED: Folder = Folder("understudy/fleet/remembered/");
+/// The same of each gateway.
+pub const UNLISTED: Folder = Folder("understudy/fleet/unlisted/");
+/// By machine: some of those records in whole, with their signatures.
+pub const OFFERED: Folder = Folder("understudy/fleet/offered/");
+/// By machine, under its lease: the digests of the suspensions and tombstones that it has saved.
+pub const SAVED: Folder = Folder("understudy/fleet/saved/");
 /// By id.
 pub const SERVICES: Folder = Folder("understudy/fleet/services/");
-/// By address: routes to services that etcd has lost. They come in the same watch as the records, and in order.
-pub const PROVISIONAL: Folder = Folder("understudy/fleet/services/provisional/");
 /// The ids of services that were removed. A replica is deleted only on such evidence, and never because
 /// a record is missing: etcd may have been wiped, or restored from a backup.
 pub const REMOVED: Folder = Folder("understudy/removed/");
@@ -64,6 +68,18 @@ impl Folder {
     pub fn key(&self, name: impl Display) -> String {
         format!("{}{name}", self.0)
     }
+}
+
+pub fn remembered(by: Machine) -> String {
+    match by {
+        Machine::Gateway(gateway) => UNLISTED.key(gateway),
+        Machine::Node(node) => REMEMBERED.key(node),
+    }
+}
+
+/// All that a machine says about records.
+pub fn said_by(machine: Machine) -> [String; 3] {
+    [remembered(machine), OFFERED.key(machine), SAVED.key(machine)]
 }
 
 /// The prefix of a node's copies of the services that it holds.

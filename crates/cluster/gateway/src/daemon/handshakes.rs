@@ -148,7 +148,7 @@ impl Handshakes {
         for request in self.inbox.requests.try_iter() {
             let Request::Update(Update::Replace(services)) = request else { continue };
             let nodes_of = |is_removed| {
-                let some = services.iter().filter(|it| it.is_removed == is_removed);
+                let some = services.iter().filter(|it| it.is_removed() == is_removed);
                 BTreeSet::from_iter(some.flat_map(|it| it.nodes.values().copied()))
             };
             let nodes = nodes_of(false);

@@ -33,9 +33,10 @@ use ipnet::Ipv4Net;
 use mio::{Poll, Token, Waker};
 use serde::{Deserialize, Serialize};
 use state::Moment;
+use wire::showing::Piece;
 use wire::traffic::Scope;
 use wire::tunnel::{self, Port, ticket};
-use wire::{Credentials, NodeId, Placement, Role, ServiceId};
+use wire::{Credentials, NodeId, Role, ServiceId};
 
 use self::containers::Containers;
 use self::handshakes::{Handshakes, Masters};
@@ -73,6 +74,7 @@ pub struct Config {
 enum Request {
     Update(Update),
     Counters(mpsc::Sender<Counters>),
+    SeekLease(ServiceId, mpsc::Sender<bool>),
 }
 
 /// A thread's address. Sending fails only once the daemon has ended, which `run` reports, or when packets are lost.
@@ -119,7 +121,7 @@ struct Common {
     is_questioned: AtomicBool,
     hold_down: Arc<hold_down::HoldDown>,
     rejected_handshakes: AtomicU64,
-    shown: Tray<(NodeId, ServiceId), Placement>,
+    shown: Tray<(NodeId, ServiceId, u8), Piece>,
     recoveries: Tray<ServiceId, Recovery>,
     rejected_placements: AtomicU64,
 }
@@ -148,8 +150,8 @@ impl Handle {
         self.0.handshakes.request(Request::Update(update));
     }
 
-    /// Blocks until replicas have shown placements of services in the table. Any node can show anything.
-    pub fn await_shown(&self) -> BTreeMap<(NodeId, ServiceId), Placement> {
+    /// Blocks until replicas have shown pieces of records, which come in order. Any node can show anything.
+    pub fn await_shown(&self) -> BTreeMap<(NodeId, ServiceId, u8), Piece> {
         self.0.shown.await_all()
     }
 
@@ -177,6 +179,13 @@ impl Handle {
     /// and so it would while no node answers, or if it has just started, stood still or starved.
     pub fn is_ready(&self) -> bool {
         self.0.reaches_nodes.load(Ordering::Relaxed) && self.0.hold_down.is_over()
+    }
+
+    /// See [`Gateway::seek_lease`].
+    pub fn seek_lease(&self, service: ServiceId, patience: Duration) -> bool {
+        let (reply, answers) = mpsc::channel();
+        self.0.shards.iter().for_each(|shard| shard.request(Request::SeekLease(service, reply.clone())));
+        self.0.shards.iter().any(|_| answers.recv_timeout(patience) == Ok(true))
     }
 
     /// Asks the forwarding threads, so an answer also shows that they are well.

@@ -167,6 +167,7 @@ impl Shard {
                 Request::Update(update) => self.gateway.update(update),
                 // The asker may have lost patience.
                 Request::Counters(reply) => drop(reply.send(self.gateway.counters() + self.counters)),
+                Request::SeekLease(service, reply) => _ = reply.send(self.gateway.seek_lease(now(), service)),
             }
         }
         let (now, packets) = (now(), self.inbox.packets.try_iter().take(BATCH));
@@ -189,13 +190,8 @@ impl Shard {
                 self.replicas.open(&self.common.masters, is_own, (from, datagram), |heard| {
                     count += 1;
                     match heard {
-                        Heard::Message(
-                            node,
-                            Outbound { service, body: OutboundBody::Placed(placement), .. },
-                        ) => {
-                            if self.gateway.has_service(service) {
-                                self.common.shown.put((node, service), *placement);
-                            }
+                        Heard::Message(node, Outbound { service, body: OutboundBody::Placed(piece), .. }) => {
+                            self.common.shown.put((node, service, piece.index), piece)
                         }
                         Heard::Message(node, message) => {
                             self.gateway.handle_replica(now, node, from, message)

@@ -217,7 +217,16 @@ impl Portion {
         self.link(blob).unwrap_or(false)
     }
 
-    /// The same for many. After a reboot each has to be hashed.
+    /// All that it has been given.
+    pub fn blobs(&self) -> io::Result<Vec<ContentHash>> {
+        let names = fs::read_dir(&self.folder)?
+            .map(|entry| Ok(entry?.file_name()))
+            .collect::<io::Result<Vec<_>>>()?;
+        let hashes = names.iter().filter_map(|name| blake3::Hash::from_hex(name.as_encoded_bytes()).ok());
+        Ok(hashes.map(|hash| ContentHash(hash.into())).collect())
+    }
+
+    /// Grants many. After a reboot each has to be hashed.
     pub fn grant_all(&self, blobs: &[ContentHash]) {
         let _ = failing_blobs(blobs, |blob| Ok(self.grant(blob)));
     }

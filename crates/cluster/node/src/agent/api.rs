@@ -1,10 +1,8 @@
 //! What operators ask of a node directly. None of it needs etcd or a control daemon.
 
-use std::time::Duration;
-
 use std::io::BufRead;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::routing::{get, post};
@@ -36,9 +34,6 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/blobs", post(upload))
         .route("/v1/blobs/missing", post(missing))
         .route("/v1/blobs/contents", post(download))
-        .route("/v1/replicas", post(found))
-        .route("/v1/replicas/{id}/call-off", post(call_off))
-        .route("/v1/replicas/{id}/abandon", post(abandon))
         .route("/v1/replicas/{id}/logs/{from}", get(logs))
         .route("/v1/replicas/{id}/files", post(|agent, id, path| files(agent, id, path, Extent::Committed)))
         .route(
@@ -47,6 +42,7 @@ pub fn routes(agent: Agent) -> Routes {
         )
         .route("/v1/replicas/{id}/operations", post(operate))
         .route("/v1/replicas/{id}/rehearsal", post(rehearse))
+        .route("/v1/replicas/{id}/uploaded", post(uploaded))
         .route("/v1/imports", post(import))
         .route("/v1/replicas/{id}/export", get(commit).post(export))
         .route("/v1/replicas/{id}/record", get(record))
@@ -55,8 +51,6 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/replicas/{id}/blobs", post(stock))
         .route("/v1/replicas/{id}/surviving", get(surviving))
         .route("/v1/replicas/{id}/surviving/in-use", get(copy_in_use))
-        .route("/v1/replicas/{id}/recover", post(recover))
-        .route("/v1/replicas/{id}/prolong-recovery", post(prolong_recovery))
         .route("/v1/replicas/{id}/trust-disks", post(trust_disks))
         .with_state(agent);
     Routes { for_operators, for_onlookers, for_members: None }
@@ -112,32 +106,8 @@ async fn upload(State(agent): State<Agent>, body: Body) -> Answer<ContentHash> {
     agent.answer(|node| Ok(node.blobs().ingest(contents, None)?.0)).await
 }
 
-async fn found(State(agent): State<Agent>, Json(Founding { service, spec }): Json<Founding>) -> Answer<()> {
-    let founded = agent.founded.clone();
-    let create = move |node: &crate::Node| {
-        ensure!(
-            service.founder() == Some(node.name()),
-            "{} is not to start on {}",
-            service.name,
-            node.name()
-        );
-        node.create(assignments::assignment(&service, spec)).map(|()| founded.notify_one())
-    };
-    agent.answer(create).await
-}
-
-async fn call_off(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<u64> {
-    let id = id.parse().map_err(Failure::refused)?;
-    agent.answer(move |node| node.call_off(id)).await
-}
-
-async fn abandon(
-    State(agent): State<Agent>,
-    Path(id): Path<String>,
-    Json(call_off): Json<u64>,
-) -> Answer<()> {
-    let id = id.parse().map_err(Failure::refused)?;
-    agent.answer(move |node| node.abandon(id, call_off)).await
+async fn uploaded(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<()> {
+    Ok(Json(agent.ask(move |node| node.note_upload(id.parse()?)).await?))
 }
 
 async fn logs(State(agent): State<Agent>, Path((id, from)): Path<(String, u64)>) -> Answer<Logs> {
@@ -191,14 +161,14 @@ async fn export(
     Ok(streamed(agent.ask(move |node| node.export(id.parse()?, at_least)).await?))
 }
 
-/// The body is a line of JSON, and then a snapshot.
+/// The body is a line of JSON with the id and the base files' hashes, and then a snapshot.
 async fn import(State(agent): State<Agent>, body: Body) -> Answer<()> {
-    let (mut contents, founded) = (blocking_reader(body), agent.founded.clone());
+    let mut contents = blocking_reader(body);
     let import = move |node: &crate::Node| {
         let mut line = String::new();
         contents.read_line(&mut line)?;
-        let (Founding { service, spec }, blobs): (_, Vec<_>) = serde_json::from_str(&line)?;
-        node.import(assignments::assignment(&service, spec), &blobs, contents).map(|()| founded.notify_one())
+        let (service, blobs): (_, Vec<_>) = serde_json::from_str(&line)?;
+        node.import(service, &blobs, contents)
     };
     agent.answer(import).await
 }
@@ -231,18 +201,6 @@ async fn copy_in_use(State(agent): State<Agent>, Path(id): Path<String>) -> Answ
     agent.answer(move |node| node.copy_in_use(id.parse()?)).await
 }
 
-async fn prolong_recovery(
-    State(agent): State<Agent>,
-    Path(id): Path<String>,
-    Json(span): Json<Duration>,
-) -> Answer<()> {
-    agent.answer(move |node| node.prolong_recovery(id.parse::<ServiceId>()?, span)).await
-}
-
 async fn trust_disks(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<()> {
     agent.answer(move |node| node.trust_disks(id.parse::<ServiceId>()?)).await
-}
-
-async fn recover(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<()> {
-    agent.answer(move |node| node.recover(id.parse::<ServiceId>()?)).await
 }

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use axum::http::Method;
-use control::ahead::Tombstone;
 use control::fleet::{Placement, Service};
 use control::https::Connection;
 use control::store::{Session, keys};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use model::Assignment;
+use model::{Assignment, RecordState};
+use records::Tombstone;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use wire::{Role, ServiceId, ServiceSpec};
 
@@ -45,7 +45,6 @@ pub async fn follow(agent: &Agent, session: &Session) -> Result<Infallible> {
                 busy.remove(&id);
                 due.extend((!is_done).then_some(id));
             }
-            () = agent.founded.notified() => due.extend(agent.ask(|node| Ok(node.kept())).await?),
             _ = sweeps.tick() => {
                 let kept = agent.ask(|node| Ok(node.kept())).await?;
                 due.extend(kept.into_iter().filter(|id| !assigned.contains_key(id)));
@@ -77,18 +76,21 @@ async fn converge(
 }
 
 async fn host(agent: &Agent, service: &Service, hosted: Option<Assignment>) -> Result<()> {
+    let standing = &service.placement.standing;
+    let is_new = hosted.is_none() && standing.state == RecordState::Pending;
     let spec = match hosted {
         Some(hosted) if hosted.intent.revision < service.intent.revision => {
             specs::fetch(agent, service).await?
         }
         Some(hosted) if !service.placement.supersedes(&hosted.placement) => return Ok(()),
         Some(hosted) => hosted.spec,
-        // The operator who asked for the service founds it, once its files are here.
-        None if service.founder() == Some(agent.name) => return Ok(()),
         None => specs::fetch(agent, service).await?,
     };
     let assignment = assignment(service, spec);
-    agent.ask(|node| node.assign(assignment)).await
+    match standing.recovery.clone().filter(|it| is_new && it.source == Some(agent.name)) {
+        Some(recovery) => agent.ask(move |node| node.succeed(assignment, &recovery)).await,
+        None => agent.ask(|node| node.assign(assignment)).await,
+    }
 }
 
 /// Deletes a replica if etcd says outright that it is no longer wanted here. One whose own assignment is
@@ -112,7 +114,7 @@ async fn remove_if_unwanted(
             (None, _) => false,
         },
     };
-    if unwanted {
+    if unwanted && !agent.ask(move |node| Ok(node.is_recovering_from(id))).await? {
         agent.ask(move |node| node.remove(id)).await?;
         agent.reports_changed.notify_one();
     }
@@ -143,25 +145,7 @@ pub fn assignment(service: &Service, mut spec: ServiceSpec) -> Assignment {
 
 /// As much of a service's record as a node remembers: enough for `status`, and not for placement.
 pub fn remembered(assignment: Assignment) -> Option<Service> {
-    let model::Placement {
-        generation,
-        members,
-        leaving,
-        preferred_primary,
-        state_version,
-        standing,
-        signature,
-    } = assignment.placement;
-    let placement = Placement {
-        generation,
-        members: members.iter().map(|member| member.node).collect::<Vec<_>>().try_into().ok()?,
-        leaving: leaving.iter().map(|member| member.node).collect(),
-        hand_to: preferred_primary,
-        state_version,
-        standing,
-        signature,
-        addresses: members.iter().chain(&leaving).map(|member| (member.node, member.address)).collect(),
-    };
+    let placement = Placement::of(assignment.placement)?;
     Some(Service {
         id: assignment.service,
         name: assignment.name,
@@ -171,7 +155,7 @@ pub fn remembered(assignment: Assignment) -> Option<Service> {
         connect_to: assignment.spec.connect_to,
         cpu: Default::default(),
         asked_cpu: None,
-        started: generation > 1,
+        started: placement.generation > 1,
         no_room: None,
         intent: assignment.intent,
         history: Default::default(),

@@ -53,7 +53,7 @@ pub async fn run(config: Config) -> Result<()> {
     let covered = stopping::watch_folder(folder.clone())?;
     let disk_is_full = &*record::watch_room(folder.clone())?;
     let is_stopping = &watch::Sender::new(false);
-    let roster = &Roster::load(hosting::folder::Folder(folder.clone()).roster());
+    let roster = &Roster::at(hosting::folder::Folder(folder.clone()).roster());
     let node = crate::Node::start(config.node, move |_| notify.notify_one())?;
     let record = fleet::Node {
         rack: config.rack,
@@ -85,7 +85,6 @@ pub async fn run(config: Config) -> Result<()> {
         credentials: credentials.clone(),
         control,
         reports_changed,
-        founded: Arc::default(),
         samples: Arc::default(),
     };
 
@@ -97,7 +96,7 @@ pub async fn run(config: Config) -> Result<()> {
         gateways.register(record).await?;
         let roster = roster.compare(agent, &session).await?;
         tokio::select! {
-            outcome = roster.follow(&session) => outcome,
+            outcome = roster.follow(agent, &session) => outcome,
             outcome = reports::publish(agent, &session) => outcome,
             outcome = gateways.follow(agent, record) => outcome,
             outcome = record.follow_disk() => outcome,
@@ -121,7 +120,7 @@ pub async fn run(config: Config) -> Result<()> {
     };
     tokio::select! {
         outcome = stop => outcome,
-        never = roster.keep_saved() => match never {},
+        Err(error) = roster.keep_saved(agent) => Err(error),
         never = samples::keep(agent) => match never {},
         never = https::serve(listener, credentials, api::routes(agent.clone())) => match never {},
     }
@@ -154,8 +153,6 @@ struct Agent {
     /// The control daemons.
     control: Arc<[SocketAddr]>,
     reports_changed: Arc<Notify>,
-    /// An operator has started a service here, behind the back of [`assignments::follow`].
-    founded: Arc<Notify>,
     samples: Arc<samples::Samples>,
 }
 

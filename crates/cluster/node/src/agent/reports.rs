@@ -180,6 +180,8 @@ mod tests {
             address: [10, 200, 100, 100].into(),
             generation: 9,
             revision: 9,
+            digest: Some(records::Digest(u64::MAX)),
+            is_pending: false,
         });
         let primary = Report { replica, memory: 1 << 30, disk: 1 << 30, millicores: Some(1000), held };
         let kept = |count: usize| {

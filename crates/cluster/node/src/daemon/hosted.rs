@@ -37,6 +37,7 @@ pub(super) struct Status {
     pub wanted: (model::Intent, Arc<model::ServiceSpec>),
     pub process: Option<Process>,
     pub report: Report,
+    pub salvage: Option<super::recovery::Appraisal>,
     pub counters: Counters,
     /// Whether it is a primary that can be watched less closely.
     pub is_quiet: bool,
@@ -86,6 +87,7 @@ impl Hosted {
             wanted: (assignment.intent, Arc::new(assignment.spec.clone())),
             process: None,
             report: Report { service: assignment.service, ..Report::default() },
+            salvage: None,
             counters: Counters::default(),
             is_quiet: false,
             peers: BTreeMap::new(),

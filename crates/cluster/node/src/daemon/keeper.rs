@@ -44,28 +44,23 @@ struct Keeper {
     errands: Arc<()>,
 }
 
-pub(super) fn start(daemon: Arc<Daemon>, hosted: Arc<Hosted>, found_group: bool) -> io::Result<()> {
+pub(super) fn start(daemon: Arc<Daemon>, hosted: Arc<Hosted>) -> io::Result<()> {
     let keeper = Keeper { daemon, hosted, errands: Arc::default() };
-    thread::Builder::new().name("keeper".into()).spawn(move || keeper.keep(found_group)).map(drop)
+    thread::Builder::new().name("keeper".into()).spawn(move || keeper.keep()).map(drop)
 }
 
 impl Keeper {
-    fn keep(&self, mut found_group: bool) {
+    fn keep(&self) {
         let (name, mut backoff) = (self.hosted.original.name, FIRST_BACKOFF);
         loop {
             let started = Instant::now();
-            let Some(outcome) = self.hosted.unless_ended(|| self.run_process(&mut found_group)) else {
+            let Some(outcome) = self.hosted.unless_ended(|| self.run_process()) else {
                 return;
             };
             let Err(cause) = outcome else { return };
             tracing::warn!(service = %name, "restarting the replica: {cause:#}");
             let holding = Some(format!("the replica on {} is restarting: {cause:#}", self.daemon.name));
-            self.publish(Report {
-                service: self.hosted.service,
-                holding,
-                lacks_order: !found_group,
-                ..Report::default()
-            });
+            self.publish(Report { service: self.hosted.service, holding, ..Report::default() });
             self.aside(|daemon, hosted| {
                 let _changing = daemon.changing.lock();
                 hosted.mend_assignment(&daemon.folder)
@@ -88,16 +83,15 @@ impl Keeper {
         self.daemon.blobs.pool.mend_portion(&self.hosted.service.to_string())
     }
 
-    /// Runs one process to its end, which is a failure unless the replica was ended on purpose. The order to
-    /// found a group is kept until there is a process to give it to.
-    fn run_process(&self, found_group: &mut bool) -> Result<()> {
+    /// Runs one process to its end, which is a failure unless the replica was ended on purpose.
+    fn run_process(&self) -> Result<()> {
         let (daemon, assignment) = (&self.daemon, self.hosted.assignment());
         let mut cell =
             daemon.jailer.cell(&daemon.config, &assignment, &daemon.blobs.grant_spec(&self.hosted)?)?;
         let marker = daemon.markers.lend(self.hosted.service).context("can't open its marker")?;
         let (channel, theirs) = Channel::pair()?;
         let mut child = daemon.jailer.spawn(assignment.name.as_str(), theirs)?;
-        let outcome = self.attend(&child, channel, &mut cell, &marker, std::mem::take(found_group));
+        let outcome = self.attend(&child, channel, &mut cell, &marker);
         let _ = child.kill();
         self.hosted.status().watchdog.note_ending();
         self.daemon.early_tick.beat_now();
@@ -123,17 +117,10 @@ impl Keeper {
     }
 
     /// Returns when the process has closed its channel.
-    fn attend(
-        &self,
-        child: &Child,
-        channel: Channel,
-        cell: &mut Cell,
-        marker: &Lent,
-        found_group: bool,
-    ) -> Result<()> {
+    fn attend(&self, child: &Child, channel: Channel, cell: &mut Cell, marker: &Lent) -> Result<()> {
         let pidfd = rustix::process::pidfd_open(Pid::from_child(child), PidfdFlags::empty())?;
         let line = Arc::new(Line { channel, pidfd });
-        if !self.introduce(&line, &cell.jail, marker, found_group)? {
+        if !self.introduce(&line, &cell.jail, marker)? {
             return Ok(());
         }
         let (channel, mut allowance, mut cuts) = (&line.channel, COSTLY_NOTICES, 0u64);
@@ -148,10 +135,7 @@ impl Keeper {
                 continue;
             }
             let Ok(Some((notice, file))) = channel.try_receive() else { return Ok(()) };
-            let (Received(mut notice), was_cut) = Received(notice).bounded();
-            if let Notice::Report(report) = &mut notice {
-                report.lacks_order = !found_group && report.role == ReplicaRole::Waiting;
-            }
+            let (Received(notice), was_cut) = Received(notice).bounded();
             if was_cut {
                 self.daemon.count_rejections(1);
                 cuts += 1;
@@ -197,7 +181,7 @@ impl Keeper {
     }
 
     /// Tells a new process all that the daemon knows. Returns `false` if it is no longer wanted.
-    fn introduce(&self, line: &Arc<Line>, jail: &Jail, marker: &Lent, found_group: bool) -> Result<bool> {
+    fn introduce(&self, line: &Arc<Line>, jail: &Jail, marker: &Lent) -> Result<bool> {
         let (incarnation, credentials) =
             (Incarnation(rand::random()), self.daemon.credentials.delegate(self.hosted.service)?);
         let forgotten = self.daemon.forgotten_gateways.lock();
@@ -222,9 +206,6 @@ impl Keeper {
         self.daemon.tickets.enrol(&self.hosted.original, line);
         line.tell(&Order::Place(status.placement.clone()));
         status.peers.iter().for_each(|(&node, &verdict)| line.tell(&Order::Peer { node, verdict }));
-        if found_group {
-            line.tell(&Order::Found);
-        }
         let (line, questions) = (line.clone(), HashMap::new());
         status.process = Some(Process { incarnation, line, questions });
         Ok(true)
@@ -293,7 +274,8 @@ impl Keeper {
             let _changing = daemon.changing.lock();
             let ended = hosted.status().ended;
             if !ended && is_news(hosted, placement.generation) {
-                hosted.place(&daemon.folder, placement);
+                // If it must not resume, the agent says why.
+                let _ = daemon.place(hosted, placement);
             }
             Ok(())
         });

@@ -4,7 +4,6 @@
 mod blobs;
 mod changing;
 mod cpu_time;
-mod false_starts;
 mod heartbeat;
 mod hosted;
 mod idle_cores;
@@ -18,6 +17,7 @@ mod operator;
 mod rebuilds;
 mod recovery;
 mod replica_log;
+mod standing;
 mod tickets;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,7 +39,9 @@ use hosting::shared_times::SharedTimes;
 use hosting::uplink::Uplink;
 use image::{BlobStore, Pool};
 use parking_lot::Mutex;
+use records::{Claim, Record, RecordState, Table};
 use state::ContentHash;
+use tokio::sync::watch;
 use wire::{Credentials, GatewayId, NodeId, ServiceId};
 
 use self::changing::Changing;
@@ -47,7 +49,7 @@ use self::hosted::Hosted;
 use self::jailer::Jailer;
 pub use self::jailer::try_jail;
 pub use self::machine::{can_hide_cpu_features, cpu_features};
-use crate::{Assignment, Config, GatewayAddress, Logs, ReplicaRole, Report, Usage};
+use crate::{Assignment, Config, GatewayAddress, Logs, Report, Usage};
 
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
@@ -75,10 +77,13 @@ struct Daemon {
     gateways: Mutex<Vec<GatewayAddress>>,
     /// Known only while etcd is in reach, since any of them may be listed again.
     forgotten_gateways: Mutex<Vec<GatewayId>>,
+    /// Every service's claim. The agent keeps it up to date, and saves it.
+    roster: watch::Sender<Table<Claim>>,
+    /// Signalled when the disk has taken an assignment, or one has gone.
+    saves: watch::Sender<()>,
     tickets: tickets::Tickets,
     /// Held while assignments and gateways change, on disk and in memory.
     changing: Changing,
-    false_starts: Mutex<false_starts::FalseStarts>,
     on_report: Mutex<ReportHandler>,
     rejected: AtomicU64,
 }
@@ -128,9 +133,10 @@ impl Node {
             replicas: Mutex::default(),
             gateways: Mutex::new(folder::load(&folder.gateways()).unwrap_or_default()),
             forgotten_gateways: Mutex::default(),
+            roster: watch::Sender::new(standing::load_roster(&folder)),
+            saves: watch::Sender::default(),
             tickets: tickets::Tickets::default(),
             changing: Changing::default(),
-            false_starts: Mutex::default(),
             on_report: Mutex::new(Box::new(on_report)),
             rejected: AtomicU64::new(0),
             folder,
@@ -145,7 +151,7 @@ impl Node {
         for service in daemon.folder.services()? {
             let _ = image::mend_folder(&daemon.folder.replica(service));
             match folder::load(&daemon.folder.assignment(service)) {
-                Ok(assignment) => daemon.host(assignment, false)?,
+                Ok(assignment) => daemon.host(assignment)?,
                 Err(error) => tracing::warn!("{error:#}; waiting for it to be assigned again"),
             }
         }
@@ -165,39 +171,19 @@ impl Node {
         self.0.changing.hangs()
     }
 
-    /// Hosts a replica, or updates its assignment. A new replica waits for the primary to take it in.
+    /// Hosts a replica, or updates its assignment. A pending service's first member founds the group.
     pub fn assign(&self, assignment: Assignment) -> Result<()> {
         let _changing = self.0.changing.lock();
         match self.0.hosted(assignment.service) {
             Ok(hosted) => {
                 hosted.revise(&self.0.folder, &assignment, &self.0.blobs);
-                hosted.place(&self.0.folder, assignment.placement);
-                Ok(())
+                self.0.place(&hosted, assignment.placement)
             }
             Err(_) => {
                 folder::save(&self.0.folder.assignment(assignment.service), &assignment)?;
-                self.0.host(assignment, false)
+                self.0.host(assignment)
             }
         }
-    }
-
-    /// Like `assign`, and also founds the group and starts the program. Call it once in a service's
-    /// life, on one node, which must hold the spec's blobs. The other members just get `assign`.
-    pub fn create(&self, assignment: Assignment) -> Result<()> {
-        let program = image::listing::unstow(&assignment.spec.program, self.blobs())?;
-        if let Some(blob) = program.blobs().find(|blob| !self.blobs().contains(*blob)) {
-            bail!("{} lacks the copied file with hash {blob}", self.name());
-        }
-        let _changing = self.0.changing.lock();
-        self.admit_start(assignment.service)?;
-        // The assignment may have come first.
-        if let Ok(hosted) = self.0.hosted(assignment.service) {
-            ensure!(hosted.status().report.role == ReplicaRole::Waiting, "the service already has a group");
-        }
-        folder::save(&self.0.folder.assignment(assignment.service), &assignment)?;
-        // A replica that has any state on disk refuses to found a group.
-        self.0.unhost(assignment.service);
-        self.0.host(assignment, true)
     }
 
     /// Ends a replica, and deletes all that it kept.
@@ -263,7 +249,18 @@ impl Node {
         let hosted = self.0.hosted(service).ok()?;
         let (Assignment { name, address, .. }, status) = (&hosted.original, hosted.status());
         let (generation, revision) = (status.placement.generation, status.wanted.0.revision);
-        Some(Held { name: *name, address: *address, generation, revision })
+        let record =
+            Record { id: service, name: *name, address: *address, placement: status.placement.clone() };
+        drop(status);
+        let digest = wire::covers_whole_record(record.placement.signature.as_ref()).then(|| record.digest());
+        Some(Held {
+            name: *name,
+            address: *address,
+            generation,
+            revision,
+            digest,
+            is_pending: record.state() == RecordState::Pending,
+        })
     }
 
     /// The spec that another node of the service runs it by. That is only its word.
@@ -272,7 +269,7 @@ impl Node {
     }
 
     pub fn reports(&self) -> Vec<Report> {
-        self.0.all_hosted().iter().map(|hosted| hosted.status().report.clone()).collect()
+        self.0.all_hosted().iter().map(|hosted| self.report_with_salvage(hosted)).collect()
     }
 
     pub fn usage(&self) -> Usage {
@@ -342,10 +339,11 @@ impl Daemon {
         }
     }
 
-    fn host(self: &Arc<Self>, assignment: Assignment, found_group: bool) -> Result<()> {
+    fn host(self: &Arc<Self>, assignment: Assignment) -> Result<()> {
         let hosted = Arc::new(Hosted::new(assignment));
-        keeper::start(self.clone(), hosted.clone(), found_group)?;
+        keeper::start(self.clone(), hosted.clone())?;
         self.replicas.lock().insert(hosted.service, hosted);
+        self.saves.send_replace(());
         Ok(())
     }
 
@@ -356,6 +354,7 @@ impl Daemon {
             for hosted in self.all_hosted().iter().filter(|hosted| hosted.is_unsaved()) {
                 let _changing = self.changing.lock();
                 hosted.save_again(&self.folder);
+                self.saves.send_replace(());
             }
         }
     }
@@ -376,6 +375,7 @@ impl Daemon {
         let hosted = self.replicas.lock().remove(&service);
         if let Some(hosted) = hosted {
             hosted.end();
+            self.saves.send_replace(());
         }
     }
 

@@ -7,11 +7,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::SystemTime;
 
 use anyhow::{Result, bail, ensure};
-use hosting::channel::{Answer, Question};
+use hosting::channel::{Answer, Order, Question};
 use hosting::folder;
-use model::{Assignment, CpuTime, Details, ReplicaRole, ServiceId, ServiceSpec, Usage};
+use model::{Assignment, CpuTime, Details, RecordState, ReplicaRole, ServiceId, ServiceSpec, Usage};
 use operations::{Operation, OperationId, Outcome};
 use state::ContentHash;
+use tempfile::NamedTempFile;
 use wire::witness::Position;
 
 use super::{Node, cpu_time};
@@ -59,26 +60,50 @@ impl Node {
         Ok(OwnedFd::from(reader).into())
     }
 
-    /// As [`Node::create`], for a service that goes on from a snapshot, whose `blobs` have been uploaded.
-    pub fn import(
-        &self,
-        assignment: Assignment,
-        blobs: &[ContentHash],
-        mut snapshot: impl Read,
-    ) -> Result<()> {
-        let mut temporary = tempfile::NamedTempFile::new_in(&self.0.folder.0)?;
+    /// Tells the first member of a pending service that the files which its spec names are here.
+    pub fn note_upload(&self, service: ServiceId) -> Result<()> {
+        let hosted = self.0.hosted(service)?;
+        let blobs = self.0.blobs.grant_spec(&hosted)?.store();
+        let program = image::listing::unstow(&hosted.assignment().spec.program, &blobs)?;
+        ensure!(program.blobs().all(|blob| blobs.contains(blob)), "{} lacks a copied file", self.name());
+        hosted.tell(&Order::Uploaded);
+        Ok(())
+    }
+
+    /// Gives the first member of a pending import its snapshot, whose `blobs` have been uploaded.
+    pub fn import(&self, service: ServiceId, blobs: &[ContentHash], snapshot: impl Read) -> Result<()> {
+        let snapshot = self.spool(snapshot)?;
+        self.grant(service, blobs)?;
+        let _changing = self.0.changing.lock();
+        let assignment = self.0.hosted(service)?.assignment();
+        let standing = &assignment.placement.standing;
+        // The call may have been repeated.
+        if standing.state != RecordState::Pending {
+            return Ok(());
+        }
+        ensure!(standing.is_import, "{} is no import", assignment.name);
+        self.start_from(snapshot, assignment)
+    }
+
+    /// Puts a snapshot on the disk.
+    pub(super) fn spool(&self, mut snapshot: impl Read) -> Result<NamedTempFile> {
+        let mut temporary = NamedTempFile::new_in(&self.0.folder.0)?;
         temporary.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
         // Other replicas' logs would wait for one sync of gigabytes.
         while std::io::copy(&mut snapshot.by_ref().take(SYNCED_AT_ONCE), &mut temporary)? > 0 {
             temporary.as_file().sync_all()?;
         }
-        ensure!(self.0.hosted(assignment.service).is_err(), "the service already has a replica here");
-        folder::save(&self.0.folder.assignment(assignment.service), &assignment)?;
+        Ok(temporary)
+    }
+
+    /// Starts a process that takes the snapshot as its first checkpoint, unless it has one. The caller holds `changing`.
+    pub(super) fn start_from(&self, snapshot: NamedTempFile, assignment: Assignment) -> Result<()> {
         let replica = self.0.folder.replica(assignment.service);
-        temporary.persist(replica.join(folder::IMPORT))?;
+        snapshot.persist(replica.join(folder::IMPORT))?;
         File::open(replica)?.sync_all()?;
-        self.grant(assignment.service, blobs)?;
-        self.create(assignment)
+        folder::save(&self.0.folder.assignment(assignment.service), &assignment)?;
+        self.0.unhost(assignment.service);
+        self.0.host(assignment)
     }
 
     /// As [`Node::usage`], with what it takes a while to find out.
@@ -100,7 +125,7 @@ impl Node {
         self.grant(service, blobs).map(|()| hosted.reload())
     }
 
-    fn grant(&self, service: ServiceId, blobs: &[ContentHash]) -> Result<()> {
+    pub(super) fn grant(&self, service: ServiceId, blobs: &[ContentHash]) -> Result<()> {
         let portion = self.0.blobs.portion(service)?;
         for &blob in blobs {
             ensure!(portion.grant(blob), "base file {blob} is missing or damaged");

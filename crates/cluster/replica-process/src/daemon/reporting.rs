@@ -6,14 +6,14 @@ use anyhow::Result;
 use budget::Standing;
 use hosting::channel::{Copying, Notice};
 use hosting::trace::{Event, Trace};
-use model::{Counters, MemberReport, ReplicaRole, Report};
+use model::{Counters, MemberReport, RecordState, ReplicaRole, Report, Stopped};
 use replica::{Holding, MemberStatus, Replica, Role, Status};
 use wire::NodeId;
 
 use super::Daemon;
 use crate::disk::Disk;
 use crate::program::records;
-use crate::service::Service;
+use crate::service::{Founding, Service};
 use crate::timed_replica::TimedReplica;
 
 #[derive(Default)]
@@ -60,14 +60,7 @@ impl Daemon {
     ) -> Result<()> {
         let (reported, program) = (&mut self.reported, service.program());
         reported.copied.retain(|node, _| status.members.iter().any(|it| it.node == *node && it.copying));
-        let lacks_proof = matches!(
-            status.holding,
-            Some(Holding::DisksLost(_) | Holding::AwaitingReturn(_) | Holding::MemoryLost)
-        );
-        let import_cut_short = lacks_proof
-            && service.is_imported()
-            && replica.unsettled_epochs().next().is_none()
-            && !replica.is_known_to_be_behind();
+        let is_suspended = service.assignment.placement.standing.state == RecordState::Suspended;
         let report = Report {
             service: service.assignment.service,
             generation: status.generation,
@@ -86,7 +79,8 @@ impl Daemon {
             },
             revision: match program {
                 Some(program) => program.committed.revision,
-                None => records::record(service.image()).revision_for(service.assignment.service),
+                None => records::record(service.image())
+                    .revision_for(records::identity(service.image(), service.assignment.service)),
             },
             unsupported_calls: program.map_or_else(Vec::new, |program| program.unsupported_calls()),
             foreign_files: program.map_or_else(Vec::new, |program| program.foreign_files()),
@@ -96,22 +90,18 @@ impl Daemon {
             disk_warnings: program.map_or(0, |program| program.committed.disk.warnings),
             differences: reported.differences,
             holding: status.holding.as_ref().map(|why| match why {
-                _ if import_cut_short => format!(
-                    "{} has only the imported image, as after an import that was cut short: unless `understudy import` \
-                     still runs, see `understudy recover`",
-                    service.node
-                ),
                 Holding::ProgramFails(_) => format!("on {}, {why}: {}", service.node, service.program_error),
                 Holding::Forked => format!("on {}, {why}", service.node),
                 _ => why.to_string(),
             }),
-            recovering: status.holding == Some(Holding::Recovering),
-            lacks_order: false,
-            import_cut_short,
+            awaits_upload: service.founding == Founding::AwaitsUpload,
+            could_serve: status.holding == Some(Holding::Suspended),
+            stopped: (is_suspended && status.is_quiet).then(|| Stopped { copy: service.surviving(replica) }),
             forked: status.holding == Some(Holding::Forked),
             changing: status.is_changing,
             disk_error: disk.trouble(),
             lacks_memory: false,
+            is_empty: service.image().index() == 0 && replica.unsettled_epochs().next().is_none(),
             throttled: standing.complaint(),
             presses_machine: standing.presses_machine(),
         };

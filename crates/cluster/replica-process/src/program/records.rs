@@ -22,6 +22,8 @@ const TIMES: Kind = Kind(164);
 /// It is empty, and is written with the first packet that says anything.
 const SPOKEN: RecordKey = RecordKey { kind: Kind(165), id: 0, part: 0 };
 const STOP: RecordKey = RecordKey { kind: Kind(170), id: 0, part: 0 };
+/// A recovery's successor, and the id by which the other records know the service.
+const SUCCESSION: RecordKey = RecordKey { kind: Kind(175), id: 0, part: 0 };
 const MAX_TIMES_IN_A_CHUNK: usize = 128;
 const TIME_GRAIN_MS: u64 = 10;
 
@@ -45,6 +47,18 @@ impl Record {
     pub fn revision_for(&self, service: ServiceId) -> u64 {
         if self.service == Some(service) { self.revision } else { 0 }
     }
+}
+
+/// The id by which the records know `service`. A recovery gives it a new one, and it goes on with its revisions and any
+/// stop that is under way, where an import begins anew.
+pub(crate) fn identity(records: &dyn RecordSource, service: ServiceId) -> ServiceId {
+    let saved = records.records(SUCCESSION.kind).next();
+    let ids: Option<(ServiceId, ServiceId)> = saved.and_then(|(_, bytes)| postcard::from_bytes(bytes).ok());
+    ids.filter(|(successor, _)| *successor == service).map_or(service, |(_, first)| first)
+}
+
+pub(crate) fn set_identity(records: &mut dyn RecordSink, successor: ServiceId, first: ServiceId) {
+    records.put(SUCCESSION, &postcard::to_stdvec(&(successor, first)).expect("plain data serializes"));
 }
 
 pub(crate) fn record(records: &dyn RecordSource) -> Record {

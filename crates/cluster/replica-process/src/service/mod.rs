@@ -2,6 +2,7 @@
 
 mod exports;
 mod files;
+mod founding;
 mod missing_files;
 mod operator;
 mod questions;
@@ -22,6 +23,7 @@ use wire::{NodeId, Term};
 
 use self::exports::CommitRequest;
 use self::files::FilesRequest;
+pub(crate) use self::founding::Founding;
 use self::missing_files::MissingFiles;
 use self::suspect::Suspect;
 use crate::program::Program;
@@ -50,6 +52,7 @@ pub(crate) struct Service {
     pub assignment: Assignment,
     /// Whether the assignment's spec names files that have yet to come.
     lacks_files: bool,
+    pub founding: Founding,
     pub missing_files: MissingFiles,
     blobs: BlobStore,
     /// They outlast the sandbox, as the log does.
@@ -71,6 +74,7 @@ impl Service {
             node,
             assignment,
             lacks_files,
+            founding: Founding::default(),
             missing_files,
             blobs,
             sources: Sources::default(),
@@ -103,11 +107,6 @@ impl Service {
         self.role.program_mut()
     }
 
-    /// Whether the image is still that of the service which it was exported from.
-    pub fn is_imported(&self) -> bool {
-        records::record(self.image()).is_of_another(self.assignment.service)
-    }
-
     /// What the program's wall clock reads, if it runs here.
     pub fn time_of_day(&self) -> Option<Duration> {
         self.program()?.time_of_day()
@@ -138,7 +137,9 @@ impl Service {
         };
         // What a copy has left would count against the program's memory.
         image.roll_back();
-        let mut program = match Program::promote(now, setup, &self.assignment, *image, start) {
+        let service = records::identity(&*image, self.assignment.service);
+        let assignment = Assignment { service, ..self.assignment.clone() };
+        let mut program = match Program::promote(now, setup, &assignment, *image, start) {
             Ok(program) => program,
             Err(NotStarted { error, mut image }) => {
                 image.roll_back();

@@ -4,7 +4,6 @@ use std::os::fd::OwnedFd;
 
 use anyhow::{Context, Result, ensure};
 use hosting::channel::{Answer, Extent, MAX_LOG, Notice, Question};
-use model::Surviving;
 
 use super::Service;
 use super::files::Purpose;
@@ -60,24 +59,13 @@ impl Service {
                 Answer::Done
             }
             Question::Details => Answer::Details(self.details()?),
-            Question::Surviving => {
-                let last = replica.last();
-                Answer::Surviving((last.index > 0).then_some(Surviving {
-                    term: last.term,
-                    index: last.index,
-                    was_set_aside: false,
-                }))
+            Question::Surviving => Answer::Surviving(self.surviving(replica)),
+            Question::Snapshot => {
+                self.snapshot(file.context("nowhere to write")?.into(), replica)?;
+                Answer::Surviving(self.surviving(replica))
             }
             Question::TrustDisks => {
                 replica.trust_disks()?;
-                Answer::Done
-            }
-            Question::ProlongRecovery(span) => {
-                replica.prolong_recovery(span)?;
-                Answer::Done
-            }
-            Question::Recover => {
-                replica.recover()?;
                 Answer::Done
             }
         }))

@@ -1,11 +1,15 @@
 //! A replica's copy as far as its log goes, for reading while the service has no majority.
 
+use std::fs::File;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
+use hosting::frames::FrameWriter;
 use image::{BlobStore, Export, Image};
-use replica::Replica;
+use model::Surviving;
+use replica::{Position, Replica};
 
 use super::Service;
 
@@ -20,6 +24,25 @@ pub(super) struct WholeLog {
 pub(super) type Turn = MutexGuard<'static, ()>;
 
 impl Service {
+    /// How far that goes, if a recovery could go on from it.
+    pub fn surviving(&self, replica: &Replica) -> Option<Surviving> {
+        let Position { term, index } = replica.last();
+        (index > 0 && replica.mark().is_some()).then_some(Surviving { term, index, was_set_aside: false })
+    }
+
+    /// Only begins it. If it fails later, the reader finds it cut off.
+    pub(super) fn snapshot(&self, into: File, replica: &Replica) -> Result<()> {
+        ensure!(self.surviving(replica).is_some(), "{} has no whole copy", self.node);
+        let (copy, mut into) = (self.whole_log(replica), FrameWriter(into));
+        let write = move || {
+            let (_turn, image) = copy.into_view()?;
+            image::snapshot::write_to(&mut into, image.export(0))?;
+            anyhow::Ok(into.finish()?)
+        };
+        let write = || write().unwrap_or_else(|error| tracing::warn!("a snapshot ended early: {error:#}"));
+        Ok(thread::Builder::new().name("snapshot".into()).spawn(write).map(drop)?)
+    }
+
     pub(super) fn whole_log(&self, replica: &Replica) -> WholeLog {
         let later = replica.unsettled_epochs().collect();
         WholeLog { settled: self.image().export(0), later, blobs: self.blobs.clone() }

@@ -127,15 +127,15 @@ fn an_import_goes_on_when_its_first_node_reboots_before_the_others_have_joined()
 }
 
 #[test]
-fn status_says_that_an_import_was_cut_short_if_its_command_has_ended_too() {
+fn an_import_that_was_cut_short_is_finished_or_discarded_if_its_command_has_ended_too() {
     let (cluster, mut import) = import_cut_short();
     import.kill().and_then(|()| import.wait()).unwrap();
     cluster.lab.heal_all().unwrap();
-    await_value(
-        || cluster.status("twin").reason.unwrap_or_default(),
-        |why| why.contains("import that was cut short"),
-    );
-    cluster.ok("recover twin --accept-loss");
+    // That depends on how long the reboot takes.
+    if await_value(|| cluster.services(), |all| all.iter().all(|it| it.state == State::Protected)).is_empty()
+    {
+        cluster.ok("import twin app.export");
+    }
     cluster.ok("exec twin -- test -e /tmp/note");
 }
 

@@ -1,20 +1,19 @@
-//! `run`, when its first node fails before the others have joined it.
+//! A service is pending until it has its copies. The controller finishes it, starts it over, or discards it.
 
 use std::process::Child;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use axum::http::Method;
-use control::agent::Founding;
 use control::daemon::{Admission, Wanted};
-use control::fleet::{Service, SpecDigest};
+use control::fleet::{CommandId, Fleet, Service, SpecDigest};
 use control::health::State;
 use control::https::Connection;
 use hosting::folder::Folder;
 use lab::dev::{Layout, Machine};
 use rustix::net::{Shutdown, getpeername, shutdown};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
-use wire::{Durability, Identity, NodeId, Role, ServiceId, ServiceSpec};
+use wire::{NodeId, Role, ServiceId, ServiceSpec};
 
 use super::three_nodes;
 use crate::harness::{TestCluster, await_value, machine};
@@ -61,32 +60,48 @@ fn run_starts_over_at_its_address_though_a_gateway_is_down() {
     assert_succeeds(&cluster, run);
 }
 
-/// A removal that was asked for meanwhile could arrive after the service has served.
 #[test]
-fn run_keeps_a_service_whose_first_node_is_silent_and_should_start_over_elsewhere() {
-    let (cluster, mut run, founder) = begin(4);
+fn run_starts_over_elsewhere_when_its_first_node_is_silent() {
+    let (cluster, run, founder) = begin(4);
     let ids = || Vec::from_iter(cluster.fleet().services.into_keys());
-    let first = ids();
     cluster.ok(&format!("dev fault pause {}", machine(founder)));
-    cluster.lab.heal_all().unwrap();
-    await_value(|| cluster.fleet().is_alive(founder), |is_alive| !is_alive);
-    // For longer than the command takes to give up on a first node that answers.
-    thread::sleep(Duration::from_secs(10));
-    assert_eq!(ids(), first);
-    assert!(cluster.status("app").reason.unwrap().contains("understudy rm app"));
-    known_bug::shows("import-cut-short", run.try_wait().unwrap().map(drop).ok_or("`run` still waits".into()));
-    cluster.ok(&format!("dev fault resume {}", machine(founder)));
     assert_succeeds(&cluster, run);
-    assert_eq!(ids(), first);
+    let started = ids();
+    cluster.ok("exec app -- touch /tmp/note");
+
+    // It still has the first id, and is to found that.
+    cluster.ok(&format!("dev fault resume {}", machine(founder)));
+    await_value(|| cluster.fleet(), |it| it.reports.get(&founder).is_some_and(|its| its.is_empty()));
+    assert_eq!(ids(), started);
+    cluster.ok("exec app -- test -e /tmp/note");
 }
 
 #[test]
-fn status_says_that_the_first_node_has_rebooted_if_the_command_has_ended_too() {
-    let (cluster, mut run, founder) = begin(3);
+fn no_program_runs_before_its_third_copy_and_the_controller_finishes_without_the_command() {
+    let cluster = three_nodes();
+    super::unasked::cut_off_a_backup(&cluster);
+    let mut run = cluster.command("run app -- sh -c 'echo ran; sleep 600'").spawn().unwrap();
+    let has_majority = |it: &Fleet| it.services.values().any(|app| it.health(app).waiting_leader().is_some());
+    await_value(|| cluster.fleet(), has_majority);
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!((cluster.status("app").state, cluster.ok("logs app").as_str()), (State::Starting, ""));
+    run.kill().and_then(|()| run.wait()).unwrap();
+    cluster.lab.heal_all().unwrap();
+    cluster.await_state("app", State::Protected);
+    await_value(|| cluster.ok("logs app"), |logs| logs == "ran\n");
+}
+
+#[test]
+fn the_controller_discards_a_service_that_is_stuck_once_its_command_has_ended() {
+    let (cluster, mut run, founder) = begin_with(3, "--address 10.200.0.9");
     run.kill().and_then(|()| run.wait()).unwrap();
     cluster.ok(&format!("dev fault restart {}", machine(founder)));
+    await_value(
+        || cluster.fleet(),
+        |it| it.services.is_empty() && it.reports.values().all(|its| its.is_empty()),
+    );
     cluster.lab.heal_all().unwrap();
-    await_value(|| cluster.status("app").reason.unwrap_or_default(), |why| why.contains("understudy rm app"));
+    cluster.ok("run app --address 10.200.0.9 -- sleep 600");
 }
 
 fn break_connections(command: &Child) {
@@ -102,13 +117,11 @@ fn break_connections(command: &Child) {
     }
 }
 
-/// A removal that was asked for meanwhile could arrive after the service has served.
 #[test]
-fn run_keeps_a_service_whose_order_is_carried_out_after_its_call_has_failed() {
+fn run_keeps_its_service_though_its_calls_fail_and_its_first_node_stands_still() {
     let cluster = three_nodes();
     let (daemon, folder) =
         (cluster.processes(Machine::Node(1), "understudy")[0], Folder(cluster.lab.disk(Machine::Node(1))));
-    // The first node makes a folder for it just before it answers.
     let (run, began) = (cluster.command("run app -- sleep 600").spawn().unwrap(), Instant::now());
     let first = loop {
         match folder.services().unwrap_or_default()[..] {
@@ -126,93 +139,38 @@ fn run_keeps_a_service_whose_order_is_carried_out_after_its_call_has_failed() {
 }
 
 #[test]
-fn an_order_that_was_called_off_starts_nothing_and_a_late_removal_spares_what_was_changed_since() {
+fn a_late_removal_spares_what_has_gone_live_or_was_changed_since() {
     let cluster = three_nodes();
     cluster.ok("run app -- sleep 600");
-    let fleet = cluster.fleet();
-    let before = fleet.services.values().next().unwrap();
+    let before = cluster.fleet().services.into_values().next().unwrap();
     cluster.ok("restart app");
     cluster.as_operator(async |operator| {
-        assert!(operator.remove_unless_changed(before).await.is_err());
-
-        let (founder, late) = (before.placement.members[0], ServiceId(7));
-        let (credentials, name) =
-            (cluster.lab.home().credentials(Role::Admin)?, Identity::from(founder).dns_name());
-        let mut agent = Connection::open(&credentials, fleet.nodes[&founder].agent, name).await?;
-        let mut order: Founding = agent.get(&format!("/v1/replicas/{}/record", before.id)).await?;
-        (order.service.id, order.service.placement.generation) = (late, 1);
-        agent.call::<u64>(Method::POST, &format!("/v1/replicas/{late}/call-off"), &()).await?;
-        let refusal = agent.call::<()>(Method::POST, "/v1/replicas", &order).await.unwrap_err();
-        assert!(refusal.to_string().contains("called off"), "{refusal}");
+        assert!(operator.remove_unless_changed(&before).await.is_err());
+        let path = format!("/v1/services/{}?pending", before.id);
+        let refusal =
+            control_daemon(&cluster).await?.call::<()>(Method::DELETE, &path, &()).await.unwrap_err();
+        assert!(refusal.to_string().contains("is kept"), "{refusal}");
         Ok(())
     });
     cluster.await_state("app", State::Protected);
 }
 
-#[test]
-fn nothing_starts_a_service_whose_removal_may_be_on_its_way_even_after_a_reboot() {
-    let (cluster, mut import) = super::exports::import_cut_short();
-    import.kill().and_then(|()| import.wait()).unwrap();
-    cluster.lab.heal_all().unwrap();
-    await_value(|| cluster.status("twin").reason.unwrap_or_default(), |why| why.contains("was cut short"));
-    let fleet = cluster.fleet();
-    let service = fleet.services.values().next().unwrap();
-    let (founder, late) = (service.placement.members[0], ServiceId(7));
-    let connect = async || {
-        let credentials = cluster.lab.home().credentials(Role::Admin)?;
-        let name = Identity::from(founder).dns_name();
-        anyhow::Ok(Connection::open(&credentials, fleet.nodes[&founder].agent, name).await?)
-    };
-    let path = |id: ServiceId, action: &str| format!("/v1/replicas/{id}/{action}");
-    let interrupted: u64 = cluster.as_operator(async |_| {
-        let mut agent = connect().await?;
-        for id in [service.id, late] {
-            let call_off: u64 = agent.call(Method::POST, &path(id, "call-off"), &()).await?;
-            agent.call::<()>(Method::POST, &path(id, "abandon"), &call_off).await?;
-        }
-        Ok(agent.call(Method::POST, &path(ServiceId(8), "call-off"), &()).await?)
-    });
-    cluster.ok(&format!("dev fault restart {}", machine(founder)));
-    await_value(|| cluster.command("recover twin").output().unwrap().status.success(), |is_back| *is_back);
-
-    let refusal = cluster.command("recover twin --accept-loss").output().unwrap();
-    assert!(String::from_utf8_lossy(&refusal.stderr).contains("asked for its removal"), "{refusal:?}");
-    cluster.as_operator(async |_| {
-        let mut agent = connect().await?;
-        let mut order: Founding = agent.get(&path(service.id, "record")).await?;
-        (order.service.id, order.service.placement.generation) = (late, 1);
-        let refusal = agent.call::<()>(Method::POST, "/v1/replicas", &order).await.unwrap_err();
-        assert!(refusal.to_string().contains("called off"), "{refusal}");
-
-        // Either may have started since it was called off.
-        agent.call::<u64>(Method::POST, &path(ServiceId(8), "call-off"), &()).await?;
-        assert!(agent.call::<()>(Method::POST, &path(ServiceId(8), "abandon"), &interrupted).await.is_err());
-        let call_off: u64 = agent.call(Method::POST, &path(ServiceId(9), "call-off"), &()).await?;
-        let _ = agent.call::<()>(Method::POST, &path(ServiceId(9), "recover"), &()).await;
-        assert!(agent.call::<()>(Method::POST, &path(ServiceId(9), "abandon"), &call_off).await.is_err());
-        Ok(())
-    });
+async fn control_daemon(cluster: &TestCluster) -> anyhow::Result<Connection> {
+    let (credentials, address) =
+        (cluster.lab.home().credentials(Role::Admin)?, Machine::Control(1).address());
+    Connection::open(&credentials, (address, 7420).into(), Role::Control.dns_name()).await
 }
 
-/// Places a namesake of `like`, as a command does that has yet to give its order.
-fn admit(cluster: &TestCluster, like: &Service, name: &str, is_import: bool) -> Service {
-    admit_spec(cluster, cluster.as_operator(async |it| it.spec(&like.spec).await), name, is_import)
-}
-
-fn admit_spec(cluster: &TestCluster, spec: ServiceSpec, name: &str, is_import: bool) -> Service {
+/// Places a service, as a command does that is interrupted at once.
+fn admit(cluster: &TestCluster, spec: &ServiceSpec, name: &str, is_import: bool) -> Service {
     let (id, name) = (ServiceId(rand::random()), name.parse().unwrap());
-    let services = vec![Wanted { id, name, spec: SpecDigest::of(&spec), reserve: 0, address: None }];
+    let services = vec![Wanted { id, name, spec: SpecDigest::of(spec), reserve: 0, address: None }];
     let [service]: [Service; 1] = cluster.as_operator(async |_| {
-        let specs = [(SpecDigest::of(&spec), spec)].into();
-        let admission = Admission { specs, services, is_import, ..Admission::default() };
-        let (credentials, address) =
-            (cluster.lab.home().credentials(Role::Admin)?, Machine::Control(1).address());
-        let mut control =
-            Connection::open(&credentials, (address, 7420).into(), Role::Control.dns_name()).await?;
-        Ok(control.call(Method::POST, "/v1/services", &admission).await?)
+        let specs = [(SpecDigest::of(spec), spec.clone())].into();
+        let admission =
+            Admission { specs, services, is_import, command: CommandId(id.0), ..Admission::default() };
+        Ok(control_daemon(cluster).await?.call(Method::POST, "/v1/services", &admission).await?)
     });
-    let others = &service.placement.members[1..];
-    await_value(|| cluster.fleet(), |fleet| others.iter().all(|node| fleet.has_replica(*node, id)));
     service
 }
 
@@ -223,15 +181,7 @@ fn a_service_whose_program_could_never_start_is_mended_by_an_update() {
     let like = cluster.fleet().services.into_values().next().unwrap();
     let mut spec = cluster.as_operator(async |it| it.spec(&like.spec).await);
     spec.program.command = vec!["/no/such/program".into()];
-    // As a `run` leaves it that is interrupted once it has given its order.
-    let service = admit_spec(&cluster, spec.clone(), "app", false);
-    let founder = service.placement.members[0];
-    let agent = cluster.fleet().nodes[&founder].agent;
-    cluster.as_operator(async |_| {
-        let credentials = cluster.lab.home().credentials(Role::Admin)?;
-        let mut agent = Connection::open(&credentials, agent, Identity::from(founder).dns_name()).await?;
-        Ok(agent.call::<()>(Method::POST, "/v1/replicas", &Founding { service, spec }).await?)
-    });
+    admit(&cluster, &spec, "app", false);
     cluster.await_state("app", State::Exited);
 
     cluster.refused("start app", "/no/such/program");
@@ -249,25 +199,28 @@ fn a_service_whose_program_could_never_start_is_mended_by_an_update() {
 #[test]
 fn apply_replaces_only_a_service_that_can_never_start_and_no_import() {
     let cluster = three_nodes();
-    cluster.ok("run app -- sleep 600");
+    let line = |name| format!("{name} --copy note:/note -- sleep 600\n");
+    fs::write(cluster.scratch("note"), "copied").unwrap();
+    cluster.ok(&format!("run {}", line("app")));
     cluster.ok("export app app.export");
-    let fleet = cluster.fleet();
-    let app = fleet.services.values().next().unwrap();
-    // As if it had looked before this one started.
-    assert!(
-        !cluster.as_operator(async |it| it.remove_if_it_can_never_start(&fleet, app, Durability::Disk).await)
-    );
+    let app = cluster.fleet().services.into_values().next().unwrap();
+    let spec = cluster.as_operator(async |it| it.spec(&app.spec).await);
 
-    let restored = admit(&cluster, app, "restored", true);
-    fs::write(cluster.scratch("lines"), "restored -- sleep 600\n").unwrap();
-    cluster.refused("apply -f lines", "is being imported");
-    cluster.refused("import restored app.export", "already exists");
+    let restored = admit(&cluster, &spec, "restored", true);
+    thread::scope(|scope| {
+        let (_its_command, end) = tokio::sync::oneshot::channel::<()>();
+        scope.spawn(|| cluster.as_operator(async |it| Ok(it.attend(restored.history.command, end).await)));
+        fs::write(cluster.scratch("lines"), line("restored")).unwrap();
+        cluster.refused("apply -f lines", "is being imported");
+        cluster.refused("import restored app.export", "already exists");
 
-    let abandoned = admit(&cluster, app, "abandoned", false);
-    fs::write(cluster.scratch("lines"), "abandoned -- sleep 600\n").unwrap();
-    assert_eq!(cluster.ok("apply -f lines"), "1 started, 0 unchanged\n");
-    let kept = [app, &restored, &abandoned].map(|it| cluster.fleet().services.contains_key(&it.id));
-    assert_eq!(kept, [true, true, false]);
+        let abandoned = admit(&cluster, &spec, "abandoned", false);
+        fs::write(cluster.scratch("lines"), line("abandoned")).unwrap();
+        assert_eq!(cluster.ok("apply -f lines"), "1 started, 0 unchanged\n");
+        let kept = [&app, &restored, &abandoned].map(|it| cluster.fleet().services.contains_key(&it.id));
+        assert_eq!(kept, [true, true, false]);
+    });
+    await_value(|| cluster.fleet(), |it| !it.services.contains_key(&restored.id));
 }
 
 #[test]

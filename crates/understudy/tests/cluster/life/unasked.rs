@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
-use std::process::Stdio;
+use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use control::client::Launch;
@@ -121,15 +121,29 @@ fn an_update_replaces_the_list_of_hosts_unless_the_program_has_added_to_it() {
     assert_eq!(cluster.ok("exec app -- cat /etc/hosts"), "10.1.1.2 db\n10.200.7.7\tapp\nmine\n");
 }
 
+/// The command has uploaded its files, and sees nothing more until it gets `SIGCONT`.
+fn run_and_stand_still(cluster: &TestCluster) -> Child {
+    cut_off_a_backup(cluster);
+    let run = cluster.command(&format!("run {RUN_SCRIBE}")).stderr(Stdio::piped()).spawn().unwrap();
+    await_value(
+        || cluster.fleet(),
+        |it| it.services.values().any(|new| it.health(new).waiting_leader().is_some()),
+    );
+    kill_process(Pid::from_child(&run), Signal::STOP).unwrap();
+    cluster.lab.heal_all().unwrap();
+    run
+}
+
 #[test]
 fn run_keeps_a_service_that_has_served_and_then_failed() {
     let cluster = with_scribe();
-    cut_off_a_backup(&cluster);
-    let run = cluster.command(&format!("run {RUN_SCRIBE}")).stderr(Stdio::piped()).spawn().unwrap();
-    await_value(|| cluster.services(), |all| all.iter().any(|it| it.state == State::Degraded));
+    let run = run_and_stand_still(&cluster);
+    cluster.await_state("scribe", State::Protected);
     let mut client = cluster.connect("scribe", 9);
     save(&client, "confirmed");
     client.write_all(b"fail\n").unwrap();
+    cluster.await_state("scribe", State::Exited);
+    kill_process(Pid::from_child(&run), Signal::CONT).unwrap();
 
     let said = String::from_utf8(run.wait_with_output().unwrap().stderr).unwrap();
     assert!(said.contains("exited with status 3"), "{said}");
@@ -140,11 +154,7 @@ fn run_keeps_a_service_that_has_served_and_then_failed() {
 #[test]
 fn run_does_not_take_a_stale_replicas_word_that_a_program_never_served() {
     let cluster = with_scribe();
-    cut_off_a_backup(&cluster);
-    let run = cluster.command(&format!("run {RUN_SCRIBE}")).stderr(Stdio::piped()).spawn().unwrap();
-    await_value(|| cluster.services(), |all| all.iter().any(|it| it.state == State::Degraded));
-    kill_process(Pid::from_child(&run), Signal::STOP).unwrap();
-    cluster.lab.heal_all().unwrap();
+    let run = run_and_stand_still(&cluster);
     let status = cluster.await_state("scribe", State::Protected);
     let primary = status.primary.unwrap();
     let backups = Vec::from_iter(status.members.into_iter().filter(|node| *node != primary).map(target));
@@ -164,7 +174,7 @@ fn run_does_not_take_a_stale_replicas_word_that_a_program_never_served() {
 }
 
 #[test]
-fn a_launch_that_runs_out_of_patience_keeps_its_service() {
+fn a_launch_that_runs_out_of_patience_leaves_nothing_of_a_service_that_has_never_run() {
     let cluster = three_nodes();
     cut_off_a_backup(&cluster);
     let mut spec = ServiceSpec::default();
@@ -177,15 +187,14 @@ fn a_launch_that_runs_out_of_patience_keeps_its_service() {
         operator.launch(&[launch], &blobs, |(_, outcome)| outcomes.push(outcome)).await.map(|()| outcomes)
     });
     assert!(
-        matches!(&outcomes[..], [Err(error)] if error.to_string().contains("not protected")),
+        matches!(&outcomes[..], [Err(error)] if error.to_string().contains("no three copies")),
         "{outcomes:?}"
     );
-    assert_eq!(cluster.services().len(), 1);
-    cluster.await_state("short", State::Degraded);
+    assert_eq!(cluster.services(), []);
 }
 
 /// Leaves n3 up, and out of reach of the other nodes. A cluster's first service is founded on n1.
-fn cut_off_a_backup(cluster: &TestCluster) {
+pub(super) fn cut_off_a_backup(cluster: &TestCluster) {
     let [n1, n2, n3] = ["n1", "n2", "n3"].map(|node| node.parse().unwrap());
     cluster.lab.partition(&[n3], &[n1, n2]).unwrap();
 }

@@ -220,23 +220,22 @@ fn assert_a_pair_that_was_cut_off_is_refused(durability: &str) {
 }
 
 #[test]
-fn nor_can_they_through_a_gateway_that_has_missed_the_recovery_when_the_other_is_off() {
+fn nor_can_they_through_a_gateway_that_was_off_when_the_recovery_began() {
     let cluster = with_old_state_in("disk", 5, 2);
     let status = cluster.status("app");
     let former = [status.primary.unwrap(), status.backups[0]];
     cluster.ok("dev fault kill g2");
     cluster.ok(&format!("dev fault isolate {} {}", former[0], former[1]));
     cluster.await_state("app", State::Holding);
-    await_value(|| cluster.command("recover app --accept-loss").status().unwrap(), |it| it.success());
-    cluster.ok("dev fault kill g1");
+    let mut recover = cluster.command("recover app --accept-loss").spawn().unwrap();
+    await_value(|| cluster.status("app").reason.unwrap_or_default(), |it| it.contains("forget gateway g2"));
+    cluster.ok("dev fault restart g2");
+    assert!(recover.wait().unwrap().success());
+    cluster.ok("dev fault kill g1 g2");
     leave_only_after("heal", &cluster, &former);
     cluster.ok("dev fault restart g2");
     forget_placements(&cluster);
-    let is_believed = cluster.command("logs app").status().unwrap().success();
-    known_bug::may_show(
-        "former-nodes-word",
-        if is_believed { Err("`logs` read theirs".into()) } else { Ok(()) },
-    );
+    assert_all_are_refused(&cluster, &["logs app", "exec app -- true"]);
 }
 
 #[test]

@@ -17,6 +17,7 @@ use lab::dev::{Layout, Machine, Target};
 use lab::load::Load;
 use node::{Assignment, NodeAddress, Placement};
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use wire::showing::Shown;
 use wire::traffic::OutboundBody;
 use wire::{Authority, Credentials, ServiceId, Term, signers_certificate};
 
@@ -118,7 +119,12 @@ fn a_gateway_without_etcd_takes_neither_a_term_nor_a_placement_from_an_outsider(
         control.sign_placement(ServiceId(service.id.0 ^ 1), service.known_as(), &coup).ok();
     let its_own = credentials.sign_placement(service.id, service.known_as(), &coup).ok();
     for signature in [None, coup.signature.clone(), its_own, for_another_service] {
-        let shown = OutboundBody::Placed(Placement { signature, ..coup.clone() }.into());
+        let (name, address) = service.known_as();
+        let [piece] = Shown { name, address, placement: Placement { signature, ..coup.clone() } }
+            .pieces()
+            .try_into()
+            .unwrap();
+        let shown = OutboundBody::Placed(piece);
         outsider.say(Term::default(), shown, |it| it.rejected);
         outsider.forge_a_term();
     }
@@ -175,7 +181,7 @@ fn a_gateway_without_etcd_learns_of_an_idle_services_moves_and_remembers_them() 
     cluster.ok(&format!("dev fault kill {}", moved.primary.unwrap()));
     assert_has_the_value(&cluster, address);
 
-    let saved = || fs::read_to_string(cluster.lab.disk(GATEWAY).join("shown.json")).unwrap_or_default();
+    let saved = || crate::lost_etcd::routes_at(&cluster, 1);
     await_value(saved, |saved| moved.members.iter().all(|node| saved.contains(&format!("\"{node}\""))));
     cluster.ok("dev fault restart g1");
     assert_has_the_value(&cluster, address);

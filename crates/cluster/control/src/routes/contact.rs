@@ -10,9 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::store::{Session, keys};
 
-const BETWEEN_QUESTIONS: Duration = Duration::from_secs(1);
-/// Long enough for a table that has just been read to reach the forwarding threads.
-const INSTALLING: Duration = Duration::from_millis(40);
+pub const BETWEEN_QUESTIONS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Contact {
@@ -23,9 +21,9 @@ pub struct Contact {
 
 impl Contact {
     /// For as long as a session lasts, from when it has read the table.
-    pub async fn keep_up(&self, session: &Session, has_table: &Notify, gateway: &Handle) -> Infallible {
-        has_table.notified().await;
-        sleep(INSTALLING).await;
+    pub async fn keep_up(&self, session: &Session, gateway: &Handle) -> Infallible {
+        // For the table that has just been read to reach the forwarding threads.
+        sleep(2 * super::BETWEEN_UPDATES).await;
         loop {
             let (asked, update) = (Instant::now(), gateway.followed_now());
             if session.revision_of(keys::ECHO).await.is_ok() {

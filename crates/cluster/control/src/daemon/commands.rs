@@ -1,0 +1,48 @@
+//! Which commands still run. One that waits for the controller says so every second, through any control daemon.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use records::founding::Command;
+use tokio::time::Instant;
+
+use super::api::Api;
+use crate::fleet::CommandId;
+use crate::https::Failure;
+use crate::store::{self, keys};
+
+/// A command that is silent for this long has ended. To be mistaken about that costs it another try, and no more.
+const SILENCE: Duration = Duration::from_secs(5);
+
+pub struct Commands {
+    listening_since: Instant,
+    last_heard: BTreeMap<CommandId, Instant>,
+}
+
+impl Default for Commands {
+    fn default() -> Self {
+        Self { listening_since: Instant::now(), last_heard: BTreeMap::new() }
+    }
+}
+
+impl Commands {
+    pub fn hear(&mut self, command: CommandId) {
+        self.last_heard.retain(|_, at| at.elapsed() < SILENCE);
+        self.last_heard.insert(command, Instant::now());
+    }
+
+    pub fn state_of(&self, command: CommandId) -> Command {
+        match self.last_heard.get(&command) {
+            Some(at) if at.elapsed() < SILENCE => Command::Running,
+            _ if self.listening_since.elapsed() < SILENCE => Command::Unknown,
+            _ => Command::Ended,
+        }
+    }
+}
+
+pub async fn announce(State(api): State<Api>, Json(command): Json<CommandId>) -> Result<Json<()>, Failure> {
+    api.view_as_it_is()?.session.transact(Vec::new(), vec![store::put(keys::COMMAND, &command)]).await?;
+    Ok(Json(()))
+}

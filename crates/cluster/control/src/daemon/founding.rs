@@ -1,0 +1,158 @@
+//! The controller's part in founding: it judges how far each pending service has come, and takes the step that
+//! [`records::founding`] gives.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use model::{RecordState, ReplicaRole};
+use records::founding::{self, Progress, Step};
+use wire::{NodeId, ServiceId, ServiceName};
+
+use super::changes::Changes;
+use super::view::Mirror;
+use crate::fleet::{COPIES, Fleet, Placement, Service};
+use crate::placement::Planner;
+
+/// For replicas that all run to form their group.
+const TIME_TO_FORM: Duration = Duration::from_secs(10);
+/// The same, while one has yet to start, or to load an image.
+const TIME_TO_START: Duration = Duration::from_secs(45);
+
+/// Since when each pending service has got no further. Each new id gets twice the time, so slow machines do get done.
+#[derive(Default)]
+pub struct Attempts(BTreeMap<ServiceName, Attempt>);
+
+struct Attempt {
+    id: ServiceId,
+    earlier: u32,
+    idle_since: Instant,
+    have_all_started: bool,
+}
+
+impl Attempts {
+    pub fn observe(&mut self, fleet: &Fleet) {
+        let (mut before, now) = (std::mem::take(&mut self.0), Instant::now());
+        for service in fleet.services.values().filter(|it| it.is_pending()) {
+            let health = fleet.health(service);
+            let has_started =
+                |node| health.of(node).is_some_and(|it| it.generation > 0 || it.holding.is_some());
+            let have_all_started =
+                fit_members(fleet, service).all(has_started) && !fleet.awaits_upload(service);
+            let fresh = |earlier| Attempt { id: service.id, earlier, idle_since: now, have_all_started };
+            let attempt = match before.remove(&service.name) {
+                Some(last) if last.id != service.id => fresh(last.earlier + 1),
+                Some(last) if is_busy(fleet, service) || have_all_started && !last.have_all_started => {
+                    fresh(last.earlier)
+                }
+                last => last.unwrap_or(fresh(0)),
+            };
+            self.0.insert(service.name, attempt);
+        }
+        let suspended = fleet.services.values().filter(|it| it.state() == RecordState::Suspended);
+        self.0.extend(suspended.filter_map(|it| before.remove_entry(&it.name)));
+    }
+
+    fn is_overdue(&self, service: &Service) -> bool {
+        self.0.get(&service.name).is_some_and(|attempt| {
+            let time = if attempt.have_all_started { TIME_TO_FORM } else { TIME_TO_START };
+            attempt.idle_since.elapsed() >= time * (1 << attempt.earlier.min(8))
+        })
+    }
+
+    pub fn progress(&self, fleet: &Fleet, planner: &Planner, service: &Service) -> Progress {
+        let (copies, fit) = (copies(fleet, service).len(), fit_members(fleet, service).count());
+        let is_overdue = self.is_overdue(service);
+        // A recovery must do with the machines that are left.
+        let are_enough =
+            service.predecessor().is_some() && copies > COPIES / 2 && (copies >= fit || is_overdue);
+        let members = service.placement.members;
+        if copies == COPIES || are_enough {
+            Progress::HasCopies
+        } else if is_overdue
+            || planner.place_anew(service, members, |it| !is_fit(fleet, it)).members != members
+        {
+            Progress::Stuck
+        } else if fleet.awaits_upload(service) {
+            Progress::AwaitsUpload
+        } else {
+            Progress::Forming
+        }
+    }
+
+    /// Without the members that have not joined. If none has, the first is taken to be at fault.
+    fn place_anew(&self, fleet: &Fleet, planner: &Planner, service: &Service) -> Placement {
+        let (mut members, copies) = (service.placement.members, copies(fleet, service));
+        let mut suspects = Vec::new();
+        if self.is_overdue(service) {
+            suspects.extend(members.into_iter().filter(|node| !copies.contains(node)));
+            if copies.is_empty() {
+                suspects.truncate(1);
+                members.rotate_left(1);
+            }
+        }
+        planner.place_anew(service, members, |node| !is_fit(fleet, node) || suspects.contains(&node))
+    }
+}
+
+pub fn advance(
+    mirror: &Mirror,
+    service: &Service,
+    attempts: &Attempts,
+    planner: &mut Planner,
+    changes: &mut Changes,
+) {
+    let fleet = &mirror.fleet;
+    let step = founding::next(
+        attempts.progress(fleet, planner, service),
+        mirror.commands.state_of(service.history.command),
+    );
+    match step {
+        Step::Wait => return,
+        Step::GoLive => {
+            changes.put_service(fleet, &service.with_record(service.record().next(RecordState::Live)))
+        }
+        Step::Discard => changes.remove_service(fleet, service),
+        Step::StartOver => {
+            let placement = attempts.place_anew(fleet, planner, service);
+            planner.expect(service, &placement);
+            changes.replace_service(
+                fleet,
+                service,
+                &Service { id: ServiceId(rand::random()), placement, ..service.clone() },
+            );
+        }
+    }
+    tracing::info!(service = %service.name, ?step, "founding");
+}
+
+/// Whether a new replica could start there.
+pub fn is_fit(fleet: &Fleet, node: NodeId) -> bool {
+    fleet.is_alive(node)
+        && fleet.nodes.get(&node).is_some_and(|it| !it.disk_hangs && !it.disk_is_full && !it.is_stopping)
+}
+
+pub fn fit_members(fleet: &Fleet, service: &Service) -> impl Iterator<Item = NodeId> {
+    service.placement.members.into_iter().filter(|node| is_fit(fleet, *node))
+}
+
+/// The members that have a vote and all of the log, by their own word and their leader's.
+fn copies(fleet: &Fleet, service: &Service) -> Vec<NodeId> {
+    let health = fleet.health(service);
+    let seats = health.waiting_leader().filter(|it| !it.changing).into_iter().flat_map(|it| &it.members);
+    let is_sound = |node: &NodeId| {
+        seats.clone().any(|seat| seat.node == *node && seat.voter && seat.current)
+            && health.of(*node).is_some_and(|it| it.role == ReplicaRole::Backup && it.disk_error.is_none())
+    };
+    service.placement.members.into_iter().filter(is_sound).collect()
+}
+
+/// Whether it waits for something that a new id would only have to wait for again.
+fn is_busy(fleet: &Fleet, service: &Service) -> bool {
+    let health = fleet.health(service);
+    let mut seats = health.waiting_leader().into_iter().flat_map(|it| &it.members);
+    fleet.awaits_upload(service)
+        || seats.any(|seat| {
+            seat.copied_percent.is_some() && is_fit(fleet, seat.node) && !health.has_disk_error(seat.node)
+        })
+        || service.predecessor().is_some() && fit_members(fleet, service).count() <= COPIES / 2
+}

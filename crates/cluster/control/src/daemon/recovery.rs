@@ -1,0 +1,204 @@
+//! The control plane's part in `recover --accept-loss`: it takes the steps that [`records::recovery`] gives.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use axum::Json;
+use axum::extract::State;
+use futures::future::join_all;
+use model::{RecordState, Recovery};
+use records::Machine;
+use records::founding::Progress;
+use records::recovery::{self, Awaited, Case, Step};
+use tokio::time::{sleep, timeout};
+use wire::traffic::LONGEST_LEASE;
+use wire::{NodeId, ServiceId};
+
+use super::api::Api;
+use super::changes::Changes;
+use super::founding::{Attempts, fit_members, is_fit};
+use super::view::Mirror;
+use crate::client::POLL;
+use crate::fleet::{COPIES, CommandId, Fleet, Service};
+use crate::home::second_port;
+use crate::https::{Connection, Failure};
+use crate::placement::Planner;
+
+/// Suspends a service for as long as `command` runs. A later command takes over from an earlier one.
+pub async fn order(
+    State(api): State<Api>,
+    Json((id, command)): Json<(ServiceId, CommandId)>,
+) -> Result<Json<()>, Failure> {
+    let view = api.view().await?;
+    let gateways = view.mirror.borrow().fleet.gateways.clone();
+    let leases = join_all(gateways.values().map(|gateway| gets_leases(*gateway, id))).await;
+    let serving = gateways.keys().zip(leases).find(|(_, gets_leases)| *gets_leases);
+    let suspended = view.change(None, |Mirror { fleet, .. }, changes| {
+        let Some(service @ Service { name, .. }) = fleet.services.get(&id) else {
+            return fleet.require_gone(id).map_err(Failure::refused);
+        };
+        fleet.require_undisputed(service).map_err(Failure::refused)?;
+        let mut service = match (service.state(), serving) {
+            (RecordState::Live, Some((gateway, _))) => {
+                return Err(Failure::Refused(format!(
+                    "{gateway} still hears from a primary of {name} that has a majority, so its clients are being \
+                     served, and nothing is changed. Bring its nodes back in touch, or turn them off"
+                )));
+            }
+            (RecordState::Live, None) => service.with_record(recovery::suspend(&service.record())),
+            (RecordState::Suspended, _) => service.clone(),
+            _ => return Err(Failure::Refused(format!("{name} has yet to start, and needs no recovery"))),
+        };
+        service.history.command = command;
+        changes.note_command(command);
+        changes.put_service(fleet, &service);
+        Ok(())
+    });
+    suspended.await.map(Json)
+}
+
+/// Whether a majority lives on within a gateway's reach. This only spares its clients: a gateway that doesn't answer is
+/// fenced like any other. A majority that takes longer than a lease to answer lets nothing out, and it gets as long again
+/// to elect a primary.
+async fn gets_leases(gateway: SocketAddr, service: ServiceId) -> bool {
+    let mut latest = false;
+    let keep_asking = async {
+        let mut connection = Connection::open_plain(second_port(gateway)).await.ok()?;
+        while let Ok(answer) = connection.get(&format!("/leases/{service}")).await {
+            latest = answer;
+            sleep(POLL).await;
+        }
+        Some(())
+    };
+    let _ = timeout(2 * (LONGEST_LEASE + POLL), keep_asking).await;
+    latest
+}
+
+pub fn advance(
+    mirror: &Mirror,
+    service: &Service,
+    attempts: &Attempts,
+    planner: &mut Planner,
+    changes: &mut Changes,
+) {
+    let fleet = &mirror.fleet;
+    if service.placement.standing.recovery.is_some() {
+        if let Ok(live) = recovery::finish(&service.record(), &fleet.acknowledgements) {
+            changes.put_service(fleet, &service.with_record(live));
+        }
+        return;
+    }
+    let successor = successor_of(fleet, service);
+    // A restored etcd shows a successor as pending that may have been committed since.
+    if successor.is_some_and(|it| fleet.is_behind_on(it.id) || mirror.awaits_answers_on(it.id)) {
+        return;
+    }
+    let step = next_step(mirror, service, |it| attempts.progress(fleet, planner, it));
+    match step.clone() {
+        Step::Wait(_) => return,
+        // Its successor is then an orphan.
+        Step::Resume(live) => changes.put_service(fleet, &service.with_record(live)),
+        Step::Found(recovery) => {
+            changes.put_service(fleet, &place_successor(fleet, service, recovery, planner))
+        }
+        Step::DiscardSuccessor => successor.into_iter().for_each(|it| changes.remove_service(fleet, it)),
+        Step::Commit(record) => {
+            let Service { id, placement, .. } =
+                successor.expect("that record is its next").with_record(record);
+            // An operator may have changed the old one meanwhile.
+            changes.replace_service(
+                fleet,
+                service,
+                &Service { id, placement, no_room: None, ..service.clone() },
+            );
+        }
+    }
+    tracing::info!(service = %service.name, "recovery: {step}");
+}
+
+/// Whether it is a successor whose recovery has been given up.
+pub fn is_orphan(fleet: &Fleet, service: &Service) -> bool {
+    service
+        .predecessor()
+        .is_some_and(|old| fleet.services.get(&old).is_none_or(|it| it.state() != RecordState::Suspended))
+}
+
+/// Lets the committed successors go on without a node, and says whether any was waiting for it.
+pub fn excuse(fleet: &Fleet, gone: NodeId, changes: &mut Changes) -> bool {
+    let excused =
+        fleet.services.values().filter_map(|it| Some(it.with_record(recovery::excuse(&it.record(), gone)?)));
+    excused.map(|service| changes.put_service(fleet, &service)).last().is_some()
+}
+
+fn successor_of<'a>(fleet: &'a Fleet, old: &Service) -> Option<&'a Service> {
+    fleet.services.values().find(|it| it.predecessor() == Some(old.id))
+}
+
+fn next_step(mirror: &Mirror, old: &Service, progress: impl FnOnce(&Service) -> Progress) -> Step {
+    let (fleet, health) = (&mirror.fleet, mirror.fleet.health(old));
+    let knowing = old.holders().filter_map(|node| Some((node, health.of(node)?)));
+    let knowing = Vec::from_iter(knowing.filter(|(_, it)| it.generation == old.placement.generation));
+    let successor = successor_of(fleet, old).map(|it| (it.record(), progress(it)));
+    recovery::next(&Case {
+        old: &old.record(),
+        successor: successor.as_ref().map(|(record, progress)| (record, *progress)),
+        command: mirror.commands.state_of(old.history.command),
+        could_serve: knowing.iter().any(|(_, it)| it.could_serve),
+        acknowledgements: &fleet.acknowledgements,
+        copies: knowing.iter().filter_map(|(node, it)| Some((*node, it.stopped?.copy))).collect(),
+        in_touch: old.holders().filter(|node| fleet.is_alive(*node)).collect(),
+    })
+}
+
+fn place_successor(fleet: &Fleet, old: &Service, recovery: Recovery, planner: &mut Planner) -> Service {
+    let mut holders = Vec::from_iter(old.holders());
+    holders.sort_by_key(|node| (Some(*node) != recovery.source, !is_fit(fleet, *node)));
+    let is_unfit = |node| Some(node) != recovery.source && !is_fit(fleet, node);
+    let mut placement = planner.place_anew(old, std::array::from_fn(|seat| holders[seat]), is_unfit);
+    planner.expect(old, &placement);
+    let standing = &mut placement.standing;
+    standing.replaces.insert(old.id, old.placement.generation);
+    (standing.state, standing.recovery, standing.is_import) =
+        (RecordState::Pending, Some(recovery.into()), false);
+    Service { id: ServiceId(rand::random()), placement, ..old.clone() }
+}
+
+/// What a suspended service waits for, and what an operator can do about it.
+pub fn explain(mirror: &Mirror, service: &Service) -> String {
+    let fleet = &mirror.fleet;
+    let awaited = match service.placement.standing.recovery {
+        Some(_) => recovery::finish(&service.record(), &fleet.acknowledgements).err().map(Awaited::Machines),
+        None => match next_step(mirror, service, |_| Progress::Forming) {
+            Step::Wait(awaited) => Some(awaited),
+            _ => None,
+        },
+    };
+    match (awaited, successor_of(fleet, service)) {
+        (Some(Awaited::Machines(machines)), _) => explain_wait_for(&machines),
+        (Some(Awaited::Holders(nodes)), _) => format!(
+            "recovery waits to hear what {} holds: to go on without a node, stop it",
+            Vec::from_iter(nodes.iter().map(NodeId::as_str)).join(", ")
+        ),
+        (Some(Awaited::AnyCopy), _) => {
+            "recovery needs a usable copy: bring back a node that has one".to_owned()
+        }
+        (Some(Awaited::Successor), Some(new)) if fit_members(fleet, new).count() <= COPIES / 2 => {
+            "recovery needs a second machine, and room on both disks: bring back, add or undrain a node"
+                .to_owned()
+        }
+        (Some(Awaited::Successor), Some(new)) => {
+            format!("recovery is copying from {} ({}%)", new.placement.members[0], fleet.copied_percent(new))
+        }
+        _ => "being recovered".to_owned(),
+    }
+}
+
+fn explain_wait_for(machines: &BTreeSet<Machine>) -> String {
+    let names = Vec::from_iter(machines.iter().map(Machine::to_string));
+    format!(
+        "recovery waits for {} to save its record: bring it back in touch or mend its disk, or if it is off for good, \
+         `understudy forget {}`",
+        names.join(" and "),
+        names[0]
+    )
+}

@@ -1,0 +1,166 @@
+//! What a node or gateway tells etcd about records: which ones it holds that etcd lacks, and which it has saved.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::net::Ipv4Addr;
+
+use anyhow::Result;
+use records::{Claim, Digest, Listing, Machine, Record, RecordState};
+use serde::de::{DeserializeOwned, Error, IgnoredAny};
+use serde::{Deserialize, Deserializer, Serialize};
+use tokio::sync::watch;
+use wire::{Credentials, Identity, ServiceId};
+
+use crate::front::LARGEST_REPORTS;
+use crate::store::{Change, Session, keys};
+
+/// A claim as etcd or a disk has it. The last release kept only addresses.
+pub enum Stored<Earlier> {
+    Claim(Claim),
+    Earlier(Earlier),
+}
+
+/// An untagged enum can't read a map whose keys are numbers.
+impl<'de, Earlier: DeserializeOwned> Deserialize<'de> for Stored<Earlier> {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        let value = serde_json::Value::deserialize(input)?;
+        let earlier = |_| Earlier::deserialize(&value).map(Self::Earlier);
+        Claim::deserialize(&value).map(Self::Claim).or_else(earlier).map_err(D::Error::custom)
+    }
+}
+
+/// An entry of the last release's lists: an id, an address, a generation, and perhaps a placement.
+#[derive(Deserialize)]
+pub struct Unlisted(ServiceId, Ipv4Addr, u64, #[serde(default)] IgnoredAny);
+
+impl From<Stored<Unlisted>> for Claim {
+    fn from(stored: Stored<Unlisted>) -> Self {
+        match stored {
+            Stored::Claim(claim) => claim,
+            Stored::Earlier(Unlisted(id, address, generation, _)) => {
+                Self { generation, ..nameless(id, address) }
+            }
+        }
+    }
+}
+
+/// For a service of which only the address was kept. It is named after its id, and any record of it is later.
+pub fn nameless(id: ServiceId, address: Ipv4Addr) -> Claim {
+    let (name, state) = (id.to_string().parse().expect("digits and letters make a name"), RecordState::Live);
+    Claim {
+        id,
+        generation: 0,
+        name,
+        address,
+        state,
+        replaces: BTreeMap::new(),
+        copied_from: None,
+        digest: Digest::default(),
+    }
+}
+
+pub(crate) fn machine_of(holder: Identity) -> Option<Machine> {
+    holder.node().map(Machine::Node).or(holder.gateway().map(Machine::Gateway))
+}
+
+/// Follows the roster and the tombstones.
+pub fn apply(change: &Change, listing: &mut Listing) -> Result<()> {
+    if let Some(id) = change.name(keys::ROSTER.0) {
+        match change.value()? {
+            Some(Stored::Claim(claim)) => listing.claims.insert(id, claim),
+            Some(Stored::Earlier(address)) => listing.claims.insert(id, nameless(id, address)),
+            None => listing.claims.remove(&id),
+        };
+    }
+    change.apply(keys::REMOVED.0, &mut listing.removed)
+}
+
+/// Whether a control daemon has signed all of it.
+pub fn is_signed(judge: &Credentials, record: &Record) -> bool {
+    wire::covers_whole_record(record.placement.signature.as_ref())
+        && judge.can_trace_as(record.id, (record.name, record.address), &record.placement)
+}
+
+/// Says what etcd lacks. Whole records are large, and every gateway reads them, so only some are `offered`.
+pub async fn tell(
+    session: &Session,
+    from: Machine,
+    mut claims: Vec<Claim>,
+    offered: Vec<Record>,
+) -> Result<()> {
+    claims.sort_by_key(|it| !it.is_in_force());
+    write_list(session, &keys::remembered(from), claims).await?;
+    write_list(session, &keys::OFFERED.key(from), offered).await
+}
+
+async fn write_list(session: &Session, key: &str, all: Vec<impl Serialize>) -> Result<()> {
+    if !all.is_empty() || session.revision_of(key).await? != 0 {
+        session.register(key, &fit(all)).await?;
+    }
+    Ok(())
+}
+
+/// As many as one value holds.
+fn fit<T: Serialize>(all: Vec<T>) -> Vec<T> {
+    let mut size = 1;
+    let fits = |item: &T| {
+        size += serde_json::to_vec(item).expect("it is plain data").len() + 1;
+        size <= LARGEST_REPORTS
+    };
+    all.into_iter().take_while(fits).collect()
+}
+
+/// Keeps saying which records are saved, and says it again at each roll call, since an earlier answer may have come out
+/// of a backup. A gateway's answer also shows that it is there, and has [told](tell) what etcd lacks.
+pub async fn acknowledge(
+    session: &Session,
+    from: Machine,
+    mut saved: watch::Receiver<BTreeSet<Digest>>,
+) -> Result<Infallible> {
+    let (mut roll_calls, mut told) = (session.watch(keys::ECHO).await?, None);
+    roll_calls.next().await?;
+    loop {
+        let digests = saved.borrow_and_update().clone();
+        if told.as_ref() != Some(&digests) {
+            session
+                .transact(Vec::new(), vec![session.put_while_alive(&keys::SAVED.key(from), &digests)])
+                .await?;
+        }
+        let must_answer = matches!(from, Machine::Gateway(_)) || !digests.is_empty();
+        told = Some(digests);
+        tokio::select! {
+            changed = saved.changed() => changed?,
+            call = roll_calls.next() => call.map(|_| drop(told.take_if(|_| must_answer)))?,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_list_is_cut_to_what_etcd_takes() {
+        let fitting = fit(vec![nameless(ServiceId(u64::MAX), Ipv4Addr::BROADCAST); 60_000]);
+        assert!(fitting.len() >= 10_000 && serde_json::to_vec(&fitting).unwrap().len() <= LARGEST_REPORTS);
+    }
+
+    #[test]
+    fn the_last_releases_lists_are_read() {
+        let list = r#"[[1,"10.200.0.1",0],[2,"10.200.0.2",4,{"name":"kv"}]]"#;
+        let read = |list: &str| {
+            Vec::from_iter(
+                serde_json::from_str::<Vec<Stored<Unlisted>>>(list).unwrap().into_iter().map(Claim::from),
+            )
+        };
+        let mut claims = read(list);
+        claims[1].replaces.insert(ServiceId(1), 2);
+        assert!(
+            claims
+                .iter()
+                .map(|it| (it.id.0, it.address.octets()[3], it.generation))
+                .eq([(1, 1, 0), (2, 2, 4)])
+        );
+        assert_eq!(read(&serde_json::to_string(&claims).unwrap()), claims);
+    }
+}

@@ -1,0 +1,75 @@
+//! A gateway's table on its disk.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::Ipv4Addr;
+use std::path::Path;
+
+use anyhow::Result;
+use records::{Claims, Record, Table};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use wire::{Destination, Placement, ServiceId};
+
+use crate::fleet::Service;
+use crate::home::replace_file;
+use crate::reporting::nameless;
+
+const FILE: &str = "records.json";
+/// The last release kept its table in these.
+const EARLIER: [&str; 4] = ["routes.json", "shown.json", "provisional.json", "removed.json"];
+
+/// A table that can't be read is none, as on a new disk.
+pub fn load(data: &Path) -> Option<Table<Record>> {
+    if data.join(FILE).exists() { read(data, FILE) } else { migrate(data) }
+}
+
+pub fn save(data: &Path, table: &Table<Record>) -> Result<()> {
+    replace_file(&data.join(FILE), &serde_json::to_vec(table)?)?;
+    let earlier = Vec::from_iter(EARLIER.map(|name| data.join(name)).into_iter().filter(|it| it.exists()));
+    if !earlier.is_empty() && load(data).as_ref() == Some(table) {
+        earlier.into_iter().try_for_each(fs::remove_file)?;
+    }
+    Ok(())
+}
+
+fn read<T: DeserializeOwned>(data: &Path, name: &str) -> Option<T> {
+    serde_json::from_slice(&fs::read(data.join(name)).ok()?).ok()
+}
+
+fn migrate(data: &Path) -> Option<Table<Record>> {
+    #[derive(Deserialize)]
+    struct Provisional {
+        id: ServiceId,
+        placement: Placement,
+        connect_to: Vec<Destination>,
+        instead_of: Option<ServiceId>,
+    }
+    let [routes, shown, provisional, removed] = EARLIER;
+    let routes: BTreeMap<ServiceId, Service> = read(data, routes)?;
+    let shown: BTreeMap<ServiceId, Placement> = read(data, shown).unwrap_or_default();
+    let provisional: BTreeMap<Ipv4Addr, Provisional> = read(data, provisional).unwrap_or_default();
+    let removed: Vec<(Service, u64)> = read(data, removed).unwrap_or_default();
+
+    let mut table = Table::from_iter(routes.values().map(Service::record));
+    for (id, placement) in shown {
+        let Some(known) = table.get(id).cloned() else { continue };
+        table.merge(Record {
+            placement: Placement { standing: known.placement.standing, ..placement },
+            ..known
+        });
+    }
+    for (address, Provisional { id, mut placement, connect_to, instead_of }) in provisional {
+        if table.get(id).is_none() {
+            instead_of.into_iter().for_each(|displaced| table.forget(displaced));
+            placement.standing.connect_to = connect_to;
+            table.merge(Record { id, name: nameless(id, address).name, address, placement });
+        }
+    }
+    for (service, generation) in removed {
+        if table.get(service.id).is_none() {
+            table.merge(service.record().removed_at(generation));
+        }
+    }
+    Some(table)
+}

@@ -1,0 +1,45 @@
+//! The first member of a pending service founds its group, once it has what the service starts from.
+
+use model::RecordState;
+
+use super::Service;
+use crate::timed_replica::TimedReplica;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Founding {
+    #[default]
+    Unexamined,
+    AwaitsUpload,
+    /// This process has founded the group, or never will.
+    Over,
+}
+
+impl Service {
+    pub fn found_if_due(&mut self, replica: &mut TimedReplica) {
+        if self.founding == Founding::Unexamined && replica.status().generation > 0 {
+            let needs_no_files = self.assignment.spec.program.blobs().next().is_none();
+            self.try_to_found(needs_no_files, replica);
+        }
+    }
+
+    pub fn note_upload(&mut self, replica: &mut TimedReplica) {
+        if self.founding == Founding::AwaitsUpload {
+            self.try_to_found(true, replica);
+        }
+    }
+
+    fn try_to_found(&mut self, has_files: bool, replica: &mut TimedReplica) {
+        let (placement, last) = (&self.assignment.placement, replica.last());
+        let is_founder = placement.standing.state == RecordState::Pending
+            && placement.members.first().is_some_and(|first| first.node == self.node);
+        let has_group = replica.status().term != last.term || last.index != self.image().index();
+        let needs_image = placement.standing.is_import || placement.standing.recovery.is_some();
+        let has_all = if needs_image { last.index > 0 } else { has_files };
+        self.founding = Founding::Over;
+        match is_founder && !has_group {
+            true if has_all => replica.found(needs_image),
+            true => self.founding = Founding::AwaitsUpload,
+            false => {}
+        }
+    }
+}
