@@ -11,6 +11,7 @@ use futures::future::join_all;
 use lab::dev::{Action, Layout, Machine, Target};
 
 use crate::harness::{TestCluster, await_value, machine, uninterrupted};
+use crate::lost_etcd;
 use crate::old_disks::{Counter, await_hold, strike};
 use crate::power::three_nodes;
 
@@ -55,6 +56,33 @@ fn an_order_to_recover_ends_with_its_command() {
     command.kill().and_then(|()| command.wait()).unwrap();
     await_value(|| cluster.status("kv").reason.unwrap_or_default(), |why| !why.contains("recovery needs"));
     strike(&cluster, Action::Restart, [one, other]);
+    counter.count(1);
+}
+
+#[test]
+fn an_etcd_that_is_restored_to_the_middle_of_a_recovery_does_not_undo_it() {
+    let cluster = three_nodes();
+    let (_, [_, wiped, away]) = Counter::start(&cluster);
+    strike(&cluster, Action::Kill, [wiped, away]);
+    cluster.await_state("kv", State::Holding);
+    let mut command = cluster.command("recover kv --accept-loss").stdout(Stdio::null()).spawn().unwrap();
+    await_hold(&cluster, "recovery needs a second machine");
+    lost_etcd::back_up(&cluster);
+    strike(&cluster, Action::Wipe, [wiped]);
+    assert!(command.wait().unwrap().success());
+    let (mut counter, successor) =
+        (Counter::resume(&cluster, 5), cluster.fleet().services.into_keys().next());
+    counter.count(5);
+
+    lost_etcd::restore(&cluster);
+    strike(&cluster, Action::Restart, [away]);
+    let reclaim = || {
+        counter.count(1);
+        cluster.command("reclaim").output().unwrap();
+        Vec::from_iter(cluster.fleet().services.into_keys())
+    };
+    await_value(reclaim, |ids| ids == successor.as_slice());
+    cluster.await_state("kv", State::Protected);
     counter.count(1);
 }
 
