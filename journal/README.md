@@ -89,6 +89,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 ## Operating, and security
 
 - [The control plane](control-plane.md). Guard every change with one key in etcd, let the controller only state wishes, and never delete because a record is missing.
+- [Pending services, and recovery by a successor](successors.md). Run nothing until there are copies, and recover under a new id once a fence has saved the suspension.
 - [Watching a fleet without writing to etcd](observation.md). Keep counters on the nodes, ask for them only while someone looks, and find events by comparing two looks.
 - [Upgrades](upgrades.md). Go on writing the old format until every node reads the new, and let each connection speak its older end's version.
 - [A service's life](service-life.md). Operators' actions are data that the kernel remembers, and changes are an intent that each primary works towards.

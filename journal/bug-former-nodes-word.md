@@ -28,3 +28,4 @@
 - **Left.** A former member's lie about its commit is believed.
   A restored etcd's own record is believed. After etcd is wiped, a removed service's signed placement keeps its address from `run`, until that node is revoked, or the service is reclaimed and removed again.
 - **Weighed.** Each service's generation in every node's roster would help only where some other node answers, and would have every move written to every node's disk.
+- **Mended since** by [pending services and successors](successors.md).

@@ -23,3 +23,4 @@
 - **Open.** A founder that stays off is waited for, and that test expects it. To start over safely, both other nodes must first promise, on disk, to store nothing of the service, and take that back if one of them can't. That has not been built.
   In `memory` mode, a founder that restarts when only one other has the group's first entry leaves the service waiting for `recover`.
 - **Weighed.** A stored order could found a second group from a disk that is rolled back. An order that the daemon repeats could start an imported program afresh, if its store was set aside meanwhile.
+- **Mended since** by [pending services and successors](successors.md).
