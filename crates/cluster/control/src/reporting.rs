@@ -31,7 +31,7 @@ impl<'de, Earlier: DeserializeOwned> Deserialize<'de> for Stored<Earlier> {
 
 /// An entry of the last release's lists: an id, an address, a generation, and perhaps a placement.
 #[derive(Deserialize)]
-pub struct Unlisted(ServiceId, Ipv4Addr, u64, #[serde(default)] IgnoredAny);
+struct Unlisted(ServiceId, Ipv4Addr, u64, #[serde(default)] IgnoredAny);
 
 impl From<Stored<Unlisted>> for Claim {
     fn from(stored: Stored<Unlisted>) -> Self {
@@ -73,6 +73,14 @@ pub fn apply(change: &Change, listing: &mut Listing) -> Result<()> {
         };
     }
     change.apply(keys::REMOVED.0, &mut listing.removed)
+}
+
+/// If the change is to a machine's list of the claims that etcd lacks. Nonsense counts as none.
+pub(crate) fn remembered_in(change: &Change) -> Option<(Machine, Vec<Claim>)> {
+    let gateway = change.name(keys::UNLISTED.0).map(Machine::Gateway);
+    let from = gateway.or(change.name(keys::REMEMBERED.0).map(Machine::Node))?;
+    let claims: Vec<Stored<Unlisted>> = change.value().ok().flatten().unwrap_or_default();
+    Some((from, claims.into_iter().map(Claim::from).collect()))
 }
 
 /// Whether a control daemon has signed all of it.

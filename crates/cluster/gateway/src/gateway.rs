@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use state::Moment;
 use wire::packet::Headers;
 use wire::refusal::{self, Reason};
-use wire::traffic::{Inbound, InboundBody, MTU, Outbound, OutboundBody, Scope, Sought, Stamp};
-use wire::{Destination, NodeId, RecordState, ServiceId, Term};
+use wire::traffic::{Inbound, MTU, Outbound, OutboundBody, Scope, Sought};
+use wire::{Destination, NodeId, RecordState, ServiceId};
 
 use crate::clients::Clients;
 use crate::egress::Daemons;
@@ -135,12 +135,8 @@ impl Shared {
         is_service || self.clients.can_claim(service, sought)
     }
 
-    /// Asks a replica for its service's record.
     pub fn ask_to_show(&mut self, service: ServiceId, to: SocketAddr) {
-        let (term, stamp) = (Term::default(), Stamp { session: 0, nanos: 0, lease_millis: 0 });
-        let (admitted, source) = Default::default();
-        self.outbox
-            .push_back((to, Inbound { service, term, stamp, admitted, source, body: InboundBody::Stranger }));
+        self.outbox.push_back((to, Inbound::stranger(service)));
     }
 
     pub fn replay_room(&self) -> usize {

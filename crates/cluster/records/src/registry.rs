@@ -154,6 +154,16 @@ impl Registry {
         self.listing.claims.values().chain(self.believed())
     }
 
+    /// The services that were removed or replaced although etcd has lost that, each up to a generation.
+    pub fn lost_removals(&self) -> impl Iterator<Item = (ServiceId, u64)> {
+        self.believed().filter(|it| it.state != RecordState::Pending).flat_map(|it| {
+            it.replaces
+                .clone()
+                .into_iter()
+                .chain((it.state == RecordState::Removed).then_some((it.id, it.generation)))
+        })
+    }
+
     pub fn proof_of(&self, claim: &Claim) -> Option<&Record> {
         self.lost.get(claim)?.proof.as_ref()
     }

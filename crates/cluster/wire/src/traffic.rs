@@ -262,6 +262,13 @@ macro_rules! encodings {
 encodings!(Inbound, Outbound);
 
 impl Inbound {
+    /// Asks a replica to show its service's record.
+    pub fn stranger(service: ServiceId) -> Self {
+        let stamp = Stamp { session: 0, nanos: 0, lease_millis: 0 };
+        let (term, admitted, source) = Default::default();
+        Self { service, term, stamp, admitted, source, body: InboundBody::Stranger }
+    }
+
     /// As `decode`, but a packet takes its memory from what is left of `room`, and keeps all of that allocation.
     pub fn decode_within(bytes: &[u8], room: &mut BytesMut) -> Option<Self> {
         /// The first of [`InboundBody`]'s kinds.

@@ -8,12 +8,14 @@ use std::{fs, thread};
 
 use control::fleet::{Fleet, Reports, Scope};
 use control::health::{Report, State};
+use control::home::Home;
 use control::status::ServiceStatus;
 use control::store::{self, keys};
 use etcd_client::Txn;
 use lab::dev::{Layout, Machine, Target};
 use lab::load::Load;
-use records::Record;
+use records::{Record, RecordState};
+use wire::Role;
 
 use crate::harness::{PATIENCE, TestCluster, assert_unharmed, await_value, light_load, machine};
 use crate::oversize::with_etcd;
@@ -207,6 +209,29 @@ fn a_gateway_that_heard_nothing_of_a_move_keeps_the_route_when_the_old_record_is
     assert_pong(&mut client);
     cluster.ok("rm kv");
     await_value(is_routed, |routed| !routed);
+}
+
+#[test]
+fn a_suspension_that_only_a_gateway_remembers_is_lifted() {
+    let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
+    cluster.run_redis("kv", "");
+    let record = || cluster.fleet().services.pop_first().unwrap().1;
+    let mut suspended = await_value(record, |it| it.started).record().next(RecordState::Suspended);
+    // As if etcd had gone back to before a `recover` that was interrupted.
+    let control =
+        Home::new(cluster.lab.folder(Machine::Control(1))).unwrap().credentials(Role::Control).unwrap();
+    let known_as = (suspended.name, suspended.address);
+    suspended.placement.signature = control.sign_placement(suspended.id, known_as, &suspended.placement).ok();
+    cluster.ok("dev fault kill g1");
+    let file = cluster.lab.disk(Machine::Gateway(1)).join("records.json");
+    fs::write(file, serde_json::to_vec(&[&suspended]).unwrap()).unwrap();
+    cluster.ok("dev fault restart g1");
+    await_value(record, |it| {
+        it.state() == RecordState::Live && it.placement.generation > suspended.generation()
+    });
+    let mut client = cluster.connect("kv", 6379);
+    client.write_all(PING).unwrap();
+    assert_pong(&mut client);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use control::fleet::Service;
 use control::health::State;
 use control::status::ServiceStatus;
 use hosting::folder::Folder;
-use lab::dev::Layout;
+use lab::dev::{Layout, Machine};
 use wire::NodeId;
 
 use crate::harness::{PROMISED_STALL, TestCluster, await_value, machine};
@@ -120,16 +120,8 @@ fn a_conflict_changes_nothing_until_one_command_settles_it() {
     let (cluster, old, new) = in_conflict();
     await_value(|| [1, 2].map(|it| is_routed(&cluster, it, &new)), |routed| *routed == [true; 2]);
     strike(&cluster, "restart", &old);
-    // From the first report on, and so also while they load.
-    let have_loaded = || {
-        let fleet = cluster.fleet();
-        assert!(!old.holders().any(|node| fleet.lacks_copy(node, old.id)), "{:?}", fleet.reports);
-        fleet.health(&old).copies().len() == 3
-    };
     await_value(|| cluster.fleet().ahead.get(&old.id).map_or(0, |it| it.len()), |nodes| *nodes == 3);
-    have_loaded();
     cluster.refused(READ, DOUBT);
-    await_value(have_loaded, |have_loaded| *have_loaded);
     cluster.refused("rm app", "none is removed");
     cluster.refused("reclaim", "--keep");
     cluster.refused(&format!("reclaim --keep {} --keep {}", old.id, new.id), "only one of them");
@@ -147,6 +139,42 @@ fn a_conflict_changes_nothing_until_one_command_settles_it() {
     await_value(|| cluster.status("app"), |it| it.state == State::Protected && it.reason.is_none());
     cluster.ok(READ);
     assert_eq!(fs::read_to_string(cluster.scratch("read")).unwrap(), "old");
+}
+
+#[test]
+fn a_replica_that_has_just_restarted_never_passes_for_an_empty_one() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let app = run(&cluster, "old");
+    strike(&cluster, "kill", &app);
+    strike(&cluster, "restart", &app);
+    let copies = || {
+        let fleet = cluster.survey();
+        assert!(!app.holders().any(|node| fleet.lacks_copy(node, app.id)), "{:?}", fleet.reports);
+        fleet.health(&app).copies().len()
+    };
+    await_value(copies, |copies| *copies == 3);
+}
+
+#[test]
+fn a_new_gateway_keeps_clients_from_a_removed_service_that_only_other_nodes_know_to_be_so() {
+    let cluster = TestCluster::with(Layout { nodes: 5, gateways: 1, ..Layout::default() });
+    let old = run(&cluster, "old");
+    strike(&cluster, "kill", &old);
+    cluster.as_operator(async |cluster| cluster.remove(old.id).await);
+    let roster =
+        |node| fs::read_to_string(Folder(cluster.lab.disk(Machine::Node(node))).roster()).unwrap_or_default();
+    await_value(|| (1..=5).filter(|node| roster(*node).contains("removed")).count(), |nodes| *nodes == 2);
+    cluster.ok("dev fault kill g1");
+    cluster.ok("dev fault wipe etcd");
+    strike(&cluster, "restart", &old);
+    await_value(|| cluster.command("undrain n1").status().unwrap(), |status| status.success());
+    await_value(|| cluster.fleet().reports.len(), |alive| *alive == 5);
+    cluster.ok("dev fault wipe g1");
+    await_value(|| cluster.lab.disk(Machine::Gateway(1)).join("records.json").exists(), |is_saved| *is_saved);
+    assert!(!is_routed(&cluster, 1, &old));
+    cluster.refused(READ, DOUBT);
+    cluster.ok(&format!("reclaim --keep {}", old.id));
+    await_value(|| is_routed(&cluster, 1, &old), |routed| *routed);
 }
 
 #[test]

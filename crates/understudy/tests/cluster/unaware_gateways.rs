@@ -78,7 +78,13 @@ fn a_gateway_that_returns_with_the_old_majority_takes_new_clients_to_the_recover
     cluster.lab.stop_dropping_packets(&[FIRST], &near).unwrap();
     cluster.lab.stop_dropping_packets(&near, &[FIRST]).unwrap();
     cluster.await_route_via(&[1]);
-    Counter::resume(&cluster, 15).count(5);
+    std::thread::scope(|scope| {
+        let client = scope.spawn(|| Counter::resume(&cluster, 15).count(5));
+        let successor = format!("\"id\":{},", cluster.fleet().services.pop_first().unwrap().0.0);
+        await_value(|| routes_at(&cluster, 1), |routes| routes.contains(&successor) || client.is_finished());
+        // No primary answers through a gateway that was forgotten, until that has had itself listed again.
+        cluster.lab.heal_all().unwrap();
+    });
 }
 
 #[test]

@@ -18,7 +18,7 @@ use super::changes::Changes;
 use super::commands::Commands;
 use crate::fleet::{COPIES, Fleet, Service};
 use crate::https::Failure;
-use crate::reporting::{self, Stored, Unlisted};
+use crate::reporting::{self, Stored};
 use crate::store::{self, Change, Revision, Session, keys};
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -136,16 +136,16 @@ impl Mirror {
 
     /// Their nonsense must not stop anyone else.
     fn hear_machines(&mut self, change: &Change, judge: &Credentials) {
-        let gateway = change.name(keys::UNLISTED.0).map(Machine::Gateway);
-        if let Some(from) = gateway.or(change.name(keys::REMEMBERED.0).map(Machine::Node)) {
-            let claims: Vec<Stored<Unlisted>> = change.value().ok().flatten().unwrap_or_default();
-            self.registry.hear_claims(from, claims.into_iter().map(Claim::from));
+        if let Some((from, claims)) = reporting::remembered_in(change) {
+            self.registry.hear_claims(from, claims);
         } else if let Some(from) = change.name(keys::OFFERED.0) {
             let records = change.value().ok().flatten().unwrap_or_default();
             self.registry.hear_records(from, records, |record| reporting::is_signed(judge, record));
         } else if let Some(from) = change.name(keys::SAVED.0).filter(|_| change.revision() > self.roll_call) {
-            self.fleet.acknowledgements.saved.insert(from, change.value().ok().flatten().unwrap_or_default());
-            if let (Machine::Gateway(gateway), Some(_)) = (from, change.lease()) {
+            // What a machine has saved stays saved when its lease runs out.
+            let Ok(Some(saved)) = change.value() else { return };
+            self.fleet.acknowledgements.saved.insert(from, saved);
+            if let Machine::Gateway(gateway) = from {
                 self.heard_gateways.insert(gateway);
             }
         }

@@ -29,7 +29,7 @@ impl Rights {
             readable.extend([keys::GATEWAYS.0.to_owned(), keys::assignments(node)]);
             own.extend([(keys::NODES.key(node), LARGEST_NODE), (keys::REPORTS.key(node), LARGEST_REPORTS)]);
         } else if let Some(gateway) = holder.gateway() {
-            readable.extend([keys::OFFERED.0, keys::VACATED.0].map(String::from));
+            readable.extend([keys::OFFERED.0, keys::REMEMBERED.0, keys::VACATED.0].map(String::from));
             own.push((keys::GATEWAYS.key(gateway), LARGEST_ADDRESS));
         }
         if let Some(machine) = machine_of(holder) {

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::net::Ipv4Addr;
 
 use anyhow::Result;
-use records::{Claim, Claims, Digest, Listing, Machine, Record, RecordState};
+use records::{Claim, Claims, Digest, Listing, Machine, Record, RecordState, Registry};
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 use wire::ServiceId;
@@ -29,6 +29,8 @@ struct Following {
     waiting: Vec<Record>,
     /// Where a machine has offered another service than the one that this gateway holds.
     contested: BTreeSet<Ipv4Addr>,
+    /// The nodes' rosters, for a gateway with a new disk. etcd may have lost the tombstones that it needs.
+    remembered: Registry,
     told: Option<(Vec<Claim>, Vec<Record>)>,
 }
 
@@ -41,7 +43,10 @@ pub(super) async fn follow(routes: &Routes, session: &Session) -> Result<Infalli
     session.register(&listing, &routes.config.listen).await?;
 
     let (mut watches, mut first) = (Vec::new(), Vec::new());
-    for folder in [keys::SERVICES, keys::OFFERED, keys::VACATED, keys::ROSTER, keys::REMOVED] {
+    let rosters = routes.table.borrow().is_none().then_some(keys::REMEMBERED);
+    for folder in
+        [keys::SERVICES, keys::OFFERED, keys::VACATED, keys::ROSTER, keys::REMOVED].into_iter().chain(rosters)
+    {
         let mut watch = session.watch(folder.0).await?;
         first.extend(watch.next().await?);
         watches.push(watch);
@@ -88,6 +93,8 @@ impl Following {
                 self.listed.claims.remove(&id);
                 self.listed.claims.extend(record.iter().map(|it| (id, it.claim())));
                 listed.extend(record);
+            } else if let Some((from, claims)) = reporting::remembered_in(change) {
+                self.remembered.hear_claims(from, claims);
             } else if change.key().starts_with(keys::OFFERED.0) {
                 offered.extend(change.value::<Vec<_>>().ok().flatten().unwrap_or_default());
             }
@@ -108,9 +115,19 @@ impl Following {
             }
         }
         news.retain(|claim, _| claim.is_in_force() && !self.listed.has_removed(claim.id, claim.generation));
+        let mut removals = BTreeMap::new();
         routes.table.send_if_modified(|table| {
-            let mut has_changed = table.is_none();
+            let (is_first, mut has_changed) = (table.is_none(), table.is_none());
             let table = table.get_or_insert_default();
+            // No signature covers these, so they end no route that etcd has given.
+            for (id, up_to) in self.remembered.lost_removals() {
+                if is_first || !self.listed.claims.contains_key(&id) {
+                    has_changed |= table.remove(id, up_to);
+                    removals.insert(id, up_to.max(removals.get(&id).copied().unwrap_or(0)));
+                }
+            }
+            let tombstone = |it: &Record| Some(it.removed_at(*removals.get(&it.id)?));
+            let tombstones = Vec::from_iter(news.values().filter_map(tombstone));
             for id in ended {
                 if let Some(up_to) = self.listed.removed.get(&id).map(|it| it.generation()) {
                     has_changed |= table.remove(id, up_to);
@@ -118,7 +135,7 @@ impl Following {
                     news.extend(unknown.map(|it| (it.clone(), Record::without_nodes(it))));
                 }
             }
-            has_changed |= table.merge_all(news.into_values(), &mut self.waiting);
+            has_changed |= table.merge_all(news.into_values().chain(tombstones), &mut self.waiting);
             listed.into_iter().fold(has_changed, |has_changed, record| table.renew(record) | has_changed)
         });
         Ok(())

@@ -20,7 +20,7 @@ use wire::traffic::Inbound;
 use wire::{NodeId, Role, tunnel};
 
 use super::Daemon;
-use super::hosted::Status;
+use super::hosted::{Hosted, Status};
 use crate::ReplicaRole;
 
 /// Lets other threads have news sent before the next tick.
@@ -214,8 +214,16 @@ fn dispatch(
     } else {
         let (gateway, service) = (sender.identity.gateway()?, Inbound::decode(message)?.service);
         // If a lock is taken, this is a lost datagram, which the gateway sends again.
-        if let Some(hosted) = daemon.replicas.try_lock().and_then(|all| all.get(&service).cloned()) {
-            hosted.forward(gateway, message);
+        let Some(all) = daemon.replicas.try_lock() else { return Some(()) };
+        let replaces = |it: &&Arc<Hosted>| it.original.placement.standing.replaces.contains_key(&service);
+        let (own, successor) = (all.get(&service).cloned(), all.values().find(replaces).cloned());
+        drop(all);
+        own.inspect(|hosted| hosted.forward(gateway, message));
+        // The gateway may have missed a recovery, and have the old majority within its reach.
+        if let Some(successor) = successor {
+            let mut request = Vec::new();
+            Inbound::stranger(successor.service).encode(&mut request);
+            successor.forward(gateway, &request);
         }
     }
     Some(())
