@@ -22,7 +22,6 @@ Only the chosen design was built. The others were given up by argument.
 
 ## Cost
 
-COSTS
 - A dead gateway must be forgotten before a recovery can go on, unless every holder is up. It used to be passed over after 2.4 s.
 - `--accept-loss` needs etcd, and room on the source for a second store.
 - A new service whose third node can't be reached, and can't be replaced, no longer serves with two copies.

@@ -173,7 +173,7 @@ fn cut_power_for_good_at(cluster: &TestCluster, lost: Machine, [one, other]: [Ma
 fn a_recovery_waits_for_a_gateway_that_can_not_save_it() {
     let (cluster, _) = hold_with_two_copies();
     // No file can take the place of a folder.
-    let file = cluster.lab.disk(Machine::Gateway(2)).join("routes.json");
+    let file = cluster.lab.disk(Machine::Gateway(2)).join("records.json");
     await_value(|| fs::remove_file(&file).and_then(|()| fs::create_dir(&file)), Result::is_ok).unwrap();
     let mut command = cluster.command("recover kv --accept-loss").stdout(Stdio::null()).spawn().unwrap();
     await_hold(&cluster, "waits for gateway g2 to save");
