@@ -44,8 +44,8 @@ def read_byte(path, offset):
 
 
 def read_some_file():
-    """A small system file, and seldom the same one twice."""
-    paths = glob.glob(os.path.dirname(os.__file__) + "/encodings/cp*.py")
+    """A small system file that no node's store has, and seldom the same one twice."""
+    paths = glob.glob("/etc/pam.d/*")
     return read_byte(paths[time.time_ns() // 1000 % len(paths)], 0) > 0
 
 

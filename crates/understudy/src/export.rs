@@ -14,6 +14,7 @@ use wire::{NodeId, ServiceName};
 
 use crate::operator::{Trust, cell, with_cluster};
 use crate::program::scratch_blobs;
+use crate::system_files::settle_import;
 
 const TRIES: usize = 3;
 
@@ -46,6 +47,9 @@ pub struct ImportArguments {
     /// The service's address, in the cluster's service network [default: the next that is free]
     #[arg(long, value_name = "IPV4")]
     address: Option<Ipv4Addr>,
+    /// Go on with the system files that this cluster's machines have now, but for those that the program has opened
+    #[arg(long)]
+    refresh_system: bool,
     #[command(flatten)]
     policies: crate::run::Policies,
 }
@@ -110,7 +114,10 @@ async fn write_whole(cluster: &Cluster, name: ServiceName, mut file: &File) -> R
     }
 }
 
-pub fn import(home: &Home, ImportArguments { name, file, address, policies }: ImportArguments) -> Result<()> {
+pub fn import(
+    home: &Home,
+    ImportArguments { name, file, address, refresh_system, policies }: ImportArguments,
+) -> Result<()> {
     let (blobs, _folder) = scratch_blobs()?;
     let refusal = || format!("can't import {}", file.display());
     let mut contents = File::open(&file)
@@ -120,6 +127,7 @@ pub fn import(home: &Home, ImportArguments { name, file, address, policies }: Im
     policies.apply_to(&mut contents.0.spec);
     let reserve = policies.reserve.unwrap_or(0);
     let status = with_cluster(home, async |cluster| {
+        settle_import(cluster, &mut contents.0, refresh_system, &blobs).await.with_context(refusal)?;
         cluster.import(name, address, reserve, contents, &blobs).await.with_context(refusal)
     })?;
     println!(

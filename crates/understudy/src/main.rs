@@ -37,6 +37,7 @@ mod rm;
 mod run;
 mod sandbox;
 mod status;
+mod system_files;
 mod text_file;
 mod top;
 mod unpack;

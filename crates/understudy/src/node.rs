@@ -37,6 +37,19 @@ pub struct Arguments {
     /// How long to keep a base file that no replica here uses [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     blob_grace: Option<Duration>,
+    /// Leave a file or folder out of the system files that new services see, and that the node copies; repeatable
+    // Saves the room and the time of copying it, as for 500 GB of data under /opt. Off because only the operator
+    // knows what no program needs. See journal/one-tree.md.
+    #[arg(long, value_name = "PATH", value_parser = parse_hidden)]
+    hide_path: Vec<PathBuf>,
+    /// Keep the copies of system files in this folder, with the other nodes of this machine
+    // Many nodes then copy a machine's files once. Off because unused files are kept for a day, and a wiped node
+    // keeps them. Only local clusters turn it on. See journal/one-tree.md.
+    #[arg(long, hide = true)]
+    shared_system_files: Option<PathBuf>,
+    /// For tests: take the system files from this folder, and not from /
+    #[arg(long, hide = true, default_value = "/")]
+    system_root: PathBuf,
     /// Offer no service these CPU features, as when machines that lack them are to join
     // Lets services move to older machines later. Off because programs lose those instructions for life; what
     // that costs was not measured. Set it before such machines join. See journal/ordinary-programs.md.
@@ -55,6 +68,15 @@ pub struct Arguments {
     commit_traces: Option<PathBuf>,
 }
 
+/// Its folder is resolved, since `/lib/firmware` is met as `/usr/lib/firmware`.
+fn parse_hidden(text: &str) -> Result<PathBuf, &'static str> {
+    let path = std::path::Path::new(text);
+    let (true, Some(folder), Some(name)) = (path.is_absolute(), path.parent(), path.file_name()) else {
+        return Err("give an absolute path, such as /opt/data");
+    };
+    Ok(folder.canonicalize().as_deref().unwrap_or(folder).join(name))
+}
+
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let Setup { cluster, machine, data, .. } = arguments.daemon.set_up(home, Role::Node)?;
     let rack = arguments.rack.or(machine.rack).filter(|rack| !rack.trim().is_empty());
@@ -64,6 +86,9 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     node.rebuild_rate = arguments.rebuild_rate.or(machine.rebuild_rate).unwrap_or(node.rebuild_rate);
     node.blob_grace = arguments.blob_grace.unwrap_or(node.blob_grace);
     node.markers = arguments.markers;
+    node.hidden_paths = arguments.hide_path;
+    node.shared_system_files = arguments.shared_system_files;
+    node.system_root = arguments.system_root;
     node.disk_faults = arguments.disk_faults;
     node.commit_traces = arguments.commit_traces.map(|folder| home.path().join(folder));
     let memory = arguments.memory.or(machine.memory);

@@ -34,7 +34,8 @@ impl Trust {
 /// there for good.
 pub fn with_cluster<T>(home: &Home, work: impl AsyncFnOnce(&Cluster) -> Result<T>) -> Result<T> {
     enter_its_network(home)?;
-    let cluster = Cluster::open(home)?;
+    let mut cluster = Cluster::open(home)?;
+    cluster.show_system_files = crate::system_files::show_progress;
     control::block_on(work(&cluster))
 }
 

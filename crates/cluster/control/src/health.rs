@@ -206,6 +206,11 @@ impl<'a> Health<'a> {
         self.primarys_report().map_or(&[], |(_, report)| &report.unsupported_calls)
     }
 
+    /// That of the slowest of the nodes that are copying their machines' system files for it.
+    pub fn system_files_percent(&self) -> Option<u8> {
+        self.reports.iter().filter_map(|(_, report)| report.replica.system_files_percent).min()
+    }
+
     pub fn foreign_files(&self) -> &'a [String] {
         self.primarys_report().map_or(&[], |(_, report)| &report.foreign_files)
     }

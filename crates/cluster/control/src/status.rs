@@ -144,6 +144,7 @@ impl ServiceStatus {
         reasons.extend(health.stopped_process().map(|process| {
             format!("process {process} is stopped, since it makes the sandbox fail, and its clients wait: see its log")
         }));
+        reasons.extend(health.system_files_percent().map(|it| format!("copying system files ({it}%)")));
         reasons.extend(service.no_room.iter().map(|why| format!("no room for another replica ({why})")));
         if racks < COPIES {
             reasons.push(format!("in only {racks} of {COPIES} racks"));

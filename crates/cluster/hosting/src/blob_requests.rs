@@ -26,6 +26,8 @@ enum Request {
     IngestFile,
     Verify(ContentHash),
     MakeDurable(Vec<ContentHash>),
+    TakeTree,
+    TakeSystemFile(ContentHash),
 }
 
 /// An error keeps its number, since a full disk and a missing blob are handled apart.
@@ -74,6 +76,14 @@ impl BlobWriter for ThroughDaemon {
             .chunks(MAX_BLOBS)
             .try_for_each(|some| await_reply(self.ask(Request::MakeDurable(some.to_vec()), None)?))
     }
+
+    fn take_tree(&self) -> io::Result<ContentHash> {
+        await_reply(self.ask(Request::TakeTree, None)?)
+    }
+
+    fn take_system_file(&self, file: ContentHash) -> io::Result<()> {
+        await_reply(self.ask(Request::TakeSystemFile(file), None)?)
+    }
 }
 
 /// The daemon's end: serves one request of the process that `asker` is a pidfd of.
@@ -96,6 +106,8 @@ pub fn serve(socket: OwnedFd, asker: BorrowedFd, blobs: &dyn BlobWriter) -> io::
         Request::IngestFile => reply(&socket, file.and_then(|file| blobs.ingest_file(&file))),
         Request::Verify(blob) => reply(&socket, blobs.verify(blob)),
         Request::MakeDurable(some) => reply(&socket, blobs.make_durable(&some)),
+        Request::TakeTree => reply(&socket, blobs.take_tree()),
+        Request::TakeSystemFile(file) => reply(&socket, blobs.take_system_file(file)),
     }
 }
 

@@ -40,7 +40,7 @@ pub const LOG_BYTES: usize = 8 << 20;
 pub enum Order {
     /// The first message, which comes with the machine's shared times. The assignment, which may be large, is on disk.
     Start {
-        config: Config,
+        config: Box<Config>,
         service: ServiceId,
         incarnation: Incarnation,
         jail: Jail,
@@ -55,6 +55,8 @@ pub enum Order {
     Reload,
     /// The command that starts the service has checked the files that its spec names, and they are all here.
     Uploaded,
+    /// A launch would not have to wait long for the machine's tree.
+    SystemFilesTaken,
     Gateways(Vec<GatewayAddress>),
     /// Keys for the tunnel to those gateways.
     Tickets(Vec<(GatewayAddress, Ticket)>),

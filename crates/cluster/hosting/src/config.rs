@@ -15,6 +15,12 @@ pub struct Config {
     pub data: PathBuf,
     /// The folder for [markers](crate::marker), on a tmpfs, if not the usual one.
     pub markers: Option<PathBuf>,
+    /// A store of system files that other nodes on this machine use too, in the place of one in `data`.
+    pub shared_system_files: Option<PathBuf>,
+    /// The folder whose `usr`, `etc` and so on a new service sees.
+    pub system_root: PathBuf,
+    /// What no new service sees of those.
+    pub hidden_paths: Vec<PathBuf>,
     /// The daemon's TCP and UDP port.
     pub listen: SocketAddr,
     /// Each replica takes a UDP port from these, for its tunnel to the gateways.
@@ -42,6 +48,9 @@ impl Config {
             credentials,
             data,
             markers: None,
+            shared_system_files: None,
+            system_root: "/".into(),
+            hidden_paths: Vec::new(),
             listen,
             replica_ports: 12_000..16_000,
             link_mbit: 10_000,

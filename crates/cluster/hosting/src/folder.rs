@@ -10,6 +10,7 @@
 //! replicas/SERVICE_ID/assignment
 //! replicas/SERVICE_ID/import
 //! replicas/SERVICE_ID/store/
+//! system/
 //! ```
 
 use std::fs::{self, DirBuilder, File};
@@ -91,6 +92,10 @@ impl Folder {
 
     pub fn blobs(&self) -> PathBuf {
         self.0.join("blobs")
+    }
+
+    pub fn system_files(&self) -> PathBuf {
+        self.0.join("system")
     }
 
     fn replicas(&self) -> PathBuf {

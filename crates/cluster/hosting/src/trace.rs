@@ -33,7 +33,7 @@ pub enum Event {
     Failed {
         error: String,
     },
-    Reported(Report),
+    Reported(Box<Report>),
     /// A primary made an epoch, which holds the packets with these hashes.
     Cut {
         term: Term,

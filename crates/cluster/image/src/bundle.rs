@@ -26,17 +26,22 @@ pub struct Header {
     pub state_version: StateVersion,
     /// Each with its length.
     pub blobs: Vec<(ContentHash, u64)>,
+    /// The one of them that is the manifest of the system files which the program sees.
+    #[serde(default)]
+    pub tree: Option<ContentHash>,
 }
 
 pub fn write(
     into: impl Write,
     spec: ServiceSpec,
+    first_tree: Option<ContentHash>,
     state_version: StateVersion,
     export: Export,
     store: &BlobStore,
 ) -> Result<()> {
     let with_length = |blob| Ok((blob, store.open_blob(blob)?.size()));
     let header = Header {
+        tree: spec.program.tree.or(first_tree),
         spec,
         state_version,
         blobs: export.blobs().into_iter().map(with_length).collect::<io::Result<_>>()?,
@@ -91,7 +96,9 @@ fn require_named_blobs(header: &Header, store: &BlobStore) -> Result<()> {
     let holds_all = |program: &ProgramSpec| program.blobs().all(|blob| held.contains(&blob));
     let program = &header.spec.program;
     ensure!(
-        holds_all(program) && holds_all(&listing::unstow(program, store)?),
+        header.tree.iter().chain(&program.tree).all(|tree| held.contains(tree))
+            && holds_all(program)
+            && holds_all(&listing::unstow(program, store)?),
         "it names a file that it does not hold"
     );
     Ok(())
@@ -135,10 +142,15 @@ mod tests {
             image.settle(1);
             let spec = ServiceSpec { program: program.clone(), ..ServiceSpec::default() };
             let is_written =
-                write(io::sink(), spec.clone(), StateVersion(1), image.export(0), &store).is_ok();
+                write(io::sink(), spec.clone(), None, StateVersion(1), image.export(0), &store).is_ok();
             let blobs = held.iter().map(|blob| (*blob, store.open_blob(*blob).unwrap().size())).collect();
-            write_as(&file, Header { spec, state_version: StateVersion(1), blobs }, image.export(0), &store)
-                .unwrap();
+            write_as(
+                &file,
+                Header { spec, state_version: StateVersion(1), blobs, tree: None },
+                image.export(0),
+                &store,
+            )
+            .unwrap();
             assert_eq!(open(file, &store).is_ok(), is_written);
             is_written
         };

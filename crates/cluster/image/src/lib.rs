@@ -41,13 +41,13 @@ mod undo;
 
 pub use arena::Pin;
 pub use bitmap::Bitmap;
-pub use blobs::{Blob, BlobStore, BlobWriter, OpenBlobs, Pool, Portion, failing_blobs};
+pub use blobs::{Blob, BlobStore, BlobWriter, OpenBlobs, Pool, Portion, failing_blobs, parse_hash};
 pub use cores::on_cores;
 pub use epoch::{Encoding, blobs_needed};
 pub use error::{Error, is_unreadable};
 pub use export::Export;
 pub use image::{Image, Layout, Region};
-pub use mending::mend_folder;
+pub use mending::{create_private, mend_folder};
 pub use resume::ResumePoint;
 
 pub const PAGE: u64 = 4096;

@@ -31,6 +31,6 @@ pub(crate) fn unless_damaged(outcome: io::Result<()>) -> io::Result<()> {
     outcome.or_else(|error| if is_unreadable(&error) { Ok(()) } else { Err(error) })
 }
 
-pub(crate) fn create_private(folder: &Path) -> io::Result<()> {
+pub fn create_private(folder: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)
 }

@@ -105,6 +105,7 @@ impl Bounded for Report {
             members,
             unsupported_calls,
             foreign_files,
+            system_files_percent,
             program,
             service: _,
             role: _,
@@ -129,6 +130,7 @@ impl Bounded for Report {
         members.iter_mut().flat_map(|it| &mut it.copied_percent).for_each(|it| cuts.at_most(it, 100));
         cuts.list(unsupported_calls, MOST_CALLS);
         unsupported_calls.iter_mut().for_each(|call| cuts.text(call, MOST_LETTERS_OF_A_CALL));
+        system_files_percent.iter_mut().for_each(|it| cuts.at_most(it, 100));
         cuts.list(foreign_files, MOST_FILES);
         foreign_files.iter_mut().for_each(|path| cuts.text(path, MOST_LETTERS_OF_A_CALL));
         match program {

@@ -58,7 +58,10 @@ pub struct Report {
     pub presses_machine: bool,
     /// The system calls that the program has tried and that the sandbox lacks. Only a primary fills this in.
     pub unsupported_calls: Vec<String>,
-    /// On a primary: the last few system files that the program took from other machines than its first.
+    /// How far its node has come with copying the machine's system files, while the replica waits for that.
+    #[serde(default)]
+    pub system_files_percent: Option<u8>,
+    /// On a primary whose service has no tree: the last few system files that it took from other machines than its first.
     #[serde(default)]
     pub foreign_files: Vec<String>,
     /// On a primary: a process that is stopped because the sandbox fails whenever it runs.

@@ -29,13 +29,13 @@ impl ServiceSpec {
     /// Whether a running program can go from one to the other with no restart. Anything else is a limit.
     pub fn same_program(&self, other: &Self) -> bool {
         let (one, other) = (&self.program, &other.program);
-        (&one.command, one.variables(), &one.workdir, one.user, one.listing, one.forbids_patches)
+        (&one.command, one.variables(), &one.workdir, one.user, one.files(), one.forbids_patches)
             == (
                 &other.command,
                 other.variables(),
                 &other.workdir,
                 other.user,
-                other.listing,
+                other.files(),
                 other.forbids_patches,
             )
             && one.identity == other.identity
@@ -55,6 +55,9 @@ pub struct ProgramSpec {
     pub listing: Option<ContentHash>,
     /// Whether `copies` is the whole file system (an image), and the machine's folders are out of sight.
     pub whole_base: bool,
+    /// The manifest of the system files that an update has brought. Without one, it sees those that it began with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tree: Option<ContentHash>,
     /// What the image itself asks for. A setting that is the same here and in the other fields is the image's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub image: Option<ImageDefaults>,
@@ -140,6 +143,11 @@ impl ProgramSpec {
     pub fn signal_to_stop(&self) -> u8 {
         const SIGTERM: u8 = 15;
         self.stop_signal.or_else(|| self.image.as_ref()?.stop_signal).unwrap_or(SIGTERM)
+    }
+
+    /// Two specs have the same base if this is the same.
+    pub fn files(&self) -> [Option<ContentHash>; 2] {
+        [self.listing, self.tree]
     }
 
     pub fn disk_limit(&self) -> u64 {

@@ -9,7 +9,7 @@ pub mod agent;
 mod allowance;
 mod daemon;
 
-pub use daemon::{Node, can_hide_cpu_features, cpu_features, try_jail};
+pub use daemon::{FetchRequest, Node, can_hide_cpu_features, cpu_features, try_jail};
 pub use detector::Heartbeat;
 pub use hosting::folder::Folder;
 pub use hosting::{Config, REPLICA_EXECUTABLE, trace};

@@ -270,6 +270,7 @@ impl Process {
         match order {
             Order::Start { .. } | Order::Marker | Order::TryJail(_) => bail!("told to start twice"),
             Order::Enclosed => bail!("an order came without its file"),
+            Order::SystemFilesTaken => service.note_system_files(replica),
             Order::Uploaded => service.note_upload(replica),
             Order::Renew(delegation) => _ = delegation.succeed(&self.credentials),
             Order::Resign => replica.tell(Input::Resign),

@@ -27,8 +27,8 @@ pub(crate) fn load_files(setup: &Setup, image: &Image) -> io::Result<(Kernel, Ba
         Format::of(image).and_then(|format| format.read(image, Kernel::restore)).map_err(io::Error::other)?;
     image.use_blobs(setup.blobs.clone());
     let records = Format::of(image).and_then(|format| format.read(image, Records::load));
-    let settings = records.map_err(io::Error::other)?.settings.get(&0).copied();
-    let base = BaseFiles::new(&setup.program, setup.blobs.clone()).with_settings(settings);
+    let first = records.map_err(io::Error::other)?.first_files();
+    let base = BaseFiles::new(&setup.program, setup.blobs.clone()).beginning_with(first);
     Ok((kernel, base))
 }
 

@@ -237,18 +237,8 @@ impl Sandbox {
         self.clock.time_of_day()
     }
 
-    /// Has the program see this machine's `/etc`, as it is now, wherever it goes.
-    pub fn keep_settings(&mut self) -> Result<(), Error> {
-        if let Some(blob) = self.base.take_settings().map_err(Error::SystemFile)? {
-            self.memory.image.need_blob(blob);
-            self.records.settings.insert(0, blob);
-        }
-        Ok(())
-    }
-
-    /// The base file in which [`keep_settings`](Self::keep_settings) has put them.
-    pub fn settings(&self) -> Option<state::ContentHash> {
-        self.records.settings.get(&0).copied()
+    pub fn first_files(&self) -> base::FirstFiles {
+        self.records.first_files()
     }
 
     /// The last few files that the program has taken from this machine's system folders since the last call.

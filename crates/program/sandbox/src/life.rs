@@ -12,7 +12,7 @@ use kernel::{Launch, Machine};
 use model::ProgramSpec;
 use platform::{Fpu, Platform, XsaveLayout};
 use runtime::protocol::{Boot, HOLD, Mail, Record};
-use state::{Format, Kind, RecordSource};
+use state::{ContentHash, Format, Kind, RecordSource, Saved};
 
 use crate::base::BaseFiles;
 use crate::clock::{Clock, wall_clock};
@@ -107,8 +107,22 @@ impl Sandbox {
         Format::is_stamped(image)
     }
 
+    /// The tree that the image's program began with.
+    pub fn first_tree_of(image: &Image) -> Option<ContentHash> {
+        Format::of(image).and_then(|format| format.read(image, Records::load)).ok()?.first_files().tree
+    }
+
+    /// The program sees the machine's system files as they are when it looks.
     pub fn start(setup: Setup, image: Image) -> Result<Self, NotStarted> {
-        let parts = Parts::new(None, Records::for_launch(&setup), Format::oldest_written());
+        Self::start_on(None, setup, image)
+    }
+
+    /// With a tree from [`BlobStore::take_tree`], the program sees that wherever it goes.
+    pub fn start_on(tree: Option<ContentHash>, setup: Setup, mut image: Image) -> Result<Self, NotStarted> {
+        let mut records = Records::for_launch(&setup);
+        tree.into_iter().for_each(|tree| _ = records.tree.insert(0, tree));
+        tree.into_iter().chain(setup.program.tree).for_each(|tree| image.need_blob(tree));
+        let parts = Parts::new(None, records, Format::oldest_written());
         let (launch, unsent) = (Some(setup.launch()), Vec::new());
         Self::boot(setup, image, parts.map(|parts| (parts, unsent)), launch)?.unless_failed(|sandbox| {
             sandbox.await_launch()?;
@@ -159,6 +173,13 @@ impl Sandbox {
         self.post(&Mail::Limits(machine));
         self.post(&Mail::PidFile(setup.pid_file().as_deref()));
         self.setup = setup;
+    }
+
+    /// For an import whose own system files are not to be had. What the program has seen already stays as it is.
+    pub fn go_on_with_tree(&mut self, tree: ContentHash) {
+        self.memory.image.need_blob(tree);
+        self.setup.program.tree = Some(tree);
+        self.base.replace_files(&self.setup.program);
     }
 
     /// Starts the program again after it has exited, with the files that it left.
@@ -236,8 +257,7 @@ impl Sandbox {
         };
         let sandbox = Self {
             memory: Memory::new(platform, image, live, most_memory),
-            base: BaseFiles::new(&setup.program, setup.blobs.clone())
-                .with_settings(records.settings.get(&0).copied()),
+            base: BaseFiles::new(&setup.program, setup.blobs.clone()).beginning_with(records.first_files()),
             setup,
             clock,
             records,

@@ -1,11 +1,12 @@
 //! The supervisor's own part of the saved state: what the program has been told of its processor, its clock, its
-//! limits and its machine's settings.
+//! limits and its system files.
 
 use platform::layout::MAX_CPUS;
 use platform::{CpuFeatures, FrameLayouts, XsaveLayout};
 use serde::{Deserialize, Serialize};
 use state::{ContentHash, RecordSource, Saved, Single, Table};
 
+use crate::base::FirstFiles;
 use crate::clock::{Clock, Reading};
 use crate::{Error, Purpose, Setup};
 
@@ -28,8 +29,10 @@ state::saved! {
         highest_disk_limit: Table<u8, u64, 131>,
         /// The bytes of pages that counted against the memory limit at the last cut.
         counted_pages: Table<u8, u64, 132>,
-        /// The blob with the first machine's `/etc`.
-        pub settings: Table<u8, ContentHash, 133>,
+        /// The blob with the first machine's `/etc`, if the service began with no tree.
+        settings: Table<u8, ContentHash, 133>,
+        /// The manifest of the system files that the service began with.
+        pub tree: Table<u8, ContentHash, 134>,
     }
 }
 
@@ -45,12 +48,17 @@ impl Records {
             signal_frames: Table::default(),
             highest_disk_limit: Table::default(),
             counted_pages: Table::default(),
+            tree: Table::default(),
             settings: Table::default(),
             processor: Single::new(Processor { cpus, features: features.as_seen_here() }),
             clock: Single::new(Clock::start(setup.time_of_day()).reading()),
         };
         records.take_machines_layout();
         records
+    }
+
+    pub fn first_files(&self) -> FirstFiles {
+        FirstFiles { tree: self.tree.get(&0).copied(), settings: self.settings.get(&0).copied() }
     }
 
     /// For a program that is about to start, and so has learned nothing yet.
@@ -139,6 +147,7 @@ mod tests {
             signal_frames: Table::default(),
             highest_disk_limit: Table::default(),
             counted_pages: Table::default(),
+            tree: Table::default(),
             settings: Table::default(),
         }
     }

@@ -20,8 +20,10 @@ pub fn rehearse(old: &Setup, new: &Setup, overrides: Overrides, image: &Image) -
         return Ok(Vec::new());
     }
     let (mut kernel, base) = load_files(old, image)?;
-    let update =
-        FileUpdate { overrides, ..base::changes(&old.program, &new.program, base.settings(), &new.blobs)? };
+    let update = FileUpdate {
+        overrides,
+        ..base::changes(&old.program, &new.program, base.first_files(), &new.blobs)?
+    };
     let mut source = Source { image, base, failure: None };
     let objections = kernel.rehearse(&mut source, &update, &new.launch());
     source.failure.or(source.base.take_failure()).map_or(Ok(objections), Err)

@@ -46,6 +46,7 @@ mod shortages;
 mod sizes;
 mod strays;
 mod subscribers;
+mod system_files;
 mod turns;
 mod unaware_gateways;
 mod unlike;

@@ -32,7 +32,14 @@ fn unlike_machines(libraries: &Path) -> TestCluster {
         )
         .unwrap();
         let hidden_cpu_features = Vec::from_iter(CpuFeatures::can_be_hidden().then(|| lacked.to_owned()));
-        (node, Oddity { hidden_cpu_features, replaced_files: vec![(stand_in, LIBC.into())] })
+        (
+            node,
+            Oddity {
+                hidden_cpu_features,
+                replaced_files: vec![(stand_in, LIBC.into())],
+                ..Oddity::default()
+            },
+        )
     };
     let cluster =
         TestCluster::with(Layout { oddities: (1..).zip(LACKED).map(oddity).collect(), ..four_nodes() });
@@ -174,7 +181,7 @@ fn another_machines_file_does_not_pass_for_the_one_that_the_program_has_seen() {
 }
 
 #[test]
-fn a_system_file_that_is_first_opened_after_a_move_is_the_same_or_named() {
+fn a_system_file_that_is_first_opened_after_a_move_is_the_first_machines() {
     let stand_ins = tempfile::tempdir().unwrap();
     let cluster = machines_that_differ_in_a_file(stand_ins.path());
     cluster.ok("run reader -- sleep 600");
@@ -184,18 +191,8 @@ fn a_system_file_that_is_first_opened_after_a_move_is_the_same_or_named() {
     cluster.ok(&format!("cp reader:{SETTING} copied"));
     assert_eq!(fs::read_to_string(cluster.scratch("copied")).unwrap(), first.to_string());
     assert_eq!(cluster.ok(&format!("exec reader -- cat {SETTING}")), first.to_string());
-    let read = cluster.ok(&format!("exec reader -- cat {FILE}"));
-
-    let status = await_value(|| cluster.ok("status reader"), |status| status.contains(FILE));
-    assert!(
-        status.contains("--image") && !status.contains("os-release") && !status.contains(SETTING),
-        "{status}"
-    );
-    let is_same = read == first.to_string();
-    known_bug::shows(
-        "late-system-file",
-        is_same.then_some(()).ok_or(format!("it is {read}'s, not {first}'s")),
-    );
+    assert_eq!(cluster.ok(&format!("exec reader -- cat {FILE}")), first.to_string());
+    assert_eq!(cluster.status("reader").foreign_files, [""; 0]);
 }
 
 #[test]

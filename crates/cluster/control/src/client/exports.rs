@@ -145,8 +145,14 @@ impl Cluster {
             Wanted { id: ServiceId(rand::random()), name, spec: SpecDigest::of(spec), reserve, address };
         let specs = [(SpecDigest::of(spec), spec.clone())].into();
         let admission = Admission { specs, services: vec![wanted], is_import: true, ..self.new_admission() };
-        let needed = BTreeSet::from_iter(header.blobs.iter().map(|(blob, _)| *blob));
+        let needed = BTreeSet::from_iter(header.blobs.iter().map(|(blob, _)| *blob).chain(header.tree));
         let upload = async |founder: &mut Connection, service: &Service| {
+            if let Some(tree) = header.tree {
+                let (fleet, node) = (self.fleet(Scope::All).await?, service.placement.members[0]);
+                if !self.bring_tree(&fleet, node, tree, blobs).await?.is_empty() {
+                    return Err(anyhow!("a node with some of its system files has gone").into());
+                }
+            }
             upload_missing(founder, &needed, blobs).await?;
             let mut file = snapshot.get_ref().try_clone().map_err(Failure::refused)?;
             file.seek(SeekFrom::Start(start)).map_err(Failure::refused)?;

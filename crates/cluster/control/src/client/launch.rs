@@ -160,6 +160,12 @@ impl Cluster {
         while let Some(first) = waiting.first() {
             let scope = if waiting.len() == 1 { Scope::Service(first.name) } else { Scope::All };
             let Survey { fleet, control_plane_trouble } = self.survey(scope).await?;
+            let services = waiting.iter().filter_map(|asked| find(&fleet, asked));
+            let percent = services.filter_map(|service| fleet.health(service).system_files_percent()).min();
+            (self.show_system_files)(percent);
+            if percent.is_some() {
+                last_progress = Instant::now();
+            }
             let stuck = last_progress.elapsed() > self.patience;
             for asked in std::mem::take(&mut waiting) {
                 let name = asked.name;

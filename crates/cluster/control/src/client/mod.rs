@@ -17,6 +17,7 @@ mod rehearsal;
 mod replicas;
 mod revisions;
 mod survey;
+mod trees;
 
 use std::time::Duration;
 
@@ -60,6 +61,8 @@ pub struct Cluster {
     credentials: Credentials,
     /// How long a launch waits while no service gets any further.
     pub patience: Duration,
+    /// Is told how far nodes have come with copying system files, while a call waits for that.
+    pub show_system_files: fn(Option<u8>),
     trusted: Vec<NodeId>,
 }
 
@@ -71,6 +74,7 @@ impl Cluster {
             credentials,
             home: home.clone(),
             patience: launch::STUCK_AFTER,
+            show_system_files: |_| {},
             trusted: Vec::new(),
         })
     }

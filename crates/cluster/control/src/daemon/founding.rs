@@ -66,7 +66,7 @@ impl Attempts {
         let are_enough =
             service.predecessor().is_some() && copies > COPIES / 2 && (copies >= fit || is_overdue);
         let members = service.placement.members;
-        if copies == COPIES || are_enough {
+        if copies == COPIES && fleet.health(service).system_files_percent().is_none() || are_enough {
             Progress::HasCopies
         } else if is_overdue
             || planner.place_anew(service, members, |it| !is_fit(fleet, it)).members != members
@@ -151,6 +151,7 @@ fn is_busy(fleet: &Fleet, service: &Service) -> bool {
     let health = fleet.health(service);
     let mut seats = health.waiting_leader().into_iter().flat_map(|it| &it.members);
     fleet.awaits_upload(service)
+        || health.system_files_percent().is_some()
         || seats.any(|seat| {
             seat.copied_percent.is_some() && is_fit(fleet, seat.node) && !health.has_disk_error(seat.node)
         })

@@ -22,7 +22,7 @@ use std::time::{Duration, SystemTime};
 
 use state::ContentHash;
 
-pub use self::pool::{Pool, Portion};
+pub use self::pool::{Pool, Portion, parse_hash};
 pub use self::reading::{Blob, OpenBlobs};
 use self::sums::{SMALL, Sums};
 pub use self::together::failing_blobs;
@@ -46,6 +46,15 @@ pub trait BlobWriter: Debug + Send + Sync {
     fn ingest_file(&self, file: &File) -> io::Result<(ContentHash, u64)>;
     fn verify(&self, blob: ContentHash) -> io::Result<bool>;
     fn make_durable(&self, blobs: &[ContentHash]) -> io::Result<()>;
+
+    /// Only a node has a store of system files.
+    fn take_tree(&self) -> io::Result<ContentHash> {
+        Err(ErrorKind::Unsupported.into())
+    }
+
+    fn take_system_file(&self, file: ContentHash) -> io::Result<()> {
+        Err(missing(file))
+    }
 }
 
 impl BlobStore {
@@ -67,6 +76,18 @@ impl BlobStore {
             return self.writer.ingest_file(file);
         }
         Ok((blob, len))
+    }
+
+    /// Has the machine's system files kept as they are now, and adds their manifest.
+    pub fn take_tree(&self) -> io::Result<ContentHash> {
+        self.writer.take_tree()
+    }
+
+    /// Adds a file that such a manifest names.
+    pub fn take_system_file(&self, file: ContentHash, size: u64) -> io::Result<()> {
+        let take = || if self.contains(file) { Ok(()) } else { self.writer.take_system_file(file) };
+        take()?;
+        if size <= VERIFIED_WHEN_INGESTED && !self.verify(file)? { take() } else { Ok(()) }
     }
 
     /// Copies a stream in. Fails with `InvalidData` if it doesn't have the expected hash.

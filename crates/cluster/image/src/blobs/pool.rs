@@ -351,7 +351,7 @@ fn read_note(note: &Path) -> Option<ContentHash> {
     parse_hash(fs::read_link(note).ok()?.to_str()?)
 }
 
-pub(super) fn parse_hash(text: &str) -> Option<ContentHash> {
+pub fn parse_hash(text: &str) -> Option<ContentHash> {
     blake3::Hash::from_hex(text).ok().map(|hash| ContentHash(hash.into()))
 }
 

@@ -1,6 +1,7 @@
 //! What operators ask of a node directly. None of it needs etcd or a control daemon.
 
 use std::io::BufRead;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::body::Body;
@@ -32,6 +33,9 @@ pub fn routes(agent: Agent) -> Routes {
     let for_operators = Router::new()
         .route("/v1/holdings", get(holdings))
         .route("/v1/blobs", post(upload))
+        .route("/v1/trees/capture", post(capture_tree))
+        .route("/v1/trees/gather", post(gather_tree))
+        .route("/v1/trees/progress", get(system_files_percent))
         .route("/v1/blobs/missing", post(missing))
         .route("/v1/blobs/contents", post(download))
         .route("/v1/replicas/{id}/logs/{from}", get(logs))
@@ -92,6 +96,21 @@ async fn metrics(State(agent): State<Agent>) -> Result<Scrape, Failure> {
     let Json(usage) = usage(State(agent.clone())).await?;
     let Json(holdings) = holdings(State(agent.clone())).await?;
     Ok(metrics::of_node(&agent.credentials, &holdings, &usage))
+}
+
+async fn capture_tree(State(agent): State<Agent>, Json(age): Json<Duration>) -> Answer<ContentHash> {
+    agent.answer(move |node| node.capture_tree(age)).await
+}
+
+async fn gather_tree(
+    State(agent): State<Agent>,
+    Json((tree, sources)): Json<(ContentHash, Vec<crate::NodeAddress>)>,
+) -> Answer<Vec<ContentHash>> {
+    Ok(Json(agent.ask(move |node| node.gather_tree(tree, &sources)).await?))
+}
+
+async fn system_files_percent(State(agent): State<Agent>) -> Answer<Option<u8>> {
+    agent.answer(|node| Ok(node.system_files_percent())).await
 }
 
 async fn missing(

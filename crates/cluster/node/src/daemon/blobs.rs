@@ -1,8 +1,7 @@
 //! Base files on their way between nodes. Replicas that need the same blob share one fetch.
 //!
-//! The fetcher sends one frame with a service and hashes. Each blob comes back as a frame that says whether it is
-//! public, frames of bytes, and an empty frame. Only a node of that service is answered, and only with its blobs.
-//! A request with no hashes is for the service's spec, which comes back as one frame of JSON.
+//! The fetcher sends one frame, a [`FetchRequest`]. Each blob comes back as a frame that says whether it is public,
+//! frames of bytes, and an empty frame. Only a node of that service is answered, and only with its blobs.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Read};
@@ -16,16 +15,18 @@ use bytes::{Buf, Bytes};
 use hosting::uplink::{Turns, Uplink};
 use image::{BlobStore, BlobWriter, Pool, Portion};
 use parking_lot::{Condvar, Mutex};
+use serde::{Deserialize, Serialize};
 use state::ContentHash;
 use wire::tls::{Connection, Route};
 use wire::{Credentials, NodeId, ProgramSpec, Role, ServiceId, ServiceSpec};
 
 use super::Daemon;
 use super::hosted::Hosted;
+use super::system_files::is_manifest;
 use crate::NodeAddress;
 use crate::allowance::Allowance;
 
-const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A fetch that has brought nothing for this long holds up no fetch from another source.
 const STALLED_AFTER: Duration = Duration::from_millis(300);
 const PIECE: u64 = 256 << 10;
@@ -39,6 +40,22 @@ const SCRUB_PAUSE: Duration = Duration::from_secs(120);
 const LOOKS_FOR_DAMAGE: Allowance = Allowance::new(1, Duration::from_secs(2));
 const TIME_TO_VERIFY: Duration = Duration::from_secs(3);
 const LARGEST_VERIFIED: u64 = 512 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub enum FetchRequest {
+    Blobs(ServiceId, Vec<ContentHash>),
+    /// It comes back as one frame of JSON.
+    Spec(ServiceId),
+    SystemFiles(Vec<ContentHash>),
+}
+
+impl FetchRequest {
+    pub(super) fn send(&self, credentials: &Credentials, to: NodeAddress) -> Result<Connection> {
+        let mut connection = Connection::connect(credentials, to.address, to.node.into(), Route::Daemon)?;
+        connection.send(postcard::to_stdvec(self)?.into());
+        Ok(connection)
+    }
+}
 
 pub(super) struct Blobs {
     pub pool: Pool,
@@ -110,28 +127,36 @@ impl Blobs {
 
     /// Gives a service those that it has a right to and are here, and returns the rest. A replica or its peer
     /// could name any hash, so what may be another service's secret has to be sent again.
-    fn still_needed(&self, hosted: &Hosted, blobs: &[ContentHash]) -> io::Result<BTreeSet<ContentHash>> {
+    fn still_needed(
+        &self,
+        daemon: &Daemon,
+        hosted: &Hosted,
+        blobs: &[ContentHash],
+    ) -> io::Result<BTreeSet<ContentHash>> {
         let (portion, named) =
             (self.portion(hosted.service)?, self.named_by(&hosted.assignment().spec.program));
         let store = portion.store();
-        let is_granted = |blob| (named.contains(&blob) || self.pool.is_public(blob)) && portion.grant(blob);
+        let is_granted = |blob| {
+            named.contains(&blob) && portion.grant(blob)
+                || daemon.system_files.grant_public(&self.pool, &portion, blob)
+        };
         Ok(blobs.iter().copied().filter(|blob| !store.contains(*blob) && !is_granted(*blob)).collect())
     }
 
     pub fn fetch(
         &self,
-        credentials: &Credentials,
+        daemon: &Daemon,
         hosted: &Hosted,
         from: NodeAddress,
         blobs: &[ContentHash],
     ) -> Result<()> {
-        let mut needed = self.still_needed(hosted, blobs)?;
+        let mut needed = self.still_needed(daemon, hosted, blobs)?;
         let mut fetching = self.fetching.lock();
         while fetching.iter().any(|other| other.is_worth_awaiting(from.node, &needed, &self.store)) {
             self.fetched.wait_for(&mut fetching, STALLED_AFTER / 4);
         }
         if needed.iter().any(|blob| self.store.contains(*blob)) {
-            needed = self.still_needed(hosted, blobs)?;
+            needed = self.still_needed(daemon, hosted, blobs)?;
         }
         if needed.is_empty() {
             return Ok(());
@@ -141,10 +166,17 @@ impl Blobs {
         fetching.push(fetch.clone());
         drop(fetching);
 
-        let outcome = self.download(credentials, hosted.service, from, &fetch);
+        let outcome = self.download(&daemon.credentials, hosted.service, from, &fetch);
         self.fetching.lock().retain(|other| !Arc::ptr_eq(other, &fetch));
         self.fetched.notify_all();
-        outcome.with_context(|| format!("can't fetch base files from {}", from.node))
+        let others = hosted.nodes().into_iter().filter(|peer| peer.node != from.node);
+        let sources = Vec::from_iter([from].into_iter().chain(others));
+        for tree in outcome.with_context(|| format!("can't fetch base files from {}", from.node))? {
+            // A file that they all have lost must not keep the service from being protected.
+            daemon.gather_tree(tree, &sources)?;
+            self.portion(hosted.service)?.grant(tree);
+        }
+        Ok(())
     }
 
     pub fn may_look_for_damage(&self) -> bool {
@@ -152,14 +184,16 @@ impl Blobs {
     }
 
     /// Fetches what a service's spec names, from whichever of its other nodes has it.
-    pub fn fetch_named(&self, credentials: &Credentials, hosted: &Hosted, own: NodeId) -> Result<()> {
+    pub fn fetch_named(&self, daemon: &Daemon, hosted: &Hosted) -> Result<()> {
         let assignment = hosted.assignment();
         // The list of files comes first, and names the rest.
         let fetch = |from| {
-            self.fetch(credentials, hosted, from, &Vec::from_iter(self.named_by(&assignment.spec.program)))
+            let named =
+                self.named_by(&assignment.spec.program).into_iter().chain(assignment.spec.program.tree);
+            self.fetch(daemon, hosted, from, &Vec::from_iter(named))
         };
         let mut outcome = Ok(());
-        for &peer in assignment.placement.nodes().filter(|peer| peer.node != own) {
+        for &peer in assignment.placement.nodes().filter(|peer| peer.node != daemon.name) {
             outcome = fetch(peer).and_then(|()| fetch(peer));
             if outcome.is_ok() {
                 break;
@@ -168,45 +202,64 @@ impl Blobs {
         outcome
     }
 
+    /// Returns the manifests among them, which the service does not have yet.
     fn download(
         &self,
         credentials: &Credentials,
         service: ServiceId,
         from: NodeAddress,
         fetch: &Fetch,
-    ) -> Result<()> {
-        let mut connection = Connection::connect(credentials, from.address, from.node.into(), Route::Daemon)?;
-        connection.send(postcard::to_stdvec(&(service, &fetch.blobs))?.into());
-        let portion = self.portion(service)?;
-        for blob in &fetch.blobs {
+    ) -> Result<Vec<ContentHash>> {
+        let request = FetchRequest::Blobs(service, fetch.blobs.iter().copied().collect());
+        let (mut connection, mut manifests) = (request.send(credentials, from)?, Vec::new());
+        let (whole, portion) = (self.pool.whole(), self.portion(service)?);
+        for &blob in &fetch.blobs {
             let is_public: bool = postcard::from_bytes(&connection.receive_blocking(PEER_TIMEOUT)?)?;
-            let mut incoming =
-                Incoming { connection: &mut connection, fetch, piece: Bytes::new(), ended: false };
-            portion.ingest(&mut incoming, Some(*blob))?;
+            let note_progress = || *fetch.last_progress.lock() = Instant::now();
+            whole.ingest(&mut Incoming::new(&mut connection, note_progress), Some(blob))?;
             if is_public {
-                self.pool.publish(*blob)?;
+                self.pool.publish(blob)?;
+            }
+            match is_manifest(&whole, blob) {
+                true => manifests.push(blob),
+                false => ensure!(portion.grant(blob), "base file {blob} can't be linked"),
             }
         }
-        Ok(())
+        Ok(manifests)
     }
 
     fn upload(&self, connection: &mut Connection, service: ServiceId, blobs: Vec<ContentHash>) -> Result<()> {
         let (mut turns, store) = (Turns::new(self.uplink), self.portion(service)?.store());
         for blob in blobs {
-            let mut file = store.open_blob(blob).with_context(|| format!("blob {blob}"))?;
+            let file = store.open_blob(blob).with_context(|| format!("blob {blob}"))?;
             connection.send(postcard::to_stdvec(&self.pool.is_public(blob))?.into());
-            loop {
-                let mut piece = Vec::with_capacity(PIECE as usize);
-                let length = (&mut file).take(PIECE).read_to_end(&mut piece)?;
-                connection.send(piece.into());
-                turns.flush_blocking(connection, PEER_TIMEOUT)?;
-                if length == 0 {
-                    break;
-                }
-            }
+            send_pieces(connection, &mut turns, file)?;
         }
         Ok(())
     }
+}
+
+/// Returns the hash of what it has sent.
+pub(super) fn send_pieces(
+    connection: &mut Connection,
+    turns: &mut Turns,
+    mut file: impl Read,
+) -> Result<ContentHash> {
+    let mut hasher = blake3::Hasher::new();
+    loop {
+        let mut piece = Vec::with_capacity(PIECE as usize);
+        let length = (&mut file).take(PIECE).read_to_end(&mut piece)?;
+        hasher.update(&piece);
+        connection.send(piece.into());
+        turns.flush_blocking(connection, PEER_TIMEOUT)?;
+        if length == 0 {
+            return Ok(ContentHash(hasher.finalize().into()));
+        }
+    }
+}
+
+pub(super) fn rest_after_reading(bytes: usize) {
+    thread::sleep(Duration::from_secs_f64(bytes.max(LEAST_READ) as f64 / SCRUB_RATE));
 }
 
 /// Removes, now and then, the base files that only replicas which have left this node used.
@@ -233,12 +286,10 @@ pub(super) fn start_collecting(daemon: Arc<Daemon>) -> io::Result<()> {
 
 /// Reads the replicas' base files from the disk, over and over. A replica soon misses one that this removes.
 pub(super) fn start_scrubbing(pool: Pool) -> io::Result<()> {
-    let rest =
-        |bytes: usize| thread::sleep(Duration::from_secs_f64(bytes.max(LEAST_READ) as f64 / SCRUB_RATE));
     let keep_scrubbing = move || {
         loop {
             thread::sleep(SCRUB_PAUSE);
-            match pool.scrub(rest) {
+            match pool.scrub(rest_after_reading) {
                 Ok(damaged) => damaged.iter().for_each(|blob| tracing::warn!("base file {blob} was damaged")),
                 Err(error) => tracing::warn!("can't check base files: {error}"),
             }
@@ -249,9 +300,7 @@ pub(super) fn start_scrubbing(pool: Pool) -> io::Result<()> {
 
 /// Only a node that knows the service to be placed on this one answers.
 pub(super) fn fetch_spec(daemon: &Daemon, service: ServiceId, from: NodeAddress) -> Result<ServiceSpec> {
-    let mut connection =
-        Connection::connect(&daemon.credentials, from.address, from.node.into(), Route::Daemon)?;
-    connection.send(postcard::to_stdvec(&(service, Vec::<ContentHash>::new()))?.into());
+    let mut connection = FetchRequest::Spec(service).send(&daemon.credentials, from)?;
     Ok(serde_json::from_slice(&connection.receive_blocking(PEER_TIMEOUT)?)?)
 }
 
@@ -274,12 +323,17 @@ pub(super) fn serve(daemon: Arc<Daemon>, socket: TcpStream) {
         let request = read_request(&daemon, socket);
         daemon.blobs.unproven.lock().retain(|other| !Arc::ptr_eq(other, &handle));
         match request {
-            Ok((mut connection, service, blobs)) if blobs.is_empty() => {
+            Ok((mut connection, FetchRequest::SystemFiles(files))) => {
+                if let Err(error) = daemon.upload_system_files(&mut connection, &files) {
+                    tracing::warn!(peer = ?connection.peer(), "can't send system files: {error:#}");
+                }
+            }
+            Ok((mut connection, FetchRequest::Spec(service))) => {
                 if let Err(error) = send_spec(&daemon, &mut connection, service) {
                     tracing::warn!(peer = ?connection.peer(), "can't send a spec: {error:#}");
                 }
             }
-            Ok((mut connection, service, blobs)) => {
+            Ok((mut connection, FetchRequest::Blobs(service, blobs))) => {
                 if let Err(error) = daemon.blobs.upload(&mut connection, service, blobs) {
                     tracing::warn!(peer = ?connection.peer(), "can't send base files: {error:#}");
                 }
@@ -294,28 +348,36 @@ pub(super) fn serve(daemon: Arc<Daemon>, socket: TcpStream) {
     let _ = thread::Builder::new().name("blobs".into()).spawn(serve);
 }
 
-fn read_request(daemon: &Daemon, socket: TcpStream) -> Result<(Connection, ServiceId, Vec<ContentHash>)> {
+fn read_request(daemon: &Daemon, socket: TcpStream) -> Result<(Connection, FetchRequest)> {
     let mut connection = Connection::accept(&daemon.credentials, socket, Route::Daemon, &[Role::Node])?;
-    let (service, blobs) = postcard::from_bytes(&connection.receive_blocking(PEER_TIMEOUT)?)?;
-    let asker = connection.peer().and_then(|peer| peer.node());
-    let is_placed = daemon.hosted(service)?.status().placement.nodes().any(|it| Some(it.node) == asker);
-    ensure!(is_placed, "{asker:?} is no node of the service {service}");
-    Ok((connection, service, blobs))
+    let request = postcard::from_bytes(&connection.receive_blocking(PEER_TIMEOUT)?)?;
+    if let FetchRequest::Blobs(service, _) | FetchRequest::Spec(service) = request {
+        let asker = connection.peer().and_then(|peer| peer.node());
+        let is_placed = daemon.hosted(service)?.nodes().iter().any(|it| Some(it.node) == asker);
+        ensure!(is_placed, "{asker:?} is no node of the service {service}");
+    }
+    Ok((connection, request))
 }
 
 /// One blob, as it arrives.
-struct Incoming<'a> {
+pub(super) struct Incoming<'a, F> {
     connection: &'a mut Connection,
-    fetch: &'a Fetch,
+    note_progress: F,
     piece: Bytes,
     ended: bool,
 }
 
-impl Read for Incoming<'_> {
+impl<'a, F: Fn()> Incoming<'a, F> {
+    pub fn new(connection: &'a mut Connection, note_progress: F) -> Self {
+        Self { connection, note_progress, piece: Bytes::new(), ended: false }
+    }
+}
+
+impl<F: Fn()> Read for Incoming<'_, F> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if self.piece.is_empty() && !self.ended {
             self.piece = self.connection.receive_blocking(PEER_TIMEOUT).map_err(io::Error::other)?;
-            *self.fetch.last_progress.lock() = Instant::now();
+            (self.note_progress)();
             self.ended = self.piece.is_empty();
         }
         let count = into.len().min(self.piece.len());

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use detector::Watchdog;
@@ -45,6 +45,10 @@ pub(super) struct Status {
     pub peers: BTreeMap<NodeId, Verdict>,
     pub watchdog: Watchdog,
     pub ended: bool,
+    /// Whether its node has done what it can to have the machine's tree ready.
+    pub has_system_files: bool,
+    /// When the replica came here, until it asks for the machine's tree.
+    pub unlaunched_since: Option<Instant>,
     /// From before a process's jail is prepared until it has been cleared away.
     in_use: bool,
 }
@@ -93,6 +97,8 @@ impl Hosted {
             peers: BTreeMap::new(),
             watchdog: Watchdog::default(),
             ended: false,
+            has_system_files: false,
+            unlaunched_since: Some(Instant::now()),
             in_use: false,
         };
         Self {
@@ -110,6 +116,10 @@ impl Hosted {
 
     pub fn status_if_free(&self) -> Option<MutexGuard<'_, Status>> {
         self.status.try_lock()
+    }
+
+    pub fn nodes(&self) -> Vec<crate::NodeAddress> {
+        self.status().placement.nodes().copied().collect()
     }
 
     pub fn assignment(&self) -> Assignment {

@@ -27,6 +27,7 @@ use super::hosted::{Hosted, Line, Process};
 use super::jailer::Cell;
 use super::main_thread;
 use super::notices::{self, COSTLY_NOTICES, Received};
+use super::system_files::Supplier;
 use crate::{Counters, Placement, ProgramState, ReplicaRole, Report};
 
 const MOST_ERRANDS: usize = 1024;
@@ -52,6 +53,7 @@ pub(super) fn start(daemon: Arc<Daemon>, hosted: Arc<Hosted>) -> io::Result<()> 
 impl Keeper {
     fn keep(&self) {
         let (name, mut backoff) = (self.hosted.original.name, FIRST_BACKOFF);
+        self.aside(Daemon::prepare_system_files);
         loop {
             let started = Instant::now();
             let Some(outcome) = self.hosted.unless_ended(|| self.run_process()) else {
@@ -189,7 +191,7 @@ impl Keeper {
         if status.ended {
             return Ok(false);
         }
-        let config = self.daemon.config.clone();
+        let config = Box::new(self.daemon.config.clone());
         let start = Order::Start {
             config,
             service: self.hosted.service,
@@ -206,6 +208,9 @@ impl Keeper {
         self.daemon.tickets.enrol(&self.hosted.original, line);
         line.tell(&Order::Place(status.placement.clone()));
         status.peers.iter().for_each(|(&node, &verdict)| line.tell(&Order::Peer { node, verdict }));
+        if status.has_system_files {
+            line.tell(&Order::SystemFilesTaken);
+        }
         let (line, questions) = (line.clone(), HashMap::new());
         status.process = Some(Process { incarnation, line, questions });
         Ok(true)
@@ -224,7 +229,7 @@ impl Keeper {
                 self.aside(move |daemon, hosted| {
                     let socket = file.context("a request came without its socket")?;
                     let portion = daemon.blobs.portion(hosted.service)?;
-                    Ok(blob_requests::serve(socket, asker.as_fd(), &portion)?)
+                    Ok(blob_requests::serve(socket, asker.as_fd(), &Supplier { daemon, hosted, portion })?)
                 })
             }
             Notice::JailWorks { .. } => bail!("its process answered another order"),
@@ -232,19 +237,19 @@ impl Keeper {
             Notice::Copying(copying) => self.daemon.rebuilds.update(&self.hosted, copying),
             Notice::Learned(placement) => self.learn(placement)?,
             Notice::NeedBlobs { from, blobs } => self.fetch_aside(move |daemon, hosted| {
-                let fetched = daemon.blobs.fetch(&daemon.credentials, hosted, from, &blobs);
+                let fetched = daemon.blobs.fetch(daemon, hosted, from, &blobs);
                 hosted.tell(&Order::BlobsFetched { from: from.node });
                 fetched
             }),
             Notice::LacksFiles => self.fetch_aside(|daemon, hosted| {
-                let fetched = daemon.blobs.fetch_named(&daemon.credentials, hosted, daemon.name);
+                let fetched = daemon.blobs.fetch_named(daemon, hosted);
                 // The replica looks again, and may ask again.
                 thread::sleep(if fetched.is_ok() { FIRST_BACKOFF } else { 2 * LONGEST_BACKOFF });
                 hosted.reload();
                 fetched
             }),
             Notice::Stock { from, blob } => self.fetch_aside(move |daemon, hosted| {
-                let fetched = daemon.blobs.fetch(&daemon.credentials, hosted, from, &[blob]);
+                let fetched = daemon.blobs.fetch(daemon, hosted, from, &[blob]);
                 let stocked =
                     fetched.and_then(|()| Ok(daemon.blobs.portion(hosted.service)?.make_durable(&[blob])?));
                 hosted.tell(&Order::Stocked { from: from.node, blob });
@@ -323,6 +328,7 @@ impl Keeper {
     fn publish(&self, mut report: Report) {
         let mut status = self.hosted.status();
         report.lacks_memory = status.report.lacks_memory && report.program == ProgramState::Starting;
+        report.system_files_percent = status.report.system_files_percent;
         status.report = report.clone();
         drop(status);
         self.daemon.early_tick.beat_now();

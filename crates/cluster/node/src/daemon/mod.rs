@@ -18,6 +18,7 @@ mod rebuilds;
 mod recovery;
 mod replica_log;
 mod standing;
+mod system_files;
 mod tickets;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,6 +45,7 @@ use state::ContentHash;
 use tokio::sync::watch;
 use wire::{Credentials, GatewayId, NodeId, ServiceId};
 
+pub use self::blobs::FetchRequest;
 use self::changing::Changing;
 use self::hosted::Hosted;
 use self::jailer::Jailer;
@@ -66,6 +68,7 @@ struct Daemon {
     markers: Markers,
     jailer: Jailer,
     blobs: blobs::Blobs,
+    system_files: system_files::SystemFiles,
     rebuilds: rebuilds::Rebuilds,
     uplink: Uplink,
     /// For each replica process to map.
@@ -125,6 +128,7 @@ impl Node {
             markers: Markers::open(config.markers.as_deref(), name)?,
             jailer,
             blobs: blobs::Blobs::new(pool, uplink),
+            system_files: system_files::SystemFiles::new(&config),
             rebuilds: rebuilds::Rebuilds::default(),
             uplink,
             shared_times,
@@ -159,6 +163,7 @@ impl Node {
         thread::Builder::new().name("saver".into()).spawn(move || saver.keep_saving())?;
         blobs::start_collecting(daemon.clone())?;
         blobs::start_scrubbing(daemon.blobs.pool.clone())?;
+        system_files::start_upkeep(daemon.clone())?;
         Ok(Self(daemon))
     }
 

@@ -108,7 +108,7 @@ impl Node {
         let mut peers = Vec::from_iter(hosted.status().placement.nodes().copied());
         peers.retain(|peer| peer.node != daemon.name);
         let fetch = |blob| {
-            let gives = |peer: &_| daemon.blobs.fetch(&daemon.credentials, &hosted, *peer, &[blob]).is_ok();
+            let gives = |peer: &_| daemon.blobs.fetch(daemon, &hosted, *peer, &[blob]).is_ok();
             // Whoever gave the last is asked first, since one that is down takes seconds to fail.
             peers.iter().position(gives).inspect(|giver| peers.swap(0, *giver)).is_some()
         };

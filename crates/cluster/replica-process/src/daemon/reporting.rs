@@ -83,6 +83,7 @@ impl Daemon {
                     .revision_for(records::identity(service.image(), service.assignment.service)),
             },
             unsupported_calls: program.map_or_else(Vec::new, |program| program.unsupported_calls()),
+            system_files_percent: None,
             foreign_files: program.map_or_else(Vec::new, |program| program.foreign_files()),
             stopped_process: program.and_then(|program| program.stopped_process()),
             warming_up: program.is_some_and(|program| program.is_warming_up),
@@ -107,7 +108,7 @@ impl Daemon {
         };
         if reported.last.as_ref() != Some(&report) {
             tracing::debug!(?report);
-            trace.write(|| Event::Reported(report.clone()))?;
+            trace.write(|| Event::Reported(report.clone().into()))?;
             let known_error = reported.last.as_ref().and_then(|last| last.disk_error.as_ref());
             if let Some(error) = report.disk_error.as_ref().filter(|error| Some(*error) != known_error) {
                 tracing::warn!("{error}: going on from memory, and trying again");

@@ -44,9 +44,9 @@ impl LargeFiles {
         move |large| {
             let (store, waker, report_copied) = shared.clone();
             let prepare = move || -> Result<()> {
-                let ((blob, _), (hold, released)) = (store.ingest_file(&large.file)?, mpsc::channel());
+                let (blob, (hold, released)) = (large.copy_into(&store)?, mpsc::channel());
                 if !store.verify(blob)? {
-                    store.ingest_file(&large.file)?;
+                    large.copy_into(&store)?;
                 }
                 report_copied.send((blob, hold))?;
                 waker.wake()?;

@@ -404,11 +404,19 @@ impl Program {
 fn launch(setup: Setup, mut image: Image, ledger: &mut Ledger) -> Result<Run, NotStarted> {
     // Every replica needs the copied files, also those that the program has yet to open.
     setup.program.blobs().for_each(|blob| image.need_blob(blob));
-    match Sandbox::start(setup, image) {
-        Ok(mut sandbox) => {
-            if let Err(error) = sandbox.keep_settings() {
-                return Err(NotStarted { error, image: Box::new(sandbox.into_image()) });
-            }
+    let tree = match (!setup.program.whole_base).then(|| setup.blobs.take_tree()).transpose() {
+        Ok(tree) => tree,
+        // The daemon's own words are for what only an operator can mend, such as a machine with too many files.
+        Err(cause) if cause.kind() == std::io::ErrorKind::Other => {
+            ledger.could_not_start(&mut image, &cause);
+            return Ok(Run::Stillborn(Box::new(image)));
+        }
+        Err(cause) => {
+            return Err(NotStarted { error: sandbox::Error::SystemFile(cause), image: Box::new(image) });
+        }
+    };
+    match Sandbox::start_on(tree, setup, image) {
+        Ok(sandbox) => {
             ledger.set(ProgramState::Running { restarts: 0 });
             ledger.note_start();
             Ok(Run::Sandbox(Box::new(sandbox)))

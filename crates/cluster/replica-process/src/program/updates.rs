@@ -158,6 +158,9 @@ impl Program {
         if assignment.intent.revision > 0 {
             spec.program.clone_from(&self.ledger.spec.program);
         }
+        if let (Some(tree), Some(sandbox)) = (spec.program.tree, self.sandbox()) {
+            sandbox.go_on_with_tree(tree);
+        }
         let hostname = spec.program.identity.hostname.clone().unwrap_or_else(|| assignment.name.to_string());
         self.ledger.set_spec(spec);
         self.take_step(None, 0, Step::Adopt, Operation::Adopt { address: assignment.address, hostname });
@@ -217,7 +220,8 @@ impl Program {
         let mut old = Setup { program: unstow(&self.ledger.spec.program, blobs)?, ..update.setup.clone() };
         // The new files may need the new limit.
         old.program.memory = old.program.memory.max(update.spec.program.memory);
-        let changes = sandbox::base::changes(&old.program, &update.setup.program, sandbox.settings(), blobs)?;
+        let changes =
+            sandbox::base::changes(&old.program, &update.setup.program, sandbox.first_files(), blobs)?;
         let files = FileUpdate { overrides: update.spec.overrides.clone(), ..changes };
         let (hash, size) = blobs.ingest(&postcard::to_stdvec(&files)?[..], None)?;
         let needed = update.setup.program.blobs().chain(operations::blobs_of(&files.changes)).chain([hash]);

@@ -82,10 +82,12 @@ impl Service {
         contents: impl FnOnce() -> Result<(Option<Turn>, ServiceSpec, Export)> + Send + 'static,
     ) -> Result<()> {
         let (blobs, state_version) = (self.blobs.clone(), self.assignment.placement.state_version);
+        let first_tree = sandbox::Sandbox::first_tree_of(self.image());
         thread::Builder::new().name("export".into()).spawn(move || {
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
-            let write =
-                |(_turn, spec, export)| image::bundle::write(into, spec, state_version, export, &blobs);
+            let write = |(_turn, spec, export)| {
+                image::bundle::write(into, spec, first_tree, state_version, export, &blobs)
+            };
             if let Err(error) = contents().and_then(write) {
                 tracing::info!("an export ended early: {error:#}");
             }

@@ -10,6 +10,7 @@ pub(crate) enum Founding {
     #[default]
     Unexamined,
     AwaitsUpload,
+    AwaitsSystemFiles,
     /// This process has founded the group, or never will.
     Over,
 }
@@ -28,6 +29,13 @@ impl Service {
         }
     }
 
+    pub fn note_system_files(&mut self, replica: &mut TimedReplica) {
+        self.has_system_files = true;
+        if self.founding == Founding::AwaitsSystemFiles {
+            self.try_to_found(true, replica);
+        }
+    }
+
     fn try_to_found(&mut self, has_files: bool, replica: &mut TimedReplica) {
         let (placement, last) = (&self.assignment.placement, replica.last());
         let is_founder = placement.standing.state == RecordState::Pending
@@ -37,6 +45,9 @@ impl Service {
         let has_all = if needs_image { last.index > 0 } else { has_files };
         self.founding = Founding::Over;
         match is_founder && !has_group {
+            true if has_all && !needs_image && !self.has_system_files => {
+                self.founding = Founding::AwaitsSystemFiles
+            }
             true if has_all => replica.found(needs_image),
             true => self.founding = Founding::AwaitsUpload,
             false => {}

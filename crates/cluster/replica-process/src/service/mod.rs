@@ -52,6 +52,7 @@ pub(crate) struct Service {
     pub assignment: Assignment,
     /// Whether the assignment's spec names files that have yet to come.
     lacks_files: bool,
+    has_system_files: bool,
     pub founding: Founding,
     pub missing_files: MissingFiles,
     blobs: BlobStore,
@@ -74,6 +75,7 @@ impl Service {
             node,
             assignment,
             lacks_files,
+            has_system_files: false,
             founding: Founding::default(),
             missing_files,
             blobs,

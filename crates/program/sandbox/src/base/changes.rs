@@ -7,25 +7,22 @@ use image::BlobStore;
 use kernel::fs::{Base, BaseKind};
 use model::{CopiedContent, CopiedFile, ProgramSpec};
 use operations::{Change, Content, File, FileUpdate, Retimed};
-use state::ContentHash;
 
-use super::BaseFiles;
 use super::class_data::jars_dated_by;
+use super::{BaseFiles, FirstFiles};
 
 /// A file of the machine's that a copy no longer hides is put in `blobs`.
-/// `settings` are the service's [own](crate::Sandbox::settings).
 pub fn changes(
     old: &ProgramSpec,
     new: &ProgramSpec,
-    settings: Option<ContentHash>,
+    first: FirstFiles,
     blobs: &BlobStore,
 ) -> io::Result<FileUpdate> {
     let mut paths = BTreeSet::from_iter(old.copies.iter().chain(&new.copies).map(|file| file.path.as_str()));
     let in_the_way = folders_in_the_way(old, new);
     paths.extend(&in_the_way);
     let jars = Vec::from_iter(new.copies.iter().map(|it| it.path.as_str()).filter(|it| it.ends_with(".jar")));
-    let [mut old, mut new] =
-        [old, new].map(|spec| BaseFiles::new(spec, blobs.clone()).with_settings(settings));
+    let [mut old, mut new] = [old, new].map(|spec| BaseFiles::new(spec, blobs.clone()).beginning_with(first));
     // Each build of an image gives all its files new times.
     fn essence(file: &CopiedFile) -> (&CopiedContent, u32, u32, u32) {
         (&file.content, file.mode, file.uid, file.gid)

@@ -7,11 +7,10 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use image::BlobStore;
-use kernel::fs::BaseKind;
 use model::{CopiedContent, CopiedFile, ProgramSpec};
+use trees::{Shape, SystemFolders};
 
 use super::manifest::{Manifest, join};
-use super::system::SystemFolders;
 
 /// `HOST_PATH[:GUEST_PATH]`. A relative guest path starts at the program's working directory.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -106,9 +105,9 @@ fn destination(
     is_folder: bool,
 ) -> io::Result<String> {
     let system = (!program.whole_base).then(|| SystemFolders::new("/"));
-    let system_kind = |path: &str| Some(system.as_ref()?.entry(path.as_bytes()).ok()??.kind);
+    let system_kind = |path: &str| Some(system.as_ref()?.entry(path.as_bytes()).ok()??.shape);
     let link_beneath = |path: &str| match system_kind(path)? {
-        BaseKind::Symlink { target } => String::from_utf8(target).ok(),
+        Shape::Link { target } => String::from_utf8(target).ok(),
         _ => None,
     };
     let written = match copy.guest.starts_with('/') {
@@ -123,7 +122,7 @@ fn destination(
         || manifest.has_files_beneath(&guest)
         || match manifest.get(&guest) {
             Some(file) => file.content == CopiedContent::Directory,
-            None => system_kind(&guest) == Some(BaseKind::Directory),
+            None => system_kind(&guest) == Some(Shape::Folder),
         };
     match copy.host.file_name() {
         Some(name) if names_folder && !is_folder => Ok(join(&guest, text(name.as_ref())?)),

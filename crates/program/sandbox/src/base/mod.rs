@@ -1,4 +1,4 @@
-//! The read-only tree that a program starts from: the machine's system folders or an image, with
+//! The read-only tree that a program starts from: a machine's system files or an image, with
 //! the service's own copies laid over them.
 
 mod accounts;
@@ -10,9 +10,9 @@ mod manifest;
 mod oci;
 mod settings;
 mod sources;
-mod system;
 #[cfg(test)]
 mod tests;
+mod tree;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -21,17 +21,18 @@ use image::{BlobStore, OpenBlobs};
 use kernel::fs::{Base, BaseEntry, BaseKind, Blob};
 use model::{CopiedContent, ProgramSpec};
 use state::ContentHash;
+use trees::{Contents, SystemFolders};
 
 pub use self::accounts::{account_files, find_user};
 pub use self::changes::changes;
 pub use self::copy::{CopyError, CopySpec, Owners, add_copy, add_copy_as, list_files};
 pub use self::large::LargeFile;
-use self::large::LargeFiles;
+use self::large::{LargeFiles, Origin};
 use self::manifest::Manifest;
 pub use self::oci::{ImageError, OciImage};
 use self::settings::Settings;
 pub use self::sources::Sources;
-use self::system::SystemFolders;
+use self::tree::Tree;
 
 const MAX_PRIVATE_FILES_TOLD: usize = 16;
 pub const MAX_SYSTEM_FILES_TOLD: usize = 8;
@@ -42,8 +43,19 @@ const LONGEST_PATH_TOLD: usize = 80;
 const IMPLIED_DIRECTORY: BaseEntry =
     BaseEntry { kind: BaseKind::Directory, permissions: 0o755, uid: 0, gid: 0, modified: 0 };
 
+/// Which system files a service began with. A program that has neither sees those of the machine that it is on.
+#[derive(Clone, Copy, Default)]
+pub struct FirstFiles {
+    pub tree: Option<ContentHash>,
+    /// A service that is older than trees has only its first machine's `/etc`.
+    pub settings: Option<ContentHash>,
+}
+
 pub struct BaseFiles {
     manifest: Manifest,
+    first_tree: Option<ContentHash>,
+    /// With one, neither the machine nor `settings` has any say.
+    tree: Option<Tree>,
     system: Option<SystemFolders>,
     /// It stands in for the machine's `/etc`, and is loaded when it is first needed.
     settings: Option<(ContentHash, Option<Settings>)>,
@@ -63,6 +75,8 @@ impl BaseFiles {
     pub fn new(program: &ProgramSpec, blobs: BlobStore) -> Self {
         Self {
             manifest: Manifest::new(&program.copies),
+            first_tree: None,
+            tree: program.tree.map(|hash| Tree::new(hash, &blobs)),
             system: (!program.whole_base).then(|| SystemFolders::new("/")),
             settings: None,
             blobs: OpenBlobs::new(blobs),
@@ -75,21 +89,66 @@ impl BaseFiles {
         }
     }
 
-    /// Has `/etc` come from a blob that [`take_settings`](Self::take_settings) gave.
-    pub(crate) fn with_settings(self, blob: Option<ContentHash>) -> Self {
-        Self { settings: blob.map(|blob| (blob, None)), ..self }
+    pub(crate) fn beginning_with(self, FirstFiles { tree: first_tree, settings }: FirstFiles) -> Self {
+        let tree = self.tree.or_else(|| first_tree.map(|hash| Tree::new(hash, &self.blobs.store)));
+        Self { first_tree, tree, settings: settings.map(|blob| (blob, None)), ..self }
     }
 
-    pub(crate) fn settings(&self) -> Option<ContentHash> {
-        self.settings.as_ref().map(|(blob, _)| *blob)
+    pub(crate) fn first_files(&self) -> FirstFiles {
+        FirstFiles { tree: self.first_tree, settings: self.settings.as_ref().map(|(blob, _)| *blob) }
     }
 
-    /// Fixes the machine's `/etc` as it is now, if the program sees that. The image must need the blob.
-    pub(crate) fn take_settings(&mut self) -> io::Result<Option<ContentHash>> {
-        let blob =
-            self.system.as_ref().map(|system| Settings::take(system, &self.blobs.store)).transpose()?;
-        self.settings = blob.map(|blob| (blob, None));
-        Ok(blob)
+    /// The manifest of the system files that the program sees.
+    pub(crate) fn tree(&self) -> Option<ContentHash> {
+        self.tree.as_ref().map(|tree| tree.hash)
+    }
+
+    /// Whatever goes wrong is the machine's fault.
+    fn ask_tree<T>(
+        &mut self,
+        path: &[u8],
+        ask: fn(&mut Tree, &[u8]) -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        let answer = self.tree.as_mut().map(|tree| ask(tree, path)).transpose();
+        answer.map_err(|cause| io::Error::other(self.fail(path, cause)))
+    }
+
+    fn entry_beneath(&mut self, path: &[u8]) -> io::Result<Option<BaseEntry>> {
+        if let Some(known) = self.ask_tree(path, Tree::entry)? {
+            return Ok(known);
+        }
+        match self.ask_settings(path, |settings, _| settings.entry(path).map(Ok))? {
+            Some(known) => Ok(known),
+            None => Ok(self.ask_system(path, |system| system.entry(path))?.flatten().map(tree::describe)),
+        }
+    }
+
+    fn list_beneath(&mut self, path: &[u8]) -> io::Result<Vec<(Vec<u8>, BaseEntry)>> {
+        if let Some(known) = self.ask_tree(path, Tree::list)? {
+            return Ok(known);
+        }
+        match self.ask_settings(path, |settings, _| settings.list(path).map(Ok))? {
+            Some(known) => Ok(known),
+            None => {
+                Ok(tree::describe_all(self.ask_system(path, |system| system.list(path))?.unwrap_or_default()))
+            }
+        }
+    }
+
+    fn pin_beneath(&mut self, path: &[u8]) -> io::Result<Blob> {
+        if let Some(pinned) = self.ask_tree(path, Tree::pin)? {
+            return pinned.ok_or(io::ErrorKind::NotFound.into());
+        }
+        let copied = match self.ask_settings(path, |settings, blobs| settings.contents(path, blobs))? {
+            Some(bytes) => self.blobs.store.ingest(&bytes[..], None),
+            None => {
+                let file =
+                    self.ask_system(path, |system| system.open(path))?.ok_or(io::ErrorKind::NotFound)?;
+                self.note_system_file(path);
+                self.blobs.store.ingest_file(&file)
+            }
+        };
+        copied.map(|(hash, size)| Blob { hash, size }).map_err(|cause| self.fail(path, cause))
     }
 
     fn ask_settings<T>(
@@ -107,6 +166,7 @@ impl BaseFiles {
 
     pub(crate) fn replace_files(&mut self, program: &ProgramSpec) {
         self.manifest = Manifest::new(&program.copies);
+        self.tree = program.tree.or(self.first_tree).map(|hash| Tree::new(hash, &self.blobs.store));
     }
 
     /// See [`Sandbox::prepare_large_files`](crate::Sandbox::prepare_large_files).
@@ -183,10 +243,7 @@ impl Base for BaseFiles {
         if let Some(file) = text.and_then(|path| self.manifest.get(path)) {
             return Ok(Some(manifest::describe(file)));
         }
-        let beneath = match self.ask_settings(path, |settings, _| settings.entry(path).map(Ok))? {
-            Some(known) => known,
-            None => self.ask_system(path, |system| system.entry(path))?.flatten(),
-        };
+        let beneath = self.entry_beneath(path)?;
         if text.is_some_and(|path| self.manifest.has_files_beneath(path)) {
             return Ok(beneath.filter(|entry| entry.kind == BaseKind::Directory).or(Some(IMPLIED_DIRECTORY)));
         }
@@ -200,11 +257,7 @@ impl Base for BaseFiles {
     }
 
     fn list(&mut self, path: &[u8]) -> io::Result<Vec<(Vec<u8>, BaseEntry)>> {
-        let beneath = match self.ask_settings(path, |settings, _| settings.list(path).map(Ok))? {
-            Some(known) => known,
-            None => self.ask_system(path, |system| system.list(path))?.unwrap_or_default(),
-        };
-        let mut entries: BTreeMap<_, _> = beneath.into_iter().collect();
+        let mut entries = BTreeMap::from_iter(self.list_beneath(path)?);
         if let Ok(directory) = str::from_utf8(path) {
             let names: Vec<_> = self.manifest.names(directory).into_iter().map(str::to_owned).collect();
             for name in names {
@@ -220,32 +273,32 @@ impl Base for BaseFiles {
         let (false, Some(large), Some(system)) = (is_copied, &mut self.large, &self.system) else {
             return false;
         };
-        large.is_preparing(path, || system.open(path))
+        large.is_preparing(path, || match &mut self.tree {
+            Some(tree) => match tree.contents(path).ok()?? {
+                (Contents::Stored(hash), size) => Some((Origin::Tree(hash), size)),
+                (Contents::Inline(_), _) => None,
+            },
+            None => {
+                let file = system.open(path).ok()?;
+                let size = file.metadata().ok()?.len();
+                Some((Origin::Machine(file), size))
+            }
+        })
     }
 
     fn pin(&mut self, path: &[u8]) -> io::Result<Blob> {
         let copied = str::from_utf8(path).ok().and_then(|path| self.manifest.get(path));
-        let is_machines = copied.is_none();
-        let (hash, size) = match copied.map(|file| &file.content) {
-            Some(&CopiedContent::File { hash, size }) => (hash, size),
+        let blob = match copied.map(|file| &file.content) {
+            Some(&CopiedContent::File { hash, size }) => Blob { hash, size },
             Some(_) => return Err(io::ErrorKind::NotFound.into()),
-            None => match self.ask_settings(path, |settings, blobs| settings.contents(path, blobs))? {
-                Some(bytes) => {
-                    self.blobs.store.ingest(&bytes[..], None).map_err(|cause| self.fail(path, cause))?
-                }
-                None => {
-                    let file =
-                        self.ask_system(path, |system| system.open(path))?.ok_or(io::ErrorKind::NotFound)?;
-                    self.note_system_file(path);
-                    self.blobs.store.ingest_file(&file).map_err(|cause| self.fail(path, cause))?
-                }
-            },
+            None => {
+                let blob = self.pin_beneath(path)?;
+                self.sources.note(blob.hash, self.tree(), path);
+                blob
+            }
         };
-        if is_machines {
-            self.sources.note(hash, path);
-        }
-        self.pinned.push(hash);
-        Ok(Blob { hash, size })
+        self.pinned.push(blob.hash);
+        Ok(blob)
     }
 }
 

@@ -1,27 +1,20 @@
-//! The first machine's `/etc`, which a service takes along.
+//! The first machine's `/etc`, which is all that a service took along before there were trees.
 //!
-//! Machines that have the same packages still differ there, and it is small enough to be copied whole. It is one base
-//! file: the length of an index, the index, and the files' contents.
+//! It is one base file: the length of an index, the index, and the files' contents.
 
-use std::collections::VecDeque;
-use std::io::{self, Read};
+use std::io;
 use std::ops::Range;
 
-use image::{BlobStore, OpenBlobs};
+use image::OpenBlobs;
 use kernel::fs::{BaseEntry, BaseKind};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use state::ContentHash;
 
-use super::system::SystemFolders;
-
 const TOP: &[u8] = b"/etc";
-/// What doesn't fit is left to the machine of the day. The upper folders come first.
 const LARGEST_FILE: u64 = 1 << 20;
-const MOST_BYTES: u64 = 8 << 20;
-const MOST_NAMES: usize = 10_000;
 const HEADER: u64 = size_of::<u64>() as u64;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct Kept {
     #[serde(with = "serde_bytes")]
     path: Vec<u8>,
@@ -40,34 +33,6 @@ pub(super) struct Settings {
 impl Settings {
     pub fn covers(path: &[u8]) -> bool {
         path.strip_prefix(TOP).is_some_and(|rest| matches!(rest.first(), None | Some(b'/')))
-    }
-
-    pub fn take(system: &SystemFolders, blobs: &BlobStore) -> io::Result<ContentHash> {
-        let (mut index, mut bytes) = (Vec::new(), Vec::new());
-        let mut waiting = VecDeque::from_iter(system.entry(TOP)?.map(|entry| (TOP.to_vec(), entry)));
-        while let Some((path, entry)) = waiting.pop_front() {
-            let start = bytes.len() as u64;
-            // What can't be read now troubles only a program that asks for it.
-            let is_taken = match &entry.kind {
-                BaseKind::Directory => system.list(&path).is_ok_and(|names| {
-                    let fits = index.len() + waiting.len() + names.len() < MOST_NAMES;
-                    let names = names.into_iter().filter(|_| fits);
-                    waiting.extend(names.map(|(name, entry)| ([&path[..], b"/", &name].concat(), entry)));
-                    fits
-                }),
-                BaseKind::File { size } if *size <= LARGEST_FILE.min(MOST_BYTES.saturating_sub(start)) => {
-                    let read =
-                        system.open(&path).and_then(|file| file.take(*size + 1).read_to_end(&mut bytes));
-                    read.is_ok_and(|length| length as u64 == *size)
-                }
-                _ => false,
-            };
-            index.push(Kept { path, entry, contents: is_taken.then_some(start..bytes.len() as u64) });
-        }
-        index.sort_unstable_by(|one, other| one.path.cmp(&other.path));
-        let index = postcard::to_stdvec(&index).expect("plain data serializes");
-        let length = (index.len() as u64).to_le_bytes();
-        Ok(blobs.ingest(length.as_slice().chain(&index[..]).chain(&bytes[..]), None)?.0)
     }
 
     pub fn load(blob: ContentHash, blobs: &mut OpenBlobs) -> io::Result<Self> {

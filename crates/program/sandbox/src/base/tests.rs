@@ -89,31 +89,50 @@ pub(super) fn layer(members: &[(EntryType, &str, &str)]) -> Vec<u8> {
     archive.into_inner().unwrap().finish().unwrap()
 }
 
-fn names(entries: io::Result<Vec<(Vec<u8>, BaseEntry)>>) -> Vec<String> {
+fn names<T>(entries: io::Result<Vec<(Vec<u8>, T)>>) -> Vec<String> {
     let mut names: Vec<_> =
         entries.unwrap().into_iter().map(|(name, _)| String::from_utf8(name).unwrap()).collect();
     names.sort();
     names
 }
 
-#[test]
-fn the_first_machines_settings_are_seen_on_every_other() {
-    let fixture = Fixture::new();
-    let large = vec![b'x'; 2 << 20];
-    for (path, text) in [("one/etc/a/same", "first"), ("one/etc/a/b/only", "here"), ("one/etc/a-b", "")] {
-        fixture.write(path, text);
+/// `/etc` as a service took it along before there were trees. A folder has no text, and `/etc/large` did not fit.
+fn settings(fixture: &Fixture, files: &[(&str, Option<&str>)]) -> ContentHash {
+    let (mut index, mut bytes) = (Vec::new(), String::new());
+    for &(path, text) in files {
+        let start = bytes.len();
+        bytes += text.unwrap_or_default();
+        let kind = text.map_or(BaseKind::Directory, |text| BaseKind::File { size: text.len() as u64 });
+        index.push((
+            path,
+            (kind, 0o755u32, 0u32, 0u32, 0i64),
+            (path != "/etc/large").then_some(start..bytes.len()),
+        ));
     }
+    let index = postcard::to_stdvec(&index).unwrap();
+    let whole = [&(index.len() as u64).to_le_bytes()[..], &index, bytes.as_bytes()].concat();
+    fixture.blobs.ingest(&whole[..], None).unwrap().0
+}
+
+#[test]
+fn a_service_without_a_tree_sees_its_first_machines_settings_on_every_other() {
+    let fixture = Fixture::new();
     ["two/etc/a/same", "two/etc/a/extra", "two/etc/c/extra"]
         .iter()
         .for_each(|path| fixture.write(path, "second"));
-    ["one/etc/large", "two/etc/large"].iter().for_each(|path| fixture.write(path, &large));
-    fixture.write("one/etc/secret", "private");
-    fs::set_permissions(fixture.folder.path().join("one/etc/secret"), Permissions::from_mode(0o600)).unwrap();
-    let on = |machine| BaseFiles {
-        system: Some(SystemFolders::new(fixture.folder.path().join(machine))),
-        ..fixture.base()
-    };
-    let mut base = on("two").with_settings(on("one").take_settings().unwrap());
+    fixture.write("two/etc/large", vec![b'x'; 2 << 20]);
+    let first = [
+        ("/etc", None),
+        ("/etc/a", None),
+        ("/etc/a-b", Some("")),
+        ("/etc/a/b", None),
+        ("/etc/a/b/only", Some("here")),
+        ("/etc/a/same", Some("first")),
+        ("/etc/large", Some("")),
+    ];
+    let first = FirstFiles { tree: None, settings: Some(settings(&fixture, &first)) };
+    let system = Some(SystemFolders::new(fixture.folder.path().join("two")));
+    let mut base = BaseFiles { system, ..fixture.base() }.beginning_with(first);
 
     assert_eq!(names(base.list(b"/etc")), ["a", "a-b", "large"]);
     assert_eq!(names(base.list(b"/etc/a")), ["b", "same"]);

@@ -107,6 +107,9 @@ impl Lab {
             if !self.markers(machine).exists() {
                 faulty_disk::forget_boot(&node::Folder(self.disk(machine)).blobs())?;
             }
+            if self.layout().oddities.get(&machine).is_none_or(|oddity| oddity.system_root.is_none()) {
+                daemon.arg("--shared-system-files").arg(super::system_files::shared_store());
+            }
             daemon.arg("--markers").arg(self.markers(machine)).args(&self.layout().node_flags);
         }
         if matches!(machine, Machine::Etcd(_)) && self.rejoin_marker(machine).exists() {

@@ -24,6 +24,7 @@ mod preload;
 mod replicas;
 mod router;
 mod switch;
+mod system_files;
 mod temporary;
 
 use std::fs::{self, File};

@@ -11,6 +11,9 @@ pub struct Oddity {
     pub hidden_cpu_features: Vec<String>,
     /// Files that it sees in place of the machine's: first the stand-in, then the path that it covers.
     pub replaced_files: Vec<(PathBuf, PathBuf)>,
+    /// A folder whose system files it has in place of the machine's. It then keeps their copies on its own disk.
+    #[serde(default)]
+    pub system_root: Option<PathBuf>,
 }
 
 impl Oddity {
@@ -23,6 +26,7 @@ impl Oddity {
         command.args(self.replaced_files.iter().flat_map(|(stand_in, covered)| [stand_in, covered]));
         command.arg("--").arg(program).arg("node");
         command.args(self.hidden_cpu_features.iter().flat_map(|name| ["--hide-cpu-features", name]));
+        command.args(self.system_root.iter().flat_map(|root| ["--system-root".as_ref(), root.as_os_str()]));
         command
     }
 }

@@ -38,6 +38,7 @@ impl TemporaryLab {
     }
 
     pub fn up_in(folder: TemporaryFolder, layout: Layout, program: &Path) -> Result<Self> {
+        super::system_files::fill_shared_store()?;
         let home = Home::new(folder.path().join("home"))?;
         let undertaker = Undertaker::hire(&home, program)?;
         Ok(Self { lab: Lab::up(&home, layout, program)?, undertaker, folder })

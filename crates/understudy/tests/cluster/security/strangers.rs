@@ -220,7 +220,7 @@ impl Siege<'_> {
                 let program = File::open(Path::new(UNDERSTUDY).with_file_name("dispatch")).unwrap();
                 let blobs = BlobStore::open(&self.cluster.scratch("blobs")).unwrap();
                 let wanted = vec![blobs.ingest_file(&program).unwrap().0];
-                frame(&postcard::to_stdvec(&(self.service(), wanted)).unwrap())
+                frame(&postcard::to_stdvec(&node::FetchRequest::Blobs(self.service(), wanted)).unwrap())
             }
             Kind::Agent => get("/v1/holdings"),
             Kind::Control => get("/v1/fleet"),

@@ -41,7 +41,7 @@ impl Story {
             let report =
                 Report { role, term: Term(1), members: [1, 2, 3].map(voter).into(), ..Report::default() };
             story.say(0, number, Event::Started { service: service(), node: node(number), durability });
-            story.say(1, number, Event::Reported(report));
+            story.say(1, number, Event::Reported(report.into()));
         }
         story
     }
@@ -200,7 +200,7 @@ fn replicas_that_end_themselves_and_are_no_longer_listed_excuse_nothing() {
     }
     let members = vec![MemberReport { node: node(1), voter: true, current: true, copied_percent: None }];
     let report = Report { role: ReplicaRole::Primary, term: Term(1), members, ..Report::default() };
-    story.say(10, 1, Event::Reported(report));
+    story.say(10, 1, Event::Reported(report.into()));
     assert_eq!(story.outages(), []);
 }
 

@@ -11,25 +11,47 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
-use kernel::fs::{BaseEntry, BaseKind};
 use rustix::fs::{Dir, FileType, Mode, OFlags, ResolveFlags, Stat};
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 
-pub(super) struct SystemFolders {
-    root: std::path::PathBuf,
+#[derive(Debug)]
+pub struct SystemFolders {
+    root: PathBuf,
+    hidden: Vec<PathBuf>,
+}
+
+/// What `lstat` and `readlink` tell of a name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct About {
+    pub shape: Shape,
+    /// The low twelve bits of the mode.
+    pub permissions: u32,
+    pub uid: u32,
+    pub gid: u32,
+    /// Nanoseconds since 1970.
+    pub modified: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shape {
+    Folder,
+    File { size: u64 },
+    Link { target: Vec<u8> },
 }
 
 /// Something that the program may see, held by a descriptor that gives no access yet.
-struct Visible {
-    handle: OwnedFd,
-    stat: Stat,
-    view: View,
+pub(crate) struct Visible {
+    pub handle: OwnedFd,
+    pub stat: Stat,
+    pub view: View,
 }
 
 /// What the program sees inside a directory.
 #[derive(Clone, Copy, PartialEq)]
-enum View {
+pub(crate) enum View {
     SystemFolders,
     AllThatIsPublic,
     Directories,
@@ -37,7 +59,7 @@ enum View {
 }
 
 impl View {
-    fn inside(self, name: &[u8]) -> Option<View> {
+    pub fn inside(self, name: &[u8]) -> Option<View> {
         match (self, name) {
             (View::Nothing, _) | (_, b"." | b"..") => None,
             (View::SystemFolders, b"var" | b"run") => Some(View::Directories),
@@ -48,14 +70,39 @@ impl View {
             _ => Some(self),
         }
     }
+
+    /// The view inside one of the names in this view, if that can be seen at all.
+    pub fn of(self, name: &[u8], stat: &Stat) -> Option<View> {
+        let (view, others) = (self.inside(name)?, Mode::from_raw_mode(stat.st_mode));
+        let is_public = others.contains(Mode::ROTH | Mode::XOTH);
+        match (FileType::from_raw_mode(stat.st_mode), view) {
+            // What is in a directory that anyone may write to is someone's scratch work.
+            (FileType::Directory, View::Directories) if !is_public || others.contains(Mode::WOTH) => {
+                Some(View::Nothing)
+            }
+            (FileType::Directory, _) if is_public => Some(view),
+            (FileType::RegularFile, View::AllThatIsPublic) if others.contains(Mode::ROTH) => Some(view),
+            (FileType::Symlink, View::AllThatIsPublic) => Some(view),
+            _ => None,
+        }
+    }
 }
 
 impl SystemFolders {
-    pub fn new(root: impl Into<std::path::PathBuf>) -> Self {
-        Self { root: root.into() }
+    pub fn new(root: impl Into<PathBuf>) -> Self {
+        Self { root: root.into(), hidden: Vec::new() }
     }
 
-    pub fn entry(&self, path: &[u8]) -> io::Result<Option<BaseEntry>> {
+    /// Leaves these paths out of every tree that is taken.
+    pub fn hiding(self, hidden: Vec<PathBuf>) -> Self {
+        Self { hidden, ..self }
+    }
+
+    pub(crate) fn hides(&self, path: &Path) -> bool {
+        self.hidden.iter().any(|hidden| hidden == path)
+    }
+
+    pub fn entry(&self, path: &[u8]) -> io::Result<Option<About>> {
         self.find(path)?.map(|found| found.describe()).transpose()
     }
 
@@ -70,7 +117,7 @@ impl SystemFolders {
             && matches!(self.find(inside), Ok(None))
     }
 
-    pub fn list(&self, path: &[u8]) -> io::Result<Vec<(Vec<u8>, BaseEntry)>> {
+    pub fn list(&self, path: &[u8]) -> io::Result<Vec<(Vec<u8>, About)>> {
         let can_be_listed = |found: &Visible| found.is(FileType::Directory) && found.view != View::Nothing;
         let Some(directory) = self.find(path)?.filter(can_be_listed) else {
             return Ok(Vec::new());
@@ -92,7 +139,7 @@ impl SystemFolders {
             .open()
     }
 
-    fn find(&self, path: &[u8]) -> io::Result<Option<Visible>> {
+    pub(crate) fn find(&self, path: &[u8]) -> io::Result<Option<Visible>> {
         let handle = rustix::fs::open(&self.root, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         let mut here = Visible { stat: rustix::fs::fstat(&handle)?, handle, view: View::SystemFolders };
         for name in path.split(|byte| *byte == b'/').filter(|name| !name.is_empty()) {
@@ -106,12 +153,14 @@ impl SystemFolders {
 }
 
 impl Visible {
-    fn is(&self, kind: FileType) -> bool {
+    pub fn is(&self, kind: FileType) -> bool {
         FileType::from_raw_mode(self.stat.st_mode) == kind
     }
 
-    fn child(&self, name: &[u8]) -> io::Result<Option<Visible>> {
-        let Some(view) = self.view.inside(name) else { return Ok(None) };
+    pub fn child(&self, name: &[u8]) -> io::Result<Option<Visible>> {
+        if self.view.inside(name).is_none() {
+            return Ok(None);
+        }
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let resolve = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
         let handle = match rustix::fs::openat2(self.handle.as_fd(), name, flags, Mode::empty(), resolve) {
@@ -122,41 +171,30 @@ impl Visible {
             Err(other) => return Err(other.into()),
         };
         let stat = rustix::fs::fstat(&handle)?;
-        let others = Mode::from_raw_mode(stat.st_mode);
-        let is_public = others.contains(Mode::ROTH | Mode::XOTH);
-        let view = match (FileType::from_raw_mode(stat.st_mode), view) {
-            // What is in a directory that anyone may write to is someone's scratch work.
-            (FileType::Directory, View::Directories) if !is_public || others.contains(Mode::WOTH) => {
-                View::Nothing
-            }
-            (FileType::Directory, _) if is_public => view,
-            (FileType::RegularFile, View::AllThatIsPublic) if others.contains(Mode::ROTH) => view,
-            (FileType::Symlink, View::AllThatIsPublic) => view,
-            _ => return Ok(None),
-        };
-        Ok(Some(Visible { handle, stat, view }))
+        Ok(self.view.of(name, &stat).map(|view| Visible { handle, stat, view }))
     }
 
     /// Opens the very inode that was checked, whatever its name leads to by now.
-    fn open(&self) -> io::Result<File> {
+    pub fn open(&self) -> io::Result<File> {
         File::open(format!("/proc/self/fd/{}", self.handle.as_raw_fd()))
     }
 
-    fn describe(&self) -> io::Result<BaseEntry> {
-        let stat = &self.stat;
-        let kind = match FileType::from_raw_mode(stat.st_mode) {
-            FileType::Directory => BaseKind::Directory,
-            FileType::Symlink => BaseKind::Symlink {
-                target: rustix::fs::readlinkat(&self.handle, "", Vec::new())?.into_bytes(),
-            },
-            _ => BaseKind::File { size: stat.st_size as u64 },
+    pub fn describe(&self) -> io::Result<About> {
+        About::of(&self.stat, &self.handle, b"")
+    }
+}
+
+impl About {
+    /// `stat` is that of `name` in `folder`.
+    pub(crate) fn of(stat: &Stat, folder: &OwnedFd, name: &[u8]) -> io::Result<Self> {
+        let shape = match FileType::from_raw_mode(stat.st_mode) {
+            FileType::Directory => Shape::Folder,
+            FileType::Symlink => {
+                Shape::Link { target: rustix::fs::readlinkat(folder, name, Vec::new())?.into_bytes() }
+            }
+            _ => Shape::File { size: stat.st_size as u64 },
         };
-        Ok(BaseEntry {
-            kind,
-            permissions: stat.st_mode & 0o7777,
-            uid: stat.st_uid,
-            gid: stat.st_gid,
-            modified: super::nanoseconds(stat.st_mtime, stat.st_mtime_nsec as i64),
-        })
+        let modified = stat.st_mtime.saturating_mul(1_000_000_000).saturating_add(stat.st_mtime_nsec as i64);
+        Ok(Self { shape, permissions: stat.st_mode & 0o7777, uid: stat.st_uid, gid: stat.st_gid, modified })
     }
 }

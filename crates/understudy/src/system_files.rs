@@ -1,0 +1,74 @@
+//! Which tree of system files a command gives a service, and the wait for it.
+
+use std::collections::BTreeSet;
+use std::sync::{Mutex, PoisonError};
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail};
+use control::client::Cluster;
+use control::fleet::Scope;
+use image::BlobStore;
+use image::bundle::Header;
+use indicatif::ProgressBar;
+use trees::Manifest;
+
+use crate::operator::progress_bar;
+
+const MOST_PATHS_SHOWN: usize = 5;
+
+/// With no percent, the bar goes away.
+pub fn show_progress(percent: Option<u8>) {
+    static BAR: Mutex<Option<ProgressBar>> = Mutex::new(None);
+    let mut bar = BAR.lock().unwrap_or_else(PoisonError::into_inner);
+    let new = || progress_bar("copying system files".to_owned(), 100);
+    match percent {
+        Some(percent) => bar.get_or_insert_with(new).set_position(percent.into()),
+        None => bar.take().iter().for_each(ProgressBar::finish_and_clear),
+    }
+}
+
+/// An export has the system files that its program has opened, and only names the rest. Fails unless the cluster has
+/// them all, or the service is to go on with a tree of this cluster's.
+pub async fn settle_import(
+    cluster: &Cluster,
+    header: &mut Header,
+    refresh: bool,
+    blobs: &BlobStore,
+) -> Result<()> {
+    if header.spec.program.whole_base || !refresh && header.tree.is_none() {
+        return Ok(());
+    }
+    let (began, fleet) = (Instant::now(), cluster.fleet(Scope::All).await?);
+    let mut trouble = anyhow::anyhow!("no node is up");
+    for node in fleet.nodes.keys().copied().filter(|node| fleet.is_alive(*node)) {
+        let found = match header.tree.filter(|_| !refresh) {
+            Some(tree) => cluster
+                .bring_tree(&fleet, node, tree, blobs)
+                .await
+                .map(|lacking| (tree, lacking))
+                .map_err(Into::into),
+            None => cluster.capture_tree(&fleet, node, began).await.map(|tree| (tree, Vec::new())),
+        };
+        match found {
+            Err(error) => trouble = error,
+            Ok((tree, lacking)) if lacking.is_empty() => {
+                if header.tree.replace(tree) != Some(tree) {
+                    header.spec.program.tree = Some(tree);
+                }
+                return Ok(());
+            }
+            Ok((tree, lacking)) => {
+                let lacking = BTreeSet::from_iter(lacking);
+                let paths = Manifest::open(tree, blobs)?.paths_of(|file| lacking.contains(&file))?;
+                let shown = paths.iter().take(MOST_PATHS_SHOWN).map(|path| path.escape_ascii().to_string());
+                bail!(
+                    "no node that is up has {} of the system files that it began with, such as {}. Give \
+                     --refresh-system to go on with this cluster's, for those that its program has not opened yet",
+                    paths.len(),
+                    Vec::from_iter(shown).join(", ")
+                );
+            }
+        }
+    }
+    Err(trouble).context("can't look for its system files")
+}

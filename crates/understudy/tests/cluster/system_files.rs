@@ -1,0 +1,191 @@
+//! A service sees one tree of system files, on machines that each have their own, and are patched.
+
+use std::fs;
+use std::path::PathBuf;
+
+use control::health::State;
+use lab::dev::{Layout, Machine, Oddity};
+use rand::RngCore;
+use tempfile::TempDir;
+
+use crate::harness::{TestCluster, await_value, machine, seeded_random};
+
+/// The size of `/opt/common`, which all machines have.
+const COMMON_BYTES: usize = 24 << 20;
+/// Prints `/opt/NAME` and lists `/opt/only`, both of which tell the machine and its release.
+const LOOK: &str = "exec reader -- busybox sh -c 'busybox cat /opt/$0; busybox ls /opt/only'";
+const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+
+/// Each node has a small system of its own, and its own store.
+struct Machines {
+    cluster: TestCluster,
+    roots: TempDir,
+}
+
+impl Machines {
+    fn new(nodes: u16, flags: &[&str]) -> Self {
+        let (roots, mut common) = (TempDir::new().unwrap(), vec![0; COMMON_BYTES]);
+        seeded_random().fill_bytes(&mut common);
+        fs::write(roots.path().join("common"), common).unwrap();
+        let oddity = |node: Machine| {
+            let root = roots.path().join(node.to_string());
+            ["bin", "etc", "opt/only"].iter().for_each(|it| fs::create_dir_all(root.join(it)).unwrap());
+            fs::copy("/bin/busybox", root.join("bin/busybox")).unwrap();
+            fs::hard_link(roots.path().join("common"), root.join("opt/common")).unwrap();
+            (node, Oddity { system_root: Some(root), ..Oddity::default() })
+        };
+        let oddities = (1..=nodes).map(Machine::Node).map(oddity).collect();
+        let node_flags = flags.iter().map(ToString::to_string).collect();
+        let cluster = TestCluster::with(Layout { nodes, oddities, node_flags, ..Layout::default() });
+        let machines = Self { cluster, roots };
+        machines.patch_all("old");
+        machines
+    }
+
+    fn path(&self, node: Machine, path: &str) -> PathBuf {
+        self.roots.path().join(format!("{node}/{path}"))
+    }
+
+    /// Files are overwritten in place, removed and added.
+    fn patch(&self, node: Machine, release: &str) {
+        for name in NAMES {
+            fs::write(self.path(node, "opt").join(name), format!("{name} of {node}-{release}\n")).unwrap();
+        }
+        fs::write(self.path(node, "etc/release"), format!("{node}-{release}")).unwrap();
+        fs::remove_dir_all(self.path(node, "opt/only")).unwrap();
+        fs::create_dir_all(self.path(node, &format!("opt/only/{node}-{release}"))).unwrap();
+    }
+
+    fn patch_all(&self, release: &str) {
+        (1..=self.cluster.lab.layout().nodes).for_each(|number| self.patch(Machine::Node(number), release));
+    }
+
+    /// Returns the machine on which it began.
+    fn run_reader(&self) -> Machine {
+        self.cluster.ok("run reader -- busybox sleep 600");
+        self.primary()
+    }
+
+    fn primary(&self) -> Machine {
+        machine(self.cluster.await_state("reader", State::Protected).primary.unwrap())
+    }
+
+    #[track_caller]
+    fn assert_sees(&self, name: &str, node: Machine, release: &str) {
+        let expected = format!("{name} of {node}-{release}\n{node}-{release}");
+        assert_eq!(self.cluster.ok(&format!("{LOOK} {name}")).trim(), expected);
+    }
+
+    fn stored(&self, node: Machine, text: &str) -> PathBuf {
+        let hash = blake3::hash(text.as_bytes()).to_string();
+        self.cluster.lab.disk(node).join(format!("system/files/{}/{hash}", &hash[..2]))
+    }
+}
+
+#[test]
+fn a_service_keeps_its_tree_when_its_first_machine_is_gone_and_only_what_differs_is_sent() {
+    let machines @ Machines { cluster, .. } = &Machines::new(3, &[]);
+    let first = machines.run_reader();
+    let backups = cluster.status("reader").backups;
+    machines.patch_all("new");
+    machines.assert_sees("a", first, "old");
+    cluster.ok(&format!("dev fault kill {first}"));
+    machines.assert_sees("b", first, "old");
+    assert_eq!(
+        cluster.ok("exec reader -- busybox wc -c /opt/common").trim(),
+        format!("{COMMON_BYTES} /opt/common")
+    );
+    for backup in backups {
+        let received = cluster.bytes_received(machine(backup));
+        assert!(received < COMMON_BYTES as u64 / 2, "{backup} was sent {received} bytes");
+    }
+}
+
+#[test]
+fn a_service_keeps_its_tree_while_every_machine_is_drained_wiped_and_patched_in_turn() {
+    let machines @ Machines { cluster, .. } = &Machines::new(4, &[]);
+    let first = machines.run_reader();
+    for (number, name) in (1..=4).zip(NAMES) {
+        let node = Machine::Node(number);
+        cluster.ok(&format!("drain {node}"));
+        machines.patch(node, "new");
+        cluster.ok(&format!("dev fault wipe {node}"));
+        cluster.ok(&format!("undrain {node}"));
+        await_value(
+            || cluster.command("nodes").output().unwrap().stdout,
+            |table| String::from_utf8_lossy(table).matches(" up ").count() == 4,
+        );
+        machines.assert_sees(name, first, "old");
+    }
+    cluster.ok("rm reader");
+    let first = machines.run_reader();
+    machines.assert_sees("a", first, "new");
+}
+
+#[test]
+fn a_damaged_copy_is_never_shown_and_is_fetched_again() {
+    let machines = Machines::new(3, &[]);
+    let first = machines.run_reader();
+    machines.patch_all("new");
+    let text = format!("a of {first}-old\n");
+    let copy = machines.stored(first, &text);
+    fs::write(&copy, fs::read(&copy).unwrap().to_ascii_uppercase()).unwrap();
+    machines.assert_sees("a", first, "old");
+    await_value(|| fs::read_to_string(&copy).ok(), |now| now.as_ref() == Some(&text));
+}
+
+#[test]
+fn a_tree_is_kept_until_its_last_service_has_left() {
+    let machines @ Machines { cluster, .. } = &Machines::new(3, &["--blob-grace=1s"]);
+    let first = machines.run_reader();
+    machines.patch_all("middle");
+    cluster.ok("run passing -- busybox sleep 600");
+    let status = cluster.await_state("passing", State::Protected);
+    let text = format!("a of {}-middle\n", status.primary.unwrap());
+    let copies = Vec::from_iter(status.backups.iter().map(|node| machines.stored(machine(*node), &text)));
+    assert!(copies.iter().all(|copy| copy.exists()));
+    cluster.ok("rm passing");
+    await_value(|| copies.iter().any(|copy| copy.exists()), |is_left| !is_left);
+    cluster.ok(&format!("dev fault kill {first}"));
+    machines.assert_sees("a", first, "old");
+}
+
+#[test]
+fn an_import_goes_on_with_its_own_tree_or_says_what_is_missing() {
+    let machines @ Machines { cluster, .. } = &Machines::new(3, &[]);
+    let first = machines.run_reader();
+    cluster.ok("exec reader -- busybox cat /opt/a");
+    cluster.ok("export reader saved");
+    cluster.ok("rm reader");
+    machines.patch_all("new");
+    cluster.ok("import reader saved");
+    machines.assert_sees("b", first, "old");
+    cluster.ok("rm reader");
+
+    // As in another cluster.
+    for node in (1..=3).map(Machine::Node) {
+        fs::remove_dir_all(cluster.lab.disk(node).join("system")).unwrap();
+    }
+    cluster.refused("import reader saved", "/opt/c, /opt/d, /opt/e, /opt/f. Give --refresh-system");
+    assert!(cluster.services().is_empty());
+    cluster.ok("import reader saved --refresh-system");
+    let primary = machines.primary();
+    cluster.ok(&format!("dev fault kill {primary}"));
+    assert_eq!(cluster.ok("exec reader -- busybox cat /opt/a").trim(), format!("a of {first}-old"));
+    machines.assert_sees("b", Machine::Node(1), "new");
+}
+
+#[test]
+fn a_machine_with_too_much_to_copy_says_so_and_can_hide_it() {
+    let machines @ Machines { cluster, .. } = &Machines::new(3, &["--hide-path=/opt/data/"]);
+    let nodes = [1, 2, 3].map(Machine::Node);
+    for node in nodes {
+        fs::File::create(machines.path(node, "opt/huge")).unwrap().set_len(8 << 40).unwrap();
+    }
+    cluster.refused("run reader -- busybox sleep 600", "give its node --hide-path, or use --image");
+    for node in nodes {
+        fs::rename(machines.path(node, "opt/huge"), machines.path(node, "opt/data")).unwrap();
+    }
+    machines.run_reader();
+    assert!(!cluster.ok("exec reader -- busybox ls /opt").contains("data"));
+}
