@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, btree_map};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use control::client::{Cluster, Launch, PROBATION};
@@ -15,7 +15,7 @@ use model::ProgramState;
 use wire::{ProgramSpec, ServiceSpec};
 
 use crate::differences::differences;
-use crate::fleet_file;
+use crate::images::Images;
 use crate::lifecycle::Grace;
 use crate::operator::{progress_bar, with_cluster};
 use crate::program::{ProgramOptions, scratch_blobs};
@@ -24,6 +24,7 @@ use crate::text_file::read_lines;
 use crate::update::{
     OverrideOptions, check_options, keep_unchanged_files, keep_unchanged_options, lacks_its_files, update,
 };
+use crate::{fleet_file, system_files};
 
 const CHECKS_AT_ONCE: usize = 16;
 /// A program that was restarted, and has run for this long since, is not failing over and over.
@@ -51,6 +52,9 @@ pub struct Arguments {
     /// Let it end running programs, which lose their memory and connections
     #[arg(long)]
     allow_restart: bool,
+    /// Give each service without an image the system files that its primary's machine has now
+    #[arg(long)]
+    refresh_system: bool,
     #[command(flatten)]
     overrides: OverrideOptions,
     /// How many services to update at once
@@ -95,8 +99,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let mut entries = read(&arguments.file, &blobs)?;
     with_cluster(home, async |cluster| {
         let fleet = cluster.fleet(Scope::All).await?;
-        let old_specs =
-            disregard_trifles(cluster, &fleet, &mut entries, &arguments.overrides, &blobs).await?;
+        let old_specs = disregard_trifles(cluster, &fleet, &mut entries, &arguments, &blobs).await?;
         let plan = sort_out(&fleet, &entries, &old_specs)?;
         if arguments.dry_run {
             show(cluster, &fleet, &plan, &blobs).await?;
@@ -138,13 +141,13 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
 }
 
 fn read(file: &Path, blobs: &BlobStore) -> Result<Vec<Entry>> {
-    let mut entries = Vec::new();
-    // Files run the same program many times over, and an image is slow to read.
+    let (mut entries, mut images) = (Vec::new(), Images::default());
+    // Files run the same program many times over, and its copies are slow to list.
     let mut last_program: Option<(ProgramOptions, ProgramSpec)> = None;
     for (place, options) in fleet_file::parse(&read_lines(file)?, file)? {
         let program = match last_program.take() {
             Some((same, program)) if same == options.program => program,
-            _ => options.program_spec(blobs).with_context(|| place.clone())?,
+            _ => options.program_spec(&mut images, blobs).with_context(|| place.clone())?,
         };
         last_program = Some((options.program.clone(), program.clone()));
         entries.push(Entry { place, spec: options.to_spec(program), options });
@@ -205,20 +208,29 @@ async fn disregard_trifles(
     cluster: &Cluster,
     fleet: &Fleet,
     entries: &mut [Entry],
-    overrides: &OverrideOptions,
+    Arguments { overrides, refresh_system, .. }: &Arguments,
     blobs: &BlobStore,
 ) -> Result<Specs> {
     let running = fleet.services.values().filter(|service| !service.is_pending());
     let running: BTreeMap<_, _> = running.map(|service| (service.name, service)).collect();
+    let began = Instant::now();
     // Many services go from one list of files to the same other.
     let (mut listings, mut old_specs) = (BTreeMap::new(), Specs::new());
     for Entry { place, options, spec } in entries {
         let wanted = SpecDigest::of(spec);
-        let Some(service) = running.get(&options.name).filter(|it| it.spec != wanted) else { continue };
+        let Some(service) = running.get(&options.name).filter(|it| it.spec != wanted || *refresh_system)
+        else {
+            continue;
+        };
         if !old_specs.contains_key(&service.spec) {
             old_specs.insert(service.spec.clone(), cluster.spec(&service.spec).await?);
         }
         let old = &old_specs[&service.spec];
+        spec.program.tree = old.program.tree;
+        if *refresh_system {
+            let refreshed = system_files::refresh(cluster, fleet, service, &mut spec.program, began).await;
+            refreshed.with_context(|| place.clone())?;
+        }
         match listings.entry((old.program.listing, spec.program.listing)) {
             btree_map::Entry::Occupied(known) => spec.program.listing = *known.get(),
             btree_map::Entry::Vacant(unknown) => {

@@ -66,20 +66,31 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<ExitCode> {
         let survey = cluster.survey_to_read(name).await?;
         let (fleet, service) = (&survey.fleet, survey.service(name)?);
         let program = cluster.details(fleet, service).await?.0.program;
-        let user = match user {
+        let (user, account) = match user {
             Some(user) => {
                 let (blobs, _folder) = scratch_blobs()?;
                 let program = with_files(cluster, fleet, service, &program, &blobs).await?;
-                sandbox::base::find_user(&program, &user, &blobs)?
+                let (user, account) = sandbox::base::find_user(&program, &user, &blobs)?;
+                (user, if program.whole_base { account } else { Default::default() })
             }
-            None => program.user,
+            None => (program.user, program.account()),
         };
+        let home = account.home_variable();
+        let home = home.filter(|_| !program.env.iter().chain(&env).any(|pair| pair.starts_with("HOME=")));
+        let (environment, groups) = (home.into_iter().chain(env).collect(), account.groups);
         let workdir = std::path::Path::new("/")
             .join(program.workdir.unwrap_or_default())
             .join(workdir.unwrap_or_default());
         let (workdir, terminal) = (workdir.display().to_string(), tty.then(window));
-        let command =
-            Command { arguments: command, environment: env, workdir, uid: user.uid, gid: user.gid, terminal };
+        let command = Command {
+            arguments: command,
+            environment,
+            groups,
+            workdir,
+            uid: user.uid,
+            gid: user.gid,
+            terminal,
+        };
 
         let id = OperationId(rand::random());
         let [mut output, input, mut controls] =

@@ -11,6 +11,7 @@ use sandbox::base::{self, CopySpec, OciImage, Owners};
 use tempfile::TempDir;
 use wire::ProgramSpec;
 
+use crate::images::Images;
 use crate::text_file::{place, read_lines};
 
 const DEFAULT_MEMORY: u64 = 4 << 30;
@@ -40,9 +41,7 @@ pub struct ProgramOptions {
     #[arg(long, short, value_name = "DIR", value_parser = parse_path)]
     workdir: Option<String>,
     /// Take the files, and by default the command, from an image, and not from this machine
-    // The program then finds the same files on every machine; speed was not measured. Off because it takes an
-    // image. Use it unless the nodes' packages are kept alike. See journal/bug-late-system-file.md.
-    #[arg(long, value_name = "OCI_LAYOUT|TAR|REGISTRY/NAME:TAG")]
+    #[arg(long, value_name = "OCI_LAYOUT[:TAG]|TAR[:TAG]|REGISTRY/NAME:TAG")]
     image: Option<PathBuf>,
     /// Where the program writes the id of its main process, which gets the signals, and whose end is the program's
     #[arg(long, value_name = "PATH", value_parser = parse_path)]
@@ -91,31 +90,16 @@ pub struct ProgramOptions {
 
 impl ProgramOptions {
     /// Puts the contents of the image and of the copies in `blobs`.
-    pub fn into_spec(self, blobs: &BlobStore) -> Result<ProgramSpec> {
+    pub fn into_spec(self, images: &mut Images, blobs: &BlobStore) -> Result<ProgramSpec> {
         let mut spec = ProgramSpec { memory: DEFAULT_MEMORY, ..ProgramSpec::default() };
-        let image = self.read_image(blobs)?;
+        let image = self.read_image(images, blobs)?;
         self.apply_to(&mut spec, image, blobs)?;
         ensure!(!spec.command.is_empty(), "there is nothing to run: end with -- COMMAND");
         Ok(spec)
     }
 
-    pub fn read_image(&self, blobs: &BlobStore) -> Result<Option<OciImage>> {
-        let Some(path) = &self.image else { return Ok(None) };
-        let text = path.to_string_lossy();
-        let is_a_path = path.exists() || text.starts_with(['/', '.']) || text.ends_with(".tar");
-        if let (false, Ok(reference)) = (is_a_path, text.parse()) {
-            let layout = tempfile::tempdir()?;
-            let advice = || format!("there is no file {text}, and {reference} can't be pulled");
-            crate::registry::pull(&reference, layout.path()).with_context(advice)?;
-            return Ok(Some(
-                OciImage::read(layout.path(), blobs)
-                    .with_context(|| format!("can't use the image {text}"))?,
-            ));
-        }
-        let advice = || {
-            format!("can't use the image {}, which should be an OCI layout or a tar of one", path.display())
-        };
-        OciImage::read(path, blobs).with_context(advice).map(Some)
+    pub fn read_image(&self, images: &mut Images, blobs: &BlobStore) -> Result<Option<OciImage>> {
+        self.image.as_ref().map(|name| images.read(name, blobs)).transpose()
     }
 
     /// Changes what these options name, and nothing else. `image` is from [`Self::read_image`].
@@ -143,7 +127,8 @@ impl ProgramOptions {
         let from_files = env_file.iter().map(|file| read_variables(file)).collect::<Result<Vec<_>>>()?;
         let env = [from_files.concat(), env].concat();
         image.into_iter().for_each(|image| image.lay_under(spec));
-        let user = user.map(|name| base::find_user(spec, &name, blobs)).transpose()?;
+        let named = user.map(|name| base::find_user(spec, &name, blobs)).transpose()?;
+        let user = named.as_ref().map(|(user, _)| *user);
         spec.image.iter_mut().for_each(|image| image.yield_to(&command, &env, workdir.as_deref(), user));
         if !command.is_empty() {
             spec.command =
@@ -162,7 +147,7 @@ impl ProgramOptions {
         spec.memory = memory.unwrap_or(spec.memory);
         spec.cpus = millicores.map(|millicores| millicores.div_ceil(1000)).or(spec.cpus);
         spec.forbids_patches |= no_patching;
-        spec.user = user.unwrap_or(spec.user);
+        named.into_iter().for_each(|named| spec.set_user(named));
         let owners = if keep_owners { Owners::Kept } else { Owners::Program };
         Ok(copy.iter().try_for_each(|copy| base::add_copy_as(owners, spec, copy, blobs))?)
     }
@@ -251,7 +236,7 @@ mod tests {
                 user: model::User { uid: number, gid: number },
                 ..Default::default()
             };
-            Some(OciImage { defaults, files: Vec::new() })
+            Some(OciImage { defaults, files: Vec::new(), hard_links: Vec::new() })
         };
         let after_three_images = |options: &str| {
             let mut spec = ProgramSpec::default();

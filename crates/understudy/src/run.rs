@@ -10,6 +10,7 @@ use control::size::parse_size;
 use image::BlobStore;
 use wire::{Durability, ProgramSpec, RestartPolicy, ServiceName, ServiceSpec};
 
+use crate::images::Images;
 use crate::operator::{cell, with_cluster};
 use crate::program::{ProgramOptions, scratch_blobs};
 use crate::publish::{self, Ports};
@@ -89,8 +90,8 @@ impl Policies {
 
 impl ServiceOptions {
     /// Puts the program's files in `blobs`, and the list of them too.
-    pub fn program_spec(&self, blobs: &BlobStore) -> Result<ProgramSpec> {
-        image::listing::stow(self.program.clone().into_spec(blobs)?, blobs)
+    pub fn program_spec(&self, images: &mut Images, blobs: &BlobStore) -> Result<ProgramSpec> {
+        image::listing::stow(self.program.clone().into_spec(images, blobs)?, blobs)
     }
 
     pub fn to_spec(&self, program: ProgramSpec) -> ServiceSpec {
@@ -109,7 +110,7 @@ impl ServiceOptions {
 pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()> {
     let listeners = publish.iter().map(Ports::listen).collect::<Result<Vec<_>>>()?;
     let (blobs, _folder) = scratch_blobs()?;
-    let spec = service.to_spec(service.program_spec(&blobs)?);
+    let spec = service.to_spec(service.program_spec(&mut Images::default(), &blobs)?);
     let launch = service.to_launch(&spec);
     let status = with_cluster(home, async |cluster| {
         let mut outcome = None;

@@ -6,10 +6,11 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use control::client::Cluster;
-use control::fleet::Scope;
+use control::fleet::{Fleet, Scope, Service};
 use image::BlobStore;
 use image::bundle::Header;
 use indicatif::ProgressBar;
+use model::ProgramSpec;
 use trees::Manifest;
 
 use crate::operator::progress_bar;
@@ -25,6 +26,31 @@ pub fn show_progress(percent: Option<u8>) {
         Some(percent) => bar.get_or_insert_with(new).set_position(percent.into()),
         None => bar.take().iter().for_each(ProgressBar::finish_and_clear),
     }
+}
+
+/// Gives an update the tree that the primary's machine has had `since`, unless the service has an image or that tree.
+pub async fn refresh(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    service: &Service,
+    program: &mut ProgramSpec,
+    since: Instant,
+) -> Result<()> {
+    if program.whole_base {
+        return Ok(());
+    }
+    let advice = || {
+        format!(
+            "{0} has no primary whose system files it could get: see `understudy status {0}`",
+            service.name
+        )
+    };
+    let tree =
+        cluster.capture_tree(fleet, fleet.health(service).primary().with_context(advice)?, since).await?;
+    if program.tree.is_some() || cluster.details(fleet, service).await?.1.first_tree != Some(tree) {
+        program.tree = Some(tree);
+    }
+    Ok(())
 }
 
 /// An export has the system files that its program has opened, and only names the rest. Fails unless the cluster has

@@ -1,5 +1,7 @@
 //! `understudy update`
 
+use std::time::Instant;
+
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use control::client::Cluster;
@@ -13,6 +15,7 @@ use crate::lifecycle::Grace;
 use crate::operator::with_cluster;
 use crate::program::{ProgramOptions, only_after_dashes, parse_path, scratch_blobs};
 use crate::run::Policies;
+use crate::system_files;
 
 /// Change a service's limits, command, environment, image or copies; it keeps its address and its files
 #[derive(clap::Args)]
@@ -29,8 +32,11 @@ Examples:
 pub struct Arguments {
     name: ServiceName,
     /// Go back to the options that it had before the last update
-    #[arg(long, conflicts_with_all = ["unset", "Policies", "ProgramOptions"])]
+    #[arg(long, conflicts_with_all = ["unset", "refresh_system", "Policies", "ProgramOptions"])]
     undo: bool,
+    /// Give it the system files that its primary's machine has now, with their patches
+    #[arg(long)]
+    refresh_system: bool,
     /// Take a variable out of the environment
     #[arg(long, value_name = "KEY")]
     unset: Vec<String>,
@@ -64,11 +70,11 @@ fn parse_absolute(text: &str) -> Result<String, &'static str> {
 
 pub fn main(
     home: &Home,
-    Arguments { name, undo, unset, overrides, grace, policies, program }: Arguments,
+    Arguments { name, undo, refresh_system, unset, overrides, grace, policies, program }: Arguments,
 ) -> Result<()> {
     let (blobs, _folder) = scratch_blobs()?;
     // Before `with_cluster`, which may leave the registry's network.
-    let image = program.read_image(&blobs)?;
+    let image = program.read_image(&mut Default::default(), &blobs)?;
     with_cluster(home, async |cluster| {
         let survey = cluster.survey_with_record(name).await?;
         let (fleet, service) = (&survey.fleet, survey.service(name)?);
@@ -94,6 +100,13 @@ pub fn main(
         spec.program.env.retain(|pair| unset.iter().all(|key| pair.split('=').next() != Some(key)));
         spec.program = listing::stow(spec.program, &blobs)?;
         policies.apply_to(&mut spec);
+        if refresh_system {
+            ensure!(
+                !spec.program.whole_base,
+                "{name} sees no machine's system files: give it a newer --image"
+            );
+            system_files::refresh(cluster, fleet, service, &mut spec.program, Instant::now()).await?;
+        }
         keep_unchanged_files(cluster, fleet, service, &old, &mut spec, &blobs).await?;
         keep_unchanged_options(fleet, service, &old, &mut spec, &overrides);
         let reserve = if undo { service.history.previous_reserve } else { policies.reserve };
@@ -150,7 +163,7 @@ pub fn keep_unchanged_options(
     }
     let given = Overrides { overwrite: overwrite.clone(), keep: keep.clone() };
     let are_needed =
-        new.program.listing != old.program.listing || !given.is_empty() && lacks_its_files(fleet, service);
+        new.program.files() != old.program.files() || !given.is_empty() && lacks_its_files(fleet, service);
     new.overrides = if are_needed { given } else { old.overrides.clone() };
 }
 

@@ -9,10 +9,13 @@ use model::{CopiedFile, ProgramSpec};
 
 use crate::BlobStore;
 
-/// Moves `copies` into `blobs`.
+/// Moves `copies`, and after them any `hard_links`, into `blobs`.
 pub fn stow(mut program: ProgramSpec, blobs: &BlobStore) -> Result<ProgramSpec> {
     if !program.copies.is_empty() {
-        let listing = postcard::to_stdvec(&std::mem::take(&mut program.copies))?;
+        let mut listing = postcard::to_stdvec(&std::mem::take(&mut program.copies))?;
+        if !program.hard_links.is_empty() {
+            listing = postcard::to_extend(&std::mem::take(&mut program.hard_links), listing)?;
+        }
         program.listing = Some(blobs.ingest(&listing[..], None).context("can't store the list of files")?.0);
     }
     Ok(program)
@@ -24,7 +27,9 @@ pub fn unstow(program: &ProgramSpec, blobs: &BlobStore) -> Result<ProgramSpec> {
     let mut bytes = Vec::new();
     let read = blobs.open_blob(listing).and_then(|mut file| file.read_to_end(&mut bytes));
     read.context("can't read the list of files")?;
-    Ok(ProgramSpec { copies: postcard::from_bytes(&bytes)?, ..program.clone() })
+    let (copies, rest) = postcard::take_from_bytes(&bytes)?;
+    let hard_links = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+    Ok(ProgramSpec { copies, hard_links, ..program.clone() })
 }
 
 /// Whether two programs' files differ in nothing but their times, which each checkout or download makes anew.

@@ -185,7 +185,7 @@ impl Bounded for Usage {
 
 impl Bounded for Details {
     fn bound(&mut self, cuts: &mut Cuts) {
-        let Self { started, ports, has_spoken: _ } = self;
+        let Self { started, ports, has_spoken: _, first_tree: _ } = self;
         started.iter_mut().for_each(|seconds| cuts.at_most(seconds, LATEST_TIME / 1000));
         cuts.list(ports, u16::MAX.into());
     }

@@ -9,6 +9,7 @@ mod destination;
 mod identity;
 mod names;
 mod overrides;
+pub mod path_text;
 mod report;
 mod signature;
 mod spec;
@@ -26,7 +27,8 @@ pub use report::{
 };
 pub use signature::Signature;
 pub use spec::{
-    CopiedContent, CopiedFile, Durability, ImageDefaults, ProgramSpec, RestartPolicy, ServiceSpec, User,
+    Account, CopiedContent, CopiedFile, Durability, ImageDefaults, ProgramSpec, RestartPolicy, ServiceSpec,
+    User,
 };
 pub use standing::{Fence, RecordState, Recovery, Standing};
 pub use timings::Timings;

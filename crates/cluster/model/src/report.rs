@@ -157,6 +157,9 @@ pub struct Details {
     /// Whether anyone outside may ever have heard from it.
     #[serde(default)]
     pub has_spoken: bool,
+    /// The manifest of the system files that it began with.
+    #[serde(default)]
+    pub first_tree: Option<state::ContentHash>,
 }
 
 /// What one copy of a service holds, for choosing the best: the greatest `(term, index)`.

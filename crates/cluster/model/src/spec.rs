@@ -51,7 +51,10 @@ pub struct ProgramSpec {
     pub user: User,
     /// Laid over the base, in order. The contents of files travel separately, as blobs.
     pub copies: Vec<CopiedFile>,
-    /// The blob that holds `copies`, which are left out of a spec that is sent or saved.
+    /// The paths of each file of the image that has several.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hard_links: Vec<Vec<String>>,
+    /// The blob that holds `copies` and `hard_links`, which are left out of a spec that is sent or saved.
     pub listing: Option<ContentHash>,
     /// Whether `copies` is the whole file system (an image), and the machine's folders are out of sight.
     pub whole_base: bool,
@@ -94,6 +97,11 @@ pub struct ImageDefaults {
     pub env: Vec<String>,
     pub workdir: Option<String>,
     pub user: User,
+    /// That of the program's user, whoever has named it.
+    #[serde(default, skip_serializing_if = "Account::is_unknown")]
+    pub account: Account,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub volumes: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stop_signal: Option<u8>,
 }
@@ -126,10 +134,40 @@ pub struct User {
     pub gid: u32,
 }
 
+/// What an image's `/etc/passwd` and `/etc/group` add to a [`User`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Account {
+    pub home: Option<String>,
+    /// The supplementary ones, in order.
+    pub groups: Vec<u32>,
+}
+
+impl Account {
+    pub fn home_variable(&self) -> Option<String> {
+        self.home.as_ref().map(|home| format!("HOME={home}"))
+    }
+
+    fn is_unknown(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 impl ProgramSpec {
     /// The environment, whose order means nothing.
     pub fn variables(&self) -> BTreeMap<&str, &str> {
         self.env.iter().map(|pair| pair.split_once('=').unwrap_or((pair, ""))).collect()
+    }
+
+    /// Only a program with an image has one.
+    pub fn account(&self) -> Account {
+        self.image.as_ref().map(|image| image.account.clone()).unwrap_or_default()
+    }
+
+    pub fn set_user(&mut self, (user, account): (User, Account)) {
+        self.user = user;
+        if let Some(image) = &mut self.image {
+            image.account = account;
+        }
     }
 
     pub fn set_variable(&mut self, pair: String) {
@@ -152,6 +190,11 @@ impl ProgramSpec {
 
     pub fn disk_limit(&self) -> u64 {
         self.disk.unwrap_or(16 << 30)
+    }
+
+    /// Only a node that has a tree's files may have its manifest, so no command uploads that like the others.
+    pub fn blobs_and_tree(&self) -> impl Iterator<Item = ContentHash> + '_ {
+        self.blobs().chain(self.tree)
     }
 
     /// The blobs that a node must hold before it can start the program.

@@ -66,6 +66,8 @@ pub struct Manifest {
     /// A folder whose one name is empty, and stands for `/`.
     top: Span,
     cached: HashMap<Span, Arc<Names>>,
+    /// All the hashes, once a search has read them.
+    table: Vec<u8>,
 }
 
 impl Manifest {
@@ -80,7 +82,7 @@ impl Manifest {
         let (blobs, mut header) = (OpenBlobs::new(blobs.clone()), [0; HEADER]);
         blobs.read(blob, 0, &mut header)?;
         let (body_at, top) = parse_header(&header)?;
-        Ok(Self { blob, blobs, body_at, top, cached: HashMap::new() })
+        Ok(Self { blob, blobs, body_at, top, cached: HashMap::new(), table: Vec::new() })
     }
 
     /// Paths are absolute, and hold no `.`, `..` or link.
@@ -105,7 +107,12 @@ impl Manifest {
             (Shape::File { .. }, Place::Body(span)) => Some(Contents::Inline(self.read(span)?)),
             (Shape::File { .. }, Place::Stored(number)) => {
                 let mut hash = [0; HASH];
-                self.blobs.read(self.blob, (HEADER + number as usize * HASH) as u64, &mut hash)?;
+                match self.table.as_chunks().0.get(number as usize) {
+                    Some(known) => hash = *known,
+                    None => {
+                        self.blobs.read(self.blob, (HEADER + number as usize * HASH) as u64, &mut hash)?
+                    }
+                }
                 Some(Contents::Stored(ContentHash(hash)))
             }
             _ => None,
@@ -134,6 +141,11 @@ impl Manifest {
         mut trees: [&mut Self; N],
         picks: impl Fn([(&Self, Option<&Entry>); N]) -> io::Result<bool>,
     ) -> io::Result<Vec<Vec<u8>>> {
+        for tree in &mut trees {
+            let mut table = vec![0; tree.body_at as usize - HEADER];
+            tree.blobs.read(tree.blob, HEADER as u64, &mut table)?;
+            tree.table = table;
+        }
         let tops = trees.iter_mut().map(|tree| tree.entry(b"/")).collect::<io::Result<Vec<_>>>()?;
         let (mut waiting, mut picked, mut seen) = (vec![(Vec::new(), tops)], Vec::new(), 0);
         while let Some((folder, entries)) = waiting.pop() {

@@ -21,6 +21,8 @@ pub struct Launch {
     /// Each `KEY=VALUE`.
     pub environment: Vec<Vec<u8>>,
     pub workdir: Vec<u8>,
+    /// Folders that are made for it, if they are missing.
+    pub volumes: Vec<Vec<u8>>,
     pub hostname: String,
     pub mac_address: Option<model::MacAddress>,
     pub sysctls: BTreeMap<String, String>,
@@ -29,6 +31,7 @@ pub struct Launch {
     pub mtu: u16,
     pub uid: u32,
     pub gid: u32,
+    pub groups: Vec<u32>,
     /// The absolute path at which the program writes the id of its main process.
     pub pid_file: Option<Vec<u8>>,
 }
@@ -67,7 +70,9 @@ impl Kernel {
         }
         self.forget_sessions_pids();
         self.fs.tree.has_memory_device.insert(0, true);
-        let mut cx = self.create_first_process(host, Credentials::of(launch.uid, launch.gid));
+        let credentials =
+            Credentials { groups: launch.groups.clone(), ..Credentials::of(launch.uid, launch.gid) };
+        let mut cx = self.create_first_process(host, credentials);
         let launched = run_first_program(&mut cx, launch);
         if launched.is_err() {
             cx.end_process(ExitStatus::Exited(127));

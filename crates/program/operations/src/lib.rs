@@ -72,6 +72,8 @@ pub struct Command {
     pub workdir: String,
     pub uid: u32,
     pub gid: u32,
+    #[serde(default)]
+    pub groups: Vec<u32>,
     /// Without a terminal, it gets three pipes.
     pub terminal: Option<Window>,
 }
@@ -174,7 +176,23 @@ pub struct FileUpdate {
     pub retimed: Vec<Retimed>,
     /// The files whose times another new file records. They get those, whatever they had.
     pub dated: BTreeSet<String>,
+    /// The paths of those changes that come with another tree of system files.
+    pub of_system: BTreeSet<String>,
     pub overrides: model::Overrides,
+}
+
+impl FileUpdate {
+    /// The hash and size of a changed system file that becomes a blob only when it is opened. That leaves out `/etc`,
+    /// which is small, and has the file to which a service's own name is added.
+    pub fn left_in_store(&self, Change { path, file, .. }: &Change) -> Option<(ContentHash, u64)> {
+        let Content::File { hash, size } = file.as_ref()?.content else { return None };
+        (self.of_system.contains(path) && !path.starts_with("/etc/")).then_some((hash, size))
+    }
+
+    pub fn blobs(&self) -> impl Iterator<Item = ContentHash> {
+        let brought = self.changes.iter().filter(|change| self.left_in_store(change).is_none());
+        brought.flat_map(|change| blobs_of(std::slice::from_ref(change)))
+    }
 }
 
 /// A file that differs in nothing but its time, in nanoseconds since 1970.

@@ -91,11 +91,12 @@ pub enum Message<'a> {
     Cpuid(u32, u32),
     /// Answered with the text.
     DescribeError(i32),
-    /// These four are answered as in `kernel::fs::Base`, with an `Option` for a `Result`.
+    /// These five are answered as in `kernel::fs::Base`, with an `Option` for a `Result`.
     BaseEntry(&'a [u8]),
     BaseList(&'a [u8]),
     BaseIsPreparing(&'a [u8]),
     BasePin(&'a [u8]),
+    BaseHardLinks,
 
     // Starting.
     /// Answered with a [`Boot`].

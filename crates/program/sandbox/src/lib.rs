@@ -237,6 +237,12 @@ impl Sandbox {
         self.clock.time_of_day()
     }
 
+    /// Call it before the kernel is asked to make the update.
+    pub fn expect_update(&mut self, update: &operations::FileUpdate) {
+        update.blobs().for_each(|blob| self.memory.image.need_blob(blob));
+        self.base.offer(update);
+    }
+
     pub fn first_files(&self) -> base::FirstFiles {
         self.records.first_files()
     }

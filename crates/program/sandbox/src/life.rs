@@ -49,9 +49,10 @@ pub enum Purpose {
 }
 
 /// What a program starts with, each as `KEY=VALUE`.
-pub fn environment(program: &ProgramSpec) -> impl Iterator<Item = &str> {
-    let default_path = (!program.env.iter().any(|pair| pair.starts_with("PATH="))).then_some(DEFAULT_PATH);
-    default_path.into_iter().chain(program.env.iter().map(String::as_str))
+pub fn environment(program: &ProgramSpec) -> Vec<String> {
+    let defaults = [DEFAULT_PATH.to_owned()].into_iter().chain(program.account().home_variable());
+    let is_set = |pair: &str| program.env.iter().any(|own| own.split('=').next() == pair.split('=').next());
+    defaults.filter(|pair| !is_set(pair)).chain(program.env.iter().cloned()).collect()
 }
 
 impl Setup {
@@ -69,7 +70,14 @@ impl Setup {
         let bytes = |text: &str| text.as_bytes().to_vec();
         Launch {
             command: command.iter().map(|word| bytes(word)).collect(),
-            environment: environment(&self.program).map(bytes).collect(),
+            environment: environment(&self.program).into_iter().map(String::into_bytes).collect(),
+            volumes: self
+                .program
+                .image
+                .iter()
+                .flat_map(|it| &it.volumes)
+                .map(|it| bytes(it.trim_end_matches('/')))
+                .collect(),
             workdir: bytes(workdir.as_deref().unwrap_or("/")),
             hostname: identity.hostname.as_ref().unwrap_or(&self.hostname).clone(),
             mac_address: identity.mac_address,
@@ -78,6 +86,7 @@ impl Setup {
             mtu: self.mtu,
             uid: user.uid,
             gid: user.gid,
+            groups: self.program.account().groups,
             pid_file: self.pid_file(),
         }
     }

@@ -25,6 +25,7 @@ pub fn rehearse(old: &Setup, new: &Setup, overrides: Overrides, image: &Image) -
         ..base::changes(&old.program, &new.program, base.first_files(), &new.blobs)?
     };
     let mut source = Source { image, base, failure: None };
+    source.base.offer(&update);
     let objections = kernel.rehearse(&mut source, &update, &new.launch());
     source.failure.or(source.base.take_failure()).map_or(Ok(objections), Err)
 }

@@ -150,6 +150,7 @@ impl Sandbox {
             }
             Message::BaseEntry(path) => self.answer = encode(&self.base.entry(path).ok()),
             Message::BaseList(path) => self.answer = encode(&self.base.list(path).ok()),
+            Message::BaseHardLinks => self.answer = encode(&self.base.hard_links()),
             Message::BaseIsPreparing(path) => self.answer = encode(&self.base.is_preparing(path)),
             Message::BasePin(path) => {
                 let pinned = self.base.pin(path).ok();
@@ -235,7 +236,9 @@ impl Sandbox {
     }
 
     fn read(&mut self, from: Backing, offset: u64, length: usize) -> Result<(), Error> {
-        self.require_own(from)?;
+        if !matches!(from, Backing::Blob(blob) if self.base.offers(blob)) {
+            self.require_own(from)?;
+        }
         // A read ahead may pass the end of what can exist.
         let length = length.min(MAX_TRANSFER).min(image::OBJECT_LIMIT.saturating_sub(offset) as usize);
         self.answer.resize(length, 0);

@@ -74,7 +74,7 @@ pub fn main(arguments: Arguments) -> Result<ExitCode> {
     let folder =
         tempfile::Builder::new().prefix("understudy-").tempdir().context("can't make a temporary folder")?;
     let blobs = BlobStore::open(&folder.path().join("blobs"))?;
-    let program = arguments.program.into_spec(&blobs)?;
+    let program = arguments.program.into_spec(&mut Default::default(), &blobs)?;
     let setup = Setup {
         program,
         blobs,

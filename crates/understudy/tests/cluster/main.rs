@@ -18,6 +18,7 @@ mod files;
 mod fleet;
 mod gateways;
 mod harness;
+mod images;
 mod lagging;
 mod life;
 mod limits;

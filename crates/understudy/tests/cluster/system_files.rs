@@ -189,3 +189,47 @@ fn a_machine_with_too_much_to_copy_says_so_and_can_hide_it() {
     machines.run_reader();
     assert!(!cluster.ok("exec reader -- busybox ls /opt").contains("data"));
 }
+
+#[test]
+fn an_update_brings_the_newer_tree_only_when_asked_and_can_be_undone() {
+    let machines @ Machines { cluster, .. } = &Machines::new(3, &[]);
+    let first = machines.run_reader();
+    machines.assert_sees("a", first, "old");
+    assert!(cluster.ok("update reader --refresh-system").contains("has those options already"));
+    machines.patch_all("new");
+    fs::write(machines.path(first, "bin/unused"), "never opened").unwrap();
+    cluster.ok("update reader --env A=1");
+    machines.assert_sees("b", first, "old");
+
+    assert!(cluster.ok("update reader --refresh-system").contains("restarted"));
+    NAMES[..3].iter().for_each(|name| machines.assert_sees(name, first, "new"));
+    let unused = cluster.lab.disk(first).join(format!("blobs/blobs/{}", blake3::hash(b"never opened")));
+    assert!(!unused.exists());
+    cluster.ok("update reader --undo");
+    machines.assert_sees("c", first, "old");
+
+    fs::write(cluster.scratch("fleet"), "reader --env A=1 -- busybox sleep 600").unwrap();
+    cluster.refused("apply -f fleet --refresh-system", "--allow-restart");
+    assert!(cluster.ok("apply -f fleet --refresh-system --allow-restart").contains("1 updated"));
+    assert!(cluster.ok("apply -f fleet").contains("1 unchanged"));
+    cluster.ok(&format!("dev fault kill {first}"));
+    machines.assert_sees("d", first, "new");
+    assert_eq!(
+        cluster.ok("exec reader -- busybox cat /etc/release /bin/unused"),
+        format!("{first}-newnever opened")
+    );
+}
+
+#[test]
+fn a_newer_tree_changes_only_code_where_the_program_has_written() {
+    let machines @ Machines { cluster, .. } = &Machines::new(3, &[]);
+    let first = machines.run_reader();
+    cluster.ok("exec reader -- busybox sh -c 'echo mine > /opt/a'");
+    fs::write(machines.path(first, "opt/tool"), "#!/bin/sh").unwrap();
+    cluster.ok("update reader --refresh-system");
+    machines.patch_all("new");
+    cluster.refused("update reader --refresh-system", "/opt/a: the program has written it");
+    cluster.ok("update reader --refresh-system --overwrite /opt --keep /opt/a");
+    assert_eq!(cluster.ok("exec reader -- busybox cat /opt/a /opt/tool"), "mine\n#!/bin/sh");
+    machines.assert_sees("b", first, "new");
+}

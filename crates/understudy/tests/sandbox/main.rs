@@ -11,6 +11,7 @@ mod epoch_size;
 mod files;
 mod hangs;
 mod identity;
+mod images;
 mod increments;
 mod makers;
 mod moved_pages;
@@ -58,6 +59,7 @@ fn main() {
         files::all(),
         hangs::all(),
         identity::all(),
+        images::all(),
         increments::all(),
         makers::all(),
         moved_pages::all(),

@@ -60,6 +60,7 @@ fn threads_that_a_save_wakes_do_not_tear_its_cut() {
     let mut sandbox = embedded::start(embedded::setup(&["sleep", "1000"], &[], blobs.path()));
     let arguments = ["/usr/bin/python3", "-c", DIE_OF_INPUT].map(String::from).into();
     sandbox.operate(request(Operation::Exec(Command {
+        groups: Vec::new(),
         arguments,
         workdir: "/".into(),
         ..Command::default()

@@ -31,7 +31,9 @@ impl Cluster {
         blobs: &BlobStore,
     ) -> Result<Option<String>> {
         let needed = files_of(spec, blobs)?;
-        if !needed.is_empty() && self.spec(&service.spec).await?.program.listing != spec.program.listing {
+        let old = self.spec(&service.spec).await?;
+        if !needed.is_empty() && old.program.files() != spec.program.files() {
+            self.spread_tree(fleet, service, &old, spec).await?;
             self.stock(fleet, service, &needed, blobs).await?;
         }
         self.objections(fleet, service, spec).await
@@ -89,7 +91,7 @@ impl Fleet {
 }
 
 pub(super) fn files_of(spec: &ServiceSpec, blobs: &BlobStore) -> Result<BTreeSet<ContentHash>> {
-    Ok(image::listing::unstow(&spec.program, blobs)?.blobs().collect())
+    Ok(image::listing::unstow(&spec.program, blobs)?.blobs_and_tree().collect())
 }
 
 /// A line that is about a file begins with its path.

@@ -55,7 +55,8 @@ impl Cluster {
         let (mut are_new, mut replacement) = (false, None);
         if let Change::Update { spec, .. } = &change {
             let old = self.spec(&service.spec).await?;
-            are_new = old.program.listing != spec.program.listing;
+            are_new = old.program.files() != spec.program.files();
+            self.spread_tree(fleet, service, &old, spec).await?;
             replacement = (!old.same_program(spec)).then_some((old, spec));
             // An earlier update may be waiting for the same files.
             if are_new || fleet.health(service).revision() < service.intent.revision {

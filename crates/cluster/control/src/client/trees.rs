@@ -2,10 +2,11 @@
 
 use std::time::Instant;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use axum::http::Method;
+use futures::future::join_all;
 use image::BlobStore;
-use model::NodeAddress;
+use model::{NodeAddress, ServiceSpec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use state::ContentHash;
@@ -13,8 +14,9 @@ use tokio::time::sleep;
 use wire::NodeId;
 
 use super::blobs::upload_missing;
+use super::replicas::best_first;
 use super::{CALL_TIMEOUT, Cluster, POLL, within};
-use crate::fleet::Fleet;
+use crate::fleet::{COPIES, Fleet, Service};
 use crate::https::Failure;
 
 impl Cluster {
@@ -22,6 +24,33 @@ impl Cluster {
     pub async fn capture_tree(&self, fleet: &Fleet, node: NodeId, since: Instant) -> Result<ContentHash> {
         let captured = self.call_with_progress(fleet, node, "/v1/trees/capture", &since.elapsed()).await;
         captured.with_context(|| format!("can't take the system files of {node}, and nothing has changed"))
+    }
+
+    /// Has a service's nodes gather the tree that an update brings. One that fails lacks the manifest when it is stocked.
+    pub(super) async fn spread_tree(
+        &self,
+        fleet: &Fleet,
+        service: &Service,
+        old: &ServiceSpec,
+        new: &ServiceSpec,
+    ) -> Result<()> {
+        let Some(tree) = new.program.tree.filter(|tree| Some(*tree) != old.program.tree) else {
+            return Ok(());
+        };
+        let nodes = best_first(fleet, service);
+        let outcomes = join_all(nodes.iter().map(|node| self.gather_tree(fleet, *node, tree, &nodes))).await;
+        let (gathered, failures): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(Result::is_ok);
+        let cause = match failures.into_iter().find_map(Result::err) {
+            _ if gathered.iter().flatten().any(|lacking| !lacking.is_empty()) => {
+                "no node that is up has them all".into()
+            }
+            Some(failure) if gathered.len() <= COPIES / 2 => failure.to_string(),
+            _ => return Ok(()),
+        };
+        bail!(
+            "can't bring the system files to the nodes of {} ({cause}), and nothing has changed",
+            service.name
+        )
     }
 
     /// As [`gather_tree`](Self::gather_tree), for a manifest that may be in `blobs`. What is there too is not lacking.

@@ -189,7 +189,7 @@ mod tests {
         let report =
             health::Report { replica: holding.clone(), memory: most, disk: most, ..Default::default() };
         let details =
-            Ok(Answer::Details(Details { started: Some(1 << 50), ports: Vec::new(), has_spoken: false }));
+            Ok(Answer::Details(Details { started: Some(1 << 50), ports: Vec::new(), ..Details::default() }));
         let lies_of = |from| {
             [
                 Lie::OfReplica(from, 0, Notice::Pong(counters.clone())),

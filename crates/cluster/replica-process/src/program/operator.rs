@@ -44,8 +44,9 @@ impl Program {
             let name = |pair: &str| pair.split('=').next().map(str::to_owned);
             let given = std::mem::take(&mut command.environment);
             let own = sandbox::environment(&self.ledger.spec.program);
-            let inherited = own.filter(|pair| given.iter().all(|other| name(other) != name(pair)));
-            command.environment = inherited.map(str::to_owned).chain(given.iter().cloned()).collect();
+            let inherited =
+                own.into_iter().filter(|pair| given.iter().all(|other| name(other) != name(pair)));
+            command.environment = inherited.chain(given.iter().cloned()).collect();
         }
         self.submit(Some(Requester::Daemon(question)), id, operation);
         Ok(())

@@ -90,9 +90,9 @@ impl Program {
     pub fn intend(&mut self, assignment: &Assignment, setup: Setup) {
         // Once the old program has been told to end, any replica must be able to start the new one.
         if let Run::Sandbox(sandbox) = &mut self.run
-            && assignment.spec.program.listing != self.ledger.spec.program.listing
+            && assignment.spec.program.files() != self.ledger.spec.program.files()
         {
-            setup.program.blobs().for_each(|blob| sandbox.image_mut().need_blob(blob));
+            setup.program.blobs_and_tree().for_each(|blob| sandbox.image_mut().need_blob(blob));
             self.ledger.changed = true;
         }
         if let Some(Stopping { intent, spec, grace, .. }) = &mut self.ledger.stopping {
@@ -108,7 +108,7 @@ impl Program {
             return Ok(());
         };
         let (intent, has_new_files) =
-            (update.intent, update.spec.program.listing != self.ledger.spec.program.listing);
+            (update.intent, update.spec.program.files() != self.ledger.spec.program.files());
         let must_end = intent.stopped
             || intent.run > self.ledger.record.run
             || self.ledger.stopping.is_some()
@@ -224,8 +224,9 @@ impl Program {
             sandbox::base::changes(&old.program, &update.setup.program, sandbox.first_files(), blobs)?;
         let files = FileUpdate { overrides: update.spec.overrides.clone(), ..changes };
         let (hash, size) = blobs.ingest(&postcard::to_stdvec(&files)?[..], None)?;
-        let needed = update.setup.program.blobs().chain(operations::blobs_of(&files.changes)).chain([hash]);
+        let needed = update.setup.program.blobs_and_tree().chain([hash]);
         needed.for_each(|blob| sandbox.image_mut().need_blob(blob));
+        sandbox.expect_update(&files);
         // A rebase for an earlier revision may have ended with no restart after it.
         sandbox.reconfigure(old);
         let requester = Requester::Rebase(Box::new(update.spec.clone()));
@@ -246,7 +247,7 @@ impl Program {
         let sandbox = match &mut self.run {
             Run::Sandbox(sandbox) => sandbox,
             Run::Stillborn(image) => {
-                setup.program.blobs().for_each(|blob| image.need_blob(blob));
+                setup.program.blobs_and_tree().for_each(|blob| image.need_blob(blob));
                 ledger.set_spec(spec);
                 if has_ended && !intent.stopped {
                     ledger.remark(image, "the program starts again");

@@ -67,7 +67,8 @@ impl Service {
         ensure!(!self.image().is_torn(), "this replica is being copied to: ask another");
         let records::Record { started, ports, .. } = records::record(self.image());
         let has_spoken = records::has_spoken(self.image());
-        Ok(Details { started: Some(started).filter(|time| *time > 0), ports, has_spoken })
+        let first_tree = sandbox::Sandbox::first_tree_of(self.image());
+        Ok(Details { started: Some(started).filter(|time| *time > 0), ports, has_spoken, first_tree })
     }
 
     /// For the spec that the image's program runs, which the assignment may be ahead of or behind.
@@ -77,8 +78,11 @@ impl Service {
 
     pub(super) fn complete_setup(&self, spec: &ServiceSpec) -> Result<Setup> {
         let (setup, running) = (self.setup(spec)?, records::spec(self.image()));
-        let is_new = running.is_none_or(|running| running.program.listing != spec.program.listing);
-        ensure!(!is_new || setup.program.blobs().all(|blob| self.blobs.contains(blob)), "one is missing");
+        let is_new = running.is_none_or(|running| running.program.files() != spec.program.files());
+        ensure!(
+            !is_new || setup.program.blobs_and_tree().all(|blob| self.blobs.contains(blob)),
+            "one is missing"
+        );
         Ok(setup)
     }
 

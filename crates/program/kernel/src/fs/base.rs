@@ -16,6 +16,11 @@ pub trait Base {
     /// Everything in a directory, by name. A directory that this machine lacks is empty.
     fn list(&mut self, path: &[u8]) -> io::Result<Vec<(Vec<u8>, BaseEntry)>>;
 
+    /// The paths of each file that has several.
+    fn hard_links(&mut self) -> Vec<Vec<Vec<u8>>> {
+        Vec::new()
+    }
+
     /// Starts the slow work that pinning a large file takes, and says whether any is left.
     fn is_preparing(&mut self, _path: &[u8]) -> bool {
         false

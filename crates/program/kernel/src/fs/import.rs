@@ -113,7 +113,9 @@ pub(super) fn require_room(cx: &Call, bytes: u64) -> Result<(), String> {
 pub(super) fn put(cx: &mut Call, directory: InodeId, name: &[u8], file: &File) -> Result<InodeId, Errno> {
     let (kind, base_kind) = match &file.content {
         Content::Directory => (Kind::EMPTY_DIRECTORY, BaseKind::Directory),
-        Content::Symlink { target } => (Kind::Symlink(target.clone().into()), BaseKind::Directory),
+        Content::Symlink { target } => {
+            (Kind::Symlink(model::path_text::to_bytes(target)), BaseKind::Directory)
+        }
         &Content::File { size, .. } => (Kind::empty_file(), BaseKind::File { size }),
     };
     let File { mode, uid, gid, modified, .. } = *file;

@@ -43,6 +43,22 @@ pub(super) fn put_new(
     Ok(id)
 }
 
+/// Has a name that leads to the file `old` lead to `new`.
+pub(super) fn put_link(
+    cx: &mut Call,
+    directory: InodeId,
+    name: &[u8],
+    old: InodeId,
+    new: InodeId,
+) -> Result<(), Errno> {
+    let Inode { modified, changed, .. } = cx.kernel.fs.tree.inodes[directory];
+    unname(cx, directory, name, old, false)?;
+    attach(cx, directory, name, new);
+    let directory = &mut cx.kernel.fs.tree.inodes[directory];
+    (directory.modified, directory.changed) = (modified, changed);
+    Ok(())
+}
+
 /// Makes an inode with the owner that it would have in `directory`. The caller must name or hold it.
 pub(super) fn create_nameless(
     cx: &mut Call,

@@ -64,10 +64,14 @@ pub(crate) fn start(cx: &mut Call, launch: &Launch) -> Result<(), Errno> {
         cx.kernel.fs.tree.add(Inode { links: 2, ..root });
     }
     cx.thread_mut().fs = context::first_context(cx);
+    super::update::join_hard_links(cx);
     if is_new {
         furnish(cx);
     }
     let owner = Identity::effective(cx);
+    for volume in &launch.volumes {
+        let _ = ensure(cx, volume, Kind::EMPTY_DIRECTORY, 0o755, owner);
+    }
     let working = ensure(cx, &launch.workdir, Kind::EMPTY_DIRECTORY, 0o755, owner)?;
     cx.change_working_directory(working)
 }

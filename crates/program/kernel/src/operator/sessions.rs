@@ -65,7 +65,9 @@ impl Kernel {
         } else if self.operator.sessions.open.len() >= MAX_SESSIONS {
             return refusal(format!("{MAX_SESSIONS} commands are running in it already"));
         }
-        let mut cx = self.create_outsider(host, Credentials::of(command.uid, command.gid));
+        let credentials =
+            Credentials { groups: command.groups.clone(), ..Credentials::of(command.uid, command.gid) };
+        let mut cx = self.create_outsider(host, credentials);
         let (pid, outputs) = (cx.pid, [None; 2]);
         let mut session =
             Session { pid, exit: None, input: None, outputs, taken: 0, freed: [0; 2], signals: 0 };

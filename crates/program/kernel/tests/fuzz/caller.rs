@@ -13,6 +13,8 @@ pub const SCRATCH_SIZE: u64 = 0x2_0000;
 pub fn launch() -> Launch {
     Launch {
         pid_file: None,
+        groups: Vec::new(),
+        volumes: Vec::new(),
         command: vec![b"/program".to_vec()],
         environment: Vec::new(),
         workdir: b"/tmp".to_vec(),

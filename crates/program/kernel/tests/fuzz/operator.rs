@@ -22,6 +22,7 @@ pub fn start(random: Dice) -> Run {
 
 fn exec(terminal: Option<Window>) -> Operation {
     Operation::Exec(Command {
+        groups: Vec::new(),
         arguments: vec!["/program".into()],
         workdir: "/".into(),
         terminal,

@@ -209,6 +209,10 @@ impl Base for BaseOfSupervisor {
         ask_base(&Message::BaseList(path))
     }
 
+    fn hard_links(&mut self) -> Vec<Vec<Vec<u8>>> {
+        link::ask(&Message::BaseHardLinks)
+    }
+
     fn is_preparing(&mut self, path: &[u8]) -> bool {
         link::ask(&Message::BaseIsPreparing(path))
     }

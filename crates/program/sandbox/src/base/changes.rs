@@ -5,7 +5,7 @@ use std::io;
 
 use image::BlobStore;
 use kernel::fs::{Base, BaseKind};
-use model::{CopiedContent, CopiedFile, ProgramSpec};
+use model::{CopiedContent, CopiedFile, ProgramSpec, path_text};
 use operations::{Change, Content, File, FileUpdate, Retimed};
 
 use super::class_data::jars_dated_by;
@@ -27,26 +27,49 @@ pub fn changes(
     fn essence(file: &CopiedFile) -> (&CopiedContent, u32, u32, u32) {
         (&file.content, file.mode, file.uid, file.gid)
     }
-    let (mut changes, mut retimed) = (Vec::new(), Vec::new());
+    let (mut changed, mut retimed) = (BTreeSet::new(), Vec::new());
     for path in paths {
         if in_the_way.contains(path)
             || old.manifest.get(path).map(essence) != new.manifest.get(path).map(essence)
         {
-            let existed = old.entry(path.as_bytes())?.is_some();
-            changes.push(Change {
-                path: path.to_owned(),
-                existed,
-                file: file_at(&mut new, path.as_bytes())?,
-            });
+            changed.insert(path.to_owned());
         } else if let (Some(old), Some(new)) = (old.manifest.get(path), new.manifest.get(path))
             && matches!(new.content, CopiedContent::File { .. })
         {
             retimed.push(Retimed { path: path.to_owned(), from: old.modified, to: new.modified });
         }
     }
-    let dated = jars_dated_by(&changes, &jars, &mut new)?;
+    let of_system = &system_changes(&mut old, &mut new)? - &changed;
+    changed.extend(of_system.iter().cloned());
+    let mut update = FileUpdate { of_system, ..FileUpdate::default() };
+    for path in changed {
+        let bytes = path_text::to_bytes(&path);
+        let (existed, file) = (old.entry(&bytes)?.is_some(), file_at(&mut new, &bytes)?);
+        let change = Change { path, existed, file };
+        if operations::blobs_of(std::slice::from_ref(&change)).next().is_some()
+            && update.left_in_store(&change).is_none()
+        {
+            new.pin(&bytes)?;
+        }
+        update.changes.push(change);
+    }
+    let own = update.changes.iter().filter(|change| !update.of_system.contains(&change.path));
+    let dated = jars_dated_by(&Vec::from_iter(own.cloned()), &jars, &mut new)?;
     retimed.retain(|file| file.from != file.to || dated.contains(&file.path));
-    Ok(FileUpdate { changes, retimed, dated, overrides: Default::default() })
+    Ok(FileUpdate { retimed, dated, ..update })
+}
+
+/// Where the trees differ, and no copy hides that. Without two trees nothing is known, and what the program has seen stays.
+fn system_changes(old: &mut BaseFiles, new: &mut BaseFiles) -> io::Result<BTreeSet<String>> {
+    let differences = match (&mut old.tree, &mut new.tree) {
+        (Some(from), Some(to)) if from.hash != to.hash => from.manifest()?.differences(to.manifest()?)?,
+        _ => Vec::new(),
+    };
+    let is_in_sight = |path: &String| {
+        let mut above = path.match_indices('/').filter_map(|(end, _)| new.manifest.get(&path[..end]));
+        new.manifest.get(path).is_none() && above.all(|copy| copy.content == CopiedContent::Directory)
+    };
+    Ok(differences.iter().map(|path| path_text::from_bytes(path)).filter(is_in_sight).collect())
 }
 
 /// The old folders beneath what is now a link or a file. They must go, though they may have no entries of their own.
@@ -65,9 +88,9 @@ fn file_at(base: &mut BaseFiles, path: &[u8]) -> io::Result<Option<File>> {
     let content = match entry.kind {
         BaseKind::Directory => Content::Directory,
         BaseKind::File { .. } => {
-            base.pin(path).map(|blob| Content::File { hash: blob.hash, size: blob.size })?
+            base.identify(path).map(|blob| Content::File { hash: blob.hash, size: blob.size })?
         }
-        BaseKind::Symlink { target } => Content::Symlink { target: String::from_utf8_lossy(&target).into() },
+        BaseKind::Symlink { target } => Content::Symlink { target: path_text::from_bytes(&target) },
     };
     Ok(Some(File {
         mode: entry.permissions,

@@ -126,7 +126,7 @@ pub(super) fn describe(file: &CopiedFile) -> BaseEntry {
     let kind = match &file.content {
         CopiedContent::Directory => BaseKind::Directory,
         CopiedContent::File { size, .. } => BaseKind::File { size: *size },
-        CopiedContent::Symlink { target } => BaseKind::Symlink { target: target.clone().into_bytes() },
+        CopiedContent::Symlink { target } => BaseKind::Symlink { target: model::path_text::to_bytes(target) },
     };
     BaseEntry { kind, permissions: file.mode & 0o7777, uid: file.uid, gid: file.gid, modified: file.modified }
 }

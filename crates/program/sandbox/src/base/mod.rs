@@ -19,7 +19,7 @@ use std::io;
 
 use image::{BlobStore, OpenBlobs};
 use kernel::fs::{Base, BaseEntry, BaseKind, Blob};
-use model::{CopiedContent, ProgramSpec};
+use model::{CopiedContent, ProgramSpec, path_text};
 use state::ContentHash;
 use trees::{Contents, SystemFolders};
 
@@ -29,7 +29,7 @@ pub use self::copy::{CopyError, CopySpec, Owners, add_copy, add_copy_as, list_fi
 pub use self::large::LargeFile;
 use self::large::{LargeFiles, Origin};
 use self::manifest::Manifest;
-pub use self::oci::{ImageError, OciImage};
+pub use self::oci::{ImageError, OciImage, Platform};
 use self::settings::Settings;
 pub use self::sources::Sources;
 use self::tree::Tree;
@@ -53,6 +53,7 @@ pub struct FirstFiles {
 
 pub struct BaseFiles {
     manifest: Manifest,
+    hard_links: Vec<Vec<String>>,
     first_tree: Option<ContentHash>,
     /// With one, neither the machine nor `settings` has any say.
     tree: Option<Tree>,
@@ -61,6 +62,8 @@ pub struct BaseFiles {
     settings: Option<(ContentHash, Option<Settings>)>,
     blobs: OpenBlobs,
     pinned: Vec<ContentHash>,
+    /// With their sizes.
+    offered: BTreeMap<ContentHash, u64>,
     large: Option<LargeFiles>,
     failure: Option<io::Error>,
     /// The private files that the program has looked for, each with whether that has been told.
@@ -75,12 +78,14 @@ impl BaseFiles {
     pub fn new(program: &ProgramSpec, blobs: BlobStore) -> Self {
         Self {
             manifest: Manifest::new(&program.copies),
+            hard_links: program.hard_links.clone(),
             first_tree: None,
             tree: program.tree.map(|hash| Tree::new(hash, &blobs)),
             system: (!program.whole_base).then(|| SystemFolders::new("/")),
             settings: None,
             blobs: OpenBlobs::new(blobs),
             pinned: Vec::new(),
+            offered: BTreeMap::new(),
             large: None,
             failure: None,
             private: BTreeMap::new(),
@@ -166,6 +171,7 @@ impl BaseFiles {
 
     pub(crate) fn replace_files(&mut self, program: &ProgramSpec) {
         self.manifest = Manifest::new(&program.copies);
+        self.hard_links.clone_from(&program.hard_links);
         self.tree = program.tree.or(self.first_tree).map(|hash| Tree::new(hash, &self.blobs.store));
     }
 
@@ -227,8 +233,27 @@ impl BaseFiles {
         cause
     }
 
+    /// As `pin`, but a file of the tree may stay in the store.
+    fn identify(&mut self, path: &[u8]) -> io::Result<Blob> {
+        let is_copied = self.manifest.get(&path_text::from_bytes(path)).is_some();
+        match self.ask_tree(path, Tree::contents)?.flatten() {
+            Some((Contents::Stored(hash), size)) if !is_copied => Ok(Blob { hash, size }),
+            _ => self.pin(path),
+        }
+    }
+
+    /// Lets the system files that an update would bring be read, so that it can be judged.
+    pub(crate) fn offer(&mut self, update: &operations::FileUpdate) {
+        self.offered = update.changes.iter().filter_map(|change| update.left_in_store(change)).collect();
+    }
+
+    pub(crate) fn offers(&self, blob: ContentHash) -> bool {
+        self.offered.contains_key(&blob)
+    }
+
     /// Fills `into` from a blob. Bytes past its end read as zero.
     pub fn read(&mut self, blob: ContentHash, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.offered.get(&blob).map(|size| self.blobs.store.take_system_file(blob, *size)).transpose()?;
         self.blobs.read(blob, offset, into)
     }
 
@@ -239,12 +264,12 @@ impl BaseFiles {
 
 impl Base for BaseFiles {
     fn entry(&mut self, path: &[u8]) -> io::Result<Option<BaseEntry>> {
-        let text = str::from_utf8(path).ok();
-        if let Some(file) = text.and_then(|path| self.manifest.get(path)) {
+        let text = path_text::from_bytes(path);
+        if let Some(file) = self.manifest.get(&text) {
             return Ok(Some(manifest::describe(file)));
         }
         let beneath = self.entry_beneath(path)?;
-        if text.is_some_and(|path| self.manifest.has_files_beneath(path)) {
+        if self.manifest.has_files_beneath(&text) {
             return Ok(beneath.filter(|entry| entry.kind == BaseKind::Directory).or(Some(IMPLIED_DIRECTORY)));
         }
         if beneath.is_none()
@@ -258,18 +283,25 @@ impl Base for BaseFiles {
 
     fn list(&mut self, path: &[u8]) -> io::Result<Vec<(Vec<u8>, BaseEntry)>> {
         let mut entries = BTreeMap::from_iter(self.list_beneath(path)?);
-        if let Ok(directory) = str::from_utf8(path) {
-            let names: Vec<_> = self.manifest.names(directory).into_iter().map(str::to_owned).collect();
-            for name in names {
-                let entry = self.entry(manifest::join(directory, &name).as_bytes())?;
-                entries.extend(entry.map(|entry| (name.into_bytes(), entry)));
-            }
+        let directory = path_text::from_bytes(path);
+        for name in Vec::from_iter(self.manifest.names(&directory).into_iter().map(str::to_owned)) {
+            let entry = self.entry(&path_text::to_bytes(&manifest::join(&directory, &name)))?;
+            entries.extend(entry.map(|entry| (path_text::to_bytes(&name), entry)));
         }
         Ok(entries.into_iter().collect())
     }
 
+    fn hard_links(&mut self) -> Vec<Vec<Vec<u8>>> {
+        // A copy may lie over one of the names.
+        let is_the_images = |path: &&String| self.manifest.get(path).is_some_and(|file| file.is_from_image);
+        let paths = |names: &Vec<String>| {
+            names.iter().filter(is_the_images).map(|it| path_text::to_bytes(it)).collect()
+        };
+        self.hard_links.iter().map(paths).collect()
+    }
+
     fn is_preparing(&mut self, path: &[u8]) -> bool {
-        let is_copied = str::from_utf8(path).is_ok_and(|path| self.manifest.get(path).is_some());
+        let is_copied = self.manifest.get(&path_text::from_bytes(path)).is_some();
         let (false, Some(large), Some(system)) = (is_copied, &mut self.large, &self.system) else {
             return false;
         };
@@ -287,7 +319,7 @@ impl Base for BaseFiles {
     }
 
     fn pin(&mut self, path: &[u8]) -> io::Result<Blob> {
-        let copied = str::from_utf8(path).ok().and_then(|path| self.manifest.get(path));
+        let copied = self.manifest.get(&path_text::from_bytes(path));
         let blob = match copied.map(|file| &file.content) {
             Some(&CopiedContent::File { hash, size }) => Blob { hash, size },
             Some(_) => return Err(io::ErrorKind::NotFound.into()),

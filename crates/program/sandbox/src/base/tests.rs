@@ -68,7 +68,8 @@ impl Fixture {
     }
 
     fn use_image(&mut self, name: &str) -> Result<(), ImageError> {
-        OciImage::read(&self.folder.path().join(name), &self.blobs).map(|it| it.lay_under(&mut self.program))
+        OciImage::read(&self.folder.path().join(name), None, &self.blobs)
+            .map(|it| it.lay_under(&mut self.program))
     }
 }
 

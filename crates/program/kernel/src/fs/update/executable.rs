@@ -70,7 +70,7 @@ fn may_execute(files: &Files, entry: &Entry, launch: &Launch) -> bool {
     match () {
         () if launch.uid == 0 => entry.is_folder(files) || mode & 0o111 != 0,
         () if launch.uid == uid => mode & 0o100 != 0,
-        () if launch.gid == gid => mode & 0o010 != 0,
+        () if launch.gid == gid || launch.groups.contains(&gid) => mode & 0o010 != 0,
         () => mode & 0o001 != 0,
     }
 }

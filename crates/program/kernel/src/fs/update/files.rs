@@ -3,6 +3,7 @@
 use std::net::Ipv4Addr;
 
 use abi::Errno;
+use model::path_text;
 use operations::{Content, File};
 
 use crate::call::Call;
@@ -92,7 +93,7 @@ impl Files<'_> {
         match (self.kind_in_base(path), content) {
             (Some(BaseKind::Directory), Content::Directory) => true,
             (Some(BaseKind::Symlink { target: old }), Content::Symlink { target }) => {
-                old == target.as_bytes()
+                old == path_text::to_bytes(target)
             }
             (Some(BaseKind::File { size: old }), Content::File { hash, size }) => {
                 old == *size && self.source.base().pin(path).is_ok_and(|blob| blob.hash == *hash)
@@ -109,7 +110,7 @@ impl Files<'_> {
     fn content(&self, id: InodeId) -> Option<Content> {
         match self.kind(id) {
             Kind::Directory { .. } => Some(Content::Directory),
-            Kind::Symlink(target) => Some(Content::Symlink { target: str::from_utf8(target).ok()?.into() }),
+            Kind::Symlink(target) => Some(Content::Symlink { target: path_text::from_bytes(target) }),
             Kind::Regular(regular) => match regular.data {
                 Data::Blob(hash) => Some(Content::File { hash, size: regular.size }),
                 _ => None,

@@ -5,6 +5,7 @@
 
 mod executable;
 mod files;
+mod hard_links;
 mod rebase;
 mod rule;
 mod view;
@@ -14,6 +15,7 @@ use operations::{FileUpdate, MAX_LISTED};
 
 pub use self::files::FileSource;
 use self::files::Files;
+pub(super) use self::hard_links::join_hard_links;
 pub(crate) use self::rebase::rebase;
 use self::view::View;
 use self::written::Written;

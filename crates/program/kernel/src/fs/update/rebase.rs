@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use abi::Errno;
-use model::Override;
+use model::{Override, path_text};
 use operations::{Change, Content, File, FileUpdate, Listing, MAX_LISTED, Outcome, Retimed};
 
 use super::files::Files;
@@ -44,7 +44,7 @@ pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Outcome, String>
     let (kept, made): (Vec<_>, Vec<_>) =
         update.changes.iter().partition(|it| update.overrides.of(&it.path) == Some(Override::Keep));
     for path in kept.iter().map(|it| &it.path).chain(frozen.iter().map(|it| &it.path)) {
-        freeze(cx, path.as_bytes()).map_err(failed)?;
+        freeze(cx, &path_text::to_bytes(path)).map_err(failed)?;
     }
     retimed.iter().for_each(|it| retime(cx, it, update.dated.contains(&it.path)));
     // A folder must be there before its files, and empty before it can go.
@@ -57,9 +57,11 @@ pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Outcome, String>
         whiteouts.get(&change.path).and_then(|key| cx.kernel.fs.whiteouts.remove(key));
         if make(cx, change, update.dated.contains(&change.path)).is_err() {
             left.push(change);
+        } else if let Some((hash, _)) = update.left_in_store(change) {
+            leave_unpinned(cx, &change.path, hash);
         }
     }
-    Ok(Outcome::Kept(left.iter().take(MAX_LISTED).map(|it| shown(it.path.as_bytes())).collect()))
+    Ok(Outcome::Kept(left.iter().take(MAX_LISTED).map(|it| shown(&path_text::to_bytes(&it.path))).collect()))
 }
 
 /// That of the new files, and of all that the old base has beside any changed one.
@@ -77,7 +79,17 @@ fn footprint_of_rebase(cx: &mut Call, changes: &[Change]) -> Result<u64, Errno> 
 /// What is at a path, if the program has ever named it.
 fn known(cx: &Call, path: &str) -> Option<InodeId> {
     let mut names = path.split('/').filter(|name| !name.is_empty());
-    names.try_fold(InodeId::ROOT, |id, name| cx.kernel.fs.tree.known_child(id, name.as_bytes()))
+    names.try_fold(InodeId::ROOT, |id, name| cx.kernel.fs.tree.known_child(id, &path_text::to_bytes(name)))
+}
+
+/// The new base has the file at this path. Most of what a patch brings is never opened.
+fn leave_unpinned(cx: &mut Call, path: &str, hash: state::ContentHash) {
+    if let Some(id) = known(cx, path)
+        && let Kind::Regular(file) = &mut cx.kernel.fs.tree.inodes[id].kind
+        && matches!(file.data, Data::Blob(held) if held == hash)
+    {
+        file.data = Data::Unpinned(path_text::to_bytes(path));
+    }
 }
 
 /// Has a path stay as it is, also if nothing is there, though the base is about to be another.
@@ -98,7 +110,7 @@ fn retime(cx: &mut Call, Retimed { path, from, to }: &Retimed, is_dated: bool) {
     let inode = &cx.kernel.fs.tree.inodes[id];
     if matches!(inode.kind, Kind::Regular(_))
         && (is_dated || inode.modified == Timestamp::from_nanos(*from))
-        && !Files::of(cx, |files| files.is_own(id, path.as_bytes()))
+        && !Files::of(cx, |files| files.is_own(id, &path_text::to_bytes(path)))
     {
         cx.kernel.fs.tree.inodes[id].modified = Timestamp::from_nanos(*to);
     }
@@ -111,14 +123,14 @@ fn make(cx: &mut Call, Change { path, file, .. }: &Change, is_dated: bool) -> Re
         cx.kernel.fs.whiteouts.insert(key, path.clone());
         Ok(())
     };
-    let mut names = path.split('/').filter(|name| is_name(name)).map(str::as_bytes);
-    let Some(name) = names.next_back() else { return Ok(()) };
+    let mut names = path.split('/').filter(|name| is_name(name)).map(path_text::to_bytes);
+    let Some(name) = &names.next_back() else { return Ok(()) };
     let mut directory = InodeId::ROOT;
     for name in names {
-        directory = match child(cx, directory, name)? {
+        directory = match child(cx, directory, &name)? {
             Some(id) if cx.kernel.fs.tree.inodes[id].is_directory() => id,
             _ if file.is_none() => return stay_deleted(cx),
-            _ => put_new(cx, directory, name, Kind::EMPTY_DIRECTORY, 0o755)?,
+            _ => put_new(cx, directory, &name, Kind::EMPTY_DIRECTORY, 0o755)?,
         };
     }
     // The old base may be asked once more, for the last time: the new one would bring its own names.
@@ -130,7 +142,9 @@ fn make(cx: &mut Call, Change { path, file, .. }: &Change, is_dated: bool) -> Re
     match (present, file) {
         (None, None) => stay_deleted(cx)?,
         (None, Some(file)) => put(cx, directory, name, file).map(drop)?,
-        (Some(id), Some(file)) => replace(cx, (directory, name, id), path.as_bytes(), file, is_dated)?,
+        (Some(id), Some(file)) => {
+            replace(cx, (directory, name, id), &path_text::to_bytes(path), file, is_dated)?
+        }
         (Some(id), None) => {
             cx.kernel.fs.tree.complete(cx.host.base(), id)?;
             if !is_standard_directory(path) && cx.kernel.fs.tree.entries_from(id, 0).next().is_none() {

@@ -3,7 +3,7 @@
 //!
 //! The files of a database make sense only together, and no name tells which they are.
 
-use model::Override;
+use model::{Override, path_text};
 use operations::{Change, Content, FileUpdate};
 
 use super::files::Files;
@@ -28,8 +28,8 @@ pub(super) fn objections(files: &mut Files, written: &mut Written, update: &File
     let mut judge = Judge { files, written, after: View::after(update), deleted };
     let objection = |change: &Change| {
         let cause = match update.overrides.of(&change.path) {
-            None => judge.objection(change)?,
-            Some(Override::Keep) => judge.objection_to_keeping(change.path.as_bytes())?,
+            None => judge.objection(change, update.of_system.contains(&change.path))?,
+            Some(Override::Keep) => judge.objection_to_keeping(&path_text::to_bytes(&change.path))?,
             Some(Override::Overwrite) => return None,
         };
         Some(format!("{}: {cause}", shown(change.path.as_bytes())))
@@ -46,8 +46,12 @@ struct Judge<'a, 'f> {
 }
 
 impl Judge<'_, '_> {
-    fn objection(&mut self, Change { path: text, existed, file }: &Change) -> Option<String> {
-        let (path, content) = (text.as_bytes(), file.as_ref().map(|file| &file.content));
+    fn objection(
+        &mut self,
+        Change { path: text, existed, file }: &Change,
+        is_of_system: bool,
+    ) -> Option<String> {
+        let (path, content) = (&path_text::to_bytes(text)[..], file.as_ref().map(|file| &file.content));
         let present = self.files.find(path);
         match (present, content) {
             (None, None) => return None,
@@ -72,6 +76,13 @@ impl Judge<'_, '_> {
         }
         let own = self.written.around(self.files, path)?;
         let is_free = match (present, content) {
+            // Machines differ in their empty folders, under `/run` above all.
+            _ if is_of_system
+                && present.is_none_or(|id| self.files.is_folder(id))
+                && content.is_none_or(|it| *it == Content::Directory) =>
+            {
+                true
+            }
             // A folder comes and goes with its files, which are judged by themselves.
             (None, Some(Content::Directory)) => self.after.changes_beneath(path).next().is_some(),
             (Some(id), None) if self.files.is_folder(id) => self.after.changes_beneath(path).next().is_some(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::Excluded;
 
 use abi::Errno;
-use model::Override;
+use model::{Override, path_text};
 use operations::{Content, File, FileUpdate};
 
 use super::files::{Bytes, Files};
@@ -17,7 +17,7 @@ use crate::fs::{InodeId, Kind};
 
 /// What lies over the tree, by path. The default is nothing.
 #[derive(Default)]
-pub(super) struct View<'a>(BTreeMap<&'a [u8], Option<&'a File>>);
+pub(super) struct View<'a>(BTreeMap<Vec<u8>, Option<&'a File>>);
 
 pub(super) enum Entry {
     Present(InodeId),
@@ -46,13 +46,15 @@ impl Entry {
         }
     }
 
-    fn target<'a>(&'a self, files: &'a Files) -> Option<&'a [u8]> {
+    fn target(&self, files: &Files) -> Option<Vec<u8>> {
         match self {
             Self::Present(id) => match files.kind(*id) {
-                Kind::Symlink(target) => Some(target),
+                Kind::Symlink(target) => Some(target.clone()),
                 _ => None,
             },
-            Self::Brought(File { content: Content::Symlink { target }, .. }) => Some(target.as_bytes()),
+            Self::Brought(File { content: Content::Symlink { target }, .. }) => {
+                Some(path_text::to_bytes(target))
+            }
             _ => None,
         }
     }
@@ -61,7 +63,7 @@ impl Entry {
 impl<'a> View<'a> {
     pub fn after(FileUpdate { changes, overrides, .. }: &'a FileUpdate) -> Self {
         let made = changes.iter().filter(|change| overrides.of(&change.path) != Some(Override::Keep));
-        Self(made.map(|change| (change.path.as_bytes(), change.file.as_ref())).collect())
+        Self(made.map(|change| (path_text::to_bytes(&change.path), change.file.as_ref())).collect())
     }
 
     /// What is put at a path, if anything is.
@@ -105,7 +107,7 @@ impl<'a> View<'a> {
                 if target.starts_with(b"/") {
                     folder.truncate(1);
                 }
-                remaining.extend(reversed(target));
+                remaining.extend(reversed(&target));
             } else if entry.is_folder(files) {
                 folder = next;
             } else {

@@ -1,7 +1,8 @@
 //! One layer of an image: a tar of additions and whiteouts.
 
 use std::cell::Cell;
-use std::io::{self, BufRead, BufReader, Read};
+use std::collections::BTreeMap;
+use std::io::{self, BufRead, BufReader, Read, Write};
 
 use image::BlobStore;
 use model::{CopiedContent, CopiedFile};
@@ -32,25 +33,57 @@ enum Addition {
     HardLink { path: String, target: String },
 }
 
+/// Those that have been applied.
+#[derive(Default)]
+pub(super) struct Layers {
+    pub manifest: Manifest,
+    /// A number for each path that a hard link has named, which the names of one file share.
+    linked: BTreeMap<String, usize>,
+    links_made: usize,
+}
+
+impl Layers {
+    pub fn hard_links(&self) -> Vec<Vec<String>> {
+        let mut by_file = BTreeMap::<_, Vec<_>>::new();
+        for (path, file) in self.linked.iter().filter(|(path, _)| self.manifest.get(path).is_some()) {
+            by_file.entry(file).or_default().push(path.clone());
+        }
+        by_file.into_values().filter(|names| names.len() > 1).collect()
+    }
+}
+
+/// With the same limit as for an image's layers.
+pub(super) fn unpack_into(packed: impl Read, into: &mut dyn Write) -> io::Result<()> {
+    let room = Cell::new(SPARE_BYTES);
+    io::copy(&mut spending(decompress(earning(packed, &room))?, &room), into).map(drop)
+}
+
+fn earning(packed: impl Read, room: &Cell<u64>) -> impl Read {
+    Metered(packed, |count| room.get().checked_add(count * MOST_GROWTH).map(|it| room.set(it)))
+}
+
+fn spending(unpacked: impl Read, room: &Cell<u64>) -> impl Read {
+    Metered(unpacked, |count| room.get().checked_sub(count).map(|it| room.set(it)))
+}
+
 /// `room` is what the image may yet unpack to, without reading more.
 pub(super) fn apply(
-    manifest: &mut Manifest,
+    layers: &mut Layers,
     layer: impl Read,
     room: &Cell<u64>,
     blobs: &BlobStore,
 ) -> Result<(), ImageError> {
-    let packed = Metered(layer, |count| room.get().checked_add(count * MOST_GROWTH).map(|it| room.set(it)));
-    apply_again(manifest, packed, room, blobs)
+    apply_again(layers, earning(layer, room), room, blobs)
 }
 
 /// For a layer that the image has named before. It is stored once, so only the first time earns room.
 pub(super) fn apply_again(
-    manifest: &mut Manifest,
+    Layers { manifest, linked, links_made }: &mut Layers,
     packed: impl Read,
     room: &Cell<u64>,
     blobs: &BlobStore,
 ) -> Result<(), ImageError> {
-    let unpacked = Metered(decompress(packed)?, |count| room.get().checked_sub(count).map(|it| room.set(it)));
+    let unpacked = spending(decompress(packed)?, room);
     // Whiteouts hide only what is in lower layers, so additions wait until all are done.
     let (mut additions, mut sparse_bytes) = (Vec::new(), 0u64);
     for member in tar::Archive::new(unpacked).entries()? {
@@ -75,15 +108,19 @@ pub(super) fn apply_again(
         }
     }
     for addition in additions {
-        let file = match addition {
-            Addition::File(file) => file,
+        let (file, number) = match addition {
+            Addition::File(file) => (file, None),
             Addition::HardLink { path, target } => {
-                let original =
-                    manifest.get(&locate(manifest, &target)?).ok_or(ImageError::BadPath(target))?;
-                CopiedFile { path, ..original.clone() }
+                let target = locate(manifest, &target)?;
+                let Some(original) = manifest.get(&target) else { return Err(ImageError::BadPath(target)) };
+                *links_made += 1;
+                (CopiedFile { path, ..original.clone() }, Some(*linked.entry(target).or_insert(*links_made)))
             }
         };
-        manifest.insert(CopiedFile { path: locate(manifest, &file.path)?, ..file });
+        let path = locate(manifest, &file.path)?;
+        linked.remove(&path);
+        linked.extend(number.map(|number| (path.clone(), number)));
+        manifest.insert(CopiedFile { path, ..file });
     }
     Ok(())
 }
@@ -105,7 +142,7 @@ impl<R: Read, F: Fn(u64) -> Option<()>> Read for Metered<R, F> {
     }
 }
 
-fn decompress<'a>(layer: impl Read + 'a) -> Result<Box<dyn Read + 'a>, ImageError> {
+fn decompress<'a>(layer: impl Read + 'a) -> io::Result<Box<dyn Read + 'a>> {
     let mut layer = BufReader::new(layer);
     Ok(match layer.fill_buf()? {
         [0x1f, 0x8b, ..] => Box::new(flate2::bufread::MultiGzDecoder::new(layer)),
@@ -123,7 +160,8 @@ fn read(
     let link = member.link_name_bytes().unwrap_or_default().into_owned();
     let content = match member.header().entry_type() {
         EntryType::Directory => CopiedContent::Directory,
-        EntryType::Symlink => CopiedContent::Symlink { target: text(&link)?.to_owned() },
+        EntryType::Regular if member.path_bytes().ends_with(b"/") => CopiedContent::Directory,
+        EntryType::Symlink => CopiedContent::Symlink { target: text(&link)? },
         EntryType::Link => return Ok(Some(Addition::HardLink { path, target: confine(&link)? })),
         EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
             let (hash, size) = blobs.ingest(&mut *member, None)?;
@@ -164,10 +202,9 @@ fn locate(manifest: &Manifest, path: &str) -> Result<String, ImageError> {
     split(manifest, path).map(|(directory, name)| join(&directory, name))
 }
 
-fn text(name: &[u8]) -> Result<&str, ImageError> {
-    let start = &name[..name.len().min(LONGEST_PATH)];
-    let text = str::from_utf8(start).ok().filter(|_| name.len() < LONGEST_PATH);
-    text.ok_or_else(|| ImageError::BadPath(String::from_utf8_lossy(start).into_owned()))
+fn text(name: &[u8]) -> Result<String, ImageError> {
+    let text = model::path_text::from_bytes(&name[..name.len().min(LONGEST_PATH)]);
+    if name.len() < LONGEST_PATH { Ok(text) } else { Err(ImageError::BadPath(text)) }
 }
 
 #[cfg(test)]
@@ -201,7 +238,7 @@ mod tests {
             gnu.sparse[0].set_length(0);
             header.set_cksum();
             let blobs = BlobStore::open(folder.path()).unwrap();
-            apply(&mut Manifest::default(), &header.as_bytes()[..], &room, &blobs)
+            apply(&mut Layers::default(), &header.as_bytes()[..], &room, &blobs)
         };
         apply_hole(1 << 20).unwrap();
         assert!(matches!(apply_hole(MOST_SPARSE_BYTES + 1), Err(ImageError::Sparse(_))));
@@ -217,7 +254,7 @@ mod tests {
         let packed = crate::base::tests::layer(&[(Regular, "same", &"a".repeat(1 << 16))]);
         decompress(&packed[..]).unwrap().read_to_end(&mut plain).unwrap();
         let room = Cell::new(1 << 20);
-        apply_again(&mut Manifest::default(), &plain[..], &room, &blobs).unwrap();
+        apply_again(&mut Layers::default(), &plain[..], &room, &blobs).unwrap();
         // Nor does it come free: a link that has changed meanwhile puts its members somewhere else.
         assert!(room.get() <= (1 << 20) - (1 << 16) - MEMBER_BYTES);
     }
@@ -226,7 +263,7 @@ mod tests {
     fn links_do_not_multiply_a_layers_names_without_limit() {
         let folder = tempfile::tempdir().unwrap();
         let blobs = BlobStore::open(folder.path()).unwrap();
-        let apply = |layer: &[u8]| apply(&mut Manifest::default(), layer, &Cell::new(1 << 20), &blobs);
+        let apply = |layer: &[u8]| apply(&mut Layers::default(), layer, &Cell::new(1 << 20), &blobs);
         let (mut archive, mut header) = (tar::Builder::new(Vec::new()), tar::Header::new_gnu());
         header.set_entry_type(Symlink);
         header.set_mode(0o777);
@@ -242,7 +279,7 @@ mod tests {
         let (blobs, mut plain) = (BlobStore::open(folder.path()).unwrap(), Vec::new());
         let packed = crate::base::tests::layer(&[(Regular, "same", &"a".repeat(8 << 20))]);
         decompress(&packed[..]).unwrap().read_to_end(&mut plain).unwrap();
-        let apply = |layer: &[u8]| apply(&mut Manifest::default(), layer, &Cell::new(1 << 20), &blobs);
+        let apply = |layer: &[u8]| apply(&mut Layers::default(), layer, &Cell::new(1 << 20), &blobs);
         apply(&plain).unwrap();
         assert!(apply(&packed).unwrap_err().to_string().contains("store it uncompressed"));
     }
@@ -262,11 +299,11 @@ mod tests {
         fuzzing::fuzz("image_layers", &[example, plain], |input| {
             let folder = tempfile::tempdir().unwrap();
             let blobs = BlobStore::open(folder.path()).unwrap();
-            let (mut manifest, mut layer) = (Manifest::default(), input.to_vec());
+            let (mut layers, mut layer) = (Layers::default(), input.to_vec());
             mend_checksums(&mut layer);
             // The second time, it lies over its own files and links.
-            let _ = (0..2).try_for_each(|_| apply(&mut manifest, &layer[..], &SPARE_BYTES.into(), &blobs));
-            for file in manifest.into_files() {
+            let _ = (0..2).try_for_each(|_| apply(&mut layers, &layer[..], &SPARE_BYTES.into(), &blobs));
+            for file in layers.manifest.into_files() {
                 assert!(
                     file.path.starts_with('/') && !file.path.split('/').any(|it| it == ".."),
                     "{}",

@@ -1,114 +1,179 @@
-//! An OCI image layout, as a folder or as a tar of one. Nothing comes out of it unverified.
+//! Finding an image in an OCI layout, or in what `docker save` wrote before version 25. Nothing comes out unverified.
 
-use std::collections::HashMap;
-use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom, Take};
-use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::collections::BTreeMap;
+use std::io::{self, Read};
 
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use sha2::{Digest, Sha256};
+use sha2::{Digest, Sha256, Sha512};
 
-use super::ImageError;
+use super::choice::{Named, Platform, by_tag};
+use super::source::Source;
+use super::{Configuration, ImageError, layer};
 
 const MAX_DOCUMENT_BYTES: u64 = 4 << 20;
-const MAX_NESTED_INDEXES: usize = 4;
+/// Indexes may name each other many times over.
+const MAX_DOCUMENTS: usize = 256;
+const NAME_ANNOTATIONS: [&str; 2] = ["io.containerd.image.name", "org.opencontainers.image.ref.name"];
 
-pub(super) enum Layout {
-    Folder(PathBuf),
-    Archive { path: PathBuf, members: HashMap<PathBuf, Range<u64>> },
+pub(super) struct Found {
+    /// The digest of the configuration.
+    pub id: String,
+    pub configuration: Configuration,
+    pub layers: Vec<Layer>,
 }
 
-#[derive(Deserialize)]
-pub(super) struct Descriptor {
+pub(super) struct Layer {
     pub digest: String,
+    /// Only `docker save` names a file, and its digest is of that file unpacked.
+    file: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Descriptor {
+    digest: String,
     platform: Option<Platform>,
-}
-
-#[derive(Deserialize)]
-pub(super) struct Platform {
-    pub os: String,
-    pub architecture: String,
-}
-
-impl Platform {
-    pub fn is_ours(&self) -> bool {
-        self.os == "linux" && self.architecture == "amd64"
-    }
-}
-
-#[derive(Deserialize)]
-pub(super) struct ImageManifest {
-    pub config: Descriptor,
-    pub layers: Vec<Descriptor>,
+    artifact_type: Option<String>,
+    annotations: Option<BTreeMap<String, String>>,
 }
 
 #[derive(Deserialize)]
 #[serde(untagged)]
 enum Document {
-    Image(ImageManifest),
-    Index { manifests: Vec<Descriptor> },
+    Image { config: Descriptor, layers: Option<Vec<Descriptor>> },
+    Index { manifests: Option<Vec<Descriptor>> },
 }
 
-impl Layout {
-    pub fn open(path: &Path) -> io::Result<Self> {
-        if path.is_dir() {
-            return Ok(Self::Folder(path.to_owned()));
-        }
-        let mut members = HashMap::new();
-        for member in tar::Archive::new(File::open(path)?).entries_with_seek()? {
-            let member = member?;
-            let (name, start) = (member.path()?, member.raw_file_position());
-            let name = name.strip_prefix(".").unwrap_or(&name).to_owned();
-            members.insert(name, start..start.saturating_add(member.size()));
-        }
-        Ok(Self::Archive { path: path.to_owned(), members })
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Saved {
+    config: String,
+    repo_tags: Option<Vec<String>>,
+    layers: Option<Vec<String>>,
+}
+
+impl Named for Descriptor {
+    fn names(&self) -> Vec<&str> {
+        NAME_ANNOTATIONS
+            .iter()
+            .filter_map(|key| Some(self.annotations.as_ref()?.get(*key)?.as_str()))
+            .collect()
     }
 
-    /// The first image for this platform.
-    pub fn image(&self) -> Result<ImageManifest, ImageError> {
-        let mut document = parse(self.member(Path::new("index.json")).map_err(|_| ImageError::NotOci)?)?;
-        for _ in 0..MAX_NESTED_INDEXES {
-            document = match document {
-                Document::Image(image) => return Ok(image),
-                Document::Index { manifests } => {
-                    let fits = |image: &&Descriptor| image.platform.as_ref().is_none_or(Platform::is_ours);
-                    self.document(manifests.iter().find(fits).ok_or(ImageError::WrongPlatform)?)?
+    fn id(&self) -> &str {
+        &self.digest
+    }
+}
+
+impl Named for Saved {
+    fn names(&self) -> Vec<&str> {
+        self.repo_tags.iter().flatten().chain([&self.config]).map(String::as_str).collect()
+    }
+
+    fn id(&self) -> &str {
+        &self.config
+    }
+}
+
+impl Source {
+    pub fn find_image(&self, tag: Option<&str>) -> Result<Found, ImageError> {
+        match self.contents("index.json")? {
+            Some(Document::Index { manifests: Some(mut entries) }) if !entries.is_empty() => {
+                entries.retain(|entry| entry.artifact_type.as_ref().is_none_or(|it| it.contains("image")));
+                self.plainest_build(Document::Index { manifests: Some(by_tag(entries, tag)?) })
+            }
+            Some(image @ Document::Image { .. }) => self.plainest_build(image),
+            _ => self.find_saved(tag),
+        }
+    }
+
+    pub fn layer(&self, Layer { digest, file }: &Layer) -> Result<impl Read + use<>, ImageError> {
+        let Some(file) = file else { return self.blob(digest) };
+        verify(digest, |hasher| Ok(layer::unpack_into(self.member(file)?, hasher)?))?;
+        self.member(file)
+    }
+
+    fn contents<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, ImageError> {
+        match self.member(name) {
+            Err(ImageError::Missing(_)) => Ok(None),
+            member => parse(member?).map(Some),
+        }
+    }
+
+    /// The first of those that ask least of the processor. An archive may lack the builds that were never pulled.
+    fn plainest_build(&self, top: Document) -> Result<Found, ImageError> {
+        let (mut waiting, mut best) = (vec![(Ok(top), 1)], None::<(u32, Found)>);
+        let (mut trouble, mut allowance) = (ImageError::WrongPlatform, 0..MAX_DOCUMENTS);
+        while let Some((document, least)) = waiting.pop() {
+            match document {
+                Err(missing @ ImageError::Missing(_)) => trouble = missing,
+                Err(error) => return Err(error),
+                Ok(Document::Index { manifests }) => {
+                    for entry in manifests.into_iter().flatten().rev() {
+                        if let Some(level) = entry.platform.as_ref().map_or(Some(least), Platform::level) {
+                            allowance.next().ok_or(ImageError::NotAnImage)?;
+                            waiting.push((self.blob(&entry.digest).and_then(parse), level));
+                        }
+                    }
                 }
-            };
-        }
-        Err(ImageError::NotOci)
-    }
-
-    pub fn document<T: DeserializeOwned>(&self, descriptor: &Descriptor) -> Result<T, ImageError> {
-        parse(self.blob(descriptor)?)
-    }
-
-    pub fn blob(&self, descriptor: &Descriptor) -> Result<impl Read + use<>, ImageError> {
-        let wrong = || ImageError::WrongDigest(descriptor.digest.clone());
-        let is_hex = |text: &&str| text.bytes().all(|digit| digit.is_ascii_hexdigit());
-        let expected = descriptor.digest.strip_prefix("sha256:").filter(is_hex).ok_or_else(wrong)?;
-        let name = Path::new("blobs/sha256").join(expected);
-        let mut hasher = Sha256::new();
-        io::copy(&mut self.member(&name)?, &mut hasher)?;
-        if format!("{:x}", hasher.finalize()) != expected {
-            return Err(wrong());
-        }
-        Ok(self.member(&name)?)
-    }
-
-    fn member(&self, name: &Path) -> io::Result<Take<File>> {
-        match self {
-            Self::Folder(folder) => Ok(File::open(folder.join(name))?.take(u64::MAX)),
-            Self::Archive { path, members } => {
-                let bytes = members.get(name).ok_or(io::ErrorKind::NotFound)?;
-                let mut archive = File::open(path)?;
-                archive.seek(SeekFrom::Start(bytes.start))?;
-                Ok(archive.take(bytes.end - bytes.start))
+                Ok(Document::Image { config, layers }) => {
+                    let configuration: Configuration = parse(self.blob(&config.digest)?)?;
+                    let level = configuration.level().map(|level| level.max(least));
+                    if let Some(level) =
+                        level.filter(|level| best.as_ref().is_none_or(|best| *level < best.0))
+                    {
+                        let layers =
+                            layers.into_iter().flatten().map(|it| Layer { digest: it.digest, file: None });
+                        best = Some((
+                            level,
+                            Found { id: config.digest, configuration, layers: layers.collect() },
+                        ));
+                    }
+                }
             }
         }
+        best.map(|(_, found)| found).ok_or(trouble)
     }
+
+    fn find_saved(&self, tag: Option<&str>) -> Result<Found, ImageError> {
+        let entries: Vec<Saved> = self.contents("manifest.json")?.ok_or(ImageError::NotAnImage)?;
+        let Saved { config, layers, .. } = by_tag(entries, tag)?.remove(0);
+        let mut json = Vec::new();
+        self.member(&config)?.take(MAX_DOCUMENT_BYTES).read_to_end(&mut json)?;
+        let (configuration, id) =
+            (parse::<Configuration>(&json[..])?, format!("{:x}", Sha256::digest(&json)));
+        // The file is usually named for its digest.
+        if let Some(named) = config.split(['/', ':', '.']).find(|part| part.len() == id.len() && *part != id)
+        {
+            return Err(ImageError::WrongDigest(format!("sha256:{named}")));
+        }
+        configuration.level().ok_or(ImageError::WrongPlatform)?;
+        let digests = configuration.rootfs.as_ref().and_then(|it| it.diff_ids.clone()).unwrap_or_default();
+        let files = Some(layers.unwrap_or_default()).filter(|it| it.len() == digests.len());
+        let layers = digests.into_iter().zip(files.ok_or(ImageError::NotAnImage)?);
+        let layers = layers.map(|(digest, file)| Layer { digest, file: Some(file) }).collect();
+        Ok(Found { id: format!("sha256:{id}"), configuration, layers })
+    }
+
+    fn blob(&self, digest: &str) -> Result<io::Take<std::fs::File>, ImageError> {
+        let name = format!("blobs/{}", digest.replacen(':', "/", 1));
+        verify(digest, |hasher| Ok(io::copy(&mut self.member(&name)?, hasher).map(drop)?))?;
+        self.member(&name)
+    }
+}
+
+fn verify(
+    digest: &str,
+    write: impl FnOnce(&mut dyn io::Write) -> Result<(), ImageError>,
+) -> Result<(), ImageError> {
+    let (mut short, mut long) = (Sha256::new(), Sha512::new());
+    let found = match digest.split_once(':').filter(|(_, hex)| hex.bytes().all(|it| it.is_ascii_hexdigit())) {
+        Some(("sha256", _)) => write(&mut short).map(|()| format!("sha256:{:x}", short.finalize()))?,
+        Some(("sha512", _)) => write(&mut long).map(|()| format!("sha512:{:x}", long.finalize()))?,
+        _ => return Err(ImageError::WrongDigest(digest.to_owned())),
+    };
+    if found == digest { Ok(()) } else { Err(ImageError::WrongDigest(digest.to_owned())) }
 }
 
 fn parse<T: DeserializeOwned>(json: impl Read) -> Result<T, ImageError> {

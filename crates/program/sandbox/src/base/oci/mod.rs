@@ -1,9 +1,11 @@
 //! `--image`: an OCI image as the whole base.
 
+mod choice;
 mod layer;
 mod layout;
+mod source;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
@@ -11,7 +13,9 @@ use image::BlobStore;
 use model::{CopiedFile, ImageDefaults, ProgramSpec};
 use serde::Deserialize;
 
-use self::layout::{Layout, Platform};
+pub use self::choice::Platform;
+use self::layer::Layers;
+use self::source::Source;
 use super::find_user;
 use super::manifest::Manifest;
 
@@ -19,8 +23,20 @@ use super::manifest::Manifest;
 pub enum ImageError {
     #[error(transparent)]
     Io(#[from] io::Error),
-    #[error("this is not an OCI image layout, or a tar of one; convert it with `skopeo copy`")]
-    NotOci,
+    #[error(
+        "it is neither an OCI layout, nor a tar of one or from `docker save`, plain or packed by gzip or zstd"
+    )]
+    NotAnImage,
+    #[error("the archive is damaged or cut off; fetch it again")]
+    CutOff,
+    #[error("the image lacks {0:?}; fetch it again")]
+    Missing(String),
+    #[error("it holds several images ({0}): name one, as in PATH:TAG")]
+    SeveralImages(String),
+    #[error("it has no tag {tag:?} (it has {all})")]
+    NoSuchTag { tag: String, all: String },
+    #[error("the image's StopSignal, {0:?}, is no signal")]
+    StopSignal(String),
     #[error("the image has a damaged document")]
     Document(#[from] serde_json::Error),
     #[error("the image's contents do not match the SHA-256 digest {0}; fetch the image again")]
@@ -36,8 +52,21 @@ pub enum ImageError {
 #[derive(Deserialize)]
 struct Configuration {
     #[serde(flatten)]
-    platform: Platform,
+    platform: Option<Platform>,
     config: Option<Defaults>,
+    rootfs: Option<RootFs>,
+}
+
+impl Configuration {
+    /// A signature or the like has no platform.
+    fn level(&self) -> Option<u32> {
+        self.platform.as_ref()?.level()
+    }
+}
+
+#[derive(Deserialize)]
+struct RootFs {
+    diff_ids: Option<Vec<String>>,
 }
 
 #[derive(Default, Deserialize)]
@@ -48,6 +77,8 @@ struct Defaults {
     env: Option<Vec<String>>,
     working_dir: Option<String>,
     user: Option<String>,
+    volumes: Option<BTreeMap<String, serde::de::IgnoredAny>>,
+    stop_signal: Option<String>,
 }
 
 /// An image whose files are in a blob store.
@@ -55,35 +86,42 @@ struct Defaults {
 pub struct OciImage {
     pub defaults: ImageDefaults,
     pub files: Vec<CopiedFile>,
+    pub hard_links: Vec<Vec<String>>,
 }
 
 impl OciImage {
-    pub fn read(path: &Path, blobs: &BlobStore) -> Result<Self, ImageError> {
-        let layout = Layout::open(path)?;
-        let image = layout.image()?;
-        let configuration: Configuration = layout.document(&image.config)?;
-        if !configuration.platform.is_ours() {
-            return Err(ImageError::WrongPlatform);
-        }
-        let (mut manifest, room) = (Manifest::default(), layer::SPARE_BYTES.into());
+    /// `tag` picks one of several images in a layout or an archive.
+    pub fn read(path: &Path, tag: Option<&str>, blobs: &BlobStore) -> Result<Self, ImageError> {
+        let source = Source::open(path)?;
+        let image = source.find_image(tag)?;
+        let (mut layers, room) = (Layers::default(), layer::SPARE_BYTES.into());
         let mut seen = BTreeSet::new();
-        for descriptor in &image.layers {
-            let apply = if seen.insert(&descriptor.digest) { layer::apply } else { layer::apply_again };
-            apply(&mut manifest, layout.blob(descriptor)?, &room, blobs)?;
+        for layer in &image.layers {
+            let apply = if seen.insert(&layer.digest) { layer::apply } else { layer::apply_again };
+            apply(&mut layers, source.layer(layer)?, &room, blobs)?;
         }
-        let bare = ProgramSpec { copies: manifest.into_files(), whole_base: true, ..ProgramSpec::default() };
-        let Defaults { entrypoint, cmd, env, working_dir, user } = configuration.config.unwrap_or_default();
-        let user = user.filter(|name| !name.is_empty()).map(|name| find_user(&bare, &name, blobs));
+        let hard_links = layers.hard_links();
+        let bare =
+            ProgramSpec { copies: layers.manifest.into_files(), whole_base: true, ..ProgramSpec::default() };
+        let Defaults { entrypoint, cmd, env, working_dir, user, volumes, stop_signal } =
+            image.configuration.config.unwrap_or_default();
+        let [working_dir, user, stop_signal] =
+            [working_dir, user, stop_signal].map(|it| it.filter(|it| !it.is_empty()));
+        let (user, account) = find_user(&bare, user.as_deref().unwrap_or("0"), blobs)?;
+        let signal = |name: String| name.parse::<abi::Signal>().map_err(|_| ImageError::StopSignal(name));
         let defaults = ImageDefaults {
-            id: image.config.digest,
-            entrypoint: entrypoint.unwrap_or_default(),
+            id: image.id,
+            // This is how a build takes back the entry point of its base.
+            entrypoint: entrypoint.filter(|words| *words != [""]).unwrap_or_default(),
             arguments: cmd.unwrap_or_default(),
             env: env.unwrap_or_default(),
-            workdir: working_dir.filter(|path| !path.is_empty()),
-            user: user.transpose()?.unwrap_or_default(),
-            stop_signal: None,
+            workdir: working_dir,
+            user,
+            account,
+            volumes: volumes.into_iter().flat_map(BTreeMap::into_keys).collect(),
+            stop_signal: stop_signal.map(signal).transpose()?.map(|signal| signal.number() as u8),
         };
-        Ok(Self { defaults, files: bare.copies })
+        Ok(Self { defaults, files: bare.copies, hard_links })
     }
 
     /// Makes this the program's base, in the place of any earlier image and of what that one asked for.
@@ -104,6 +142,10 @@ impl OciImage {
         env.iter().for_each(|pair| program.set_variable(pair.clone()));
         program.workdir = workdir.clone().or(new.workdir.clone());
         program.user = user.unwrap_or(new.user);
+        if user.is_some() {
+            new.account = old.account;
+        }
+        program.hard_links = self.hard_links;
         new.yield_to(&arguments, &env, workdir.as_deref(), user);
 
         let mut manifest = Manifest::new(&self.files);

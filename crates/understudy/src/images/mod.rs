@@ -1,0 +1,46 @@
+//! What `--image` names: a layout, an archive, or an image in a registry.
+
+mod login;
+mod registry;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use image::BlobStore;
+use sandbox::base::OciImage;
+
+/// Those that a command has unpacked into one store. A fleet file names the same few on thousands of lines.
+#[derive(Default)]
+pub struct Images(BTreeMap<PathBuf, OciImage>);
+
+impl Images {
+    pub fn read(&mut self, name: &Path, blobs: &BlobStore) -> Result<OciImage> {
+        if !self.0.contains_key(name) {
+            self.0.insert(name.to_owned(), unpack(name, blobs)?);
+        }
+        Ok(self.0[name].clone())
+    }
+}
+
+fn unpack(name: &Path, blobs: &BlobStore) -> Result<OciImage> {
+    let text = name.to_string_lossy();
+    let refusal = || format!("can't use the image {text}");
+    // A folder that is called `redis` must not get in the way of `redis:7`.
+    let is_an_image = |path: &Path| {
+        path.join("index.json").exists()
+            || path.is_file() && (text.contains('/') || path.extension().is_some())
+    };
+    let mut splits = text.match_indices(':').map(|(at, _)| (Path::new(&text[..at]), Some(&text[at + 1..])));
+    let (path, tag) = splits.find(|(path, _)| !name.exists() && is_an_image(path)).unwrap_or((name, None));
+    let is_a_path = path.exists()
+        || text.starts_with(['/', '.'])
+        || [".tar", ".tar.gz", ".tgz", ".tar.zst"].iter().any(|suffix| text.ends_with(suffix));
+    if let (false, Ok(reference)) = (is_a_path, text.parse()) {
+        let layout = tempfile::tempdir()?;
+        let advice = || format!("there is no file {text}, and {reference} can't be pulled");
+        registry::pull(&reference, layout.path()).with_context(advice)?;
+        return OciImage::read(layout.path(), None, blobs).with_context(refusal);
+    }
+    OciImage::read(path, tag, blobs).with_context(refusal)
+}
