@@ -175,6 +175,13 @@ fn read_variables(file: &Path) -> Result<Vec<String>> {
                 .split_once('=')
                 .is_some_and(|(key, _)| !key.is_empty() && !key.contains(char::is_whitespace));
             ensure!(is_pair, "{}: write it as KEY=VALUE, with no space in the key", place(file, index));
+            if line.contains(" #") || line.split_once('=').is_some_and(|(_, it)| it.starts_with(['"', '\'']))
+            {
+                eprintln!(
+                    "warning: {}: its quotes or its # are taken as a part of the value",
+                    place(file, index)
+                );
+            }
             variables.push(line.to_owned());
         }
     }

@@ -59,6 +59,10 @@ fn the_status_is_that_of_a_daemon_and_not_of_a_helper() {
     let crash = format!("sh -c '{orphaned}; kill -SEGV $$' &");
     assert_eq!(shell(&["--restore-every", "10ms"], &crash).status.code(), Some(128 + 11));
     assert_eq!(shell(&[], &format!("({crash}) | cat")).status.code(), Some(0));
+    assert_eq!(shell(&[], "sleep 600 & kill -KILL $!").status.code(), Some(0));
+    let worker = r#"trap "while kill -0 2; do sleep 0.01; done; exit 143" TERM; : >/tmp/up; while sleep 0.01; do :; done"#;
+    let dismissal = format!("sh -c '{worker}' & until [ -e /tmp/up ]; do sleep 0.01; done; kill $!");
+    assert_eq!(shell(&[], &dismissal).status.code(), Some(0));
     let resolver = r#"exec python3 -c "import os, socket; it = socket.socket(type=2); os._exit(9)""#;
     let beside = shell(&[], &format!("sh -c '{orphaned}; {resolver}' | (cat; echo goes on) &"));
     assert_eq!(beside.expect_success(), "goes on\n");

@@ -140,7 +140,7 @@ impl Kernel {
             return Ok(());
         };
 
-        self.note_signal_in_stop(pid, signal);
+        self.note_signal(pid, &info);
         if STOPPING.contains(signal) {
             self.signals.pending.discard(pid, Signal::SIGCONT.into());
         } else if signal == Signal::SIGCONT || signal == Signal::SIGKILL {

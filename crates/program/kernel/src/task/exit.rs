@@ -126,7 +126,10 @@ impl Kernel {
             (process.parent, process.exit_signal) = (heir, Some(Signal::SIGCHLD));
             match (process.life, process.parent_death_signal) {
                 (Life::Zombie(status), _) => self.report_end(orphan, status),
-                (_, Some(signal)) => self.post_signal((orphan, ANY_THREAD), SigInfo::from_kernel(signal)),
+                (_, Some(signal)) => {
+                    self.tasks.main.dismiss(orphan);
+                    self.post_signal((orphan, ANY_THREAD), SigInfo::from_kernel(signal));
+                }
                 (_, None) => {}
             }
         }

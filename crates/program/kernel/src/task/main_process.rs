@@ -4,23 +4,26 @@
 //! as one does that goes into the background. Then it is the *daemons*: all that have no parent left.
 
 use abi::{SigInfo, Signal};
-use linux_raw_sys::general::SI_USER;
+use linux_raw_sys::general::{SI_QUEUE, SI_TKILL, SI_USER};
 use serde::{Deserialize, Serialize};
 use state::Table;
 
 use super::{ExitStatus, Pid, Tid};
 use crate::fs::Timestamp;
+use crate::signal::DEFAULT_HANDLER;
 use crate::{Host, Kernel};
 
 const LONGEST_FIRST_LINE: u64 = 64;
 const SUCCESS: ExitStatus = ExitStatus::Exited(0);
 
 state::saved! {
-    /// Each table has one row at most.
     #[derive(Default)]
     pub(super) struct Main {
+        /// This and the next have one row at most.
         pid_file: Table<u8, PidFile, 57>,
         ending: Table<u8, Ending, 58>,
+        /// Those that the program itself has told to end, as a server does its workers before it exits.
+        dismissed: Table<Pid, (), 126>,
     }
 }
 
@@ -68,6 +71,10 @@ impl Main {
         Some(self.ending.get(&0)?.status)
     }
 
+    pub fn dismiss(&mut self, pid: Pid) {
+        self.dismissed.insert(pid, ());
+    }
+
     fn named(&self) -> Option<Pid> {
         self.pid_file.get(&0)?.named
     }
@@ -101,6 +108,23 @@ impl Kernel {
             (None, Some(_)) => {
                 self.tasks.children_of(Pid::INIT).filter(|pid| !self.is_outsider(*pid)).collect()
             }
+        }
+    }
+
+    /// A signal is on its way to a living process.
+    pub(crate) fn note_signal(&mut self, pid: Pid, info: &SigInfo) {
+        let (signal, sender) = (info.signal(), Pid(info.fields[0] as i32));
+        self.note_signal_in_stop(pid, signal);
+        if [SI_USER as i32, SI_TKILL, SI_QUEUE].contains(&info.code)
+            && sender != pid
+            && self.tasks.processes.contains_key(&sender)
+            && !self.is_outsider(sender)
+            && !self.signals.is_ignored(pid, signal)
+            && ([Signal::SIGTERM, Signal::SIGINT, Signal::SIGQUIT].contains(&signal)
+                || self.signals.action(pid, signal).handler == DEFAULT_HANDLER
+                    && !self.is_blocked(pid, signal))
+        {
+            self.tasks.main.dismiss(pid);
         }
     }
 
@@ -169,7 +193,10 @@ impl Kernel {
             self.tasks.main.pid_file[0].named = None;
         }
         let (has_failed, is_left_to_daemons) = (status != SUCCESS, self.tasks.system.first_exit.is_some());
+        let was_dismissed = self.tasks.main.dismissed.remove(&pid).is_some() && !status.is_crash()
+            || !takes_clients && matches!(status, ExitStatus::Killed(Signal::SIGHUP | Signal::SIGPIPE));
         let weight = match () {
+            () if was_dismissed && !is_first && !is_named => return,
             () if self.tasks.main.named().is_some() || !is_named && !is_daemon => return,
             // After a success, a parent may have more to do, and a child may be about to take its place.
             () if is_named && (has_failed || is_daemon && !has_children && is_left_to_daemons) => {

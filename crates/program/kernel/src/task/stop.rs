@@ -56,7 +56,7 @@ impl Kernel {
     }
 
     /// A script may pass the signal on.
-    pub(crate) fn note_signal_in_stop(&mut self, pid: Pid, signal: Signal) {
+    pub(super) fn note_signal_in_stop(&mut self, pid: Pid, signal: Signal) {
         let stop = &mut self.tasks.stop;
         if stop.signal().is_some_and(|own| signal == own || signal == Signal::SIGTERM)
             && !stop.told.contains_key(&pid)
@@ -128,7 +128,7 @@ impl Kernel {
     }
 
     /// It may wait for the signal then.
-    fn is_blocked(&self, pid: Pid, signal: Signal) -> bool {
+    pub(super) fn is_blocked(&self, pid: Pid, signal: Signal) -> bool {
         self.tasks.threads_of(pid).any(|tid| self.tasks.threads[tid].mask.contains(signal))
     }
 
