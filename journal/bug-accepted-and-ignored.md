@@ -24,6 +24,8 @@
 - **A datagram's arrival** is queued beside it only for sockets that have asked, so others pay one look-up.
 - **Tests.** `terminal.c`, `socket_options.c` and `file_locks.c` in `tests/syscalls`: all 16 new cases failed before. `charges::rdtsc_*`, `command::an_unknown_ioctl_*`, and `reports::*` in `tcp`.
   The real telnetd gave 200 right answers of 200 with a restore every 50 ms, and none before.
+  Of 4,000 random sequences of keys under random settings, 3,994 gave the same input and echo as Linux. In the rest, ^W met bytes above 127 without `IUTF8`, which Linux reads as Latin-1.
+- **A mistake of the first fix.** One write of 4,000 ^R after a long line queued 16 MB of echo. The line is now left out once 64 kB wait (`reports::*` in `kernel`).
 - **A wrong test.** One case hung on Linux itself, about once in three runs on a busy machine. Linux announces a packet's status with a wake-up for `POLLIN`, so a wait for `POLLPRI` alone never ends.
 - **Left.** Where `cpuid` is not trapped, which is wherever no feature is hidden, it shows the host's name and rate. Trapping it everywhere costs microseconds at each context switch, and many processors can't.
   Counting at the first machine's rate would be right until a move to another model; that was not built.

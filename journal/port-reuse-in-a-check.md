@@ -23,3 +23,10 @@ So the judge is mistaken whenever a port is used again that soon. The first run'
 **The whole check,** on the same code with seed 387422643, on four cores beside others' builds: 2,681,276 answers in 27 scenarios, with no packet missed.
 There was no reset, forgotten answer, early release, changed byte or duplicate effect. Six scenarios broke the promise of 3 s, each by a known issue:
 no gateway 6.9 s, three power cuts 5.9, 10.3 and 3.1 s, a close behind a child 4.5 s, and a forking server after a crash 3.05 s, on cores that were 92% busy.
+
+**Further runs** had no such error either. The first row had 50 MB and 1,500 requests a second at most.
+
+| | answers | waits over 3 s |
+|---|---|---|
+| with 251 ports: a starved gateway, gateways that fail, zombies and drains; and one-way cuts, flapping, awkward zombies, lossy links and 59 faults in a row | 518,551 | one of 4.2 s, while a gateway lost half of its packets |
+| 17 of the standard scenarios, seed 640917, after the changes to CPU time, terminals and sockets | 867,689 | no gateway 6.7 s; a forking server after a crash 3.5 s, on cores that were 91% busy |

@@ -142,7 +142,9 @@ impl Discipline {
         } else if is_extended(VREPRINT) && settings.has(ECHO) {
             screen.echo(byte);
             screen.show(b'\n');
-            self.editing.iter().for_each(|&byte| screen.echo(byte));
+            if screen.line.unshown.len() < super::SCREEN_CAPACITY {
+                self.editing.iter().for_each(|&byte| screen.echo(byte));
+            }
         } else if byte == b'\n' && !settings.is_canonical() {
             screen.show_if(ECHO, b"\n");
             self.store(byte);

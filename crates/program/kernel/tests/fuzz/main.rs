@@ -7,6 +7,7 @@ mod fake_host;
 mod guided;
 mod operator;
 mod placement;
+mod reports;
 mod turns;
 
 use std::collections::BTreeSet;
