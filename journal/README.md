@@ -66,6 +66,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [How long a failover stalls](failover-stall.md). Measure each fault at each size of heap, and delete a drained replica's files in small steps.
 - [Backups that lag, and links that crawl](lagging-backups.md). Save a copy as an increment, get a late link going again, and have replicas write checkpoints in turn.
 - [A client's own timer](client-timers.md). After an outage, send first the ACK that covers everything. Don't hurry a client by ICMP, which can show it an error.
+- [A client's old bytes](old-bytes.md). Let them age except in a hold, ask the client about stale ones, and put the replay first.
 - [Replica links that reorder or lose packets](reordering.md). Also send epochs as datagrams while a link is late and reorders.
 - [Transport](transport.md). Use mutual TLS between replicas, and Noise over UDP to gateways and for heartbeats.
 - [One transport between replicas](quic.md). `quinn-proto`, with our own congestion window and timers. TLS over TCP is left to introduce two processes, and to carry whole copies.
@@ -159,7 +160,6 @@ Many of these are mended in part, and a title tells of what first showed. The RE
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
 - [A gateway that was out of touch took clients to a program that had been replaced](bug-unaware-gateway.md).
 - [A gateway without etcd keeps the old `--connect-to`](bug-old-connect-to.md).
-- [A write that the program had aborted was delivered later](bug-aborted-write-comes-late.md).
 - [Without etcd and one node, quiet services' calls failed or stalled](bug-quiet-chain.md).
 - [A gateway's stolen key could hold any service](bug-false-witness.md).
 - [With `--connect-to`, a new gateway forbids datagrams to a client that has subscribed](bug-forgotten-subscriber.md).
@@ -184,8 +184,6 @@ Many of these are mended in part, and a title tells of what first showed. The RE
 - [Clients wait for a primary that has no core, or works without end](bug-busy-replica-is-kept.md).
 - [An update mixed a database with a new version of its seed](bug-update-mixes-a-database.md).
 - [Each repeat of a failed `apply` took down one more service](bug-repeated-apply.md).
-- [A failover lost what a peer had sent just before its reset](bug-request-before-a-reset.md).
-- [A gateway that came back brought requests that their clients had long given up](bug-abandoned-request-comes-late.md).
 - [`TCP_USER_TIMEOUT` does not drop a peer that never reads](bug-stuck-reader-outlasts-user-timeout.md).
 - [A few simulated storms end in a wait, or in a recovery that is given up](bug-rare-holds.md).
 
@@ -344,6 +342,9 @@ Many of these are mended in part, and a title tells of what first showed. The RE
 - [Keep-alive ignored `TCP_USER_TIMEOUT`](bug-keep-alive-ignores-user-timeout.md).
 - [A listener's `TCP_USER_TIMEOUT` ended handshakes](bug-listeners-user-timeout.md).
 - [Unanswered keep-alives shortened the timeout of a later write](bug-silence-before-a-write.md).
+- [A write that the program had aborted was delivered later](bug-aborted-write-comes-late.md).
+- [A failover lost what a peer had sent just before its reset](bug-request-before-a-reset.md).
+- [A gateway that came back brought requests that their clients had long given up](bug-abandoned-request-comes-late.md).
 - [A quiet service never committed a peer's reset](bug-uncommitted-reset.md).
 - [The primary delivered a request that the program had aborted, after its successor](bug-aborted-request-waits-for-a-gateway.md).
 

@@ -1,25 +1,26 @@
-//! What peers sent just before they reset their connections, kept a little longer for a new primary.
+//! What peers sent just before they reset their connections, kept for the end of a hold or a change of primary.
 //!
 //! A peer that closes with something unread sends its last bytes and a reset at once, and never sends them again.
-//! They outlast its next SYN from that port too. But a reset may also mean that it has given up, and only its haste
-//! tells which. So they go only with a replay, and not long after.
+//! They outlast its next SYN from that port too. But a reset may also mean that it has given up, and has sent
+//! something newer. So they go again only when the primary puts all gateways' packets in order. If just the way
+//! there has lost them, they stay lost, as in any network.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use state::Moment;
+use state::{Journey, Moment};
 
 use crate::clients::ClientPacket;
-use crate::replay::cost;
-
-/// Longer than a failover takes.
-const KEPT_FOR: Duration = Duration::from_secs(5);
+use crate::replay::{KEPT_FOR, cost};
 
 #[derive(Default)]
 pub(crate) struct Aborted {
-    /// Each with the time when its reset came.
+    /// Each with the time when it was forwarded, in the order of their resets.
     packets: VecDeque<(Moment, ClientPacket)>,
     cost: usize,
+    /// The primary has had a message that was sent then.
+    delivered: Moment,
+    /// How many of the last packets it has yet to be seen to have.
+    undelivered: usize,
 }
 
 impl Aborted {
@@ -27,11 +28,26 @@ impl Aborted {
         self.cost
     }
 
-    /// Strangers get only half of the room.
-    pub fn keep(&mut self, reset_at: Moment, packet: &ClientPacket, room: usize) {
-        if self.cost < if packet.is_stranger { room / 2 } else { room } {
-            self.cost += cost(packet);
-            self.packets.push_back((reset_at, packet.clone()));
+    /// Strangers get only half of the room. Others' packets push out the oldest.
+    pub fn keep(&mut self, forwarded: Moment, packet: &ClientPacket, room: usize) {
+        if packet.is_stranger && self.cost >= room / 2 {
+            return;
+        }
+        while self.cost >= room && self.drop_first_if(|_| true) {}
+        self.cost += cost(packet);
+        let was_delivered = is_in_time(packet, forwarded, self.delivered);
+        self.packets.push_back((forwarded, ClientPacket { was_delivered, ..packet.clone() }));
+        self.undelivered += 1;
+    }
+
+    /// The primary has had a message that was sent at `sent`.
+    pub fn note_delivered(&mut self, sent: Moment) {
+        self.delivered = sent;
+        let first = self.packets.len().saturating_sub(self.undelivered);
+        self.undelivered = self.packets.len() - first;
+        for (forwarded, packet) in self.packets.range_mut(first..).take_while(|(at, _)| *at <= sent) {
+            packet.was_delivered |= is_in_time(packet, *forwarded, sent);
+            self.undelivered -= 1;
         }
     }
 
@@ -44,12 +60,16 @@ impl Aborted {
     }
 
     pub fn expire(&mut self, now: Moment) {
-        self.drop_while(|reset_at| now >= reset_at + KEPT_FOR);
+        while self.drop_first_if(|forwarded| now >= forwarded + KEPT_FOR) {}
     }
 
-    pub fn drop_while(&mut self, is_old: impl Fn(Moment) -> bool) {
-        while let Some((_, packet)) = self.packets.pop_front_if(|(reset_at, _)| is_old(*reset_at)) {
-            self.cost -= cost(&packet);
-        }
+    pub fn drop_first_if(&mut self, is_old: impl Fn(Moment) -> bool) -> bool {
+        let dropped = self.packets.pop_front_if(|(forwarded, _)| is_old(*forwarded));
+        dropped.map(|(_, packet)| self.cost -= cost(&packet)).is_some()
     }
+}
+
+/// Whether a message that was sent at `delivered` has followed the packet, and before that was stale.
+fn is_in_time(packet: &ClientPacket, forwarded: Moment, delivered: Moment) -> bool {
+    (forwarded..packet.came + Journey::STALE_AFTER).contains(&delivered)
 }

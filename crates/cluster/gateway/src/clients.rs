@@ -25,6 +25,8 @@ pub(crate) struct ClientPacket {
     pub is_stranger: bool,
     /// It acknowledges a SYN-ACK, after which the service has sent nothing.
     pub ends_handshake: bool,
+    /// See [`state::Journey::was_delivered`].
+    pub was_delivered: bool,
 }
 
 /// Where a connection stood, by the latest segment from each side.
@@ -76,7 +78,7 @@ impl Clients {
                 self.writers.entry((service, client, port), || ());
             }
         }
-        ClientPacket { bytes, came, scope, is_stranger, ends_handshake }
+        ClientPacket { bytes, came, scope, is_stranger, ends_handshake, was_delivered: false }
     }
 
     pub fn note_answer(&mut self, service: ServiceId, headers: &Headers) {

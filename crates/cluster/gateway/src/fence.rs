@@ -68,9 +68,14 @@ impl Fence {
         if sabotage::is(Bug::GatewayIgnoresTerms) { order.max(Ordering::Equal) } else { order }
     }
 
+    /// When a stamp was made, if it is one of this gateway's.
+    pub fn time_of(&self, now: Moment, stamp: Stamp) -> Option<Moment> {
+        Some(Moment(stamp.nanos)).filter(|made| stamp.session == self.session && *made <= now)
+    }
+
     /// Takes a grant of the latest term. If it still runs, returns when its stamp was made.
     pub fn grant(&mut self, now: Moment, stamp: Stamp, was_asked_for: bool) -> Option<Moment> {
-        let made = Some(Moment(stamp.nanos)).filter(|made| stamp.session == self.session && *made <= now)?;
+        let made = self.time_of(now, stamp)?;
         let age = now - made;
         if was_asked_for && age > self.lease / 2 {
             self.lease = (age * 3).min(LONGEST_LEASE);

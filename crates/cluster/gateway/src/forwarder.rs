@@ -69,6 +69,10 @@ pub(crate) struct Forwarder {
     idle_acks: Vec<ClientPacket>,
     idle_acks_due: Option<Moment>,
     pub replay: Replay,
+    /// When all of that was last sent, and whether with what clients had aborted.
+    replayed: Option<(Moment, bool)>,
+    /// The last request for it that has been met.
+    replay_request: Option<(Term, u64)>,
     wait: Option<Wait>,
     /// How many of its packets were for where it may not connect.
     forbidden: u64,
@@ -143,6 +147,8 @@ impl Forwarder {
             idle_acks: Vec::new(),
             idle_acks_due: None,
             replay: Replay::default(),
+            replayed: None,
+            replay_request: None,
             wait: None,
             forbidden: 0,
             outlived: 0,
@@ -173,8 +179,7 @@ impl Forwarder {
             hop.chosen = now;
             self.ask_everyone(now, shared);
         }
-        let confirmed = self.replay.confirmed_by(packet.came, headers);
-        if urgency == Urgency::Idle && confirmed.is_none() {
+        if urgency == Urgency::Idle {
             return self.send_soon(now, packet);
         }
         self.send_idle_acks(now, shared);
@@ -183,7 +188,6 @@ impl Forwarder {
             self.send_soon(now, packet.clone());
         }
         self.forward(now, shared, address, packet);
-        confirmed.into_iter().for_each(|request| self.forward(now, shared, address, request));
         if urgency != Urgency::Plain {
             self.need(now);
         }
@@ -214,7 +218,8 @@ impl Forwarder {
             return;
         }
         let (is_answer, had_primary) = (message.body == OutboundBody::Answer, self.hop.is_some());
-        let mut must_replay = match self.fence.observe(message.term) {
+        let order = self.fence.observe(message.term);
+        let mut must_replay = match order {
             Ordering::Less => {
                 shared.counters.fenced += 1;
                 if matches!(message.body, OutboundBody::Announce { .. }) {
@@ -245,7 +250,7 @@ impl Forwarder {
             self.replay.unanswered.start_rounds(now);
         }
         if must_replay {
-            self.send_again(now, shared);
+            self.send_again(now, shared, order == Ordering::Greater);
         } else if let Some(made) = granted.filter(|_| !self.is_seeking()) {
             self.replay.note_delivered(made);
         }
@@ -267,6 +272,10 @@ impl Forwarder {
             }
             OutboundBody::Taken { flow, syn } => {
                 shared.clients.note_taken(self.service.id, flow, TcpSeqNumber(syn as i32))
+            }
+            OutboundBody::Replay(number) => self.replay_after_hold(now, shared, number),
+            OutboundBody::Receipt(stamp) => {
+                self.fence.time_of(now, stamp).into_iter().for_each(|sent| self.replay.note_committed(sent))
             }
             OutboundBody::Probe => self.claim(now, shared, from, Vec::new()),
             OutboundBody::Announce { .. } if !self.witness.is_complete() && self.wait.is_none() => {
@@ -565,9 +574,26 @@ impl Forwarder {
         self.service.nodes.values().for_each(|node| self.send(now, shared, *node, InboundBody::Ask));
     }
 
-    fn send_again(&mut self, now: Moment, shared: &mut Shared) {
+    fn replay_after_hold(&mut self, now: Moment, shared: &mut Shared, number: u64) {
         let Some(hop) = self.hop else { return };
-        let mut packets = self.replay.packets(now);
+        let request = Some((self.fence.term(), number));
+        if request > self.replay_request {
+            self.replay_request = request;
+            // A new term, or the first grant, has usually just brought a replay about.
+            match self.replayed.filter(|(at, _)| now < *at + FIRST_ASK) {
+                Some((_, true)) => {}
+                Some((_, false)) => self.send_packets(now, shared, hop, self.replay.aborted_packets(now)),
+                None => self.send_again(now, shared, true),
+            }
+        }
+        self.send(now, shared, hop.address, InboundBody::Replayed(number));
+    }
+
+    fn send_again(&mut self, now: Moment, shared: &mut Shared, with_aborted: bool) {
+        let Some(hop) = self.hop else { return };
+        self.replayed = Some((now, with_aborted));
+        let mut packets = if with_aborted { self.replay.aborted_packets(now) } else { Vec::new() };
+        packets.extend(self.replay.packets());
         packets.extend(std::mem::take(&mut self.early_datagrams));
         self.replay.start_over(now);
         self.send_packets(now, shared, hop, packets);
@@ -645,7 +671,7 @@ impl Forwarder {
     }
 
     fn forward(&self, now: Moment, shared: &mut Shared, to: SocketAddr, packet: ClientPacket) {
-        let source = Source::new(now - packet.came, packet.scope);
+        let source = Source::new(now - packet.came, packet.scope).delivered_if(packet.was_delivered);
         self.send_about(now, shared, to, source, InboundBody::Packet(packet.bytes));
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ahash::HashMap;
 use rustc_hash::FxHashSet;
-use state::{Journey, Moment};
+use state::Moment;
 use wire::packet::{Flow, Headers, Segment, TcpSeqNumber};
 
 use crate::aborted::Aborted;
@@ -31,8 +31,6 @@ const MAX_OVERDUE: usize = 256;
 const ACKS_KEPT_FOR: Duration = Duration::from_secs(1);
 /// A bare ACK this long after the last comes from the client's timer, and not from a transfer that waits for it.
 const ACK_BY_TIMER: Duration = Duration::from_millis(20);
-/// A peer that resets later than this after its last bytes has waited in vain, and may have sent newer ones elsewhere.
-const AT_ONCE: Duration = Duration::from_millis(50);
 const MAX_ACKS: usize = 4096;
 /// More than the full-sized segments of a usual window.
 const MAX_IN_A_FLOW: usize = 4096;
@@ -78,7 +76,6 @@ struct Span {
     start: i64,
     end: i64,
     arrival: Arrival,
-    is_repeated: bool,
 }
 
 impl Segments {
@@ -157,10 +154,15 @@ impl Replay {
         self.kept.cost + self.aborted.bytes() + self.unanswered.bytes()
     }
 
-    pub fn packets(&self, now: Moment) -> Vec<ClientPacket> {
+    pub fn packets(&self) -> Vec<ClientPacket> {
         let segments = self.in_turns(usize::MAX, |_| true).map(|kept| &kept.packet);
         let acks = self.acks.values().map(|(.., packet)| packet);
-        self.aborted.packets(now).chain(segments).chain(acks).cloned().collect()
+        segments.chain(acks).cloned().collect()
+    }
+
+    /// What clients sent before their resets, and those resets.
+    pub fn aborted_packets(&self, now: Moment) -> Vec<ClientPacket> {
+        self.aborted.packets(now).cloned().collect()
     }
 
     /// The first `most` of those whose time of arrival is `wanted`. The flows take turns, each in its own order.
@@ -184,16 +186,23 @@ impl Replay {
 
     /// Whether it has any that only a replay sends again.
     pub fn awaits_replay(&self) -> bool {
-        !self.acks.is_empty() || self.aborted.bytes() > 0
+        !self.acks.is_empty()
     }
 
     /// The primary has had a message that was sent at `sent`.
     pub fn note_delivered(&mut self, sent: Moment) {
         self.unanswered.note_delivered(sent);
-        self.aborted.drop_while(|reset_at| sent >= reset_at + ACKS_KEPT_FOR);
+        self.aborted.note_delivered(sent);
         if sent >= self.acks_swept + ACKS_KEPT_FOR {
             self.acks.retain(|_, (since, ..)| sent < *since + ACKS_KEPT_FOR);
             self.acks_swept = sent;
+        }
+    }
+
+    /// The primary has committed an epoch that it cut after a message of `sent`. Its sandbox may have been behind.
+    pub fn note_committed(&mut self, sent: Moment) {
+        while self.aborted.drop_first_if(|forwarded| sent >= forwarded.max(self.started_over) + ACKS_KEPT_FOR)
+        {
         }
     }
 
@@ -214,14 +223,6 @@ impl Replay {
         Some(segments.number(segments.list[overdue].end))
     }
 
-    /// A bare ACK may be its client's word that it still means a request which has waited long. Returns that.
-    pub fn confirmed_by(&self, came: Moment, headers: &Headers) -> Option<ClientPacket> {
-        headers.tcp.filter(|segment| !segment.reset && !headers.matters())?;
-        let first = self.flows.get(&headers.inbound_flow())?.list.front()?;
-        let packet = &self.kept.packets[&first.arrival].packet;
-        (came >= packet.came + Journey::IN_DOUBT_AFTER).then(|| packet.clone())
-    }
-
     /// A datagram is never kept, since a second copy would have a second effect.
     pub fn note_inbound(
         &mut self,
@@ -238,7 +239,7 @@ impl Replay {
             self.unanswered.keep(flow, packet, room);
         }
         if segment.reset {
-            self.keep_aborted(packet.came, flow, room);
+            self.keep_aborted(now, flow, packet, room);
         }
         if segment.reset || segment.syn {
             self.forget(flow, None);
@@ -266,15 +267,14 @@ impl Replay {
     }
 
     /// Not a SYN, which would only open what its client has given up.
-    fn keep_aborted(&mut self, reset_at: Moment, flow: Flow, room: usize) {
-        // From the latest that the bytes can have come to the earliest that the reset can: only a sure wait counts.
-        let is_fresh = |last: &Span| !last.is_repeated && reset_at < last.arrival.0 + AT_ONCE;
-        let closed = self.flows.get(&flow).filter(|segments| segments.list.back().is_some_and(is_fresh));
-        for span in closed.into_iter().flat_map(|segments| &segments.list) {
-            let packet = &self.kept.packets[&span.arrival].packet;
-            if Headers::of(&packet.bytes).and_then(|it| it.tcp).is_some_and(|segment| !segment.opens()) {
-                self.aborted.keep(reset_at, packet, room);
-            }
+    fn keep_aborted(&mut self, now: Moment, flow: Flow, reset: &ClientPacket, room: usize) {
+        let Some(segments) = self.flows.get(&flow) else { return };
+        let opens =
+            |it: &ClientPacket| Headers::of(&it.bytes).and_then(|it| it.tcp).is_some_and(|it| it.opens());
+        let packets =
+            segments.list.iter().map(|span| (span.arrival.0, &self.kept.packets[&span.arrival].packet));
+        for (forwarded, packet) in packets.filter(|(_, it)| !opens(it)).chain([(now, reset)]) {
+            self.aborted.keep(forwarded, packet, room);
         }
     }
 
@@ -298,7 +298,8 @@ impl Replay {
         let segments = self.flows.get_mut(&flow).expect("it was just entered");
         self.arrivals += 1;
         let (start, end) = (segments.position(segment.start), segments.position(segment.end));
-        let span = Span { start, end, arrival: (now, self.arrivals), is_repeated: false };
+        let span = Span { start, end, arrival: (now, self.arrivals) };
+        let mut packet = packet.clone();
         let next = segments.list.partition_point(|kept| kept.end <= start);
         if segments.list.get(next).is_some_and(|kept| kept.start == start) {
             self.repeating.insert(flow);
@@ -306,15 +307,16 @@ impl Replay {
         match segments.find(end) {
             Ok(place) if segments.list[place].start < start => return,
             Ok(place) => {
-                let replaced =
-                    std::mem::replace(&mut segments.list[place], Span { is_repeated: true, ..span });
+                let replaced = std::mem::replace(&mut segments.list[place], span);
+                // Bytes are as old as their first copy.
+                packet.came = self.kept.packets[&replaced.arrival].packet.came;
                 segments.cost -= self.kept.remove(replaced.arrival);
             }
             Err(_) if segments.list.len() == MAX_IN_A_FLOW || segments.cost > share => return,
             Err(place) => segments.list.insert(place, span),
         }
-        segments.cost += cost(packet);
-        self.kept.insert(span.arrival, Kept { flow, end, packet: packet.clone() }, segments.is_stranger);
+        segments.cost += cost(&packet);
+        self.kept.insert(span.arrival, Kept { flow, end, packet }, segments.is_stranger);
         self.next_review.get_or_insert(now + OVERDUE.start);
     }
 

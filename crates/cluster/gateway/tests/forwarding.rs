@@ -352,7 +352,7 @@ fn a_new_primary_gets_just_what_the_client_has_no_acknowledgement_for() {
 }
 
 #[test]
-fn what_a_client_sent_before_its_reset_reaches_a_new_primary_first_but_never_late() {
+fn what_a_client_sent_before_its_reset_reaches_a_new_primary_first_until_it_expires() {
     let data = |sequence| segment(CLIENT, SERVICE, ACK, sequence, 1, b"four");
     let (reset, syn) =
         (segment(CLIENT, SERVICE, RESET | ACK, 13, 1, b""), segment(CLIENT, SERVICE, SYN, 1 << 30, 0, b""));
@@ -367,9 +367,9 @@ fn what_a_client_sent_before_its_reset_reaches_a_new_primary_first_but_never_lat
         bench.primary_says(2, None, OutboundBody::Locate(Vec::new()));
         bench.sent_packets(replica(2))
     };
-    assert_eq!(replayed(&[&reset], 3), [data(5), data(9), reset.clone()]);
-    assert_eq!(replayed(&[&reset, &reset, &syn], 3), [data(5), data(9), syn]);
-    assert_eq!(replayed(&[&reset], 6), [reset]);
+    assert_eq!(replayed(&[&reset], 60), [data(5), data(9), reset.clone(), reset.clone()]);
+    assert_eq!(replayed(&[&reset, &reset, &syn], 3), [data(5), data(9), reset.clone(), syn]);
+    assert_eq!(replayed(&[&reset], 150), [reset]);
 }
 
 /// Whether a request that came at these times is replayed, if its client resets at the last.
@@ -388,9 +388,29 @@ fn is_replayed_after_a_reset(sent_at: &[u64], reset_at: u64) -> bool {
 }
 
 #[test]
-fn a_request_that_its_client_has_given_up_is_not_replayed() {
-    assert!(is_replayed_after_a_reset(&[0], 1));
-    assert!(!is_replayed_after_a_reset(&[0], 100) && !is_replayed_after_a_reset(&[0, 200], 201));
+fn a_request_before_a_reset_is_replayed_after_a_hold_but_not_after_the_gateways_own_outage() {
+    for (has_held, pause) in [(false, 0), (true, 0), (true, 200)] {
+        let mut bench = Bench::new(1);
+        bench.grant(1);
+        let request = segment(CLIENT, SERVICE, ACK, 1, 1, b"four");
+        let other = segment([10, 1, 0, 2], SERVICE, ACK, 1, 1, b"four");
+        for packet in [&request, &other, &segment(CLIENT, SERVICE, RESET | ACK, 5, 1, b"")] {
+            bench.gateway.handle_client(bench.now, packet.clone());
+        }
+        (0..20).for_each(|_| bench.wait_ms(100));
+        let stamp = bench.stamp(1);
+        (0..2).for_each(|_| bench.primary_says(1, stamp, OutboundBody::Answer));
+        bench.wait_ms(pause);
+        if has_held {
+            (0..2).for_each(|_| bench.primary_says(1, None, OutboundBody::Replay(7)));
+        }
+        let sent = Vec::from_iter(bench.sent().into_iter().map(|(_, message)| message.body));
+        let copies =
+            |packet: &Bytes| sent.iter().filter(|it| **it == InboundBody::Packet(packet.clone())).count();
+        assert!(copies(&other) > 0 && copies(&request) == usize::from(has_held));
+        assert_eq!(sent.last() == Some(&InboundBody::Replayed(7)), has_held);
+        assert!(!bench.sent_within(1, 3).contains(&request));
+    }
 }
 
 #[test]
@@ -410,57 +430,43 @@ fn the_silence_before_a_request_does_not_count_as_its_clients_patience() {
 
 #[test]
 fn a_request_outlasts_a_failover_though_its_client_closes_abruptly_a_little_later() {
-    let verdict = is_replayed_after_a_reset(&[0], 60).then_some(());
-    known_bug::shows("request-before-a-reset", verdict.ok_or("it is taken for given up".into()));
+    assert!([1, 60, 100].into_iter().all(|later| is_replayed_after_a_reset(&[0], later)));
+    assert!(is_replayed_after_a_reset(&[0, 200], 201));
 }
 
 #[test]
-fn a_request_that_has_waited_long_follows_its_clients_next_ack() {
+fn a_request_that_its_client_has_repeated_is_as_old_as_its_first_copy() {
     let mut bench = Bench::new(1);
-    bench.stamp(1);
-    let (request, ack) =
-        (segment(CLIENT, SERVICE, ACK, 1, 1, b"four"), segment(CLIENT, SERVICE, ACK, 5, 1, b""));
-    bench.gateway.handle_client(bench.now, request.clone());
-    for (milliseconds, expected) in [(1000, vec![ack.clone()]), (9000, vec![ack.clone(), request])] {
-        bench.wait_ms(milliseconds);
-        bench.sent();
-        bench.gateway.handle_client(bench.now, ack.clone());
-        assert_eq!(bench.sent_packets(replica(1)), expected);
+    for _ in 0..2 {
+        bench.gateway.handle_client(bench.now, segment(CLIENT, SERVICE, ACK, 1, 1, b"four"));
+        bench.wait_ms(2000);
     }
+    bench.primary_says(1, None, OutboundBody::Locate(Vec::new()));
+    assert_eq!(bench.waits_of_sent_packets(), [4000]);
 }
 
 #[test]
-fn a_crowd_that_has_answered_through_another_gateway_has_its_old_requests_brought_in_time() {
-    let mut bench = Bench::new(1);
-    bench.stamp(1);
-    let came = bench.now;
-    bench.wait_ms(16_000);
-    for [high, low] in (0..8000).map(u16::to_be_bytes) {
-        let request = segment([10, 2, high, low], SERVICE, ACK, 1, 1, b"four");
-        bench.gateway.handle_queued_client(bench.now, came, request);
-    }
-    // The primary turns these away, and probes their clients.
-    bench.sent();
-    let again = HashSet::<_>::from_iter(bench.sent_within(1, 3)).len();
-    let verdict = (again == 8000).then_some(()).ok_or(format!("{again} of 8000 came again within 3 s"));
-    known_bug::shows("abandoned-request-comes-late", verdict);
-}
-
-#[test]
-fn nor_is_a_request_replayed_that_the_primary_has_long_had() {
-    let mut bench = Bench::new(1);
-    let stamp = bench.stamp(1);
-    assert!(bench.output(1, stamp, 1));
-    let request = segment(CLIENT, SERVICE, ACK, 1, 1, b"four");
-    bench.gateway.handle_client(bench.now, request.clone());
-    bench.gateway.handle_client(bench.now, segment(CLIENT, SERVICE, RESET | ACK, 5, 1, b""));
-    for _ in 0..20 {
-        bench.now = bench.now + Duration::from_millis(100);
-        let stamp = bench.stamp(1);
+fn a_request_before_a_reset_is_replayed_until_the_primary_has_committed_it() {
+    for is_committed in [false, true] {
+        let mut bench = Bench::new(1);
+        let mut stamp = bench.stamp(1);
         assert!(bench.output(1, stamp, 1));
+        bench.wait_ms(1);
+        let request = segment(CLIENT, SERVICE, ACK, 1, 1, b"four");
+        bench.gateway.handle_client(bench.now, request.clone());
+        bench.gateway.handle_client(bench.now, segment(CLIENT, SERVICE, RESET | ACK, 5, 1, b""));
+        for _ in 0..20 {
+            bench.now = bench.now + Duration::from_millis(100);
+            stamp = bench.stamp(1);
+            assert!(bench.output(1, stamp, 1));
+        }
+        if is_committed {
+            bench.primary_says(1, None, OutboundBody::Receipt(stamp.unwrap()));
+        }
+        bench.primary_says(2, None, OutboundBody::Locate(Vec::new()));
+        let copy = bench.sent().into_iter().find(|(_, it)| it.body == InboundBody::Packet(request.clone()));
+        assert_eq!(copy.map(|(_, it)| it.source.was_delivered()), (!is_committed).then_some(true));
     }
-    bench.primary_says(2, None, OutboundBody::Locate(Vec::new()));
-    assert!(!bench.sent_packets(replica(2)).contains(&request));
 }
 
 #[test]

@@ -30,12 +30,18 @@ impl Process {
                 (Action::ToGateway { to, message }, _) => self.send_to_gateway(to, message)?,
                 (Action::Deliver(packet, journey), Role::Primary(program, _)) => {
                     self.counters.packets_in += 1;
-                    program.deliver(now, &packet, journey);
+                    if let Some((packet, journey)) = self.intake.admit(now, packet, journey) {
+                        program.deliver(now, &packet, journey);
+                    }
                 }
 
                 (Action::Apply { index, epoch }, Role::Backup(_)) => unapplied.push((index, epoch)),
-                (Action::Settle(index), Role::Primary(program, _)) => {
-                    program.settle(now, index, &mut self.counters)
+                (Action::Settle(index), Role::Primary(program, term)) => {
+                    program.settle(now, index, &mut self.counters);
+                    for (gateway, stamp) in self.receipts.take_due(index) {
+                        let (service, body) = (self.service.assignment.service, OutboundBody::Receipt(stamp));
+                        self.gateways.send(gateway, &Outbound::plain(service, *term, body));
+                    }
                 }
                 (Action::Promote { term, start }, Role::Backup(_)) => self.promote(term, start)?,
                 (Action::Demote, _) => self.demote(),
@@ -122,6 +128,10 @@ impl Process {
         {
             return self.give_up_program(&error);
         }
+        let sandbox =
+            self.service.program_mut().and_then(|it| it.sandbox()).filter(|_| start != Start::Fresh);
+        self.intake.promote(began, Instant::now(), sandbox.map(|it| it.since_last_cut()).unwrap_or_default());
+        self.receipts = Default::default();
         let handed_over = self.replica.status().handed_over;
         self.counters.handovers += u64::from(handed_over);
         self.counters.failovers += u64::from(!handed_over && start != Start::Fresh);
@@ -166,6 +176,7 @@ impl Process {
         if let Some(running) = self.service.time_of_day() {
             self.timekeeper.remember(self.replica.clock.now(), running);
         }
+        self.intake.demote();
         self.service.demote();
     }
 

@@ -20,9 +20,12 @@ mod daemon;
 mod disk;
 mod gateways;
 mod heap_trim;
+mod holds;
+mod intake;
 mod peers;
 mod ports;
 mod program;
+mod receipts;
 mod service;
 mod sharing;
 mod timed_replica;
@@ -52,7 +55,7 @@ use model::{Assignment, Counters, RecordState};
 use replica::{Holding, Input, Limits, Replica, ReplicaId};
 use sandbox::Attention;
 use state::Moment;
-use wire::traffic::{Inbound, InboundBody};
+use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody};
 use wire::{Credentials, Revoked, ServiceId};
 
 use self::clock::Clock;
@@ -60,8 +63,10 @@ use self::daemon::Daemon;
 use self::disk::Disk;
 use self::gateways::Gateways;
 use self::heap_trim::HeapTrim;
+use self::intake::Intake;
 use self::peers::{Arrived, Own, Peers, Sockets};
 pub use self::peers::{Header, Offer};
+use self::receipts::Receipts;
 use self::service::{Role, Service};
 use self::sharing::Sharing;
 use self::timed_replica::TimedReplica;
@@ -76,6 +81,8 @@ struct Process {
     poll: Poll,
     daemon: Daemon,
     gateways: Gateways,
+    intake: Intake,
+    receipts: Receipts,
     replica: TimedReplica,
     service: Service,
     peers: Peers,
@@ -198,6 +205,8 @@ impl Process {
         Ok(Self {
             daemon: Daemon::new(daemon),
             gateways,
+            intake: Intake::new(origin),
+            receipts: Receipts::default(),
             replica: TimedReplica::new(replica, Clock { zero: origin }),
             peers: Peers::new(
                 own,
@@ -239,7 +248,7 @@ impl Process {
 
         self.launch_if_due()?;
         self.service.serve_operators(now, &self.daemon.channel)?;
-        self.cut_if_due()?;
+        self.cut_if_due(now)?;
         self.take_input()?;
 
         self.advance_import()?;
@@ -255,7 +264,7 @@ impl Process {
         self.service.serve_files(&self.replica, &self.daemon.channel)?;
         self.service.answer_commits(&self.replica, &self.daemon.channel)?;
         self.heap_trim.trim_if_quiet(now);
-        self.report()
+        self.report(now)
     }
 
     fn obey_daemon(&mut self, now: Instant) -> Result<()> {
@@ -283,7 +292,11 @@ impl Process {
                 peers.suspect_unplaced(replica);
             }
 
-            Order::Gateways(all) => replica.tell(Input::Gateways(all.iter().map(|it| it.gateway).collect())),
+            Order::Gateways(all) => {
+                let all = Vec::from_iter(all.iter().map(|it| it.gateway));
+                self.intake.gateways = all.iter().copied().collect();
+                replica.tell(Input::Gateways(all));
+            }
             Order::ForgottenGateways(all) => replica.tell(Input::ForgottenGateways(all)),
             Order::Tickets(tickets) => gateways.take_tickets(now, tickets),
             Order::FromGateway(from, bytes) => match Inbound::decode(&bytes) {
@@ -365,7 +378,9 @@ impl Process {
         let (path, program) = (self.path(), self.service.program_mut()?);
         program.budget.path = path;
         let plan = program.plan(Instant::now(), group);
-        Some(Plan { takes_input: plan.takes_input || self.replica.awaits_gateways(), ..plan })
+        let is_gathering = self.intake.is_gathering();
+        let takes_input = plan.takes_input || is_gathering || self.replica.awaits_gateways();
+        Some(Plan { takes_input, cuts: plan.cuts && !is_gathering, ..plan })
     }
 
     fn path(&self) -> Path {
@@ -390,13 +405,33 @@ impl Process {
         }
         let arrived = Instant::now();
         for (from, message) in messages {
+            match message.body {
+                InboundBody::Packet(_) => self.receipts.note_packet(from, message.stamp),
+                InboundBody::Replayed(round) => self.intake.note_replayed(from, round),
+                _ => {}
+            }
             self.replica.tell_at(arrived, Input::Gateway { from, message });
         }
         self.service.program_mut().into_iter().for_each(|program| program.note_intake(arrived));
-        self.act()
+        self.act()?;
+        self.gather_replay();
+        Ok(())
     }
 
-    fn cut_if_due(&mut self) -> Result<()> {
+    /// After a hold: asks the gateways for their replay, and gives the program its input once that is here.
+    fn gather_replay(&mut self) {
+        if let (true, Role::Primary(program, term)) = (self.intake.is_gathering(), &mut self.service.role) {
+            let (now, service) = (Instant::now(), self.service.assignment.service);
+            for (gateway, round) in self.intake.take_requests(now) {
+                self.gateways.send(gateway, &Outbound::plain(service, *term, OutboundBody::Replay(round)));
+            }
+            for (packet, journey) in self.intake.take_gathered(now) {
+                program.deliver(now, &packet, journey);
+            }
+        }
+    }
+
+    fn cut_if_due(&mut self, now: Instant) -> Result<()> {
         let index = self.plan().filter(|plan| plan.cuts).and(self.replica.next_epoch());
         let is_awaited = self.service.has_files_requests();
         let (Some(index), Role::Primary(program, term)) = (index, &mut self.service.role) else {
@@ -418,6 +453,7 @@ impl Process {
             Event::Cut { term: *term, index, synced: epoch.synced, packets }
         })?;
         self.replica.propose(epoch);
+        self.receipts.note_cut(now, index);
         if self.service.note_cut_for_commits() {
             self.replica.require_witness();
         }
@@ -454,12 +490,12 @@ impl Process {
         links.announce_checkpointing(self.disk.is_checkpointing());
     }
 
-    /// Tells the budget, the copies, the disk and the daemon how the replica stands after this turn.
-    fn report(&mut self) -> Result<()> {
+    /// Tells the intake, the budget, the copies, the disk and the daemon how the replica stands after this turn.
+    fn report(&mut self, now: Instant) -> Result<()> {
         let status = self.replica.status();
-        if let Some(program) = self.service.program_mut()
-            && !matches!(status.holding, None | Some(Holding::CatchingUp))
-        {
+        let is_holding = !matches!(status.holding, None | Some(Holding::CatchingUp));
+        self.intake.note_holding(now, is_holding);
+        if let Some(program) = self.service.program_mut().filter(|_| is_holding) {
             program.budget.note_outage();
         }
         let standing = if status.holding.is_none() { self.sharing.standing } else { Default::default() };
@@ -485,10 +521,17 @@ impl Process {
         let primary = self.service.program_mut().zip(plan);
         let review = primary.as_ref().and_then(|(program, plan)| program.review_at(*plan));
         let look = self.disk.base_files.deadline();
-        let deadline = [busy.then(Instant::now), replica, self.peers.links.deadline(), review, look]
-            .into_iter()
-            .flatten()
-            .min();
+        let deadline = [
+            busy.then(Instant::now),
+            replica,
+            self.peers.links.deadline(),
+            review,
+            look,
+            self.intake.deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min();
         let attention = match primary {
             Some((program, plan)) => {
                 program.run(plan, deadline, self.poll.registry().as_fd(), &mut self.counters)?

@@ -199,6 +199,23 @@ fn a_packets_age_counts_the_time_that_its_message_was_under_way() {
 }
 
 #[test]
+fn a_message_that_has_lain_on_its_way_is_known_to_be_old_but_a_clocks_step_is_forgotten() {
+    let mut bench = Bench::new(Scope::Unique);
+    let packet = || InboundBody::Packet(datagram(CLIENT, SERVICE));
+    bench.edge_says(0, packet());
+    let mut under_way = std::collections::VecDeque::new();
+    for second in 0..20 {
+        under_way.push_back(bench.message(0, Duration::ZERO, packet()));
+        if second >= 10 {
+            bench.replicas[0].handle(bench.now, under_way.pop_front().unwrap());
+        }
+        bench.wait_ms(1000);
+    }
+    let seconds = Vec::from_iter(bench.delivered.iter().map(|it| it.elapsed.as_secs()));
+    assert_eq!(seconds, [0, 10, 9, 9, 0, 0, 0, 0, 0, 0, 0]);
+}
+
+#[test]
 fn a_packet_goes_on_ageing_while_the_primary_stands_still_with_it() {
     let mut bench = Bench::new(Scope::Unique);
     bench.client_sends(0, ACK, 1, 1);

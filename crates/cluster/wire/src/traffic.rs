@@ -127,21 +127,33 @@ pub enum Scope {
 /// What a gateway knows of the packet that it sends, or of the clients that it claims.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
-    waited_millis: u32,
+    /// The milliseconds that it has waited, and below them one bit for `was_delivered`. A message has no byte to spare.
+    history: u32,
     pub scope: Scope,
 }
 
 impl Source {
+    const MOST_MILLIS: u32 = u32::MAX >> 1;
+
     pub fn new(waited: Duration, scope: Scope) -> Self {
-        Self { waited_millis: waited.as_millis().try_into().unwrap_or(u32::MAX), scope }
+        Self { history: (waited.as_millis().min(Self::MOST_MILLIS.into()) as u32) << 1, scope }
+    }
+
+    pub fn delivered_if(self, was_delivered: bool) -> Self {
+        Self { history: self.history | u32::from(was_delivered), ..self }
     }
 
     /// The longest that the gateway can have had the packet when it made the stamp, in whole milliseconds.
     pub fn waited(self) -> Duration {
-        match self.waited_millis {
-            u32::MAX => Duration::MAX,
+        match self.history >> 1 {
+            Self::MOST_MILLIS => Duration::MAX,
             millis => Duration::from_millis(millis.into()),
         }
+    }
+
+    /// Whether the packet came before a reset, and an earlier copy has reached a primary in time.
+    pub fn was_delivered(self) -> bool {
+        self.history & 1 == 1
     }
 }
 
@@ -170,6 +182,8 @@ pub enum InboundBody {
     /// Answers the question of this number, or else a primary. Before a recovery it goes to all of the service's
     /// nodes, and wants a [sign of life](Outbound::sign_of_life).
     Witness { question: Option<u64>, record: Box<Record> },
+    /// Follows all that the `Replay` with this number has asked for.
+    Replayed(u64),
 }
 
 /// From a primary to a gateway.
@@ -241,6 +255,10 @@ pub enum OutboundBody {
     Record { follows: witness::Position, gaps: Vec<Gap> },
     /// Wants a `Witness`, and changes neither the fence nor the way to the primary.
     Question(Question),
+    /// A hold has ended. Wants all that clients have no acknowledgement for, once for each number, and then `Replayed`.
+    Replay(u64),
+    /// An epoch is committed that was cut after the packet with this stamp had come.
+    Receipt(Stamp),
 }
 
 macro_rules! encodings {

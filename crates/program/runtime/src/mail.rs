@@ -23,11 +23,10 @@ impl World {
     fn obey(&mut self, mail: Mail) {
         let Self { kernel, host, .. } = self;
         match mail {
-            Mail::Packet(packet, mut journey, posted) => {
+            Mail::Packet(packet, journey, posted) => {
                 // This process may have stood still since.
                 let now = host.now();
-                journey.age = journey.age.saturating_add(now - posted);
-                kernel.deliver(now, packet, journey)
+                kernel.deliver(now, packet, journey.after(now - posted))
             }
             Mail::Released { mark, at } => kernel.released(Mark(mark), at),
             Mail::Input(bytes) => kernel.give_input(bytes),

@@ -69,6 +69,11 @@ impl Clock {
         self.anchor.1 + instant.saturating_duration_since(self.anchor.0)
     }
 
+    /// The time since a cut, however much of it the monotonic clock has skipped.
+    pub fn since(self, saved: Reading) -> Duration {
+        self.now() - saved.now + self.step_since(saved)
+    }
+
     pub fn reading(self) -> Reading {
         Reading { now: self.now(), boot_time: self.boot_time }
     }

@@ -25,6 +25,11 @@ impl Sandbox {
         !self.output.is_empty() || self.memory.platform.status().from_kernel.has_output.load(Relaxed) != 0
     }
 
+    /// How long ago the last epoch was cut, here or on the machine that ran the program before.
+    pub fn since_last_cut(&self) -> std::time::Duration {
+        self.clock.since(*self.records.clock)
+    }
+
     /// At most how large the next epoch is, so far, with its console output.
     pub fn dirty_bytes(&self) -> u64 {
         let records =

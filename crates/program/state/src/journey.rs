@@ -16,16 +16,34 @@ pub struct Journey {
     pub waited: Duration,
     /// It reached its gateway no longer ago than this, whatever has stood still since.
     pub age: Duration,
+    /// About how long ago that was: what it has waited there, and what it has surely spent on its way since.
+    pub elapsed: Duration,
+    /// The service could answer others for more than [`Self::STALE_AFTER`] of that time.
+    pub is_stale: bool,
+    /// It came before a reset, and an earlier copy has reached a primary in time, unless just that was lost.
+    pub was_delivered: bool,
     pub realm: Realm,
 }
 
 impl Journey {
-    /// After so long a wait TCP may ask the client before it takes a segment. A gateway that is merely slow takes less.
-    pub const IN_DOUBT_AFTER: Duration = Duration::from_millis(2500);
+    /// The promised stall. Linux too may keep a packet for this long, while it seeks the next hop.
+    pub const STALE_AFTER: Duration = Duration::from_secs(3);
+    /// A client's shortest retransmission timeout.
+    const LATE_AFTER: Duration = Duration::from_millis(200);
 
-    /// Whether its client may have timed out on it since.
+    /// Whether its client may have timed out on it while its gateway had it.
     pub fn is_late(self) -> bool {
-        self.waited >= Duration::from_millis(200)
+        self.waited >= Self::LATE_AFTER
+    }
+
+    /// Whether it shows how its client stands now.
+    pub fn is_prompt(self) -> bool {
+        self.elapsed < Self::LATE_AFTER
+    }
+
+    /// The same, once it has spent `delay` more in a queue of the primary's. Nothing overtakes it there.
+    pub fn after(self, delay: Duration) -> Self {
+        Self { age: self.age.saturating_add(delay), elapsed: self.elapsed.saturating_add(delay), ..self }
     }
 }
 

@@ -9,6 +9,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Moment(pub u64);
 
+impl Moment {
+    pub fn earlier_by(self, span: Duration) -> Moment {
+        Moment(0) + (self - Moment(0)).saturating_sub(span)
+    }
+}
+
 impl Add<Duration> for Moment {
     type Output = Moment;
 

@@ -15,7 +15,7 @@
 
 #![forbid(unsafe_code)]
 
-mod abandoned;
+mod aborted_calls;
 mod arrivals;
 mod buffers;
 mod calls;

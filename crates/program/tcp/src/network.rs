@@ -7,7 +7,6 @@ use std::time::Duration;
 use smoltcp::wire::{IpProtocol, Ipv4Packet};
 use state::{Journey, Moment};
 
-use crate::abandoned::Traffic;
 use crate::connection::{Connection, Ending};
 use crate::packet::{Control, Malformed, Route, Segment};
 use crate::time_wait::Ended;
@@ -19,8 +18,6 @@ const RECENT: Duration = Duration::from_secs(10);
 const CROWD: usize = 1024;
 /// So one that was idle, and is less likely to have lost any, is then told later, by this part of its idle time.
 const IDLE_TO_DELAY: u32 = 16;
-/// A client whose segment has waited this long has timeouts of seconds. Before that, news of a gap helps it more.
-const BACKED_OFF: Duration = Duration::from_millis(2500);
 /// The most that waits for a cut besides connections' own data. More is dropped.
 const OUTBOX_BYTES: usize = 8 << 20;
 const PACKET_OVERHEAD: usize = 48;
@@ -83,9 +80,6 @@ impl Stack {
 
     /// As `receive`, for a packet that has come through a gateway.
     pub fn receive_after(&mut self, now: Moment, packet: &[u8], journey: Journey) {
-        if !journey.is_late() {
-            self.traffic.note(now);
-        }
         if self.receive_ip(now, packet, journey).is_err() {
             self.counters.malformed += 1;
         }
@@ -101,8 +95,13 @@ impl Stack {
         if ip.version() != 4 || !ip.verify_checksum() || !for_us || from == to || impossible {
             return Err(Malformed);
         }
+        let is_fragment = ip.more_frags() || ip.frag_offset() != 0;
+        // Only a connection's peer can be asked whether it still means what it has sent.
+        if journey.is_stale && (is_fragment || ip.next_header() != IpProtocol::Tcp) {
+            return Ok(());
+        }
         let joined;
-        let body = if ip.more_frags() || ip.frag_offset() != 0 {
+        let body = if is_fragment {
             let Some(whole) = self.fragments.join(now, &ip)? else { return Ok(()) };
             joined = whole;
             &joined
@@ -132,7 +131,7 @@ impl Stack {
         let refused = if let Some(&id) = self.routes.get(&route) {
             self.receive_on_connection(now, id, segment, journey)
         } else {
-            let refused = self.receive_without_connection(now, route, segment);
+            let refused = self.receive_without_connection(now, route, segment, journey);
             if let Some(&opened) = self.routes.get(&route) {
                 self.saved.provenance.note_realm(opened, journey.realm);
             }
@@ -159,19 +158,8 @@ impl Stack {
             self.drive(id, now, |stream, _| stream.ack_now());
             return false;
         }
-        // News of it would make Linux take its timeout for a mistake (RFC 5682), and leave the gap until the next.
-        if journey.waited >= BACKED_OFF
-            && !segment.payload.is_empty()
-            && self.saved.connections[id].is_beyond_gap(segment.seq)
-        {
-            return false;
-        }
-        let traffic = self.traffic;
         let outcome = self.drive(id, now, |stream, _| {
-            if stream.turns_away(segment, journey.waited, &traffic) {
-                return (false, None);
-            }
-            let (before, is_refused) = (stream.connection.progress(), stream.input(segment));
+            let (before, is_refused) = (stream.connection.progress(), stream.input_after(segment, journey));
             let progress = stream.connection.progress();
             let has_moved_on = progress > before && stream.ending.is_none();
             (is_refused, (has_moved_on && !stream.connection.route.is_internal()).then_some(progress))
@@ -185,11 +173,17 @@ impl Stack {
     }
 
     /// Returns whether the segment should be refused with a reset.
-    fn receive_without_connection(&mut self, now: Moment, route: Route, segment: &Segment) -> bool {
+    fn receive_without_connection(
+        &mut self,
+        now: Moment,
+        route: Route,
+        segment: &Segment,
+        journey: Journey,
+    ) -> bool {
         let ended = self.saved.time_wait.get(route, now, self.resumed);
         let opens = segment.control == Control::Syn && segment.ack.is_none();
         let may_bring_cookie = segment.control != Control::Syn && !segment.is_reset();
-        let redeemed = may_bring_cookie.then(|| self.receive_cookie(now, route, segment)).flatten();
+        let redeemed = may_bring_cookie.then(|| self.receive_cookie(now, route, segment, journey)).flatten();
         let was_reset = ended.is_some() && self.saved.time_wait.was_reset(route);
         match ended {
             _ if redeemed == Some(true) => false,
@@ -248,7 +242,8 @@ impl Stack {
         !self.due.is_empty() || !self.outbox.packets.is_empty()
     }
 
-    /// The same, or a peer has reset. No ACK will commit that or the bytes before it, and its gateway may lose both.
+    /// The same, or input has come that no ACK will commit and no peer will repeat: a reset, the bytes before one,
+    /// or a datagram.
     pub fn wants_cut(&self) -> bool {
         self.wants_to_transmit() || self.has_last_input
     }
@@ -312,7 +307,6 @@ impl Stack {
             self.saved.provenance.note_progress(id, now, connection.progress());
         }
         let ids = Vec::from_iter(connections.keys().copied());
-        self.traffic = Traffic::until(self.saved.time_wait.latest(latest));
         self.saved.time_wait.repeat_resets(now, latest);
         self.repeat_some_resets(now);
         for id in ids {

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use state::Moment;
+use state::{Journey, Moment};
 
 use crate::connection::Connection;
 use crate::packet::{HEADERS, Route, Segment};
@@ -97,7 +97,13 @@ impl Stack {
     }
 
     /// Returns whether the segment has opened a connection, or `None` if no cookie for its port can be about.
-    pub(crate) fn receive_cookie(&mut self, now: Moment, route: Route, segment: &Segment) -> Option<bool> {
+    pub(crate) fn receive_cookie(
+        &mut self,
+        now: Moment,
+        route: Route,
+        segment: &Segment,
+        journey: Journey,
+    ) -> Option<bool> {
         if route.is_internal() || !self.saved.cookies.are_taken(now) {
             return None;
         }
@@ -112,7 +118,7 @@ impl Stack {
             self.connection_from_cookie(now, listener, route, cookie, &syn),
         );
         self.add_connection(id, now, connection);
-        self.drive(id, now, |stream, _| stream.input(segment));
+        self.drive(id, now, |stream, _| stream.input_after(segment, journey));
         Some(true)
     }
 

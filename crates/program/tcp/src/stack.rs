@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use state::{LoadError, Map, Moment, Queues, RecordSink, RecordSource, Saved, Single};
 
-use crate::abandoned::Traffic;
+use crate::aborted_calls::AbortedCalls;
 use crate::buffers::Buffers;
 use crate::connection::{Connection, Ending, Histories, Stream, Unsaved};
 use crate::cookies::Cookies;
@@ -83,7 +83,7 @@ pub struct Stack {
     pub(crate) fragments: Fragments,
     /// When this machine took over.
     pub(crate) resumed: Moment,
-    pub(crate) traffic: Traffic,
+    aborted_calls: AbortedCalls,
     pub(crate) counters: Counters,
 }
 
@@ -151,7 +151,7 @@ impl Stack {
             held: VecDeque::new(),
             fragments: Fragments::default(),
             has_last_input: false,
-            traffic: Traffic::default(),
+            aborted_calls: AbortedCalls::default(),
             resumed: Moment(0),
             counters: Counters::default(),
         }
@@ -275,6 +275,11 @@ impl Stack {
         if stream.ending.is_none() && stream.owes_reset() {
             stream.wind_up();
         }
+        if stream.ending.is_some() {
+            stream.take_kept_back();
+        } else if socket.has_aborted_call() {
+            self.aborted_calls.insert(before.route.peer, id);
+        }
         if matches!(stream.ending, Some(Ending::Orderly | Ending::Aborted(_))) {
             // The last ACK, or data that Linux would have sent before the reset.
             stream.output(self.last_mark, &mut |segment| self.outbox.push_segment(before.route, segment));
@@ -292,7 +297,9 @@ impl Stack {
         let deadline = if ending.is_none() { stream.next_deadline() } else { None };
         let deadline = deadline.into_iter().chain(deferred_until).min();
         let due = if after.route.is_internal() { &mut self.due_internally } else { &mut self.due };
-        if ending.is_none() && stream.has_output() {
+        let is_held_back =
+            after.state == State::SynSent && self.aborted_calls.holds_back(after.route.peer, id);
+        if ending.is_none() && stream.has_output() && !is_held_back {
             due.insert(id);
         } else {
             due.remove(&id);
@@ -333,6 +340,9 @@ impl Stack {
         self.saved.buffers.end_connection(id);
         self.saved.provenance.remove(id);
         self.saved.histories.remove(&id);
+        for next in self.aborted_calls.remove(route.peer, id) {
+            self.drive(next, now, |_, _| ());
+        }
 
         let (next_seq, next_ack) = (connection.next_seq(), connection.next_ack());
         let ended = |last_ack| Ended { at: now, peer_isn: connection.peer_isn, next_seq, last_ack };

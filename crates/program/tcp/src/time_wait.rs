@@ -111,14 +111,9 @@ impl TimeWait {
         key(route).is_some_and(|key| self.resets.contains_key(&key))
     }
 
-    /// The later of `last_active` and the last end of a connection.
-    pub fn latest(&self, last_active: Moment) -> Moment {
-        self.by_age.last().map_or(last_active, |(at, _)| last_active.max(*at))
-    }
-
     /// Makes our resets due again: those of the last minute in which anything happened.
     pub fn repeat_resets(&mut self, now: Moment, last_active: Moment) {
-        let latest = self.latest(last_active);
+        let latest = self.by_age.last().map_or(last_active, |(at, _)| last_active.max(*at));
         let recent =
             self.by_age.iter().filter(|(at, key)| latest - *at < LIFETIME && self.resets.contains_key(key));
         let keys = Vec::from_iter(recent.map(|(_, key)| *key));

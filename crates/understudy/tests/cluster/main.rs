@@ -27,6 +27,7 @@ mod lost_etcd;
 mod moves;
 mod namesakes;
 mod neighbours;
+mod old_bytes;
 mod old_disks;
 mod open_bugs;
 mod operating;

@@ -126,6 +126,7 @@ impl Output {
         self.round += 1;
         link.note_stamp(now, self.round, message.stamp);
         self.granted_until = self.granted_until.max(link.leased_until);
+        let delay = link.clock.least_delay(now, message.stamp);
         // Nothing bounds the age of an earlier term's message.
         let mut age = Duration::MAX;
         if message.term == local.term() {
@@ -153,7 +154,8 @@ impl Output {
                     return;
                 }
                 let age = age.saturating_add(age::at_most(waited));
-                let mut journey = Journey { waited, age, ..Journey::default() };
+                let (elapsed, was_delivered) = (waited.saturating_add(delay), message.source.was_delivered());
+                let mut journey = Journey { waited, age, elapsed, was_delivered, ..Journey::default() };
                 let may_be_another_way = !via.is_private() && !journey.is_late();
                 let via = self
                     .routes
@@ -179,8 +181,8 @@ impl Output {
                     local.actions.push_back(Action::Deliver(packet, journey));
                 }
             }
-            // The process around the replica has the placement, and answers.
-            InboundBody::Stranger => {}
+            // The process around the replica sees to these.
+            InboundBody::Stranger | InboundBody::Replayed(_) => {}
             InboundBody::Claim(claimed) => {
                 // It is there, and yet lacks these: they were lost on the way.
                 if link.is_probed() {

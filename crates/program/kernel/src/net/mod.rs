@@ -119,7 +119,7 @@ impl Kernel {
         self.net.stack.wants_to_transmit()
     }
 
-    /// The same, or a peer's reset waits to be committed.
+    /// The same, or a peer's reset or datagram waits to be committed.
     pub fn wants_cut(&self) -> bool {
         self.net.stack.wants_cut()
     }

@@ -18,6 +18,8 @@ pub(crate) const TIGHT_BUFFER: usize = 32 << 10;
 const PIECE_OVERHEAD: usize = 256;
 /// The most that such pieces take in all, besides the few that any connection may keep.
 const MAX_EARLY: usize = 32 << 20;
+/// The most that stale segments take in all, while their peers are asked.
+const MAX_KEPT_BACK: usize = 32 << 20;
 const LEAST_BUFFER: u32 = 2304;
 
 state::saved! {
@@ -36,6 +38,7 @@ state::saved! {
         /// The part of `total` that early pieces take.
         early_total: usize,
         outgoing_total: usize,
+        kept_back_total: usize,
     }
 }
 
@@ -64,7 +67,18 @@ impl Buffers {
     }
 
     pub fn bytes_held(&self) -> usize {
-        self.total
+        self.total + self.kept_back_total
+    }
+
+    /// Returns whether there was room.
+    pub fn reserve_kept_back(&mut self, cost: usize) -> bool {
+        let has_room = self.kept_back_total + cost <= MAX_KEPT_BACK;
+        self.kept_back_total += if has_room { cost } else { 0 };
+        has_room
+    }
+
+    pub fn free_kept_back(&mut self, cost: usize) {
+        self.kept_back_total -= cost;
     }
 
     pub fn has_room_for_early(&self) -> bool {

@@ -3,13 +3,8 @@
 //! After a takeover, gateways replay what clients sent lately. So any segment may be old, even from
 //! an earlier connection between the same ports, and an old one must change nothing.
 
-use std::time::Duration;
-
-use state::{Journey, Moment};
-
 use super::flight::Flight;
 use super::{Ending, Stream};
-use crate::abandoned::Traffic;
 use crate::buffers::{TIGHT_BUFFER, has_room_to_write};
 use crate::packet::{Control, Segment};
 use crate::socket::Owner;
@@ -31,28 +26,6 @@ impl Stream<'_> {
             _ => self.input_ordinary(segment),
         }
         false
-    }
-
-    /// Returns whether the segment has new bytes that its peer [may have given up](crate::abandoned), and asks it then.
-    pub fn turns_away(&mut self, segment: &Segment, waited: Duration, traffic: &Traffic) -> bool {
-        if segment.is_reset() || segment.control == Control::Syn || self.connection.state == State::SynSent {
-            return false;
-        }
-        let came = Moment(0) + (self.now - Moment(0)).saturating_sub(waited);
-        let seen = self.unsaved.peer_seen.max(came);
-        let is_in_doubt = (seen..=self.now).contains(&(came + Journey::IN_DOUBT_AFTER));
-        if !is_in_doubt || !traffic.has_gone_on(self.now, seen) {
-            self.unsaved.peer_seen = seen;
-            return false;
-        }
-        let start = self.connection.peer_offset(segment.seq);
-        let has_new_bytes = start + segment.payload.len() as i64 > start.max(self.connection.received);
-        // Otherwise its next SYN-ACK asks.
-        if has_new_bytes && !self.connection.state.is_opening() {
-            self.unsaved.is_challenged = true;
-            self.ack_now();
-        }
-        has_new_bytes
     }
 
     fn input_while_connecting(&mut self, segment: &Segment) -> bool {
@@ -107,7 +80,8 @@ impl Stream<'_> {
     fn input_reset(&mut self, segment: &Segment) {
         let connection = &self.connection;
         let offset = connection.peer_offset(segment.seq);
-        if offset == connection.received {
+        if offset == connection.received || self.unsaved.kept_back.as_ref().is_some_and(|it| it.end == offset)
+        {
             self.ending = Some(Ending::ResetByPeer(match connection.state {
                 State::SynReceived => Error::ConnectionRefused,
                 State::CloseWait => Error::BrokenPipe,
@@ -124,15 +98,14 @@ impl Stream<'_> {
         let Some(ack) = segment.ack.map(|ack| connection.offset(ack)) else { return };
         let start = connection.peer_offset(segment.seq);
         let end = start + segment.length() as i64;
-        let oldest_ack = (connection.acked - connection.largest_peer_window).max(1);
-        if !(oldest_ack..=connection.sent).contains(&ack) {
+        if !connection.may_be_acknowledged(ack) {
             // A client that sends such a thing again and again is told where we stand.
             if segment.length() > 0 {
                 self.ack_soon();
             }
             return;
         }
-        if start > connection.edge.max(connection.received) || end < 1 {
+        if !connection.is_in_reach(segment) {
             return self.ack_soon();
         }
         let is_old = start < connection.received && end <= connection.received;

@@ -10,6 +10,7 @@ mod input;
 mod last_words;
 mod output;
 mod reassembly;
+mod stale;
 mod statistics;
 mod timers;
 
@@ -21,6 +22,7 @@ use state::Moment;
 use self::autotuning::Autotuning;
 use self::flight::Flight;
 use self::reassembly::Reassembly;
+use self::stale::KeptBack;
 pub use self::statistics::Statistics;
 pub(crate) use self::statistics::{Histories, History};
 use self::timers::Retries;
@@ -151,9 +153,19 @@ impl Connection {
         (self.received + self.acked) as u64
     }
 
-    /// Whether some of the peer's bytes before this one are missing.
-    pub fn is_beyond_gap(&self, seq: u32) -> bool {
-        !self.state.is_opening() && (self.received + 1..self.edge).contains(&self.peer_offset(seq))
+    /// Whether an ordinary segment's numbers are this connection's.
+    fn is_acceptable(&self, segment: &Segment) -> bool {
+        segment.ack.is_some_and(|ack| self.may_be_acknowledged(self.offset(ack))) && self.is_in_reach(segment)
+    }
+
+    fn may_be_acknowledged(&self, offset: i64) -> bool {
+        ((self.acked - self.largest_peer_window).max(1)..=self.sent).contains(&offset)
+    }
+
+    /// Whether a segment lies between the peer's SYN and the end of our window.
+    fn is_in_reach(&self, segment: &Segment) -> bool {
+        let start = self.peer_offset(segment.seq);
+        start <= self.edge.max(self.received) && start + segment.length() as i64 >= 1
     }
 
     pub fn is_unacknowledged(&self, seq: u32) -> bool {
@@ -203,8 +215,9 @@ pub(crate) struct Unsaved {
     arrivals: usize,
     /// Whether another connection's SYN has come since then, or bytes that the peer may have given up.
     is_challenged: bool,
-    /// When the peer's latest segment reached its gateway, of those that were taken.
-    peer_seen: Moment,
+    /// When the peer last showed that it has the connection.
+    peer_seen: Option<Moment>,
+    kept_back: Option<Box<KeptBack>>,
     /// Whether the peer's last window was zero. It may have offered more before, and dropped what came.
     is_peer_full: bool,
     /// When a reset that is owed goes, whatever is still unacknowledged.
@@ -228,7 +241,8 @@ impl Unsaved {
             ack_due: if owes_ack { AckDue::Now } else { AckDue::Never },
             arrivals: 0,
             is_challenged: false,
-            peer_seen: Moment(0),
+            peer_seen: None,
+            kept_back: None,
             is_peer_full: false,
             reset_at: None,
             corked_until: None,

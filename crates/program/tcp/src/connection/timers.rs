@@ -147,10 +147,17 @@ impl Stream<'_> {
             AckDue::By(deadline) => Some(deadline),
             AckDue::Now | AckDue::Never => None,
         };
-        [ack, self.unsaved.corked_until, self.unsaved.reset_at, self.timer().map(|(deadline, _)| deadline)]
-            .into_iter()
-            .flatten()
-            .min()
+        let probe = self.unsaved.kept_back.as_ref().map(|kept| kept.next_probe);
+        [
+            ack,
+            probe,
+            self.unsaved.corked_until,
+            self.unsaved.reset_at,
+            self.timer().map(|(deadline, _)| deadline),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Whether there is more to send, and no ACK on its way that could open the peer's window.
@@ -226,6 +233,7 @@ impl Stream<'_> {
         if self.unsaved.ack_due <= AckDue::By(now) {
             self.ack_now();
         }
+        self.probe_for_kept_back();
         self.unsaved.corked_until.take_if(|until| *until <= now);
         let Some((deadline, timer)) = self.timer().filter(|(deadline, _)| *deadline <= now) else { return };
 

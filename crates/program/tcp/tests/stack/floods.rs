@@ -4,7 +4,7 @@ use tcp::Error;
 
 use crate::script::Script;
 
-fn flood_with_syns(script: &mut Script) {
+pub fn flood_with_syns(script: &mut Script) {
     let port = script.peer_port;
     for port in 1..20_000 {
         script.peer_port = port;
@@ -25,7 +25,7 @@ fn outwait_flood(script: &mut Script) {
 }
 
 /// What a cut has for the script's own connection.
-fn answers(script: &mut Script) -> Vec<String> {
+pub fn answers(script: &mut Script) -> Vec<String> {
     let answers = script.cut_for_port();
     script.release();
     answers

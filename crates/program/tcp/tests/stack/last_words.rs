@@ -93,6 +93,7 @@ fn a_reset_waits_for_no_peer_that_does_not_read() {
     }
 }
 
+/// The steps are the same whether its client has dropped it or a gateway has lost it.
 #[test]
 fn an_answer_is_sent_again_for_three_seconds_from_when_it_has_left() {
     let mut script = closed_with_no_linger();
@@ -107,16 +108,6 @@ fn an_answer_is_sent_again_for_three_seconds_from_when_it_has_left() {
     }
     assert_eq!(script.now - left, Duration::from_secs(3));
     script.expect(&["R. 4 ack 3"]);
-}
-
-/// The steps are the same if a gateway has lost it, and then it must be sent again.
-#[test]
-fn an_answer_that_the_client_has_dropped_is_not_sent_after_an_abort() {
-    let mut script = closed_with_no_linger();
-    script.expect(&[". 1:4 ack 3"]);
-    script.wait_for_timer();
-    let verdict = if script.cut() == [". 1:4 ack 3"] { Err("it was sent again".into()) } else { Ok(()) };
-    known_bug::shows("aborted-write-comes-late", verdict);
 }
 
 #[test]
@@ -373,14 +364,30 @@ fn a_request_that_is_aborted_after_a_long_hold_is_reset_at_once() {
 }
 
 #[test]
-fn a_request_that_is_aborted_just_after_a_failover_is_reset_at_once() {
-    let (mut script, id) = called();
-    script.write(id, 3);
-    script.expect(&[". 1:4 ack 1"]);
-    script.now = script.now + Duration::from_millis(300);
-    script.take_over();
-    script.cut();
-    abort(&mut script, id);
-    let verdict = (script.cut() == ["R. 4 ack 1"]).then_some(());
-    known_bug::shows("aborted-write-comes-late", verdict.ok_or("it is kept for another second".into()));
+fn a_request_that_is_aborted_just_after_a_failover_stays_ahead_of_its_successor() {
+    for is_acknowledged in [true, false] {
+        let (mut script, id) = called();
+        script.write(id, 3);
+        script.expect(&[". 1:4 ack 1"]);
+        script.now = script.now + Duration::from_millis(300);
+        script.take_over();
+        script.cut();
+        abort(&mut script, id);
+        for (port, syns) in [(script.peer_port, 0), (script.peer_port + 1, 1)] {
+            let next = script.stack.open(Protocol::Tcp, Family::V4);
+            assert_eq!(script.stack.connect(script.now, next, (CLIENT, port).into()), Err(Error::InProgress));
+            assert_eq!(script.cut().len(), syns, "only a call to the same server waits");
+        }
+        script.take_over();
+        assert_eq!(script.cut_for_port(), [". 1:4 ack 1"]);
+        script.release();
+
+        if is_acknowledged {
+            script.inject(". 1 ack 4")
+        } else {
+            script.wait_ms(1000)
+        }
+        let sent = script.cut_for_port();
+        assert!(sent.len() == 2 && sent[0] == "R. 4 ack 1" && sent[1].starts_with("S "), "{sent:?}");
+    }
 }

@@ -10,6 +10,7 @@ mod provenance;
 mod reports;
 mod script;
 mod segments;
+mod stale;
 mod takeover;
 mod transfer;
 

@@ -1,0 +1,364 @@
+//! Which of the clients' packets are stale, and in what order the program gets them after a hold.
+//!
+//! A packet ages from its arrival at a gateway, except while the service [holds](crate::holds). That exception is
+//! sound only as long as nothing newer has gone ahead of it. So when a hold ends, as with any change of primary, all
+//! gateways are asked for their replay, and input waits until that is here. Then it goes in as it came to the gateways.
+//! A gateway that is too late for this has the whole hold counted against its packets.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use state::{Journey, Moment};
+use wire::GatewayId;
+use wire::packet::Headers;
+
+use crate::holds::Holds;
+
+/// A silent gateway is waited for as long again as the hold has lasted, within these bounds.
+const SHORTEST_WAIT: Duration = Duration::from_millis(50);
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
+const ASK_EVERY: Duration = Duration::from_millis(20);
+/// The wait ends once this much has gathered.
+const MAX_BYTES: usize = 64 << 20;
+/// What this module's clock reads at first, so that it can name the time before this process.
+const AT_START: Moment = Moment(1 << 60);
+
+struct Arrival {
+    at: Moment,
+    packet: Bytes,
+    journey: Journey,
+}
+
+/// The wait for the gateways' replay.
+struct Gathering {
+    awaited: BTreeSet<GatewayId>,
+    has_asked: bool,
+    next_ask: Moment,
+    until: Moment,
+    arrivals: Vec<Arrival>,
+    bytes: usize,
+}
+
+pub(super) struct Intake {
+    pub gateways: BTreeSet<GatewayId>,
+    started: Instant,
+    holds: Holds,
+    is_primary: bool,
+    last_input: Moment,
+    /// When the epoch was cut that this primary has begun with, until it has let anything in.
+    restored_from: Option<Moment>,
+    /// Numbers the gatherings.
+    round: u64,
+    gathering: Option<Gathering>,
+}
+
+impl Intake {
+    pub fn new(now: Instant) -> Self {
+        let (gateways, holds) = (BTreeSet::new(), Holds::new(AT_START));
+        Self {
+            gateways,
+            started: now,
+            holds,
+            is_primary: false,
+            last_input: AT_START,
+            restored_from: None,
+            round: 0,
+            gathering: None,
+        }
+    }
+
+    /// Reads the clock, which may show that this process has stood still.
+    fn moment(&mut self, now: Instant) -> Moment {
+        let now = self.holds.last_turn.max(AT_START + (now - self.started));
+        if self.holds.note_turn(now) {
+            self.gather(now);
+        }
+        now
+    }
+
+    /// Follows every turn, on a backup too.
+    pub fn note_holding(&mut self, now: Instant, is_holding: bool) {
+        let now = self.moment(now);
+        if is_holding {
+            self.holds.begin(now);
+        } else if self.holds.end(now) {
+            self.gather(now);
+        }
+    }
+
+    /// Between `began` and `now` the program was restored, from an epoch that is now `epoch_age` old.
+    pub fn promote(&mut self, began: Instant, now: Instant, epoch_age: Duration) {
+        self.note_holding(began, true);
+        let now = self.moment(now);
+        self.holds.end(now);
+        self.holds.forget_before(now.earlier_by(epoch_age));
+        (self.is_primary, self.restored_from) = (true, Some(now.earlier_by(epoch_age)));
+        self.gather(now);
+    }
+
+    /// The gateways keep what has gathered, for the next primary.
+    pub fn demote(&mut self) {
+        (self.is_primary, self.gathering) = (false, None);
+    }
+
+    fn gather(&mut self, now: Moment) {
+        if self.is_primary {
+            let until = now + self.holds.within(LONGEST_WAIT, now).max(SHORTEST_WAIT);
+            let (arrivals, bytes) =
+                self.gathering.take().map(|it| (it.arrivals, it.bytes)).unwrap_or_default();
+            self.round += 1;
+            self.gathering = Some(Gathering {
+                awaited: self.gateways.clone(),
+                has_asked: false,
+                next_ask: now,
+                until,
+                arrivals,
+                bytes,
+            });
+        }
+    }
+
+    /// No epoch may be cut meanwhile: a successor would take it for the end of the hold.
+    pub fn is_gathering(&self) -> bool {
+        self.gathering.is_some()
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.gathering.as_ref().map(|it| self.started + (it.next_ask.min(it.until) - AT_START))
+    }
+
+    /// The gateways that are now to be asked for their replay, each with the number of the request.
+    pub fn take_requests(&mut self, now: Instant) -> Vec<(GatewayId, u64)> {
+        let now = self.moment(now);
+        let Some(gathering) = self.gathering.as_mut().filter(|it| now >= it.next_ask) else {
+            return Vec::new();
+        };
+        // If this process is late with its first question, that is not the gateways' fault.
+        if !std::mem::replace(&mut gathering.has_asked, true) {
+            gathering.until = gathering.until + (now - gathering.next_ask);
+        }
+        gathering.next_ask = now + ASK_EVERY;
+        gathering.awaited.iter().map(|gateway| (*gateway, self.round)).collect()
+    }
+
+    pub fn note_replayed(&mut self, gateway: GatewayId, round: u64) {
+        if let Some(gathering) = self.gathering.as_mut().filter(|_| round == self.round) {
+            gathering.awaited.remove(&gateway);
+        }
+    }
+
+    /// Returns the packet, unless it has to wait.
+    pub fn admit(&mut self, now: Instant, packet: Bytes, mut journey: Journey) -> Option<(Bytes, Journey)> {
+        let now = self.moment(now);
+        let silence = now - std::mem::replace(&mut self.last_input, now);
+        // A primary that was cut off may hear a gateway again before it hears its backups.
+        if !self.is_gathering() && self.holds.within(silence, now) >= LONGEST_WAIT {
+            self.gather(now);
+        }
+        let held = self.holds.within(journey.elapsed, now);
+        // A primary that had this and cut no epoch was not idle, but stuck.
+        let came = now.earlier_by(journey.elapsed);
+        let was_stuck = journey.was_delivered && self.restored_from.is_some_and(|cut| cut < came);
+        journey.is_stale = !was_stuck && journey.elapsed.saturating_sub(held) > Journey::STALE_AFTER;
+        let Some(gathering) = &mut self.gathering else { return Some((packet, journey)) };
+        gathering.bytes += packet.len() + size_of::<Arrival>();
+        gathering.arrivals.push(Arrival { at: now, packet, journey });
+        None
+    }
+
+    /// All that has gathered, once the wait is over.
+    pub fn take_gathered(&mut self, now: Instant) -> Vec<(Bytes, Journey)> {
+        let now = self.moment(now);
+        let is_over = |it: &mut Gathering| it.awaited.is_empty() || now >= it.until || it.bytes > MAX_BYTES;
+        let Some(gathering) = self.gathering.take_if(is_over) else { return Vec::new() };
+        self.holds.forget_before(now);
+        self.restored_from = None;
+        as_they_came(gathering.arrivals).map(|it| (it.packet, it.journey.after(now - it.at))).collect()
+    }
+}
+
+/// Puts requests in the order in which they reached the gateways. Each connection's packets keep their own order,
+/// so a packet goes no later than any that follows it there.
+fn as_they_came(arrivals: Vec<Arrival>) -> impl Iterator<Item = Arrival> {
+    let mut turns = BTreeMap::new();
+    let with_turn = |arrival: Arrival| {
+        let headers = Headers::of(&arrival.packet);
+        let turn = turns.entry(headers.map(|it| it.inbound_flow())).or_insert(Moment(u64::MAX));
+        if headers.is_some_and(|it| it.matters()) {
+            *turn = arrival.at.earlier_by(arrival.journey.elapsed).min(*turn);
+        }
+        (*turn, arrival)
+    };
+    let mut order = Vec::from_iter(arrivals.into_iter().rev().map(with_turn));
+    order.reverse();
+    order.sort_by_key(|(turn, _)| *turn);
+    order.into_iter().map(|(_, arrival)| arrival)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    struct Bench {
+        intake: Intake,
+        now: Instant,
+    }
+
+    /// A segment with one byte, which names it.
+    fn request(port: u8, name: u8) -> Bytes {
+        let ip = [0x45, 0, 0, 41, 0, 0, 0, 0, 64, 6, 0, 0, 10, 1, 0, 1, 10, 200, 0, 1];
+        let tcp = [0, port, 0, 80, 0, 0, 0, 1, 0, 0, 0, 1, 0x50, 0x10, 0, 0, 0, 0, 0, 0];
+        [&ip[..], &tcp, &[name]].concat().into()
+    }
+
+    impl Bench {
+        fn started() -> Self {
+            let now = Instant::now();
+            let gateways = ["g1", "g2"].map(|name| name.parse().unwrap()).into();
+            Self { intake: Intake { gateways, ..Intake::new(now) }, now }
+        }
+
+        fn backup() -> Self {
+            let mut bench = Self::started();
+            bench.pass(100, false);
+            bench
+        }
+
+        fn primary() -> Self {
+            let mut bench = Self::backup();
+            bench.promote(0);
+            bench.replay();
+            bench.pass(100, false);
+            bench
+        }
+
+        fn pass(&mut self, seconds: u32, is_holding: bool) {
+            self.intake.note_holding(self.now, is_holding);
+            for _ in 0..seconds {
+                self.now += SECOND;
+                self.intake.note_holding(self.now, is_holding);
+            }
+        }
+
+        fn promote(&mut self, epoch_age: u32) {
+            self.intake.promote(self.now, self.now, SECOND * epoch_age);
+        }
+
+        fn bring(&mut self, packet: Bytes, seconds_old: u32) -> Option<(Bytes, Journey)> {
+            self.intake.admit(
+                self.now,
+                packet,
+                Journey { elapsed: SECOND * seconds_old, ..Journey::default() },
+            )
+        }
+
+        fn replay(&mut self) -> Vec<(Bytes, Journey)> {
+            for (gateway, round) in self.intake.take_requests(self.now) {
+                self.intake.note_replayed(gateway, round);
+            }
+            self.intake.take_gathered(self.now)
+        }
+
+        /// The most seconds ago that a packet may have reached its gateway.
+        fn oldest_fresh(&mut self) -> u64 {
+            let mut all = Vec::from_iter((0..200).filter_map(|seconds| self.bring(request(1, 0), seconds)));
+            all.extend(self.replay());
+            all.iter().filter(|(_, it)| !it.is_stale).map(|(_, it)| it.elapsed.as_secs()).max().unwrap()
+        }
+    }
+
+    #[test]
+    fn packets_age_while_the_service_is_idle_and_through_a_handover() {
+        assert_eq!(Bench::primary().oldest_fresh(), 3);
+        let mut bench = Bench::backup();
+        bench.promote(50);
+        assert_eq!(bench.oldest_fresh(), 3);
+    }
+
+    #[test]
+    fn a_hold_does_not_count_until_newer_requests_have_been_let_in() {
+        let mut bench = Bench::primary();
+        bench.pass(20, true);
+        assert_eq!(bench.oldest_fresh(), 23);
+        bench.pass(0, false);
+        assert_eq!(bench.oldest_fresh(), 23);
+        assert_eq!(bench.oldest_fresh(), 3);
+    }
+
+    #[test]
+    fn a_primary_that_was_cut_off_lets_nothing_ahead_of_the_replay_though_it_still_holds() {
+        let mut bench = Bench::primary();
+        bench.pass(20, true);
+        assert!(bench.bring(request(1, 0), 0).is_none());
+        assert_eq!(bench.replay().len(), 1);
+        assert!(bench.bring(request(1, 0), 0).is_some());
+    }
+
+    #[test]
+    fn a_primary_that_has_stood_still_has_held() {
+        let mut bench = Bench::primary();
+        bench.now += 20 * SECOND;
+        assert_eq!(bench.oldest_fresh(), 23);
+    }
+
+    #[test]
+    fn what_a_backup_has_not_seen_is_a_hold_only_after_the_last_epoch() {
+        for (epoch_age, oldest) in [(80, 23), (5, 8)] {
+            let mut bench = Bench::backup();
+            // It wakes, and at first still trusts its primary.
+            bench.now += 10 * SECOND;
+            bench.pass(1, false);
+            bench.pass(10, true);
+            bench.promote(epoch_age);
+            assert_eq!(bench.oldest_fresh(), oldest);
+        }
+    }
+
+    #[test]
+    fn what_a_stuck_primary_has_had_is_not_stale_unless_an_epoch_has_followed_it() {
+        let mut bench = Bench::backup();
+        bench.promote(20);
+        for seconds in [21, 19] {
+            let journey = Journey { elapsed: seconds * SECOND, was_delivered: true, ..Journey::default() };
+            bench.intake.admit(bench.now, request(1, 0), journey);
+        }
+        assert_eq!(Vec::from_iter(bench.replay().iter().map(|(_, it)| it.is_stale)), [true, false]);
+    }
+
+    #[test]
+    fn a_power_cut_is_a_hold() {
+        let mut bench = Bench::started();
+        bench.promote(60);
+        assert_eq!(bench.oldest_fresh(), 63);
+    }
+
+    #[test]
+    fn after_a_hold_requests_go_in_as_they_came_and_each_connection_keeps_its_order() {
+        let mut bench = Bench::started();
+        bench.promote(60);
+        for (port, name, seconds_old) in [(1, b'd', 1), (2, b'c', 5), (3, b'a', 2), (3, b'b', 9)] {
+            assert!(bench.bring(request(port, name), seconds_old).is_none());
+        }
+        assert_eq!(Vec::from_iter(bench.replay().iter().map(|(packet, _)| packet[40])), b"abcd");
+    }
+
+    #[test]
+    fn a_silent_gateway_is_asked_again_and_waited_for_only_briefly() {
+        for (mut bench, wait) in [(Bench::backup(), SHORTEST_WAIT), (Bench::started(), LONGEST_WAIT)] {
+            bench.promote(60);
+            bench.bring(request(1, 0), 0);
+            let (began, asked) = (bench.now, bench.intake.take_requests(bench.now));
+            bench.intake.note_replayed(asked[0].0, asked[0].1);
+            bench.intake.note_replayed(asked[1].0, asked[1].1 - 1);
+            assert_eq!(bench.intake.take_requests(began + ASK_EVERY), asked[1..]);
+            while bench.intake.take_gathered(bench.now).is_empty() {
+                bench.intake.take_requests(bench.now);
+                bench.now = bench.intake.deadline().unwrap();
+            }
+            assert_eq!(bench.now - began, wait);
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! What becomes of a client's bytes that nothing has acknowledged, when it gives up or resets during a fault.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpStream, UdpSocket};
+use std::thread;
+use std::time::Duration;
+
+use control::health::State;
+use lab::dev::{Layout, Machine};
+use rustix::process::{Signal, kill_process};
+
+use crate::harness::{PROMISED_STALL, TestCluster, uninterrupted};
+
+/// Greets, and remembers every word and datagram in the order of their reading. `?` asks for them all.
+const RECORDER: &str = "
+import selectors, socket
+listener, sink = socket.create_server(('', 7000), backlog=4096), socket.socket(type=socket.SOCK_DGRAM)
+sink.bind(('', 7000))
+ready, seen = selectors.DefaultSelector(), []
+ready.register(listener, 1), ready.register(sink, 1)
+while True:
+    for own in [key.fileobj for key, _ in ready.select()]:
+        try:
+            if own is listener:
+                peer = listener.accept()[0]
+                ready.register(peer, 1), peer.send(b'hello\\n')
+                continue
+            words = own.recv(4096).split()
+            seen += [word for word in words if word != b'?']
+            if b'?' in words: own.sendall(b' '.join(seen) + b'\\n')
+        except OSError: words = []
+        if not words and own is not listener: ready.unregister(own), own.close()
+";
+const CLIENTS: usize = 24;
+/// Bytes that have waited this long are stale, unless the service has held.
+const LONG: Duration = PROMISED_STALL.saturating_add(Duration::from_secs(1));
+/// For how long the clients that give up wait for an answer.
+const TIMEOUT: Duration = Duration::from_millis(100);
+
+fn start(nodes: u16, gateways: u16) -> TestCluster {
+    let cluster = TestCluster::with(Layout { nodes, gateways, ..Layout::default() });
+    std::fs::write(cluster.scratch("recorder.py"), RECORDER).unwrap();
+    cluster.ok("run recorder --copy recorder.py:/recorder.py -- /usr/bin/python3 -BS /recorder.py");
+    cluster.await_route_via(&Vec::from_iter(1..=gateways));
+    cluster
+}
+
+/// Each has its greeting unread, so closing it sends a reset.
+fn greeted(cluster: &TestCluster, count: usize) -> Vec<TcpStream> {
+    let first = cluster.connect("recorder", 7000);
+    let connect = |_| {
+        let stream = TcpStream::connect(first.peer_addr().unwrap()).unwrap();
+        stream.set_read_timeout(first.read_timeout().unwrap()).unwrap();
+        uninterrupted(|| stream.peek(&mut [0])).unwrap();
+        stream
+    };
+    cluster.among_clients(|| (0..count).map(connect).collect())
+}
+
+/// Returns what each has said.
+fn say(clients: &[TcpStream], word: &str) -> Vec<String> {
+    let words = Vec::from_iter((0..clients.len()).map(|number| format!("{word}-{number}")));
+    for (mut client, word) in clients.iter().zip(&words) {
+        client.write_all(format!("{word}\n").as_bytes()).unwrap();
+    }
+    words
+}
+
+fn say_and_give_up(clients: Vec<TcpStream>, word: &str) -> Vec<String> {
+    let words = say(&clients, word);
+    thread::sleep(TIMEOUT);
+    words
+}
+
+fn ask(mut client: &TcpStream) -> Vec<String> {
+    client.write_all(b"?\n").unwrap();
+    let answer = BufReader::new(client).lines().nth(1).unwrap().unwrap();
+    answer.split_whitespace().map(String::from).collect()
+}
+
+/// All that the program has read, once requests have passed through every gateway in the route.
+fn seen(cluster: &TestCluster) -> Vec<String> {
+    Vec::from_iter(greeted(cluster, CLIENTS).iter().map(ask)).pop().unwrap()
+}
+
+#[track_caller]
+fn assert_seen_once(seen: &[String], words: &[String]) {
+    let wrong = Vec::from_iter(words.iter().filter(|word| seen.iter().filter(|it| it == word).count() != 1));
+    assert!(wrong.is_empty(), "{} of {} were lost or repeated: {wrong:?}", wrong.len(), words.len());
+}
+
+#[test]
+fn requests_before_a_reset_reach_the_program_through_a_drain_and_a_crash() {
+    let cluster = start(5, 2);
+    for (name, fault) in [("drained", "drain"), ("crashed", "dev fault kill")] {
+        let primary = cluster.await_state("recorder", State::Protected).primary.unwrap();
+        let mut clients = greeted(&cluster, 400);
+        let mut patient = clients.split_off(clients.len() - CLIENTS);
+        let mut words = Vec::new();
+        thread::scope(|scope| {
+            let striker = scope.spawn(|| {
+                cluster.ok(&format!("{fault} {primary}"));
+                say_and_give_up(std::mem::take(&mut patient), name)
+            });
+            while let Some(client) = clients.pop() {
+                words.extend(say(&[client], &format!("{name}-{}", clients.len())));
+                thread::sleep(Duration::from_millis(5));
+            }
+            words.extend(striker.join().unwrap());
+        });
+        assert_seen_once(&seen(&cluster), &words);
+    }
+}
+
+#[test]
+fn requests_before_a_reset_outlast_a_long_hold_and_go_ahead_of_newer_ones() {
+    let cluster = start(3, 2);
+    for name in ["no-majority", "standstill", "partition", "power-cut"] {
+        let (old, new) = (greeted(&cluster, CLIENTS), greeted(&cluster, CLIENTS));
+        let primary = cluster.await_state("recorder", State::Protected).primary.unwrap();
+        let backup = if primary.to_string() == "n1" { "n2" } else { "n1" };
+        let (faults, cures) = match name {
+            "no-majority" => (
+                vec![format!("pause {backup}"), format!("kill {primary}")],
+                vec![format!("resume {backup}"), format!("restart {primary}")],
+            ),
+            "standstill" => (vec!["pause nodes".into()], vec!["resume nodes".into()]),
+            "partition" => (vec!["isolate n1 n2 n3".into()], vec!["heal n1 n2 n3".into()]),
+            _ => (vec!["kill nodes".into()], vec!["restart nodes".into()]),
+        };
+        faults.iter().for_each(|fault| _ = cluster.ok(&format!("dev fault {fault}")));
+        let old_words = say_and_give_up(old, &format!("{name}-old"));
+        thread::sleep(LONG);
+        let new_words = say(&new, &format!("{name}-new"));
+        cures.iter().for_each(|cure| _ = cluster.ok(&format!("dev fault {cure}")));
+
+        new.iter().for_each(|client| _ = ask(client));
+        let seen = seen(&cluster);
+        let (earlier, later) = seen.split_at(seen.len() - CLIENTS);
+        assert_seen_once(earlier, &old_words);
+        assert_seen_once(later, &new_words);
+    }
+}
+
+#[test]
+fn requests_before_a_reset_outlast_a_program_that_stands_still_until_it_is_replaced() {
+    let cluster = start(3, 2);
+    let primary = cluster.await_state("recorder", State::Protected).primary.unwrap();
+    let clients = greeted(&cluster, CLIENTS);
+    for process in cluster.program_processes("recorder", primary) {
+        kill_process(process, Signal::STOP).unwrap();
+    }
+    // A gateway dates a packet by its last look at its queue, and that must be after the last epoch.
+    thread::sleep(PROMISED_STALL / 2);
+    let words = say_and_give_up(clients, "last");
+    assert_seen_once(&seen(&cluster), &words);
+}
+
+#[test]
+fn a_frozen_gateway_brings_no_abandoned_request_after_a_newer_one() {
+    let cluster = start(3, 2);
+    let clients = greeted(&cluster, CLIENTS);
+    cluster.ok("dev fault pause g1");
+    say_and_give_up(clients, "old");
+    cluster.await_route_via(&[2]);
+    thread::sleep(LONG);
+    let newer = greeted(&cluster, 1);
+    let new_words = say(&newer, "new");
+    assert!(ask(&newer[0]).ends_with(&new_words));
+
+    cluster.ok("dev fault resume g1");
+    cluster.await_route_via(&[1, 2]);
+    let seen = seen(&cluster);
+    assert!(seen.ends_with(&new_words), "{seen:?}");
+}
+
+#[test]
+fn an_idle_service_gets_from_a_frozen_gateway_only_what_its_clients_still_wait_for() {
+    let cluster = start(3, 1);
+    let (hasty, patient) = (greeted(&cluster, CLIENTS), greeted(&cluster, CLIENTS));
+    let sender = datagram_sender(&cluster);
+    cluster.ok("dev fault pause g1");
+    sender.send(b"datagram").unwrap();
+    say_and_give_up(hasty, "abandoned");
+    let words = say(&patient, "awaited");
+    thread::sleep(LONG);
+    cluster.ok("dev fault resume g1");
+
+    patient.iter().for_each(|client| _ = ask(client));
+    let seen = seen(&cluster);
+    assert_seen_once(&seen, &words);
+    assert_eq!(seen.len(), words.len(), "{seen:?}");
+}
+
+fn datagram_sender(cluster: &TestCluster) -> UdpSocket {
+    let socket = cluster.among_clients(|| UdpSocket::bind((Machine::Clients.address(), 0)).unwrap());
+    socket.connect((cluster.status("recorder").address, 7000)).unwrap();
+    socket
+}
+
+#[test]
+fn datagrams_that_nothing_answers_outlast_a_drain_and_a_crash() {
+    let cluster = start(5, 2);
+    let (sender, mut sent) = (datagram_sender(&cluster), Vec::new());
+    for (word, fault) in [("drained", "drain"), ("crashed", "dev fault kill")] {
+        let primary = cluster.await_state("recorder", State::Protected).primary.unwrap();
+        let reader = greeted(&cluster, 1);
+        // To ask whether it has come would commit it. So the service is left in peace, before and after.
+        thread::sleep(PROMISED_STALL / 6);
+        sender.send(word.as_bytes()).unwrap();
+        sent.push(word);
+        thread::sleep(PROMISED_STALL);
+        cluster.ok(&format!("{fault} {primary}"));
+        assert_eq!(ask(&reader[0]), sent);
+    }
+}
