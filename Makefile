@@ -21,6 +21,7 @@ SKIPS += $(shell grep -qw cpuid_fault /proc/cpuinfo || echo --features understud
 # For some of them: make test ONLY='drains:: tcp/'
 test: packages
 	@$(MAKE) --no-print-directory --jobs --output-sync lint build build-tests
+	@sync --file-system target # Or the first tests would share the disk with what the builds have written.
 	scripts/as-root target/debug/run-tests $(ONLY)
 
 .PHONY: build-tests check doc

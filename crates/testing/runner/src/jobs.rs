@@ -33,16 +33,16 @@ pub fn find(built: &Path, filters: &[String]) -> Result<Vec<Job>> {
     let messages = fs::read_to_string(built).with_context(|| format!("can't read {}", built.display()))?;
     let mut jobs = Vec::new();
     for whole in messages.lines().filter_map(|line| executable_in(&serde_json::from_str(line).ok()?)) {
-        let mut tests = tests_of(&whole)?;
-        tests.retain(|test| is_wanted(test) || is_wanted(&whole.name));
+        let (tests, others): (Vec<_>, _) =
+            tests_of(&whole)?.into_iter().partition(|test| is_wanted(test) || is_wanted(&whole.name));
         if whole.name == CLUSTER {
             jobs.extend(tests.into_iter().map(|name| {
                 let arguments = vec!["--nocapture".into(), "--exact".into(), name.clone()];
                 Job { name, arguments, needs: Needs::CLUSTER, ..whole.clone() }
             }));
         } else if !tests.is_empty() {
-            let arguments = if is_wanted(&whole.name) { Vec::new() } else { filters.to_vec() };
-            jobs.push(Job { arguments, ..whole });
+            let skips = others.iter().map(|other| format!("--skip={other}"));
+            jobs.push(Job { arguments: skips.chain(["--exact".into()]).collect(), ..whole });
         }
     }
     ensure!(!jobs.is_empty(), "no test has any of {filters:?} in its name");

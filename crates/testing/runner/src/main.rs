@@ -8,7 +8,7 @@ mod summary;
 mod timetable;
 mod verdicts;
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
@@ -54,8 +54,6 @@ fn main() -> Result<ExitCode> {
     let run = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().to_string();
     let logs = std::path::absolute(arguments.logs.join(run))?;
     fs::create_dir_all(&logs)?;
-    // Or the first tests would share the disk with what the build has written.
-    rustix::fs::syncfs(File::open(&logs)?)?;
 
     let room = Room::of_this_machine();
     let cores = room.free_cores().to_vec();
