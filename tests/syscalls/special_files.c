@@ -189,8 +189,8 @@ static long figure_in(const char *path, const char *name) {
 TEST(status_has_the_usual_sizes) {
     CHECK(figure_in("/proc/self/status", "VmPeak:") >= figure_in("/proc/self/status", "VmData:"));
     CHECK(figure_in("/proc/self/status", "VmStk:") > 0 && figure_in("/proc/self/status", "VmLck:") == 0);
-    CHECK_EQ(dup2(0, 300), 300);
-    CHECK_EQ(figure_in("/proc/self/status", "FDSize:"), 512);
+    // A table never shrinks, and this one is as large as its parent needed. A child's fits what is open here.
+    CHECK_EQ(outcome_of(IN_CHILD(CHECK_EQ(dup2(0, 300), 300); CHECK_EQ(figure_in("/proc/self/status", "FDSize:"), 512))), 0);
     figure_in("/proc/self/status", "\nvoluntary_ctxt_switches:");
 }
 

@@ -27,18 +27,42 @@ fn says(status: &ServiceStatus, words: &str) -> bool {
     status.state == State::Holding && status.reason.as_ref().is_some_and(|reason| reason.contains(words))
 }
 
-#[test]
-fn beside_a_dead_machine_the_other_replicas_and_their_daemons_may_restart() {
+/// Restarts both replicas and then both daemons, each through `strike`. Each takes the majority away.
+fn restart_each_in_turn(strike: fn(&Load, &dyn Fn())) {
     let (cluster, load, [primary, backup]) = lose_a_machine(light_load());
     for victim in [backup, primary] {
-        kill_process(cluster.lab.supervisor(victim, "jobs".parse().unwrap()).unwrap(), Signal::KILL).unwrap();
-        load.wait_for_answers(200).unwrap();
+        let replica = cluster.lab.supervisor(victim, "jobs".parse().unwrap()).unwrap();
+        strike(&load, &|| kill_process(replica, Signal::KILL).unwrap());
     }
     for victim in [backup, primary] {
-        cluster.lab.restart_daemon(victim, || Ok(())).unwrap();
-        load.wait_for_answers(200).unwrap();
+        strike(&load, &|| cluster.lab.restart_daemon(victim, || Ok(())).unwrap());
     }
     assert_unharmed(load);
+}
+
+/// No outage is declared, so the restart itself counts towards each wait.
+#[test]
+fn beside_a_dead_machine_the_other_replicas_and_their_daemons_may_restart() {
+    restart_each_in_turn(|load, restart| {
+        restart();
+        load.wait_for_answers(200).unwrap();
+        // The promise is for one fault, so no request may still wait when the next comes.
+        load.set_rate(2);
+        await_value(|| (load.answers(), load.requests()), |(answers, requests)| answers >= requests);
+        load.set_rate(0);
+        load.wait_for_answers(20).unwrap();
+    });
+}
+
+#[test]
+fn beside_a_dead_machine_a_restart_may_come_before_the_last_ones_backlog_is_served() {
+    restart_each_in_turn(|load, restart| {
+        // What still waits has its time anew, and the restart itself counts.
+        load.outage_begins();
+        load.outage_ends();
+        restart();
+        load.wait_for_answers(200).unwrap();
+    });
 }
 
 /// Each of these deaths comes too soon after the last for the daemon to start counting afresh.

@@ -527,8 +527,8 @@ fn await_note(cluster: &TestCluster) {
     await_value(note, |it| it == b"noted");
 }
 
-/// Lowers the limit of a service far below what its replicas have stored, and then gives `fault`.
-fn shrunk(fault: &str) -> TestCluster {
+/// Lowers the limit of a service far below what its replicas have stored, and then cuts their power.
+fn shrunk() -> TestCluster {
     let cluster = three_nodes();
     cluster.ok("run app --memory 3G -- sleep 600");
     let fill = "import mmap, os, time; heap = mmap.mmap(-1, 2400 << 20, mmap.MAP_PRIVATE); \
@@ -536,23 +536,33 @@ fn shrunk(fault: &str) -> TestCluster {
     let mut hog = cluster.command(&format!("exec app -- python3 -S -c \"{fill}\"")).spawn().unwrap();
     await_note(&cluster);
     cluster.await_state("app", State::Protected);
-    for command in ["stop app", "update app --memory 32M", "start app", fault] {
+    // A checkpoint after the stop would leave nothing large to load. One that must open a pipe never ends.
+    let pipes = cluster.status("app").members.map(|node| {
+        let folder = Folder(cluster.lab.disk(machine(node)));
+        let pipe = folder.replica(folder.services().unwrap()[0]).join("store/checkpoint.spare");
+        await_value(|| rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, 0o666.into()), Result::is_ok).unwrap();
+        rustix::fs::chmod(&pipe, 0o666.into()).unwrap();
+        pipe
+    });
+    for command in ["stop app", "update app --memory 32M", "start app", "dev fault kill nodes"] {
         cluster.ok(command);
     }
+    pipes.iter().for_each(|pipe| fs::remove_file(pipe).unwrap());
     hog.kill().and_then(|()| hog.wait()).unwrap();
     cluster
 }
 
 #[test]
 fn a_service_whose_memory_limit_was_lowered_still_loads_what_it_had_stored() {
-    let cluster = shrunk("dev fault restart nodes");
+    let cluster = shrunk();
+    cluster.ok("dev fault restart nodes");
     cluster.await_state("app", State::Protected);
     await_note(&cluster);
 }
 
 #[test]
 fn a_service_that_is_too_large_to_load_says_so_and_takes_a_higher_limit() {
-    let cluster = shrunk("dev fault kill nodes");
+    let cluster = shrunk();
     // The first release kept no earlier limit.
     for node in cluster.status("app").members {
         let folder = Folder(cluster.lab.disk(machine(node)));
