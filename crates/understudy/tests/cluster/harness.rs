@@ -5,7 +5,7 @@
 //! A test that fails prints the end of each machine's log. With `UNDERSTUDY_KEEP_LOGS=FOLDER` it also
 //! leaves the whole of them there.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -34,7 +34,13 @@ pub const UNDERSTUDY: &str = env!("CARGO_BIN_EXE_understudy");
 
 /// How long a condition may take to come about before it is taken never to.
 pub const PATIENCE: Duration = Duration::from_secs(90);
+const GLANCE: Duration = Duration::from_millis(50);
 const LOG_LINES_SHOWN: usize = 25;
+
+thread_local! {
+    /// That of the [`await_value`] whose look is under way.
+    static DEADLINE_OF_POLL: Cell<Option<Instant>> = const { Cell::new(None) };
+}
 
 pub struct TestCluster {
     pub lab: TemporaryLab,
@@ -139,9 +145,16 @@ impl TestCluster {
         self.among_clients(|| control::block_on(work(Cluster::open(self.lab.home())?))).unwrap()
     }
 
-    /// What etcd holds.
+    /// What etcd holds. To a poll, an error only means "not yet". Anywhere else it fails the test.
     pub fn fleet(&self) -> Fleet {
-        self.as_operator(async |cluster| cluster.fleet(Scope::All).await)
+        let is_polled = || DEADLINE_OF_POLL.get().is_some_and(|deadline| Instant::now() < deadline);
+        loop {
+            match self.as_operator(async |cluster| Ok(cluster.fleet(Scope::All).await)) {
+                Err(error) if is_polled() => println!("a poll goes on after: {error:#}"),
+                outcome => return outcome.unwrap(),
+            }
+            thread::sleep(GLANCE);
+        }
     }
 
     /// The same, with what the nodes say at this moment.
@@ -312,23 +325,9 @@ pub fn assert_unharmed(load: Load) -> Report {
     report
 }
 
-/// The same, but too long a stall is returned, for [`known_bug`]. Anything else still fails the test.
+/// The same, but stalls are left to the caller.
 #[track_caller]
-pub fn stall_verdict(load: Load) -> Result<(), String> {
-    stall_verdict_up_to(PATIENCE, load)
-}
-
-/// A wait of over `worst` is not the known bug's doing, and fails the test.
-#[track_caller]
-pub fn stall_verdict_up_to(worst: Duration, load: Load) -> Result<(), String> {
-    let report = assert_rightly_answered(load);
-    let longest = Duration::from_secs_f64(report.total.longest_wait_ms / 1000.0);
-    assert!(report.ok || longest <= worst, "{report}");
-    if report.ok { Ok(()) } else { Err(format!("a client waited {longest:.1?}")) }
-}
-
-#[track_caller]
-fn assert_rightly_answered(load: Load) -> Report {
+pub fn assert_rightly_answered(load: Load) -> Report {
     let flows = load.wait_for_answers(50);
     let report = load.finish().unwrap();
     let Figures { resets, wrong_answers, unanswered, .. } = report.total;
@@ -344,12 +343,14 @@ fn assert_rightly_answered(load: Load) -> Report {
 pub fn await_value<T: std::fmt::Debug>(mut look: impl FnMut() -> T, is_wanted: impl Fn(&T) -> bool) -> T {
     let deadline = Instant::now() + PATIENCE;
     loop {
+        let outer = DEADLINE_OF_POLL.replace(Some(deadline));
         let seen = look();
+        DEADLINE_OF_POLL.set(outer);
         if is_wanted(&seen) {
             return seen;
         }
         assert!(Instant::now() < deadline, "gave up waiting, at {seen:#?}");
-        thread::sleep(Duration::from_millis(50));
+        thread::sleep(GLANCE);
     }
 }
 

@@ -3,15 +3,14 @@
 use std::fs;
 use std::process::Command;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use control::health::State;
 use lab::dev::{DiskFault, Lag, Layout, Machine};
 use lab::load::{Load, Plan};
 
-use crate::harness::{
-    TestCluster, assert_unharmed, await_flow, await_value, light_load, reference_load, stall_verdict_up_to,
-};
+use crate::excuses::{Excuse, Sign};
+use crate::harness::{TestCluster, assert_unharmed, await_flow, await_value, light_load, reference_load};
 use crate::sizes::{Size, at_both_sizes};
 
 /// Three nodes, so that nothing can take a backup's place.
@@ -118,7 +117,7 @@ fn a_backup_whose_packets_turn_200_ms_late_stays_fit_for_a_failover(size: Size) 
 at_both_sizes!(a_backup_whose_packets_turn_200_ms_late_stays_fit_for_a_failover);
 
 /// Nothing commits until that copy has ended.
-fn die_as_a_copy_begins<T>(size: Size, delay_ms: u32, judge: fn(Load) -> T) -> T {
+fn die_as_a_copy_begins<T>(size: Size, delay_ms: u32, judge: fn(Load, Excuse) -> T) -> T {
     let scene = Scene::new(size, 200 << 20);
     let (cluster, [late, other]) = (&scene.cluster, scene.backups);
     scene.leave_behind(size, 4);
@@ -126,19 +125,23 @@ fn die_as_a_copy_begins<T>(size: Size, delay_ms: u32, judge: fn(Load) -> T) -> T
     let _lagging = cluster.lab.lag(late, &[scene.primary, other], lag).unwrap();
     scene.strike("resume", late);
     await_value(|| fs::read_to_string(cluster.lab.log(late)).unwrap().contains("copying source="), |it| *it);
+    let began = Instant::now();
     scene.strike("kill", scene.primary);
     size.await_flow(&scene.load, 3);
-    judge(scene.load)
+    // The copy, the election and then a backlog.
+    let (fault, sign) = (began..Instant::now(), Sign::BacklogFrom(began + Duration::from_secs(1)));
+    let longest = Duration::from_secs(6);
+    judge(scene.load, Excuse { fault, aftermath: longest, longest, sign })
 }
 
 fn a_primary_may_die_just_as_a_backup_200_ms_away_begins_to_copy(size: Size) {
-    let judge = |load| stall_verdict_up_to(Duration::from_secs(6), load);
+    let judge = |load, excuse: Excuse| excuse.verdict_on(load);
     known_bug::may_show("far-backup-that-copies", die_as_a_copy_begins(size, 200, judge));
 }
 at_both_sizes!(a_primary_may_die_just_as_a_backup_200_ms_away_begins_to_copy);
 
 fn a_primary_may_die_just_as_a_far_backup_begins_to_copy(size: Size) {
-    die_as_a_copy_begins(size, 150, assert_unharmed);
+    die_as_a_copy_begins(size, 150, |load, _| assert_unharmed(load));
 }
 at_both_sizes!(a_primary_may_die_just_as_a_far_backup_begins_to_copy);
 

@@ -11,6 +11,7 @@ mod clocks;
 mod commands;
 mod disks;
 mod drains;
+mod excuses;
 mod exits;
 mod failover;
 mod file_systems;

@@ -11,15 +11,16 @@ use lab::dev::{Action, DiskFault, Layout, Target};
 use lab::load::{Load, Plan, Protocol};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use crate::excuses::{Excuse, Sign, in_time};
 use crate::harness::{
-    PROMISED_STALL, TestCluster, assert_unharmed, await_flow, await_value, light_load, machine,
-    stall_verdict_up_to, uninterrupted,
+    PROMISED_STALL, TestCluster, assert_unharmed, await_flow, await_value, light_load, machine, uninterrupted,
 };
 use crate::moves::prepare;
 use crate::sizes::Size;
 
 const HEAP: u64 = 200 << 20;
-/// These stalls grow on a crowded machine, and must not be taken for hangs there.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(60);
+/// Clients wait this long, so that a stall is reported with its length.
 const SLOWEST: Duration = Duration::from_secs(300);
 
 fn three_nodes() -> TestCluster {
@@ -31,8 +32,21 @@ fn requests() -> Plan {
     Plan { idle: 0, opening: 0, half_closed: 0, transfers: 0, patience: SLOWEST, ..Size::full().load() }
 }
 
-fn in_time(what: &str, waited: Duration) -> Result<(), String> {
-    if waited <= PROMISED_STALL { Ok(()) } else { Err(format!("{what} took {waited:.1?}")) }
+/// For a bug that keeps a primary busy. A failover would be another cause.
+#[track_caller]
+fn on_one_primary(
+    cluster: &TestCluster,
+    name: &str,
+    judge: impl FnOnce() -> Result<(), String>,
+) -> Result<(), String> {
+    let before = cluster.status(name).term;
+    judge().inspect_err(|seen| assert_eq!(cluster.status(name).term, before, "{seen}, across a failover"))
+}
+
+/// The seconds that a Python program prints.
+fn time_in_python(cluster: &TestCluster, program: &str) -> Duration {
+    let printed = cluster.ok(&format!("exec box -- /usr/bin/python3 -BSc \"{program}\""));
+    Duration::from_secs_f64(printed.trim().parse().unwrap())
 }
 
 fn exchange(client: &mut TcpStream, letter: u8) -> io::Result<u8> {
@@ -87,14 +101,16 @@ fn redis_keeps_up_beside_a_lost_machine_and_a_disk_that_is_400_ms_slow() {
     let cluster = three_nodes();
     let load = busy_redis(&cluster);
     let status = cluster.await_state("kv", State::Protected);
-    let slow = machine(status.backups[0]);
+    let (slow, began) = (machine(status.backups[0]), Instant::now());
     cluster.lab.set_disk_fault(slow, Some(DiskFault::Slow(400))).unwrap();
     await_flow(&load, 1);
     cluster.lab.fault(Action::Kill, &[machine(status.primary.unwrap()).into()]).unwrap();
     // Not a count of answers, which may hardly come until the disk is mended. To wait that long is not excused.
     thread::sleep(Duration::from_secs(8));
     cluster.lab.set_disk_fault(slow, None).unwrap();
-    known_bug::may_show("slow-disk-window", stall_verdict_up_to(Duration::from_secs(7), load));
+    let (fault, longest) = (began..Instant::now(), Duration::from_secs(7));
+    let excuse = Excuse { fault, aftermath: longest, longest, sign: Sign::BacklogFrom(began) };
+    known_bug::may_show("slow-disk-window", excuse.verdict_on(load));
 }
 
 #[test]
@@ -113,13 +129,16 @@ fn a_forking_server_takes_and_ends_a_thousand_connections_in_time() {
         assert_eq!(exchange(&mut client, b'!').unwrap(), b'!');
         (client, began.elapsed())
     };
-    let joining = cluster.among_clients(|| Vec::from_iter((0..1000).map(|_| thread::spawn(join))));
-    let (crowd, starts): (Vec<_>, Vec<_>) = joining.into_iter().map(|it| it.join().unwrap()).unzip();
-    let leaving = Vec::from_iter(crowd.into_iter().map(|client| thread::spawn(|| hang_up(client))));
-    let end = leaving.into_iter().map(|it| it.join().unwrap()).max().unwrap();
-    let start = starts.into_iter().max().unwrap();
-    let what = format!("a first answer ({start:.1?}) or a close ({end:.1?})");
-    known_bug::may_show("forking-flood", in_time(&what, start.max(end)));
+    let verdict = on_one_primary(&cluster, "echo", || {
+        let joining = cluster.among_clients(|| Vec::from_iter((0..1000).map(|_| thread::spawn(join))));
+        let (crowd, starts): (Vec<_>, Vec<_>) = joining.into_iter().map(|it| it.join().unwrap()).unzip();
+        let leaving = Vec::from_iter(crowd.into_iter().map(|client| thread::spawn(|| hang_up(client))));
+        let end = leaving.into_iter().map(|it| it.join().unwrap()).max().unwrap();
+        let start = starts.into_iter().max().unwrap();
+        let what = format!("a first answer ({start:.1?}) or a close ({end:.1?})");
+        in_time(&what, start.max(end), Duration::from_secs(30))
+    });
+    known_bug::may_show("forking-flood", verdict);
 }
 
 /// In 6 s the clients ask what the reference load does in a minute, which spares the test that minute.
@@ -129,6 +148,7 @@ fn the_backlog_of_a_power_cut_is_served_in_time() {
     let cluster = three_nodes();
     let load = cluster.load(&[cluster.run_dispatch("jobs", "", &format!("--heap {HEAP}"))], requests());
     await_value(|| cluster.status("jobs"), |it| it.state == State::Protected && it.memory > HEAP / 10 * 9);
+    let began = Instant::now();
     load.outage_begins();
     cluster.lab.fault(Action::Kill, &[Target::Nodes]).unwrap();
     let backlog = load.requests()[0] + 60 * u64::from(requests().rate);
@@ -137,7 +157,8 @@ fn the_backlog_of_a_power_cut_is_served_in_time() {
     load.set_rate(0);
     cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
     load.outage_ends();
-    known_bug::may_show("backlog-after-outage", stall_verdict_up_to(Duration::from_secs(60), load));
+    let excuse = Excuse::for_backlog_since(began, LONGEST_BACKLOG);
+    known_bug::may_show("backlog-after-outage", excuse.verdict_on(load));
 }
 
 #[test]
@@ -146,12 +167,14 @@ fn a_busy_service_catches_up_in_time_after_a_crash_on_full_cores() {
     let cluster = three_nodes();
     let load = cluster.load(&[cluster.run_dispatch("jobs", "", "")], requests());
     await_flow(&load, 1);
-    let until = Instant::now() + Duration::from_secs(6);
+    let began = Instant::now();
+    let until = began + Duration::from_secs(6);
     thread::scope(|scope| {
         (0..32).for_each(|_| _ = scope.spawn(|| while Instant::now() < until {}));
         kill_the_primary(&cluster, "jobs");
     });
-    known_bug::may_show("backlog-after-outage", stall_verdict_up_to(Duration::from_secs(60), load));
+    let excuse = Excuse::for_backlog_since(began, LONGEST_BACKLOG);
+    known_bug::may_show("backlog-after-outage", excuse.verdict_on(load));
 }
 
 #[test]
@@ -159,9 +182,17 @@ fn a_busy_service_catches_up_in_time_after_a_crash_on_full_cores() {
 fn a_connection_that_a_saving_child_holds_ends_in_time() {
     let cluster = three_nodes();
     let load = busy_redis(&cluster);
-    let waited = hang_up(start_saving(&cluster));
+    let verdict = in_time("the close", hang_up(start_saving(&cluster)), Duration::from_secs(30));
+    // The child has ended, so its file is there, and new. Otherwise it was not the child that held the close.
+    if verdict.is_err() {
+        let age = cluster.ok("exec kv -- sh -c 'echo $(($(date +%s) - $(stat -c %Y /tmp/dump.rdb)))'");
+        assert!(
+            age.trim().parse::<u64>().unwrap() <= 2 * PROMISED_STALL.as_secs(),
+            "it was saved {age} s ago"
+        );
+    }
     assert_unharmed(load);
-    known_bug::may_show("close-behind-a-child", in_time("the close", waited));
+    known_bug::may_show("close-behind-a-child", verdict);
 }
 
 #[test]
@@ -172,7 +203,7 @@ fn redis_answers_in_time_after_a_failover_in_the_middle_of_a_save() {
     let _client = start_saving(&cluster);
     kill_the_primary(&cluster, "kv");
     await_flow(&load, 5);
-    known_bug::may_show("unexplained-stalls", stall_verdict_up_to(Duration::from_secs(10), load));
+    assert_unharmed(load);
 }
 
 #[test]
@@ -184,18 +215,18 @@ fn a_java_server_that_has_just_started_keeps_up() {
     let target = cluster.target("store", Protocol::Redis, 6379);
     let load = cluster.load(&[target], Plan { heap: Some(3 * HEAP), ..requests() });
     await_flow(&load, 8);
-    known_bug::may_show("young-java", stall_verdict_up_to(Duration::from_secs(20), load));
+    assert_unharmed(load);
 }
 
 #[test]
 fn a_new_load_starts_in_time_after_both_backups_were_paused() {
     let cluster = three_nodes();
-    let (target, mut verdict) = (cluster.run_dispatch("jobs", "", ""), Ok(()));
+    let target = cluster.run_dispatch("jobs", "", "");
     for _ in 0..3 {
         let backups = cluster.await_state("jobs", State::Protected).backups;
         let began = Instant::now();
         let load = cluster.load(&[target], Plan { patience: SLOWEST, ..light_load() });
-        verdict = verdict.and(in_time("the start of a load", began.elapsed()));
+        assert!(began.elapsed() <= PROMISED_STALL, "the start of a load took {:.1?}", began.elapsed());
         load.outage_begins();
         cluster.ok(&format!("dev fault pause {} {}", backups[0], backups[1]));
         cluster.await_state("jobs", State::Holding);
@@ -204,7 +235,6 @@ fn a_new_load_starts_in_time_after_both_backups_were_paused() {
         assert_unharmed(load);
         cluster.ok(&format!("dev fault resume {}", backups[1]));
     }
-    known_bug::may_show("late-second-load", verdict);
 }
 
 /// Each of its clients gets a process that runs `reckless.c`.
@@ -228,6 +258,9 @@ fn an_input_that_fails_the_sandbox_everywhere_holds_up_no_other_client_of_the_sa
     cluster.ok("run reckless --copy reckless:/reckless -- sh -c '/reckless alone; exit'");
     let verdict = verdict_beside_a_fatal_input(&cluster);
     assert!(!cluster.ok("logs reckless").contains("stopped process"));
+    if verdict.is_err() {
+        await_value(|| cluster.ok("status reckless"), |said| said.contains("to run the program have failed"));
+    }
     known_bug::may_show("fatal-input", verdict);
 }
 
@@ -279,8 +312,9 @@ fn verdict_beside_a_fatal_input(cluster: &TestCluster) -> Result<(), String> {
 #[test]
 fn a_stray_write_to_the_kernel_is_not_committed() {
     let mut cluster = three_nodes();
-    // The scrub may come upon the write first.
-    cluster.is_sabotaged = true;
+    let has_keys = fs::read_to_string("/proc/cpuinfo").unwrap().contains(" ospke");
+    // Without protection keys, the scrub may come upon the write first.
+    cluster.is_sabotaged = !has_keys;
     run_reckless(&cluster);
     let mut client = cluster.connect("reckless", 7000);
     assert_eq!(exchange(&mut client, b's').unwrap(), b's');
@@ -290,7 +324,7 @@ fn a_stray_write_to_the_kernel_is_not_committed() {
         '?' => Err("a link gave '?' for 'k'".into()),
         other => panic!("nobody wrote {other:?}"),
     };
-    if std::fs::read_to_string("/proc/cpuinfo").unwrap().contains(" ospke") {
+    if has_keys {
         return assert_eq!(verdict, Ok(()));
     }
     known_bug::may_show("stray-write", verdict);
@@ -303,9 +337,8 @@ fn a_scan_of_a_mapped_file_with_many_holes_ends_in_time() {
     let scan = "import mmap, os, time; file = os.open('/tmp/table', os.O_CREAT | os.O_RDWR); \
                 [os.posix_fallocate(file, page << 13, 4096) for page in range(60000)]; table = mmap.mmap(file, 0); \
                 assert not any(table[::4096]); began = time.monotonic(); table[::4096]; print(time.monotonic() - began)";
-    let seconds =
-        cluster.ok(&format!("exec box -- /usr/bin/python3 -BSc \"{scan}\"")).trim().parse().unwrap();
-    known_bug::may_show("too-many-windows", in_time("a second scan", Duration::from_secs_f64(seconds)));
+    let judge = || in_time("a second scan", time_in_python(&cluster, scan), Duration::from_secs(30));
+    known_bug::may_show("too-many-windows", on_one_primary(&cluster, "box", judge));
 }
 
 /// Such pages are as cold after a `write` as after a failover.
@@ -318,9 +351,10 @@ fn first_reads_all_over_a_large_mapped_file_end_in_time() {
                 pages = random.Random(1).sample(range(150000), 150000); began = time.monotonic(); \
                 assert all(table[page << 12] == 120 for page in pages if time.monotonic() < began + 4); \
                 print(time.monotonic() - began)";
-    let seconds =
-        cluster.ok(&format!("exec box -- /usr/bin/python3 -BSc \"{read}\"")).trim().parse().unwrap();
-    known_bug::may_show("cold-mapped-file", in_time("reading it", Duration::from_secs_f64(seconds)));
+    // It gives up after 4 s, and no one page is slow.
+    let judge =
+        || in_time("reading it", time_in_python(&cluster, read), Duration::from_secs(4) + PROMISED_STALL);
+    known_bug::may_show("cold-mapped-file", on_one_primary(&cluster, "box", judge));
 }
 
 #[test]
@@ -331,6 +365,10 @@ fn a_copy_of_very_many_files_does_not_hold_up_clients() {
         (0..1000).for_each(|name| symlink("elsewhere", folder.join(name.to_string())).unwrap());
     }
     let load = cluster.load(&[cluster.run_redis("kv", "")], Plan { patience: SLOWEST, ..light_load() });
+    let (began, term) = (Instant::now(), cluster.status("kv").term);
     cluster.ok("cp tree kv:/tree");
-    known_bug::may_show("copy-of-many-files", stall_verdict_up_to(SLOWEST, load));
+    // The copy is one step of one primary.
+    let (fault, sign) = (began..Instant::now(), Sign::Seen(cluster.status("kv").term == term));
+    let excuse = Excuse { fault, aftermath: PROMISED_STALL, longest: Duration::from_secs(20), sign };
+    known_bug::may_show("copy-of-many-files", excuse.verdict_on(load));
 }

@@ -99,6 +99,7 @@ fn a_client_goes_on_soon_after_seconds_with_no_gateway() {
         returned.elapsed()
     });
     assert!(capped <= PROMISED_STALL || !has_setting, "with its timer capped it waited {capped:.1?} more");
+    assert!(usual <= OUTAGE + PROMISED_STALL, "no back-off makes it wait {usual:.1?} more");
     let seen = format!("it waited {usual:.1?} more, and one with the guide's setting {capped:.1?}");
     known_bug::may_show("client-back-off", if usual <= PROMISED_STALL { Ok(()) } else { Err(seen) });
 }

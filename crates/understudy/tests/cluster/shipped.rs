@@ -2,14 +2,15 @@
 //! can be made to fail and less optimization, and they unwind where these abort.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use control::health::State;
 use control::status::ServiceStatus;
 use lab::dev::{Action, Layout, Target};
 use lab::load::{Load, Plan};
 
-use crate::harness::{TestCluster, Turn, UNDERSTUDY, assert_unharmed, await_value, stall_verdict_up_to};
+use crate::excuses::Excuse;
+use crate::harness::{TestCluster, Turn, UNDERSTUDY, assert_unharmed, await_value};
 use crate::sizes::{Size, at_both_sizes};
 
 fn the_release_build_survives_a_crash_a_drain_and_a_power_cut(size: Size) {
@@ -43,14 +44,14 @@ fn the_release_build_survives_a_crash_a_drain_and_a_power_cut(size: Size) {
     // A load of its own, so that the known bug excuses nothing above.
     let load = start_load();
     settle(&load);
+    let began = Instant::now();
     load.outage_begins();
     cluster.lab.fault(Action::Restart, &[Target::Nodes, Target::Etcd, Target::Control]).unwrap();
     load.outage_ends();
+    let excuse = Excuse::for_backlog_since(began, Duration::from_secs(20));
     settle(&load);
     match size {
-        Size::Full => {
-            known_bug::may_show("backlog-after-outage", stall_verdict_up_to(Duration::from_secs(20), load))
-        }
+        Size::Full => known_bug::may_show("backlog-after-outage", excuse.verdict_on(load)),
         Size::Small => drop(assert_unharmed(load)),
     }
 }

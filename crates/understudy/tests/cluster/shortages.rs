@@ -1,13 +1,14 @@
 //! The way of a client's bytes stays open, and carries less than it should.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use control::health::State;
 use lab::dev::{Lag, Layout, Machine};
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{TestCluster, assert_unharmed, stall_verdict};
+use crate::excuses::{Excuse, Sign};
+use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed};
 use crate::sizes::{Size, at_both_sizes};
 
 /// It runs for 1 ms in every 100 for a second, and then for half of the time.
@@ -34,12 +35,15 @@ fn a_service_goes_on_with_200_ms_between_its_nodes_and_one_packet_in_twenty_lost
     let nodes = [1, 2, 3].map(Machine::Node);
     let lag = Lag { delay_ms: 100, jitter_ms: 0, duplicate_percent: 0 };
     let others = |node| Vec::from_iter(nodes.into_iter().filter(|other| *other != node));
+    let (began, length) = (Instant::now(), Duration::from_secs(8));
     let lagging = nodes.map(|node| cluster.lab.lag(node, &others(node), lag).unwrap());
     let all = nodes.map(Into::into);
     cluster.lab.drop_packets(&all, &all, 5).unwrap();
-    thread::sleep(Duration::from_secs(8));
+    thread::sleep(length);
     cluster.lab.stop_dropping_packets(&all, &all).unwrap();
     drop(lagging);
-    known_bug::may_show("long-lossy-path", stall_verdict(load));
+    let (fault, longest) = (began..Instant::now(), length + PROMISED_STALL);
+    let excuse = Excuse { fault, aftermath: length, longest, sign: Sign::BacklogFrom(began) };
+    known_bug::may_show("long-lossy-path", excuse.verdict_on(load));
 }
 at_both_sizes!(a_service_goes_on_with_200_ms_between_its_nodes_and_one_packet_in_twenty_lost);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -28,6 +29,9 @@ pub struct Report {
     pub send_lag: Latency,
     /// In the order of the targets.
     pub services: Vec<ServiceReport>,
+    /// When clients of a service waited for longer than the plan's `max_stall`. Waits that overlap make one spell.
+    #[serde(skip)]
+    pub spells: Vec<Range<Instant>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -162,6 +166,7 @@ pub(super) struct Tally {
     histograms: bool,
     max_stall: Option<Duration>,
     outages: Arc<Outages>,
+    spells: Vec<Range<Instant>>,
     measured_from: Option<Instant>,
     measured_for: Duration,
 }
@@ -186,6 +191,7 @@ impl Tally {
             histograms: plan.histograms,
             max_stall: plan.max_stall,
             outages,
+            spells: Vec::new(),
             measured_from: None,
             measured_for: Duration::ZERO,
         }
@@ -262,6 +268,11 @@ impl Tally {
         *longest = longest.max(milliseconds(length));
         if self.max_stall.is_some_and(|most| length > most) {
             self.violation(ViolationKind::LongStall, format!("{what} for {length:.2?}"));
+            let mut spell = from..until;
+            while let Some(earlier) = self.spells.pop_if(|earlier| earlier.end >= spell.start) {
+                spell = earlier.start.min(spell.start)..earlier.end.max(spell.end);
+            }
+            self.spells.push(spell);
         }
     }
 
@@ -303,9 +314,10 @@ impl Report {
             send_lags.add(&tally.send_lags);
         }
         total.latency = latencies.latency();
+        let spells = tallies.iter().flat_map(|tally| tally.spells.clone()).collect();
         let services: Vec<_> = tallies.into_iter().map(|tally| tally.report).collect();
         let ok = services.iter().all(|service| service.violations.is_empty());
-        Self { ok, total, send_lag: send_lags.latency(), services }
+        Self { ok, total, send_lag: send_lags.latency(), services, spells }
     }
 }
 
