@@ -111,6 +111,9 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [A checker that excuses less](stricter-checker.md). Judge each request's wait, and work out from the faults alone who should still have a vote.
 - [Fault tests that had been made lighter](strict-tests.md). Mend the placement bug, restore every load, and have someone else go over the five.
 - [Seeing three copies, and stopping a drain at each step](testing-drains.md). Count copies from the replicas' own traces, and stop a drain at each step with ordinary faults.
+- [A disk in memory for each test's cluster](disks-of-their-own.md). ext4 over FUSE, no quicker than the real disk was under the suite, with its tail.
+- [Running the tests](running-the-tests.md). A process and cores for each cluster test, the longest first, and the evidence at the end.
+- [A mark excuses only its own bug, and tests that were wrong](narrow-excuses.md). A stall must begin in the fault, end soon after it, and show its cause.
 - [Guards against hangs that count progress](hang-guards.md). Leave out waits for a core, start afresh at each step, and cap the CPU time.
 - [Testing zombies](zombie-tests.md). Trace a primary until it enters the call that sends answers, and pause it there.
 - [The stalls that the first release was known to have](stalls-seen.md). They were listed as limits of the promise, and are bugs.

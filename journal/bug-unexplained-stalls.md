@@ -15,5 +15,5 @@
 - **Open.** None has a known way to be reproduced at a size that `make test` can hold. A seed doesn't fix what real daemons do.
 - **Tried.** Four failovers of Redis in the middle of a save, at that size and rate, on four and eight cores: the longest waits for an answer were 0.4 to 0.6 s in the three that noted them, and under 3 s in the other.
   During a save the supervisor's one thread [worked for three quarters of the time](bug-close-behind-a-child.md), so on a slower machine a backlog would drain slowly. That fits, but is not shown.
-- **Test.** `open_bugs::redis_answers_in_time_after_a_failover_in_the_middle_of_a_save` is the nearest to the first: it has that program, load and fault, and has not shown it. It excuses 10 s. The others have no test of their own.
+- **Test.** `open_bugs::redis_answers_in_time_after_a_failover_in_the_middle_of_a_save` is the nearest to the first: it has that program, load and fault, and has not shown it. So it is a plain test, and excuses nothing. The others have no test of their own.
 - **Cost.** None.

@@ -6,5 +6,5 @@
   In the load's first seconds 40 to 50 MB a second of that had changed, against 10 later. The supervisor then worked for three quarters of each second, of which comparing took a third of a second, and for half later.
   A machine that is a third slower would fall behind there.
 - **Open.** It could not be reproduced: on four cores of an AMD EPYC the longest waits were 0.16 and 0.18 s. So nothing was changed for it.
-- **Test.** `open_bugs::a_java_server_that_has_just_started_keeps_up` has that server and load. In its few runs so far it fell behind by less than 3 s. It excuses 20 s.
+- **Test.** `open_bugs::a_java_server_that_has_just_started_keeps_up` has that server and load. In its few runs so far it fell behind by less than 3 s. So it is a plain test, and excuses nothing.
 - **Cost.** None.
