@@ -46,6 +46,7 @@ enum Event {
     Run,
     /// Without a word to the service's nodes.
     Remove,
+    RemoveSuccessor,
     Move,
     Recover,
     /// A command ends, or the old majority returns.
@@ -101,7 +102,8 @@ struct State {
     spent: u16,
     ids: u8,
     last_speaker: Option<u8>,
-    /// These have a bit for each id: a successor whose copy has all that was answered, and one that an operator removed.
+    /// These have a bit for each id: a successor, one whose copy has all that was answered, and one that was removed.
+    successors: u8,
     faithful: u8,
     removed: u8,
     is_wrong: bool,
@@ -186,7 +188,8 @@ impl Authority {
                 self.place(state, pending);
                 state.etcd.tombstone = record.filter(|_| !self.has(Flaw::DropsTombstoneWhilePending));
             }
-            Event::Remove => {
+            Event::Remove | Event::RemoveSuccessor => {
+                ((state.successors & 1 << live?.id == 0) == (event == Event::Remove)).then_some(())?;
                 state.removed |= 1 << live?.id;
                 state.etcd.record = state.sign(live?.changed(Record::tombstone));
             }
@@ -278,6 +281,7 @@ impl Authority {
             }
             Decision::Found(origin) => {
                 let new = state.new_service(Some(old))?;
+                state.successors |= 1 << new.id;
                 state.faithful |= 1 << new.id;
                 Some(Short { origin: Some(origin), ..new })
             }
@@ -313,7 +317,9 @@ impl Authority {
         };
         if let Some(last) = last.replace(record.id).filter(|last| *last != record.id) {
             let succeeds = last == 0 && state.faithful & 1 << record.id != 0;
-            state.is_wrong |= !(succeeds || last < record.id && state.removed & 1 << last != 0);
+            let follows_removal = last < record.id && state.removed & 1 << last != 0;
+            state.is_wrong |=
+                !if state.successors & 1 << record.id != 0 { succeeds } else { follows_removal };
         }
         Some(())
     }

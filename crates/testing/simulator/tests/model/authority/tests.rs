@@ -40,6 +40,11 @@ fn one_history_answers_through_recoveries_though_etcd_is_restored_or_wiped() {
 }
 
 #[test]
+fn a_restored_etcd_finishes_no_recovery_whose_old_service_has_gone_on_and_ended() {
+    assert_safe(taken(&[Recover, Abort, Remove, RestoreEtcd]));
+}
+
+#[test]
 fn one_service_answers_at_an_address_that_is_given_out_or_used_again() {
     for fault in [AddGateway, WipeGateway, WipeNode, RollBackNode, WipeEtcd] {
         assert_safe(vacant(&[Run, Abort, Run, Remove, fault]));
@@ -73,7 +78,7 @@ fn each_rule_of_founding_is_needed() {
 /// `docs/fault-model.md` says why no machine that takes part can tell these from health.
 #[test]
 fn the_stated_limits_are_real() {
-    let limits: [&[Event]; 7] = [
+    let limits: [&[Event]; 8] = [
         &[Recover, RollBackGateway],
         &[Recover, ForgetLivingGateway],
         &[Recover, RollBackNode, RollBackNode],
@@ -81,6 +86,7 @@ fn the_stated_limits_are_real() {
         &[Recover, RestoreEtcd, AddGateway],
         &[Recover, RestoreEtcd, RollBackNode],
         &[Remove, Run, RestoreEtcd, Move],
+        &[Recover, RemoveSuccessor, RestoreEtcd, Abort],
     ];
     for events in limits {
         println!("{events:?}");
