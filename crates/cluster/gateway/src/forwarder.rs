@@ -10,7 +10,7 @@ use state::Moment;
 use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::refusal::{self, Reason};
 use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Scope, Sought, Source};
-use wire::witness::{LISTING_LASTS, Purpose};
+use wire::witness::LISTING_LASTS;
 use wire::{NodeId, Term};
 
 use crate::Service;
@@ -76,8 +76,6 @@ pub(crate) struct Forwarder {
     wait: Option<Wait>,
     /// How many of its packets were for where it may not connect.
     forbidden: u64,
-    /// How many of its messages came from a group that a recovery has ended.
-    outlived: u64,
     next_ask_to_show: Moment,
     /// When the gateway will next call `advance`.
     pub timer: Option<Moment>,
@@ -151,7 +149,6 @@ impl Forwarder {
             replay_request: None,
             wait: None,
             forbidden: 0,
-            outlived: 0,
             next_ask_to_show: Moment::default(),
             timer: None,
         }
@@ -282,6 +279,7 @@ impl Forwarder {
                 self.send(now, shared, from, InboundBody::Ask)
             }
             OutboundBody::Answer
+            | OutboundBody::HasPrimary
             | OutboundBody::Placed(_)
             | OutboundBody::Announce { .. }
             | OutboundBody::Record { .. }
@@ -293,6 +291,7 @@ impl Forwarder {
         // While a service is idle, nothing shows that the hop has become the wrong way.
         for to in self.hop.map(|hop| hop.address).into_iter().chain(self.service.nodes.values().copied()) {
             self.send(now, shared, to, InboundBody::Ask);
+            self.send(now, shared, to, InboundBody::SeekPrimary);
         }
         self.fence.was_open(now)
     }
@@ -305,46 +304,19 @@ impl Forwarder {
         from: SocketAddr,
         message: &Outbound,
     ) -> bool {
-        if message.is_sign_of_life() {
+        if message.body == OutboundBody::HasPrimary {
             self.fence.note_sign_of_life(now);
             return true;
         }
         if let OutboundBody::Question(question) = message.body {
             shared.is_questioned = true;
             self.witness.consider(question.purpose);
-            if question.purpose == Purpose::Recover {
-                // While a service is idle, nothing shows that the hop has become the wrong way.
-                for to in
-                    self.hop.map(|hop| hop.address).into_iter().chain(self.service.nodes.values().copied())
-                {
-                    self.send(now, shared, to, InboundBody::Ask);
-                }
-                for to in self.service.nodes.values() {
-                    self.show_record(now, shared, *to, Some(question.number));
-                }
-            }
             self.show_record(now, shared, from, Some(question.number));
-            return true;
-        }
-        // Its founder or this gateway may have stood still with it, while the old group came back.
-        if self.witness.would_end_group(message)
-            && (!self.fence.is_recent(now, message.grant) || self.fence.was_open(now))
-        {
-            // That has a fresh stamp.
-            self.show_record(now, shared, from, None);
             return true;
         }
         let lineage = self.witness.hear(message);
         let is_answered = lineage != Lineage::Sound || matches!(message.body, OutboundBody::Record { .. });
         shared.counters.fenced += u64::from(lineage == Lineage::Forked);
-        shared.unsaved.extend(self.witness.take_unsaved().map(|it| (self.service.id, it)));
-        if self.witness.has_ended(message.term) {
-            self.outlived += 1;
-            if self.outlived.is_power_of_two() {
-                let (address, term) = (self.service.address, message.term);
-                tracing::warn!("{from} speaks for {address} in term {term}, which a recovery has ended");
-            }
-        }
         match lineage {
             // The earlier term in this makes the primary announce itself.
             Lineage::Unknown => self.claim(now, shared, from, Vec::new()),
@@ -355,17 +327,13 @@ impl Forwarder {
     }
 
     fn show_record(&self, now: Moment, shared: &mut Shared, to: SocketAddr, question: Option<u64>) {
-        // Any but the answer to a question may reach the founder as a confirmation. It will ask again.
-        if question.is_none() && self.witness.awaits_disk() {
-            return;
-        }
         let is_listed = shared.listed_at.is_some_and(|at| now < at + LISTING_LASTS);
-        let record = self.witness.record(self.fence.was_open(now), is_listed).into();
+        let record = self.witness.record(is_listed).into();
         self.send(now, shared, to, InboundBody::Witness { question, record });
     }
 
     /// The service may have moved while this gateway had no etcd. The sender can prove that.
-    /// Or a recovery has left it behind, and it must hear so: another gateway may not know.
+    /// Or its group has gone on without it, and it must hear so: another gateway may not know.
     pub fn on_stranger(
         &mut self,
         now: Moment,

@@ -33,7 +33,7 @@ pub struct Service {
     pub nodes: BTreeMap<NodeId, SocketAddr>,
     /// Where it may connect to. With none named, anywhere but to the cluster's own daemons.
     pub connect_to: Vec<Destination>,
-    /// One that is suspended keeps its witness and its replay queue, and only its packets stop. The nodes of one that is
+    /// One that is suspended keeps its witness and its replay queue, and only its output stops. The nodes of one that is
     /// removed are only asked to show their record, which may be later.
     pub state: RecordState,
 }
@@ -61,7 +61,7 @@ pub enum Update {
     Followed(Moment),
     /// etcd does not list it, or did not. This comes before the gateway has itself listed again.
     Forgotten,
-    /// These are on its disk. What an earlier run has saved must come before any route.
+    /// What the last release has left on its disk. This must come before any route.
     Saved(BTreeMap<ServiceId, Recovery>),
 }
 
@@ -125,7 +125,6 @@ pub(crate) struct Shared {
     /// See [`Update::Followed`].
     pub followed_at: Option<Moment>,
     pub is_questioned: bool,
-    pub unsaved: BTreeMap<ServiceId, Recovery>,
     addresses: FxHashMap<Ipv4Addr, ServiceId>,
 }
 
@@ -179,7 +178,6 @@ impl Gateway {
             listed_at: None,
             followed_at: None,
             is_questioned: false,
-            unsaved: BTreeMap::new(),
             addresses: FxHashMap::default(),
         };
         let (forwarders, removed, saved, timers, ready, refusals, has_missed) = Default::default();
@@ -212,9 +210,8 @@ impl Gateway {
             Update::Forgotten => self.forwarders.values_mut().for_each(|it| it.witness.note_forgotten()),
             Update::Saved(recoveries) => {
                 for (id, recovery) in recoveries {
-                    let saved = self.saved.entry(id).or_default();
-                    *saved = saved.or_later(recovery);
-                    self.with(id, |forwarder, _| forwarder.witness.note_saved(recovery));
+                    self.saved.insert(id, recovery);
+                    self.with(id, |forwarder, _| forwarder.witness.saved = recovery);
                 }
             }
             Update::Replace(services) => {
@@ -231,11 +228,6 @@ impl Gateway {
     /// Whether it has been asked as a witness since the last call, and so needs an [`Update::Listed`].
     pub fn take_questioned(&mut self) -> bool {
         std::mem::take(&mut self.shared.is_questioned)
-    }
-
-    /// What it has heard of since the last call. It confirms no recovery before an [`Update::Saved`].
-    pub fn take_unsaved(&mut self) -> BTreeMap<ServiceId, Recovery> {
-        std::mem::take(&mut self.shared.unsaved)
     }
 
     /// Whether it has no etcd, and has since the last such call lost a client of a service that is newer than its
@@ -285,11 +277,7 @@ impl Gateway {
         }
         let packet = self.shared.clients.hear(id, &headers, packet, came);
         self.shared.counters.packets_in += 1;
-        self.with(id, |forwarder, shared| {
-            if forwarder.service.passes_packets() {
-                forwarder.on_client_packet(now, shared, &headers, packet);
-            }
-        });
+        self.with(id, |forwarder, shared| forwarder.on_client_packet(now, shared, &headers, packet));
     }
 
     /// `from` is the replica's own address, which packets will be sent to.
@@ -300,8 +288,12 @@ impl Gateway {
                 shared.counters.unknown_service += 1;
                 shared.ask_to_show(id, from);
             } else if !forwarder.service.passes_packets()
-                && matches!(message.body, OutboundBody::Packet { .. })
+                && matches!(
+                    message.body,
+                    OutboundBody::Packet { .. } | OutboundBody::Probe | OutboundBody::Locate(_)
+                )
             {
+                // It is no way to a client, and must not pass for one with a primary that has been resumed.
                 shared.counters.fenced += 1;
                 shared.ask_to_show(id, from);
             } else if forwarder.service.nodes.contains_key(&node) {
@@ -420,7 +412,7 @@ impl Gateway {
         addresses.insert(service.address, service.id);
         let mut forwarder = Forwarder::new(service, self.session);
         let id = forwarder.service.id;
-        forwarder.witness.note_saved(self.saved.get(&id).copied().unwrap_or_default());
+        forwarder.witness.saved = self.saved.get(&id).copied().unwrap_or_default();
         self.forwarders.insert(id, forwarder);
     }
 

@@ -1,7 +1,7 @@
 //! Forwards packets between clients and primaries, and fences old primaries.
 //!
 //! [`Gateway`] is the logic, with no I/O. [`Daemon`] joins it to a TUN device and the tunnel.
-//! All that it needs after a restart is each service's last [`Recovery`]. `docs/replication.md` explains the fence.
+//! All that it needs after a restart is its table. `docs/replication.md` explains the fence.
 
 #![deny(unsafe_code)]
 

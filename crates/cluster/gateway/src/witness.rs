@@ -3,12 +3,12 @@
 use sabotage::Bug;
 use serde::{Deserialize, Serialize};
 use wire::Term;
-use wire::traffic::{Outbound, OutboundBody};
+use wire::traffic::Outbound;
 use wire::witness::{Gap, Position, Proof, Purpose, Record};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Lineage {
-    /// The sender has all that was recorded here, or is of an earlier term of its timeline, which is the fence's concern.
+    /// The sender has all that was recorded here, or is of an earlier term, which is the fence's concern.
     Sound,
     /// It is a new primary, and has yet to say what it goes on from.
     Unknown,
@@ -16,80 +16,39 @@ pub(crate) enum Lineage {
     Forked,
 }
 
-/// The first that a gateway has heard of a recovery's timeline, which ends all earlier ones. It is kept on disk.
+/// From a file of the last release, in which a recovery went on under the old id. It ends all earlier terms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {
     committed: Position,
     proof: Proof,
 }
 
-impl Recovery {
-    pub fn or_later(self, other: Self) -> Self {
-        if other.timeline() > self.timeline() { other } else { self }
-    }
-
-    fn timeline(self) -> u64 {
-        self.committed.term.timeline()
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Witness {
     /// Since this gateway started.
     heard: Record,
-    /// It says nothing of what has been let out since, so it only stands in until its timeline is heard again.
-    saved: Recovery,
-    /// The latest timeline that has been given out to be saved.
-    saving: u64,
+    /// It says nothing of what has been let out since, so it only stands in until a later commit is heard.
+    pub saved: Recovery,
 }
 
 impl Witness {
-    pub fn record(&self, is_leased: bool, is_listed: bool) -> Record {
+    pub fn record(&self, is_listed: bool) -> Record {
         let Recovery { committed, proof } = self.latest();
-        Record { committed, proof, is_leased, is_complete: self.heard.is_complete && is_listed, ..self.heard }
+        Record { committed, proof, is_complete: self.heard.is_complete && is_listed, ..self.heard }
     }
 
     fn latest(&self) -> Recovery {
-        Recovery { committed: self.heard.committed, proof: self.heard.proof }.or_later(self.saved)
-    }
-
-    /// An import begins the second timeline, and has no old group.
-    fn unsaved(&self) -> Option<Recovery> {
-        Some(self.latest()).filter(|it| it.timeline() > self.saved.timeline().max(1))
-    }
-
-    /// Gives each once.
-    pub fn take_unsaved(&mut self) -> Option<Recovery> {
-        self.unsaved().filter(|it| it.timeline() > self.saving).inspect(|it| self.saving = it.timeline())
-    }
-
-    pub fn note_saved(&mut self, recovery: Recovery) {
-        self.saved = self.saved.or_later(recovery);
-    }
-
-    /// Whether the record is a recovery's first entry, which a restart would forget. Its founder must not count on it.
-    pub fn awaits_disk(&self) -> bool {
-        self.unsaved().is_some_and(|Recovery { committed, proof }| {
-            proof.follows.is_some_and(|follows| begins_timeline(committed, follows))
-        })
+        let Record { committed, proof, .. } = self.heard;
+        if committed < self.saved.committed { self.saved } else { Recovery { committed, proof } }
     }
 
     pub fn is_complete(&self) -> bool {
         self.heard.is_complete
     }
 
-    /// Whether a recovery has replaced the group of that term.
+    /// Whether a later term than that has committed something.
     pub fn has_ended(&self, term: Term) -> bool {
-        term.timeline() < self.latest().timeline() && term != Term::default()
-    }
-
-    /// Whether a recovery asks for its first entry to be recorded, which ends the old group.
-    pub fn would_end_group(&self, message: &Outbound) -> bool {
-        let OutboundBody::Record { follows, .. } = message.body else { return false };
-        // An import begins the second timeline, and has no old group.
-        (self.heard.committed.index > 0 || message.term.timeline() > 1)
-            && self.latest().timeline() < message.term.timeline()
-            && begins_timeline(message.statement().0, follows)
+        term < self.latest().committed.term && term != Term::default()
     }
 
     /// Records what a primary's message says is committed, before any packet of it can leave.
@@ -105,16 +64,11 @@ impl Witness {
 
     fn judge(&mut self, said: Position, proof: Proof, gaps: &[Gap]) -> Lineage {
         let (term, follows) = (said.term, proof.follows);
-        // A recovery's primary may have failed as soon as its first entry was recorded, before the fence knew its term.
-        if self.has_ended(term) {
+        if term < self.saved.committed.term && term != Term::default() {
             return Lineage::Forked;
         }
         let Record { committed, contradiction, backs, .. } = &mut self.heard;
         if term <= committed.term || committed.index == 0 {
-            return Lineage::Sound;
-        }
-        if term.timeline() > committed.term.timeline() {
-            *contradiction = None;
             return Lineage::Sound;
         }
         // What was recorded after a rally was backed can have reached nobody: its primary had lost its majority.
@@ -150,8 +104,4 @@ impl Witness {
             self.heard.backs = candidacy;
         }
     }
-}
-
-fn begins_timeline(entry: Position, follows: Position) -> bool {
-    follows.term.timeline() < entry.term.timeline() && follows.index.checked_add(1) == Some(entry.index)
 }

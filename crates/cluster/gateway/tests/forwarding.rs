@@ -9,7 +9,6 @@ use gateway::{Daemons, Gateway, Service, Update};
 use rand::prelude::*;
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody, SHORTEST_LEASE, Sought, Stamp};
-use wire::witness::{Position, Purpose, Question};
 use wire::{ServiceId, Term};
 
 const SERVICE: [u8; 4] = [10, 200, 0, 1];
@@ -112,75 +111,19 @@ fn a_new_term_ends_the_old_ones_lease_and_lends_it_none() {
 }
 
 #[test]
-fn a_recoverys_first_entry_ends_the_old_group_unless_it_comes_late_or_that_serves() {
-    let old_group_goes_on = |quiet_for: Duration, queued_for: Duration| {
-        let (mut bench, follows) = (Bench::new(1), Position { term: Term(1), index: 5 });
-        let record = |bench: &mut Bench, term, committed, stamp| {
-            let body = OutboundBody::Record { follows, gaps: Vec::new() };
-            let message = Outbound { committed, ..from_primary(term, stamp, body) };
-            bench.gateway.handle_replica(bench.now, node(), replica(2), message);
-        };
-        record(&mut bench, 1, 5, None);
-        let stamp = bench.stamp(1);
-        assert!(bench.output(1, stamp, 0));
-        bench.now = bench.now + quiet_for;
-        let question = || OutboundBody::Question(Question { number: 1, purpose: Purpose::Recover });
-        bench.primary_says(0, None, question());
-        let answered = bench.sent().pop().unwrap().1.stamp;
-        bench.now = bench.now + queued_for;
-        bench.primary_says(0, None, question());
-        record(&mut bench, (9 << Term::BITS) + 1, 6, Some(answered));
-        let stamp = bench.stamp(1);
-        bench.output(1, stamp, 0)
-    };
-    assert!(!old_group_goes_on(Duration::from_secs(3), Duration::ZERO));
-    assert!(old_group_goes_on(Duration::from_secs(3), Duration::from_secs(3)));
-    assert!(old_group_goes_on(Duration::ZERO, Duration::ZERO));
-}
-
-#[test]
-fn a_recoverys_first_entry_ends_no_group_without_a_stamp() {
-    let (mut bench, follows) = (Bench::new(1), Position { term: Term(1), index: 5 });
-    let record = |bench: &mut Bench, term, committed| {
-        let body = OutboundBody::Record { follows, gaps: Vec::new() };
-        let message = Outbound { committed, ..from_primary(term, None, body) };
-        bench.gateway.handle_replica(bench.now, node(), replica(2), message);
-    };
-    record(&mut bench, 1, 5);
-    bench.now = bench.now + Duration::from_secs(3);
-    bench.primary_says(0, None, OutboundBody::Question(Question { number: 1, purpose: Purpose::Recover }));
-    record(&mut bench, (9 << Term::BITS) + 1, 6);
-    let stamp = bench.stamp(1);
-    assert!(bench.output(1, stamp, 0));
-}
-
-#[test]
-fn a_recovery_is_confirmed_once_it_is_saved_and_then_outlasts_a_restart_and_its_route() {
-    let (mut bench, recovered) = (Bench::new(1), (9 << Term::BITS) + 1);
+fn a_recovery_that_the_last_release_has_saved_ends_earlier_terms_and_outlasts_its_route() {
+    let recovered = (9 << 24) + 1;
     let shown = |bench: &mut Bench| {
         bench.sent().into_iter().find_map(|(_, it)| match it.body {
             InboundBody::Witness { record, .. } => Some((record.committed.term.0, record.is_complete)),
             _ => None,
         })
     };
-    let stamp = bench.stamp(1);
-    let confirms = |bench: &mut Bench, term, committed| {
-        let body = OutboundBody::Record { follows: Position { term: Term(1), index: 5 }, gaps: Vec::new() };
-        let message = Outbound { committed, ..from_primary(term, stamp, body) };
-        bench.gateway.handle_replica(bench.now, node(), replica(2), message);
-        shown(bench).is_some()
-    };
-    // Neither an import nor a service whose recovery is over waits for the disk.
-    let mut other = Bench::new(1);
-    assert!(confirms(&mut other, (1 << Term::BITS) + 1, 6) && other.gateway.take_unsaved().is_empty());
-    assert!(confirms(&mut other, recovered, 7) && !other.gateway.take_unsaved().is_empty());
-
-    assert!(!confirms(&mut bench, recovered, 6) && !confirms(&mut bench, 1, 5));
-    let saved = bench.gateway.take_unsaved();
-    assert!(!confirms(&mut bench, recovered, 6) && bench.gateway.take_unsaved().is_empty());
-    bench.gateway.update(Update::Saved(saved.clone()));
-    assert!(confirms(&mut bench, recovered, 6));
-
+    let recovery = serde_json::json!({
+        "committed": { "term": recovered, "index": 6 },
+        "proof": { "follows": { "term": 1, "index": 5 }, "seal": [0, 0, 0, 0, 0] },
+    });
+    let saved = [(ServiceId(1), serde_json::from_value(recovery).unwrap())].into();
     let mut bench = Bench::new(2);
     bench.gateway.update(Update::Saved(saved));
     for _ in 0..2 {
@@ -194,8 +137,8 @@ fn a_recovery_is_confirmed_once_it_is_saved_and_then_outlasts_a_restart_and_its_
 }
 
 #[test]
-fn a_former_node_is_shown_the_record_only_if_a_recovery_has_ended_its_group() {
-    let (mut bench, recovered) = (Bench::new(1), (9 << Term::BITS) + 1);
+fn a_former_node_is_shown_the_record_only_if_a_later_term_has_committed() {
+    let (mut bench, recovered) = (Bench::new(1), 9);
     let message = Outbound { committed: 7, ..from_primary(recovered, None, OutboundBody::Answer) };
     bench.gateway.handle_replica(bench.now, node(), replica(2), message);
     let mut is_shown = |term| {

@@ -28,16 +28,6 @@ impl FromStr for ServiceId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Term(pub u64);
 
-impl Term {
-    /// The bits that count terms within a timeline.
-    pub const BITS: u32 = 24;
-
-    /// Each forced recovery starts a later one.
-    pub fn timeline(self) -> u64 {
-        self.0 >> Self::BITS
-    }
-}
-
 impl fmt::Display for Term {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         self.0.fmt(out)

@@ -58,7 +58,6 @@ impl Process {
                 (Action::Sync(id), _) => self.sync(now, id)?,
                 // The daemon removes it when etcd says so. Until then it may be wanted again, and goes on as it is.
                 (Action::Retire, _) => tracing::debug!("dismissed"),
-                (Action::Restart, _) => bail!("a recovery has come to nothing, and left this copy behind"),
 
                 (
                     Action::Deliver(..) | Action::Apply { .. } | Action::Settle(_) | Action::Promote { .. },

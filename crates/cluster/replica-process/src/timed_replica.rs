@@ -52,11 +52,8 @@ impl TimedReplica {
     }
 
     /// Starts a new service's group: from nothing, or from the image that `is_imported`.
-    pub fn found(&mut self, is_imported: bool) {
-        let now = self.clock.now();
-        if let Err(refusal) =
-            if is_imported { self.replica.found_on_import(now) } else { self.replica.create(now) }
-        {
+    pub fn found(&mut self) {
+        if let Err(refusal) = self.replica.create(self.clock.now()) {
             tracing::warn!("not founding a group: {refusal}");
         }
     }

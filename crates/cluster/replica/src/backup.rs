@@ -9,7 +9,7 @@ use wire::traffic::{Inbound, InboundBody};
 use wire::{GatewayId, Term};
 
 use crate::consensus::Gap;
-use crate::entry::{LastEpoch, Timeline};
+use crate::entry::LastEpoch;
 use crate::gone::Gone;
 use crate::membership::Member;
 use crate::message::{Ack, Body, ImageState, LeaderState};
@@ -144,27 +144,21 @@ impl Replica {
             self.local.send(from, Body::Ack(Ack { term, ..Ack::default() }));
             return None;
         }
-        if leader_state.term == term && self.primary.is_some() || self.declines_trial(now, from, leader_state)
-        {
+        if leader_state.term == term && self.primary.is_some() {
             return None;
         }
         // It answers each call for pre-votes, and would end the campaign before the other backup's answer came.
         let is_failing =
             |it: &Following| (it.leader, it.term) == (from, leader_state.term) && it.withholds_blobs();
         if !self.following.as_ref().is_some_and(is_failing) {
-            self.note_leader_for_trial(now, leader_state);
             self.local.consensus.follow(leader_state.term);
         }
         self.shed_old_roles();
         let local = &mut self.local;
-        if local.log().last().index == 0 {
-            local.timeline = Timeline::of(leader_state.term);
-        }
         local.note_leases(now, leader_state.leases);
         // All that earlier terms have committed comes before a term's first entry.
         let committed = local.consensus.committed_position();
         local.forked |= committed.term < leader_state.term && committed.index >= leader_state.opening;
-        local.forked &= !local.is_foreign();
         if local.forked {
             self.following = None;
             return None;
@@ -176,7 +170,7 @@ impl Replica {
         }
         let following = self.following.get_or_insert_with(|| Following {
             confirmed: true,
-            matched: if local.is_foreign() { 0 } else { local.consensus.committed() },
+            matched: local.consensus.committed(),
             ..Following::awaiting(from, leader_state.term, now)
         });
         following.gone.note_heard(now);

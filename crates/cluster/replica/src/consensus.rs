@@ -81,13 +81,6 @@ impl Consensus {
         (self.role, self.knows_leader) = (RaftRole::Follower, false);
     }
 
-    /// The one exception: from a timeline in which nothing has been committed, to where this replica was before it.
-    pub fn go_back(&mut self, term: Term, vote: Option<ReplicaId>, index: u64) {
-        assert!(index >= self.committed, "committed entries are never dropped");
-        self.log.drop_after(index);
-        (self.term, self.vote, self.role, self.knows_leader) = (term, vote, RaftRole::Follower, false);
-    }
-
     pub fn follow(&mut self, term: Term) {
         self.step_down(term);
         self.knows_leader = true;

@@ -3,10 +3,9 @@
 use sabotage::Bug;
 use state::Moment;
 use wire::NodeId;
-use wire::witness::TERMS_SKIPPED;
 
 use crate::consensus::Consensus;
-use crate::entry::{Summary, Timeline};
+use crate::entry::{Summary, may_have_parted};
 use crate::log::Log;
 use crate::membership::Member;
 use crate::message::{ImageState, LeaderState};
@@ -15,9 +14,7 @@ use crate::{Action, Mark, Position, Replica};
 #[derive(Clone, Copy)]
 pub(crate) struct Copying {
     source: NodeId,
-    from_primary: bool,
     whole: bool,
-    timeline: Timeline,
 }
 
 impl Replica {
@@ -33,25 +30,17 @@ impl Replica {
         following.ack_due = true;
         let local = &mut self.local;
         let has_base = local.log().contains(base) || local.consensus.committed() > base.index;
+        let own_term = local.consensus.committed_position().term;
         let whole = match local.image_state() {
             ImageState::Copying => return,
             ImageState::Whole if has_base => return self.note_matched(base.index),
-            // A rally that did without this replica may have left out the end of its image, which nobody ever saw.
-            // It may have skipped from an earlier term than this replica's last.
-            ImageState::Whole => {
-                base.term.0 >= local.consensus.committed_position().term.0 + TERMS_SKIPPED / 2
-            }
-            ImageState::Foreign => true,
+            ImageState::Whole => base.term < own_term || may_have_parted(own_term, base.term),
+            ImageState::Spoiled => true,
         };
         let avoid = self.failed_copies % 2 == 1 || local.suspects(source) || source == local.config.node;
         let source = if avoid { from.node } else { source };
         local.settle(false);
-        local.copying = Some(Copying {
-            source,
-            from_primary: source == from.node,
-            whole,
-            timeline: Timeline::of(leader_state.term),
-        });
+        local.copying = Some(Copying { source, whole });
         local.actions.push_back(Action::Copy { source, whole });
         if sabotage::is(Bug::PromoteHalfCopied) {
             let pretence = Summary { position: base, ..local.settled.clone() };
@@ -64,11 +53,7 @@ impl Replica {
     pub fn takes_copy(&self, mark: &Mark) -> bool {
         let (local, position) = (&self.local, Position { term: mark.term, index: mark.index });
         let is_behind = !local.log().contains(position) && position.index <= local.consensus.committed();
-        !self.is_set_back_by_trial(position)
-            && local.copying.is_some_and(|order| {
-                (order.from_primary || Timeline::of(position.term) == order.timeline)
-                    && !(local.timeline == order.timeline && is_behind)
-            })
+        local.copying.is_some() && !is_behind
     }
 
     pub(crate) fn on_copied(&mut self, mark: &Mark) {
@@ -85,22 +70,18 @@ impl Replica {
         self.observe_term(position.term);
 
         let local = &mut self.local;
-        let same_history = local.timeline == order.timeline;
-        if same_history && local.log().contains(position) {
+        if local.log().contains(position) {
             // The entries after it may have been acknowledged, so they stay.
             local.consensus.commit_to(position.index);
         } else {
             let (term, vote) = (local.term(), local.consensus.vote());
-            let kept = if same_history && !order.whole { local.settled.position.index } else { 0 };
+            let kept = if order.whole { 0 } else { local.settled.position.index };
             local.consensus = Consensus::new(local.config.id, Log::after(&summary), term, vote);
             local.disk.note_replaced(position, kept);
         }
-        (local.settled, local.timeline, local.spoiled) = (summary, order.timeline, false);
+        (local.settled, local.spoiled) = (summary, false);
         self.failed_copies = 0;
-        self.note_copy_for_trial();
-        if !self.local.is_foreign() {
-            self.note_matched(position.index);
-        }
+        self.note_matched(position.index);
         self.take_early_entries();
     }
 

@@ -5,16 +5,20 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use state::Moment;
-use wire::{Durability, Term};
+use wire::{Durability, NodeId, Term};
 
-use crate::entry::{Summary, decode_with_tail, encode};
+use crate::entry::{Summary, encode};
 use crate::evidence::Evidence;
 use crate::log::Log;
 use crate::membership::StoreIdentity;
-use crate::{Action, Config, Entry, Malformed, Marker, Position, ReplicaId, SyncId};
+use crate::{Action, Config, Entry, Malformed, Marker, Position, ReplicaId, Saved, SyncId, migration};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// How a saved term and vote begin. None of state version 1 does.
+const BALLOT: [u8; 2] = [0, 2];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HardState {
     pub term: Term,
     pub vote: Option<ReplicaId>,
@@ -22,14 +26,19 @@ pub(crate) struct HardState {
 }
 
 impl HardState {
-    fn encode(self, evidence: &Evidence) -> Vec<u8> {
-        encode(&((self.term, self.vote, self.store.voted_unnamed), (self.store.name, evidence)))
+    pub fn encode(self, evidence: &Evidence) -> Vec<u8> {
+        [&BALLOT[..], &encode(&(self, evidence))].concat()
     }
 
-    pub fn decode(meta: &[u8]) -> Result<(Self, Evidence), Malformed> {
-        let ((term, vote, voted_unnamed), (name, evidence)) =
-            decode_with_tail(meta).ok_or(Malformed("term and vote"))?;
-        Ok((Self { term, vote, store: StoreIdentity { voted_unnamed, name } }, evidence))
+    pub fn read(saved: &mut Saved, node: NodeId) -> Result<(Self, Evidence), Malformed> {
+        let Some(meta) = &saved.meta else { return Ok(Default::default()) };
+        let read = match meta.strip_prefix(&BALLOT) {
+            Some(rest) => postcard::from_bytes::<(Self, Evidence)>(rest).ok(),
+            None => migration::open_version_1(saved, node),
+        };
+        let (hard_state, evidence) = read.ok_or(Malformed("term and vote"))?;
+        migration::drop_entry_of_trial(saved, |term, _| hard_state.term < term);
+        Ok((hard_state, evidence))
     }
 }
 
@@ -190,7 +199,7 @@ impl Disk {
     }
 
     pub fn lacks_latest_term_of(&self, evidence: &Evidence) -> bool {
-        evidence.latest_term() != self.written_evidence.latest_term()
+        evidence.tells_of_later_term_than(&self.written_evidence)
     }
 
     pub fn note_synced(&mut self, now: Moment, id: SyncId) {

@@ -127,7 +127,6 @@ impl Replica {
             && self.local.is_voter()
             && !self.local.forked
             && self.rally.is_none()
-            && self.trial.is_none()
     }
 
     fn is_candidate(&self, now: Moment) -> bool {

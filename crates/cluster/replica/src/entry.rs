@@ -4,9 +4,10 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use wire::Term;
+use wire::witness::TERMS_SKIPPED;
 
 use crate::membership::Membership;
-use crate::{Malformed, Position};
+use crate::{Malformed, Position, migration};
 
 pub(crate) fn is_valid_position(position: Position) -> bool {
     (position.index == 0) == (position.term.0 == 0)
@@ -19,31 +20,10 @@ pub(crate) fn is_valid_term(term: Term) -> bool {
     term.0 < u64::MAX << 40
 }
 
-/// Each forced recovery starts a timeline, whose number is the upper part of its terms.
-/// Committed entries of different timelines may disagree.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Timeline(pub u64);
-
-impl Timeline {
-    /// Until 2043, these two keep terms exact for readers of JSON that hold numbers as doubles.
-    const SHIFT: u32 = Term::BITS;
-    const START_OF_2026: u64 = 1_767_225_600;
-
-    pub fn of_time(unix_seconds: u64) -> Self {
-        Self(unix_seconds.saturating_sub(Self::START_OF_2026))
-    }
-
-    pub fn of(term: Term) -> Self {
-        Self(term.timeline())
-    }
-
-    pub fn first_term(self) -> Term {
-        Term(self.0 << Self::SHIFT | 1)
-    }
-
-    pub fn last_term(self) -> Term {
-        Term(self.0 << Self::SHIFT | ((1 << Self::SHIFT) - 1))
-    }
+/// Whether a rally that did without a disk may lie between two terms. It may have left out commits that nobody ever
+/// saw, and have skipped from an earlier term than that disk's last.
+pub(crate) fn may_have_parted(one: Term, other: Term) -> bool {
+    one.0.abs_diff(other.0) >= TERMS_SKIPPED / 2
 }
 
 /// The same on the network and on disk.
@@ -147,13 +127,13 @@ pub struct Mark {
 }
 
 impl Mark {
-    /// Whether the two images are of one history, so that their indexes can be compared.
+    /// Whether the two images are surely of one history, so that their indexes can be compared.
     pub fn shares_history_with(&self, other: &Self) -> bool {
-        Timeline::of(self.term) == Timeline::of(other.term)
+        !may_have_parted(self.term, other.term)
     }
 
     /// For an image that comes from another group. Nobody holds its seats, so only
-    /// [`Replica::found_on_import`](crate::Replica::found_on_import) can go on from it, in a term after `term`.
+    /// [`Replica::create`](crate::Replica::create) can go on from it, in a term after `term`.
     pub fn of_import(index: u64, term: Term, nodes: impl Iterator<Item = wire::NodeId>) -> Self {
         let seat = |(seat, node)| crate::membership::Member { node, id: crate::ReplicaId::vacant(seat) };
         let membership =
@@ -171,7 +151,7 @@ pub(crate) struct Summary {
 }
 
 /// Who made the state that is in the image.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) enum LastEpoch {
     #[default]
     None,
@@ -205,6 +185,9 @@ impl Summary {
     }
 
     pub fn include(&mut self, entry: &Entry) {
+        if migration::begins_timeline(self.position.term, entry.term) && self.last_epoch != LastEpoch::None {
+            self.last_epoch = LastEpoch::Inherited;
+        }
         self.position = entry.position();
         match entry.membership() {
             Some(membership) => self.membership = membership,
@@ -213,7 +196,7 @@ impl Summary {
     }
 }
 
-/// For what is stored: the first release wrote no tail.
+/// For what is stored: in state version 1 the tail may be missing.
 pub(crate) fn decode_with_tail<T: DeserializeOwned, Tail: DeserializeOwned + Default>(
     bytes: &[u8],
 ) -> Option<(T, Tail)> {

@@ -3,10 +3,10 @@
 //! It is kept on disk, and passed on in hellos and now and then with entries.
 
 use serde::{Deserialize, Serialize};
-use wire::{NodeId, Term};
+use wire::NodeId;
 
 use crate::Position;
-use crate::entry::{Timeline, is_valid_position};
+use crate::entry::is_valid_position;
 use crate::membership::{Member, Membership};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,19 +15,14 @@ pub(crate) struct Evidence {
     stored: Vec<Stored>,
     /// The latest position that was heard to be committed while this log ended before it, and who knew of it.
     committed: Option<(Position, String)>,
+    /// Who knows that clients have seen something that the group has gone on without. No later log is any better.
+    fork: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Stored {
     by: Member,
-    timeline: u64,
-    index: u64,
-}
-
-impl Stored {
-    fn place(self) -> (u64, u64) {
-        (self.timeline, self.index)
-    }
+    position: Position,
 }
 
 impl Evidence {
@@ -35,21 +30,23 @@ impl Evidence {
 
     pub fn is_valid(&self) -> bool {
         self.stored.len() <= Self::MAX_NODES
-            && self.committed.as_ref().is_none_or(|(_, name)| name.parse::<NodeId>().is_ok())
+            && self
+                .committed
+                .iter()
+                .map(|(_, name)| name)
+                .chain(&self.fork)
+                .all(|name| name.parse::<NodeId>().is_ok())
     }
 
-    pub fn note_stored(&mut self, by: Member, term: Term, index: u64) {
-        self.insert(Stored { by, timeline: term.timeline(), index });
-    }
-
-    fn insert(&mut self, stored: Stored) {
+    pub fn note_stored(&mut self, by: Member, position: Position) {
+        let stored = Stored { by, position };
         match self.stored.iter_mut().find(|known| known.by.node == stored.by.node) {
-            Some(known) if known.place() < stored.place() => *known = stored,
+            Some(known) if known.position < position => *known = stored,
             Some(_) => {}
             None => self.stored.push(stored),
         }
         if self.stored.len() > Self::MAX_NODES {
-            self.stored.sort_by_key(|known| known.place());
+            self.stored.sort_by_key(|known| known.position);
             self.stored.remove(0);
         }
     }
@@ -60,33 +57,33 @@ impl Evidence {
         }
     }
 
-    /// Clients have seen something that the primary of `term` lacks. No later log of that timeline is any better.
-    pub fn note_fork(&mut self, term: Term, witness: &str) {
-        self.note_committed(Position { term: Timeline::of(term).last_term(), index: 1 }, witness);
-    }
-
-    /// A recovery gives up whatever was known to be missing. Whoever still knows better will say so again.
-    pub fn forget_committed(&mut self) {
-        self.committed = None;
+    pub fn note_fork(&mut self, witness: &str) {
+        self.fork.get_or_insert_with(|| witness.to_owned());
     }
 
     pub fn merge(&mut self, other: Self) {
-        other.stored.into_iter().for_each(|stored| self.insert(stored));
+        other.stored.into_iter().for_each(|stored| self.note_stored(stored.by, stored.position));
+        other.fork.iter().for_each(|witness| self.note_fork(witness));
         other.committed.into_iter().for_each(|(position, witness)| self.note_committed(position, &witness));
     }
 
     /// Whether the disk of `seat`, whose log now ends at `last`, once had more.
     pub fn shows_rolled_back(&self, seat: Member, last: Position) -> bool {
         let is_of_seat = |it: &&Stored| it.by.node == seat.node && it.by.id.store() == seat.id.store();
-        self.stored.iter().find(is_of_seat).is_some_and(|it| (last.term.timeline(), last.index) < it.place())
+        self.stored.iter().find(is_of_seat).is_some_and(|it| last < it.position)
     }
 
     /// Who knows that something after `last` was committed.
     pub fn knows_better(&self, last: Position) -> Option<String> {
-        self.committed.as_ref().filter(|(known, _)| *known > last).map(|(_, witness)| witness.clone())
+        let ahead = self.committed.as_ref().filter(|(known, _)| *known > last);
+        self.fork.as_ref().or(ahead.map(|(_, witness)| witness)).cloned()
     }
 
-    pub fn latest_term(&self) -> Term {
-        self.committed.as_ref().map(|(known, _)| known.term).unwrap_or_default()
+    pub fn latest_commit(&self) -> Position {
+        self.committed.as_ref().map(|(known, _)| *known).unwrap_or_default()
+    }
+
+    pub fn tells_of_later_term_than(&self, other: &Self) -> bool {
+        (self.fork.is_some(), self.latest_commit().term) > (other.fork.is_some(), other.latest_commit().term)
     }
 }

@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use state::Moment;
-use wire::traffic::{Outbound, OutboundBody, Stamp};
+use wire::traffic::{Outbound, OutboundBody};
 use wire::witness::{Candidacy, Purpose, Question, Record};
 use wire::{GatewayId, Term};
 
 use crate::Action;
 use crate::local::Local;
-use crate::lookout::{self, Lookout};
 
 /// How long a gateway that may be dead is waited for, by those who can do without it.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -24,23 +23,13 @@ pub(crate) struct Inquiry {
     since: Moment,
     next_try: Moment,
     answers: BTreeMap<GatewayId, (Moment, Record)>,
-    stamps: BTreeMap<GatewayId, Stamp>,
-    /// What the answers mean for a recovery.
-    pub lookout: Lookout,
 }
 
 impl Inquiry {
     pub fn new(now: Moment, local: &mut Local, purpose: Purpose) -> Self {
         local.last_question = local.last_question.wrapping_add(1);
         let question = Question { number: local.last_question, purpose };
-        Self {
-            question,
-            since: now,
-            next_try: now,
-            answers: BTreeMap::new(),
-            stamps: BTreeMap::new(),
-            lookout: Lookout::new(now),
-        }
+        Self { question, since: now, next_try: now, answers: BTreeMap::new() }
     }
 
     pub fn advance(&mut self, now: Moment, local: &mut Local) {
@@ -48,12 +37,9 @@ impl Inquiry {
         let late = now - self.next_try;
         let answered = self.answers.values_mut().map(|(at, _)| at);
         answered.chain([&mut self.since]).for_each(|at| *at = *at + late);
-        self.lookout.excuse(late);
         self.answers.retain(|_, (at, _)| now < *at + ANSWER_LASTS);
         if now >= self.next_try {
-            let longest =
-                if self.question.purpose == Purpose::Recover { lookout::INTERVAL } else { LAST_INTERVAL };
-            self.next_try = now + ((now - self.since) / 4).clamp(FIRST_INTERVAL, longest);
+            self.next_try = now + ((now - self.since) / 4).clamp(FIRST_INTERVAL, LAST_INTERVAL);
             let (service, body) = (local.config.service, OutboundBody::Question(self.question));
             let message = Outbound::plain(service, Term::default(), body);
             for to in known_gateways(local) {
@@ -68,15 +54,7 @@ impl Inquiry {
         question == self.question.number
     }
 
-    pub fn on_answer(
-        &mut self,
-        now: Moment,
-        local: &mut Local,
-        gateway: GatewayId,
-        stamp: Stamp,
-        mut record: Record,
-    ) {
-        self.stamps.insert(gateway, stamp);
+    pub fn on_answer(&mut self, now: Moment, local: &mut Local, gateway: GatewayId, mut record: Record) {
         // A rally outbids the one that a gateway has backed, so a forged one could use up all terms.
         let Candidacy { term, candidate, .. } = record.backs;
         if local
@@ -88,13 +66,6 @@ impl Inquiry {
         if local.hear_record(gateway, record) {
             self.answers.insert(gateway, (now, record));
         }
-        self.lookout.on_answer(now, gateway, record.is_leased);
-    }
-
-    /// The gateways that have answered lately, each with its latest stamp.
-    pub fn in_touch(&self, now: Moment, local: &Local) -> BTreeMap<GatewayId, Stamp> {
-        let gateways = known_gateways(local).into_iter().filter(|it| self.lookout.is_in_touch(now, *it));
-        gateways.filter_map(|it| Some((it, *self.stamps.get(&it)?))).collect()
     }
 
     /// Whether every gateway has answered, or has had its time.
@@ -125,7 +96,7 @@ impl Inquiry {
     }
 }
 
-pub(crate) fn known_gateways(local: &Local) -> Vec<GatewayId> {
+fn known_gateways(local: &Local) -> Vec<GatewayId> {
     let mut gateways = local.gateways.clone();
     gateways.extend(local.consensus.possible_memberships().flat_map(|it| &it.gateways));
     gateways.sort();

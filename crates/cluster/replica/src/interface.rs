@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use wire::traffic::{Inbound, Outbound};
 use wire::{Durability, GatewayId, NodeId, ServiceId, Term};
 
-use crate::{Entry, Mark, Marker, Message, ReplicaId};
+use crate::{Entry, Mark, Marker, Message, Position, ReplicaId};
 
 /// An operator's order is good for this long, and its command repeats it. So it ends with the command.
 pub const ORDER_LASTS: Duration = Duration::from_secs(5);
@@ -65,6 +65,13 @@ pub struct Saved {
     pub entries: Vec<Entry>,
     /// The last [`Action::SetMarker`], if the machine's memory still has it. It must come from no disk.
     pub marker: Option<Marker>,
+}
+
+impl Saved {
+    /// Where its log ends.
+    pub fn last(&self) -> Position {
+        self.entries.last().map_or(Position { term: self.mark.term, index: self.mark.index }, Entry::position)
+    }
 }
 
 /// Where the service should be. Replicas pass the latest on to each other.
@@ -207,8 +214,6 @@ pub enum Action {
 
     /// The service has all its copies elsewhere. This replica and its disk may go.
     Retire,
-    /// It has given up entries that it had acknowledged, and can be that voter no more. End the process, and start another.
-    Restart,
 }
 
 /// What a new primary goes on from.
@@ -221,7 +226,7 @@ pub enum Start {
     Recovered,
 }
 
-/// Why a replica would not start a group.
+/// Why a replica would not start a group, or take an operator's word for the disks.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     #[error("the service already has a group")]
@@ -230,20 +235,12 @@ pub enum Refusal {
     TooFewNodes,
     #[error("the service is not holding, so there is nothing to recover")]
     NotHolding,
-    #[error("{0} has a better copy")]
-    BetterCopy(NodeId),
-    #[error("this copy is not whole")]
-    NotWhole,
-    #[error("this copy is empty: bring back a node that has one, or remove the service and run it anew")]
-    Empty,
     #[error("fewer than two copies that have voted answer")]
     NoMajority,
     #[error("the last answers were only in memory that is lost")]
     MemoryLost,
     #[error("{0} knows of later answers than these copies have")]
     AnswersLost(String),
-    #[error("the order has run out")]
-    Lapsed,
 }
 
 /// Bytes from a disk or a peer that make no sense.

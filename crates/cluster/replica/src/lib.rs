@@ -10,7 +10,7 @@
 //! | a lost primary is replaced | `election`, `backoff` |
 //! | replicas are added, copied and removed | `primary/reconfiguration`, `copy` |
 //! | a replica keeps its vote through a restart | `marker` |
-//! | a group starts, survives a power cut, or is recovered | `regroup`, `rally`, `founding`, `lookout`, `trial` |
+//! | a group starts, or survives a power cut | `founding`, `regroup`, `rally` |
 //! | an old disk is noticed | `evidence`, `inquiry`, `primary/witness`, `secret` |
 
 #![forbid(unsafe_code)]
@@ -29,10 +29,10 @@ mod inquiry;
 mod interface;
 mod local;
 mod log;
-mod lookout;
 mod marker;
 mod membership;
 mod message;
+mod migration;
 mod output;
 mod primary;
 mod rally;
@@ -42,7 +42,6 @@ mod replica;
 mod restart_tests;
 mod secret;
 mod status;
-mod trial;
 
 pub use entry::{Entry, Mark};
 pub use interface::{

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use detector::settings::replica::OVERDUE;
+use sabotage::Bug;
 use state::Moment;
 use wire::traffic::LONGEST_LEASE;
 use wire::witness::Record;
@@ -12,12 +13,11 @@ use wire::{Durability, GatewayId, NodeId, Term};
 use crate::consensus::{Consensus, RaftRole};
 use crate::copy::Copying;
 use crate::disk::{Disk, HardState};
-use crate::entry::{Kind, Summary, Timeline};
+use crate::entry::{Kind, Summary};
 use crate::evidence::Evidence;
 use crate::log::Log;
 use crate::membership::{Member, Membership, StoreIdentity};
 use crate::message::{Body, Hello, ImageState, PeerState};
-use crate::trial;
 use crate::{
     APPLIED_AT_ONCE, Action, Config, Desired, Entry, Malformed, Marker, Message, Position, ReplicaId, Saved,
     Secret, SyncId,
@@ -32,19 +32,13 @@ pub(crate) struct Local {
     pub disk: Disk,
     /// What the image's settled state stands for.
     pub settled: Summary,
-    /// That of the log and the image.
-    pub timeline: Timeline,
     pub copying: Option<Copying>,
     /// An import left the image in a state that the log can't vouch for.
     pub spoiled: bool,
-    /// It has committed what its primary's log lacks, and keeps that until there is a new timeline.
+    /// It has committed what its primary's log lacks, and keeps that until an operator gives it up.
     pub forked: bool,
-    /// Whether it follows a timeline that is on trial. Its disk then has a vote for nobody, which tells the next process so.
-    pub follows_on_trial: bool,
     pub store: StoreIdentity,
     pub evidence: Evidence,
-    /// That of the term in which it was gathered.
-    evidence_timeline: Timeline,
     /// Whether it has the id of the process before it.
     pub is_resumed: bool,
     /// The last term that this replica led.
@@ -84,32 +78,26 @@ pub(crate) struct Local {
 
 impl Local {
     pub fn new(mut config: Config, mut saved: Saved) -> Result<Self, Malformed> {
-        let (hard_state, evidence) =
-            saved.meta.as_deref().map(HardState::decode).transpose()?.unwrap_or_default();
+        let (hard_state, evidence) = HardState::read(&mut saved, config.node)?;
         let settled = Summary::read(&saved.mark)?;
         Entry::check_all(settled.position, &saved.entries)?;
         let committed = saved.entries.iter().map(Entry::committed_before).max().unwrap_or(0);
-        let found_last = saved.entries.last().map_or(settled.position, Entry::position);
-        if trial::ends_on_trial(settled.position, &saved.entries, hard_state) {
-            saved.entries.pop();
-        }
         let mut log = Log::after(&settled);
         saved.entries.into_iter().for_each(|entry| log.push(entry));
         let last = log.last();
         // With durability `memory`, acknowledgements never waited for the disk.
         let found = saved.marker.filter(|_| config.durability == Durability::Disk);
-        let marker = found.filter(|it| it.vouches_for(hard_state.store, found_last));
+        let marker = found.filter(|it| it.vouches_for(hard_state.store, last));
         // A disk that its marker disproves is no longer the one that took the seats.
         let kept = if found == marker { hard_state.store } else { StoreIdentity::default() };
-        let store = StoreIdentity { name: kept.name.or(config.id.store()), ..kept };
-        // A recovery on trial ends with this replica's process. The vote before it is forgotten, as after a reboot.
-        let is_void = |term, vote| trial::is_of_trial(HardState { term, vote, ..hard_state }, last);
-        let saved_vote =
-            Some((hard_state.term, hard_state.vote)).filter(|(term, vote)| !is_void(*term, *vote));
-        let marker = marker.filter(|it| saved_vote.is_some() && !is_void(it.term, it.vote));
+        let store = StoreIdentity { name: kept.name.or(config.id.store()) };
         let fresh_id = store.name.map_or(config.id, |name| config.id.on(name));
         config.id = marker.map_or(fresh_id, |marker| marker.id);
-        let votes = [saved_vote, marker.map(|it| (it.term, it.vote)), Some((last.term, None))];
+        let votes = [
+            Some((hard_state.term, hard_state.vote)),
+            marker.map(|it| (it.term, it.vote)),
+            Some((last.term, None)),
+        ];
         // Of two votes in one term, the marker's is the one that others may have heard.
         let latest = votes.into_iter().flatten().max_by_key(|(term, vote)| (*term, vote.is_some()));
         let (term, vote) = latest.unwrap_or_default();
@@ -128,14 +116,11 @@ impl Local {
             config,
             consensus,
             settled,
-            timeline: Timeline::of(last.term),
             copying: None,
             spoiled: false,
             forked: false,
-            follows_on_trial: false,
             store,
             evidence,
-            evidence_timeline: Timeline::of(term),
             authored: None,
             follows: Position::default(),
             reached: 0,
@@ -221,18 +206,10 @@ impl Local {
         nodes
     }
 
-    pub fn is_foreign(&self) -> bool {
-        self.log().last().index > 0 && self.timeline != Timeline::of(self.term())
-    }
-
-    pub fn is_in_committed_timeline(&self) -> bool {
-        Timeline::of(self.consensus.committed_position().term) == Timeline::of(self.term())
-    }
-
     pub fn image_state(&self) -> ImageState {
         match self.copying {
             Some(_) => ImageState::Copying,
-            None if self.spoiled || self.is_foreign() => ImageState::Foreign,
+            None if self.spoiled => ImageState::Spoiled,
             None => ImageState::Whole,
         }
     }
@@ -242,9 +219,11 @@ impl Local {
         self.copying.is_none() && !self.spoiled
     }
 
-    /// A log that lacks the first entry of the current timeline has an overtaken membership.
+    /// A log that lacks a commit may have an overtaken membership, whose voters would elect it.
     pub fn could_lead(&self) -> bool {
-        self.is_whole() && Timeline::of(self.log().last().term) == Timeline::of(self.term())
+        self.is_whole()
+            && (self.evidence.latest_commit().term <= self.log().last().term
+                || sabotage::is(Bug::PromoteStale))
     }
 
     pub fn peer_state(&self) -> PeerState {
@@ -274,20 +253,6 @@ impl Local {
         }
     }
 
-    pub fn hear_evidence(&mut self, evidence: Evidence, gathered_in: Term) {
-        if Timeline::of(gathered_in) >= self.evidence_timeline {
-            self.evidence.merge(evidence);
-        }
-    }
-
-    /// Follows any change of the term.
-    pub fn review_evidence(&mut self) {
-        let timeline = Timeline::of(self.term());
-        if std::mem::replace(&mut self.evidence_timeline, timeline) < timeline {
-            self.evidence.forget_committed();
-        }
-    }
-
     /// One that is not committed may yet be replaced.
     pub fn sure_secret(&self) -> Option<Secret> {
         self.consensus.possible_memberships().next()?.secret
@@ -302,7 +267,7 @@ impl Local {
         }
         self.hear_of_commit(record.committed, gateway.as_str());
         if is_left_out || record.contradiction.is_some() {
-            self.evidence.note_fork(record.committed.term, gateway.as_str());
+            self.evidence.note_fork(gateway.as_str());
         }
         true
     }
@@ -379,10 +344,6 @@ impl Local {
         }
     }
 
-    pub fn drop_waiting_messages(&mut self) {
-        self.waiting_for_disk.clear();
-    }
-
     /// The marker goes ahead of every message that rests on this sync.
     pub fn note_synced(&mut self, now: Moment, id: SyncId) {
         self.disk.note_synced(now, id);
@@ -395,8 +356,7 @@ impl Local {
     }
 
     fn hard_state(&self) -> HardState {
-        let vote = if self.follows_on_trial { Some(ReplicaId::vacant(0)) } else { self.consensus.vote() };
-        HardState { term: self.term(), vote, store: self.store }
+        HardState { term: self.term(), vote: self.consensus.vote(), store: self.store }
     }
 
     pub fn send(&mut self, to: Member, body: Body) {
@@ -432,7 +392,8 @@ impl Local {
     }
 
     fn addressed(&self, node: NodeId, to: Option<ReplicaId>, body: Body) -> Action {
-        Action::Send { to: node, message: Message { from: self.config.id, to, body } }
+        let committed = self.consensus.committed_position().max(self.evidence.latest_commit());
+        Action::Send { to: node, message: Message { from: self.config.id, to, committed, body } }
     }
 
     /// Whether `moment` has come. If not, the replica wakes for it.

@@ -22,15 +22,13 @@ pub(crate) struct StoreName(u32);
 /// Which seats a store has held.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StoreIdentity {
-    /// Whether it was a voter's before stores had names.
-    pub voted_unnamed: bool,
     pub name: Option<StoreName>,
 }
 
 impl StoreIdentity {
     /// Whether the replica of that id, on this store's node, ran on this store.
     pub fn was_of(self, id: ReplicaId) -> bool {
-        id.store().map_or(self.voted_unnamed && !id.is_vacant(), |name| self.name == Some(name))
+        id.store().is_some_and(|name| self.name == Some(name))
     }
 }
 
@@ -47,7 +45,7 @@ impl ReplicaId {
         Self::new(u64::from(store.0) << 32 | self.number() & u64::from(u32::MAX))
     }
 
-    /// `None` for a vacant seat, and for an id of the first release, whose stores had no names.
+    /// `None` for a vacant seat.
     pub(crate) fn store(self) -> Option<StoreName> {
         (self.number() / Self::NAMED == 1).then_some(StoreName((self.number() >> 32) as u32))
     }
@@ -89,10 +87,9 @@ pub(crate) struct Membership {
     #[serde(skip)]
     pub gateways: Vec<GatewayId>,
     /// In the tail too. Once it is committed it never changes, or an old disk would take the truth for a lie.
-    /// A group of the first release gets one with its next term.
     #[serde(skip)]
     pub secret: Option<Secret>,
-    /// In the tail too: those of this timeline's latest rallies that the gateways did not vouch for.
+    /// In the tail too: those of the latest rallies that the gateways did not vouch for.
     #[serde(skip)]
     pub gaps: Vec<Gap>,
 }

@@ -17,6 +17,8 @@ pub struct Message {
     pub(crate) from: ReplicaId,
     /// `None` is whichever replica runs on the node.
     pub(crate) to: Option<ReplicaId>,
+    /// The latest commit that the sender knows of. So whoever learns of a term also learns whether its log is too old to lead.
+    pub(crate) committed: Position,
     pub(crate) body: Body,
 }
 
@@ -126,8 +128,8 @@ pub(crate) enum ImageState {
     #[default]
     Whole,
     Copying,
-    /// Of another timeline, so that no entry of this one applies to it.
-    Foreign,
+    /// A copy has left it in a state that no entry applies to.
+    Spoiled,
 }
 
 /// The primary of `term` has stepped down, and wants the receiver to follow it.

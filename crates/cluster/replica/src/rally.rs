@@ -14,7 +14,7 @@ use wire::{Durability, NodeId, Term};
 
 use crate::backup::Following;
 use crate::election::CANDIDACY;
-use crate::entry::Timeline;
+use crate::entry::is_valid_term;
 use crate::inquiry::Inquiry;
 use crate::membership::{Member, Membership};
 use crate::message::{Body, PeerState};
@@ -93,7 +93,6 @@ impl Replica {
             self.local.membership().members().filter_map(heard).max_by_key(|(_, its)| its.last)?;
         let is_fit = its.whole
             && its.last > best
-            && Timeline::of(its.last.term) == Timeline::of(best.term)
             && !self.local.evidence.shows_rolled_back(seat, its.last)
             && self.local.config.durability == Durability::Disk;
         (is_fit && self.has_what_all_stored(now, its.last)).then_some(seat.node)
@@ -138,12 +137,11 @@ impl Replica {
         }
 
         let best = self.heirs(now).map(|(_, its)| its.last).max().unwrap_or_default();
-        let latest = states().map(|its| its.term).max().unwrap_or_default();
         // Epochs that were acknowledged from memory may be on no disk. Their author alone has them for sure.
         let is_fit =
             |its: &PeerState| its.last == best && (local.config.durability == Durability::Disk || its.author);
         let fit = || self.heirs(now).filter(|(_, its)| is_fit(its));
-        if fit().next().is_none() || Timeline::of(best.term) != Timeline::of(latest) {
+        if fit().next().is_none() {
             return Err(if may_go_without || absent.is_empty() { Holding::MemoryLost } else { lacking() });
         }
         if let Some(witness) = local.evidence.knows_better(best) {
@@ -167,7 +165,7 @@ impl Replica {
 
     /// Why neither an election nor a rally can succeed, if that is known.
     pub(crate) fn obstacle(&self, now: Moment) -> Option<Holding> {
-        self.holding_for_founding(now).or_else(|| self.plan(now, self.regroup.trusts_disks(now)).err())
+        self.plan(now, self.regroup.trusts_disks(now)).err()
     }
 
     /// Takes an operator's word, for [`ORDER_LASTS`], that no disk that answers is an old copy, so that a majority
@@ -204,7 +202,6 @@ impl Replica {
         if let Some(Ok(Some(Plan { leader, proof }))) = plan
             && leader == self.local.config.node
             && self.rally.is_none()
-            && self.trial.is_none()
             && self.local.is_vote_saved()
             && self.regroup.inquiry.as_ref().is_some_and(|inquiry| inquiry.is_done(now, &self.local))
             // A candidate that is still suspected has its time too, or the two would outbid each other at once.
@@ -291,16 +288,14 @@ impl Replica {
         let skip = self.terms_to_skip(proof);
         let has_skipped = self.regroup.skipped_to.is_some_and(|(to, by)| to == latest && by >= skip);
         let step = if has_skipped { 1 } else { skip };
-        // Half of a timeline's terms are kept for elections, which must never run into the next.
-        let limit = Timeline::of(latest).first_term().0 + (1 << (Term::BITS - 1));
         if proof == Proof::AllDisks {
-            return Some(Term(latest.0 + if latest.0 < limit { step } else { 1 }));
+            return Some(Term(latest.0 + step));
         }
         let backed = self.regroup.inquiry.iter().flat_map(Inquiry::backed);
         let term = backed
             .map(|it| it.next_for(self.local.config.id.number()))
             .fold(Term(latest.0 + step), Term::max);
-        (term.0 < limit).then_some(term)
+        is_valid_term(term).then_some(term)
     }
 
     fn pursue_rally(&mut self, now: Moment) {

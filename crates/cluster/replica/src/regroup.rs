@@ -114,17 +114,15 @@ impl Replica {
 
     pub(crate) fn on_hello(&mut self, now: Moment, from: Member, hello: Hello) {
         self.regroup.heard.insert(from.node, (now, from.id, hello.peer_state));
-        self.local.hear_evidence(hello.evidence, hello.peer_state.term);
+        self.local.evidence.merge(hello.evidence);
         self.local.hear_of_commit(hello.peer_state.committed, from.node.as_str());
         if let Some(desired) = hello.desired {
             self.local.learn_desired(desired);
         }
         // Only its leader has an entry of a term before anyone follows it, so this is no late word of a candidate's.
-        let PeerState { term, last, leads, .. } = hello.peer_state;
+        let PeerState { last, leads, .. } = hello.peer_state;
         let has_left = |following: &Following| {
-            following.leader.id != from.id
-                || (self.trial.is_some() && term < following.term)
-                || (following.confirmed && !leads && last.term == following.term)
+            following.leader.id != from.id || (following.confirmed && !leads && last.term == following.term)
         };
         if let Some(primary) = &mut self.primary {
             primary.meet(now, &self.local, from);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use detector::settings::replica::SKEW;
 use state::Moment;
-use wire::traffic::{Inbound, InboundBody, LONGEST_LEASE, Outbound};
+use wire::traffic::{Inbound, InboundBody, LONGEST_LEASE, Outbound, OutboundBody};
 use wire::{Durability, GatewayId, NodeId, Term};
 
 use crate::backoff::Backoff;
@@ -18,10 +18,7 @@ use crate::message::{Body, Leases};
 use crate::primary::Primary;
 use crate::rally::Rally;
 use crate::regroup::Regroup;
-use crate::trial::Trial;
-use crate::{
-    Action, Config, Epoch, Holding, Input, Malformed, Mark, Message, Position, Refusal, Role, Saved, Status,
-};
+use crate::{Action, Config, Epoch, Holding, Input, Malformed, Mark, Message, Position, Role, Saved, Status};
 
 /// Hand in any number of inputs, then `poll` until it gives `None`, and again at `deadline`.
 /// The methods that speak of the image assume that every action has been carried out.
@@ -34,11 +31,6 @@ pub struct Replica {
     pub(crate) regroup: Regroup,
     pub(crate) rally: Option<Rally>,
     pub(crate) founding: Option<Founding>,
-    pub(crate) trial: Option<Trial>,
-    /// The last trial that this replica has founded and given up.
-    pub(crate) given_up: Term,
-    /// Why no order to recover stands, unless the last was carried out.
-    pub(crate) order_ended: Option<Refusal>,
     /// Copies alternate between sources after a failure.
     pub(crate) failed_copies: u32,
     /// Whether something has happened since the last `advance`.
@@ -67,9 +59,6 @@ impl Replica {
             regroup: Regroup::new(now),
             rally: None,
             founding: None,
-            trial: None,
-            given_up: Term::default(),
-            order_ended: Some(Refusal::Lapsed),
             failed_copies: 0,
             stirred: true,
             latest: now,
@@ -82,7 +71,6 @@ impl Replica {
         if self.local.actions.is_empty() {
             self.queued_since = now;
         }
-        self.review_trial(now);
         self.stirred = true;
         if let Input::Suspected(node) | Input::Alive(node) | Input::Busy(node) | Input::Gone(node) = input
             && self.local.busy.contains(&node)
@@ -184,9 +172,7 @@ impl Replica {
 
     /// If so, what gateways send must not wait for the program to want input.
     pub fn awaits_gateways(&self) -> bool {
-        self.regroup.inquiry.is_some()
-            || self.founding.is_some()
-            || self.primary.as_ref().is_some_and(Primary::awaits_witness)
+        self.regroup.inquiry.is_some() || self.primary.as_ref().is_some_and(Primary::awaits_witness)
     }
 
     /// Whether this is a backup that is of no use to its primary until its disk has synced, so that the
@@ -226,7 +212,7 @@ impl Replica {
 
     /// What the image's settled state stands for, to go with an export. `None` if it is not fit to copy.
     pub fn mark(&self) -> Option<Mark> {
-        (self.local.is_whole() && !self.local.is_foreign()).then(|| self.local.settled.to_mark())
+        self.local.is_whole().then(|| self.local.settled.to_mark())
     }
 
     /// The same for a checkpoint. Also `None` while the disk's log is behind the image.
@@ -286,7 +272,6 @@ impl Replica {
             (None, None) => Role::Waiting,
         };
         let holding = match (&self.primary, leader) {
-            _ if self.holding_for_founding(self.latest).is_some() => self.obstacle(self.latest),
             _ if local.forked => Some(Holding::Forked),
             (Some(primary), _) if primary.is_isolated() => Some(
                 self.obstacle(self.latest).unwrap_or_else(|| Holding::Unreachable(primary.unreachable())),
@@ -333,10 +318,7 @@ impl Replica {
 
     fn on_message(&mut self, now: Moment, node: NodeId, message: Message) {
         let from = Member { node, id: message.from };
-        if node == self.local.config.node
-            || from.id == self.local.config.id
-            || self.is_withheld_by_trial(&message.body)
-        {
+        if node == self.local.config.node || from.id == self.local.config.id {
             return;
         }
         if message.to.is_some_and(|to| to != self.local.config.id) {
@@ -344,16 +326,13 @@ impl Replica {
         }
         match message.body {
             Body::Append { leader_state, attempt, previous, evidence, entries } => {
-                evidence
-                    .into_iter()
-                    .for_each(|evidence| self.local.hear_evidence(*evidence, leader_state.term));
+                evidence.into_iter().for_each(|evidence| self.local.evidence.merge(*evidence));
                 self.on_append(now, from, leader_state, attempt, previous, entries);
             }
             Body::Probe(leader_state) => self.on_probe(now, from, leader_state),
             Body::Copy { leader_state, base, source } => {
                 self.on_copy_order(now, from, leader_state, base, source)
             }
-            Body::Ack(ack) if self.is_late_for_trial(ack) => {}
             Body::Ack(ack) => {
                 self.observe_term(ack.term);
                 if let Some(primary) = self.primary.as_mut().filter(|_| ack.term == self.local.term()) {
@@ -382,6 +361,9 @@ impl Replica {
                 self.local.actions.extend(gateways.into_iter().map(pass_on));
             }
         }
+        if message.committed.term > self.last().term {
+            self.local.hear_of_commit(message.committed, node.as_str());
+        }
     }
 
     fn on_gateway(&mut self, now: Moment, gateway: GatewayId, message: Inbound) {
@@ -390,33 +372,23 @@ impl Replica {
         }
         if let InboundBody::Witness { question: Some(question), record } = &message.body {
             let (question, record) = (*question, **record);
-            if question != self.local.last_question {
-                self.speak_for_group(now, gateway, message.term);
-            }
-            let of_recovery = match &mut self.founding {
-                Some(Founding::Recovery { inquiry, .. }) => Some(inquiry),
-                _ => None,
-            };
             let of_rally = self.rally.as_mut().and_then(|rally| rally.inquiry.as_mut());
-            let inquiries = [self.regroup.inquiry.as_mut(), of_rally, of_recovery].into_iter().flatten();
+            let inquiries = [self.regroup.inquiry.as_mut(), of_rally].into_iter().flatten();
             let asked = inquiries.filter(|inquiry| inquiry.has_asked(question));
-            return asked
-                .for_each(|inquiry| inquiry.on_answer(now, &mut self.local, gateway, message.stamp, record));
+            return asked.for_each(|inquiry| inquiry.on_answer(now, &mut self.local, gateway, record));
         }
         match &mut self.primary {
+            _ if message.body == InboundBody::SeekPrimary => self.speak_for_group(now, gateway, message.term),
             Some(primary) => primary.on_gateway(now, &mut self.local, gateway, None, message),
             None => self.relay_to_primary(now, gateway, message),
         }
     }
 
-    /// A gateway shows every node its answer to one that would recover. The primary may be too busy to grant a lease.
+    /// The primary may be too busy to grant a lease.
     fn speak_for_group(&mut self, now: Moment, to: GatewayId, term: Term) {
-        if self.has_primary(now)
-            && self.local.is_in_committed_timeline()
-            && term <= self.local.term()
-            && self.local.overtaken().is_none()
-        {
-            let message = Outbound::sign_of_life(self.local.config.service);
+        if self.has_primary(now) && term <= self.local.term() && self.local.overtaken().is_none() {
+            let message =
+                Outbound::plain(self.local.config.service, self.local.term(), OutboundBody::HasPrimary);
             self.local.actions.push_back(Action::ToGateway { to, message });
         }
     }
@@ -465,7 +437,6 @@ impl Replica {
     /// Follows anything that may have changed Raft's term or role.
     pub(crate) fn shed_old_roles(&mut self) {
         let local = &mut self.local;
-        local.review_evidence();
         if let Some(primary) = self.primary.take_if(|_| local.consensus.role() != RaftRole::Leader) {
             primary.demote(local);
         }
@@ -488,8 +459,6 @@ impl Replica {
     /// Everything that a replica does of its own accord follows from its state here.
     fn advance(&mut self, now: Moment) {
         (self.stirred, self.latest, self.local.deadline) = (false, now, None);
-        self.review_trial(now);
-        self.local.follows_on_trial = self.trial.is_some() && !self.is_founder_on_trial();
         self.advance_founding(now);
         self.advance_regroup(now);
         self.advance_rally(now);
@@ -517,7 +486,6 @@ impl Replica {
             self.advance_backup(now);
         }
         self.advance_election(now);
-        self.prolong_trial(now);
         if self.local.suspended {
             self.local.is_due(now, self.leases_end());
         }

@@ -53,7 +53,6 @@ impl Secret {
         was_said(committed, proof)
             && was_said(later, its_proof)
             && later.term > committed.term
-            && later.term.timeline() == committed.term.timeline()
             && its_proof.follows.is_some_and(|follows| follows < committed || follows.index < committed.index)
     }
 }

@@ -1,6 +1,6 @@
 //! What a replica says about itself and its group.
 
-use wire::{GatewayId, NodeId, Term};
+use wire::{NodeId, Term};
 
 /// Changes with events, and not with each epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,16 +75,6 @@ pub enum Holding {
         list(.0)
     )]
     DisksLost(Vec<NodeId>),
-    #[error("recovery needs a second machine, and a gateway")]
-    Recovering,
-    #[error("recovery needs a gateway, and none has confirmed it, or one has fallen silent")]
-    Unfenced,
-    #[error(
-        "recovery waits for {0}, which has fallen silent or can't write to its disk: mend it, or stop it"
-    )]
-    Unconfirmed(GatewayId),
-    #[error("recovery waits, because {0} still hears from a primary that has a majority")]
-    StillServed(GatewayId),
     #[error(
         "{0} knows of later answers than these copies have: bring back the node that has them, or see `understudy recover`"
     )]

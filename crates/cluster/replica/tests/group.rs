@@ -535,7 +535,6 @@ fn a_group_that_serves_is_neither_created_again_nor_recovered() {
     let mut group = Group::new(Durability::Disk);
     for replica in &mut group.replicas {
         assert_eq!(replica.create(group.now), Err(Refusal::Exists));
-        assert_eq!(replica.recover(group.now, 1_800_000_000), Err(Refusal::NotHolding));
     }
 }
 

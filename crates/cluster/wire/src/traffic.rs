@@ -179,11 +179,12 @@ pub enum InboundBody {
     Claim(Vec<Sought>),
     /// It knows of no replica on the receiver's node, and has dropped what came from there. Wants `Placed`.
     Stranger,
-    /// Answers the question of this number, or else a primary. Before a recovery it goes to all of the service's
-    /// nodes, and wants a [sign of life](Outbound::sign_of_life).
+    /// Answers the question of this number, or else a primary.
     Witness { question: Option<u64>, record: Box<Record> },
     /// Follows all that the `Replay` with this number has asked for.
     Replayed(u64),
+    /// Before a recovery. Wants a `HasPrimary` from any replica that has one.
+    SeekPrimary,
 }
 
 /// From a primary to a gateway.
@@ -193,8 +194,7 @@ pub struct Outbound {
     pub term: Term,
     /// Whether a backup passed this on.
     pub relayed: bool,
-    /// A majority followed this primary at some moment after it received this stamp. With a `Record` it only
-    /// shows how old the message is.
+    /// A majority followed this primary at some moment after it received this stamp.
     pub grant: Option<Stamp>,
     /// A majority has stored the log up to this entry of `term`. 0 says nothing.
     pub committed: u64,
@@ -207,15 +207,6 @@ impl Outbound {
     /// A message that grants nothing, and says nothing of the log.
     pub fn plain(service: ServiceId, term: Term, body: OutboundBody) -> Self {
         Self { service, term, relayed: false, grant: None, committed: 0, seal: Seal::default(), body }
-    }
-
-    /// From any replica whose primary has a majority. It is in no term, so it passes no fence.
-    pub fn sign_of_life(service: ServiceId) -> Self {
-        Self::plain(service, Term::default(), OutboundBody::Answer)
-    }
-
-    pub fn is_sign_of_life(&self) -> bool {
-        self.term == Term::default() && self.body == OutboundBody::Answer
     }
 
     pub fn gaps(&self) -> &[Gap] {
@@ -259,6 +250,8 @@ pub enum OutboundBody {
     Replay(u64),
     /// An epoch is committed that was cut after the packet with this stamp had come.
     Receipt(Stamp),
+    /// From any replica whose primary has a majority. It opens no fence.
+    HasPrimary,
 }
 
 macro_rules! encodings {

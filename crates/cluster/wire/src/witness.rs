@@ -72,8 +72,6 @@ pub struct Question {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     Look,
-    /// Before a recovery: the gateway also asks its primary for a lease, to see whether that still has a majority.
-    Recover,
     /// The gateway backs this candidacy, unless it knows of something after `last`, or of a rival.
     Rally {
         candidacy: Candidacy,
@@ -88,10 +86,8 @@ pub struct Record {
     pub proof: Proof,
     /// Whether that covers all that a gateway of this name has ever let out or recorded, and none has taken its place.
     pub is_complete: bool,
-    /// What a primary said that has turned up, and lacks `committed`. Only a recovery is let through after that.
+    /// What a primary said that has turned up, and lacks `committed`. Nothing is let out after that.
     pub contradiction: Option<(Position, Proof)>,
-    /// Whether some primary has had a majority in the last second or two.
-    pub is_leased: bool,
     /// The last rally that it has backed.
     pub backs: Candidacy,
 }

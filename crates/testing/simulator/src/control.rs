@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use model::NodeAddress;
 use rand::seq::IteratorRandom;
-use replica::{Desired, Holding, Input};
+use records::RecordState;
+use replica::Input;
 use wire::{GatewayId, NodeId};
 
 use crate::Mix;
+use crate::edge::address;
 use crate::machine::{Happening, MACHINES};
-use crate::network::HOSTS;
-use crate::world::{Event, World};
+use crate::world::World;
 
 pub const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -18,56 +20,34 @@ impl World {
         self.desired.members.iter().filter_map(|node| self.index_of(*node)).collect()
     }
 
-    fn is_holder(&self, index: usize) -> bool {
-        let node = &self.machines[index].node;
-        self.desired.members.contains(node) || self.leaving.contains(node)
-    }
-
     pub fn place(&mut self, members: Vec<NodeId>, preferred_primary: Option<NodeId>) {
-        if !self.etcd_is_down {
-            self.leaving.extend(&self.desired.members);
-            self.leaving.retain(|node| !members.contains(node));
-            self.desired = Desired { generation: self.desired.generation + 1, members, preferred_primary };
-            self.spread_placement();
-        }
-    }
-
-    pub fn spread_placement(&mut self) {
-        for host in 0..HOSTS {
-            let delay = self.up_to(Duration::from_millis(100));
-            self.after(delay, Event::Placement(host));
-        }
-    }
-
-    pub fn learn_placement(&mut self, host: usize) {
-        if self.etcd_is_down {
+        let Some(record) = self.changeable().filter(|it| it.state() == RecordState::Live) else { return };
+        let confirms =
+            |it: &usize| self.is_in_touch(*it) && self.records_of(*it).get(record.id) == Some(&record);
+        let holders = record.placement.nodes().filter_map(|it| self.index_of(it.node));
+        if self.etcd_has_forgotten && holders.filter(confirms).count() < 2 {
             return;
         }
-        if let Some(gateway) = host.checked_sub(MACHINES) {
-            return self.set_table(gateway, (0..MACHINES).filter(|index| self.is_holder(*index)).collect());
-        }
-        if !self.machines[host].is_on {
-            return;
-        }
-        let gateways = Vec::from_iter(self.edges.iter().filter(|edge| edge.is_listed).map(|edge| edge.id));
-        self.known_gateways.extend(&gateways);
-        let forgotten =
-            Vec::from_iter(self.known_gateways.iter().copied().filter(|it| !gateways.contains(it)));
-        if std::mem::replace(&mut self.machines[host].gateways, gateways.clone()) != gateways {
-            self.happen(host, Happening::Input(Input::Gateways(gateways)));
-        }
-        self.set_forgotten_gateways(host, forgotten);
-        self.machines[host].desired = Some(self.desired.clone());
-        match (self.is_holder(host), self.machines[host].is_assigned) {
-            (false, true) => self.delete_replica(host),
-            (true, false) => self.spawn(host),
-            _ => self.happen(host, Happening::Input(Input::Desired(self.desired.clone()))),
-        }
+        let mut next = record.next(RecordState::Live);
+        next.placement.leaving =
+            record.placement.nodes().filter(|it| !members.contains(&it.node)).copied().collect();
+        (next.placement.members, next.placement.preferred_primary) =
+            (self.addresses(members), preferred_primary);
+        self.write(next);
+    }
+
+    pub fn addresses(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeAddress> {
+        nodes
+            .into_iter()
+            .filter_map(|node| Some(NodeAddress { node, address: address(self.index_of(node)?, 1) }))
+            .collect()
     }
 
     pub fn set_forgotten_gateways(&mut self, host: usize, forgotten: Vec<GatewayId>) {
         if std::mem::replace(&mut self.machines[host].forgotten_gateways, forgotten.clone()) != forgotten {
-            self.happen(host, Happening::Input(Input::ForgottenGateways(forgotten)));
+            self.in_each_group(|it| {
+                it.happen(host, Happening::Input(Input::ForgottenGateways(forgotten.clone())))
+            });
         }
     }
 
@@ -85,14 +65,8 @@ impl World {
         self.place(members, preferred);
     }
 
-    /// As `reconcile` in the controller: finds machines for a recovery, and lets go of replicas that have left.
+    /// As `reconcile` in the controller: lets go of replicas that have left.
     pub fn review_placement(&mut self) {
-        self.after(REVIEW_INTERVAL, Event::Review);
-        let mut statuses = self.machines.iter().filter_map(|machine| machine.status());
-        if statuses.any(|status| status.holding == Some(Holding::Recovering)) {
-            let lost = Vec::from_iter(self.members().into_iter().filter(|it| self.gone.contains(it)));
-            lost.into_iter().for_each(|member| self.drain(member));
-        }
         let Some(status) = self.primary().and_then(|index| self.machines[index].status()) else { return };
         let has_moved = |index: usize| {
             let machine = &self.machines[index];
@@ -102,23 +76,26 @@ impl World {
                     .is_some_and(|own| own.generation >= self.desired.generation && own.term == status.term)
         };
         let is_fed = |node: &NodeId| status.members.iter().any(|member| member.node == *node);
-        if !self.etcd_is_down
-            && !status.is_changing
+        if !status.is_changing
             && self.members().into_iter().all(has_moved)
             && !self.leaving.iter().all(is_fed)
         {
-            self.leaving.retain(is_fed);
-            self.place(self.desired.members.clone(), self.desired.preferred_primary);
+            let mut next = self.etcd.record.as_ref().expect("it is under review").next(RecordState::Live);
+            next.placement.leaving.retain(|it| is_fed(&it.node));
+            self.write(next);
         }
     }
 
-    fn delete_replica(&mut self, index: usize) {
+    pub fn delete_replica(&mut self, index: usize, lives_on: bool) {
         self.trace(format_args!("n{index} deletes its replica"));
         self.end_process(index, 0);
         let machine = &mut self.machines[index];
         (machine.disk.contents, machine.marker) = Default::default();
-        (machine.is_assigned, machine.was_wiped) = (false, false);
+        (machine.is_assigned, machine.was_wiped) = (false, machine.was_wiped && !lives_on);
         let copies = self.machines.iter().filter(|it| it.disk.contents.saved.meta.is_some()).count();
-        self.oracle.require(copies + self.ruin.count >= 3, "a replica left fewer than three copies behind");
+        self.oracle.require(
+            !lives_on || copies + self.ruin.count >= 3,
+            "a replica left fewer than three copies behind",
+        );
     }
 }

@@ -9,7 +9,6 @@ use replica::Input;
 use state::Moment;
 use wire::NodeId;
 
-use crate::edge::SERVICE_ID;
 use crate::machine::{Happening, MACHINES};
 use crate::world::World;
 
@@ -104,7 +103,7 @@ impl World {
         let (now, daemon) = (machine.clock.read(self.now), &mut machine.daemon);
         let health = |verdict| Health { verdict, primary: daemon.has_primary, quiet: false };
         let others = nodes.iter().copied().filter(|node| *node != machine.node);
-        daemon.detector.host(SERVICE_ID, daemon.watchdog.verdict(now).map(health), others);
+        daemon.detector.host(self.service, daemon.watchdog.verdict(now).map(health), others);
         for (node, heartbeat) in make(&mut daemon.detector, now, false) {
             let (to, weather) = (self.index_of(node).expect("it is a machine"), self.network.weather);
             if self.machines[to].is_on

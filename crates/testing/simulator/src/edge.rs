@@ -1,11 +1,11 @@
 //! The gateways' hosts, and the way from each client to one of them.
 
-use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use gateway::{Gateway, Recovery, Service, Update};
+use gateway::{Gateway, Service, Update};
 use rand::Rng;
+use records::{Record, RecordState, Table};
 use state::Moment;
 use wire::traffic::{Outbound, OutboundBody};
 use wire::witness::Position;
@@ -15,11 +15,10 @@ use crate::client::CLIENTS;
 use crate::machine::MACHINES;
 use crate::network::Datagram;
 use crate::oracle::EpochId;
-use crate::segment::{SERVICE, Segment, client_address};
+use crate::segment::{Segment, client_address};
 use crate::world::{Clock, Event, World};
 
 pub const GATEWAYS: usize = 2;
-pub const SERVICE_ID: ServiceId = ServiceId(7);
 const CLIENT_LATENCY: Duration = Duration::from_micros(100);
 /// How long a shared pair's router takes to notice that a gateway has stopped.
 const REROUTE: Duration = Duration::from_millis(700);
@@ -34,12 +33,10 @@ pub struct Edge {
     pub is_replacement: bool,
     pub gateway: Option<Gateway>,
     pub stopped_since: Option<Moment>,
-    /// The machines in its table, which survives a restart.
-    pub table: Vec<usize>,
     /// On its disk.
-    pub saved: BTreeMap<ServiceId, Recovery>,
-    /// What it is writing there, and when that is done.
-    saving: Option<(Moment, BTreeMap<ServiceId, Recovery>)>,
+    pub records: Table<Record>,
+    /// The service that it last had at the address.
+    routed: Option<ServiceId>,
     pub is_disk_full: bool,
     /// The latest epoch that it has let out since it started.
     pub let_out: EpochId,
@@ -54,6 +51,11 @@ pub struct Edge {
 }
 
 impl Edge {
+    /// It has yet to get a table from etcd, and does not say that it is ready.
+    fn is_blank(&self) -> bool {
+        self.records.iter().next().is_none()
+    }
+
     pub fn new(index: usize) -> Self {
         let id = format!("g{index}").parse().expect("a valid name");
         Self {
@@ -63,9 +65,8 @@ impl Edge {
             is_replacement: false,
             gateway: None,
             stopped_since: None,
-            table: Vec::new(),
-            saved: BTreeMap::new(),
-            saving: None,
+            records: Table::default(),
+            routed: None,
             is_disk_full: false,
             let_out: EpochId::default(),
             told: Position::default(),
@@ -78,7 +79,7 @@ impl Edge {
 }
 
 /// A machine's daemon and its replica have addresses that differ in their ports.
-fn address(machine: usize, port: u16) -> SocketAddr {
+pub fn address(machine: usize, port: u16) -> SocketAddr {
     (Ipv4Addr::new(10, 0, 0, machine as u8), port).into()
 }
 
@@ -94,38 +95,49 @@ impl World {
                 .any(|client| client_address(client) == address && (shared || home_gateway(client) == index))
         };
         let scope = if shared { wire::traffic::Scope::Unique } else { wire::traffic::Scope::Private };
-        let mut gateway = Gateway::new(self.random.random(), is_own).with_scopes(move |_| scope);
-        gateway.update(Update::Saved(self.edges[index].saved.clone()));
+        let gateway = Gateway::new(self.random.random(), is_own).with_scopes(move |_| scope);
         self.edges[index].gateway = Some(gateway);
         self.edges[index].clock = Clock::boot(self.now, &mut self.random);
         self.edges[index].stopped_since = None;
         let edge = &mut self.edges[index];
         edge.ran_as = edge.id;
-        (edge.let_out, edge.told, edge.knew, edge.saving) = Default::default();
+        (edge.let_out, edge.told, edge.knew) = Default::default();
         self.gateway_started = Some(self.now).filter(|_| self.is_loaded);
-        self.set_table(index, self.edges[index].table.clone());
+        self.route(index, Vec::new());
+        self.learn_placement(MACHINES + index);
     }
 
-    pub fn set_table(&mut self, index: usize, machines: Vec<usize>) {
-        let nodes =
-            machines.iter().map(|&machine| (self.machines[machine].node, address(machine, 1))).collect();
-        self.edges[index].table = machines;
-        if let Some(gateway) = &mut self.edges[index].gateway {
-            gateway.update(Update::Put(Service {
-                id: SERVICE_ID,
-                address: *SERVICE.ip(),
-                nodes,
-                connect_to: Vec::new(),
-                state: wire::RecordState::Live,
-            }));
+    /// Saves what is news among these, and obeys what it then holds.
+    pub fn route(&mut self, index: usize, heard: Vec<Record>) {
+        let edge = &mut self.edges[index];
+        for record in heard.into_iter().filter(|it| it.state() != RecordState::Pending && !edge.is_disk_full)
+        {
+            edge.records.merge(record);
+        }
+        let latest = edge.records.iter().max_by_key(|it| it.state() != RecordState::Removed);
+        let Some((record, gateway)) = latest.zip(edge.gateway.as_mut()) else { return };
+        let nodes = record.placement.nodes().map(|it| (it.node, it.address)).collect();
+        let Record { id, address, .. } = *record;
+        gateway.update(Update::Put(Service {
+            id,
+            address,
+            nodes,
+            connect_to: Vec::new(),
+            state: record.state(),
+        }));
+        if edge.routed.replace(id) != Some(id) {
+            (edge.let_out, edge.told, edge.knew) = Default::default();
+            self.gateway_started = Some(self.now).filter(|_| self.is_loaded);
         }
     }
 
     /// A gateway that has been questioned asks etcd whether it is listed. One that is cut off from all has no etcd.
     pub fn confirm_listings(&mut self) {
         for (edge, host) in self.edges.iter_mut().zip(MACHINES..) {
-            let has_etcd =
-                !self.etcd_is_down && edge.stopped_since.is_none() && self.network.cut[host].contains(&false);
+            let has_etcd = !self.etcd_is_down
+                && !self.lacks_etcd[host]
+                && edge.stopped_since.is_none()
+                && self.network.cut[host].contains(&false);
             let Some(gateway) = edge.gateway.as_mut().filter(|_| has_etcd) else { continue };
             if !edge.is_listed {
                 gateway.update(Update::Forgotten);
@@ -137,7 +149,8 @@ impl World {
 
     pub fn send_from_client(&mut self, segment: Segment) {
         let home = home_gateway(segment.client);
-        let is_dropped = self.edges[home].stopped_since.is_some_and(|since| self.now >= since + REROUTE);
+        let is_dropped = self.edges[home].stopped_since.is_some_and(|since| self.now >= since + REROUTE)
+            || self.edges[home].is_blank();
         let gateway = if self.setup.shared_gateways && is_dropped { (home + 1) % GATEWAYS } else { home };
         self.after(CLIENT_LATENCY, Event::FromClient(gateway, segment));
     }
@@ -153,21 +166,24 @@ impl World {
                 self.edges[index].last_output = Some(datagram.clone());
             }
             let edge = &mut self.edges[index];
+            let (node, held) = (self.machines[datagram.from].node, edge.records.get(datagram.service));
+            let is_holder = held.iter().flat_map(|it| it.placement.nodes()).any(|it| it.node == node);
+            let wants_record = !is_holder || held.is_some_and(|it| it.state() != RecordState::Live);
             match message.body {
-                _ if !edge.table.contains(&datagram.from) => {}
+                _ if !is_holder => {}
                 OutboundBody::Question(_) => edge.knew[datagram.from] = edge.told,
                 OutboundBody::Record { .. } if message.committed > 0 => {
                     edge.told = edge.told.max(message.statement().0)
                 }
                 _ => {}
             }
-            let node = self.machines[datagram.from].node;
             self.drive_gateway(index, |gateway, now| {
                 gateway.handle_replica(now, node, address(datagram.from, 2), message)
             });
-            // Its signed placement came with the message, which was dropped while that was being checked.
-            if self.machines[datagram.from].is_assigned && !self.edges[index].table.contains(&datagram.from) {
-                self.set_table(index, [&self.edges[index].table[..], &[datagram.from]].concat());
+            // Its signed record came with the message.
+            if wants_record && !self.edges[index].is_blank() {
+                let shown = self.machines[datagram.from].records.get(datagram.service).cloned();
+                self.route(index, Vec::from_iter(shown));
             }
         }
     }
@@ -187,26 +203,11 @@ impl World {
         }
     }
 
-    /// A write that has had its time is done at the gateway's next input, and lost if that is killed first.
-    fn save_recoveries(&mut self, index: usize, gateway: &mut Gateway) {
-        let edge = &mut self.edges[index];
-        if let Some((_, done)) = edge.saving.take_if(|(at, _)| self.now >= *at && !edge.is_disk_full) {
-            edge.saved.extend(&done);
-            gateway.update(Update::Saved(done));
-        }
-        if edge.saving.is_none() {
-            let news = Some(gateway.take_unsaved()).filter(|it| !it.is_empty());
-            edge.saving = news.map(|it| (self.now + self.setup.sync_time, it));
-        }
-    }
-
-    fn drive_gateway(&mut self, index: usize, input: impl FnOnce(&mut Gateway, Moment)) {
+    pub fn drive_gateway(&mut self, index: usize, input: impl FnOnce(&mut Gateway, Moment)) {
         let Some(mut gateway) = self.edges[index].gateway.take() else { return };
         let clock = self.edges[index].clock;
         let now = clock.read(self.now);
-        self.save_recoveries(index, &mut gateway);
         input(&mut gateway, now);
-        self.save_recoveries(index, &mut gateway);
         gateway.advance(now);
         while let Some(packet) = gateway.admit(now) {
             let Some(segment) = Segment::decode(&packet) else { continue };
@@ -220,7 +221,7 @@ impl World {
             let SocketAddr::V4(to) = to else { unreachable!("machines have IPv4 addresses") };
             let mut bytes = Vec::new();
             message.encode(&mut bytes);
-            self.transmit(MACHINES + index, to.ip().octets()[3].into(), bytes);
+            self.transmit(message.service, MACHINES + index, to.ip().octets()[3].into(), bytes);
         }
         let (deadline, wake_at) = (gateway.deadline().map(|at| clock.when(at)), self.edges[index].wake_at);
         self.edges[index].wake_at = self.wake_earlier(wake_at, deadline, Event::WakeGateway(index));

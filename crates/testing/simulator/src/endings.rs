@@ -11,7 +11,7 @@ use replica::Holding;
 use wire::Durability;
 
 use crate::Failure;
-use crate::faults::{Fault, isolation};
+use crate::faults::{Fault, isolation, links_around};
 use crate::scenario::{LOOK, STALL_LIMIT};
 use crate::world::{Event, World};
 
@@ -89,22 +89,18 @@ impl World {
         self.expect_service("one copy was told to go on")
     }
 
-    /// A stale copy is told to go on while the other two are only cut off from it, and then they meet again.
+    /// A recovery is ordered while one copy is only cut off from the other two, and then they meet again.
     fn recover_in_vain(&mut self) -> Result<(), Failure> {
-        let [stale, others @ ..] = self.shuffled_members();
-        let links = others.into_iter().flat_map(|other| [(stale, other), (other, stale)]);
-        let cut = self.inflict(Fault::Cut(links.collect())).expect("a cut is repaired");
+        let [stale, ..] = self.shuffled_members();
+        let cut = self.inflict(Fault::Cut(links_around(&[stale]))).expect("a cut is repaired");
         self.expect_service("a machine was cut off")?;
-        let timeline = self.oracle.releasing.timeline();
-        self.order_recovery(stale)?;
-        // Control offers it a second machine, with which it could go on.
-        self.inflict(Fault::Drain(others[0]));
-        let span = self.up_to(Duration::from_secs(4));
-        let _ = self.insist(stale, span)?;
+        let service = self.service;
+        self.order_recovery();
+        self.await_live()?;
         self.repair(cut);
         self.await_protection()?;
         self.expect_service("an order to recover came to nothing")?;
-        if self.oracle.releasing.timeline() != timeline {
+        if self.service != service {
             return Err(self.failure("a stale copy was recovered beside a living majority"));
         }
         Ok(())

@@ -5,8 +5,10 @@ use std::time::Duration;
 use detector::ThreadState;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use records::founding::Command;
 use replica::{Input, Role};
 
+use crate::Mix;
 use crate::daemon::Daemon;
 use crate::edge::GATEWAYS;
 use crate::files::FileTrouble;
@@ -43,11 +45,17 @@ pub enum Fault {
         gone: bool,
     },
     KillGateway(usize),
-    /// It is killed, and its disk has only its routes.
+    /// It is killed, and its disk is empty.
     WipeGateway(usize),
     /// It is killed and forgotten, and one of another name takes its place.
     ReplaceGateway(usize),
     EtcdOutage,
+    /// Any host is cut off from etcd and the controller.
+    LoseEtcd(usize),
+    WipeEtcd,
+    RestoreEtcd,
+    /// An operator runs `recover --accept-loss`, and no gateway puts that off.
+    Recover,
     /// Control moves the replica on this machine elsewhere.
     Drain(usize),
     Prefer(usize),
@@ -65,11 +73,19 @@ pub enum Damage {
     Weather,
     GatewayDown(usize),
     EtcdDown,
+    EtcdLost(usize),
+    CommandRuns,
 }
 
 pub fn isolation(host: usize, inbound: bool, outbound: bool) -> Fault {
     let links = |other| [inbound.then_some((other, host)), outbound.then_some((host, other))];
     Fault::Cut((0..HOSTS).flat_map(links).flatten().collect())
+}
+
+/// Those between these machines and the others. The gateways still reach both sides.
+pub fn links_around(island: &[usize]) -> Vec<(usize, usize)> {
+    let outside = (0..MACHINES).filter(|it| !island.contains(it));
+    outside.flat_map(|far| island.iter().flat_map(move |near| [(*near, far), (far, *near)])).collect()
 }
 
 impl World {
@@ -123,7 +139,7 @@ impl World {
                 Some(Damage::GatewayDown(index))
             }
             Fault::WipeGateway(index) => {
-                self.edges[index].saved.clear();
+                self.edges[index].records = Default::default();
                 self.inflict(Fault::KillGateway(index))
             }
             Fault::ReplaceGateway(index) => {
@@ -137,6 +153,19 @@ impl World {
                 self.etcd_is_down = true;
                 (0..MACHINES).for_each(|index| self.set_forgotten_gateways(index, Vec::new()));
                 Some(Damage::EtcdDown)
+            }
+            Fault::LoseEtcd(host) => {
+                self.lacks_etcd[host] = true;
+                Some(Damage::EtcdLost(host))
+            }
+            Fault::WipeEtcd | Fault::RestoreEtcd => {
+                let is_wiped = matches!(fault, Fault::WipeEtcd);
+                self.replace_etcd(if is_wiped { Default::default() } else { self.etcd_backup.clone() });
+                None
+            }
+            Fault::Recover => {
+                self.order_recovery();
+                Some(Damage::CommandRuns)
             }
             Fault::Drain(index) => {
                 self.drain(index);
@@ -156,7 +185,9 @@ impl World {
 
     pub fn inflict_for_a_while(&mut self, fault: Fault) {
         let longest = *[50, 500, 2_000, 2_000, 10_000].choose(&mut self.random).expect("five choices");
-        let duration = self.up_to(Duration::from_millis(longest));
+        // A recovery takes seconds, and what it meets must last as long.
+        let is_recovering = self.command == Command::Running || matches!(fault, Fault::Recover);
+        let duration = self.up_to(Duration::from_millis(if is_recovering { 8_000 } else { longest }));
         if let Some(damage) = self.inflict(fault) {
             // Some faults go on having effects after their repair.
             let aftermath = match damage {
@@ -177,7 +208,7 @@ impl World {
             Damage::SlowDisk(index) => self.machines[index].disk.slowness = Duration::ZERO,
             Damage::FullDisk(index) => {
                 self.machines[index].disk.is_full = false;
-                self.happen_after(Duration::ZERO, index, Happening::Wake);
+                self.in_each_group(|it| it.happen_after(Duration::ZERO, index, Happening::Wake));
             }
             Damage::Files(index) => self.set_file_trouble(index, None),
             Damage::Cut(links) => links.iter().for_each(|(from, to)| self.network.cut[*from][*to] = false),
@@ -187,6 +218,11 @@ impl World {
                 self.start_gateway(index);
             }
             Damage::GatewayDown(_) => {}
+            Damage::EtcdLost(host) => {
+                self.lacks_etcd[host] = false;
+                self.after(Duration::ZERO, Event::Placement(host));
+            }
+            Damage::CommandRuns => self.command = Command::Ended,
             Damage::EtcdDown => {
                 self.etcd_is_down = false;
                 self.spread_placement();
@@ -255,6 +291,34 @@ impl World {
         vec![fault]
     }
 
+    /// Half of them concern the control plane.
+    pub fn draw_fault_of_control(&mut self) -> Vec<Fault> {
+        let [_, one, other] = self.shuffled_members();
+        let (gateway, is_etcd_frail) =
+            (self.random.random_range(0..GATEWAYS), self.options.mix == Mix::LostEtcd);
+        match self.random.random_range(0..20) {
+            0..3 => vec![
+                Fault::Recover,
+                Fault::Cut(links_around(&[one, other])),
+                Fault::LoseEtcd(one),
+                Fault::LoseEtcd(other),
+            ],
+            3 => vec![Fault::Recover, Fault::PowerCut(one), Fault::PowerCut(other)],
+            // Only the holders can be the fence.
+            4 => vec![
+                Fault::Recover,
+                Fault::Cut([one, other].map(|it| links_around(&[it])).concat()),
+                Fault::LoseEtcd(MACHINES + gateway),
+            ],
+            5 => vec![Fault::LoseEtcd(self.random.random_range(0..HOSTS))],
+            6..9 if is_etcd_frail => vec![Fault::RestoreEtcd],
+            9 if is_etcd_frail => vec![Fault::WipeEtcd],
+            6 => vec![Fault::WipeGateway(gateway)],
+            7 => vec![Fault::ReplaceGateway(gateway)],
+            _ => self.draw_fault(),
+        }
+    }
+
     pub fn draw_links(&mut self, share: f64) -> Vec<(usize, usize)> {
         let links = (0..HOSTS).flat_map(|from| (0..HOSTS).map(move |to| (from, to)));
         links.filter(|_| self.random.random_bool(share)).collect()
@@ -271,14 +335,17 @@ impl World {
 
     fn cut_power(&mut self, index: usize) -> Damage {
         self.ruin.note_power_cut(index);
-        (self.machines[index].is_on, self.machines[index].marker) = (false, None);
+        self.machines[index].is_on = false;
+        self.in_each_group(|it| it.machines[index].marker = None);
         self.machines[index].forgotten_gateways.clear();
         self.kill_process(index)
     }
 
     fn kill_process(&mut self, index: usize) -> Damage {
-        let kept = self.random.random_range(0..=self.machines[index].disk.pending.len());
-        self.end_process(index, kept);
+        self.in_each_group(|world| {
+            let kept = world.random.random_range(0..=world.machines[index].disk.pending.len());
+            world.end_process(index, kept);
+        });
         self.lost_memory = true;
         Damage::Down(index)
     }
@@ -286,12 +353,15 @@ impl World {
     fn boot(&mut self, index: usize) {
         let machine = &mut self.machines[index];
         if !std::mem::replace(&mut machine.is_on, true) {
-            (machine.clock, machine.daemon) = (Clock::boot(self.now, &mut self.random), Daemon::default());
+            machine.clock = Clock::boot(self.now, &mut self.random);
+            self.in_each_group(|it| it.machines[index].daemon = Daemon::default());
         }
-        if machine.is_assigned && machine.process.is_none() {
-            self.resume(index);
-            self.spawn(index);
-        }
+        self.in_each_group(|world| {
+            if world.machines[index].is_assigned && world.machines[index].process.is_none() {
+                world.resume(index);
+                world.spawn(index);
+            }
+        });
         self.after(Duration::from_millis(50), Event::Placement(index));
     }
 

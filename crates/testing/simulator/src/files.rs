@@ -30,7 +30,7 @@ pub fn inputs(trouble: Option<FileTrouble>) -> [Input; 3] {
 impl World {
     pub fn set_file_trouble(&mut self, index: usize, trouble: Option<FileTrouble>) {
         self.machines[index].file_trouble = trouble;
-        self.happen_after(Duration::ZERO, index, Happening::FileTrouble);
+        self.in_each_group(|it| it.happen_after(Duration::ZERO, index, Happening::FileTrouble));
     }
 
     pub fn trouble_files(&mut self) {

@@ -1,4 +1,4 @@
-//! Runs the real replica, gateway and failure detector under a fake network, disk and clock. A seed replays a run.
+//! Runs the real replica, gateway, failure detector and control's decisions under a fake network, disk and clock. A seed replays a run.
 //!
 //! One service lives on five machines, behind two gateways, with three clients. `scenario` says what happens
 //! to it and how soon it must serve again, and `oracle` checks the safety promises at every step.
@@ -7,12 +7,15 @@
 
 mod client;
 mod control;
+mod controller;
 mod daemon;
 mod disk;
 mod edge;
 mod endings;
+mod etcd;
 mod faults;
 mod files;
+mod groups;
 mod machine;
 mod network;
 mod operator;

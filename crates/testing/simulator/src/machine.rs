@@ -6,9 +6,11 @@ use std::time::Duration;
 use budget::{Budget, Cut, Group, Open, Plan};
 use bytes::Bytes;
 use detector::ThreadState;
+use model::Surviving;
 use rand::Rng;
+use records::{Record, RecordState, Table};
 use replica::{
-    Action, Config, Desired, Epoch, Input, Mark, Marker, Message, Replica, ReplicaId, Saved, Start, Status,
+    Action, Config, Epoch, Input, Mark, Marker, Message, Replica, ReplicaId, Saved, Start, Status,
 };
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody, OutboundBody};
@@ -17,11 +19,11 @@ use wire::{GatewayId, NodeId, Term};
 
 use crate::daemon::{self, Daemon};
 use crate::disk::{Disk, Write};
-use crate::edge::SERVICE_ID;
+use crate::etcd;
 use crate::faults::Fault;
 use crate::files::{self, FileTrouble};
 use crate::network::Datagram;
-use crate::oracle::EpochId;
+use crate::oracle::{EpochId, Reign};
 use crate::program::{Program, TICK};
 use crate::ruin::Asked;
 use crate::segment::Segment;
@@ -37,11 +39,10 @@ pub struct Machine {
     /// Lost with the power.
     pub marker: Option<Marker>,
     pub process: Option<Process>,
-    /// What etcd last told it.
-    pub desired: Option<Desired>,
+    pub records: Table<Record>,
     pub gateways: Vec<GatewayId>,
     /// Those two, as they were when its disk was backed up.
-    pub backed_up_orders: (Option<Desired>, Vec<GatewayId>),
+    pub backed_up_orders: (Table<Record>, Vec<GatewayId>),
     /// Known only while it has etcd.
     pub forgotten_gateways: Vec<GatewayId>,
     /// Whether it starts a replica by itself. One that was wiped does so when a peer asks.
@@ -85,8 +86,9 @@ pub enum Happening {
     Input(Input),
     /// That of its machine has changed.
     FileTrouble,
+    /// So may its record have.
+    Record,
     Wake,
-    Exit,
     Tick(Term),
     SyncDone(usize),
     Export {
@@ -109,7 +111,7 @@ impl Machine {
             file_trouble: None,
             marker: None,
             process: None,
-            desired: None,
+            records: Table::default(),
             gateways: Vec::new(),
             backed_up_orders: Default::default(),
             forgotten_gateways: Vec::new(),
@@ -157,6 +159,13 @@ impl Process {
         self.gathered.drain(..).map(|input| self.replica.handle(now, input)).count() > 0
     }
 
+    /// What it can give to a recovery: all of its log, committed or not.
+    pub fn surviving(&self) -> Option<(Surviving, EpochId)> {
+        let last = Some(self.replica.last()).filter(|last| last.index > 0)?;
+        let tip = self.replica.unsettled_epochs().last().map(|(_, payload)| EpochId::of(&payload));
+        Some((Surviving { term: last.term, index: last.index, was_set_aside: false }, tip.or(self.image)?))
+    }
+
     fn whole_image(&self) -> Option<EpochId> {
         self.image.filter(|_| self.copy.is_none())
     }
@@ -180,7 +189,7 @@ impl World {
         let (durability, limits) = (self.setup.durability, self.setup.limits);
         let id = ReplicaId::new(self.random.random());
         let secret = secret_of(index);
-        let config = Config { service: SERVICE_ID, node: machine.node, id, secret, durability, limits };
+        let config = Config { service: self.service, node: machine.node, id, secret, durability, limits };
         let (now, contents) = (machine.clock.read(self.now), machine.disk.contents.clone());
         let Ok(mut replica) = Replica::new(now, config, Saved { marker: machine.marker, ..contents.saved })
         else {
@@ -189,13 +198,22 @@ impl World {
         self.summary.resumptions += u64::from(replica.is_resumed());
         let mut inputs = vec![Input::Gateways(machine.gateways.clone())];
         inputs.push(Input::ForgottenGateways(machine.forgotten_gateways.clone()));
-        inputs.extend(machine.desired.clone().map(Input::Desired));
+        let record = machine.records.get(self.service);
+        inputs.extend(etcd::inputs(record));
+        let is_founder = record.is_some_and(|it| {
+            (it.state(), it.placement.members[0].node) == (RecordState::Pending, machine.node)
+                && (it.placement.standing.recovery.is_none() || replica.last().index > 0)
+        });
         inputs.extend(files::inputs(machine.file_trouble));
         machine.is_assigned = true;
         machine.incarnation += 1;
         let verdicts = self.machines.iter().zip(self.machines[index].daemon.verdicts);
         inputs.extend(verdicts.filter_map(|(other, verdict)| Some(daemon::input(other.node, verdict?))));
         inputs.into_iter().for_each(|input| replica.handle(now, input));
+        if is_founder {
+            // It refuses if its disk has a group already.
+            let _ = replica.create(now);
+        }
         let process = Process {
             replica,
             image: Some(contents.image),
@@ -227,6 +245,7 @@ impl World {
         self.after(
             delay,
             Event::Process {
+                service: self.service,
                 machine: index,
                 incarnation: self.machines[index].incarnation,
                 happening: happening.into(),
@@ -234,7 +253,7 @@ impl World {
         );
     }
 
-    pub fn machine_receives(&mut self, Datagram { from, to, bytes }: Datagram) {
+    pub fn machine_receives(&mut self, Datagram { from, to, bytes, .. }: Datagram) {
         let input = if let Some(edge) = from.checked_sub(MACHINES) {
             let Some(message) = Inbound::decode(&bytes) else { return };
             self.trace_traffic(from, to, &message);
@@ -245,7 +264,14 @@ impl World {
         } else {
             let Ok(message) = Message::decode(bytes) else { return };
             self.trace_traffic(from, to, &message);
-            if self.machines[to].was_wiped && self.machines[to].process.is_none() {
+            if self.machines[to].was_wiped || self.machines[to].process.is_some() {
+                self.pass_record(from, to);
+            }
+            let Machine { was_wiped, process, records, .. } = &self.machines[to];
+            if *was_wiped
+                && process.is_none()
+                && records.get(self.service).is_some_and(|it| it.claim().is_in_force())
+            {
                 self.spawn(to);
                 self.after(Duration::from_millis(50), Event::Placement(to));
             }
@@ -266,10 +292,9 @@ impl World {
             Happening::FileTrouble => {
                 files::inputs(machine.file_trouble).into_iter().for_each(|it| process.replica.handle(now, it))
             }
-            Happening::Exit => {
-                let ended = self.inflict(Fault::KillProcess(index)).expect("it needs a new process");
-                return self.after(Duration::from_millis(100), Event::Repair(ended));
-            }
+            Happening::Record => etcd::inputs(machine.records.get(self.service))
+                .into_iter()
+                .for_each(|it| process.replica.handle(now, it)),
             Happening::Wake => _ = process.wake_at.take_if(|at| self.now >= *at),
             Happening::Tick(term) => {
                 let Some(running) = process.running.as_mut().filter(|running| running.term == term) else {
@@ -361,6 +386,7 @@ impl World {
         }
         self.start_sync(index);
         let wake = Event::Process {
+            service: self.service,
             machine: index,
             incarnation: self.machines[index].incarnation,
             happening: Happening::Wake.into(),
@@ -369,7 +395,12 @@ impl World {
         let deadline = process.replica.deadline().into_iter().chain(review_at).min();
         process.wake_at = self.wake_earlier(process.wake_at, deadline.map(|at| clock.when(at)), wake);
         if self.options.trace && process.status.replace(process.replica.status()) != process.status {
-            self.trace(format_args!("n{index} {:?} {:?}", process.replica.last(), process.replica.status()));
+            self.trace(format_args!(
+                "n{index} of {} {:?} {:?}",
+                self.service.0,
+                process.replica.last(),
+                process.replica.status()
+            ));
         }
         self.machines[index].process = Some(process);
     }
@@ -378,7 +409,7 @@ impl World {
         let now = self.machines[index].clock.read(self.now);
         self.lie_in_wait(index, &action);
         if let Action::Append(entry) = &action
-            && self.oracle.is_opening(entry.term, entry.index)
+            && self.oracle.is_opening(Reign(self.service.0, entry.term), entry.index)
         {
             self.note_opening(index, process, entry);
         }
@@ -394,7 +425,7 @@ impl World {
             },
             Action::Send { to, message } => {
                 if let Some(to) = self.index_of(to) {
-                    self.transmit(index, to, message.encode().concat());
+                    self.transmit(self.service, index, to, message.encode().concat());
                 }
             }
             Action::ToGateway { to, message } => {
@@ -412,7 +443,7 @@ impl World {
                 if let Some(edge) = self.edges.iter().position(|edge| edge.id == to) {
                     let mut bytes = Vec::new();
                     message.encode(&mut bytes);
-                    self.transmit(index, MACHINES + edge, bytes);
+                    self.transmit(self.service, index, MACHINES + edge, bytes);
                 }
             }
             Action::Deliver(..) if self.is_poisoned => process.replica.handle(now, Input::ProgramFailed),
@@ -456,17 +487,16 @@ impl World {
             Action::AbortCopy => process.copy = None,
             // Only control deletes a replica.
             Action::Retire => {}
-            Action::Restart => self.happen_after(Duration::ZERO, index, Happening::Exit),
         }
     }
 
     fn promote(&mut self, index: usize, process: &mut Process, term: Term, start: Start) {
         self.summary.promotions += 1;
-        let latest = self.oracle.releasing;
+        let (reign, Reign(latest_id, latest)) = (Reign(self.service.0, term), self.oracle.releasing);
         self.summary.partial_rallies +=
-            u64::from(term.timeline() == latest.timeline() && term.0 >= latest.0 + TERMS_SKIPPED);
-        self.note_promotion(term);
-        self.oracle.check_promotion(term, start, process.whole_image());
+            u64::from(self.service.0 == latest_id && term.0 >= latest.0 + TERMS_SKIPPED);
+        self.note_promotion(reign);
+        self.oracle.check_promotion(reign, start, process.whole_image());
         if start != Start::Resume {
             self.clients.iter_mut().for_each(|client| client.reconnect());
         }
@@ -495,7 +525,13 @@ impl World {
         let (Some(running), Some(index)) = (&mut process.running, index) else { return false };
         let parent = running.unsettled.back().map(|(_, epoch)| *epoch).or(process.image).unwrap_or_default();
         let synced = self.random.random_bool(self.setup.fsync_share);
-        let id = self.oracle.cut(machine, running.term, parent, running.program.state.clone(), synced);
+        let id = self.oracle.cut(
+            machine,
+            Reign(self.service.0, running.term),
+            parent,
+            running.program.state.clone(),
+            synced,
+        );
         let is_reported = self.random.random_bool(self.setup.reported_share);
         self.oracle.reported.extend(is_reported.then_some(id));
         running.unsettled.push_back((index, id));

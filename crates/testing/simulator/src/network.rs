@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use state::Moment;
+use wire::ServiceId;
 
 use crate::edge::GATEWAYS;
 use crate::machine::MACHINES;
@@ -33,13 +34,14 @@ pub struct Network {
 
 #[derive(Clone)]
 pub struct Datagram {
+    pub service: ServiceId,
     pub from: usize,
     pub to: usize,
     pub bytes: Bytes,
 }
 
 impl World {
-    pub fn transmit(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
+    pub fn transmit(&mut self, service: ServiceId, from: usize, to: usize, bytes: Vec<u8>) {
         self.network.messages += 1;
         let weather = self.network.weather;
         if self.network.cut[from][to] || self.random.random_bool(weather.loss) {
@@ -54,7 +56,7 @@ impl World {
                 delay += self.up_to(weather.delay);
             }
             let bytes = self.perhaps_garbled(bytes.clone()).into();
-            self.after(delay, Event::Arrival(Datagram { from, to, bytes }));
+            self.after(delay, Event::Arrival(Datagram { service, from, to, bytes }));
         }
     }
 
@@ -64,7 +66,7 @@ impl World {
             return backlog.push(Event::Arrival(datagram));
         }
         match datagram.to.checked_sub(MACHINES) {
-            None => self.machine_receives(datagram),
+            None => self.in_group(datagram.service, |it| it.machine_receives(datagram)),
             Some(gateway) => self.gateway_receives(gateway, datagram),
         }
     }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use replica::{Holding, ORDER_LASTS, Refusal, Replica};
+use records::founding::Command;
+use records::{RecordState, recovery};
+use replica::{Holding, Replica};
 use state::Moment;
 use wire::Durability;
 
@@ -19,7 +21,7 @@ const RECOVERY_LIMIT: Duration = Duration::from_secs(15);
 impl World {
     /// Whether the service says that it can't go on, and has a right to.
     pub fn has_lost_its_state(&self) -> bool {
-        let ruined = self.ruin.count;
+        let ruined = self.ruin.count + usize::from(self.ruin.lacks_a_copy);
         // Gateways stand in for one disk, unless they have lost their own memory.
         let has_had_no_grant = |edge: &Edge| edge.let_out == EpochId::default();
         let can_vouch = self.gateway_started.is_none()
@@ -50,44 +52,39 @@ impl World {
         (0..MACHINES).filter(|index| self.order(*index, Replica::trust_disks) == Some(Ok(()))).count() > 0
     }
 
-    pub fn order_recovery(&mut self, index: usize) -> Result<(), Failure> {
-        self.trace(format_args!("RECOVER n{index}"));
-        let unix_seconds = 1_800_000_000 + self.now.0 / 1_000_000_000;
-        let outcome = self.order(index, |replica, now| replica.recover(now, unix_seconds));
-        outcome
-            .expect("it has a replica")
-            .map_err(|why| self.failure(&format!("recovery was refused: {why}")))
+    pub fn order_recovery(&mut self) {
+        self.trace(format_args!("RECOVER"));
+        self.command = Command::Running;
+        if let Some(live) = self.changeable().filter(|it| it.state() == RecordState::Live) {
+            self.write(recovery::suspend(&live));
+        }
     }
 
-    /// Repeats that order for so long, or until it has been carried out or has ended.
-    pub fn insist(&mut self, index: usize, span: Duration) -> Result<Result<(), Refusal>, Failure> {
-        let end = self.now + span;
-        let waits = |world: &Self| {
-            let holding = world.machines[index].status().and_then(|status| status.holding);
-            matches!(holding, Some(Holding::Recovering | Holding::StillServed(_)))
-        };
-        loop {
-            self.run_for(LOOK)?;
-            let outcome = self.order(index, |replica, now| replica.prolong_recovery(now, ORDER_LASTS));
-            if self.now >= end || !waits(self) {
-                // It may have been leaving, and be gone by now.
-                return Ok(outcome.unwrap_or(Ok(())));
+    pub fn is_live(&self) -> bool {
+        self.etcd.record.as_ref().is_some_and(|it| it.state() == RecordState::Live)
+    }
+
+    /// Until a founding or a recovery is finished, or given up.
+    pub fn await_live(&mut self) -> Result<(), Failure> {
+        let limit = self.now + RECOVERY_LIMIT;
+        while !self.is_live() {
+            if self.now >= limit {
+                return Err(self.failure("the record did not go live"));
             }
+            self.run_for(LOOK)?;
         }
+        self.command = Command::Ended;
+        Ok(())
     }
 
     pub fn recover(&mut self) -> Result<(), Failure> {
-        let last =
-            |index: &usize| self.machines[*index].process.as_ref().map(|process| process.replica.last());
-        let best = (0..MACHINES).max_by_key(last).expect("there are machines");
-        if last(&best).is_some_and(|it| it.index == 0) && self.ruin.count >= 3 {
+        let mut processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        if processes.all(|process| process.replica.last().index == 0) && self.ruin.count >= 3 {
             self.summary.ended_with_no_copy = true;
             return Err(self.failure("no copy is left"));
         }
-        self.summary.recoveries += 1;
-        self.order_recovery(best)?;
-        self.insist(best, RECOVERY_LIMIT)?
-            .map_err(|why| self.failure(&format!("recovery was given up: {why}")))?;
+        self.order_recovery();
+        self.await_live()?;
         self.await_protection()?;
         self.run_for(Duration::from_secs(2))
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use replica::Start;
-use wire::{Durability, Term};
+use wire::{Durability, ServiceId, Term};
 
 use crate::Failure;
 use crate::program::State;
@@ -18,10 +18,14 @@ impl EpochId {
     }
 }
 
+/// A term of the service with that id. Each of a successor's comes after all of the old service's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Reign(pub u64, pub Term);
+
 #[derive(Default)]
 struct Epoch {
     parent: EpochId,
-    term: Term,
+    term: Reign,
     state: State,
     /// The latest epoch up to this one that followed an `fsync`.
     synced: EpochId,
@@ -35,18 +39,21 @@ pub struct Oracle {
     epochs: Vec<Epoch>,
     /// The latest epoch whose output a client may have seen.
     visible: EpochId,
+    /// How many packets have passed a gateway, and how many had when each successor's copy was taken.
+    admissions: u64,
+    copied_after: BTreeMap<u64, u64>,
     /// Epochs that an operator sees as soon as any replica takes them for committed.
     pub reported: BTreeSet<EpochId>,
     /// Each term's first index.
-    opened: BTreeMap<Term, u64>,
+    opened: BTreeMap<Reign, u64>,
     /// Terms that began without something that was seen by then.
-    opened_after_loss: BTreeSet<Term>,
-    promoted: BTreeSet<Term>,
+    opened_after_loss: BTreeSet<Reign>,
+    promoted: BTreeSet<Reign>,
     /// Those of them in which nothing could show that, each with the epoch that it began with.
-    excused: Vec<(Term, EpochId)>,
+    excused: Vec<(Reign, EpochId)>,
     pub has_undetectable_loss: bool,
     /// The latest term in which a primary has released output.
-    pub releasing: Term,
+    pub releasing: Reign,
     /// Set once more disks were destroyed than anything can survive.
     pub saved_data_may_be_lost: bool,
     pub failure: Option<Failure>,
@@ -58,13 +65,15 @@ impl Oracle {
             durability,
             epochs: vec![Epoch::default()],
             visible: EpochId::default(),
+            admissions: 0,
+            copied_after: BTreeMap::new(),
             reported: BTreeSet::new(),
             opened: BTreeMap::new(),
             opened_after_loss: BTreeSet::new(),
             promoted: BTreeSet::new(),
             excused: Vec::new(),
             has_undetectable_loss: false,
-            releasing: Term::default(),
+            releasing: Reign::default(),
             saved_data_may_be_lost: false,
             failure: None,
         }
@@ -87,7 +96,7 @@ impl Oracle {
     pub fn cut(
         &mut self,
         machine: usize,
-        term: Term,
+        term: Reign,
         parent: EpochId,
         state: State,
         synced: bool,
@@ -133,7 +142,7 @@ impl Oracle {
     }
 
     /// Whether an entry of this term is the first that any replica writes. Old disks may begin a term again, earlier.
-    pub fn is_opening(&mut self, term: Term, index: u64) -> bool {
+    pub fn is_opening(&mut self, term: Reign, index: u64) -> bool {
         let first = self.opened.entry(term).or_insert(u64::MAX);
         let is_opening = index < *first;
         *first = index.min(*first);
@@ -141,14 +150,14 @@ impl Oracle {
     }
 
     /// That entry follows the epoch `tip`. `is_undetectable` is whether nothing could show that more was seen.
-    pub fn note_opening(&mut self, term: Term, tip: EpochId, is_undetectable: bool) {
+    pub fn note_opening(&mut self, term: Reign, tip: EpochId, is_undetectable: bool) {
         if !self.descends(tip, self.visible) {
             self.opened_after_loss.insert(term);
             self.excused.extend(is_undetectable.then_some((term, tip)));
         }
     }
 
-    pub fn excuse_repeated_term(&mut self, term: Term) {
+    pub fn excuse_repeated_term(&mut self, term: Reign) {
         if self.promoted.contains(&term) {
             self.end_in_undetectable_loss();
         }
@@ -159,32 +168,37 @@ impl Oracle {
         self.fail("two old disks passed for sound ones");
     }
 
-    pub fn term_of(&self, id: EpochId) -> Term {
+    pub fn note_copy_for(&mut self, successor: ServiceId) {
+        self.copied_after.entry(successor.0).or_insert(self.admissions);
+    }
+
+    pub fn term_of(&self, id: EpochId) -> Reign {
         self.epoch(id).term
     }
 
     /// `image` is `None` if it is torn.
-    pub fn check_promotion(&mut self, term: Term, start: Start, image: Option<EpochId>) {
-        let is_excused = |(opened, tip): &(Term, EpochId)| {
-            *opened <= term && opened.timeline() == term.timeline() && image == Some(*tip)
-        };
+    pub fn check_promotion(&mut self, term: Reign, start: Start, image: Option<EpochId>) {
+        let is_excused =
+            |(opened, tip): &(Reign, EpochId)| *opened <= term && opened.0 == term.0 && image == Some(*tip);
         if start != Start::Recovered && self.excused.iter().any(is_excused) {
             return self.end_in_undetectable_loss();
         }
         // A deposed primary may learn late that it had been elected. Its image is that of its own time.
         let is_latest = self.promoted.last().is_none_or(|latest| term > *latest);
-        // The copy that a recovery takes may be from before the first epoch.
-        let is_recovered = term.timeline() > self.promoted.last().map_or(0, |latest| latest.timeline());
+        let has_gone_on = self.copied_after.remove(&term.0).is_some_and(|then| then < self.admissions);
+        self.require(!has_gone_on, "a recovery struck after the old service had gone on");
         let is_first = self.promoted.insert(term);
         self.require(is_first, "two primaries in one term");
         let Some(image) = image else { return self.fail("a half-copied replica was promoted") };
-        if !is_latest && start == Start::Resume && self.opened_after_loss.contains(&term) {
+        // A service that a recovery has replaced may run on out of touch. Nothing of it may get out.
+        if self.promoted.last().is_some_and(|latest| term.0 < latest.0) {
+            return;
+        } else if !is_latest && start == Start::Resume && self.opened_after_loss.contains(&term) {
             return self.fail("a stale replica was promoted, in a term that was long past");
         } else if !is_latest {
             return;
         }
-        if start == Start::Resume || (start == Start::Fresh && !is_recovered && !self.saved_data_may_be_lost)
-        {
+        if start == Start::Resume || (start == Start::Fresh && !self.saved_data_may_be_lost) {
             return self.require(self.descends(image, self.visible), "a stale replica was promoted");
         }
         let saved = self.must_be_on_disk(self.visible);
@@ -208,6 +222,7 @@ impl Oracle {
 
     /// A packet of this epoch passes a gateway.
     pub fn check_admission(&mut self, id: EpochId) {
+        self.admissions += 1;
         self.require(self.epoch(id).term >= self.releasing, "a gateway admitted zombie output");
         self.show(id, "clients saw two histories");
     }
@@ -215,13 +230,13 @@ impl Oracle {
     /// A replica takes this epoch for committed.
     pub fn check_report(&mut self, id: EpochId) {
         // A recovery, or a loss that nothing could notice, is judged at its promotion.
-        let timeline = self.opened.last_key_value().map_or(0, |(term, _)| term.timeline());
+        let serving = self.promoted.last().map_or(0, |latest| latest.0);
         if self.excused.iter().any(|(_, tip)| self.descends(*tip, id) && !self.descends(id, self.visible)) {
             return;
         }
         if self.durability == Durability::Disk
             && self.reported.remove(&id)
-            && self.epoch(id).term.timeline() == timeline
+            && self.epoch(id).term.0 == serving
         {
             self.show(id, "an operator saw another history than clients");
         }
@@ -252,9 +267,9 @@ mod tests {
     #[test]
     fn promotion_of_a_half_copied_replica_is_caught() {
         let mut oracle = Oracle::new(Durability::Memory);
-        oracle.check_promotion(Term(1), Start::Resume, Some(EpochId::default()));
+        oracle.check_promotion(Reign(1, Term(1)), Start::Resume, Some(EpochId::default()));
         assert!(oracle.failure.is_none());
-        oracle.check_promotion(Term(2), Start::Resume, None);
+        oracle.check_promotion(Reign(1, Term(2)), Start::Resume, None);
         assert_eq!(oracle.failure.unwrap().0, "a half-copied replica was promoted");
     }
 }

@@ -7,11 +7,12 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use replica::{Action, Entry};
 use state::Moment;
-use wire::{Durability, Term};
+use wire::Durability;
 
 use crate::edge::{Edge, GATEWAYS};
 use crate::faults::{Damage, Fault, isolation};
-use crate::machine::{MACHINES, Process};
+use crate::machine::{MACHINES, Machine, Process};
+use crate::oracle::Reign;
 use crate::world::{Event, World};
 
 /// A rally of all disks must wait so long for a gateway.
@@ -55,12 +56,18 @@ pub enum Mix {
     OldDisks,
     /// None. Machines and processes restart, and every sync takes 100 to 400 ms.
     SlowSyncs,
+    /// One, among the usual faults, gateways that are wiped or replaced, and recoveries beside a living majority.
+    Recoveries,
+    /// None, and etcd is wiped or restored among such recoveries.
+    LostEtcd,
 }
 
 /// What has been done to disks since the service was last protected.
 #[derive(Default)]
 pub struct Ruin {
     pub count: usize,
+    /// Whether a successor has gone live with two copies.
+    pub lacks_a_copy: bool,
     roll_backs: usize,
     /// Machines with an old disk that nothing on them shows to be old.
     pub unmarked: BTreeSet<usize>,
@@ -76,19 +83,22 @@ impl Ruin {
     fn allows(&self, mix: Mix, wipe: bool) -> bool {
         match mix {
             Mix::Usual => self.count == 0 || (wipe && self.roll_backs == 0),
-            Mix::OneDisk => self.count == 0,
+            Mix::OneDisk | Mix::Recoveries => self.count == 0,
             Mix::OldAndEmpty => wipe || self.roll_backs == 0,
             Mix::OldDisks => true,
-            Mix::SlowSyncs => false,
+            Mix::SlowSyncs | Mix::LostEtcd => false,
         }
     }
 }
 
 impl World {
     pub fn back_up_disks(&mut self) {
+        self.etcd_backup = self.etcd.clone();
+        self.in_each_group(|world| {
+            world.machines.iter_mut().for_each(|it| it.disk.backup = it.disk.contents.clone())
+        });
         for machine in &mut self.machines {
-            machine.disk.backup = machine.disk.contents.clone();
-            machine.backed_up_orders = (machine.desired.clone(), machine.gateways.clone());
+            machine.backed_up_orders = (machine.records.clone(), machine.gateways.clone());
         }
     }
 
@@ -107,15 +117,17 @@ impl World {
         self.oracle.saved_data_may_be_lost |= ruin.count > 1;
         machine.was_wiped = wipe;
         if wipe {
-            (machine.disk.contents, machine.desired, machine.gateways) = Default::default();
-            machine.is_assigned = false;
+            (machine.records, machine.gateways) = Default::default();
         } else {
-            machine.disk.contents = machine.disk.backup.clone();
-            (machine.desired, machine.gateways) = machine.backed_up_orders.clone();
-            machine.is_assigned |= machine.disk.contents.saved.meta.is_some();
+            (machine.records, machine.gateways) = machine.backed_up_orders.clone();
             let is_marked = machine.marker.is_some() && self.setup.durability == Durability::Disk;
             if is_marked { &mut ruin.marked } else { &mut ruin.unmarked }.insert(index);
         }
+        self.in_each_group(|world| {
+            let Machine { disk, is_assigned, .. } = &mut world.machines[index];
+            disk.contents = if wipe { Default::default() } else { disk.backup.clone() };
+            *is_assigned = !wipe && (*is_assigned || disk.contents.saved.meta.is_some());
+        });
         Some(damage)
     }
 
@@ -142,11 +154,11 @@ impl World {
         let mut voters = opening.voters().into_iter().flatten().filter_map(|node| self.index_of(node));
         let is_undetectable =
             self.ruin.unmarked.len() > 1 && voters.all(has_lost_it) && self.edges.iter().all(is_no_use);
-        self.oracle.note_opening(opening.term, tip, is_undetectable);
+        self.oracle.note_opening(Reign(self.service.0, opening.term), tip, is_undetectable);
     }
 
     /// A term may have a second primary only if no gateway remembers the first.
-    pub fn note_promotion(&mut self, term: Term) {
+    pub fn note_promotion(&mut self, term: Reign) {
         if self.ruin.unmarked.len() > 1 && self.edges.iter().all(|it| self.oracle.term_of(it.let_out) < term)
         {
             self.oracle.excuse_repeated_term(term);

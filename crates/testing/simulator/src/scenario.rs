@@ -58,14 +58,16 @@ impl World {
     }
 
     pub fn create(&mut self) -> Result<(), Failure> {
-        let members: Vec<_> = self.machines[..3].iter().map(|machine| machine.node).collect();
-        let preferred = self.random.random_bool(0.5).then_some(members[0]);
-        self.place(members, preferred);
-        self.learn_placement(0);
-        let now = self.machines[0].clock.read(self.now);
-        let founder = self.machines[0].process.as_mut().expect("it was just assigned");
-        founder.replica.create(now).expect("the replica is new");
-        self.drive(0);
+        let mut record = self.pending([], Default::default());
+        record.placement.preferred_primary = self.random.random_bool(0.5).then_some(self.machines[0].node);
+        self.write(record);
+        if self.options.mix == Mix::Recoveries {
+            let (delay, victim) = (self.up_to(2 * LOOK), self.random.random_range(0..MACHINES));
+            self.run_for(delay)?;
+            self.inflict_for_a_while(Fault::PowerCut(victim));
+            self.run_for(self.calm_at - self.now)?;
+        }
+        self.await_live()?;
         self.await_protection()?;
         self.is_loaded = true;
         self.run_for(Duration::from_secs(1))
@@ -160,6 +162,11 @@ impl World {
         let mean_gap =
             Duration::from_millis(*[30, 300, 1000].choose(&mut self.random).expect("three choices"));
         let is_usual = self.options.mix == Mix::Usual;
+        let draw = match self.options.mix {
+            Mix::Usual => Self::draw_fault,
+            Mix::Recoveries | Mix::LostEtcd => Self::draw_fault_of_control,
+            _ => Self::draw_ruinous_fault,
+        };
         self.ambushes = if is_usual { 0 } else { self.random.random_range(0..8u32).saturating_sub(3) };
         for _ in 0..self.random.random_range(2..12) {
             if self.random.random_bool(0.2) {
@@ -168,8 +175,7 @@ impl World {
             if self.options.troubles_files {
                 self.trouble_files();
             }
-            let faults = if is_usual { self.draw_fault() } else { self.draw_ruinous_fault() };
-            faults.into_iter().for_each(|fault| self.inflict_for_a_while(fault));
+            draw(self).into_iter().for_each(|fault| self.inflict_for_a_while(fault));
             let gap = self.up_to(mean_gap * 2);
             self.run_for(gap)?;
         }
@@ -183,7 +189,9 @@ impl World {
     /// Everything has been repaired.
     fn await_service(&mut self) -> Result<(), Failure> {
         self.trace(format_args!("CALM"));
+        self.reclaim();
         self.spread_placement();
+        self.await_live()?;
         for client in &mut self.clients {
             client.restart_timing(self.now);
             if self.lost_a_gateway {

@@ -7,14 +7,18 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use records::founding::Command;
 use replica::{Desired, Limits};
 use state::Moment;
-use wire::{Durability, GatewayId, NodeId};
+use wire::{Durability, GatewayId, NodeId, ServiceId};
 
 use crate::client::{CLIENTS, Client};
+use crate::control::REVIEW_INTERVAL;
 use crate::daemon;
 use crate::edge::{Edge, GATEWAYS};
+use crate::etcd::Etcd;
 use crate::faults::Damage;
+use crate::groups::Group;
 use crate::machine::{Happening, MACHINES, Machine};
 use crate::network::{Datagram, HOSTS, Network};
 use crate::oracle::Oracle;
@@ -23,6 +27,8 @@ use crate::segment::Segment;
 use crate::slow_syncs::SyncChain;
 use crate::{Failure, Mix, Options, Summary};
 
+/// Later services count up from this.
+pub const FIRST_ID: ServiceId = ServiceId(7);
 /// What a paused host's buffers hold.
 const MAX_BACKLOG: usize = 2000;
 /// Many times what the busiest run needs.
@@ -105,6 +111,7 @@ impl Clock {
 pub enum Event {
     Arrival(Datagram),
     Process {
+        service: ServiceId,
         machine: usize,
         incarnation: u32,
         happening: Box<Happening>,
@@ -145,6 +152,9 @@ pub struct World {
     events: BTreeMap<(Moment, u64), Event>,
     scheduled: u64,
 
+    /// The id whose replicas the machines show.
+    pub service: ServiceId,
+    pub other_groups: BTreeMap<ServiceId, Group>,
     pub machines: [Machine; MACHINES],
     pub edges: [Edge; GATEWAYS],
     pub clients: [Client; CLIENTS],
@@ -157,6 +167,16 @@ pub struct World {
     /// Every packet makes the sandbox fail.
     pub is_poisoned: bool,
 
+    pub etcd: Etcd,
+    pub etcd_backup: Etcd,
+    /// From a wipe or a restore until the operator reclaims the service.
+    pub etcd_has_forgotten: bool,
+    pub lacks_etcd: [bool; HOSTS],
+    pub last_id: ServiceId,
+    pub pending_since: Moment,
+    /// The operator's `recover --accept-loss`.
+    pub command: Command,
+    /// As etcd's last record has it.
     pub desired: Desired,
     /// Nodes that are no longer members, and keep their replicas for now.
     pub leaving: BTreeSet<NodeId>,
@@ -171,7 +191,7 @@ pub struct World {
     pub ambushes: u32,
     /// When the last fault so far will be over.
     pub calm_at: Moment,
-    /// When a gateway last started, unless all have since had time to become witnesses.
+    /// When a gateway last started or took up a new service, unless all have since had time to become witnesses.
     pub gateway_started: Option<Moment>,
     pub lost_memory: bool,
     pub lost_a_gateway: bool,
@@ -194,6 +214,15 @@ impl World {
             now: Moment::default(),
             events: BTreeMap::new(),
             scheduled: 0,
+            service: FIRST_ID,
+            other_groups: BTreeMap::new(),
+            etcd: Etcd::default(),
+            etcd_backup: Etcd::default(),
+            etcd_has_forgotten: false,
+            lacks_etcd: [false; HOSTS],
+            last_id: ServiceId(FIRST_ID.0 - 1),
+            pending_since: Moment::default(),
+            command: Command::Ended,
             machines: std::array::from_fn(Machine::new),
             edges: std::array::from_fn(Edge::new),
             clients: Default::default(),
@@ -282,24 +311,24 @@ impl World {
         }
         match event {
             Event::Arrival(datagram) => self.arrive(datagram),
-            Event::Process { machine, incarnation, happening }
-                if incarnation == self.machines[machine].incarnation =>
-            {
-                self.happen(machine, *happening)
-            }
-            Event::Process { .. } => {}
+            Event::Process { service, machine, incarnation, happening } => self.in_group(service, |world| {
+                if incarnation == world.machines[machine].incarnation {
+                    world.happen(machine, *happening);
+                }
+            }),
             Event::FromClient(gateway, segment) => self.gateway_hears_client(gateway, segment),
             Event::WakeGateway(gateway) => self.wake_gateway(gateway),
             Event::ToClient(segment) => self.client_receives(segment),
             Event::ClientTurn(client) => self.client_turn(client),
             Event::Heartbeats => {
-                self.tick_daemons();
+                self.tick_groups();
                 self.after(daemon::TICK, Event::Heartbeats);
             }
             Event::Placement(host) => self.learn_placement(host),
             Event::Review => {
                 self.confirm_listings();
-                self.review_placement();
+                self.review_record();
+                self.after(REVIEW_INTERVAL, Event::Review);
             }
             Event::Repair(damage) => self.repair(damage),
             Event::Ambush(machine) => self.ambush(machine),

@@ -27,7 +27,6 @@ use wire::{Credentials, GatewayId};
 
 use self::contact::Contact;
 use crate::home::{ClusterConfig, second_port};
-use crate::recoveries::Recoveries;
 use crate::store::{Store, keys};
 use crate::{daemons, https, kept_file, membership, metrics};
 
@@ -58,8 +57,7 @@ struct Routes {
 /// Keeps a gateway's table up to date, and answers `GET /health` for routers: with its counters once
 /// it is ready, and while the forwarding threads answer. `GET /metrics` gives the same to Prometheus.
 pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
-    let recoveries = Recoveries::load(&config.data)?;
-    recoveries.install(&gateway);
+    gateway.update(Update::Saved(crate::recoveries::load(&config.data)?));
     let health = https::bind(second_port(config.listen)).await?;
     let name = config.credentials.identity().gateway().context("these are not a gateway's credentials")?;
     let (table, data) = (watch::Sender::new(file::load(&config.data)), config.data.clone());
@@ -84,7 +82,6 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
         outcome = routes.keep_installed() => outcome,
         outcome = keep_saved => outcome,
         outcome = from_replicas::follow(routes) => outcome,
-        outcome = recoveries.keep(gateway) => outcome,
         never = serve_counters(health, &config.credentials, gateway.clone()) => Ok(never),
     }
 }

@@ -43,7 +43,7 @@ use self::handshakes::{Handshakes, Masters};
 use self::own_addresses::OwnAddresses;
 use self::shard::Shard;
 use self::tray::Tray;
-use crate::{Counters, Gateway, Recovery, Update};
+use crate::{Counters, Gateway, Update};
 
 const MAIL: Token = Token(0);
 /// Packets that wait to pass from one thread to another. More are lost.
@@ -122,7 +122,6 @@ struct Common {
     hold_down: Arc<hold_down::HoldDown>,
     rejected_handshakes: AtomicU64,
     shown: Tray<(NodeId, ServiceId, u8), Piece>,
-    recoveries: Tray<ServiceId, Recovery>,
     rejected_placements: AtomicU64,
 }
 
@@ -153,11 +152,6 @@ impl Handle {
     /// Blocks until replicas have shown pieces of records, which come in order. Any node can show anything.
     pub fn await_shown(&self) -> BTreeMap<(NodeId, ServiceId, u8), Piece> {
         self.0.shown.await_all()
-    }
-
-    /// Blocks until it has heard of recoveries, which then wait for an [`Update::Saved`].
-    pub fn await_recoveries(&self) -> BTreeMap<ServiceId, Recovery> {
-        self.0.recoveries.await_all()
     }
 
     /// If it has been asked as a witness since the last call: what to tell it once etcd has shown that it is listed.
@@ -232,7 +226,6 @@ impl Daemon {
             hold_down,
             rejected_handshakes,
             shown: Tray::new(),
-            recoveries: Tray::new(),
             rejected_placements: Default::default(),
         });
 

@@ -205,9 +205,6 @@ impl Shard {
         if self.gateway.take_questioned() {
             self.common.is_questioned.store(true, Ordering::Relaxed);
         }
-        for (service, recovery) in self.gateway.take_unsaved() {
-            self.common.recoveries.put(service, recovery);
-        }
         let has_more = count >= BATCH;
         // A burst is no backlog.
         if has_more && began >= self.in_tunnel.since() + LOOK_EVERY {

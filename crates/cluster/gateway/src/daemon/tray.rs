@@ -1,4 +1,4 @@
-//! Work that no forwarding thread has time for, on its way to one that has: a check of a signature, or a write to disk.
+//! Work that no forwarding thread has time for, on its way to one that has: a check of a signature.
 
 use std::collections::BTreeMap;
 use std::sync::{Condvar, Mutex, PoisonError};

@@ -48,7 +48,7 @@ impl Service {
             true if has_all && !needs_image && !self.has_system_files => {
                 self.founding = Founding::AwaitsSystemFiles
             }
-            true if has_all => replica.found(needs_image),
+            true if has_all => replica.found(),
             true => self.founding = Founding::AwaitsUpload,
             false => {}
         }

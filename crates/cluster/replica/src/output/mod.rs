@@ -191,7 +191,7 @@ impl Output {
                 }
                 claimed.into_iter().for_each(|sought| self.on_claim(now, local, via, sought));
             }
-            InboundBody::Witness { .. } => {}
+            InboundBody::Witness { .. } | InboundBody::SeekPrimary => {}
         }
     }
 
@@ -370,12 +370,11 @@ impl Output {
 pub(crate) fn ask_to_record(
     local: &mut Local,
     gateways: &[GatewayId],
-    stamp: Option<Stamp>,
     backups: impl Iterator<Item = NodeId>,
 ) {
     for way in [None].into_iter().chain(backups.map(Some)) {
         let body = OutboundBody::Record { follows: local.follows, gaps: local.membership().gaps.clone() };
-        send(local, gateways.iter().copied(), way, stamp, body);
+        send(local, gateways.iter().copied(), way, None, body);
     }
 }
 

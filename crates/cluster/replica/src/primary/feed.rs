@@ -191,7 +191,7 @@ impl Feed {
             self.attempt = self.attempt.wrapping_add(1);
         }
         // After a failed copy, the next order waits for the timer.
-        self.check_due |= goes_back || (ack.image == ImageState::Foreign && self.image == ImageState::Whole);
+        self.check_due |= goes_back || (ack.image == ImageState::Spoiled && self.image == ImageState::Whole);
         (self.image, self.backs_off, self.cannot_save) = (ack.image, ack.backs_off, ack.cannot_save);
         self.next = self.next.max(self.received + 1);
     }

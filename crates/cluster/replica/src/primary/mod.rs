@@ -2,18 +2,16 @@
 
 mod caretaker;
 mod feed;
-mod fencing;
 mod hedge;
 mod reconfiguration;
 mod witness;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use detector::settings::replica::OVERDUE;
 use sabotage::Bug;
 use state::Moment;
-use wire::traffic::{Inbound, InboundBody, Stamp};
+use wire::traffic::{Inbound, InboundBody};
 use wire::{Durability, GatewayId, NodeId};
 
 use self::feed::Feed;
@@ -21,7 +19,7 @@ use self::hedge::Hedge;
 use self::reconfiguration::Succession;
 use self::witness::Witnesses;
 pub(crate) use self::witness::is_enrolled;
-use crate::entry::{Kind, LastEpoch, Timeline};
+use crate::entry::{Kind, LastEpoch};
 use crate::local::Local;
 use crate::membership::Member;
 use crate::message::{Ack, Body, LeaderState, Leases};
@@ -152,17 +150,6 @@ impl Primary {
         self.output.hold(index, epoch.output);
     }
 
-    pub fn require_fence(&mut self, local: &Local) {
-        self.witnesses.require_fence_for(local, self.opening);
-    }
-
-    /// For a recovery. Those that are in touch when its first entry is stored must all record that.
-    pub fn note_in_touch(&mut self, local: &Local, stamps: BTreeMap<GatewayId, Stamp>) {
-        if let Some(fencing) = self.witnesses.fencing.as_mut().filter(|_| local.reached < self.opening) {
-            fencing.note_in_touch(stamps);
-        }
-    }
-
     pub fn require_witness(&mut self, local: &Local) {
         if local.config.durability == Durability::Memory {
             self.witnesses.require_for(local, local.log().last().index);
@@ -190,11 +177,8 @@ impl Primary {
                 local.hear_record(gateway, **record);
             }
             let Position { term, index } = record.committed;
-            let (round, fencing) = (self.output.round() + 1, self.witnesses.fencing.as_mut());
-            let is_fenced =
-                fencing.is_some_and(|it| it.on_record(gateway, message.stamp, record.committed, round));
-            if term == local.term() && self.witnesses.note_recorded(local, gateway, index, round) || is_fenced
-            {
+            let round = self.output.round() + 1;
+            if term == local.term() && self.witnesses.note_recorded(local, gateway, index, round) {
                 self.output.begin_round();
                 self.feeds.iter_mut().for_each(Feed::probe_soon);
             }
@@ -203,7 +187,7 @@ impl Primary {
         // If there is such a term, its record has the proof.
         if message.term > local.term() {
             if is_listed(local) && local.overtaken().is_none() {
-                output::ask_to_record(local, &[gateway], None, via.into_iter());
+                output::ask_to_record(local, &[gateway], via.into_iter());
             }
             return;
         }
@@ -316,14 +300,7 @@ impl Primary {
         }
         if let Some((gateways, through_backups)) = self.witnesses.request(now, local) {
             let backups = reachable(&self.feeds).filter(|_| through_backups);
-            match &self.witnesses.fencing {
-                None => output::ask_to_record(local, &gateways, None, backups),
-                Some(fencing) => {
-                    for gateway in gateways {
-                        output::ask_to_record(local, &[gateway], fencing.stamp_of(gateway), backups.clone());
-                    }
-                }
-            }
+            output::ask_to_record(local, &gateways, backups);
         }
         local.settle(self.running);
         let is_opened = local.consensus.committed() >= self.opening || sabotage::is(Bug::PromoteStale);
@@ -332,8 +309,8 @@ impl Primary {
             self.running = true;
             let start = match local.settled.last_epoch {
                 LastEpoch::None => Start::Fresh,
-                LastEpoch::Own(term) if Timeline::of(term) == local.timeline => Start::Resume,
-                LastEpoch::Own(_) | LastEpoch::Inherited => Start::Recovered,
+                LastEpoch::Own(_) => Start::Resume,
+                LastEpoch::Inherited => Start::Recovered,
             };
             local.actions.push_back(Action::Promote { term: local.term(), start });
         }
@@ -345,7 +322,7 @@ impl Primary {
         let stored = |voter: &Member| (*voter, self.stored_by(local, voter.id).min(committed));
         for (voter, index) in Vec::from_iter(local.membership().members().map(stored)) {
             if index >= self.opening && local.config.durability == Durability::Disk {
-                local.evidence.note_stored(voter, term, index);
+                local.evidence.note_stored(voter, Position { term, index });
             }
         }
     }
@@ -396,12 +373,7 @@ impl Primary {
         };
         // Copies come from a backup where they can, to spare the primary's link. A slow one could not spare its own.
         let base = local.log().base();
-        let can_give = |feed: &&Feed| {
-            feed.is_current()
-                && feed.is_prompt
-                && feed.committed >= base.index
-                && Timeline::of(base.term) == local.timeline
-        };
+        let can_give = |feed: &&Feed| feed.is_current() && feed.is_prompt && feed.committed >= base.index;
         let source = self.feeds.iter().find(can_give).map_or(local.config.node, |feed| feed.node);
         let hurry = !self.running
             || self.succession.is_under_way()
@@ -486,9 +458,7 @@ impl Primary {
         if let Some(witness) = local.overtaken() {
             return Some(Holding::AnswersLost(witness));
         } else if self.witnesses.is_overdue(now) {
-            return Some(self.witnesses.fencing.as_ref().map_or(Holding::NoWitness, |fencing| {
-                fencing.first_awaited().map_or(Holding::Unfenced, Holding::Unconfirmed)
-            }));
+            return Some(Holding::NoWitness);
         } else if self.is_suspended(local) && self.is_established(local) {
             return Some(Holding::Suspended);
         } else if !self.running {

@@ -2,8 +2,6 @@
 //!
 //! A rally of a majority goes by the gateways' word that nothing later got out. So such an entry commits only
 //! when every voter has stored it, or when a quorum has and a gateway has recorded that.
-//!
-//! A recovery's first entry always waits for the gateways: see `fencing.rs`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,10 +10,7 @@ use detector::settings::replica::OVERDUE;
 use sabotage::Bug;
 use state::Moment;
 use wire::GatewayId;
-use wire::witness::Position;
 
-use super::fencing::Fencing;
-use crate::inquiry::known_gateways;
 use crate::local::Local;
 use crate::membership::Membership;
 
@@ -26,8 +21,6 @@ const LAST_RETRY: Duration = Duration::from_millis(200);
 pub(super) struct Witnesses {
     /// The entries that have none yet.
     waiting: VecDeque<u64>,
-    /// Until a recovery's first entry may commit.
-    pub fencing: Option<Fencing>,
     /// The last that has got one, and the last entry that gateways have been asked to record.
     last_witnessed: u64,
     last_asked: u64,
@@ -75,13 +68,8 @@ impl Witnesses {
         }
     }
 
-    pub fn require_fence_for(&mut self, local: &Local, index: u64) {
-        let opening = Position { term: local.term(), index };
-        self.fencing = (!known_gateways(local).is_empty()).then(|| Fencing::new(opening));
-    }
-
     pub fn is_needed(&self) -> bool {
-        !self.waiting.is_empty() || self.fencing.is_some()
+        !self.waiting.is_empty()
     }
 
     pub fn is_asking(&self) -> bool {
@@ -99,9 +87,7 @@ impl Witnesses {
         while let Some(index) = self.waiting.pop_front_if(|index| *index <= witnessed) {
             self.last_witnessed = index;
         }
-        self.fencing.take_if(|fencing| fencing.is_done(confirmed));
-        let unfenced = self.fencing.as_ref().map(|fencing| fencing.opening.index);
-        unfenced.or(self.waiting.front().copied()).map_or(u64::MAX, |index| index - 1)
+        self.waiting.front().map_or(u64::MAX, |index| index - 1)
     }
 
     /// The first entry that a quorum has stored, and that no gateway has recorded.
@@ -112,8 +98,7 @@ impl Witnesses {
 
     /// Which gateways to ask now, and whether through the backups too.
     pub fn request(&mut self, now: Moment, local: &mut Local) -> Option<(Vec<GatewayId>, bool)> {
-        let needs_fence = self.fencing.as_ref().is_some_and(|it| it.opening.index <= local.reached);
-        if self.unrecorded(local).is_none() && !needs_fence {
+        if self.unrecorded(local).is_none() {
             self.request = None;
             // What every voter has stored waits for no gateway. They are told all the same, in case two disks go back.
             let is_untold = self.last_witnessed > self.last_asked;
@@ -127,7 +112,7 @@ impl Witnesses {
         request.next_try = now + (now - request.since).clamp(FIRST_RETRY, LAST_RETRY);
         local.wake_at(request.next_try);
         self.last_asked = local.reached;
-        Some((if needs_fence { known_gateways(local) } else { fit_to_record(local) }, now > request.since))
+        Some((fit_to_record(local), now > request.since))
     }
 
     /// Returns whether it is news, which counts once a quorum has repeated `round`.

@@ -1,21 +1,22 @@
 //! The rare orders of events that the witness is for, played on purpose. The oracle watches them as it does a storm.
 
-mod trials;
+mod recoveries;
 
 use std::time::Duration;
 
 use detector::ThreadState;
-use replica::{Holding, Input, Mark, Refusal, Role};
+use replica::{Holding, Input, Mark, Role};
 use sabotage::Bug;
 use wire::traffic::{Inbound, InboundBody, Stamp};
 use wire::witness::{Position, Proof, Record};
 use wire::{Durability, Term};
 
-use crate::edge::SERVICE_ID;
+use crate::control::REVIEW_INTERVAL;
+use crate::edge::GATEWAYS;
 use crate::faults::{Damage, Fault, isolation};
 use crate::machine::{Happening, MACHINES, secret_of};
 use crate::oracle::EpochId;
-use crate::world::{Event, World};
+use crate::world::{Event, FIRST_ID, World};
 use crate::{Failure, Mix, Options};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -61,34 +62,6 @@ impl World {
     pub fn boot_and_wait(&mut self, machines: &[usize]) {
         machines.iter().for_each(|index| self.repair(Damage::Down(*index)));
         self.run_for(5 * SECOND).unwrap();
-    }
-
-    /// The service is idle, and the stale copy reaches only the gateways and the spare machines.
-    fn recover_beside_a_majority(&mut self, machines: [usize; 3]) {
-        self.recover_beside_a_majority_after(machines, |_| {});
-    }
-
-    fn recover_beside_a_majority_after(
-        &mut self,
-        [primary, backup, stale]: [usize; 3],
-        trouble: impl Fn(&mut Self),
-    ) {
-        self.is_loaded = false;
-        let across = |near| [stale, 3, 4].into_iter().flat_map(move |far| [(near, far), (far, near)]);
-        self.strike([Fault::Cut([primary, backup].into_iter().flat_map(across).collect())]);
-        self.boot_and_wait(&[stale]);
-        trouble(self);
-        self.order_recovery(stale).unwrap();
-        // It has a second machine, with which it could go on.
-        self.strike([Fault::Drain(primary)]);
-        self.assert_recovery_waits(stale);
-    }
-
-    #[track_caller]
-    fn assert_recovery_waits(&mut self, index: usize) {
-        assert_eq!(self.insist(index, 3 * SECOND), Ok(Ok(())));
-        let holding = self.machines[index].status().unwrap().holding;
-        assert!(matches!(holding, Some(Holding::StillServed(_))), "{holding:?}");
     }
 
     #[track_caller]
@@ -176,49 +149,6 @@ fn a_gateway_that_was_forgotten_since_an_old_disks_time_vouches_for_nothing() {
 }
 
 #[test]
-fn a_recovery_waits_while_a_gateway_hears_from_a_majority_even_of_an_idle_service() {
-    with_one_left_behind(|world, machines @ [.., stale]| {
-        world.recover_beside_a_majority(machines);
-        world.run_for(replica::ORDER_LASTS + SECOND).unwrap();
-        assert_eq!(world.insist(stale, SECOND), Ok(Err(Refusal::Lapsed)));
-    });
-}
-
-#[test]
-fn a_recovery_waits_beside_an_idle_majority_that_is_far_away() {
-    with_one_left_behind(|world, machines| {
-        world.recover_beside_a_majority_after(machines, |world| {
-            // Each message takes up to twice this. The failure detector gets used to it by and by.
-            for millis in 1..=30 {
-                world.setup.latency = Duration::from_millis(5 * millis);
-                world.run_for(SECOND / 2).unwrap();
-            }
-            world.run_for(5 * SECOND).unwrap();
-        });
-    });
-}
-
-#[test]
-fn a_recovery_waits_for_gateways_that_are_slow_to_answer() {
-    with_one_left_behind(|world, machines| {
-        world.recover_beside_a_majority_after(machines, |world| {
-            let pauses = world.strike([Fault::Pause(MACHINES), Fault::Pause(MACHINES + 1)]);
-            pauses.into_iter().for_each(|pause| world.after(2 * SECOND, Event::Repair(pause)));
-        });
-    });
-}
-
-#[test]
-fn a_recovery_waits_beside_a_majority_whose_primary_is_busy_for_long() {
-    with_one_left_behind(|world, machines @ [primary, _, stale]| {
-        world.recover_beside_a_majority_after(machines, |world| {
-            world.strike([Fault::Hang(primary, ThreadState::Runnable)]);
-        });
-        (0..3).for_each(|_| world.assert_recovery_waits(stale));
-    });
-}
-
-#[test]
 fn an_old_disk_and_an_empty_one_hold_the_service_though_the_gateways_have_restarted() {
     with_one_left_behind(|world, all @ [old, empty, lagging]| {
         world.run_for(SECOND).unwrap();
@@ -269,7 +199,7 @@ fn a_lie_about_the_last_term_of_all_needs_the_groups_secret_and_is_undone_by_a_r
         world.boot_and_wait(&[lagging]);
         let committed = Position { term: Term((u64::MAX << 40) - 1), index: 1 };
         let sealed_by = |machine| {
-            let proof = Proof { follows: None, seal: secret_of(machine).seal(SERVICE_ID, committed, None) };
+            let proof = Proof { follows: None, seal: secret_of(machine).seal(FIRST_ID, committed, None) };
             InboundBody::Witness {
                 question: None,
                 record: Record { committed, proof, ..Record::default() }.into(),
@@ -278,7 +208,7 @@ fn a_lie_about_the_last_term_of_all_needs_the_groups_secret_and_is_undone_by_a_r
         for body in [InboundBody::Ask, sealed_by(lagging), sealed_by(primary)] {
             assert_eq!(world.machines[primary].status().unwrap().holding, None);
             let message = Inbound {
-                service: SERVICE_ID,
+                service: FIRST_ID,
                 term: committed.term,
                 stamp: Stamp { session: 0, nanos: 0, lease_millis: 0 },
                 admitted: Default::default(),
@@ -290,17 +220,6 @@ fn a_lie_about_the_last_term_of_all_needs_the_groups_secret_and_is_undone_by_a_r
         }
         world.assert_answers_lost(primary);
         world.recover().unwrap();
-    });
-}
-
-#[test]
-fn a_recovery_that_was_held_up_asks_the_gateways_again() {
-    with_one_left_behind(|world, machines @ [.., stale]| {
-        world.recover_beside_a_majority(machines);
-        let pauses = world.strike([Fault::Pause(stale)]);
-        world.run_for(2 * SECOND).unwrap();
-        pauses.into_iter().for_each(|pause| world.repair(pause));
-        world.assert_recovery_waits(stale);
     });
 }
 
@@ -378,6 +297,44 @@ fn replace_the_gateway_behind(world: &mut World, out_of_touch: &[usize]) {
     world.repair(Damage::GatewayDown(1));
     (0..MACHINES).filter(|it| !out_of_touch.contains(it)).for_each(|it| world.learn_placement(it));
     world.run_for(4 * SECOND).unwrap();
+}
+
+/// A gateway and a backup are cut off together. The gateway may then be replaced. The primary's machine dies with any new
+/// gateway, the other backup's disk goes back, and the two that were cut off return. Says whether the service went on.
+fn return_to_an_old_disk(world: &mut World, is_replaced: bool, is_restored: bool) -> Result<bool, Failure> {
+    let [primary, backup, lagging] = [0, 1, 2];
+    let cuts = world.strike([isolation(MACHINES, true, true)]);
+    world.run_for(SECOND / 10)?;
+    world.back_up_disks();
+    if is_replaced {
+        replace_the_gateway_behind(world, &[lagging]);
+        assert!(world.edges[1].let_out > EpochId::default());
+    }
+    world.strike([Fault::PowerCut(primary), Fault::KillGateway(1), Fault::RollBack(backup)]);
+    if is_restored {
+        (world.edges[0].is_listed, world.edges[1].is_listed) = (true, false);
+        world.known_gateways.clear();
+    }
+    cuts.into_iter()
+        .chain([Damage::Cut(parted(lagging)), Damage::Down(backup)])
+        .for_each(|it| world.repair(it));
+    world.run_for(5 * SECOND).map(|()| world.primary().is_some())
+}
+
+/// A limit that `docs/fault-model.md` states. In the first and the last case, every disk and memory that answers has
+/// what it had when the disks were backed up. The first is only a reboot beside a dead machine, and must be survived.
+#[test]
+fn a_restored_etcd_and_an_old_disk_can_not_be_told_from_a_gateway_that_was_never_replaced() {
+    let play = |is_replaced, is_restored| {
+        let worlds = prepared_worlds(leave_one_gateway_out, Fault::Cut(parted(2)));
+        worlds.map(move |mut world| return_to_an_old_disk(&mut world, is_replaced, is_restored))
+    };
+    assert!(play(false, false).all(|outcome| outcome == Ok(true)));
+    assert!(play(true, false).all(|outcome| outcome == Ok(false)));
+    assert!(
+        play(true, true)
+            .all(|outcome| outcome.is_err_and(|it| it.0.contains("a stale replica was promoted")))
+    );
 }
 
 #[test]
@@ -516,19 +473,6 @@ fn a_whole_copy_from_a_source_that_has_just_lost_its_disk_spoils_no_image() {
 }
 
 #[test]
-fn a_recovery_waits_while_a_living_majority_changes_its_primary() {
-    with_one_left_behind(|world, machines @ [.., stale]| {
-        world.recover_beside_a_majority(machines);
-        for _ in 0..3 {
-            world.restore_time = 2 * SECOND;
-            let primary = (0..2).find(|it| world.machines[*it].status().unwrap().role == Role::Primary);
-            world.strike(primary.map(Fault::KillProgram));
-            world.assert_recovery_waits(stale);
-        }
-    });
-}
-
-#[test]
 fn a_backups_full_disk_does_not_hold_a_service_whose_primary_has_rebooted() {
     with_one_left_behind(|world, [primary, backup, lagging]| {
         world.boot_and_wait(&[lagging]);
@@ -548,8 +492,10 @@ fn disks_from_before_an_order_to_recover_an_empty_copy_do_not_pass_for_sound_one
     world.boot_and_wait(&[0, 1, 2]);
     (0..3).for_each(|index| world.learn_placement(index));
     // Here a group has the secret of the machine that makes one, and the first had machine 0's.
-    let _ = world.order_recovery(2);
-    let _ = world.insist(2, 15 * SECOND).unwrap();
+    world.order_recovery();
+    world.run_for(15 * SECOND).unwrap();
+    assert_eq!(world.last_id, FIRST_ID);
+    world.repair(Damage::CommandRuns);
     world.run_for(5 * SECOND).unwrap();
     let mut damage = world.strike([0, 1, 2].map(Fault::RollBack));
     damage.extend(world.strike([Fault::WipeGateway(0)]));

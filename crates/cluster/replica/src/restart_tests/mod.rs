@@ -8,13 +8,16 @@ use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody, Stamp};
 use wire::witness::{Candidacy, Purpose, Record, TERMS_SKIPPED};
 use wire::{Durability, GatewayId, NodeId, ServiceId, Term};
 
-use crate::entry::{Kind, Timeline, encode};
-use crate::membership::{Member, Membership};
+use crate::disk::HardState;
+use crate::entry::Kind;
+use crate::membership::{Member, Membership, StoreIdentity};
 use crate::message::{Ack, Body, LeaderState};
 use crate::{
     Action, Config, Desired, Entry, Epoch, Holding, Input, Limits, Message, Position, Replica, ReplicaId,
     Role, Saved,
 };
+
+mod last_release;
 
 const MOST_STEPS: usize = 100_000;
 
@@ -24,6 +27,7 @@ struct Group {
     disks: Vec<Saved>,
     replicas: Vec<Option<Replica>>,
     starts: u64,
+    starts_of_program: Vec<crate::Start>,
     /// The last commit that a message to a gateway has named.
     told: u64,
     /// The only one that answers. It vouches for any log.
@@ -49,21 +53,21 @@ fn node(index: usize) -> NodeId {
     format!("n{index}").parse().unwrap()
 }
 
-/// As the first release made them: random, with the top bit set.
-fn unnamed(index: usize) -> Member {
-    Member { node: node(index), id: ReplicaId::from_number(1 << 63 | (index as u64) << 40).unwrap() }
+fn seat(index: usize) -> Member {
+    Member { node: node(index), id: ReplicaId::new(1 << 40 | index as u64) }
 }
 
-/// A membership as the first release wrote it, with no tail.
 fn membership(term: u64, index: u64, voters: &[usize], outgoing: &[usize]) -> Entry {
-    let [voters, outgoing] = [voters, outgoing].map(|set| set.iter().copied().map(unnamed).collect());
-    let content = encode(&Membership { voters, outgoing, ..Membership::default() });
+    let [voters, outgoing] = [voters, outgoing].map(|set| set.iter().copied().map(seat).collect());
+    let content = Membership { voters, outgoing, ..Membership::default() }.encode();
     Entry::new(Position { term: Term(term), index }, Kind::Membership, content, index - 1)
 }
 
-fn disk_of_first_release(entries: &[Entry]) -> Saved {
-    let (term, vote, was_voter) = (entries.last().unwrap().term, None::<ReplicaId>, true);
-    Saved { meta: Some(encode(&(term, vote, was_voter))), entries: entries.to_vec(), ..Saved::default() }
+/// It has held its node's [`seat`].
+fn disk_with(entries: &[Entry]) -> Saved {
+    let (term, store) = (entries.last().unwrap().term, StoreIdentity { name: seat(0).id.store() });
+    let meta = HardState { term, vote: None, store }.encode(&Default::default());
+    Saved { meta: Some(meta), entries: entries.to_vec(), ..Saved::default() }
 }
 
 fn witness(from: GatewayId, term: Term, question: Option<u64>, record: Record) -> Input {
@@ -100,7 +104,7 @@ impl Group {
 
     /// Led by n0, with a hundred epochs on each disk.
     fn of_three() -> Self {
-        let mut group = Self::start(vec![disk_of_first_release(&[membership(1, 1, &[0, 1, 2], &[])]); 3]);
+        let mut group = Self::start(vec![disk_with(&[membership(1, 1, &[0, 1, 2], &[])]); 3]);
         group.work(100);
         group
     }
@@ -182,6 +186,7 @@ impl Group {
                         Action::Promote { .. } if self.unfit.contains(&index) => {
                             replica.as_mut().unwrap().handle(self.now, Input::ProgramFailed);
                         }
+                        Action::Promote { start, .. } => self.starts_of_program.push(start),
                         Action::ToGateway { message, .. } => {
                             self.told = self.told.max(message.committed);
                             let answer = self.gateway.and_then(|gateway| vouch(gateway, &message, self.lie));
@@ -247,8 +252,8 @@ impl Group {
 }
 
 #[test]
-fn disks_of_the_first_release_hold_their_seats_and_an_empty_one_holds_none() {
-    let disk = disk_of_first_release(&[membership(1, 1, &[0, 1, 2], &[])]);
+fn disks_hold_their_seats_and_an_empty_one_holds_none() {
+    let disk = disk_with(&[membership(1, 1, &[0, 1, 2], &[])]);
     assert!(Group::start(vec![disk.clone(); 3]).has_primary());
     let group = Group::start(vec![disk.clone(), Saved::default(), disk]);
     assert_eq!(group.holding(0), Some(Holding::DisksLost(vec![node(1)])));
@@ -258,16 +263,16 @@ fn disks_of_the_first_release_hold_their_seats_and_an_empty_one_holds_none() {
 fn two_that_are_each_the_best_of_their_own_membership_do_not_rally_against_each_other() {
     // The newcomer is heard first, and so takes the pledges that the other needs.
     let entries = [membership(1, 1, &[1, 2, 3], &[]), membership(1, 2, &[1, 2, 0], &[1, 2, 3])];
-    let mut disks = vec![disk_of_first_release(&entries[..1]); 4];
-    disks[0] = disk_of_first_release(&entries);
+    let mut disks = vec![disk_with(&entries[..1]); 4];
+    disks[0] = disk_with(&entries);
     assert!(Group::start(disks).has_primary());
 }
 
 #[test]
 fn a_rally_does_not_wait_for_a_voter_that_has_spent_its_pledge_on_a_rally_of_its_own() {
     let entries = [membership(1, 1, &[0, 1, 2], &[]), membership(1, 2, &[0, 1, 2], &[])];
-    let mut disks = vec![disk_of_first_release(&entries[..1]); 3];
-    disks[1] = disk_of_first_release(&entries);
+    let mut disks = vec![disk_with(&entries[..1]); 3];
+    disks[1] = disk_with(&entries);
     let goes_on = |corrects_its_word| {
         let group = Group { outgrows_its_word: Some(1), corrects_its_word, ..Group::default() };
         group.start_from(disks.clone()).has_primary()
@@ -437,7 +442,10 @@ fn a_primary_that_a_candidates_term_has_deposed_still_pledges_to_its_rally() {
     for body in [Body::Ack(Ack { term, ..Ack::default() }), Body::Rally { term, last }] {
         primary.handle(
             group.now,
-            Input::Peer { from: node(1), message: Message { from: candidate, to: None, body } },
+            Input::Peer {
+                from: node(1),
+                message: Message { from: candidate, to: None, committed: Position::default(), body },
+            },
         );
     }
     assert_eq!(primary.local.consensus.vote(), Some(candidate));
@@ -474,7 +482,7 @@ fn a_copy_that_a_rally_did_without_takes_no_increment() {
         isolated: false,
     };
     let body = Body::Copy { leader_state, base, source: node(2) };
-    let message = Message { from: ReplicaId::new(99), to: None, body };
+    let message = Message { from: ReplicaId::new(99), to: None, committed: Position::default(), body };
     backup.handle(group.now, Input::Peer { from: node(2), message });
     let mut actions = std::iter::from_fn(|| backup.poll(group.now));
     assert!(actions.any(|action| matches!(action, Action::Copy { whole: true, .. })));
@@ -528,7 +536,7 @@ fn after_a_power_cut_the_group_forms_as_soon_as_it_has_links() {
 fn a_long_run_of_memberships_leaves_no_deadline_in_the_past() {
     let count = 3 * crate::APPLIED_AT_ONCE;
     let entries = Vec::from_iter((1..=count).map(|index| membership(1, index, &[0, 1, 2], &[])));
-    let (disks, now) = (vec![disk_of_first_release(&entries)], Moment::default());
+    let (disks, now) = (vec![disk_with(&entries)], Moment::default());
     let mut group = Group { now, disks, replicas: vec![None], ..Group::default() };
     group.restart_process(0);
     let replica = group.replicas[0].as_mut().unwrap();
@@ -537,7 +545,7 @@ fn a_long_run_of_memberships_leaves_no_deadline_in_the_past() {
 }
 
 #[test]
-fn a_group_of_the_first_release_is_not_held_by_a_gateways_bare_word() {
+fn a_group_that_began_without_a_secret_is_not_held_by_a_gateways_bare_word() {
     let Group { now, replicas, .. } = Group::of_three();
     let mut primary = replicas.into_iter().flatten().find(|it| it.status().role == Role::Primary).unwrap();
     assert_eq!(primary.status().holding, None);
@@ -566,37 +574,14 @@ fn a_primary_is_replaced_only_while_neither_backup_can_fetch_from_it() {
 }
 
 #[test]
-fn no_group_is_recovered_from_an_empty_copy() {
-    let mut group = Group::start(vec![Saved::default(); 3]);
-    let outcome = group.replicas[0].as_mut().unwrap().recover(group.now, 1_800_000_000);
-    assert_eq!(outcome, Err(crate::Refusal::Empty));
-    group.wait(Duration::from_secs(3));
-    assert!(!group.has_primary());
-}
-
-#[test]
 fn a_gateway_that_claims_to_have_backed_the_last_term_does_not_put_off_an_operators_rally() {
     let mut group = Group::with_gateway();
-    let backs = Candidacy { term: Term((1 << Term::BITS) - 1), ..Candidacy::default() };
+    let backs = Candidacy { term: Term((u64::MAX << 40) - 1), ..Candidacy::default() };
     group.lie = Some(Record { backs, ..Record::default() });
     group.cut_power(2);
     group.reboot(&[0, 1]);
     group.trust_disks();
     assert!(group.has_primary());
-}
-
-#[test]
-fn a_gateway_that_claims_a_lease_does_not_put_off_a_recovery() {
-    let mut group = Group::with_gateway();
-    group.lie = Some(Record { is_leased: true, ..Record::default() });
-    group.cut_power(2);
-    group.reboot(&[0, 1]);
-    group.replicas[0].as_mut().unwrap().recover(group.now, 1_800_000_000).unwrap();
-    for _ in 0..30 {
-        group.wait(Duration::from_secs(1));
-        group.replicas[0].as_mut().unwrap().prolong_recovery(group.now, crate::ORDER_LASTS).unwrap();
-    }
-    known_bug::shows("false-witness", group.holding(0).map_or(Ok(()), |it| Err(format!("{it:?}"))));
 }
 
 #[test]
@@ -606,7 +591,7 @@ fn the_time_that_a_vote_waits_for_its_disk_counts_against_the_leases_that_it_nam
     voter.local.note_leases(asked, Duration::from_millis(1000));
     let body =
         Body::RequestVote { pre_vote: false, term: Term(voter.status().term.0 + 1), last: voter.last() };
-    let message = Message { from: ReplicaId::new(99), to: None, body };
+    let message = Message { from: ReplicaId::new(99), to: None, committed: Position::default(), body };
     voter.handle(asked, Input::Peer { from: node(2), message });
     let sync = std::iter::from_fn(|| voter.poll(asked))
         .filter_map(|action| if let Action::Sync(id) = action { Some(id) } else { None })
@@ -633,7 +618,13 @@ fn a_voter_stands_at_once_if_the_candidate_that_it_stood_aside_for_has_fallen_be
     // As if the old primary's last entries had come between the two requests.
     for (pre_vote, index) in [(true, own.index + 1), (false, own.index - 1)] {
         let body = Body::RequestVote { pre_vote, term, last: Position { index, ..own } };
-        voter.handle(now, Input::Peer { from: node(1), message: Message { from, to: None, body } });
+        voter.handle(
+            now,
+            Input::Peer {
+                from: node(1),
+                message: Message { from, to: None, committed: Position::default(), body },
+            },
+        );
     }
     let mut has_stood = false;
     while let Some(action) = voter.poll(now) {
@@ -682,40 +673,6 @@ fn a_service_goes_on_soon_after_its_program_has_stopped_failing_everywhere() {
     known_bug::shows("long-back-off", (seconds <= 3).then_some(()).ok_or(format!("it took {seconds} s")));
 }
 
-/// Links keep what they could not deliver, until after the founder has gone back.
-#[test]
-fn the_late_order_of_a_trial_neither_deposes_a_primary_nor_replaces_a_better_copy() {
-    let mut group = Group::with_gateway();
-    let primary = (0..3).find(|it| group.replicas[*it].as_ref().unwrap().next_epoch().is_some()).unwrap();
-    let (backup, founder) = ((primary + 1) % 3, (primary + 2) % 3);
-    let old_copy = group.replicas[founder].as_ref().unwrap().mark().unwrap();
-    group.work(10);
-    let (now, term, opening) = (group.now, Timeline(9).first_term(), old_copy.index + 1);
-    let order = || {
-        let leader_state = LeaderState {
-            term,
-            opening,
-            committed: 0,
-            floor: 0,
-            round: 0,
-            leases: Duration::ZERO,
-            isolated: false,
-        };
-        let body = Body::Copy { leader_state, base: Position::default(), source: node(founder) };
-        Input::Peer { from: node(founder), message: Message { from: unnamed(founder).id, to: None, body } }
-    };
-    for index in [primary, backup] {
-        let replica = group.replicas[index].as_mut().unwrap();
-        replica.handle(now, order());
-        assert_eq!(replica.status().primary, Some(node(primary)));
-    }
-
-    let replica = group.replicas[backup].as_mut().unwrap();
-    replica.handle(now, Input::Suspected(node(primary)));
-    replica.handle(now, order());
-    assert!(replica.status().term == term && !replica.takes_copy(&old_copy));
-}
-
 #[test]
 fn an_import_can_do_without_the_first_backup_that_answers() {
     let image = Saved { mark: crate::Mark::of_import(1, Term(1), (0..3).map(node)), ..Saved::default() };
@@ -723,7 +680,7 @@ fn an_import_can_do_without_the_first_backup_that_answers() {
     group.cut_power(2);
     group.restart_process(0);
     group.full = Some(1);
-    group.replicas[0].as_mut().unwrap().found_on_import(group.now).unwrap();
+    group.replicas[0].as_mut().unwrap().create(group.now).unwrap();
     group.wait(Duration::from_millis(100));
     group.restart_process(2);
     group.wait(Duration::from_secs(1));
