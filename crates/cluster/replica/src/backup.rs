@@ -13,6 +13,7 @@ use crate::entry::LastEpoch;
 use crate::gone::Gone;
 use crate::membership::Member;
 use crate::message::{Ack, Body, ImageState, LeaderState};
+use crate::part::Part;
 use crate::{Action, Entry, Position, Replica};
 
 /// Long after any voter that is still saving a term has begun to say so.
@@ -102,7 +103,7 @@ impl Following {
 impl Replica {
     /// A backup that trusts its leader neither campaigns nor encourages anyone else to.
     pub(crate) fn trusted(&self, now: Moment) -> Option<&Following> {
-        self.following.as_ref().filter(|following| {
+        self.part.following().filter(|following| {
             !following.gone.is_believed()
                 && !self.local.suspects(following.leader.node)
                 && !following.is_isolated()
@@ -116,7 +117,7 @@ impl Replica {
     /// successor has no majority without this replica, even for a service in memory.
     pub(crate) fn is_needed_after_resigning(&self, now: Moment) -> bool {
         let local = &self.local;
-        let Some(following) = self.following.as_ref().filter(|_| local.has_resigned_as_primary()) else {
+        let Some(following) = self.part.following().filter(|_| local.has_resigned_as_primary()) else {
             return false;
         };
         // The floor moves only with acknowledgements, which wait for the term to be saved. It may be this
@@ -144,13 +145,13 @@ impl Replica {
             self.local.send(from, Body::Ack(Ack { term, ..Ack::default() }));
             return None;
         }
-        if leader_state.term == term && self.primary.is_some() {
+        if leader_state.term == term && self.part.primary().is_some() {
             return None;
         }
         // It answers each call for pre-votes, and would end the campaign before the other backup's answer came.
         let is_failing =
             |it: &Following| (it.leader, it.term) == (from, leader_state.term) && it.withholds_blobs();
-        if !self.following.as_ref().is_some_and(is_failing) {
+        if !self.part.following().is_some_and(is_failing) {
             self.local.consensus.follow(leader_state.term);
         }
         self.shed_old_roles();
@@ -160,19 +161,19 @@ impl Replica {
         let committed = local.consensus.committed_position();
         local.forked |= committed.term < leader_state.term && committed.index >= leader_state.opening;
         if local.forked {
-            self.following = None;
+            self.part = Part::Seeking;
             return None;
         }
 
-        self.following.take_if(|following| following.leader != from || !following.confirmed);
-        if self.following.is_none() {
+        if self.part.following().is_none_or(|following| following.leader != from || !following.confirmed) {
             self.regroup.note_new_leader();
+            self.part = Part::Following(Following {
+                confirmed: true,
+                matched: local.consensus.committed(),
+                ..Following::awaiting(from, leader_state.term, now)
+            });
         }
-        let following = self.following.get_or_insert_with(|| Following {
-            confirmed: true,
-            matched: local.consensus.committed(),
-            ..Following::awaiting(from, leader_state.term, now)
-        });
+        let following = self.part.following_mut()?;
         following.gone.note_heard(now);
         following.expected_by = leader_state.isolated.then(|| now + UNANSWERED);
         following.isolated =
@@ -203,7 +204,7 @@ impl Replica {
             return;
         }
         let outcome = self.offer_entries(previous, entries);
-        let Some(following) = &mut self.following else { return };
+        let Some(following) = self.part.following_mut() else { return };
         if let Some(Err(Gap)) = outcome {
             following.gap = following.gap.max(Some(attempt));
         }
@@ -225,17 +226,17 @@ impl Replica {
     fn offer_entries(&mut self, previous: Position, entries: Vec<Entry>) -> Option<Result<(), Gap>> {
         match self.local.image_state() {
             ImageState::Copying if !entries.is_empty() => {
-                self.following.as_mut()?.keep_early(previous, entries, self.local.config.limits.window);
+                self.part.following_mut()?.keep_early(previous, entries, self.local.config.limits.window);
                 None
             }
             ImageState::Whole if self.contradicts_commit(previous, &entries) => {
-                (self.local.forked, self.following) = (true, None);
+                (self.local.forked, self.part) = (true, Part::Seeking);
                 None
             }
             ImageState::Whole if !self.local.is_overfull() => {
                 let end = previous.index + entries.len() as u64;
                 let outcome = self.append(previous, entries);
-                let following = self.following.as_mut()?;
+                let following = self.part.following_mut()?;
                 if outcome.is_ok() && end > following.matched {
                     (following.matched, following.unfetched) = (end, None);
                 }
@@ -247,7 +248,7 @@ impl Replica {
 
     /// After a copy. A new primary has sent the end of its log unasked, and to ask again would take a round trip.
     pub(crate) fn take_early_entries(&mut self) {
-        if let Some((previous, entries)) = self.following.as_mut().and_then(|it| it.early.take()) {
+        if let Some((previous, entries)) = self.part.following_mut().and_then(|it| it.early.take()) {
             self.offer_entries(previous, entries);
         }
     }
@@ -280,7 +281,7 @@ impl Replica {
 
     pub(crate) fn commit_matched(&mut self, committed: u64) {
         if let Some(following) =
-            self.following.as_ref().filter(|_| self.local.image_state() == ImageState::Whole)
+            self.part.following().filter(|_| self.local.image_state() == ImageState::Whole)
         {
             let matched = following.matched.min(self.local.log().last().index);
             self.local.consensus.commit_to(committed.min(matched));
@@ -290,7 +291,7 @@ impl Replica {
     pub(crate) fn advance_backup(&mut self, now: Moment) {
         let local = &mut self.local;
         local.settle(false);
-        let Some(following) = &mut self.following else { return };
+        let Some(following) = self.part.following_mut() else { return };
         if let Some(end) = following.expected_by.filter(|end| now < *end) {
             local.wake_at(end);
         }
@@ -330,7 +331,7 @@ impl Replica {
     /// them either, its process is stuck.
     pub(crate) fn relay_to_primary(&mut self, now: Moment, gateway: GatewayId, message: Inbound) {
         let trusted = self.trusted(now).is_some();
-        let Some(following) = self.following.as_mut().filter(|_| trusted) else { return };
+        let Some(following) = self.part.following_mut().filter(|_| trusted) else { return };
         if message.body == InboundBody::Ask {
             following.doubt(now);
         }
@@ -346,7 +347,7 @@ impl Replica {
         let own_index = local.log().membership_index();
         let is_void = own_index > local.consensus.committed() && local.log().term(own_index) < Some(term);
         let seated_since = local.is_voter() && own_index >= index && !is_void;
-        if !wanted_since && !seated_since && self.primary.is_none() {
+        if !wanted_since && !seated_since && self.part.primary().is_none() {
             local.actions.push_back(Action::Retire);
         }
     }

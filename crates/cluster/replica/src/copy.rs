@@ -106,7 +106,7 @@ impl Replica {
 
     /// Tells the primary how things stand, and that the log matches at least up to `index`.
     fn note_matched(&mut self, index: u64) {
-        if let Some(following) = &mut self.following {
+        if let Some(following) = self.part.following_mut() {
             following.matched = following.matched.max(index);
             following.ack_due = true;
         }

@@ -14,6 +14,7 @@ use crate::consensus::RaftRole;
 use crate::local::Local;
 use crate::membership::Member;
 use crate::message::{Body, Handover, Leases};
+use crate::part::Part;
 use crate::{Position, Replica, ReplicaId};
 
 /// Voters start this far apart, in an order that they agree on, so that votes rarely split.
@@ -101,10 +102,11 @@ impl Replica {
         if self.has_primary(now) {
             let just_finished = self.election.unfinished.take().map(|terms| (now, terms));
             self.election.finished = just_finished.or(self.election.finished);
-            self.election.handovers *= u32::from(self.primary.is_some());
+            self.election.handovers *= u32::from(self.part.primary().is_some());
         }
         let has_waited = self.local.is_due(now, self.backoff.until());
-        if self.primary.is_some() || self.trusted(now).is_some() || !has_waited || !self.may_campaign() {
+        if self.part.primary().is_some() || self.trusted(now).is_some() || !has_waited || !self.may_campaign()
+        {
             return self.election.start_over(None);
         }
         let next_try = self.election.next_try.unwrap_or_else(|| now + RANK_GAP * self.rank(self.local.me()));
@@ -126,7 +128,7 @@ impl Replica {
             && !self.local.lacks_files
             && self.local.is_voter()
             && !self.local.forked
-            && self.rally.is_none()
+            && self.part.rally().is_none()
     }
 
     fn is_candidate(&self, now: Moment) -> bool {
@@ -134,12 +136,12 @@ impl Replica {
     }
 
     pub(crate) fn is_about_to_lead(&self, now: Moment) -> bool {
-        self.is_candidate(now) || self.primary.as_ref().is_some_and(|primary| !primary.is_caretaker())
+        self.is_candidate(now) || self.part.primary().is_some_and(|primary| !primary.is_caretaker())
     }
 
     /// How many voters should try before this one. The preferred primary goes first, the last one last.
     fn rank(&self, member: Member) -> u32 {
-        let deposed = self.following.as_ref().map(|following| following.leader.node);
+        let deposed = self.part.following().map(|following| following.leader.node);
         let order = |member: &Member| {
             let lost = Some(member.node) == deposed || self.local.suspects(member.node);
             (lost, Some(member.node) != self.local.preferred_primary(), member.id)
@@ -181,13 +183,14 @@ impl Replica {
 
         let own_last = self.local.log().last();
         if granted && !pre_vote {
-            if self.following.as_ref().is_none_or(|following| !following.confirmed) {
-                self.following = Some(Following::awaiting(from, term, now + self.election.candidacy(term)));
+            if self.part.following().is_none_or(|following| !following.confirmed) {
+                self.part =
+                    Part::Following(Following::awaiting(from, term, now + self.election.candidacy(term)));
             }
         } else if !pre_vote && last < own_last {
             // Even if it stood aside for this candidate: a primary that is only slow has sent more since then.
             self.election.next_try = Some(now);
-        } else if !self.election.has_deferred && self.primary.is_none() {
+        } else if !self.election.has_deferred && self.part.primary().is_none() {
             if granted && (last > own_last || self.rank(from) < my_rank) {
                 self.local.consensus.step_down(self.local.term());
                 (self.election.next_try, self.election.has_deferred) = (Some(now + DEFERENCE), true);
@@ -199,17 +202,17 @@ impl Replica {
 
     /// Whether this replica, too, sees no primary and no election under way.
     fn shares_doubts(&mut self, now: Moment, doubter: Member, term: Term) -> bool {
-        if let Some(primary) = &mut self.primary {
+        if let Some(primary) = self.part.primary_mut() {
             primary.meet(now, &self.local, doubter);
             return false;
         }
-        if let Some(following) = &mut self.following {
+        if let Some(following) = self.part.following_mut() {
             if following.leader.node == doubter.node && term > following.term {
                 following.gone.report(now);
             }
             following.doubt(now);
         }
-        self.trusted(now).is_none() && !self.is_candidate(now) && self.rally.is_none()
+        self.trusted(now).is_none() && !self.is_candidate(now) && self.part.rally().is_none()
     }
 
     pub(crate) fn on_vote(
@@ -266,7 +269,7 @@ impl Replica {
     /// Raft has begun a term with this replica's vote for itself.
     fn stand(&mut self, now: Moment) {
         self.election.answered.clear();
-        self.following = None;
+        self.part = Part::Seeking;
         self.election.candidacy_ends = now + self.election.candidacy(self.local.term());
         self.election.start_over(Some(now + 2 * FIRST_RETRY));
         self.request_votes();
@@ -274,7 +277,7 @@ impl Replica {
 
     /// The primary steps down for good before its successor hears of it, so the leases that it lists are all.
     pub(crate) fn hand_over(&mut self, now: Moment, successor: Member) {
-        let Some(primary) = &self.primary else { return };
+        let Some(primary) = self.part.primary() else { return };
         let term = self.local.term();
         // Nobody serves meanwhile, and balance is not worth that.
         let must_go = primary.must_leave(now, &self.local) || !self.local.wants(self.local.config.node);
@@ -286,12 +289,12 @@ impl Replica {
         self.election.note_handover(now);
         let succession = SUCCESSION * (1 << earlier);
         self.election.handovers = MOST_DOUBLINGS.min(earlier + u32::from(must_go));
-        self.following = Some(Following::awaiting(successor, term, now + succession));
+        self.part = Part::Following(Following::awaiting(successor, term, now + succession));
     }
 
     /// Its log and its vote are as good as before, so it goes on as a backup.
     pub(crate) fn abdicate(&mut self, now: Moment) {
-        if self.primary.is_some() {
+        if self.part.primary().is_some() {
             self.backoff.note_failure(now);
             self.step_aside();
         }
@@ -306,7 +309,8 @@ impl Replica {
         let (term, last) = (self.local.term(), self.last());
         let index = self.local.reached.max(self.local.consensus.committed());
         let is_heard = |voter: &Member| self.state_of(now, voter.node).is_some_and(|(id, _)| id == voter.id);
-        let is_free = self.primary.is_none() && self.following.is_none() && self.local.is_whole();
+        let is_free =
+            self.part.primary().is_none() && self.part.following().is_none() && self.local.is_whole();
         let is_own = self.local.authored == Some(term) && self.local.log().term(index) == Some(term);
         if !(is_free && is_own && index < last.index && self.local.membership().is_quorum(is_heard)) {
             return None;
@@ -318,7 +322,7 @@ impl Replica {
     }
 
     pub(crate) fn on_program_failed(&mut self, now: Moment) {
-        let Some(primary) = &mut self.primary else { return };
+        let Some(primary) = self.part.primary_mut() else { return };
         self.backoff.note_failure(now);
         if self.backoff.is_persistent() && primary.could_be_caretaker(&self.local) {
             primary.become_caretaker(&mut self.local, self.backoff.until());
@@ -338,7 +342,7 @@ impl Replica {
             self.local.learn_desired(desired);
         }
         let from_leader = |following: &Following| following.leader == from && following.term == handover.term;
-        if self.following.as_ref().is_some_and(from_leader) && self.may_campaign() {
+        if self.part.following().is_some_and(from_leader) && self.may_campaign() {
             self.local.consensus.campaign(false);
             self.election.note_handover(now);
             self.election.handed_over = Some((self.local.term(), handover.leases));

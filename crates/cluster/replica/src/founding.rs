@@ -6,6 +6,7 @@ use state::Moment;
 use wire::{NodeId, Term};
 
 use crate::membership::{Member, Membership};
+use crate::part::Part;
 use crate::{Refusal, Replica, ReplicaId};
 
 /// A replica that runs has answered a hello by then.
@@ -28,7 +29,7 @@ impl Replica {
         } else if !local.wants(local.config.node) || self.founders().len() < 2 {
             return Err(Refusal::TooFewNodes);
         }
-        self.founding = Some(Founding { goes_without_one: now + ANSWER });
+        self.part = Part::Founding(Founding { goes_without_one: now + ANSWER });
         (self.regroup.next_hello, self.stirred) = (Some(now), true);
         Ok(())
     }
@@ -39,17 +40,16 @@ impl Replica {
     }
 
     pub(crate) fn advance_founding(&mut self, now: Moment) {
-        let Some(Founding { goes_without_one }) = self.founding else { return };
+        let Part::Founding(Founding { goes_without_one }) = self.part else { return };
         let (nodes, before) = (self.founders(), self.local.log().base().term);
         let present: Vec<_> = nodes.iter().filter_map(|node| self.state_of(now, *node)).collect();
         if present.iter().any(|(_, its)| its.term > before) {
-            return self.founding = None;
+            return self.part = Part::Seeking;
         } else if present.len() < nodes.len() && !self.local.is_due(now, goes_without_one) {
             return;
         }
         let membership = self.first_membership(now, &nodes);
         if 2 * present.len() > nodes.len() && membership.is_valid() {
-            self.founding = None;
             self.local.consensus.pledge(Term(before.0 + 1), self.local.config.id);
             self.local.consensus.seize();
             self.lead(now, &membership, None);

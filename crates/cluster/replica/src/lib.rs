@@ -34,6 +34,7 @@ mod membership;
 mod message;
 mod migration;
 mod output;
+mod part;
 mod primary;
 mod rally;
 mod regroup;

@@ -18,6 +18,7 @@ use crate::entry::is_valid_term;
 use crate::inquiry::Inquiry;
 use crate::membership::{Member, Membership};
 use crate::message::{Body, PeerState};
+use crate::part::Part;
 use crate::regroup::Regroup;
 use crate::{Holding, ORDER_LASTS, Position, Refusal, Replica};
 
@@ -189,8 +190,8 @@ impl Replica {
 
     pub(crate) fn advance_rally(&mut self, now: Moment) {
         self.allow_for_slow_disks(now);
-        if self.rally.as_ref().is_some_and(|rally| !self.is_still_open(now, rally)) {
-            self.rally = None;
+        if self.part.rally().is_some_and(|rally| !self.is_still_open(now, rally)) {
+            self.part = Part::Seeking;
         }
         let plan = self.is_leaderless(now).then(|| self.plan(now, self.regroup.trusts_disks(now)));
         if matches!(plan, None | Some(Ok(None) | Err(Holding::NoGroup))) {
@@ -201,13 +202,13 @@ impl Replica {
         }
         if let Some(Ok(Some(Plan { leader, proof }))) = plan
             && leader == self.local.config.node
-            && self.rally.is_none()
+            && self.part.rally().is_none()
             && self.local.is_vote_saved()
             && self.regroup.inquiry.as_ref().is_some_and(|inquiry| inquiry.is_done(now, &self.local))
             // A candidate that is still suspected has its time too, or the two would outbid each other at once.
-            && self.following.as_ref().is_none_or(|it| it.confirmed || it.expected_by.is_none_or(|by| now >= by))
+            && self.part.following().is_none_or(|it| it.confirmed || it.expected_by.is_none_or(|by| now >= by))
             // One that has just won may only have yet to hear from those that it still suspects.
-            && !(self.is_hopeful(now) && self.primary.as_ref().is_some_and(|primary| !primary.is_running()))
+            && !(self.is_hopeful(now) && self.part.primary().is_some_and(|primary| !primary.is_running()))
             // After a power cut the last machine is often only a moment late.
             && (proof != Proof::Gateways || !self.is_hopeful(now) || self.absent_voters(now).is_empty())
             // One that is absent only while it saves each pledge would be outbid each time.
@@ -221,14 +222,14 @@ impl Replica {
     fn allow_for_slow_disks(&mut self, now: Moment) {
         let is_heard = |heir: &Member| self.word_of(now, heir.node).is_some_and(|(id, _)| id == heir.id);
         let awaits_disks = |rally: &Rally| !rally.awaited.is_empty() && rally.awaited.iter().all(is_heard);
-        let awaits_disks = self.rally.as_ref().is_some_and(awaits_disks);
+        let awaits_disks = self.part.rally().is_some_and(awaits_disks);
         let has_all_disks = self.has_all_disks(now);
         let is_trusted = self.regroup.trusts_disks(now);
         let Regroup { hasty_rallies, had_all_disks, .. } = &mut self.regroup;
         if has_all_disks {
             *had_all_disks = now;
         }
-        let Some(rally) = self.rally.as_mut().filter(|it| it.proof != Proof::Operator || is_trusted) else {
+        let Some(rally) = self.part.rally_mut().filter(|it| it.proof != Proof::Operator || is_trusted) else {
             return;
         };
         if !self.local.is_vote_saved() {
@@ -269,8 +270,9 @@ impl Replica {
         self.pledge(now, term, me);
         // Two that rally at once need the same pledges, and must not start again in step.
         let ends = now + RALLY + self.election.pause();
-        self.rally =
-            Some(Rally { term, proof, membership, awaited, inquiry: None, next_try: now, ends, began: now });
+        let rally =
+            Rally { term, proof, membership, awaited, inquiry: None, next_try: now, ends, began: now };
+        self.part = Part::Rallying(rally.into());
     }
 
     /// An old disk has forgotten its votes. If another is missing, nobody here may know what terms they led to.
@@ -299,18 +301,14 @@ impl Replica {
     }
 
     fn pursue_rally(&mut self, now: Moment) {
-        let (Some(rally), local) = (&mut self.rally, &mut self.local) else { return };
+        let (Some(rally), local) = (self.part.rally_mut(), &mut self.local) else { return };
         let (term, last) = (rally.term, local.log().last());
         if now >= rally.next_try {
             rally.next_try = now + RETRY;
             rally.awaited.iter().for_each(|heir| local.canvass(*heir, Body::Rally { term, last }));
         }
         local.wake_at(rally.next_try.min(rally.ends));
-        if !rally.awaited.is_empty()
-            || self.following.is_some()
-            || !local.could_lead()
-            || !local.is_vote_saved()
-        {
+        if !rally.awaited.is_empty() || !local.could_lead() || !local.is_vote_saved() {
             return;
         }
         if rally.proof == Proof::Gateways {
@@ -331,7 +329,7 @@ impl Replica {
         if rally.proof != Proof::Gateways {
             membership.add_gap(Gap { after: last, before: term });
         }
-        (self.rally, self.regroup.skipped_to) = (None, None);
+        self.regroup.skipped_to = None;
         self.local.consensus.seize();
         self.lead(now, &membership, None);
     }
@@ -348,18 +346,21 @@ impl Replica {
         // Word of the term may have come ahead of the rally.
         if self.local.consensus.may_pledge(term) && last >= self.last() {
             self.pledge(now, term, from);
-            self.following = Some(Following::awaiting(from, term, now + CANDIDACY));
+            self.part = Part::Following(Following::awaiting(from, term, now + CANDIDACY));
         }
         // Each may be the best of its own membership, or the sender's pledge was needed. A later term settles it.
         let is_better = (last, from.id) > (self.last(), self.local.config.id);
-        self.rally.take_if(|rally| rally.term == term && (is_better || rally.awaited.contains(&from)));
+        if self.part.rally().is_some_and(|it| it.term == term && (is_better || it.awaited.contains(&from))) {
+            self.part = Part::Seeking;
+        }
         if (self.local.term(), self.local.consensus.vote()) == (term, Some(from.id)) {
             self.local.send(from, Body::Rallied { term, leases: self.local.leases_until - now });
         }
     }
 
     pub(crate) fn on_rallied(&mut self, now: Moment, from: Member, term: Term, leases: Duration) {
-        if let Some(rally) = self.rally.as_mut().filter(|it| it.term == term && it.awaited.contains(&from)) {
+        if let Some(rally) = self.part.rally_mut().filter(|it| it.term == term && it.awaited.contains(&from))
+        {
             rally.awaited.retain(|heir| *heir != from);
             self.local.note_leases(now, leases);
         }

@@ -14,6 +14,7 @@ use crate::election::CANDIDACY;
 use crate::inquiry::Inquiry;
 use crate::membership::Member;
 use crate::message::{Hello, PeerState};
+use crate::part::Part;
 use crate::{Holding, Position, Replica, ReplicaId};
 
 const HELLO_INTERVAL: Duration = Duration::from_millis(250);
@@ -124,9 +125,9 @@ impl Replica {
         let has_left = |following: &Following| {
             following.leader.id != from.id || (following.confirmed && !leads && last.term == following.term)
         };
-        if let Some(primary) = &mut self.primary {
+        if let Some(primary) = self.part.primary_mut() {
             primary.meet(now, &self.local, from);
-        } else if self.following.as_ref().is_some_and(has_left) {
+        } else if self.part.following().is_some_and(has_left) {
             self.note_gone(now, from.node);
         }
         if leads && hello.peer_state.cannot_save {
@@ -138,13 +139,13 @@ impl Replica {
     }
 
     pub(crate) fn is_leaderless(&self, now: Moment) -> bool {
-        self.primary.as_ref().map_or_else(|| self.trusted(now).is_none(), |primary| primary.is_isolated())
+        self.part.primary().map_or_else(|| self.trusted(now).is_none(), |primary| primary.is_isolated())
     }
 
     /// Whether it follows or is a primary that has a majority.
     pub(crate) fn has_primary(&self, now: Moment) -> bool {
         self.trusted(now).is_some_and(|following| following.confirmed)
-            || self.primary.as_ref().is_some_and(|primary| !primary.is_isolated())
+            || self.part.primary().is_some_and(|primary| !primary.is_isolated())
     }
 
     pub(crate) fn advance_regroup(&mut self, now: Moment) {
@@ -172,17 +173,17 @@ impl Replica {
     /// A backup that has its place and no doubts is silent, and so is a primary with a majority and a disk.
     fn say_hello(&mut self, now: Moment) {
         let local = &self.local;
-        let unplaced = self.primary.is_none() && !(local.is_voter() && local.wants(local.config.node));
-        let doubtful = self.following.as_ref().is_some_and(|following| following.expected_by.is_some());
-        let overtaken = self.primary.is_some() && local.overtaken().is_some();
-        let hung = self.primary.is_some() && local.disk_hangs_since.is_some();
-        let leaving = self.primary.is_none() && local.has_resigned_as_primary();
+        let unplaced = self.part.primary().is_none() && !(local.is_voter() && local.wants(local.config.node));
+        let doubtful = self.part.following().is_some_and(|following| following.expected_by.is_some());
+        let overtaken = self.part.primary().is_some() && local.overtaken().is_some();
+        let hung = self.part.primary().is_some() && local.disk_hangs_since.is_some();
+        let leaving = self.part.primary().is_none() && local.has_resigned_as_primary();
         if !(unplaced
             || doubtful
             || overtaken
             || hung
             || leaving
-            || self.founding.is_some()
+            || matches!(self.part, Part::Founding(_))
             || self.is_leaderless(now))
         {
             self.regroup.next_hello = None;

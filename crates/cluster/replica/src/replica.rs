@@ -8,15 +8,13 @@ use wire::traffic::{Inbound, InboundBody, LONGEST_LEASE, Outbound, OutboundBody}
 use wire::{Durability, GatewayId, NodeId, Term};
 
 use crate::backoff::Backoff;
-use crate::backup::Following;
 use crate::consensus::RaftRole;
 use crate::election::Election;
-use crate::founding::Founding;
 use crate::local::Local;
 use crate::membership::{Member, Membership};
 use crate::message::{Body, Leases};
+use crate::part::Part;
 use crate::primary::Primary;
-use crate::rally::Rally;
 use crate::regroup::Regroup;
 use crate::{Action, Config, Epoch, Holding, Input, Malformed, Mark, Message, Position, Role, Saved, Status};
 
@@ -24,13 +22,10 @@ use crate::{Action, Config, Epoch, Holding, Input, Malformed, Mark, Message, Pos
 /// The methods that speak of the image assume that every action has been carried out.
 pub struct Replica {
     pub(crate) local: Local,
-    pub(crate) primary: Option<Primary>,
-    pub(crate) following: Option<Following>,
+    pub(crate) part: Part,
     pub(crate) election: Election,
     pub(crate) backoff: Backoff,
     pub(crate) regroup: Regroup,
-    pub(crate) rally: Option<Rally>,
-    pub(crate) founding: Option<Founding>,
     /// Copies alternate between sources after a failure.
     pub(crate) failed_copies: u32,
     /// Whether something has happened since the last `advance`.
@@ -53,12 +48,9 @@ impl Replica {
         Ok(Self {
             election: Election::new(local.config.id),
             local,
-            primary: None,
+            part: Part::Seeking,
             backoff: Backoff::default(),
-            following: None,
             regroup: Regroup::new(now),
-            rally: None,
-            founding: None,
             failed_copies: 0,
             stirred: true,
             latest: now,
@@ -100,19 +92,19 @@ impl Replica {
                 self.abort_copy_from(node);
             }
             Input::Unfetched { from, took } => {
-                let following = self.following.as_mut().filter(|it| it.leader.node == from);
+                let following = self.part.following_mut().filter(|it| it.leader.node == from);
                 following.into_iter().for_each(|following| following.note_unfetched(now, took));
             }
             Input::Desired(desired) => {
                 if self.local.learn_desired(desired)
-                    && let Some(following) = &self.following
+                    && let Some(following) = self.part.following()
                 {
                     self.local.greet(following.leader.node, false);
                 }
             }
             Input::Suspended(suspended) => {
                 if std::mem::replace(&mut self.local.suspended, suspended) != suspended {
-                    self.following.iter_mut().for_each(|following| following.ack_due = true);
+                    self.part.following_mut().into_iter().for_each(|following| following.ack_due = true);
                 }
             }
             Input::Hampered(hampered) => self.local.hampered = hampered,
@@ -123,15 +115,15 @@ impl Replica {
             Input::Resign => {
                 self.local.resigning = true;
                 // Its primary must hear that it would only hand the role on.
-                self.following.iter_mut().for_each(|following| following.ack_due = true);
+                self.part.following_mut().into_iter().for_each(|following| following.ack_due = true);
             }
             Input::Gateways(gateways) => {
                 self.local.gateways = gateways;
-                self.primary.iter_mut().for_each(Primary::review_gateways);
+                self.part.primary_mut().into_iter().for_each(Primary::review_gateways);
             }
             Input::ForgottenGateways(gateways) => {
                 self.local.forgotten_gateways = gateways;
-                self.primary.iter_mut().for_each(Primary::review_gateways);
+                self.part.primary_mut().into_iter().for_each(Primary::review_gateways);
             }
             Input::ConnectTo(connect_to) => self.local.connect_to = connect_to,
             Input::Synced(id) => self.local.note_synced(now, id),
@@ -167,12 +159,12 @@ impl Replica {
 
     /// If not, the host need not wake for [`Input::Synced`]: that can go in with the next other input.
     pub fn awaits_disk(&self) -> bool {
-        !self.primary.as_ref().is_some_and(|primary| primary.awaits_backups(&self.local))
+        !self.part.primary().is_some_and(|primary| primary.awaits_backups(&self.local))
     }
 
     /// If so, what gateways send must not wait for the program to want input.
     pub fn awaits_gateways(&self) -> bool {
-        self.regroup.inquiry.is_some() || self.primary.as_ref().is_some_and(Primary::awaits_witness)
+        self.regroup.inquiry.is_some() || self.part.primary().is_some_and(Primary::awaits_witness)
     }
 
     /// Whether this is a backup that is of no use to its primary until its disk has synced, so that the
@@ -189,25 +181,25 @@ impl Replica {
 
     /// The index for the next epoch. `None` on a backup, during a handover, and while too much is uncommitted.
     pub fn next_epoch(&self) -> Option<u64> {
-        self.primary.as_ref()?.takes_epochs(&self.local).then(|| self.last().index + 1)
+        self.part.primary()?.takes_epochs(&self.local).then(|| self.last().index + 1)
     }
 
     /// The least time to leave between epochs, for the sake of a slow disk. Usually none.
     pub fn epoch_spacing(&self) -> Duration {
-        self.primary.as_ref().map_or(Duration::ZERO, |primary| primary.epoch_spacing(&self.local))
+        self.part.primary().map_or(Duration::ZERO, |primary| primary.epoch_spacing(&self.local))
     }
 
     /// Takes the epoch that was cut as `next_epoch`, with no other call between the two.
     pub fn propose(&mut self, epoch: Epoch) {
         self.stirred = true;
         self.backoff.note_running(self.latest);
-        self.primary.as_mut().expect("`next_epoch` gave an index").propose(&mut self.local, epoch);
+        self.part.primary_mut().expect("`next_epoch` gave an index").propose(&mut self.local, epoch);
     }
 
     /// The reported epoch that was just proposed needs its witness with durability `memory` too. Its commit then shows
     /// that no recovery has left this group behind.
     pub fn require_witness(&mut self) {
-        self.primary.iter_mut().for_each(|primary| primary.require_witness(&self.local));
+        self.part.primary_mut().into_iter().for_each(|primary| primary.require_witness(&self.local));
     }
 
     /// What the image's settled state stands for, to go with an export. `None` if it is not fit to copy.
@@ -247,14 +239,14 @@ impl Replica {
 
     /// How many entries the slowest backup is behind.
     pub fn lag(&self) -> u64 {
-        self.primary.as_ref().map_or(0, |primary| primary.lag(&self.local))
+        self.part.primary().map_or(0, |primary| primary.lag(&self.local))
     }
 
     /// The nodes whose failure this replica must hear of.
     pub fn peers(&self) -> Vec<NodeId> {
         let mut nodes = self.local.other_nodes();
-        nodes.extend(self.following.iter().map(|following| following.leader.node));
-        nodes.extend(self.primary.iter().flat_map(Primary::fed_nodes));
+        nodes.extend(self.part.following().into_iter().map(|following| following.leader.node));
+        nodes.extend(self.part.primary().into_iter().flat_map(Primary::fed_nodes));
         nodes.sort();
         nodes.dedup();
         nodes
@@ -262,7 +254,7 @@ impl Replica {
 
     pub fn status(&self) -> Status {
         let local = &self.local;
-        let running = self.primary.as_ref().filter(|primary| primary.is_running());
+        let running = self.part.primary().filter(|primary| primary.is_running());
         let leader = self.trusted(self.latest).filter(|following| following.confirmed);
         let role = match (running, leader) {
             (Some(_), _) => Role::Primary,
@@ -271,7 +263,7 @@ impl Replica {
             (None, Some(_)) => Role::Learner,
             (None, None) => Role::Waiting,
         };
-        let holding = match (&self.primary, leader) {
+        let holding = match (self.part.primary(), leader) {
             _ if local.forked => Some(Holding::Forked),
             (Some(primary), _) if primary.is_isolated() => Some(
                 self.obstacle(self.latest).unwrap_or_else(|| Holding::Unreachable(primary.unreachable())),
@@ -291,7 +283,7 @@ impl Replica {
                 Some(obstacle.unwrap_or_else(|| self.why_no_primary(self.latest)))
             }
         };
-        let leading = self.primary.as_ref().filter(|it| it.is_established(local) && !it.is_caretaker());
+        let leading = self.part.primary().filter(|it| it.is_established(local) && !it.is_caretaker());
         Status {
             role,
             term: local.term(),
@@ -312,7 +304,7 @@ impl Replica {
     }
 
     fn leases_end(&self) -> Moment {
-        let own = self.primary.iter().map(Primary::leases_until);
+        let own = self.part.primary().into_iter().map(Primary::leases_until);
         own.fold(self.local.leases_until.max(self.regroup.started + LONGEST_LEASE), Moment::max)
     }
 
@@ -335,7 +327,7 @@ impl Replica {
             }
             Body::Ack(ack) => {
                 self.observe_term(ack.term);
-                if let Some(primary) = self.primary.as_mut().filter(|_| ack.term == self.local.term()) {
+                if let Some(primary) = self.part.primary_mut().filter(|_| ack.term == self.local.term()) {
                     primary.on_ack(now, &self.local, from, ack);
                 }
             }
@@ -351,7 +343,7 @@ impl Replica {
             Body::Rallied { term, leases } => self.on_rallied(now, from, term, leases),
             Body::Dismiss { term, generation, index } => self.on_dismiss(term, generation, index),
             Body::FromGateway { gateway, message } => {
-                if let Some(primary) = &mut self.primary {
+                if let Some(primary) = self.part.primary_mut() {
                     primary.on_gateway(now, &mut self.local, gateway, Some(node), message);
                 }
             }
@@ -372,12 +364,12 @@ impl Replica {
         }
         if let InboundBody::Witness { question: Some(question), record } = &message.body {
             let (question, record) = (*question, **record);
-            let of_rally = self.rally.as_mut().and_then(|rally| rally.inquiry.as_mut());
+            let of_rally = self.part.rally_mut().and_then(|rally| rally.inquiry.as_mut());
             let inquiries = [self.regroup.inquiry.as_mut(), of_rally].into_iter().flatten();
             let asked = inquiries.filter(|inquiry| inquiry.has_asked(question));
             return asked.for_each(|inquiry| inquiry.on_answer(now, &mut self.local, gateway, record));
         }
-        match &mut self.primary {
+        match self.part.primary_mut() {
             _ if message.body == InboundBody::SeekPrimary => self.speak_for_group(now, gateway, message.term),
             Some(primary) => primary.on_gateway(now, &mut self.local, gateway, None, message),
             None => self.relay_to_primary(now, gateway, message),
@@ -403,27 +395,27 @@ impl Replica {
 
     /// The time so far counts against none of these nodes.
     fn wait_afresh(&mut self, now: Moment, is_excused: impl Fn(NodeId) -> bool) {
-        self.following.iter_mut().filter(|it| is_excused(it.leader.node)).for_each(|it| it.wait_afresh(now));
-        self.primary.iter_mut().for_each(|primary| primary.wait_afresh(now, &is_excused));
+        match &mut self.part {
+            Part::Leading(primary) => primary.wait_afresh(now, is_excused),
+            Part::Following(following) if is_excused(following.leader.node) => following.wait_afresh(now),
+            _ => {}
+        }
     }
 
     /// Messages to or from a node may have been lost, and its replica may be another by now.
     fn check_on(&mut self, node: NodeId) {
-        match &mut self.primary {
-            Some(primary) => primary.check_on(node),
-            None if self.following.as_ref().is_some_and(|following| following.leader.node == node) => {
-                self.local.greet(node, true);
-            }
-            None => {}
+        match &mut self.part {
+            Part::Leading(primary) => primary.check_on(node),
+            Part::Following(following) if following.leader.node == node => self.local.greet(node, true),
+            _ => {}
         }
     }
 
     pub(crate) fn note_gone(&mut self, now: Moment, node: NodeId) {
-        if let Some(primary) = &mut self.primary {
-            primary.note_gone(now, node);
-        }
-        if let Some(following) = self.following.as_mut().filter(|following| following.leader.node == node) {
-            following.gone.report(now);
+        match &mut self.part {
+            Part::Leading(primary) => primary.note_gone(now, node),
+            Part::Following(following) if following.leader.node == node => following.gone.report(now),
+            _ => {}
         }
     }
 
@@ -437,10 +429,14 @@ impl Replica {
     /// Follows anything that may have changed Raft's term or role.
     pub(crate) fn shed_old_roles(&mut self) {
         let local = &mut self.local;
-        if let Some(primary) = self.primary.take_if(|_| local.consensus.role() != RaftRole::Leader) {
+        let is_over = match &self.part {
+            Part::Leading(_) => local.consensus.role() != RaftRole::Leader,
+            Part::Following(following) => following.term != local.term(),
+            Part::Seeking | Part::Founding(_) | Part::Rallying(_) => false,
+        };
+        if is_over && let Part::Leading(primary) = std::mem::take(&mut self.part) {
             primary.demote(local);
         }
-        self.following.take_if(|following| following.term != local.term());
     }
 
     /// Begins the term that Raft has just won or seized.
@@ -451,8 +447,8 @@ impl Replica {
         local.disk.note_entry(local.consensus.open_term(&Membership { secret, ..membership.clone() }));
         (local.authored, local.handed_over) = (Some(local.term()), handed_over.is_some());
         let leases = handed_over.unwrap_or(Leases { known: Vec::new(), unknown: local.leases_until - now });
-        self.primary = Some(Primary::new(now, local, leases, self.election.slowness().unwrap_or(1)));
-        self.following = None;
+        self.part =
+            Part::Leading(Primary::new(now, local, leases, self.election.slowness().unwrap_or(1)).into());
         self.backoff.note_promoted();
     }
 
@@ -462,11 +458,11 @@ impl Replica {
         self.advance_founding(now);
         self.advance_regroup(now);
         self.advance_rally(now);
-        if self.local.lacks_files && self.primary.as_ref().is_some_and(Primary::is_running) {
+        if self.local.lacks_files && self.part.primary().is_some_and(Primary::is_running) {
             self.abdicate(now);
         }
         if let Some(successor) =
-            self.primary.as_mut().and_then(|primary| primary.advance(now, &mut self.local))
+            self.part.primary_mut().and_then(|primary| primary.advance(now, &mut self.local))
         {
             self.hand_over(now, successor);
         }
@@ -475,14 +471,14 @@ impl Replica {
         let could_make_way = |primary: &Primary| primary.has_equal(&self.local);
         if self.local.hampered
             && self.local.has_unsettled()
-            && self.primary.as_ref().is_some_and(could_make_way)
+            && self.part.primary().is_some_and(could_make_way)
         {
             self.abdicate(now);
         }
-        if self.primary.as_ref().is_some_and(|primary| primary.is_done_as_caretaker(now, &mut self.local)) {
+        if self.part.primary().is_some_and(|primary| primary.is_done_as_caretaker(now, &mut self.local)) {
             self.step_aside();
         }
-        if self.primary.is_none() {
+        if self.part.primary().is_none() {
             self.advance_backup(now);
         }
         self.advance_election(now);
