@@ -309,7 +309,7 @@ impl Forwarder {
             return true;
         }
         if let OutboundBody::Question(question) = message.body {
-            shared.is_questioned = true;
+            shared.is_questioned |= question.wants_vouching && self.witness.is_complete();
             self.witness.consider(question.purpose);
             self.show_record(now, shared, from, Some(question.number));
             return true;

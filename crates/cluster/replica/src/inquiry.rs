@@ -16,6 +16,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const FIRST_INTERVAL: Duration = Duration::from_millis(50);
 const LAST_INTERVAL: Duration = Duration::from_millis(400);
 const ANSWER_LASTS: Duration = Duration::from_millis(1500);
+/// To vouch, a gateway must keep reading etcd. For so long it is asked to in any case, which saves a rally the wait.
+const IN_ADVANCE: Duration = Duration::from_secs(10);
 
 /// One question, repeated for as long as the answers matter.
 pub(crate) struct Inquiry {
@@ -28,11 +30,14 @@ pub(crate) struct Inquiry {
 impl Inquiry {
     pub fn new(now: Moment, local: &mut Local, purpose: Purpose) -> Self {
         local.last_question = local.last_question.wrapping_add(1);
-        let question = Question { number: local.last_question, purpose };
+        let question = Question { number: local.last_question, purpose, wants_vouching: false };
         Self { question, since: now, next_try: now, answers: BTreeMap::new() }
     }
 
-    pub fn advance(&mut self, now: Moment, local: &mut Local) {
+    /// `has_majority` is whether enough disks are there for the gateways' word to be of use.
+    pub fn advance(&mut self, now: Moment, local: &mut Local, has_majority: bool) {
+        let is_of_use = now < self.since + IN_ADVANCE || has_majority && self.has_all_answers(local);
+        self.question.wants_vouching = is_of_use && has_witnesses(local);
         // While this replica was held up, it asked nothing and read nothing. That time counts against no gateway.
         let late = now - self.next_try;
         let answered = self.answers.values_mut().map(|(at, _)| at);
@@ -87,13 +92,16 @@ impl Inquiry {
             self.answers.get(gateway).is_some_and(|(_, it)| it.is_complete && backs(it))
         };
         // One that only the node lists may have taken over from all that an old disk knows of.
-        local.consensus.possible_memberships().all(|it| !it.gateways.is_empty())
-            && known_gateways(local).iter().all(vouches)
+        has_witnesses(local) && known_gateways(local).iter().all(vouches)
     }
 
     pub fn backed(&self) -> impl Iterator<Item = Candidacy> {
         self.answers.values().map(|(_, record)| record.backs)
     }
+}
+
+fn has_witnesses(local: &Local) -> bool {
+    local.consensus.possible_memberships().all(|it| !it.gateways.is_empty())
 }
 
 fn known_gateways(local: &Local) -> Vec<GatewayId> {

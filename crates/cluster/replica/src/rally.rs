@@ -197,8 +197,9 @@ impl Replica {
         if matches!(plan, None | Some(Ok(None) | Err(Holding::NoGroup))) {
             self.regroup.inquiry = None;
         } else {
+            let has_majority = self.local.membership().is_quorum(|seat| self.heir_of(now, seat).is_some());
             let ask = || Inquiry::new(now, &mut self.local, Purpose::Look);
-            self.regroup.inquiry.get_or_insert_with(ask).advance(now, &mut self.local);
+            self.regroup.inquiry.get_or_insert_with(ask).advance(now, &mut self.local, has_majority);
         }
         if let Some(Ok(Some(Plan { leader, proof }))) = plan
             && leader == self.local.config.node
@@ -322,7 +323,7 @@ impl Replica {
             let ask = || Inquiry::new(now, local, Purpose::Rally { candidacy, last });
             let inquiry = rally.inquiry.get_or_insert_with(ask);
             if !inquiry.is_complete(local) {
-                return inquiry.advance(now, local);
+                return inquiry.advance(now, local, true);
             }
         }
         let mut membership = std::mem::take(&mut rally.membership);

@@ -67,6 +67,8 @@ pub struct Question {
     /// Comes back with the answer.
     pub number: u64,
     pub purpose: Purpose,
+    /// If not, the gateway need not ask etcd whether it is still listed.
+    pub wants_vouching: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -397,6 +397,22 @@ fn a_reboot_beside_a_dead_machine_holds_only_for_as_long_as_etcd_is_down() {
     });
 }
 
+#[test]
+fn a_service_that_holds_for_long_has_no_gateway_read_etcd() {
+    for faults in [vec![Fault::PowerCut(0)], vec![Fault::KillGateway(1)]] {
+        for mut world in prepared_worlds(|_| {}, Fault::PowerCut(2)) {
+            world.strike(faults.iter().cloned().chain([Fault::PowerCut(1)]));
+            world.boot_and_wait(&[1]);
+            world.run_for(10 * SECOND).unwrap();
+            // Nothing takes a gateway's wish now.
+            world.strike([Fault::EtcdOutage]);
+            world.run_for(2 * SECOND).unwrap();
+            assert!(world.machines[1].status().unwrap().holding.is_some());
+            assert!(!world.edges[0].gateway.as_mut().unwrap().take_questioned());
+        }
+    }
+}
+
 /// Two old disks rally while the first gateway, which alone knows better, is cut off. Their log then outgrows its
 /// record, under two primaries.
 fn outgrow_a_record(world: &mut World, all @ [primary, backup, _]: [usize; 3]) {
