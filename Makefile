@@ -143,8 +143,9 @@ licences:
 	cargo deny --locked check licenses sources bans
 
 simulate: packages
-	for mix in usual one-disk old-and-empty old-disks slow-syncs; do cargo run --locked -p simulator -- --seeds 100000 --mix $$mix || exit; done
+	for mix in usual one-disk old-and-empty old-disks slow-syncs recoveries lost-etcd; do cargo run --locked -p simulator -- --seeds 100000 --mix $$mix || exit; done
 	cargo run --locked -p simulator -- --seeds 20000 --files
+	cargo test --locked -p simulator --test model -- --ignored
 
 soak: packages build
 	scripts/as-root scripts/soak

@@ -898,3 +898,19 @@ fn three_quiet_services_in_a_row_answer_in_time_without_etcd_and_a_node() {
     let verdict = (took < Duration::from_secs(3)).then_some(()).ok_or(format!("they took {took:?}"));
     known_bug::shows("quiet-chain", verdict);
 }
+
+#[test]
+fn a_suspended_route_passes_for_no_way_to_a_client_and_keeps_what_clients_send() {
+    let mut bench = Bench::new(1);
+    let stamp = bench.stamp(1);
+    bench.gateway.update(Update::Put(Service { state: wire::RecordState::Suspended, ..route() }));
+    let request = segment(CLIENT, SERVICE, ACK, 1, 1, b"four");
+    bench.gateway.handle_client(bench.now, request.clone());
+    assert!(!bench.output(1, stamp, 0));
+    bench.primary_says(1, None, OutboundBody::Probe);
+    assert!(!bench.sent().iter().any(|(_, it)| matches!(it.body, InboundBody::Claim(_))));
+
+    bench.gateway.update(Update::Put(route()));
+    bench.primary_says(2, None, OutboundBody::Probe);
+    assert_eq!(bench.sent_packets(replica(2)), [request]);
+}

@@ -36,6 +36,14 @@ fn every_promise_holds_while_images_lag_behind_logs_and_base_files_are_lost() {
     }
 }
 
+#[test]
+fn one_history_answers_through_recoveries_though_gateways_or_etcd_forget() {
+    for mix in [Mix::Recoveries, Mix::LostEtcd] {
+        let runs = passing(0..200, Options { mix, ..Options::default() });
+        assert!(runs.iter().map(|run| run.recoveries).sum::<u64>() > 100, "{mix:?}");
+    }
+}
+
 /// One as the store opens, one for the votes, one for the term's first entry, and one for the epoch.
 #[test]
 fn a_restart_costs_four_syncs_in_a_row_and_less_than_three_seconds_on_slow_disks() {

@@ -311,6 +311,8 @@ fn return_to_an_old_disk(world: &mut World, is_replaced: bool, is_restored: bool
         assert!(world.edges[1].let_out > EpochId::default());
     }
     world.strike([Fault::PowerCut(primary), Fault::KillGateway(1), Fault::RollBack(backup)]);
+    // A cluster need have no other nodes, which might remember the new gateway.
+    world.strike([3, 4].map(Fault::PowerCut));
     if is_restored {
         (world.edges[0].is_listed, world.edges[1].is_listed) = (true, false);
         world.known_gateways.clear();
