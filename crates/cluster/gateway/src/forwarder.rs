@@ -214,6 +214,12 @@ impl Forwarder {
         if self.bear_witness(now, shared, from, &message) {
             return;
         }
+        // As if the primary were out of reach: it must not take this for a way to its clients, and what they send waits.
+        if !self.service.passes_packets() {
+            self.hop = None;
+            shared.counters.fenced += 1;
+            return shared.ask_to_show(self.service.id, from);
+        }
         let (is_answer, had_primary) = (message.body == OutboundBody::Answer, self.hop.is_some());
         let order = self.fence.observe(message.term);
         let mut must_replay = match order {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use state::Moment;
 use wire::packet::Headers;
 use wire::refusal::{self, Reason};
-use wire::traffic::{Inbound, MTU, Outbound, OutboundBody, Scope, Sought};
+use wire::traffic::{Inbound, MTU, Outbound, Scope, Sought};
 use wire::{Destination, NodeId, RecordState, ServiceId};
 
 use crate::clients::Clients;
@@ -33,7 +33,7 @@ pub struct Service {
     pub nodes: BTreeMap<NodeId, SocketAddr>,
     /// Where it may connect to. With none named, anywhere but to the cluster's own daemons.
     pub connect_to: Vec<Destination>,
-    /// One that is suspended keeps its witness and its replay queue, and only its output stops. The nodes of one that is
+    /// One that is suspended keeps its witness and its replay queue, and only its packets stop. The nodes of one that is
     /// removed are only asked to show their record, which may be later.
     pub state: RecordState,
 }
@@ -43,7 +43,7 @@ impl Service {
         self.state == RecordState::Removed
     }
 
-    fn passes_packets(&self) -> bool {
+    pub(crate) fn passes_packets(&self) -> bool {
         self.state == RecordState::Live
     }
 }
@@ -286,15 +286,6 @@ impl Gateway {
         let has_output = self.with(id, |forwarder, shared| {
             if forwarder.service.is_removed() {
                 shared.counters.unknown_service += 1;
-                shared.ask_to_show(id, from);
-            } else if !forwarder.service.passes_packets()
-                && matches!(
-                    message.body,
-                    OutboundBody::Packet { .. } | OutboundBody::Probe | OutboundBody::Locate(_)
-                )
-            {
-                // It is no way to a client, and must not pass for one with a primary that has been resumed.
-                shared.counters.fenced += 1;
                 shared.ask_to_show(id, from);
             } else if forwarder.service.nodes.contains_key(&node) {
                 forwarder.reunion.note_heard(node);
