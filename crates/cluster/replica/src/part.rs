@@ -13,7 +13,7 @@ pub(crate) enum Part {
     Founding(Founding),
     /// It may have lost trust in that leader, and then stands for election too.
     Following(Following),
-    Rallying(Box<Rally>),
+    Rallying(Rally),
     Leading(Box<Primary>),
 }
 

@@ -273,7 +273,7 @@ impl Replica {
         let ends = now + RALLY + self.election.pause();
         let rally =
             Rally { term, proof, membership, awaited, inquiry: None, next_try: now, ends, began: now };
-        self.part = Part::Rallying(rally.into());
+        self.part = Part::Rallying(rally);
     }
 
     /// An old disk has forgotten its votes. If another is missing, nobody here may know what terms they led to.

@@ -82,6 +82,7 @@ struct Running {
 }
 
 /// What happens to one process.
+#[expect(clippy::large_enum_variant, reason = "an event boxes all of it")]
 pub enum Happening {
     Input(Input),
     /// That of its machine has changed.
