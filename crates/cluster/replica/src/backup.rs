@@ -76,6 +76,11 @@ impl Following {
         }
     }
 
+    /// One that asks about a later term has given this one up, and counts as gone.
+    pub fn is_for_a_running_candidate(&self, now: Moment) -> bool {
+        !self.confirmed && !self.gone.is_believed() && self.expected_by.is_some_and(|by| now < by)
+    }
+
     pub fn doubt(&mut self, now: Moment) {
         self.expected_by.get_or_insert(now + UNANSWERED);
     }

@@ -207,7 +207,7 @@ impl Replica {
             && self.local.is_vote_saved()
             && self.regroup.inquiry.as_ref().is_some_and(|inquiry| inquiry.is_done(now, &self.local))
             // A candidate that is still suspected has its time too, or the two would outbid each other at once.
-            && self.part.following().is_none_or(|it| it.confirmed || it.expected_by.is_none_or(|by| now >= by))
+            && self.part.following().is_none_or(|it| !it.is_for_a_running_candidate(now))
             // One that has just won may only have yet to hear from those that it still suspects.
             && !(self.is_hopeful(now) && self.part.primary().is_some_and(|primary| !primary.is_running()))
             // After a power cut the last machine is often only a moment late.

@@ -89,14 +89,22 @@ fn a_service_is_protected_again_soon_after_the_rarest_storms() {
         (640_088_871, Mix::OneDisk),
         (640_085_703, Mix::OneDisk),
         (640_021_291, Mix::OldAndEmpty),
+        (2_002_774, Mix::OneDisk),
+        (2_011_173, Mix::OneDisk),
     ];
     for (seed, mix) in runs {
-        let verdict = run(seed, Options { mix, ..Options::default() }).map(drop).map_err(|failure| failure.0);
-        let is_a_wait =
-            |why: &String| ["stalled", "not protected again", "given up"].iter().any(|it| why.contains(it));
-        assert!(verdict.as_ref().err().is_none_or(is_a_wait), "{verdict:?}");
-        known_bug::may_show("rare-holds", verdict);
+        passing(seed..seed + 1, Options { mix, ..Options::default() });
     }
+}
+
+#[test]
+fn a_client_that_only_listens_hears_in_time_after_a_reboot_on_the_slowest_disks() {
+    let verdict =
+        run(2_003_621, Options { mix: Mix::SlowSyncs, ..Options::default() }).map(drop).map_err(|it| it.0);
+    let is_this_wait =
+        |why: &String| why.starts_with("client 2 stalled for over 3 s after reboot, one lost: []");
+    assert!(verdict.as_ref().err().is_none_or(is_this_wait), "{verdict:?}");
+    known_bug::shows("rare-holds", verdict);
 }
 
 #[test]
