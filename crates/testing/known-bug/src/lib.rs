@@ -2,13 +2,14 @@
 //!
 //! Such a test runs whole, and asserts as any other does, so a panic still fails it. Only its verdict on the
 //! bug itself is handed here: `Err`, with what was seen, while the bug shows. A bug's name is that of its
-//! file, `journal/bug-NAME.md`, and the README's known issues must link to that.
+//! file, `journal/bug-NAME.md`, and the README's known issues must link to that, or the fault model if it is beyond a fix.
 
 use std::io::{self, Write};
 use std::path::Path;
 use std::thread;
 
 const README: &str = include_str!(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../README.md"));
+const LIMITS: &str = include_str!(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/fault-model.md"));
 
 /// For a bug that shows in every run. If it doesn't, the test fails, so that its mark is taken off.
 #[track_caller]
@@ -27,7 +28,10 @@ pub fn may_show(bug: &str, verdict: Result<(), String>) {
 fn report(bug: &str, verdict: &Result<(), String>) {
     let section = README.split("\n## ").find(|section| section.starts_with("Known issues"));
     let link = format!("(journal/bug-{bug}.md)");
-    assert!(section.is_some_and(|it| it.contains(&link)), "the README's known issues have no link {link}");
+    assert!(
+        section.into_iter().chain([LIMITS]).any(|it| it.contains(&link)),
+        "the README's known issues have no link {link}"
+    );
     let journal = format!("{}/../../../journal/bug-{bug}.md", env!("CARGO_MANIFEST_DIR"));
     assert!(Path::new(&journal).exists(), "there is no journal/bug-{bug}.md");
     let test = thread::current().name().unwrap_or_default().to_owned();
