@@ -12,9 +12,9 @@ With the two gateways taken as alike, no case in `make test` has much over 100,0
 |---|---|
 | A recovery is given up, the old service answers, and is then removed or recovered again. etcd is restored to the first recovery. Machines held only the old tombstone, which clashed with nothing, so they acknowledged the stale successor. Only the largest case showed this, in 29 steps. | A successor is in conflict with any later generation of the service that it was copied from, a tombstone too. `a_restored_etcd_finishes_no_recovery_*` fails without that. |
 | A gateway joins while a pending service is about to use a removed one's address. Its table had neither, so it took the removed one's record from a node. | The tombstone stays in the table until the new service is live. |
-| After a wipe, one machine's tombstone made the address look free, though other nodes had a later service there. | etcd stays lost until every node has been heard. |
+| After a wipe, one machine's tombstone made the address look free, though other nodes had a later service there. | None: `reclaim` is the operator's word that every node has been heard. It is a stated limit. |
 
-Fifteen rules each have a test that takes the rule out and finds a wrong answer, or a suspension that never ends.
+Fourteen rules each have a test that takes the rule out and finds a wrong answer, or a suspension that never ends.
 
 **Wrong guesses.** Taking the bound off `replaces` at first broke nothing, because the real decision refused to commit such a successor. The flaw now goes in after the commit.
 A restored etcd with a rolled-back source seemed safe, since the gateways let only one successor answer. But both programs would run, so that now counts as wrong, and is a stated limit.

@@ -37,7 +37,6 @@ enum Flaw {
     ReusesAddressAtOnce,
     DropsTombstoneWhilePending,
     EmptyEtcdIsNew,
-    OneNodesWordEndsALoss,
 }
 
 /// Each happens once, at any time, or never.
@@ -53,6 +52,8 @@ enum Event {
     Abort,
     RestoreEtcd,
     WipeEtcd,
+    /// The operator ends a loss of etcd while a node that knows better is silent.
+    ReclaimTooSoon,
     AddGateway,
     WipeGateway,
     RollBackGateway,
@@ -210,7 +211,7 @@ impl Authority {
                 let listed = if self.has(Flaw::WipeForgetsGateways) { 0 } else { listed };
                 state.etcd = Etcd { listed, is_lost: !self.has(Flaw::EmptyEtcdIsNew), ..Etcd::default() };
             }
-            Event::AddGateway => {}
+            Event::AddGateway | Event::ReclaimTooSoon => {}
             Event::WipeGateway | Event::WipeNode => {
                 (state.machines[index].held, state.machines[index].is_blank) =
                     (Held::default(), index >= NODES);
@@ -358,7 +359,7 @@ impl Model for Authority {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         for &event in self.events.iter().filter(|it| self.unspent(state, **it).is_some()) {
             let victims = match event {
-                Event::AddGateway => 0..0,
+                Event::AddGateway | Event::ReclaimTooSoon => 0..0,
                 Event::WipeNode | Event::RollBackNode => 0..NODES,
                 Event::WipeGateway | Event::RollBackGateway => NODES..MACHINES,
                 _ => 0..1,
@@ -417,13 +418,13 @@ impl Model for Authority {
                 let held = etcd.record.into_iter().chain([record]).fold(Held::default(), merged);
                 (held.contains(&Some(record)) && etcd.record.is_none_or(|it| !held.contains(&Some(it))))
                     .then_some(())?;
-                // It stays lost until every node has been heard, and some node has each live record.
+                // The operator waits until every node has been heard, and some node has each live record.
                 let is_news = |it: &Short| {
                     it.state == LIVE && !merged(merged(Held::default(), *it), record).contains(&Some(record))
                 };
                 let is_lost = etcd.is_lost
                     && state.signed.iter().any(is_news)
-                    && !self.has(Flaw::OneNodesWordEndsALoss);
+                    && !self.events.contains(&Event::ReclaimTooSoon);
                 next.etcd = Etcd { record: Some(record), successor: None, is_lost, ..etcd };
             }
             Step::Found(progress) => self.found(&mut next, progress, Command::Running)?,

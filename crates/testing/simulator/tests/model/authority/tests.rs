@@ -71,14 +71,13 @@ fn each_rule_of_founding_is_needed() {
     assert_needed(Flaw::DiscardsEveryGeneration, apart(vacant(&[Run, Abort, Run, RestoreEtcd])));
     assert_needed(Flaw::ReusesAddressAtOnce, taken(&[Remove, Run]));
     assert_needed(Flaw::DropsTombstoneWhilePending, taken(&[Remove, Run, AddGateway]));
-    assert_needed(Flaw::OneNodesWordEndsALoss, taken(&[Remove, Run, WipeEtcd, Run]));
     assert_needed(Flaw::EmptyEtcdIsNew, taken(&[WipeEtcd, Remove, Run]));
 }
 
 /// `docs/fault-model.md` says why no machine that takes part can tell these from health.
 #[test]
 fn the_stated_limits_are_real() {
-    let limits: [&[Event]; 8] = [
+    let limits: [&[Event]; 9] = [
         &[Recover, RollBackGateway],
         &[Recover, ForgetLivingGateway],
         &[Recover, RollBackNode, RollBackNode],
@@ -86,6 +85,7 @@ fn the_stated_limits_are_real() {
         &[Recover, RestoreEtcd, AddGateway],
         &[Recover, RestoreEtcd, RollBackNode],
         &[Remove, Run, RestoreEtcd, Move],
+        &[Remove, Run, WipeEtcd, ReclaimTooSoon, Run],
         &[Recover, RemoveSuccessor, RestoreEtcd, Abort],
     ];
     for events in limits {
