@@ -62,6 +62,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Keeping a vote through a restart](keeping-the-vote.md). A marker in memory vouches for the disk; a full disk or a failed sandbox ends no replica.
 - [Fewer syncs in a row after a restart](syncs-in-a-row.md). Six became four, and the simulator counts them.
 - [A model of records, founding and recovery](model-of-authority.md). What it found, and why a restored etcd can let a forgotten gateway vouch.
+- [Changed and deleted tests](changed-tests.md). An independent check by a model of whether each is as strict as before.
 - [Deleting timelines and trials](no-timelines.md). The migration, control in the simulator, and the tests that were replaced.
 - [Two stalls over 3 s](two-stalls.md). Keep the log for a late backup, and let old leases run out while the image loads.
 - [Stalls in copies and restarts](restart-and-copy-stalls.md). Open the window for a slow disk, copy to a far backup over its link, resume a copy, and load past the page cache.

@@ -8,4 +8,4 @@
 - **One more cause.** In 2002774 and 2011173 a primary in `memory` mode handed over during a change of members, and a reboot left its successor unable to win. Only the old primary could rally, and it waited out the successor's candidacy, which had doubled to 4.8 s.
   It no longer waits for a candidate that has asked about a later term. Test: `seeds::a_service_is_protected_again_*`, which is no longer marked.
 - **Open.** In 3 of 10,000 runs of `slow-syncs`, a client that only listens waits just over 3 s after a reboot beside a lost machine. In the one that was traced, syncs took 399 ms, and its next message needed a fifth.
-  The rebooted node also takes a second to suspect the lost one. Taking the other survivor's word for that would save most of it, and has not been tried. Test: `slow_syncs::a_client_that_only_listens_*`.
+  The rebooted node also takes a second to suspect the lost one. Taking the other survivor's word for that would save most of it, and has not been tried. Test: `seeds::a_client_that_only_listens_*`.

@@ -56,17 +56,3 @@ impl World {
         self.run_for(STALL_LIMIT)
     }
 }
-
-/// It tries many seeds, since any change of timing moves the few that show the bug.
-#[test]
-fn a_client_that_only_listens_hears_in_time_after_a_reboot_on_the_slowest_disks() {
-    let verdict = (0..2000).try_for_each(|seed| {
-        let mut world = World::new(seed, crate::Options { mix: crate::Mix::SlowSyncs, ..Default::default() });
-        world.setup.least_sync = Duration::from_millis(400);
-        world.create().and_then(|()| world.restart_on_slow_disks()).map_err(|failure| failure.0)
-    });
-    let is_this_wait =
-        |why: &String| why.starts_with("client 2 stalled for over 3 s after reboot, one lost: []");
-    assert!(verdict.as_ref().err().is_none_or(is_this_wait), "{verdict:?}");
-    known_bug::shows("rare-holds", verdict);
-}

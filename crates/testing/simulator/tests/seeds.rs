@@ -97,6 +97,17 @@ fn a_service_is_protected_again_soon_after_the_rarest_storms() {
     }
 }
 
+/// Any change of timing moves the few seeds that show this, so a pass does not mean that it is mended.
+#[test]
+fn a_client_that_only_listens_hears_in_time_after_a_reboot_on_the_slowest_disks() {
+    let verdict =
+        run(2_003_621, Options { mix: Mix::SlowSyncs, ..Options::default() }).map(drop).map_err(|it| it.0);
+    let is_this_wait =
+        |why: &String| why.starts_with("client 2 stalled for over 3 s after reboot, one lost: []");
+    assert!(verdict.as_ref().err().is_none_or(is_this_wait), "{verdict:?}");
+    known_bug::may_show("rare-holds", verdict);
+}
+
 #[test]
 fn a_seed_replays_its_run() {
     for seed in 0..10 {

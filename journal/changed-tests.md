@@ -1,0 +1,51 @@
+# Changed and deleted tests
+
+A test may be replaced only by one as strict, and that needs an independent check. This is that check, by a model that wrote none of these changes. Another model checked [the last section](#replication-and-the-simulator).
+
+**Method.** A script compared every test function, and every helper under a `tests` folder, between 2324d169 and 88d90ea6: 215 had changed or gone. Each difference was read, and so were the changes to the test programs.
+No old test was run against the new code. Where a test was deleted, its successor's body was read only where a row says *read*; the others are judged by their names and their authors' journal entries.
+
+## Weaker than before
+
+| Test | What is no longer checked | Why |
+|---|---|---|
+| `unaware_gateways::a_gateway_that_returns_with_the_old_majority_*` | That the client is *served* through that gateway while it has no etcd. The network now heals as soon as the gateway has the successor's record. An answer of the old group before that still fails. | A real loss of availability: the gateway must now be forgotten first, and no primary answers through a forgotten one. |
+| Unit tests of `lost_routes`, `provisional` and `addresses` | Their cases of a forged claim, and of one node's bare word. `Registry` decides those now, and has no unit test. `impostors::*` and `placements::*` cover some on real daemons. | The code is gone. |
+| `a_request_that_its_client_has_given_up_is_not_replayed`, `an_answer_that_the_client_has_dropped_*` (marked) | The opposite is now asserted, in the first case for a failover. | A new rule, and a stated limit. |
+| `a_stored_program_of_each_known_state_version_*` (read) | The newest state version has no fixture until it is released. | It may still change. Whoever releases it must raise `NEWEST_RELEASED`. |
+| Sandbox tests with `HangGuard` | Time spent waiting for a core no longer counts, and a run that takes steps has no limit on the wall clock, only 120 s of CPU time. | Intended: they guard against hangs. |
+| Polls of `fleet()` | An error of etcd inside a poll. | Intended. Outside a poll it still fails. |
+| All cluster tests but `shipped::*` and one of `power` | The real disk. Whether the one in memory is as harsh rests on its author's measurements, which were not repeated. | Intended. |
+
+## As strict, with a new expectation
+
+| Tests | Verdict |
+|---|---|
+| `updates::*` and `unasked::*` on written files, links and databases (read) | What was silently kept is now refused first. The same contents are asserted afterwards. |
+| `a_very_long_path_*`, `mariadb_starts_*` (read) | A command that can't run is refused before the update. The failed start and its undo are still tested with another command. |
+| `namesakes::*` (read) | The new service must be read where a refusal was asked. The old one is never read, and the refusals moved to true conflicts. |
+| `restarts::beside_a_dead_machine_the_other_*` (read) | One test waits out the backlog and declares no outage. Its twin keeps the old timing. Only one wait across two losses of the majority passes now. |
+| `the_old_majority_answers_nobody_*`, `nor_can_they_through_a_gateway_*` (read) | Stricter: no etcd, no mark, and no answer of the successor may be lost. A gateway can no longer miss a recovery. |
+| `false_starts::*`, `exports::*_was_cut_short_*`, `an_order_to_recover_waits_*`, `a_lone_copy_gets_*`; `a_launch_that_runs_out_*` (read) | They tested calls and states that are gone. Each fault has a successor. |
+| Old bytes in `gateway` and `tcp`; `*_stays_ahead_of_its_successor` (read) | Each case has a successor under the new rule. |
+| `unaware_gateways::a_gateway_without_etcd_leaves_*`, `*_lacks_one_service_*` | The same assertions, on the one kind of service that such a gateway still can't learn. |
+| Sizes, `eight_nodes_*`, `a_long_list_*`, `the_first_machines_settings_*` | Successors cover the same bounds. `trees` tests the file that turns private. |
+
+## Stricter
+
+- **No longer marked:** `request-before-a-reset`, `script-in-the-background`, `update-to-a-link`, `update-keeps-a-files-time`, `repeated-apply`, `update-mixes-a-database`, `throttled-time-is-charged`, `address-of-an-unheard-service`,
+  `removed-namesake`, `unaware-gateway`, `late-system-file`, `unexplained-stalls`, `young-java` and `late-second-load`.
+- **Marks on stalls** now name their fault's time and a sign of the cause. No bound has grown.
+- `a_signature_holds_*`, `a_stray_write_*`, `racing::*` and `a_client_goes_on_soon_*` assert more.
+
+The rest only follow a renamed type, file or flag, such as `--allow-restart` and `records.json`.
+
+## Replication and the simulator
+
+[Their author's list](no-timelines.md#tests-that-were-replaced) was checked against the gateway's tests, `restart_tests`, `seeds`, the oracle and the endings. The new scripts of recoveries were judged by their names only.
+The ported tests, `endless-election` and `recover_in_vain` are as strict. These are not:
+
+- The regression seeds no longer replay their runs, so they guard nothing in particular.
+- A successor with two copies may hold when one disk is ruined, which the oracle used to refuse.
+- `a_gateway_that_claims_a_lease_*` is gone, and nothing tests that limit or its remedy.
+- No test has the ids of builds before the last release. A seat that still had one would make its disk count as lost, so the service would hold rather than answer wrongly.
