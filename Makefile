@@ -17,14 +17,18 @@ demo: build
 SKIPS = $(shell [ "$$(nproc)" -ge 4 ] || echo --features understudy/few-cores)
 SKIPS += $(shell [ "$$(nproc)" -ge 16 ] || echo --features understudy/under-16-cores)
 SKIPS += $(shell grep -qw cpuid_fault /proc/cpuinfo || echo --features understudy/no-cpuid-faults)
+SKIPS += $(shell scripts/build-last-release --is-possible || echo --features understudy/no-history)
 
 # For some of them: make test ONLY='drains:: tcp/'
 test: packages
-	@$(MAKE) --no-print-directory --jobs --output-sync lint build build-tests
+	@$(MAKE) --no-print-directory --jobs --output-sync lint build build-tests last-release
 	@sync --file-system target # Or the first tests would share the disk with what the builds have written.
 	scripts/as-root target/debug/run-tests $(ONLY)
 
-.PHONY: build-tests check doc
+.PHONY: build-tests last-release check doc
+
+last-release:
+	scripts/build-last-release
 
 build-tests:
 	@mkdir -p target

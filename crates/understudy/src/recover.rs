@@ -10,7 +10,7 @@ use control::home::Home;
 use control::status::ServiceStatus;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use model::{RecordState, Surviving};
+use model::{RecordState, Surviving, Trust};
 use tokio::time::{Duration, Instant, sleep};
 use wire::{NodeId, ServiceName};
 
@@ -56,13 +56,23 @@ pub struct Arguments {
     // See journal/bug-reboot-beside-a-dead-machine.md.
     #[arg(long, conflicts_with = "accept_loss")]
     trust_disks: bool,
+    /// For a service with `--durability memory` that synced after all gateways had stopped, as in an upgrade: go on
+    /// from its three disks, and keep all connections. If it did not, answered updates are lost and no client is told
+    // Lets such a service survive a planned restart of all its machines, for about a second more of pause. Off because
+    // its disks can't show that they have everything. Turn it on only after those steps. See journal/upgrades.md.
+    #[arg(long, conflicts_with_all = ["accept_loss", "trust_disks"])]
+    synced: bool,
 }
 
 type Copies = Vec<(NodeId, Result<Option<Surviving>>)>;
 
-pub fn main(home: &Home, Arguments { name, all: _, accept_loss, trust_disks }: Arguments) -> Result<()> {
+pub fn main(
+    home: &Home,
+    Arguments { name, all: _, accept_loss, trust_disks, synced }: Arguments,
+) -> Result<()> {
+    let trust = trust_disks.then_some(Trust::NotRolledBack).or(synced.then_some(Trust::Synced));
     with_cluster(home, async |cluster| {
-        let Some(name) = name else { return recover_all(cluster, trust_disks).await };
+        let Some(name) = name else { return recover_all(cluster, trust).await };
         let survey = match accept_loss {
             true => cluster.survey_with_record(name).await?,
             false => cluster.survey(Scope::Service(name)).await?,
@@ -79,9 +89,9 @@ pub fn main(home: &Home, Arguments { name, all: _, accept_loss, trust_disks }: A
         let (_, best) = usable(&copies)
             .max_by_key(|(copy, node)| (*copy, !health.has_disk_error(*node), *node))
             .with_context(|| format!("no usable copy of {name} answers: bring its nodes back"))?;
-        if trust_disks {
-            println!("\nWarning: going on from the disks that answer. {ROLLBACK_WARNING}");
-            let state = go_on_from_disks(cluster, fleet, service, &copies).await?;
+        if let Some(trust) = trust {
+            println!("\n{}", warning(trust));
+            let state = go_on_from_disks(cluster, fleet, service, &copies, trust).await?;
             println!("\n{name} goes on from its disks, and is {state}");
         } else if accept_loss {
             let command = CommandId(rand::random());
@@ -110,15 +120,24 @@ pub fn main(home: &Home, Arguments { name, all: _, accept_loss, trust_disks }: A
     })
 }
 
+fn warning(trust: Trust) -> String {
+    let risk = match trust {
+        Trust::NotRolledBack => ROLLBACK_WARNING,
+        Trust::Synced => "Whatever was answered after the last sync is lost.",
+    };
+    format!("Warning: going on from the disks that answer. {risk}")
+}
+
 /// One service that can't go on keeps no other from it.
-async fn recover_all(cluster: &Cluster, trust_disks: bool) -> Result<()> {
+async fn recover_all(cluster: &Cluster, trust: Option<Trust>) -> Result<()> {
     let survey = cluster.survey(Scope::All).await?;
     let mut holding = ServiceStatus::all(&survey.fleet);
     holding.retain(|it| it.state == State::Holding || it.state == State::Exited && it.backups.is_empty());
     if holding.is_empty() {
         println!("No service is holding.");
         return Ok(());
-    } else if !trust_disks {
+    }
+    let Some(trust) = trust else {
         let rows = holding.into_iter().map(|it| [it.name.to_string(), it.reason.unwrap_or_default()]);
         print_table(["NAME", "WHY IT HOLDS"], rows)?;
         println!(
@@ -127,12 +146,12 @@ async fn recover_all(cluster: &Cluster, trust_disks: bool) -> Result<()> {
              {ROLLBACK_WARNING}"
         );
         return Ok(());
-    }
-    println!("Warning: going on from the disks that answer. {ROLLBACK_WARNING}\n");
+    };
+    println!("{}\n", warning(trust));
     let recover = async |name| {
         let service = survey.service(name)?;
         let copies = ask_for_copies(cluster, &survey.fleet, service).await;
-        anyhow::Ok((name, go_on_from_disks(cluster, &survey.fleet, service, &copies).await?))
+        anyhow::Ok((name, go_on_from_disks(cluster, &survey.fleet, service, &copies, trust).await?))
     };
     let mut outcomes = stream::iter(&holding).map(|it| recover(it.name)).buffer_unordered(SERVICES_AT_ONCE);
     let mut failures = 0;
@@ -183,12 +202,14 @@ async fn go_on_from_disks(
     fleet: &Fleet,
     service: &Service,
     copies: &Copies,
+    trust: Trust,
 ) -> Result<State> {
     let name = service.name;
     let insist = async {
         let mut last_taken = None;
         loop {
-            let answers = join_all(sound(copies).map(|node| cluster.trust_disks(fleet, service, node))).await;
+            let answers =
+                join_all(sound(copies).map(|node| cluster.trust_disks(fleet, service, node, trust))).await;
             match answers
                 .into_iter()
                 .reduce(Result::or)

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 pub use detector::{Incarnation, Verdict};
 use jail::Jail;
-use model::{Counters, GatewayAddress, Logs, NodeAddress, Placement, Report, Surviving};
+use model::{Counters, GatewayAddress, Logs, NodeAddress, Placement, Report, Surviving, Trust};
 use operations::{Operation, OperationId, Outcome};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::MemfdFlags;
@@ -165,7 +165,7 @@ pub enum Question {
     Surviving,
     /// Comes with the pipe for a snapshot of all that is logged, in frames. The answer says how far that goes.
     Snapshot,
-    TrustDisks,
+    TrustDisks(Trust),
 }
 
 /// How much of a replica's history to read.

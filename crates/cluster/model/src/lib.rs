@@ -15,6 +15,7 @@ mod signature;
 mod spec;
 mod standing;
 mod timings;
+mod trust;
 
 pub use assignment::{Assignment, GatewayAddress, Intent, NodeAddress, Placement};
 pub use destination::Destination;
@@ -32,3 +33,4 @@ pub use spec::{
 };
 pub use standing::{Fence, RecordState, Recovery, Standing};
 pub use timings::Timings;
+pub use trust::Trust;

@@ -62,7 +62,7 @@ impl TimedReplica {
         self.replica.take_back_uncommitted(self.clock.now())
     }
 
-    pub fn trust_disks(&mut self) -> Result<()> {
-        Ok(self.replica.trust_disks(self.clock.now())?)
+    pub fn trust_disks(&mut self, trust: wire::Trust) -> Result<()> {
+        Ok(self.replica.trust_disks(self.clock.now(), trust)?)
     }
 }

@@ -10,7 +10,7 @@ use sabotage::Bug;
 use state::Moment;
 use wire::traffic::LONGEST_LEASE;
 use wire::witness::{Gap, Purpose, TERMS_SKIPPED};
-use wire::{Durability, NodeId, Term};
+use wire::{Durability, NodeId, Term, Trust};
 
 use crate::backup::Following;
 use crate::election::CANDIDACY;
@@ -109,7 +109,8 @@ impl Replica {
     }
 
     /// Who may rally the others. `None` if an ordinary election may yet succeed.
-    fn plan(&self, now: Moment, trusts_disks: bool) -> Result<Option<Plan>, Holding> {
+    fn plan(&self, now: Moment, trust: Option<Trust>) -> Result<Option<Plan>, Holding> {
+        let trusts_disks = trust == Some(Trust::NotRolledBack);
         let (local, membership) = (&self.local, self.local.membership());
         if membership.voters.is_empty() {
             return Err(Holding::NoGroup);
@@ -139,8 +140,9 @@ impl Replica {
 
         let best = self.heirs(now).map(|(_, its)| its.last).max().unwrap_or_default();
         // Epochs that were acknowledged from memory may be on no disk. Their author alone has them for sure.
-        let is_fit =
-            |its: &PeerState| its.last == best && (local.config.durability == Durability::Disk || its.author);
+        let is_on_disks = local.config.durability == Durability::Disk
+            || trust == Some(Trust::Synced) && self.has_all_disks(now);
+        let is_fit = |its: &PeerState| its.last == best && (is_on_disks || its.author);
         let fit = || self.heirs(now).filter(|(_, its)| is_fit(its));
         if fit().next().is_none() {
             return Err(if may_go_without || absent.is_empty() { Holding::MemoryLost } else { lacking() });
@@ -166,20 +168,20 @@ impl Replica {
 
     /// Why neither an election nor a rally can succeed, if that is known.
     pub(crate) fn obstacle(&self, now: Moment) -> Option<Holding> {
-        self.plan(now, self.regroup.trusts_disks(now)).err()
+        self.plan(now, self.regroup.trust(now)).err()
     }
 
-    /// Takes an operator's word, for [`ORDER_LASTS`], that no disk that answers is an old copy, so that a majority
-    /// may rally. Each of them should be told, since which has the best log may yet change.
-    pub fn trust_disks(&mut self, now: Moment) -> Result<(), Refusal> {
+    /// Takes an operator's word, for [`ORDER_LASTS`], so that the replicas may rally.
+    /// Each of them should be told, since which has the best log may yet change.
+    pub fn trust_disks(&mut self, now: Moment, trust: Trust) -> Result<(), Refusal> {
         if let Some(witness) = self.local.overtaken().filter(|_| !self.is_leaderless(now)) {
             return Err(Refusal::AnswersLost(witness));
         }
-        match self.plan(now, true) {
+        match self.plan(now, Some(trust)) {
             // The command repeats its order until the program runs again, which may take long.
             _ if !self.is_leaderless(now) => self.regroup.trusted_until.map(drop).ok_or(Refusal::NotHolding),
             Ok(Some(_)) => {
-                (self.regroup.trusted_until, self.stirred) = (Some(now + ORDER_LASTS), true);
+                (self.regroup.trusted_until, self.stirred) = (Some((trust, now + ORDER_LASTS)), true);
                 Ok(())
             }
             Err(Holding::MemoryLost) => Err(Refusal::MemoryLost),
@@ -193,7 +195,7 @@ impl Replica {
         if self.part.rally().is_some_and(|rally| !self.is_still_open(now, rally)) {
             self.part = Part::Seeking;
         }
-        let plan = self.is_leaderless(now).then(|| self.plan(now, self.regroup.trusts_disks(now)));
+        let plan = self.is_leaderless(now).then(|| self.plan(now, self.regroup.trust(now)));
         if matches!(plan, None | Some(Ok(None) | Err(Holding::NoGroup))) {
             self.regroup.inquiry = None;
         } else {
@@ -225,7 +227,7 @@ impl Replica {
         let awaits_disks = |rally: &Rally| !rally.awaited.is_empty() && rally.awaited.iter().all(is_heard);
         let awaits_disks = self.part.rally().is_some_and(awaits_disks);
         let has_all_disks = self.has_all_disks(now);
-        let is_trusted = self.regroup.trusts_disks(now);
+        let is_trusted = self.regroup.trust(now) == Some(Trust::NotRolledBack);
         let Regroup { hasty_rallies, had_all_disks, .. } = &mut self.regroup;
         if has_all_disks {
             *had_all_disks = now;

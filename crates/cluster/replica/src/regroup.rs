@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use state::Moment;
-use wire::{NodeId, Term};
+use wire::{NodeId, Term, Trust};
 
 use crate::backup::Following;
 use crate::election::CANDIDACY;
@@ -33,7 +33,7 @@ pub(crate) struct Regroup {
     /// Runs while no election can succeed.
     pub inquiry: Option<Inquiry>,
     /// An operator vouches for the disks until then, or until there is a primary.
-    pub trusted_until: Option<Moment>,
+    pub trusted_until: Option<(Trust, Moment)>,
     /// The term of this replica's last rally, if that came to nothing, and how many terms it was to skip.
     pub skipped_to: Option<(Term, u64)>,
     /// How many of its rallies, since it last had a primary, have run out of time for the pledge of one that was still
@@ -81,8 +81,8 @@ impl Regroup {
         self.had_all_disks + CANDIDACY * ((1 << self.hasty_rallies) - 1)
     }
 
-    pub fn trusts_disks(&self, now: Moment) -> bool {
-        self.trusted_until.is_some_and(|until| now < until)
+    pub fn trust(&self, now: Moment) -> Option<Trust> {
+        self.trusted_until.filter(|(_, until)| now < *until).map(|(trust, _)| trust)
     }
 
     /// Every node that has been heard from.
@@ -152,7 +152,7 @@ impl Replica {
         self.regroup.leaderless_since =
             self.is_leaderless(now).then(|| self.regroup.leaderless_since.unwrap_or(now));
         if self.has_primary(now) {
-            self.regroup.trusted_until = self.regroup.trusted_until.min(Some(now));
+            self.regroup.trusted_until.iter_mut().for_each(|(_, until)| *until = now.min(*until));
             self.regroup.hasty_rallies = 0;
         }
         self.local.electable = self.is_electable(now);

@@ -27,7 +27,7 @@ pub use delegation::Delegation;
 pub use identity::{Identity, Role};
 pub use model::{
     BadName, CopiedContent, CopiedFile, Destination, Durability, GatewayId, NodeId, Placement, ProgramSpec,
-    RecordState, RestartPolicy, ServiceId, ServiceName, ServiceSpec, Term, User,
+    RecordState, RestartPolicy, ServiceId, ServiceName, ServiceSpec, Term, Trust, User,
 };
 pub use placement::{covers_whole_record, signers_certificate};
 pub use protocol::{Protocol, Topic};

@@ -49,7 +49,12 @@ impl World {
     /// Returns whether any replica took the operator's word.
     pub fn trust_disks(&mut self) -> bool {
         self.trace(format_args!("TRUST"));
-        (0..MACHINES).filter(|index| self.order(*index, Replica::trust_disks) == Some(Ok(()))).count() > 0
+        (0..MACHINES)
+            .filter(|index| {
+                self.order(*index, |it, now| it.trust_disks(now, wire::Trust::NotRolledBack)) == Some(Ok(()))
+            })
+            .count()
+            > 0
     }
 
     pub fn order_recovery(&mut self) {

@@ -70,6 +70,12 @@ impl TestCluster {
         Self { lab, is_sabotaged: false, _turn: turn }
     }
 
+    /// One that another build's `dev up` makes, so that all of its files are that build's.
+    pub fn made_by(program: &Path, turn: Turn, options: &[&str]) -> Self {
+        let lab = TemporaryLab::made_by(program, turn.folder(), options).unwrap();
+        Self { lab, is_sabotaged: false, _turn: turn }
+    }
+
     /// Three nodes that have a deliberate bug.
     pub fn sabotaged(bug: Bug) -> Self {
         let mut cluster = Self::with(Layout { nodes: 3, ..Layout::default() });

@@ -138,8 +138,10 @@ fn the_old_majority_answers_nobody_after_a_recovery_though_all_that_knew_of_it_h
     // An operator even vouches for their disks.
     let trust = || {
         let nodes = old.holders().filter(|node| machine(*node) != founder);
-        cluster
-            .as_operator(async |it| Ok(join_all(nodes.map(|node| it.trust_disks(&before, old, node))).await))
+        cluster.as_operator(async |it| {
+            Ok(join_all(nodes.map(|node| it.trust_disks(&before, old, node, wire::Trust::NotRolledBack)))
+                .await)
+        })
     };
     await_value(trust, |answers| answers.iter().any(Result::is_ok));
     for _ in 0..8 {

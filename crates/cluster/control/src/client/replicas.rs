@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::http::Method;
 use futures::TryStreamExt;
 use futures::future::join_all;
-use model::{Details, ServiceSpec, Surviving};
+use model::{Details, ServiceSpec, Surviving, Trust};
 use wire::{NodeId, ServiceName};
 
 use super::{CALL_TIMEOUT, Cluster, POLL, Survey, within};
@@ -154,10 +154,16 @@ impl Cluster {
     }
 
     /// Tells `node` that the operator vouches for the disks of the replicas that it hears.
-    pub async fn trust_disks(&self, fleet: &Fleet, service: &Service, node: NodeId) -> Result<()> {
+    pub async fn trust_disks(
+        &self,
+        fleet: &Fleet,
+        service: &Service,
+        node: NodeId,
+        trust: Trust,
+    ) -> Result<()> {
         let mut agent = self.agent(fleet, node).await?;
         let path = format!("/v1/replicas/{}/trust-disks", service.id);
-        Ok(within(CALL_TIMEOUT, agent.call(Method::POST, &path, &())).await?)
+        Ok(within(CALL_TIMEOUT, agent.call(Method::POST, &path, &trust)).await?)
     }
 
     /// Has the controller replace a service by a successor from its best copy, unless `command` ends first: see

@@ -14,7 +14,7 @@ use control::metrics::{self, Scrape};
 use control::overview::Sample;
 use futures::TryStreamExt;
 use hosting::channel::Extent;
-use model::{Details, Logs, ServiceSpec, Surviving, Usage};
+use model::{Details, Logs, ServiceSpec, Surviving, Trust, Usage};
 use operations::{Operation, OperationId, Outcome};
 use state::ContentHash;
 use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
@@ -220,6 +220,10 @@ async fn copy_in_use(State(agent): State<Agent>, Path(id): Path<String>) -> Answ
     agent.answer(move |node| node.copy_in_use(id.parse()?)).await
 }
 
-async fn trust_disks(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<()> {
-    agent.answer(move |node| node.trust_disks(id.parse::<ServiceId>()?)).await
+async fn trust_disks(
+    State(agent): State<Agent>,
+    Path(id): Path<String>,
+    Json(trust): Json<Trust>,
+) -> Answer<()> {
+    agent.answer(move |node| node.trust_disks(id.parse::<ServiceId>()?, trust)).await
 }

@@ -9,7 +9,7 @@ use hosting::channel::{Answer, Question};
 use hosting::damage::Salvage;
 use hosting::folder;
 use hosting::frames::{FrameReader, FrameWriter};
-use model::{Assignment, Recovery, Report, Stopped};
+use model::{Assignment, Recovery, Report, Stopped, Trust};
 use wire::ServiceId;
 
 use super::Node;
@@ -94,8 +94,8 @@ impl Node {
 
     /// Lets a majority of the service's replicas go on, with its connections, on an operator's word that none
     /// of their disks is an old copy. Each of their nodes must be told.
-    pub fn trust_disks(&self, service: ServiceId) -> Result<()> {
-        self.0.hosted(service)?.ask(Question::TrustDisks, None).map(drop)
+    pub fn trust_disks(&self, service: ServiceId, trust: Trust) -> Result<()> {
+        self.0.hosted(service)?.ask(Question::TrustDisks(trust), None).map(drop)
     }
 
     /// By the replica's word. The daemon reads no file of its for this.

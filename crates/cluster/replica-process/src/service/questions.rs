@@ -64,8 +64,8 @@ impl Service {
                 self.snapshot(file.context("nowhere to write")?.into(), replica)?;
                 Answer::Surviving(self.surviving(replica))
             }
-            Question::TrustDisks => {
-                replica.trust_disks()?;
+            Question::TrustDisks(trust) => {
+                replica.trust_disks(trust)?;
                 Answer::Done
             }
         }))

@@ -246,7 +246,10 @@ impl Group {
     }
 
     fn trust_disks(&mut self) {
-        self.replicas.iter_mut().flatten().for_each(|replica| _ = replica.trust_disks(self.now));
+        self.replicas
+            .iter_mut()
+            .flatten()
+            .for_each(|replica| _ = replica.trust_disks(self.now, wire::Trust::NotRolledBack));
         self.wait(Duration::from_secs(3));
     }
 }
@@ -366,7 +369,7 @@ fn an_operators_word_for_the_disks_does_not_outlast_its_command() {
     group.cut_power(2);
     group.reboot(&[0, 1]);
     // Only the one that would not lead is told.
-    group.replicas[1].as_mut().unwrap().trust_disks(group.now).unwrap();
+    group.replicas[1].as_mut().unwrap().trust_disks(group.now, wire::Trust::NotRolledBack).unwrap();
     group.wait(crate::ORDER_LASTS);
     assert_eq!(group.holding(1), Some(Holding::AwaitingReturn(vec![node(2)])));
 }

@@ -63,6 +63,13 @@ struct Settings {
     program: PathBuf,
 }
 
+impl Settings {
+    fn save(&self, home: &Home) -> Result<()> {
+        replace_file(&settings_file(home), &serde_json::to_vec(self)?)?;
+        Ok(())
+    }
+}
+
 pub struct Lab {
     home: Home,
     settings: Settings,
@@ -86,8 +93,7 @@ impl Lab {
             !home.holds_a_cluster() && !home.path().join(FOLDER).exists(),
             "{folder} is in use: set UNDERSTUDY_HOME to another folder"
         );
-        let settings = Settings { layout, program: program.to_owned() };
-        replace_file(&settings_file(home), &serde_json::to_vec(&settings)?)?;
+        Settings { layout, program: program.to_owned() }.save(home)?;
         let started = Self::open(home).and_then(|lab| lab.start().map(|()| lab));
         if started.is_err() {
             Self::down(home)?;

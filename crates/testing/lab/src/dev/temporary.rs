@@ -44,6 +44,25 @@ impl TemporaryLab {
         Ok(Self { lab: Lab::up(&home, layout, program)?, undertaker, folder })
     }
 
+    /// Has `program`, which may be another release, make the cluster with these options of `dev up`.
+    pub fn made_by(program: &Path, folder: TemporaryFolder, options: &[&str]) -> Result<Self> {
+        let home = Home::new(folder.path().join("home"))?;
+        let undertaker = Undertaker::hire(&home, program)?;
+        let made = Command::new(program)
+            .env("UNDERSTUDY_HOME", home.path())
+            .args(["dev", "up"])
+            .args(options)
+            .output()?;
+        ensure!(made.status.success(), "`dev up` failed: {}", String::from_utf8_lossy(&made.stderr));
+        Ok(Self { lab: Lab::open(&home)?, undertaker, folder })
+    }
+
+    /// Commands, and machines that start from now on, run `program`.
+    pub fn install(&mut self, program: &Path) -> Result<()> {
+        program.clone_into(&mut self.lab.settings.program);
+        self.lab.settings.save(self.lab.home())
+    }
+
     /// A folder for the caller's own files, in which [`Self::command`] runs.
     pub fn scratch(&self) -> &Path {
         self.folder.path()

@@ -2,6 +2,7 @@
 
 mod browser;
 mod fixtures;
+mod last_release;
 mod machines;
 mod mistakes;
 mod prometheus;

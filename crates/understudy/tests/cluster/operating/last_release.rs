@@ -1,0 +1,131 @@
+//! A cluster that the last release has made and run, upgraded by the steps in `docs/operations.md`.
+
+use std::fs;
+use std::path::Path;
+use std::thread;
+use std::time::Instant;
+
+use control::health::State;
+use lab::dev::Machine;
+use lab::load::Plan;
+
+use super::stop;
+use crate::harness::{TestCluster, Turn, UNDERSTUDY, assert_unharmed, await_value, light_load};
+
+const REDIS: &str = "redis-server --protected-mode no --save ''";
+
+fn cluster_of_the_last_release() -> TestCluster {
+    let program = Path::new(UNDERSTUDY).ancestors().nth(2).unwrap().join("last-release/understudy");
+    assert!(program.exists(), "build it first: scripts/build-last-release");
+    TestCluster::made_by(&program, Turn::wait(), &["--nodes", "4", "--racks", "4"])
+}
+
+fn stop_all(cluster: &TestCluster, is_meant: fn(&Machine) -> bool) {
+    thread::scope(|scope| {
+        for machine in cluster.lab.layout().machines().into_iter().filter(is_meant) {
+            scope.spawn(move || stop(cluster, machine));
+        }
+    });
+}
+
+/// `in_memory` names the services whose durability is `memory`.
+fn upgrade(cluster: &mut TestCluster, in_memory: &[&str]) {
+    stop_all(cluster, |it| matches!(it, Machine::Gateway(_)));
+    in_memory.iter().for_each(|name| drop(cluster.ok(&format!("exec {name} -- sync"))));
+    stop_all(cluster, |it| matches!(it, Machine::Control(_)));
+    stop_all(cluster, |it| matches!(it, Machine::Node(_) | Machine::Etcd(_)));
+    cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
+    cluster.ok("dev fault restart etcd control gateways nodes");
+    for name in in_memory {
+        await_value(
+            || cluster.lab.status_of(name),
+            |it| it.as_ref().is_ok_and(|it| it.reason.as_ref().is_some_and(|why| why.contains("memory"))),
+        );
+        cluster.ok(&format!("recover {name} --synced"));
+    }
+}
+
+fn redis(cluster: &TestCluster, name: &str, request: &str) -> String {
+    drop(cluster.connect(name, 6379));
+    cluster.ok(&format!("dev exec -- redis-cli -h {} {request}", cluster.status(name).address))
+}
+
+#[test]
+#[cfg_attr(feature = "no-history", ignore = "needs the last release's commit")]
+fn its_services_keep_their_answers_and_connections_through_the_upgrade() {
+    let mut cluster = cluster_of_the_last_release();
+    let targets = [
+        cluster.run_dispatch("jobs", "", "--heap 16M --journal /tmp/journal"),
+        cluster.run_redis("cache", "--durability memory"),
+    ];
+    let load = cluster.load(&targets, Plan { idle: 2, saves: 0.02, ..light_load() });
+    load.wait_for_answers(200).unwrap();
+
+    let began = Instant::now();
+    load.outage_begins();
+    upgrade(&mut cluster, &["cache"]);
+    // With no gateway to keep their bytes, clients come back by their own timers.
+    load.wait_for_answers(200).unwrap();
+    println!("the upgrade paused its clients for {:.1?}", began.elapsed());
+    let sent = load.requests();
+    await_value(|| load.answers(), |answers| answers.iter().zip(&sent).all(|(got, sent)| got >= sent));
+    load.outage_ends();
+
+    let crashed = cluster.await_state("jobs", State::Protected).primary.unwrap();
+    cluster.await_state("cache", State::Protected);
+    cluster.ok(&format!("dev fault restart {crashed}"));
+    load.wait_for_answers(200).unwrap();
+    let drained = cluster.await_state("cache", State::Protected).primary.unwrap();
+    cluster.ok(&format!("drain {drained}"));
+    assert_unharmed(load);
+}
+
+#[test]
+#[cfg_attr(feature = "no-history", ignore = "needs the last release's commit")]
+fn all_else_that_it_stored_opens_whole() {
+    let mut cluster = cluster_of_the_last_release();
+    fs::write(cluster.scratch("note"), "copied\n").unwrap();
+    fs::write(cluster.scratch("fleet"), format!("kv --copy note:/note --env A=1 -- {REDIS}\n")).unwrap();
+    cluster.ok("apply -f fleet");
+    for name in ["stopped", "removed", "recovered"] {
+        cluster.run_redis(name, if name == "recovered" { "--durability memory" } else { "" });
+    }
+    for name in ["kv", "recovered"] {
+        assert_eq!(redis(&cluster, name, &format!("set key {name}")), "OK\n");
+    }
+    cluster.ok("export kv exported");
+    cluster.ok("exec stopped -- sh -c 'echo written > /tmp/file'");
+    cluster.ok("stop stopped");
+    cluster.ok("rm removed");
+    cluster.ok("exec recovered -- sync");
+    cluster.ok("dev fault restart nodes");
+    await_value(
+        || cluster.status("recovered").reason,
+        |why| why.as_ref().is_some_and(|it| it.contains("memory")),
+    );
+    cluster.ok("recover recovered --accept-loss");
+    let addresses = |cluster: &TestCluster| {
+        ["kv", "recovered"].into_iter().for_each(|name| drop(cluster.await_state(name, State::Protected)));
+        Vec::from_iter(cluster.services().into_iter().map(|it| (it.name, it.address)))
+    };
+    let (before, log) = (addresses(&cluster), cluster.ok("logs kv"));
+
+    upgrade(&mut cluster, &["recovered"]);
+
+    assert_eq!(addresses(&cluster), before);
+    assert!(cluster.ok("logs kv").starts_with(&log));
+    let applied = cluster.ok("apply -f fleet");
+    assert!(applied.contains("1 unchanged"), "{applied}");
+    cluster.ok("import twin exported");
+    for (name, value) in [("kv", "kv\n"), ("twin", "kv\n"), ("recovered", "recovered\n")] {
+        assert_eq!(redis(&cluster, name, "get key"), value);
+    }
+    let taken = cluster.status("twin").address;
+    assert!(before.iter().all(|(_, address)| *address != taken));
+    assert_eq!(cluster.ok("exec kv -- cat /note"), "copied\n");
+    cluster.await_state("stopped", State::Exited);
+    cluster.ok("start stopped");
+    assert_eq!(cluster.ok("exec stopped -- cat /tmp/file"), "written\n");
+    cluster.ok("update stopped --env B=2");
+    assert_eq!(cluster.ok("exec stopped -- sh -c 'echo $B; cat /tmp/file'"), "2\nwritten\n");
+}
