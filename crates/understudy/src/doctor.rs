@@ -74,6 +74,18 @@ const CHECKS: &[Check] = &[
         remedy: "keep this machine in a fleet whose processors all have the same features",
     },
     Check {
+        name: "protection keys",
+        attempt: |_| match node::cpu_features().contains(control::fleet::PROTECTION_KEYS) {
+            true => Ok("guard each sandbox's kernel against stray writes".into()),
+            false => {
+                anyhow::bail!("there are none, so a program's stray write can reach its sandbox's kernel")
+            }
+        },
+        is_vital: false,
+        remedy: "use a processor with `ospke` in /proc/cpuinfo; a hypervisor must pass that on, and a container \
+            must allow the pkey calls",
+    },
+    Check {
         name: "tun device",
         attempt: |_| Ok(tun_rs::DeviceBuilder::new().build_sync().map(|_| "can be made".to_owned())?),
         is_vital: false,

@@ -94,7 +94,8 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let memory = arguments.memory.or(machine.memory);
     let hidden_cpu_features = arguments.hide_cpu_features;
     ensure!(
-        hidden_cpu_features.is_empty() || node::can_hide_cpu_features(),
+        hidden_cpu_features.iter().all(|name| name == control::fleet::PROTECTION_KEYS)
+            || node::can_hide_cpu_features(),
         "this processor can't trap cpuid, so it can hide no feature: leave out --hide-cpu-features"
     );
     control::block_on(agent::run(agent::Config { cluster, node, rack, memory, hidden_cpu_features }))

@@ -184,7 +184,9 @@ impl Fleet {
             let is_offered = |name: &&str| {
                 layouts.contains(name) || hiding.iter().chain(&plain).any(|kind| kind.has(name))
             };
-            return with_layout(asked.iter().map(String::as_str).filter(is_offered).collect());
+            let all_have_keys = hiding.iter().chain(&plain).all(|kind| kind.has(PROTECTION_KEYS));
+            let asked = asked.iter().map(String::as_str).chain(all_have_keys.then_some(PROTECTION_KEYS));
+            return with_layout(asked.filter(is_offered).collect());
         }
         let names = hiding.iter().flat_map(|kind| kind.names());
         let common: CpuFeatures = names.filter(|name| hiding.iter().all(|kind| kind.has(name))).collect();
@@ -289,7 +291,7 @@ pub struct Node {
 impl Node {
     /// Whether a program here would see these features and no more. One that saw more could not move on.
     pub fn can_show(&self, cpu: &CpuFeatures) -> bool {
-        self.has_all(cpu) && (self.hides_cpu || self.cpu.0 == cpu.parts().0)
+        self.has_all(cpu) && (self.hides_cpu || self.cpu.looks_like(cpu))
     }
 
     pub fn has_all(&self, cpu: &CpuFeatures) -> bool {
@@ -333,6 +335,9 @@ impl Bounded for Node {
 /// How the name of a layout begins. It sorts after all other features.
 pub const ZMM_LAYOUT: &str = "zmm16_at_";
 
+/// The feature of a node that guards its sandboxes' kernels against stray writes. No program sees it.
+pub const PROTECTION_KEYS: &str = "ospke";
+
 fn is_avx512(feature: &str) -> bool {
     feature.starts_with("avx512")
 }
@@ -352,6 +357,13 @@ impl CpuFeatures {
             Some((instructions, last)) if last.starts_with(ZMM_LAYOUT) => (instructions, Some(last)),
             _ => (&self.0, None),
         }
+    }
+
+    /// Whether a program sees the same instructions in both.
+    pub(crate) fn looks_like(&self, other: &Self) -> bool {
+        let [own, others] = [self, other].map(|it| it.parts().0);
+        let is_seen = |name: &&str| *name != PROTECTION_KEYS;
+        own == others || own.split_whitespace().filter(is_seen).eq(others.split_whitespace().filter(is_seen))
     }
 
     pub(crate) fn lacks_layout(&self) -> bool {

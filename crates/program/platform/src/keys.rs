@@ -23,10 +23,19 @@ fn may_take_key() -> bool {
     }
 }
 
+/// Where an XSAVE area has the rights to keys, if this machine gives us one.
+fn place_of_rights() -> Option<usize> {
+    XsaveLayout::of_machine().place_of_key_rights().filter(|_| may_take_key())
+}
+
+/// Whether a sandbox on this machine guards its kernel's heap.
+pub fn has_protection_keys() -> bool {
+    place_of_rights().is_some()
+}
+
 impl Platform {
     pub(crate) fn guard_heap(&mut self) -> Result<()> {
-        let place = XsaveLayout::of_machine().place_of_key_rights();
-        let Some(place) = place.filter(|_| may_take_key()) else { return Ok(()) };
+        let Some(place) = place_of_rights() else { return Ok(()) };
         match self.demand(TEMPLATE, "take a protection key", libc::SYS_pkey_alloc, &[0, 0]) {
             Ok(HEAP_KEY) => {}
             Ok(_) | Err(Error::Host { .. }) => return Ok(()),

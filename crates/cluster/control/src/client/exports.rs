@@ -132,8 +132,14 @@ impl Cluster {
             "it is from a later release than some node's: upgrade first"
         );
         let offered = fleet.cpu_for(spec.program.cpu_features.as_deref());
-        let lacking =
-            Vec::from_iter(spec.program.cpu_features.iter().flatten().filter(|it| !offered.has(it)).cloned());
+        let lacking = Vec::from_iter(
+            spec.program
+                .cpu_features
+                .iter()
+                .flatten()
+                .filter(|it| !offered.has(it) && *it != crate::fleet::PROTECTION_KEYS)
+                .cloned(),
+        );
         ensure!(
             lacking.is_empty(),
             "its program has seen processor features that no node has: {}",

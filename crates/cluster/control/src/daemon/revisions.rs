@@ -138,7 +138,7 @@ pub fn check_fixed_options(
     let asked = new.program.cpu_features.as_deref();
     let keeps_cpu = asked.is_none()
         || asked == old.program.cpu_features.as_deref()
-        || fleet.cpu_for(asked).parts().0 == service.cpu.parts().0;
+        || fleet.cpu_for(asked).looks_like(&service.cpu);
     let differences = [
         (old.durability != new.durability, "its --durability"),
         (old.epoch != new.epoch, "its --epoch"),

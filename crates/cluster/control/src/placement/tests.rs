@@ -490,6 +490,28 @@ fn replicas_go_only_where_the_cpu_can_run_them() {
 }
 
 #[test]
+fn a_service_that_began_with_protection_keys_never_moves_to_a_node_without() {
+    let (plain, keyed) = (["sse2"], ["ospke", "sse2"]);
+    for hides_cpu in [true, false] {
+        let mut world = World::new(4, 4);
+        for record in world.fleet.nodes.values_mut() {
+            (record.cpu, record.hides_cpu) = (keyed.into_iter().collect(), hides_cpu);
+            assert!(record.can_show(&plain.into_iter().collect()), "a service without them may come here");
+        }
+        world.cpu = world.fleet.cpu_for(None);
+        assert_eq!(world.cpu, keyed.into_iter().collect());
+        assert_eq!(world.fleet.cpu_for(Some(&["sse2".to_owned()])), world.cpu);
+
+        world.fleet.nodes.get_mut(&node(4)).unwrap().cpu = plain.into_iter().collect();
+        assert_eq!(world.fleet.cpu_for(None), plain.into_iter().collect());
+        world.run(4, GIB).unwrap();
+        assert!(world.fleet.services.values().flat_map(Service::holders).all(|holder| holder <= node(3)));
+        let refusal = Planner::new(&world.fleet).check_drain(&[node(1)]).unwrap_err().to_string();
+        assert!(refusal.contains("ospke"), "{refusal}");
+    }
+}
+
+#[test]
 fn a_service_with_avx512_never_moves_to_a_processor_that_saves_its_registers_elsewhere() {
     let mut world = World::new(7, 3);
     let set_layouts = |world: &mut World, last: usize| {
