@@ -33,7 +33,9 @@ A page can lose its protection silently only if it becomes writable without a fa
 and that fault is logged or counted. Host processes refuse huge pages, so nothing collapses there.
 
 That was tried on Debian's Linux 6.12.124 in an emulator with two memory nodes, with swap, KSM for every process, NUMA balancing, and huge pages set to `always`. Another process moved the sandbox's pages between
-the nodes without a pause, and forced compaction and reclaim. `moved_pages::*` passed there, and failed without the fix. A machine that gives shared memory huge pages unasked is refused at the start, as before.
+the nodes without a pause, and forced compaction and reclaim. `moved_pages::*` passed there, and its case of moving pages failed without the fix.
+The guest moved 1.8 million pages, swapped out 103,000 and unmerged 66,000. Eight of the other memory tests reached their cap on CPU time there, unfinished, with no wrong page until then.
+A machine that gives shared memory huge pages unasked is refused at the start, as before.
 
 ## Four memory tests that once failed together
 

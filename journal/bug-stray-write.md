@@ -7,7 +7,11 @@
 - **Fix.** For the whole heap, on machines with protection keys (`platform/src/keys.rs`). It bears a key to which a program starts with no right, and the kernel takes that right at each entry (`runtime/src/entry.s`).
   A wild access is then the program's own `SIGSEGV`. A null call took 431 to 459 ns, and 421 to 457 without, on a busy Xeon. It has not run on an AMD processor with keys.
   The programs that attack the heap in tests now take the key first, so they reach it as before.
-- **Open.** On machines without keys, and for a thread that has run on one, or has set its own rights: all other records, such as names and sequence numbers, and bytes that another thread hits in the instant between a check and a copy.
+- **Fix.** A machine without keys saves no rights, and the processor takes absent rights for all rights. So a thread that had ever run on one stayed unguarded for life. Absent rights now load as a new program's,
+  and a machine with keys always saves them as present, so rights that a thread has set to zero stay so (`platform/src/fpu.rs`). Keys are also a feature that placement keeps, `ospke`.
+  Neither costs a call anything. Tests: `a_thread_from_a_machine_without_protection_keys_*` in `platform`, and `a_service_that_began_with_protection_keys_*` in `control`. The machine at hand had no keys, so `strays::*` also ran in an emulator that has them, on Linux 6.12, and passed.
+  I considered asking keys of a newcomer whenever all present members have them, which needs no record and covers older services. In a mixed fleet that would pin services by chance, and could leave one with two copies.
+- **Open.** On machines without keys, and for a thread that has set its own rights: all other records, such as names and sequence numbers, and bytes that another thread hits in the instant between a check and a copy.
   Everywhere: the kernel's stacks, statics and mail, which the host or the entry code must reach before the right is taken. What guards them is distance: a few megabytes in use, at a random place in 128 TB, to which the program has no pointer. The test's program has to work the address out.
   A write that makes the kernel fail is never committed, and the scrub reports one to a record that the kernel has not changed since.
 - **Test.** `open_bugs::a_stray_write_to_the_kernel_is_not_committed`, which hits the target of a symbolic link, and must pass where there are keys. For what is mended, `strays::*`, in `sandbox`.

@@ -37,3 +37,23 @@ that a connection's first frames wait for the peer's greeting.
 Epochs are the exception, since they are stored and passed on as they were written. They go with the state version.
 
 The rehearsed release scrambles its messages too. The upgrade test runs nodes and gateways of both releases side by side, under load.
+
+## From 7ba0775
+
+Signed records and successors change what nearly every message means, so protocol 5 does not speak 3, and all daemons restart once. That makes a translation back needless: state version 1 is only read,
+and an image is migrated in the first epoch after its program is restored. A crash there is like any other, and leaves the old records.
+
+**The test builds that release from the history** (`scripts/build-last-release`, 16 minutes of a core), and lets its own `dev up` make the cluster. Stored files would cost no time, but they would put private keys
+that expire into the repository, name one machine's libraries, and have no living client. A copy without the history lists those tests as ignored.
+
+**Services in `memory` mode** could not go on after such a restart, since their disks can't show that they have everything.
+
+| Way | Verdict |
+|---|---|
+| `update --durability disk` first | The old release refuses it. |
+| A marker that names the last acknowledgement | The old release keeps none in that mode. |
+| `recover --accept-loss` | It loses nothing after a sync, but resets every connection. |
+| Let `--trust-disks` cover it | That is documented as refused there, and an operator who gave it after a real power cut would lose answers unawares. |
+| **Stop the gateways, `exec sync`, and then `recover --synced`** | Nothing leaves after the sync, so the disks have all that a client saw. It needs all three disks, and rests on the operator's word, so it has an option of its own. |
+
+With four nodes on a crowded machine, the longest wait was 13.9 s, and all 9,386 answers were right. Clients' timers fire at about 7 and 14 s, so that figure is coarse.

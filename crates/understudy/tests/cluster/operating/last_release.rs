@@ -37,12 +37,14 @@ fn upgrade(cluster: &mut TestCluster, in_memory: &[&str]) {
     cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
     cluster.ok("dev fault restart etcd control gateways nodes");
     for name in in_memory {
-        await_value(
-            || cluster.lab.status_of(name),
-            |it| it.as_ref().is_ok_and(|it| it.reason.as_ref().is_some_and(|why| why.contains("memory"))),
-        );
+        await_lost_memory(cluster, name);
         cluster.ok(&format!("recover {name} --synced"));
     }
+}
+
+fn await_lost_memory(cluster: &TestCluster, name: &str) {
+    let reason = || cluster.lab.status_of(name).map(|it| it.reason.unwrap_or_default());
+    await_value(reason, |reason| reason.as_ref().is_ok_and(|it| it.contains("memory"))).unwrap();
 }
 
 fn redis(cluster: &TestCluster, name: &str, request: &str) -> String {
@@ -99,10 +101,7 @@ fn all_else_that_it_stored_opens_whole() {
     cluster.ok("rm removed");
     cluster.ok("exec recovered -- sync");
     cluster.ok("dev fault restart nodes");
-    await_value(
-        || cluster.status("recovered").reason,
-        |why| why.as_ref().is_some_and(|it| it.contains("memory")),
-    );
+    await_lost_memory(&cluster, "recovered");
     cluster.ok("recover recovered --accept-loss");
     let addresses = |cluster: &TestCluster| {
         ["kv", "recovered"].into_iter().for_each(|name| drop(cluster.await_state(name, State::Protected)));

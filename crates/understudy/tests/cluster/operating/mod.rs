@@ -34,9 +34,9 @@ fn history(cluster: &TestCluster, subject: &str) -> Vec<String> {
 
 /// Stops a daemon as systemd does, and waits for all of its processes to end.
 fn stop(cluster: &TestCluster, machine: Machine) {
-    cluster
-        .processes(machine, "understudy")
-        .into_iter()
-        .for_each(|pid| kill_process(pid, Signal::TERM).unwrap());
+    for pid in cluster.processes(machine, "understudy") {
+        // A replica may have ended with its daemon already.
+        assert!(matches!(kill_process(pid, Signal::TERM), Ok(()) | Err(rustix::io::Errno::SRCH)));
+    }
     await_value(|| cluster.lab.processes(machine), Vec::is_empty);
 }
