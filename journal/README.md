@@ -53,6 +53,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 
 ## Failover
 
+- [One signed record, and one merge](one-record.md). A record names what it replaces, and a step waits for the digest of the very record.
 - [Replication](replication.md). Treat each restarted replica as a stranger with no vote, and change members through joint rosters.
 - [The fence, and gateways that can't reach the primary](fence.md). Each append and vote says how long leases may still run, so a new primary outwaits them without knowing the gateways.
 - [Noticing that a replica has failed](failure-detection.md). Send heartbeats between daemons that share a service, fast only for primaries, and count silence in the observer's own ticks.

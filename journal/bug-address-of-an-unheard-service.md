@@ -8,7 +8,8 @@
   A node says what etcd lacks before it reports, and `run` needs three nodes that report. An address that anyone names is picked last. It is refused if two holders name it, or one shows its signed placement. `forget address` takes a service that is gone for good off the rosters.
   It once said "is free" though a dead node's replica still claimed the address, and `run` went on advising it. Both now name that node, for `forget node`. Test: `an_address_that_a_dead_nodes_replica_claims_*`.
 - **The operator's machine** remembers where it has seen each service, and `run` and `import` pass that on. Such an address is picked last, unless etcd knows of that service's removal.
-- **Open, and why it must be.** Every node and gateway in touch, and the operator's machine, is new, or wiped, or has been away since before the service was made, and every control daemon has restarted. Each of them then holds just what it would if the service had never existed:
+- **What was thought to be beyond a fix.** Every node and gateway in touch, and the operator's machine, is new, or wiped, or has been away since before the service was made, and every control daemon has restarted. Each of them then holds just what it would if the service had never existed:
   after a wipe that is a new cluster, and after a restore one with three dead nodes. To refuse here is to refuse there, where the first `run` must work.
-- **Test.** `lost_etcd::run_*`, `lost_etcd::after_a_*`, `lost_etcd::a_dead_gateway_and_new_control_daemons_do_not_stop_run`. Of these, `run_avoids_the_address_of_a_service_of_which_no_machine_in_touch_has_a_trace` wipes all other machines, and then the operator's memory too, which is expected to fail.
+- **In the end** [an empty etcd counts as lost](one-record.md), and `init` leaves the one token that says otherwise. The case of a restored etcd is [a limit](../docs/records.md#limits).
+- **Test.** `lost_etcd::run_*`, `lost_etcd::after_a_*`, `lost_etcd::a_dead_gateway_and_new_control_daemons_do_not_stop_run`. Of these, `run_avoids_the_address_of_a_service_of_which_no_machine_in_touch_has_a_trace` wipes all other machines, and then the operator's memory too.
 - **Cost.** While a gateway that a control daemon has never heard is listed, `run` and `import` wait until that daemon has had etcd for ten seconds. If three nodes are down too, or etcd was lost, they need `--address`, or that gateway forgotten. Each gateway writes one key whenever a control daemon connects to etcd. Each node watches one more small key for each service, and saves its roster at most every two seconds, so a power cut can take the last of it. Beside a gateway that such a daemon has never heard, one node that says it is ahead is enough for the wait.

@@ -16,8 +16,7 @@
   Tests: `namesakes::a_gateway_that_has_lost_its_disk_*`, and for the mirror case `a_gateway_that_was_away_*`.
   That costs one more field in a gateway's list. It rests on the control daemons' clocks, and on a time that nobody has signed, so a gateway's stolen key can lie about it where two nodes show a removed service whose tombstone is lost.
 - **A namesake with one epoch** passed for an empty replica just after its reboot, so commands had no doubt. One of these tests showed that by chance. A replica with a term now counts as a copy.
-- **Open.** If no gateway in touch remembers the later service, one with an empty disk routes to the removed one. `namesakes::nor_does_it_need_another_gateway_*` is expected to fail.
-  It does so too in the moment before the controller has heard from the others, and from two of that service's nodes.
+- **In the end** [a signed record names what it replaces](one-record.md), and gateways keep tombstones. That took the place of the creation times and the controller's routes, and needs no gateway to remember the later service.
 - **Test.** `namesakes::*`.
 - **Cost.** Commands refuse where they had guessed rightly, as when a restored etcd lists a removed service whose machines are gone: `rm` and `reclaim` end that. Clients are served meanwhile.
   The copies of a removed service whose tombstone is lost must be deleted by hand.

@@ -21,5 +21,4 @@
   etcd has a new folder, `vacated`, and a gateway's answer to a roll call names a revision. Earlier releases ignore both.
 - **Left.** The second fix is a wait, not a proof. It needs the recovered node or etcd to be in reach within a second of the clients, and the old side to have had no clients of its own through that gateway.
   Beyond that, [the limit of `recover`](../docs/replication.md#limits) holds: stop the old machines first. The same goes for a gateway that is forgotten though it runs.
-- **Open.** Clients that no router can send elsewhere still wait for a new service until their gateway has etcd. `a_new_service_is_reached_*` is expected to fail.
-  To take the route from its nodes, the gateway would need a signed [`--connect-to`](bug-old-connect-to.md), and proof that the service has not been removed.
+- **Later.** Clients that no router could send elsewhere still waited for a new service until their gateway had etcd. It now takes [the signed record](one-record.md) from the replicas, and acknowledges a tombstone in place of a revision.

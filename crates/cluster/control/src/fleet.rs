@@ -123,11 +123,6 @@ impl Fleet {
             Scope::Node(node) => service.is_held_by(node),
         });
         let services: BTreeMap<_, _> = services.map(|(id, service)| (*id, service.clone())).collect();
-        let narrow = |(&node, reports): (&NodeId, &Reports)| {
-            let whole = scope == Scope::All || scope == Scope::Node(node);
-            let kept = reports.iter().filter(|(id, _)| whole || services.contains_key(id));
-            (node, kept.map(|(id, report)| (*id, report.clone())).collect())
-        };
         let ahead = self.ahead.iter().filter(|(id, ahead)| match scope {
             _ if services.contains_key(id) => true,
             Scope::All => true,
@@ -136,17 +131,23 @@ impl Fleet {
                 .any(|held| held.name == name || services.values().any(|it| it.address == held.address)),
             Scope::Node(node) => ahead.contains_key(&node),
         });
-        let disputes =
-            self.disputes.iter().filter(|(id, _)| services.contains_key(id) || self.ahead.contains_key(id));
+        let ahead: BTreeMap<_, _> = ahead.map(|(id, ahead)| (*id, ahead.clone())).collect();
+        let is_kept = |id: &ServiceId| services.contains_key(id) || ahead.contains_key(id);
+        let narrow = |(&node, reports): (&NodeId, &Reports)| {
+            let whole = scope == Scope::All || scope == Scope::Node(node);
+            let kept = reports.iter().filter(|(id, _)| whole || is_kept(id));
+            (node, kept.map(|(id, report)| (*id, report.clone())).collect())
+        };
+        let disputes = self.disputes.iter().filter(|(id, _)| is_kept(id));
         Self {
             disputes: disputes.map(|(id, dispute)| (*id, dispute.clone())).collect(),
             acknowledgements: Acknowledgements::default(),
-            ahead: ahead.map(|(id, ahead)| (*id, ahead.clone())).collect(),
             nodes: self.nodes.clone(),
             draining: self.draining.clone(),
             gateways: self.gateways.clone(),
             reports: self.reports.iter().map(narrow).collect(),
             services,
+            ahead,
             controller: self.controller.clone(),
             parts: self.parts.clone(),
             recoveries: self.recoveries.clone(),

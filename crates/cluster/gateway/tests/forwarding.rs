@@ -171,6 +171,21 @@ fn a_removed_route_carries_nothing_and_only_asks_for_the_placement() {
 }
 
 #[test]
+fn a_suspended_route_passes_no_packet_and_keeps_its_fence() {
+    let mut bench = Bench::new(1);
+    assert!(!bench.output(2, None, 0));
+    let stamp = bench.sent().pop().map(|(_, ask)| ask.stamp);
+    bench.gateway.update(Update::Put(Service { state: wire::RecordState::Suspended, ..route() }));
+    bench.primary_says(2, stamp, OutboundBody::Answer);
+    assert!(!bench.output(2, stamp, 0));
+    bench.gateway.handle_client(bench.now, segment(CLIENT, SERVICE, ACK, 0, 0, b"request"));
+    assert!(bench.sent_packets(replica(2)).is_empty());
+
+    bench.gateway.update(Update::Put(route()));
+    assert!(bench.output(2, stamp, 0));
+}
+
+#[test]
 fn a_restarted_gateway_honours_no_earlier_stamp() {
     let stamp = Bench::new(1).stamp(1);
     assert!(!Bench::new(2).output(1, stamp, 0));

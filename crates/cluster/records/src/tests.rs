@@ -86,3 +86,42 @@ fn only_the_very_record_is_acknowledged_and_the_source_is_always_awaited() {
     };
     assert_eq!([&asked, &record(1, 3, Live, &[]), &asked.next(Suspended)].map(awaited), [0, 2, 2]);
 }
+
+#[test]
+fn of_two_rivals_that_are_heard_together_neither_is_taken() {
+    let (mut table, mut waiting) = (Table::default(), Vec::new());
+    assert!(!table.merge_all([record(1, 2, Live, &[]), record(2, 2, Live, &[])], &mut waiting));
+    waiting.push(record(2, 3, Live, &[(1, 2)]));
+    table.merge_all(waiting, &mut Vec::new());
+    assert_eq!(in_force(&table), [(2, 3)]);
+}
+
+fn node(number: u8) -> Machine {
+    format!("node n{number}").parse().unwrap()
+}
+
+#[test]
+fn a_record_that_etcd_lacks_counts_by_its_signature_or_on_the_word_of_two() {
+    let (listed, later) = (record(1, 2, Live, &[]), record(2, 2, Live, &[(1, 2)]));
+    let is_disputed = |voices: &[u8], is_signed: bool| {
+        let mut registry = Registry::default();
+        registry.listing.claims.insert(listed.id, listed.claim());
+        voices.iter().for_each(|it| registry.hear_claims(node(*it), [later.claim()]));
+        registry.hear_records(node(1), vec![later.clone()], |_| is_signed);
+        registry.review();
+        registry.disputes().get(&listed.id) == Some(&Dispute::Removed(later.claim()))
+    };
+    assert!(is_disputed(&[], true) && is_disputed(&[1, 2], false) && !is_disputed(&[1, 1], false));
+}
+
+#[test]
+fn a_name_that_is_used_again_and_again_always_replaces_its_last_bearer() {
+    let mut registry = Registry::default();
+    for id in 1..100 {
+        let mut new = record(id, 2, Live, &[]);
+        let replaces = registry.replaced_by_new(new.name, new.address);
+        assert!(replaces.len() <= 32 && (id == 1 || replaces[&ServiceId(id - 1)] == 2));
+        new.placement.standing.replaces = replaces;
+        registry.listing.claims.insert(new.id, new.tombstone().claim());
+    }
+}

@@ -27,6 +27,18 @@ pub(super) fn note_replaced<'a>(fleet: &mut Fleet, seen: impl Iterator<Item = &'
 /// Fills in [`Fleet::contested`]. `remembered` has bearers that may be missing from the fleet.
 pub(super) fn settle(fleet: &mut Fleet, remembered: BTreeMap<ServiceName, Bearers>, trusted: &[NodeId]) {
     let mut by_name = remembered.clone();
+    // Its nodes have told etcd of it, and may have missed only this command's question.
+    for (id, ahead) in fleet.ahead.iter().filter(|(id, _)| !fleet.services.contains_key(id)) {
+        for name in ahead.values().filter(|held| !held.is_pending).map(|held| held.name) {
+            let nodes = Vec::from_iter(ahead.iter().filter(|(_, it)| it.name == name).map(|(node, _)| *node));
+            if nodes.len() > 1 {
+                by_name
+                    .entry(name)
+                    .or_default()
+                    .insert(*id, std::array::from_fn(|seat| nodes[seat % nodes.len()]));
+            }
+        }
+    }
     for service in fleet.services.values().filter(|it| it.predecessor().is_none()) {
         by_name.entry(service.name).or_default().insert(service.id, service.placement.members);
     }
@@ -62,4 +74,33 @@ pub(super) fn explain(name: ServiceName, bearers: &Bearers) -> String {
          keeps one, and deletes the other",
         Vec::from_iter(bearers.iter().map(place)).join(", or ")
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ahead::Held;
+    use crate::fleet::{Scope, Service};
+    use crate::health::Report;
+    use crate::health::tests::node;
+
+    #[test]
+    fn a_namesake_counts_though_its_nodes_have_only_reported_and_have_yet_to_load_it() {
+        let listed = serde_json::json!({
+            "id": 1, "name": "kv", "address": "10.200.0.9", "spec": "", "reserve": 0, "cpu": "", "started": true,
+            "placement": { "generation": 2, "members": ["n1", "n2", "n3"], "leaving": [], "state_version": 1, "addresses": {} },
+        });
+        let listed @ Service { id, name, address, .. } = serde_json::from_value(listed).unwrap();
+        let (mut fleet, other) =
+            (Fleet { services: [(id, listed)].into(), ..Fleet::default() }, ServiceId(2));
+        let held = Held { name, address, generation: 2, revision: 0, digest: None, is_pending: false };
+        for node in [4, 5, 6].map(node) {
+            fleet.reports.insert(node, [(other, Report { held: Some(held), ..Report::default() })].into());
+            fleet.compare_reports(node, &BTreeMap::new());
+        }
+        let mut fleet = fleet.narrowed_to(Scope::Service(name));
+        assert!(!fleet.lacks_copy(node(4), other));
+        settle(&mut fleet, BTreeMap::new(), &[]);
+        assert!(fleet.contested.contains_key(&name));
+    }
 }

@@ -73,3 +73,30 @@ fn migrate(data: &Path) -> Option<Table<Record>> {
     }
     Some(table)
 }
+
+#[cfg(test)]
+mod tests {
+    use records::RecordState::{Live, Removed};
+
+    use super::*;
+
+    #[test]
+    fn the_last_releases_files_open_whole_and_stay_until_the_table_is_saved() {
+        let data = tempfile::tempdir().unwrap();
+        let (data, stored) =
+            (data.path(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/fixtures/gateway-1"));
+        for file in fs::read_dir(stored).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), data.join(file.file_name())).unwrap();
+        }
+        let table = load(data).unwrap();
+        let found = table.iter().map(|it| {
+            (it.name.as_str(), (it.generation(), it.state(), it.placement.standing.connect_to.len()))
+        });
+        let removed = ["a1", "a2", "a3"].map(|name| (name, (2, Removed, 0)));
+        let expected = removed.into_iter().chain([("app", (5, Live, 0)), ("db", (4, Live, 1))]);
+        assert_eq!(BTreeMap::from_iter(found), expected.collect());
+        assert_eq!(load(data).as_ref(), Some(&table));
+        save(data, &table).unwrap();
+        assert_eq!((fs::read_dir(data).unwrap().count(), load(data)), (1, Some(table)));
+    }
+}

@@ -149,6 +149,14 @@ impl Following {
 
     /// A whole record is offered only where another gateway could be misled. The nodes offer the others.
     async fn tell(&mut self, routes: &Routes, session: &Session) -> Result<()> {
+        // A replica may have shown a service whose tombstone only etcd still has.
+        routes.table.send_if_modified(|table| {
+            let Some(table) = table else { return false };
+            let is_removed = |it: &&Claim| it.is_in_force() && self.listed.has_removed(it.id, it.generation);
+            let removed = Vec::from_iter(table.claims().filter(is_removed).map(|it| it.id));
+            removed.into_iter().filter(|id| table.remove(*id, self.listed.removed[id].generation())).count()
+                > 0
+        });
         let news = routes.read(|table| {
             let lacking = Vec::from_iter(table.claims().filter(|it| self.listed.lacks(it)).cloned());
             let addresses = BTreeSet::from_iter(
