@@ -95,7 +95,10 @@ fn write(
                 ..own.clone()
             })
         });
-        for rival in registry.known().cloned().chain(on_nodes).filter(|it| it.clashes_with(&own)) {
+        let (rivals, others): (Vec<_>, Vec<_>) =
+            registry.known().cloned().chain(on_nodes).partition(|it| it.clashes_with(&own));
+        // A machine that gives a bystander this name must not have it deleted.
+        for rival in rivals.iter().filter(|rival| others.iter().all(|it| it.id != rival.id)) {
             let up_to = replaces.entry(rival.id).or_default();
             *up_to = rival.generation.max(*up_to);
         }
