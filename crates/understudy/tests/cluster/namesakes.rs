@@ -92,6 +92,10 @@ fn without_etcd_a_removed_service_that_comes_back_is_not_read() {
 #[test]
 fn without_etcd_neither_of_two_services_in_conflict_is_read() {
     let (cluster, old, new) = in_conflict();
+    // Without etcd, commands ask only the nodes that it has listed.
+    strike(&cluster, "restart", &old);
+    await_value(|| cluster.fleet().nodes.len(), |nodes| *nodes == 6);
+    strike(&cluster, "kill", &old);
     cluster.ok("dev fault kill etcd");
     assert_reads_the_new_one(&cluster, None);
     strike(&cluster, "restart", &old);
