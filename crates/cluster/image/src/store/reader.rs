@@ -43,16 +43,29 @@ impl Reader {
             Err(error) if is_unreadable(&error) => {}
             read => return read.map(|()| true),
         }
-        for (offset, into) in (0..).step_by(BLOCK).zip(bytes.chunks_mut(BLOCK)) {
-            self.file.seek(SeekFrom::Start(offset))?;
-            let block = blocks_for(&mut self.aligned, BLOCK);
-            match self.device.read(&self.file, block) {
-                Ok(_) => into.copy_from_slice(&block[..into.len()]),
-                Err(error) if is_unreadable(&error) => into.fill(0),
-                Err(error) => return Err(error),
+        let piece = LARGEST_READ as usize;
+        (0..)
+            .step_by(piece)
+            .zip(bytes.chunks_mut(piece))
+            .try_for_each(|(at, into)| self.salvage(at, into))?;
+        Ok(false)
+    }
+
+    /// Halves what can't be read. Clients may be waiting, and to read each block by itself would take seconds.
+    fn salvage(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.file.seek(SeekFrom::Start(offset))?;
+        let blocks = blocks_for(&mut self.aligned, into.len());
+        match self.device.read(&self.file, blocks) {
+            Ok(count) if count >= into.len() => into.copy_from_slice(&blocks[..into.len()]),
+            Err(error) if !is_unreadable(&error) => return Err(error),
+            _ if into.len() <= BLOCK => into.fill(0),
+            _ => {
+                let (first, second) = into.split_at_mut(into.len().div_ceil(BLOCK) / 2 * BLOCK);
+                self.salvage(offset, first)?;
+                self.salvage(offset + first.len() as u64, second)?;
             }
         }
-        Ok(false)
+        Ok(())
     }
 }
 
