@@ -23,6 +23,8 @@ use crate::parallel::at_once;
 
 /// Between episodes, so that each failover has fresh state to carry.
 const CALM: Duration = Duration::from_millis(300);
+/// A round ends after this many episodes in a row with nothing to strike, and the checker says what was wrong.
+const MOST_MISSES: usize = 10;
 /// Enough for a large heap on a slow machine.
 const FILLING: Duration = Duration::from_secs(300);
 
@@ -92,7 +94,9 @@ impl Round<'_> {
         let mut random = StdRng::seed_from_u64(self.seed);
         let (mut services, mut mended) = stage.await_mending()?;
         let (watch, etcd) = (Watch::start(lab.scratch())?, EtcdWatch::start(lab)?);
-        while mended && stage.strikes.len() < self.faults {
+        let mut misses = 0;
+        while mended && stage.strikes.len() < self.faults && misses < MOST_MISSES {
+            let struck_before = stage.strikes.len();
             services.retain(|service| !is_past_mending(service));
             if services.is_empty() {
                 break;
@@ -105,6 +109,7 @@ impl Round<'_> {
                 &services,
                 stage.gone(),
             ))?;
+            misses = if stage.strikes.len() == struck_before { misses + 1 } else { 0 };
             (services, mended) = stage.await_mending()?;
         }
         let services = if mended { stage.await_mending()?.0 } else { services };
