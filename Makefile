@@ -21,18 +21,19 @@ SKIPS += $(shell scripts/build-last-release --is-possible || echo --features und
 
 # For some of them: make test ONLY='drains:: tcp/'
 test: packages
-	@$(MAKE) --no-print-directory --jobs --output-sync lint build build-tests last-release
+	@$(MAKE) --no-print-directory --jobs --output-sync lint build prepare-tests last-release
 	@sync --file-system target # Or the first tests would share the disk with what the builds have written.
 	scripts/as-root target/debug/run-tests $(ONLY)
 
-.PHONY: build-tests last-release check doc
+.PHONY: prepare-tests last-release check doc
 
 last-release:
 	scripts/build-last-release
 
-build-tests:
+prepare-tests:
 	@mkdir -p target
 	cargo build --locked --workspace --bins --tests $(SKIPS) --quiet --message-format json-render-diagnostics >target/tests.json
+	scripts/as-root target/debug/understudy-lab dev prepare
 	cargo test --locked --workspace --doc $(SKIPS) --quiet >target/doc-tests.txt || { cat target/doc-tests.txt; exit 1; }
 
 # The quick part of `make test`, which needs no root.

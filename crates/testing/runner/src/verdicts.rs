@@ -56,9 +56,13 @@ fn section_of<'a>(test: &str, printed: &'a str) -> &'a str {
 impl Failure {
     fn of(test: &str, printed: &str) -> Self {
         const LAST_LINES: usize = 10;
-        let is_noise =
-            |line: &str| line.is_empty() || line.starts_with("note: run") || line.ends_with("... ok");
-        let lines = Vec::from_iter(printed.lines().filter(|line| !is_noise(line)));
+        let is_noise = |line: &str| line.is_empty() || line.starts_with("note: ") || line.ends_with("... ok");
+        let mut is_backtrace = false;
+        let lines = Vec::from_iter(printed.lines().filter(|line| {
+            is_backtrace =
+                line.eq_ignore_ascii_case("stack backtrace:") || is_backtrace && line.starts_with(' ');
+            !is_backtrace && !is_noise(line)
+        }));
         let panic = lines.iter().position(|line| line.contains("panicked"));
         let from = &lines[panic.unwrap_or(lines.len().saturating_sub(LAST_LINES))..];
         // A cluster's logs follow, each under such a heading.

@@ -59,7 +59,8 @@ fn run_as(executable: &str, filters: &[&str]) -> (bool, String) {
     fs::write(folder.join("timetable"), "1 1 1 memory subject::needs_more").unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_run-tests"));
     command.args(["--built=built", "--timetable=timetable"]).args(filters);
-    let output = command.current_dir(folder).env(IS_SUBJECT, "1").output().unwrap();
+    let output =
+        command.current_dir(folder).env(IS_SUBJECT, "1").env("RUST_BACKTRACE", "1").output().unwrap();
     let printed = String::from_utf8(output.stdout).unwrap();
     (output.status.success(), printed.split_once("\n\n").expect(&printed).1.into())
 }
@@ -73,6 +74,7 @@ fn a_run_ends_with_each_failures_message_and_seed_and_then_the_counts() {
         {
             assert!(end.contains(evidence), "{evidence} in {end}");
         }
+        assert!(!end.contains("core::panicking"), "a backtrace would crowd out the messages: {end}");
         assert!(executable != "cluster" || end.contains("2500 ms  subject::waits_long"), "{end}");
     }
 }

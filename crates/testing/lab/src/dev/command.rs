@@ -68,6 +68,9 @@ enum Command {
     },
     /// Stop the cluster, and delete all that it kept
     Down,
+    /// Copy this machine's system files now, which the first service would otherwise wait for
+    #[command(hide = true)]
+    Prepare,
     #[command(hide = true)]
     Router { services: Ipv4Net, gateways: Vec<SocketAddr> },
 }
@@ -101,6 +104,7 @@ pub fn command(home: &Home, arguments: Arguments) -> Result<()> {
         }
         Command::Fault { action, targets } => Lab::open(home)?.fault(action, &targets),
         Command::Down => Lab::down(home),
+        Command::Prepare => Ok(super::system_files::fill_shared_store()?),
         Command::Router { services, gateways } => {
             tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
             route_through_healthy_gateways(services, &gateways)
