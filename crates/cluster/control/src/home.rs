@@ -183,6 +183,9 @@ impl Home {
     pub fn disband(&self) -> std::io::Result<()> {
         let folders = [self.0.join(AUTHORITY_FOLDER), self.credentials_folder(), self.cache_folder()];
         folders.iter().filter(|folder| folder.exists()).try_for_each(fs::remove_dir_all)?;
+        if self.new_cluster_token().exists() {
+            fs::remove_file(self.new_cluster_token())?;
+        }
         if self.holds_a_cluster() { fs::remove_file(self.0.join(CLUSTER_FILE)) } else { Ok(()) }
     }
 
