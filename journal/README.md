@@ -230,6 +230,7 @@ Many of these are mended in part, and a title tells of what first showed. The RE
 
 ### Disks and files
 
+- [One unreadable sector held clients for over 3 s after a power cut](bug-unreadable-sector-stall.md).
 - [Sound replicas could not load their own logs](bug-long-replay.md).
 - [Damage to a log's last batch passed for a torn write](bug-last-batch.md).
 - [A damaged base file was served, replicated and exported](bug-damaged-base-file.md).

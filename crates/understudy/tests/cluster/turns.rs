@@ -49,7 +49,7 @@ struct Held {
 }
 
 impl Turn {
-    /// On four cores, or on two if the timetable says that it needs no more.
+    /// On four cores, or on fewer if the timetable says that it needs no more.
     pub fn wait() -> Self {
         Self::queue_for(Needs::CLUSTER)
     }
