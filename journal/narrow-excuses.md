@@ -37,6 +37,7 @@ The window alone would not have caught that freeze, which begins inside the faul
 | `restarts::beside_a_dead_machine_the_other_*` | Old requests satisfied its wait for 200 answers, so one wait could span two losses of the majority | After that wait, every request is answered before the next restart | Same faults, load at each fault and limit, and still no outage. A twin, `*_a_restart_may_come_before_*`, keeps the old timing, and gives what still waits 3 s from each restart |
 | Polls of `fleet()` | One error of etcd, after the client's 10 s, ended a poll that had 90 s | Inside `await_value` an error means "not yet" | The deadline is the poll's own. Outside a poll the first error still fails, as in `etcds_leader_wakes_*`, and `status` is unchanged |
 | `status_has_the_usual_sizes` | `FDSize` was 1024, since the program inherited its table from a process with many tests in it | It looks in a child, whose table fits what is open | The same assertion |
+| CPython's `test_epoll.test_control_and_wait`, only when restored every 50 ms | It gives a poll 10 ms, and a restore takes 2 to 10 or more | The events must be ready before the poll, whose timeout becomes an hour | Late events now fail even within 10 ms, and a poll that waits for its timeout hangs. The run without restores keeps the clock, and alone sees a poll that is merely slow |
 | `updates::a_service_that_is_too_large_to_load_*` | See below | No checkpoint can end after the stop | The same assertions. Its neighbour `*_was_lowered_still_loads_*` is now sure to have something large to load |
 
 **Too large to load.** It needs replicas whose stored image is large, after a stop has freed the heap. A checkpoint is due 10 s after a replica starts, and the three take turns.
@@ -45,11 +46,9 @@ That fits the one failure, in which one node ran out of memory and not two. The 
 
 **A file that many services share** was the product's. A node received 71 MB for a file of 32 MB. We first suspected a second fetch of that file, after 300 ms without progress.
 A trace did show such second fetches, of smaller files, but that would have made 79 MB. The cause was the copy of `/etc`, of 1.5 MB, which counted as private and so was fetched again for every service.
-A rack's last node got 14 of them in one run, and can get 24, which with the file makes 71 MB. The test is unchanged.
+A rack's last node got 14 of them in one run, and can get 24, which with the file makes 71 MB. The test is unchanged, and that copy went when services got one tree of system files.
 
 ## Other changes to tests
 
 All clusters moved to [disks of their own](disks-of-their-own.md). The two 2 GB tests have 8 cores where they had all. `lagging::*_beside_a_slow_disk_*` had a quiet real disk,
-and now has the slower one in memory. Tests that judge no wait [may have two cores](running-the-tests.md) where they had four.
-
-None of the changes on this page has had its independent check yet.
+and now has the slower one in memory. Many tests [have two or three cores](running-the-tests.md) where they had four.

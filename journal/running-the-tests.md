@@ -16,3 +16,18 @@ Wide jobs start first, while the machine is empty, and then the longest. A small
 
 The runner must know a job's needs before it starts, but they are written in the test. So `tests/timetable.txt` has them, and a test that finds itself with too little
 exits, and is queued with what it asked for. That is no retry: a test that has failed is never started again. A stale timetable only costs time.
+
+## The first whole run
+
+On 32 cores, beside builds at idle priority and with guessed times, it took 1,074 s: 2,689 tests passed, 13 failed and one was skipped. Each failure had its message.
+
+| Failures | Cause |
+|---|---|
+| 10 | Changes to the product that were hours old, and had not met the whole suite |
+| 1 | [An unreadable sector](bug-unreadable-sector-stall.md). It was the only wait of over 3 s without a mark |
+| 1 | A case of CPython's that [timed our own restores](narrow-excuses.md) |
+| 1 | `campaign::a_skipped_dirty_page_is_caught` hung for the runner's 15 minutes. By its threads and traces, the round looked for ever for a process of a sabotaged program to kill. A round now ends after ten episodes that strike nothing |
+
+The jobs held their cores for 950 s of the whole machine: 578 for those with four cores, 188 for the 253 with two, and 185 for eight wide ones.
+Tests that judge no wait have two cores, which saves up to 190 s. After that run, 104 tests with a light load, whose longest wait was under 1 s, went to three, which should save 55 s.
+Both are harsher than four, and these tests must pass on a machine with two cores anyway.

@@ -83,7 +83,7 @@ def run_each_way(options, files, command, cases):
         "sandboxed": [*sandbox, "--"],
         "restored": [*sandbox, "--restore-every", options.restore_every, "--"],
     }
-    inside = ["sh", "-c", f'chown -R {NOBODY}:{NOBODY} . && exec "$@"', "sh", *AS_NOBODY, *ENVIRONMENT, *command]
+    inside = ["sh", "-c", f'chown -R {NOBODY}:{NOBODY} . && exec "$@"', "sh", *AS_NOBODY, *ENVIRONMENT]
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(options.jobs) as pool:
         for name, original in files.items():
             (shutil.copytree if original.is_dir() else shutil.copy)(original, Path(folder, name))
@@ -91,7 +91,8 @@ def run_each_way(options, files, command, cases):
         for at in range(0, len(cases), BATCH):
             for way, prefix in ways.items():
                 log = options.logs / f"{way}-{at // BATCH}"
-                runs[way].append(pool.submit(run_batch, prefix + inside, cases[at : at + BATCH], folder, log))
+                whole = [*prefix, *inside, f"WAY={way}", *command]
+                runs[way].append(pool.submit(run_batch, whole, cases[at : at + BATCH], folder, log))
         return {way: {case for batch in batches for case in batch.result()} for way, batches in runs.items()}
 
 
