@@ -100,6 +100,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [A service's life](service-life.md). Operators' actions are data that the kernel remembers, and changes are an intent that each primary works towards.
 - [Rights for each holder, and revocation by name](rights.md). Make each node and gateway a user of its own in etcd, and revoke by name.
 - [The replica's jail](jail.md). Have each replica confine itself before it hears anyone, with a key and base files for its one service.
+- [One tree for each service](one-tree.md). Copy a machine's system files once, name them in a manifest, and give a replica that only when its node has them all.
 - [Where a service may connect to](egress.md). Gateways judge each SYN and datagram by `--connect-to`, with no table of connections, and refuse with ICMP.
 - [Trying it as a newcomer](first-use.md). Follow the README and the operator's guide on fresh machines, word for word.
 - [The package, under systemd](packaged.md). Run the guide's commands as they are written, under both versions of cgroups.
@@ -157,7 +158,8 @@ Many of these are mended in part, and a title tells of what first showed. The RE
 - [`update --image` deleted `/bin/sh` when `/bin` became a link, and `--undo` hid data](bug-update-to-a-link.md).
 - [`run` can pick the address of a service that the control plane has not heard of](bug-address-of-an-unheard-service.md).
 - [Commands believed a node that had left a service, where nothing later was known](bug-former-nodes-word.md).
-- [A system file that is first opened after a move comes from the new machine](bug-late-system-file.md).
+- [Images were misread, and ordinary ones refused](bug-misread-images.md).
+- [A system file that is first opened after a move came from the new machine](bug-late-system-file.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).
 - [After failures on every machine, clients wait for the next try](bug-long-back-off.md).
 - [One client's fatal input holds the service for all](bug-fatal-input.md).

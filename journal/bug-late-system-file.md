@@ -1,11 +1,13 @@
-# A system file that is first opened after a move comes from the new machine
+# A system file that is first opened after a move came from the new machine
+
+[One tree for each service](one-tree.md) has mended this. What follows is what was done and tried before that.
 
 - **Showed.** With `/etc/issue` different on each node, a service read the second machine's after a failover, and nothing said so.
 - **Cause.** Without `--image`, the machine's system folders are the program's base, and a file is copied to the backups only when it is first opened.
 - **Fix.** For `/etc`, where even machines with the same packages differ. A new service packs it into one base file, and sees that from then on, names and gaps too (`sandbox/src/base/settings.rs`).
 - **Fix.** Of one more part. A file that the program had seen with `stat`, or in a listing, came with the new machine's bytes under the old one's time, so no cache could notice.
   It now takes that machine's time as it is opened, as after an upgrade (`kernel/src/fs/tree.rs`).
-- **Open.** The bytes of all other files, which were 8 GB on one machine, and those of a service that the first release began. It is now told: the image records where the program began, and `status NAME` names the last eight system files that it took from other machines, whether or not they differ.
+- **Left open then.** The bytes of all other files, which were 8 GB on one machine, and those of a service that the first release began. It is now told: the image records where the program began, and `status NAME` names the last eight system files that it took from other machines, whether or not they differ.
   A file that the new machine lacks is not named, since every program looks for many that no machine has.
   It can't be prevented but by what `--image` and `--copy` do. The first machine may be gone for good when the file is wanted, so its bytes must have left before, and any of the
   machine's files may be the one.

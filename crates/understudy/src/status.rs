@@ -93,7 +93,7 @@ fn print_details(service: ServiceDescription) -> io::Result<()> {
     let foreign = (!service.status.foreign_files.is_empty()).then(|| {
         let files = service.status.foreign_files.join(", ");
         format!(
-            "these were first opened after a move, and may differ between machines (see update --refresh-system): {files}"
+            "these were first opened after a move, before it had a tree, and may differ between machines: {files}"
         )
     });
     let details = [

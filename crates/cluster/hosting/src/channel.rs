@@ -77,6 +77,7 @@ pub enum Order {
     Stocked {
         from: NodeId,
         blob: ContentHash,
+        has_it: bool,
     },
     /// Whether this replica's copies come first in the node's budget for rebuilds.
     FavourCopies {

@@ -254,6 +254,7 @@ impl Process {
         self.advance_import()?;
         self.peers.send_far_copies();
         self.peers.announce_large_files(&self.replica);
+        self.peers.advance_late_tree(now, &mut self.service, &self.replica);
         self.review_sharing(now)?;
         self.checkpoint_if_due(now);
         self.gateways.flush();
@@ -308,7 +309,7 @@ impl Process {
             Order::Peer { node, verdict } => peers.judge(now, node, verdict, replica),
             Order::Accept => file.into_iter().for_each(|socket| peers.links.accept(socket.into())),
             Order::BlobsFetched { from } => peers.blobs_fetched(from, replica),
-            Order::Stocked { from, blob } => peers.links.send(from, Header::Stocked(blob)),
+            Order::Stocked { from, blob, has_it } => peers.links.send(from, Header::Stocked { blob, has_it }),
             Order::FavourCopies { sending, receiving } => peers.favour_copies(sending, receiving),
 
             Order::Ping => {
@@ -345,7 +346,7 @@ impl Process {
                         self.daemon.send(&Notice::Stock { from, blob })?;
                     }
                 }
-                Arrived::Stocked(node, blob) => self.peers.large_files.note_stocked(node, blob),
+                Arrived::Stocked(node, blob, has_it) => self.peers.note_stocked(node, blob, has_it),
                 Arrived::Differs(node, region) => self.service.repair(node, region),
                 Arrived::AskTime(from, asked) => {
                     let (now, running) = (self.replica.clock.now(), self.service.time_of_day());

@@ -184,6 +184,18 @@ impl Sandbox {
         self.setup = setup;
     }
 
+    /// Whether the program takes system files from the machine that it is on.
+    pub fn lacks_tree(&self) -> bool {
+        !self.setup.program.whole_base && self.base.tree().is_none()
+    }
+
+    /// For a program that lacks one. What it has seen already stays as it is, and so does its `/etc`.
+    pub fn keep_tree(&mut self, tree: ContentHash) {
+        self.memory.image.need_blob(tree);
+        self.records.tree.insert(0, tree);
+        self.base.begin_with(self.records.first_files());
+    }
+
     /// For an import whose own system files are not to be had. What the program has seen already stays as it is.
     pub fn go_on_with_tree(&mut self, tree: ContentHash) {
         self.memory.image.need_blob(tree);

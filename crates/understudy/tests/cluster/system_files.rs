@@ -4,8 +4,11 @@ use std::fs;
 use std::path::PathBuf;
 
 use control::health::State;
+use image::{BlobStore, Image};
 use lab::dev::{Layout, Machine, Oddity};
+use model::{ProgramSpec, ServiceSpec};
 use rand::RngCore;
+use sandbox::{Sandbox, Setup};
 use tempfile::TempDir;
 
 use crate::harness::{TestCluster, await_value, machine, seeded_random};
@@ -232,4 +235,33 @@ fn a_newer_tree_changes_only_code_where_the_program_has_written() {
     cluster.ok("update reader --refresh-system --overwrite /opt --keep /opt/a");
     assert_eq!(cluster.ok("exec reader -- busybox cat /opt/a /opt/tool"), "mine\n#!/bin/sh");
     machines.assert_sees("b", first, "new");
+}
+
+#[test]
+fn a_service_that_began_without_a_tree_gets_one_while_it_runs() {
+    let machines @ Machines { cluster, .. } = &Machines::new(3, &[]);
+    let blobs = BlobStore::open(&cluster.scratch("blobs")).unwrap();
+    let command = ["/bin/busybox", "sleep", "600"].map(String::from).into();
+    let program = ProgramSpec { command, memory: 1 << 30, ..ProgramSpec::default() };
+    let spec = ServiceSpec { program: program.clone(), ..ServiceSpec::default() };
+    let (hostname, address, mtu) = ("reader".into(), [10, 200, 0, 1].into(), wire::traffic::MTU);
+    let setup = Setup { program, blobs: blobs.clone(), hostname, address, mtu, known_time: None };
+    let mut sandbox = Sandbox::start(setup, Image::new().unwrap()).map_err(|it| it.error).unwrap();
+    sandbox.cut(1).unwrap();
+    let mut image = sandbox.into_image();
+    image.settle(1);
+    let (file, version) =
+        (fs::File::create(cluster.scratch("saved")).unwrap(), cluster.fleet().state_version());
+    image::bundle::write(file, spec, None, version, image.export(0), &blobs).unwrap();
+
+    cluster.ok("import reader saved");
+    let (first, fleet) = (machines.primary(), cluster.fleet());
+    let service = fleet.services.values().next().unwrap();
+    let details = || cluster.as_operator(async |operator| Ok(operator.details(&fleet, service).await?.1));
+    await_value(details, |details| details.first_tree.is_some());
+    machines.assert_sees("a", first, "old");
+    machines.patch_all("new");
+    cluster.ok(&format!("dev fault kill {first}"));
+    machines.assert_sees("b", first, "old");
+    assert!(!cluster.ok("logs reader").contains("starts again"));
 }

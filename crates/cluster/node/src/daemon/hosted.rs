@@ -47,7 +47,7 @@ pub(super) struct Status {
     pub ended: bool,
     /// Whether its node has done what it can to have the machine's tree ready.
     pub has_system_files: bool,
-    /// When the replica came here, until it asks for the machine's tree.
+    /// When the replica of a new service came here, until it asks for the machine's tree.
     pub unlaunched_since: Option<Instant>,
     /// From before a process's jail is prepared until it has been cleared away.
     in_use: bool,
@@ -98,7 +98,7 @@ impl Hosted {
             watchdog: Watchdog::default(),
             ended: false,
             has_system_files: false,
-            unlaunched_since: Some(Instant::now()),
+            unlaunched_since: None,
             in_use: false,
         };
         Self {

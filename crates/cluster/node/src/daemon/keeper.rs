@@ -252,7 +252,7 @@ impl Keeper {
                 let fetched = daemon.blobs.fetch(daemon, hosted, from, &[blob]);
                 let stocked =
                     fetched.and_then(|()| Ok(daemon.blobs.portion(hosted.service)?.make_durable(&[blob])?));
-                hosted.tell(&Order::Stocked { from: from.node, blob });
+                hosted.tell(&Order::Stocked { from: from.node, blob, has_it: stocked.is_ok() });
                 stocked
             }),
             Notice::Answer { id, answer } => {

@@ -181,7 +181,7 @@ impl Daemon {
     }
 
     /// Keeps every tree that a replica here has, mends those that have lost files, and drops the others.
-    fn review_trees(&self) -> Result<()> {
+    fn review_trees(&self, started: Instant) -> Result<()> {
         let (store, began) = (&self.system_files.store, SystemTime::now());
         let (mut wanted, mut asked) = (BTreeSet::new(), BTreeSet::new());
         for service in self.folder.services()? {
@@ -204,6 +204,10 @@ impl Daemon {
             }
         }
         let grace = self.config.shared_system_files.as_ref().map_or(self.config.blob_grace, |_| SHARED_GRACE);
+        // Nothing was kept while the node was off, and a replica may have yet to fetch a damaged manifest again.
+        if started.elapsed() < self.config.blob_grace {
+            return Ok(());
+        }
         // One that a replica has been given meanwhile was kept since then.
         match store.collect_garbage(began - grace.max(TIME_GRAIN), &wanted)? {
             0 => {}
@@ -245,9 +249,10 @@ impl Daemon {
             drop(status);
             report.inspect(|report| (self.on_report.lock())(report));
         };
+        let since = Instant::now();
+        hosted.status().unlaunched_since = launches.then_some(since);
         if launches && !spec.program.whole_base && (is_founder || self.system_files.store.latest().is_none())
         {
-            let since = hosted.status().unlaunched_since.unwrap_or_else(Instant::now);
             let _ = self.system_files.capture(since, |percent| tell(Some(percent - percent % PROGRESS_STEP)));
             tell(None);
         }
@@ -314,7 +319,7 @@ impl BlobWriter for Supplier<'_> {
 }
 
 pub(super) fn start_upkeep(daemon: Arc<Daemon>) -> io::Result<()> {
-    let scrubber = daemon.clone();
+    let (scrubber, started) = (daemon.clone(), Instant::now());
     let keep_scrubbing = move || {
         thread::sleep(FIRST_SCRUB_AFTER);
         loop {
@@ -329,7 +334,7 @@ pub(super) fn start_upkeep(daemon: Arc<Daemon>) -> io::Result<()> {
     let keep_reviewing = move || {
         let SystemFiles { is_review_due, review_called, .. } = &daemon.system_files;
         loop {
-            if let Err(error) = daemon.review_trees() {
+            if let Err(error) = daemon.review_trees(started) {
                 tracing::warn!("can't review the system files: {error:#}");
             }
             thread::sleep(LEAST_BETWEEN_REVIEWS);

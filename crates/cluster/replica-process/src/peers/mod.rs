@@ -4,6 +4,7 @@ mod blobs;
 mod copies;
 mod far_copies;
 mod large_files;
+mod late_tree;
 mod links;
 mod throttle;
 
@@ -29,6 +30,7 @@ pub use self::copies::Offer;
 use self::copies::{Copies, CopyRequest, Progress};
 use self::far_copies::{Step, Transfer};
 use self::large_files::LargeFiles;
+use self::late_tree::LateTree;
 pub use self::links::Header;
 use self::links::Links;
 pub(crate) use self::links::{Arrived, Own, Sockets};
@@ -44,6 +46,7 @@ pub(crate) struct Peers {
     blob_gate: BlobGate,
     blobs_sought: usize,
     pub large_files: LargeFiles,
+    late_tree: LateTree,
     copies: Copies,
     /// On the receiver of a copy: what it last said.
     told_percent: u8,
@@ -62,6 +65,7 @@ impl Peers {
             blob_gate: BlobGate::new(blobs.clone()),
             blobs_sought: 0,
             large_files: LargeFiles::new(blobs.clone(), waker.clone()),
+            late_tree: LateTree::new(blobs.clone()),
             copies: Copies::new(own.credentials.clone(), own.service, own.uplink, copy_rate, waker),
             links: Links::new(own, sockets, registry)?,
             told_percent: 0,
@@ -127,6 +131,17 @@ impl Peers {
 
     pub fn announce_large_files(&mut self, replica: &Replica) {
         self.large_files.announce(self.node, replica, &mut self.links);
+    }
+
+    pub fn advance_late_tree(&mut self, now: Instant, service: &mut Service, replica: &Replica) {
+        self.late_tree.advance(now, self.node, service.program_mut(), replica, &mut self.links);
+    }
+
+    pub fn note_stocked(&mut self, backup: NodeId, blob: ContentHash, has_it: bool) {
+        self.large_files.note_stocked(backup, blob);
+        if has_it {
+            self.late_tree.note_stocked(backup, blob);
+        }
     }
 
     pub fn fetch_blobs(&mut self, replica: &mut TimedReplica, daemon: &Channel) -> Result<()> {

@@ -517,6 +517,7 @@ mod tests {
         let (here, elsewhere) = (tempfile::tempdir()?, tempfile::tempdir()?);
         let mut spec = ServiceSpec::default();
         (spec.program.command, spec.program.memory) = (vec![command.into()], 64 << 20);
+        spec.program.whole_base = true;
         let copy = "/usr/bin/true:/lost".parse().unwrap();
         sandbox::base::add_copy(&mut spec.program, &copy, &BlobStore::open(elsewhere.path())?)?;
         let (program, blobs) = (spec.program.clone(), BlobStore::open(here.path())?);

@@ -47,7 +47,7 @@ const IMPLIED_DIRECTORY: BaseEntry =
 #[derive(Clone, Copy, Default)]
 pub struct FirstFiles {
     pub tree: Option<ContentHash>,
-    /// A service that is older than trees has only its first machine's `/etc`.
+    /// A service that is older than trees has its first machine's `/etc`, and gets its tree later.
     pub settings: Option<ContentHash>,
 }
 
@@ -55,10 +55,10 @@ pub struct BaseFiles {
     manifest: Manifest,
     hard_links: Vec<Vec<String>>,
     first_tree: Option<ContentHash>,
-    /// With one, neither the machine nor `settings` has any say.
+    /// With one, the machine has no say.
     tree: Option<Tree>,
     system: Option<SystemFolders>,
-    /// It stands in for the machine's `/etc`, and is loaded when it is first needed.
+    /// It stands in for `/etc` until an update brings a tree, and is loaded when it is first needed.
     settings: Option<(ContentHash, Option<Settings>)>,
     blobs: OpenBlobs,
     pinned: Vec<ContentHash>,
@@ -94,9 +94,14 @@ impl BaseFiles {
         }
     }
 
-    pub(crate) fn beginning_with(self, FirstFiles { tree: first_tree, settings }: FirstFiles) -> Self {
-        let tree = self.tree.or_else(|| first_tree.map(|hash| Tree::new(hash, &self.blobs.store)));
-        Self { first_tree, tree, settings: settings.map(|blob| (blob, None)), ..self }
+    pub(crate) fn beginning_with(mut self, first: FirstFiles) -> Self {
+        self.begin_with(first);
+        self
+    }
+
+    pub(crate) fn begin_with(&mut self, FirstFiles { tree, settings }: FirstFiles) {
+        self.tree = self.tree.take().or_else(|| tree.map(|hash| Tree::new(hash, &self.blobs.store)));
+        (self.first_tree, self.settings) = (tree, settings.map(|blob| (blob, None)));
     }
 
     pub(crate) fn first_files(&self) -> FirstFiles {
@@ -119,20 +124,20 @@ impl BaseFiles {
     }
 
     fn entry_beneath(&mut self, path: &[u8]) -> io::Result<Option<BaseEntry>> {
-        if let Some(known) = self.ask_tree(path, Tree::entry)? {
+        if let Some(known) = self.ask_settings(path, |settings, _| settings.entry(path).map(Ok))? {
             return Ok(known);
         }
-        match self.ask_settings(path, |settings, _| settings.entry(path).map(Ok))? {
+        match self.ask_tree(path, Tree::entry)? {
             Some(known) => Ok(known),
             None => Ok(self.ask_system(path, |system| system.entry(path))?.flatten().map(tree::describe)),
         }
     }
 
     fn list_beneath(&mut self, path: &[u8]) -> io::Result<Vec<(Vec<u8>, BaseEntry)>> {
-        if let Some(known) = self.ask_tree(path, Tree::list)? {
+        if let Some(known) = self.ask_settings(path, |settings, _| settings.list(path).map(Ok))? {
             return Ok(known);
         }
-        match self.ask_settings(path, |settings, _| settings.list(path).map(Ok))? {
+        match self.ask_tree(path, Tree::list)? {
             Some(known) => Ok(known),
             None => {
                 Ok(tree::describe_all(self.ask_system(path, |system| system.list(path))?.unwrap_or_default()))
@@ -141,17 +146,16 @@ impl BaseFiles {
     }
 
     fn pin_beneath(&mut self, path: &[u8]) -> io::Result<Blob> {
-        if let Some(pinned) = self.ask_tree(path, Tree::pin)? {
+        let copied = if let Some(bytes) =
+            self.ask_settings(path, |settings, blobs| settings.contents(path, blobs))?
+        {
+            self.blobs.store.ingest(&bytes[..], None)
+        } else if let Some(pinned) = self.ask_tree(path, Tree::pin)? {
             return pinned.ok_or(io::ErrorKind::NotFound.into());
-        }
-        let copied = match self.ask_settings(path, |settings, blobs| settings.contents(path, blobs))? {
-            Some(bytes) => self.blobs.store.ingest(&bytes[..], None),
-            None => {
-                let file =
-                    self.ask_system(path, |system| system.open(path))?.ok_or(io::ErrorKind::NotFound)?;
-                self.note_system_file(path);
-                self.blobs.store.ingest_file(&file)
-            }
+        } else {
+            let file = self.ask_system(path, |system| system.open(path))?.ok_or(io::ErrorKind::NotFound)?;
+            self.note_system_file(path);
+            self.blobs.store.ingest_file(&file)
         };
         copied.map(|(hash, size)| Blob { hash, size }).map_err(|cause| self.fail(path, cause))
     }
@@ -161,7 +165,8 @@ impl BaseFiles {
         path: &[u8],
         ask: impl FnOnce(&Settings, &mut OpenBlobs) -> Option<io::Result<T>>,
     ) -> io::Result<Option<T>> {
-        let Some((blob, loaded)) = self.settings.as_mut().filter(|_| Settings::covers(path)) else {
+        let applies = Settings::covers(path) && self.tree() == self.first_tree;
+        let Some((blob, loaded)) = self.settings.as_mut().filter(|_| applies) else {
             return Ok(None);
         };
         let settings = loaded.take().map_or_else(|| Settings::load(*blob, &mut self.blobs), Ok);

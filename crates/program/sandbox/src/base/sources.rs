@@ -30,7 +30,11 @@ impl Sources {
         let system = SystemFolders::new("/");
         self.0.retain(|(blob, tree, path)| {
             let take = || match tree {
-                Some(tree) => Tree::new(*tree, blobs).pin(path).map(drop),
+                Some(tree) => Tree::new(*tree, blobs)
+                    .pin(path)?
+                    .filter(|it| it.hash == *blob)
+                    .map(drop)
+                    .ok_or(ErrorKind::NotFound.into()),
                 None => system.open(path).and_then(|file| blobs.ingest(file, Some(*blob))).map(drop),
             };
             !lost.contains(blob)

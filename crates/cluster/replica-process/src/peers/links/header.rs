@@ -30,7 +30,10 @@ pub enum Header {
     Packed,
     /// A later epoch will need this large base file.
     Stock(ContentHash),
-    Stocked(ContentHash),
+    Stocked {
+        blob: ContentHash,
+        has_it: bool,
+    },
     /// Whether the sender is now writing a checkpoint.
     Checkpointing(bool),
     /// From the primary, as long as it holds: the service is heavy, and its replicas give way to others.
@@ -75,7 +78,7 @@ pub(crate) enum Arrived {
     Time(NodeId, Moment, TimeOfDay),
     Differs(NodeId, Region),
     Stock(NodeId, ContentHash),
-    Stocked(NodeId, ContentHash),
+    Stocked(NodeId, ContentHash, bool),
     CopyRequest(CopyRequest, Box<Connection>),
     FarCopy(NodeId, u64, Step, Bytes),
 }

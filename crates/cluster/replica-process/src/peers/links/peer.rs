@@ -127,7 +127,7 @@ impl Peer {
                 (Header::Message, message) => arrived.push(Arrived::Message(node, message)),
                 (Header::Packed, packed) => arrived.push(Arrived::Message(node, packing::unpack(&packed)?)),
                 (Header::Stock(blob), _) => arrived.push(Arrived::Stock(node, blob)),
-                (Header::Stocked(blob), _) => arrived.push(Arrived::Stocked(node, blob)),
+                (Header::Stocked { blob, has_it }, _) => arrived.push(Arrived::Stocked(node, blob, has_it)),
                 (Header::Placement(placement), _) => arrived.push(Arrived::Placement(node, placement)),
                 (Header::Checkpointing(is_writing), _) => link.peer_is_checkpointing = is_writing,
                 (Header::Copied(percent), _) => arrived.push(Arrived::Copied(node, percent)),

@@ -21,7 +21,9 @@ pub(super) fn find(files: &mut Files, view: &View, launch: &Launch) -> Result<()
         _ => return Err(format!("can't work in {}: it is not a folder", shown(&launch.workdir))),
     }
     let name = launch.command.first().map_or(&[][..], Vec::as_slice);
-    let mut reason = "there is no such file (a program outside the system folders needs --copy)".to_owned();
+    let mut reason = "there is no such file (a program outside the system folders needs --copy, and \
+                      one that is newly installed needs --refresh-system)"
+        .to_owned();
     for mut path in candidates(name, &launch.environment) {
         for depth in 0.. {
             let absolute = if path.starts_with(b"/") { path.clone() } else { join(&workdir, &path) };
