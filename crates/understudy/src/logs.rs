@@ -122,10 +122,10 @@ pub fn main(
             let (fleet, service) = (&survey.fleet, survey.service(name)?);
             let Printer { offset, tail, .. } = *printer.borrow();
             if !follow {
-                let logs = read_to_end(cluster, fleet, service, offset).await?;
+                let logs = read_to_end(cluster, fleet, service, offset, tail).await?;
                 return Ok(printer.borrow_mut().print(&logs)?);
             } else if (has_exited(fleet, service) || tail.is_some())
-                && let Ok(logs) = read_to_end(cluster, fleet, service, offset).await
+                && let Ok(logs) = read_to_end(cluster, fleet, service, offset, tail).await
             {
                 printer.borrow_mut().print(&logs)?;
                 if has_exited(fleet, service) && is_the_end(cluster, fleet, service, logs.next).await {
@@ -160,7 +160,19 @@ async fn is_the_end(cluster: &Cluster, fleet: &Fleet, service: &Service, offset:
 }
 
 /// As far as the log goes now. Of one that is dropped faster than it can be read, that is the last stretch.
-async fn read_to_end(cluster: &Cluster, fleet: &Fleet, service: &Service, from: u64) -> Result<Logs> {
+async fn read_to_end(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    service: &Service,
+    from: u64,
+    tail: Option<usize>,
+) -> Result<Logs> {
+    if let Some(lines) = tail
+        && let last = cluster.logs(fleet, service, from).await?
+        && last.bytes.iter().filter(|byte| **byte == b'\n').count() > lines
+    {
+        return Ok(last);
+    }
     let mut all = cluster.log_page(fleet, service, from).await?;
     // A node that lies could go on for ever.
     let mut pages = 0..2 * LOG_BYTES as u64 / Logs::PAGE;

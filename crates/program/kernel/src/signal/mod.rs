@@ -140,7 +140,9 @@ impl Kernel {
             return Ok(());
         };
 
-        self.note_signal(pid, &info);
+        if !STOPPING.contains(signal) {
+            self.note_signal(pid, &info);
+        }
         if STOPPING.contains(signal) {
             self.signals.pending.discard(pid, Signal::SIGCONT.into());
         } else if signal == Signal::SIGCONT || signal == Signal::SIGKILL {
