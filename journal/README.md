@@ -98,6 +98,8 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Watching a fleet without writing to etcd](observation.md). Keep counters on the nodes, ask for them only while someone looks, and find events by comparing two looks.
 - [Upgrades](upgrades.md). Go on writing the old format until every node reads the new, and let each connection speak its older end's version.
 - [A service's life](service-life.md). Operators' actions are data that the kernel remembers, and changes are an intent that each primary works towards.
+- [Updates that destroy nothing by accident](safe-updates.md). Rehearse each on a copy of the kernel, and change only code freely where the program has written.
+- [Which process is the program](main-process.md). Tell the main process and then each other once, and take the crash of a daemon that listens for the program's.
 - [Rights for each holder, and revocation by name](rights.md). Make each node and gateway a user of its own in etcd, and revoke by name.
 - [The replica's jail](jail.md). Have each replica confine itself before it hears anyone, with a key and base files for its one service.
 - [One tree for each service](one-tree.md). Copy a machine's system files once, name them in a manifest, and give a replica that only when its node has them all.
@@ -152,10 +154,7 @@ Many of these are mended in part, and a title tells of what first showed. The RE
 
 - [A primary whose disk hung stayed `protected`](bug-hung-disk.md).
 - [A stopped node left while its successor needed it, since a vote waited behind a backlog](bug-vote-behind-a-backlog.md).
-- [A stop killed a server whose start script ran in the background](bug-script-in-the-background.md).
-- [After an update, Python went on running the old code](bug-update-keeps-a-files-time.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
-- [`update --image` deleted `/bin/sh` when `/bin` became a link, and `--undo` hid data](bug-update-to-a-link.md).
 - [`run` can pick the address of a service that the control plane has not heard of](bug-address-of-an-unheard-service.md).
 - [Commands believed a node that had left a service, where nothing later was known](bug-former-nodes-word.md).
 - [Images were misread, and ordinary ones refused](bug-misread-images.md).
@@ -191,8 +190,6 @@ Many of these are mended in part, and a title tells of what first showed. The RE
 - [Commands went to a removed service that had the same name](bug-removed-namesake.md).
 - [Two empty members of etcd and an old one keep different records](bug-split-etcd.md).
 - [Clients wait for a primary that has no core, or works without end](bug-busy-replica-is-kept.md).
-- [An update mixed a database with a new version of its seed](bug-update-mixes-a-database.md).
-- [Each repeat of a failed `apply` took down one more service](bug-repeated-apply.md).
 - [`TCP_USER_TIMEOUT` does not drop a peer that never reads](bug-stuck-reader-outlasts-user-timeout.md).
 - [A few simulated storms end in a wait, or in a recovery that is given up](bug-rare-holds.md).
 
@@ -260,6 +257,13 @@ Many of these are mended in part, and a title tells of what first showed. The RE
 
 ### Commands and control
 
+- [`logs -f` lost four seconds of output in a failover](bug-follower-loses-a-failover.md).
+- [`rebuild_rate = 150` was 150 bytes a second](bug-size-without-a-unit.md).
+- [A stop killed a server whose start script ran in the background](bug-script-in-the-background.md).
+- [Each repeat of a failed `apply` took down one more service](bug-repeated-apply.md).
+- [After an update, Python went on running the old code](bug-update-keeps-a-files-time.md).
+- [`update --image` deleted `/bin/sh` when `/bin` became a link, and `--undo` hid data](bug-update-to-a-link.md).
+- [An update mixed a database with a new version of its seed](bug-update-mixes-a-database.md).
 - [`update` could not mend a program that had never started](bug-program-that-never-started.md).
 - [A stop killed a server behind a start script, with no grace](bug-server-behind-a-script.md).
 - [After an old release had finished a stop, a crash was never restarted](bug-stale-stop.md).

@@ -10,4 +10,5 @@
   Test: `life::out_of_touch::apply_does_not_repeat_*`, and the two above no longer wait for etcd before they repeat the same update.
   A third tester ended an `apply` during its first service's grace. The next waited for that update, did not look at the program, and went on. It now looks: `life::updates::nor_does_one_that_was_cut_short_*`.
 - **Cost.** One more look at a service's nodes for each update that another has had already. If all that have had an update have failed for other reasons, or been restarted by `--restart always`, one must be restarted or stopped first.
-- **Open.** Lines that differ from one another are different updates, so each is still tried. So are the same lines once their files have new times. That end of the first test is expected to fail. To stop at any failed service would let one that has crashed hold up a whole fleet's updates.
+- **Then open.** Lines that differ from one another are different updates, so each is still tried. So are the same lines once their files have new times. That end of the first test was expected to fail. To stop at any failed service would let one that has crashed hold up a whole fleet's updates.
+- **Closed.** Any service that lies failed after an update to its line [holds up the restarts](safe-updates.md#apply), whatever the other lines are.

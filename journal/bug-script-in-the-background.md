@@ -9,5 +9,6 @@
   Test: `life::updates::a_server_whose_background_script_*`.
 - **Cost.** A record of kind 125 for each daemon, during a stop.
 - **Not built.** Signalling all others, as for the first process. The death of any helper would take a server's workers from it.
-- **Open.** A third tester put the script under `su`, which catches the signal and passes it to the script alone. The server is never told, and neither is one whose script catches it and just exits. `a_server_behind_a_background_script_that_*` is expected to fail.
+- **Then open.** A third tester put the script under `su`, which catches the signal and passes it to the script alone. The server is never told, and neither is one whose script catches it and just exits. `a_server_behind_a_background_script_that_*` was expected to fail.
   The first try covered that, and killed a saving child. To do both needs a record of each process that has had a `SIGTERM`, which was not built.
+- **Closed.** The kernel now [notes who has had the signal](main-process.md), and tells all others once.

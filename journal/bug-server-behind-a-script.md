@@ -9,3 +9,4 @@
 - **Not built.** Signalling the others when the first process exits with 0: it may have told them itself, or have left one to finish a save. They have the grace, as before.
   Signalling all at the start: a server that ends its workers in order would lose them first.
 - **Limit.** A first process that passes `SIGTERM` on, and then exits with an error before its server has finished, gets that server and its children a second one. That can cut a save short. Have such a script wait again.
+- **Later.** [One rule](main-process.md) has replaced this one, and ended that limit.

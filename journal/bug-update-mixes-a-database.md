@@ -11,6 +11,7 @@
 - **Later.** A tester of this fix had a server `kv` that wrote `kv.wal`, and so was never updated. An executable or a script is no database now. And settings that have no new version stay, as do PostgreSQL's tablespaces. Another tester saw a folder `PG_dump_2026` taken for one, so the name must now be exact.
   To keep one only if a ledger of the same update had been written was tried, and taken out: a third tester moved the data folder, and lost tables again. So the tablespace of a seed that has never run is not updated either.
   A fourth tester restored a backup into a new folder by `update --copy`, and got all but its tablespace. Only one that is there already is kept now. The same test has that.
-- **Open.** A database of another kind is still judged file by file. Only names can tell its unwritten tables from code that lies beside them, which an update must replace. `an_update_leaves_a_database_of_an_unknown_kind_*` is expected to fail.
+- **Then open.** A database of another kind is still judged file by file. Only names can tell its unwritten tables from code that lies beside them, which an update must replace. `an_update_leaves_a_database_of_an_unknown_kind_*` was expected to fail.
 - **Weighed.** To keep each file that was ever opened for writing. That misses tables that were never opened, a new log, and every service that is running already.
-- **Open too.** A fifth tester restored one backup by `update --copy`, undid that, and restored another. PostgreSQL served the first one's tablespace, for the reason above. `a_tablespace_that_has_never_run_*` is expected to fail.
+- **Then open too.** A fifth tester restored one backup by `update --copy`, undid that, and restored another. PostgreSQL served the first one's tablespace, for the reason above. `a_tablespace_that_has_never_run_*` was expected to fail.
+- **Closed.** The list is gone. [One rule](safe-updates.md) for every folder in which the program has written covers both open cases, and their tests pass.

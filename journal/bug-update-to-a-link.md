@@ -19,7 +19,8 @@
   Without an image, so does a file of the machine's behind such a link, if the machine has another version by now.
   If the undo of a program that fails is refused, the way back takes several commands, since `exec` needs a running program.
   A copy that has moved stays there if a later `--image` has the folder again, as with a service that was run from the image with the link. `--undo` moves it back.
-- **Open.** An update still drops a standard link that only the old image had, unless it leads to the program's files: `life::updates::an_update_keeps_the_links_*` is expected to fail.
+- **Then open.** An update still drops a standard link that only the old image had, unless it leads to the program's files: `life::updates::an_update_keeps_the_links_*` was expected to fail.
   A standard link counts as the program's, so what a later image has in its place is left out, with a line in the log. Neither loses a file of the program's.
-- **Open, and it hides data.** A second tester had a dropped link's path come back with a seed, through a new link above it or by the next update. The program read the seed, and its own file was still at the old target.
-  To keep such links mended the first case, and was taken out, as above. To refuse only where a folder above becomes a link was not tried, and the second case needs a record of dropped links. `a_seed_does_not_take_the_place_*` is expected to fail.
+- **Then open, and it hides data.** A second tester had a dropped link's path come back with a seed, through a new link above it or by the next update. The program read the seed, and its own file was still at the old target.
+  To keep such links mended the first case, and was taken out, as above. To refuse only where a folder above becomes a link was not tried, and the second case needs a record of dropped links. `a_seed_does_not_take_the_place_*` was expected to fail.
+- **Closed.** [One rule](safe-updates.md) now refuses any change to a link that leads to the program's files, before the program is stopped. A standard link counts as the base's, and is put back when an image drops it.
