@@ -2,7 +2,7 @@
 
 A test may be replaced only by one as strict, and that needs an independent check. This is that check, by a model that wrote none of these changes. Another model checked [the last section](#replication-and-the-simulator).
 
-**Method.** A script compared every test function, and every helper under a `tests` folder, between 2324d169 and 88d90ea6: 215 had changed or gone. Each difference was read, and so were the changes to the test programs.
+**Method.** A script compared every test function, and every helper under a `tests` folder, between 2324d169 and 10d00390, and found 221 differences. Each difference was read, and so were the changes to the test programs.
 No old test was run against the new code. Where a test was deleted, its successor's body was read only where a row says *read*; the others are judged by their names and their authors' journal entries.
 
 ## Weaker than before
@@ -14,6 +14,7 @@ No old test was run against the new code. Where a test was deleted, its successo
 | `a_request_that_its_client_has_given_up_is_not_replayed`, `an_answer_that_the_client_has_dropped_*` (marked) | The opposite is now asserted, in the first case for a failover. | A new rule, and a stated limit. |
 | `a_stored_program_of_each_known_state_version_*` (read) | The newest state version has no fixture until it is released. | It may still change. Whoever releases it must raise `NEWEST_RELEASED`. |
 | Sandbox tests with `HangGuard` | Time spent waiting for a core no longer counts, and a run that takes steps has no limit on the wall clock, only 120 s of CPU time. | Intended: they guard against hangs. |
+| CPython's `test_epoll.test_control_and_wait`, only beside restores | That a poll returns within 10 ms. Its events must be ready beforehand, and the other runs keep the clock. | It timed our own restores. |
 | Polls of `fleet()` | An error of etcd inside a poll. | Intended. Outside a poll it still fails. |
 | All cluster tests but `shipped::*` and one of `power` | The real disk. Whether the one in memory is as harsh rests on its author's measurements, which were not repeated. | Intended. |
 
@@ -36,6 +37,7 @@ No old test was run against the new code. Where a test was deleted, its successo
 - **No longer marked:** `request-before-a-reset`, `script-in-the-background`, `update-to-a-link`, `update-keeps-a-files-time`, `repeated-apply`, `update-mixes-a-database`, `throttled-time-is-charged`, `address-of-an-unheard-service`,
   `removed-namesake`, `unaware-gateway`, `late-system-file`, `unexplained-stalls`, `young-java` and `late-second-load`.
 - **Marks on stalls** now name their fault's time and a sign of the cause. No bound has grown.
+- Many cluster tests have two or three cores where they had four. That is harsher for waits, though fewer threads race.
 - `a_signature_holds_*`, `a_stray_write_*`, `racing::*` and `a_client_goes_on_soon_*` assert more.
 
 The rest only follow a renamed type, file or flag, such as `--allow-restart` and `records.json`.
