@@ -10,7 +10,6 @@ No old test was run against the new code. Where a test was deleted, its successo
 | Test | What is no longer checked | Why |
 |---|---|---|
 | `unaware_gateways::a_gateway_that_returns_with_the_old_majority_*` | That the client is *served* through that gateway while it has no etcd. The network now heals as soon as the gateway has the successor's record. An answer of the old group before that still fails. | A real loss of availability: the gateway must now be forgotten first, and no primary answers through a forgotten one. |
-| Unit tests of `lost_routes`, `provisional` and `addresses` | Their cases of a forged claim, and of one node's bare word. `Registry` decides those now, and has no unit test. `impostors::*` and `placements::*` cover some on real daemons. | The code is gone. |
 | `a_request_that_its_client_has_given_up_is_not_replayed`, `an_answer_that_the_client_has_dropped_*` (marked) | The opposite is now asserted, in the first case for a failover. | A new rule, and a stated limit. |
 | `a_stored_program_of_each_known_state_version_*` (read) | The newest state version has no fixture until it is released. | It may still change. Whoever releases it must raise `NEWEST_RELEASED`. |
 | Sandbox tests with `HangGuard` | Time spent waiting for a core no longer counts, and a run that takes steps has no limit on the wall clock, only 120 s of CPU time. | Intended: they guard against hangs. |
