@@ -20,8 +20,13 @@ Only the chosen design was built. The others were given up by argument.
 - **Route a successor only once it is live.** Its nodes and the gateways hear that at the same time, so its resets, which nothing sends again, could be lost. Gateways forward from the committed record on, and the nodes still wait.
 - **An etcd lease for each command.** A leader that wakes from a pause revokes leases, and a restore renews them. One key that is written each second needs no cleaning, and counts only when it is seen to change.
 
+## What went wrong
+
+- The operator's machine remembers each name's last id. After a recovery it took the old nodes for a removed namesake's, so that even `status` was refused without etcd. `two_nodes_that_a_recovery_has_left_behind_*` showed it. It now remembers the earlier ids too.
+
 ## Cost
 
+- `run` takes one more step through etcd. In one logged test on a busy machine, a service was pending for 0.11 s, and a recovery took 3.4 s from the order to the commit, 2.6 s of it in asking the gateways. Neither was timed against the old design.
 - A dead gateway must be forgotten before a recovery can go on, unless every holder is up. It used to be passed over after 2.4 s.
 - `--accept-loss` needs etcd, and room on the source for a second store.
 - A new service whose third node can't be reached, and can't be replaced, no longer serves with two copies.

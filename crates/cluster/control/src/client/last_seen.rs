@@ -30,6 +30,9 @@ struct Seen {
     /// The last release kept none.
     #[serde(default)]
     claim: Option<Claim>,
+    /// The ids that it had before its recoveries.
+    #[serde(default)]
+    earlier_ids: BTreeSet<ServiceId>,
 }
 
 impl Seen {
@@ -55,7 +58,10 @@ impl LastSeen {
     pub fn update(file: &Path, fleet: &Fleet) {
         let (mut all, mut has_changed) = (Self::load(file), false);
         for service @ Service { id, name, address, history, placement, .. } in fleet.services.values() {
+            let same = all.0.get(name).filter(|it| it.id == *id || it.created == history.created);
+            let known_ids = same.into_iter().flat_map(|it| it.earlier_ids.iter().copied().chain([it.id]));
             let seen = Seen {
+                earlier_ids: known_ids.filter(|it| placement.standing.replaces.contains_key(it)).collect(),
                 id: *id,
                 claim: Some(service.record().claim()),
                 created: history.created,
@@ -83,7 +89,9 @@ impl LastSeen {
     /// The other services that had the names of the fleet's.
     pub fn namesakes(&self, fleet: &Fleet) -> BTreeMap<ServiceName, Bearers> {
         let namesake = |service: &Service| {
-            let seen = self.0.get(&service.name).filter(|it| it.id != service.id)?;
+            let has_moved_on =
+                |it: &Seen| it.earlier_ids.contains(&service.id) && fleet.unconfirmed.contains(&service.id);
+            let seen = self.0.get(&service.name).filter(|it| it.id != service.id && !has_moved_on(it))?;
             (service.placement.standing.replaces.get(&seen.id) < Some(&seen.generation)).then_some(())?;
             Some((service.name, [(seen.id, seen.members)].into()))
         };
@@ -107,14 +115,15 @@ impl LastSeen {
         }
         let mut service = service.clone();
         let placement = &mut service.placement;
+        let successor = self.0.get(&service.name).filter(|it| it.earlier_ids.contains(&id));
         let later =
             self.0.get(&service.name).filter(|it| it.id == id && it.generation > placement.generation);
         // Its nodes may just have missed the last change.
-        if let Some(later) = later.filter(|it| !do_most_answer(it.members)) {
+        if let Some(later) = later.filter(|it| !do_most_answer(it.members)).or(successor) {
             (placement.generation, placement.members) = (later.generation, later.members);
             placement.leaving.clear();
         }
-        if !do_most_answer(service.placement.members) {
+        if successor.is_some() || !do_most_answer(service.placement.members) {
             fleet.unconfirmed.insert(id);
         } else if !service.placement.members.iter().all(answers) {
             fleet.partly_heard.insert(id);

@@ -1,5 +1,6 @@
 //! The writes that one decision comes to.
 
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 
 use anyhow::Result;
@@ -19,11 +20,13 @@ pub struct Changes {
     pub plan: Plan,
     signer: Credentials,
     transactions: Vec<Vec<TxnOp>>,
+    /// The fleet still shows them, and they need their specs no more.
+    removed: BTreeSet<ServiceId>,
 }
 
 impl Changes {
     pub fn new(plan: Plan, signer: Credentials) -> Self {
-        Self { plan, signer, transactions: Vec::new() }
+        Self { plan, signer, transactions: Vec::new(), removed: BTreeSet::new() }
     }
 
     pub fn put_spec(&mut self, digest: &SpecDigest, spec: &ServiceSpec) -> Result<()> {
@@ -68,6 +71,7 @@ impl Changes {
 
     pub fn remove_service(&mut self, fleet: &Fleet, service: &Service) {
         self.step(Self::removal_of(service));
+        self.removed.insert(service.id);
         service.specs().for_each(|spec| self.release_spec(fleet, service, spec));
     }
 
@@ -128,7 +132,10 @@ impl Changes {
 
     /// Deletes a spec that `service` has given up, unless another has it.
     pub fn release_spec(&mut self, fleet: &Fleet, service: &Service, spec: &SpecDigest) {
-        let others = fleet.services.values().filter(|other| other.id != service.id);
+        let others = fleet
+            .services
+            .values()
+            .filter(|other| other.id != service.id && !self.removed.contains(&other.id));
         if others.flat_map(Service::specs).all(|other| other != spec) {
             self.step(vec![store::delete(&keys::spec(spec))]);
         }

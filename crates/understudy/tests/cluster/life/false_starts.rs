@@ -163,15 +163,42 @@ async fn control_daemon(cluster: &TestCluster) -> anyhow::Result<Connection> {
 
 /// Places a service, as a command does that is interrupted at once.
 fn admit(cluster: &TestCluster, spec: &ServiceSpec, name: &str, is_import: bool) -> Service {
-    let (id, name) = (ServiceId(rand::random()), name.parse().unwrap());
-    let services = vec![Wanted { id, name, spec: SpecDigest::of(spec), reserve: 0, address: None }];
-    let [service]: [Service; 1] = cluster.as_operator(async |_| {
+    let [service] = admit_all(cluster, spec, [name], is_import);
+    service
+}
+
+fn admit_all<const N: usize>(
+    cluster: &TestCluster,
+    spec: &ServiceSpec,
+    names: [&str; N],
+    is_import: bool,
+) -> [Service; N] {
+    let wanted = |name: &str| {
+        let (id, name) = (ServiceId(rand::random()), name.parse().unwrap());
+        Wanted { id, name, spec: SpecDigest::of(spec), reserve: 0, address: None }
+    };
+    let services = names.map(wanted).into();
+    let admitted: Vec<Service> = cluster.as_operator(async |_| {
         let specs = [(SpecDigest::of(spec), spec.clone())].into();
-        let admission =
-            Admission { specs, services, is_import, command: CommandId(id.0), ..Admission::default() };
+        let admission = Admission {
+            specs,
+            services,
+            is_import,
+            command: CommandId(rand::random()),
+            ..Admission::default()
+        };
         Ok(control_daemon(cluster).await?.call(Method::POST, "/v1/services", &admission).await?)
     });
-    service
+    admitted.try_into().unwrap()
+}
+
+#[test]
+fn services_that_are_discarded_together_leave_no_spec_behind() {
+    let cluster = three_nodes();
+    let spec = ServiceSpec::default();
+    let [first, _] = admit_all(&cluster, &spec, ["one", "other"], true);
+    let is_kept = || cluster.as_operator(async |it| Ok(it.spec(&first.spec).await.is_ok()));
+    await_value(|| (cluster.fleet().services.len(), is_kept()), |left| *left == (0, false));
 }
 
 #[test]
