@@ -8,7 +8,9 @@ use std::{fs, thread};
 
 use control::health::State;
 use futures::future::join_all;
+use hosting::folder::Folder;
 use lab::dev::{Action, Layout, Machine, Target};
+use model::RecordState;
 
 use crate::harness::{TestCluster, await_value, machine, uninterrupted};
 use crate::lost_etcd;
@@ -193,6 +195,34 @@ fn a_recovery_waits_for_a_dead_gateway_until_that_is_forgotten() {
     cluster.ok("forget gateway g2");
     assert!(command.wait().unwrap().success());
     Counter::resume(&cluster, 6).count(1);
+}
+
+#[test]
+fn a_successor_waits_for_its_source_until_that_is_forgotten_and_needs_no_command_then() {
+    let (cluster, _) = hold_with_two_copies();
+    let old = cluster.fleet().services.into_values().next().unwrap();
+    let nodes = Vec::from_iter(cluster.survey().reports.into_keys().map(machine));
+    cluster.lab.partition(&[nodes[0].into()], &[nodes[1].into()]).unwrap();
+    let mut command = cluster.command("recover kv --accept-loss").stdout(Stdio::null()).spawn().unwrap();
+    let founder = || {
+        let reports = cluster.fleet().reports;
+        let mut all = reports.iter().flat_map(|(node, its)| its.values().map(|it| (*node, &it.replica)));
+        all.find(|(_, it)| it.service != old.id && it.term.0 > 0).map(|(node, it)| (node, it.service))
+    };
+    let (source, successor) = await_value(founder, Option::is_some).unwrap();
+    let file = Folder(cluster.lab.disk(machine(source))).assignment(successor);
+    fs::remove_file(&file).and_then(|()| fs::create_dir(&file)).unwrap();
+    cluster.lab.heal_all().unwrap();
+    await_value(|| cluster.fleet(), |it| it.services.contains_key(&successor));
+    await_hold(&cluster, &format!("`understudy forget node {source}`"));
+    command.kill().and_then(|()| command.wait()).unwrap();
+
+    strike(&cluster, Action::Kill, [machine(source)]);
+    let state = || cluster.fleet().services[&successor].state();
+    await_value(|| cluster.fleet().is_alive(source), |is_alive| !is_alive);
+    assert_eq!(state(), RecordState::Suspended);
+    cluster.ok(&format!("forget node {source}"));
+    await_value(state, |it| *it == RecordState::Live);
 }
 
 #[test]
