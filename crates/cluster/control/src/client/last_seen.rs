@@ -89,13 +89,21 @@ impl LastSeen {
     /// The other services that had the names of the fleet's.
     pub fn namesakes(&self, fleet: &Fleet) -> BTreeMap<ServiceName, Bearers> {
         let namesake = |service: &Service| {
-            let has_moved_on =
-                |it: &Seen| it.earlier_ids.contains(&service.id) && fleet.unconfirmed.contains(&service.id);
-            let seen = self.0.get(&service.name).filter(|it| it.id != service.id && !has_moved_on(it))?;
+            let seen = self
+                .0
+                .get(&service.name)
+                .filter(|it| it.id != service.id && !self.has_moved_on(fleet, service.id))?;
             (service.placement.standing.replaces.get(&seen.id) < Some(&seen.generation)).then_some(())?;
             Some((service.name, [(seen.id, seen.members)].into()))
         };
         fleet.services.values().filter_map(namesake).collect()
+    }
+
+    /// Whether only nodes that a recovery has left behind tell of a service. It is then shown where its successor is.
+    pub fn has_moved_on(&self, fleet: &Fleet, id: ServiceId) -> bool {
+        let seen = fleet.services.get(&id).and_then(|service| self.0.get(&service.name));
+        fleet.unconfirmed.contains(&id)
+            && seen.is_some_and(|it| it.earlier_ids.contains(&id) && !fleet.services.contains_key(&it.id))
     }
 
     pub fn addresses(&self) -> Vec<(ServiceId, Ipv4Addr)> {

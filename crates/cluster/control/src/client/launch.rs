@@ -65,18 +65,32 @@ impl Cluster {
         }
         // Many services on one node have the same files.
         let supplied = RefCell::new(BTreeSet::new());
-        let upload = async |agent: &mut Connection, service: &Service| {
-            let key = (service.placement.members[0], service.spec.clone());
-            if let Some(needed) = files.get(&service.spec).filter(|_| !supplied.borrow().contains(&key)) {
+        let key = |service: &Service| (service.placement.members[0], service.spec.clone());
+        let supply = async |agent: &mut Connection, service: &Service| {
+            if let Some(needed) =
+                files.get(&service.spec).filter(|_| !supplied.borrow().contains(&key(service)))
+            {
                 upload_missing(agent, needed, blobs).await?;
-                supplied.borrow_mut().insert(key.clone());
+                supplied.borrow_mut().insert(key(service));
             }
+            Ok(())
+        };
+        let upload = async |agent: &mut Connection, service: &Service| {
+            supply(agent, service).await?;
             let path = format!("/v1/replicas/{}/uploaded", service.id);
             let told = within(CALL_TIMEOUT, agent.call(Method::POST, &path, &())).await;
             // It may have lost its disk since.
-            told.inspect_err(|_| _ = supplied.borrow_mut().remove(&key))
+            told.inspect_err(|_| _ = supplied.borrow_mut().remove(&key(service)))
         };
-        self.start(&admission, upload, done).await
+        let watch = async |admitted: Vec<Service>| {
+            // A founder is a backup of other services too, and would fetch from their primaries what it is about to be
+            // sent. What fails here is tried again.
+            if admitted.len() > 1 {
+                self.upload_all(&self.fleet(Scope::All).await?, admitted.iter(), &supply).await;
+            }
+            self.await_protection(admitted, upload, done).await
+        };
+        self.admit(&admission, watch).await
     }
 
     /// `upload` gives a service's first node what it starts from. It is called whenever that node asks.
@@ -86,10 +100,15 @@ impl Cluster {
         upload: impl AsyncFn(&mut Connection, &Service) -> Result<(), Failure>,
         done: impl FnMut(Launched),
     ) -> Result<()> {
-        let work = async {
-            let admitted = self.decide(Method::POST, "/v1/services", admission).await?;
-            self.await_protection(admitted, upload, done).await
-        };
+        self.admit(admission, async |admitted| self.await_protection(admitted, upload, done).await).await
+    }
+
+    async fn admit(
+        &self,
+        admission: &Admission,
+        watch: impl AsyncFnOnce(Vec<Service>) -> Result<()>,
+    ) -> Result<()> {
+        let work = async { watch(self.decide(Method::POST, "/v1/services", admission).await?).await };
         self.attend(admission.command, work).await
     }
 
@@ -112,7 +131,7 @@ impl Cluster {
         upload: &impl AsyncFn(&mut Connection, &Service) -> Result<(), Failure>,
     ) -> Vec<(ServiceId, Result<(), String>)> {
         let mut by_founder = BTreeMap::<NodeId, Vec<&Service>>::new();
-        for service in services.filter(|it| fleet.awaits_upload(it)) {
+        for service in services {
             by_founder.entry(service.placement.members[0]).or_default().push(service);
         }
         let upload_to = async |(node, services): (NodeId, Vec<&Service>)| {
@@ -217,7 +236,9 @@ impl Cluster {
                 done((name, outcome));
             }
             let current = waiting.iter().filter_map(|asked| find(&fleet, asked));
-            for (id, outcome) in self.upload_all(&fleet, current, &upload).await {
+            for (id, outcome) in
+                self.upload_all(&fleet, current.filter(|it| fleet.awaits_upload(it)), &upload).await
+            {
                 // A service that keeps starting over is getting nowhere.
                 if waiting.iter().any(|asked| asked.id == id) {
                     last_progress = Instant::now();

@@ -268,8 +268,10 @@ impl Cluster {
         services.iter().for_each(|id| last_seen.check(fleet, *id, &self.trusted));
         namesakes::note_replaced(fleet, last_seen.claims());
         let is_trusted = |id| self.trusted.iter().any(|node| fleet.has_replica(*node, id));
-        let trusted = Vec::from_iter(fleet.disputes.keys().copied().filter(|id| is_trusted(*id)));
-        trusted.iter().for_each(|id| drop(fleet.disputes.remove(id)));
+        let undisputed = Vec::from_iter(
+            fleet.disputes.keys().copied().filter(|id| is_trusted(*id) || last_seen.has_moved_on(fleet, *id)),
+        );
+        undisputed.iter().for_each(|id| drop(fleet.disputes.remove(id)));
         let remembered = last_seen.namesakes(fleet);
         namesakes::settle(fleet, remembered, &self.trusted);
     }

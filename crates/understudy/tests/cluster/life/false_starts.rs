@@ -195,6 +195,7 @@ fn admit_all<const N: usize>(
 #[test]
 fn services_that_are_discarded_together_leave_no_spec_behind() {
     let cluster = three_nodes();
+    cluster.ok("run app -- sleep 600");
     let spec = ServiceSpec::default();
     let [first, _] = admit_all(&cluster, &spec, ["one", "other"], true);
     let is_kept = || cluster.as_operator(async |it| Ok(it.spec(&first.spec).await.is_ok()));
