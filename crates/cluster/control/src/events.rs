@@ -185,7 +185,7 @@ impl Seen {
     fn compare(&mut self, status: ServiceStatus, handed_over: bool, mut tell: impl FnMut(Kind, String)) {
         let before = std::mem::replace(&mut self.status, status);
         let now = &self.status;
-        if now.members != before.members {
+        if now.members.iter().any(|node| !before.members.contains(node)) {
             let only_in = |one: &ServiceStatus, other: &ServiceStatus| {
                 list(one.members.iter().filter(|node| !other.members.contains(node)))
             };

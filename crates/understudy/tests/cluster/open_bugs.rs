@@ -265,14 +265,16 @@ fn an_input_that_fails_the_sandbox_everywhere_holds_up_no_other_client_of_the_sa
 }
 
 #[test]
-fn a_recovery_ends_the_hold_of_a_fatal_input_though_the_majority_is_there() {
+fn a_recovery_does_not_yield_to_a_majority_whose_program_keeps_failing() {
     let cluster = three_nodes();
     prepare(&cluster, "cc -w -o reckless $PROGRAMS/reckless.c");
     cluster.ok("run reckless --copy reckless:/reckless -- sh -c '/reckless alone; exit'");
     let _clients = send_a_fatal_input(&cluster);
     let recover = || cluster.command("recover reckless --accept-loss").output().unwrap();
     await_value(recover, |it| String::from_utf8_lossy(&it.stdout).contains("from the copy on"));
-    assert_eq!(exchange(&mut cluster.connect("reckless", 7000), b'!').unwrap(), b'!');
+    cluster.ok("restart reckless");
+    let [mut client, _other] = [(); 2].map(|()| cluster.connect("reckless", 7000));
+    assert_eq!(exchange(&mut client, b'!').unwrap(), b'!');
 }
 
 #[test]
