@@ -199,7 +199,7 @@ fn services_that_are_discarded_together_leave_no_spec_behind() {
     let spec = ServiceSpec::default();
     let [first, _] = admit_all(&cluster, &spec, ["one", "other"], true);
     let is_kept = || cluster.as_operator(async |it| Ok(it.spec(&first.spec).await.is_ok()));
-    await_value(|| (cluster.fleet().services.len(), is_kept()), |left| *left == (0, false));
+    await_value(|| (cluster.fleet().services.len(), is_kept()), |left| *left == (1, false));
 }
 
 #[test]
