@@ -14,6 +14,7 @@ use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
 
 use super::blobs::upload_missing;
 use super::{CALL_TIMEOUT, Cluster, POLL, Survey, within};
+use crate::ahead::ADVICE;
 use crate::daemon::{Admission, Wanted};
 use crate::fleet::{COPIES, Fleet, Scope, Service, SpecDigest};
 use crate::health::State;
@@ -192,7 +193,12 @@ impl Cluster {
                     match &control_plane_trouble {
                         Some(_) if !stuck => waiting.push(asked),
                         Some(trouble) => done((name, Err(anyhow!("{name} may not have started: {trouble}")))),
-                        None => done((name, Err(anyhow!("{name} was removed while it was starting")))),
+                        None => done((
+                            name,
+                            Err(anyhow!(
+                                "{name} was removed while it was starting: by `understudy rm`, or because this command stood still or was out of touch"
+                            )),
+                        )),
                     }
                     continue;
                 };
@@ -208,6 +214,9 @@ impl Cluster {
                 // An import's program has been tried already, and may have ended long ago.
                 let is_import = asked.placement.standing.is_import;
                 let outcome = match (health.program(), refusals.get(&service.id)) {
+                    _ if service.is_pending() && fleet.is_behind_on(service.id) => {
+                        Err(anyhow!("{name}: {ADVICE}"))
+                    }
                     (_, Some(cause)) if service.is_pending() => {
                         Err(self.abandon(service, String::as_str(cause)).await)
                     }
