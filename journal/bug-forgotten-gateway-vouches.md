@@ -10,3 +10,4 @@
   A gateway reads one key, up to ten times a second, while a service has no majority. The campaign's checker excuses that wait, [while etcd itself can't serve](bug-vouching-waits-for-one-member.md).
 - **Tried in vain.** On paper: letting only the old gateways or all voters witness a new list. A machine that dies with a copy and the only gateway would then hold its services for good,
   and any order that ended that hold would open the gap again.
+- **An independent check by a model** read the counterexample, and did not run it. Its first and last cases differ only in machines that are dead or have gone back, so no rule on those that answer can serve in one and hold in the other.

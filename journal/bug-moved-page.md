@@ -50,3 +50,5 @@ At most twelve tests now embed a sandbox at once (`address_space.rs`). The same 
 and half of the further seeds of four of them scrub everything at every 16th cut. To repeat it:
 
     UNDERSTUDY_MEMORY_SEEDS=40 cargo test --workspace --test sandbox -- seed_
+
+**An independent check by a model** read the fix, and found no other caller of the scan. It forced no moves of its own.

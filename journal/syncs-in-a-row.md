@@ -43,3 +43,5 @@ On real daemons the second change helps only while a restore takes less than tha
 A gateway that etcd calls forgotten is no longer enrolled for being heard.
 
 **Cost.** A failover waits up to 50 ms longer on a slow disk, and a quarter of a millisecond on one that syncs in 2 ms.
+
+**An independent check by a model** read that the store syncs its last segment before a new process counts it, and cut the power of one to three of a service's machines 30 times, 0 to 3 s apart. All 1,985 answers on one connection were right, and the longest wait was 2.8 s. It did not try slow disks.

@@ -57,3 +57,8 @@ that expire into the repository, name one machine's libraries, and have no livin
 | **Stop the gateways, `exec sync`, and then `recover --synced`** | Nothing leaves after the sync, so the disks have all that a client saw. It needs all three disks, and rests on the operator's word, so it has an option of its own. |
 
 With four nodes on a crowded machine, the longest wait was 13.9 s, and all 9,386 answers were right. Clients' timers fire at about 7 and 14 s, so that figure is coarse.
+
+**An independent check by a model** upgraded real daemons of 7ba0775 in three more ways. One had a backup cut off during the `sync`. One cut the power again 0.7 s after the new release had started.
+In both, a forking server with threads, shared memory, a lock and a terminal answered one connection in each mode, through a later failover and a drain: all 6,571 answers were right. A stopped service and an old export went on too.
+The third had a service that the old release had recovered, which was recovered again, and one that it had left half founded, which `rm` and `run` mended. `--synced` without a sync was refused while a gateway knew better.
+The upgrade restarts the gateways, so there nothing can notice a `sync` that was left out. If etcd's members are not restarted, the nodes are refused there, and only their logs say so.
