@@ -15,3 +15,5 @@
   Reading 20 lines with one image and a variable each takes 14 ms, against 12 ms if they are alike.
 - **Weighed, and not built.** Paths as bytes in every spec and change: overrides, messages and JSON all want text. A table from an image's inode numbers to ours, to join links when they are first named: that is new saved state, and `st_nlink` would be wrong until then.
 - **Left.** File capabilities and other extended attributes are ignored, as are FIFOs. A helper's identity token is sent as a password, which not every registry takes. `--copy` still refuses a name that is not UTF-8, and it and a machine's system files still have no hard links.
+- **Checked independently.** Another model made images by hand, and found four faults. An opaque whiteout in a folder that replaced a link emptied the link's target. Hard links stayed joined after an update to an image that had them apart,
+  and a restart joined a name again that `cp` had replaced with the same bytes. A `--user` kept the old image's `HOME` and groups through an update. Volumes, and a copy over one of two linked names, were right.

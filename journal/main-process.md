@@ -20,6 +20,9 @@ The kernel sees every signal, so it now notes who has had one (`kernel/src/task/
 | Tell such a filter once its writer has ended | Built first. It could still lose what the filter had not yet written |
 | **Spare what was started after the signal, and leave a filter to the end of its input** | Chosen. One that does not end by itself costs the whole grace |
 
+An independent check by a model then lost a write behind `bash -c 'trap ... TERM; redis-server; true'`. The shell puts off its trap until Redis ends, so the main process never ended, and Redis was killed untold. So was a server under `SIGSTOP`.
+To tell the children of a main process that waits for them was not built: a server may have asked its workers by a pipe. Instead, after half of the grace, each process that handles the signal gets it. A paused one is continued.
+
 ## The end
 
 A pid file is read when a process ends, when a signal comes from outside, and before the file is removed. So no write is slower for it.

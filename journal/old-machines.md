@@ -20,3 +20,6 @@ Its `time` always calls the vsyscall page, and still takes 3.7 to 4.9 µs.
 **Left out.** `setarch -L` is only remembered. `bind` to the old machine's address needs `IP_FREEBIND`. `ss` still complains that it has no socket diagnostics, and reads `/proc`.
 
 **Tests.** `identity::*` in the sandbox's and the cluster's tests, and `old_habits.c` and `socket_options.c` in `tests/syscalls`.
+
+An independent check by a model found the name, MAC address and a sysctl kept through a failover. After `update --hostname`, the new name did not resolve.
+Its five cases of CPU time and sixteen of terminals gave what they give on Linux, with and without restores.

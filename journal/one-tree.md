@@ -61,3 +61,6 @@ The test of the old `/etc` blob writes that blob itself, since nothing else does
 - A service keeps every tree that it has had, as it does every image, since an image can't give up a blob.
 - An export can't be imported unchanged where no node has its tree any more.
 - In a service from before, a file that is missing on a new machine is not named while it waits for its tree.
+
+An independent check by a model changed the machine's files under a service: new contents with the same size and time, a folder for a file, and a link's target. With a name that is not UTF-8 and a private file,
+the service saw what it should through a failover, `--refresh-system`, `--undo`, and an export and import.

@@ -43,6 +43,11 @@ Now any service that has been updated to its line and lies failed holds up the r
 
 Of 12 variants of a fleet file, with other encodings and line ends, 11 mean what the clean one does, and the twelfth was empty. An `--env-file` keeps quotes and `#`, as Docker's does, and warns of them.
 
+## Checked independently
+
+Another model tried a seed written through a mapping, a file of the program's under a library's name, `--undo`, `--keep` and twelve slips, and lost nothing. `--workdir /` restarted a service that had none, which is mended.
+A missing shared library, a misspelt name after `#!/usr/bin/env`, and too little `--memory` still show only when the new program starts. A trial start on the copy would find them, and was not built.
+
 ## Tests
 
 `life::slips::*`, each of which fails with 7ba0775's executables, and `fleet_file::tests`.

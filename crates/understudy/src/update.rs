@@ -150,7 +150,7 @@ pub async fn keep_unchanged_files(
     Ok(())
 }
 
-/// Keeps a spec from differing in the order of its variables, or in overrides that no file needs.
+/// Keeps a spec from differing in the order of its variables, in a default that is spelt out, or in overrides that no file needs.
 pub fn keep_unchanged_options(
     fleet: &Fleet,
     service: &Service,
@@ -160,6 +160,9 @@ pub fn keep_unchanged_options(
 ) {
     if new.program.variables() == old.program.variables() {
         new.program.env.clone_from(&old.program.env);
+    }
+    if new.program.workdir.as_deref().unwrap_or("/") == old.program.workdir.as_deref().unwrap_or("/") {
+        new.program.workdir.clone_from(&old.program.workdir);
     }
     let given = Overrides { overwrite: overwrite.clone(), keep: keep.clone() };
     let are_needed =

@@ -62,6 +62,8 @@ pub enum Operation {
     /// Sends this signal to the main process, and when that has ended, to those that are left. Nothing kills them
     /// any more, so [`Operation::KillAll`] must follow, unless the program ends.
     Terminate(u8),
+    /// Sends that signal to each process that would handle it and has not had it, though the main one still runs.
+    WidenStop,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

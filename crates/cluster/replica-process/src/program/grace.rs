@@ -9,15 +9,22 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 pub(super) struct Grace {
     left: Duration,
     counted_at: Instant,
+    /// What is left when half is over, until that has been told.
+    half: Option<Duration>,
 }
 
 impl Grace {
     pub fn new(now: Instant, left: Duration) -> Self {
-        Self { left, counted_at: now }
+        Self { left, counted_at: now, half: Some(left / 2) }
     }
 
     pub fn shorten_to(&mut self, most: Duration) {
         self.left = self.left.min(most);
+    }
+
+    /// True only once.
+    pub fn has_just_passed_half(&mut self) -> bool {
+        self.half.take_if(|half| self.left <= *half).is_some()
     }
 
     pub fn next_look(&self) -> Instant {

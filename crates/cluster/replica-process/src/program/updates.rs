@@ -52,6 +52,7 @@ enum Step {
     Terminate,
     Kill,
     Rebase,
+    Widen,
 }
 
 impl Program {
@@ -174,10 +175,12 @@ impl Program {
         match &mut ledger.stopping {
             Some(Stopping { ended: Some(_), .. }) => {}
             Some(Stopping { grace, begun_by, .. }) => {
+                let revision = *begun_by;
                 // A removal has a deadline of its own, and keeps nothing that the program saves.
                 if grace.take_if(|grace| grace.count(now, is_held && !intent.is_removal)).is_some() {
-                    let revision = *begun_by;
                     self.take_step(None, revision, Step::Kill, Operation::KillAll);
+                } else if grace.as_mut().is_some_and(Grace::has_just_passed_half) {
+                    self.take_step(None, revision, Step::Widen, Operation::WidenStop);
                 }
             }
             None => {

@@ -84,6 +84,10 @@ impl Kernel {
             }
             Operation::Signal(number) => with_signal(number, |signal| self.signal_program(host, signal)),
             Operation::Terminate(number) => with_signal(number, |signal| self.begin_stop(host, signal)),
+            Operation::WidenStop => {
+                self.widen_stop();
+                Outcome::Done
+            }
             Operation::KillAll => {
                 self.kill_all();
                 Outcome::Done

@@ -10,7 +10,7 @@ use abi::Signal;
 use serde::{Deserialize, Serialize};
 use state::Table;
 
-use super::Pid;
+use super::{Life, Pid};
 use crate::file::{Body, Fd};
 use crate::pipe::Pipe;
 use crate::signal::{ANY_THREAD, DEFAULT_HANDLER};
@@ -48,6 +48,23 @@ impl Kernel {
             self.tasks.stop.told.insert(pid, Told { signal, is_main: true });
             self.tell_to_stop(pid, signal);
         }
+    }
+
+    /// For a stop that is on its way to `SIGKILL`. A shell puts its trap off until its server has ended, which has
+    /// heard of nothing. Those that the signal would only kill may be at work for the main process, and are left.
+    pub(crate) fn widen_stop(&mut self) {
+        let Some(signal) = self.tasks.stop.signal() else { return };
+        let is_due = |&pid: &Pid| {
+            !self.tasks.stop.told.contains_key(&pid) && !self.is_outsider(pid) && self.expects(pid, signal)
+        };
+        for pid in Vec::from_iter(self.tasks.processes.keys().copied().filter(is_due)) {
+            self.tell_to_stop(pid, signal);
+        }
+    }
+
+    fn expects(&self, pid: Pid, signal: Signal) -> bool {
+        self.signals.action(pid, signal).handler != DEFAULT_HANDLER && !self.signals.is_ignored(pid, signal)
+            || self.is_blocked(pid, signal)
     }
 
     /// Nothing is going to kill what an earlier stop has left.
@@ -91,6 +108,10 @@ impl Kernel {
         let is_main = self.tasks.stop.told.get(&pid).is_some_and(|it| it.is_main);
         self.tasks.stop.told.insert(pid, Told { signal, is_main });
         self.signal_from_outside(pid, signal);
+        let is_stopped = self.tasks.processes.get(&pid).is_some_and(|it| it.life == Life::Stopped);
+        if is_stopped && !self.tasks.quarantined.contains_key(&pid) {
+            self.signal_from_outside(pid, Signal::SIGCONT);
+        }
     }
 
     /// Of several daemons, each that still runs is left to end its own workers.

@@ -55,7 +55,7 @@ fn apply_ends_a_program_only_if_it_is_allowed_to_and_shows_why_it_would() {
     write("-e A=1 -e B=2", "");
     cluster.ok("apply -f fleet");
     ask(&cluster, "set key remembered");
-    write("--env-file variables \\\r\n -e A=1", "\u{feff}");
+    write("--workdir / --env-file variables \\\r\n -e A=1", "\u{feff}");
     assert_eq!(cluster.ok("apply -f fleet"), "0 started, 1 unchanged\n");
 
     prepare(&cluster, "echo 2 > note");

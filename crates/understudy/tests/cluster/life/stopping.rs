@@ -50,3 +50,15 @@ fn a_server_is_told_once_whatever_has_started_it() {
         assert!(cluster.ok(&format!("logs {name}")).contains("saving\n"), "{name}");
     }
 }
+
+#[test]
+fn a_paused_server_behind_a_shell_that_puts_off_its_trap_is_told_within_the_grace() {
+    let cluster = three_nodes();
+    fs::write(cluster.scratch("server"), SERVER).unwrap();
+    cluster.ok("run app --copy server:/server -- sh -c 'trap : TERM; /usr/bin/python3 /server; exit'");
+    await_value(|| cluster.ok("logs app"), |log| log.contains("up\n"));
+    cluster.ok("exec app -- sh -c 'kill -STOP 3'");
+    cluster.ok("stop app");
+    cluster.ok("cp app:/tmp/state state");
+    assert_eq!(fs::read_to_string(cluster.scratch("state")).unwrap(), "[15]");
+}
