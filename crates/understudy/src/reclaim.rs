@@ -62,11 +62,16 @@ pub fn main(home: &Home, Arguments { trust, keep }: Arguments) -> Result<()> {
         cluster.finish_reclaiming().await?;
         let after = cluster.fleet(Scope::All).await?;
         for &id in after.ahead.keys().filter(|id| fleet.was_removed(**id)) {
-            failures.push(format!(
-                "{}: {id} and a later service have one name or address, and one of them was removed. Bring back the later \
-                 one's nodes, or if it is gone for good: `understudy reclaim --keep {id}`",
-                known_as(&after, id)?.0
-            ));
+            let (name, address) = known_as(&after, id)?;
+            let others =
+                after.ahead.keys().chain(after.services.keys()).filter(|it| !after.was_removed(**it));
+            // To keep this one would delete a later one that is in touch.
+            if others.flat_map(|it| known_as(&after, *it)).all(|it| it.0 != name && it.1 != address) {
+                failures.push(format!(
+                    "{name}: {id} and a later service have one name or address, and one of them was removed. Bring back \
+                     the later one's nodes, or if it is gone for good: `understudy reclaim --keep {id}`"
+                ));
+            }
         }
         if fleet.ahead.is_empty() && kept.is_empty() {
             println!("none of the {} nodes that have reported is ahead of etcd", fleet.reports.len());

@@ -182,6 +182,39 @@ fn a_new_gateway_keeps_clients_from_a_removed_service_that_only_other_nodes_know
 }
 
 #[test]
+fn after_a_recovery_that_etcd_has_lost_reclaim_advises_keeping_only_the_successor() {
+    let cluster = TestCluster::with(Layout { nodes: 5, gateways: 1, ..Layout::default() });
+    let old = run(&cluster, "new");
+    back_up(&cluster);
+    // So the old nodes are ahead of the backup too.
+    cluster.ok("update app --memory 5G");
+    let revisions = || {
+        Vec::from_iter(
+            cluster.survey().reports.values().filter_map(|it| Some(it.get(&old.id)?.held?.revision)),
+        )
+    };
+    await_value(revisions, |revisions| *revisions == [1; 3]);
+    let away = Vec::from_iter(cluster.status("app").backups.iter().map(NodeId::to_string)).join(" ");
+    cluster.ok(&format!("dev fault kill {away}"));
+    cluster.await_state("app", State::Holding);
+    await_value(|| cluster.command("recover app --accept-loss").status().unwrap(), |it| it.success());
+    let new = cluster.fleet().services.pop_first().unwrap().0;
+    restore(&cluster);
+    cluster.ok(&format!("dev fault restart {away}"));
+    await_value(
+        || cluster.fleet().ahead,
+        |it| it.contains_key(&old.id) && it.get(&new).is_some_and(|it| it.len() > 1),
+    );
+
+    let advice = String::from_utf8(cluster.command("reclaim").output().unwrap().stderr).unwrap();
+    let [keeps_old, keeps_new] = [old.id, new].map(|id| format!("reclaim --keep {id}"));
+    assert!(advice.contains(&keeps_new) && !advice.contains(&keeps_old), "{advice}");
+    cluster.ok(&keeps_new);
+    await_deletion(&cluster, &old);
+    assert_reads_the_new_one(&cluster, None);
+}
+
+#[test]
 fn reclaim_takes_the_service_that_has_replaced_its_namesake() {
     let (cluster, old, new) = replaced();
     cluster.ok("dev fault wipe etcd");

@@ -68,6 +68,12 @@ pub(super) fn explain(name: ServiceName, bearers: &Bearers) -> String {
     let place = |(id, members): (&ServiceId, &[NodeId; COPIES])| {
         format!("{id} on {}", members.map(|node| node.to_string()).join(", "))
     };
+    if let [later] = &Vec::from_iter(bearers.iter().map(place))[..] {
+        return format!(
+            "can't tell which service {name} is: it was last seen as {later}, and only an earlier one answers. Bring back \
+             those nodes. To read the earlier one, `cp`, `export` and `logs` take `--trust NODE`"
+        );
+    }
     format!(
         "can't tell which service {name} is: {}. One was removed, and no record of that is in reach. `cp`, `export` \
          and `logs` take `--trust NODE`, for a node that has only the right one. `understudy reclaim --keep ID` \

@@ -79,7 +79,8 @@ fn write(
         if !keep && !is_predecessor {
             return Err(Failure::Refused(format!(
                 "etcd has another service, {name} at {address}. If that was removed or recovered after the backup, \
-                 `understudy rm {name}` removes it again, and leaves this one alone. So does `understudy reclaim --keep {id}`"
+                 `understudy reclaim --keep {id}` deletes it, and takes this one. If it has no copy, \
+                 `understudy rm {name}` also removes it, and leaves this one alone"
             )));
         }
         changes.remove_record(rival);
