@@ -34,7 +34,7 @@ The sizes are arithmetic, for 10,000 services and 1,000 nodes. Nothing here was 
 - **The model of records and recovery found a hole in `merge`.** A recovery is given up, the old service answers and is later removed, and etcd is restored to the pending successor. A tombstone clashed with nothing, so the stale copy went live.
   A claim now says which service it was copied from.
 - **`reclaim` advised deleting a serving successor.** After a restore to before a recovery, its last line offered `--keep` for the old service, though the later one was in touch. An independent check by a model found that.
-  It now offers that only while no later one answers.
+  It now offers that only while no later one answers. The test of that found the old copies left for ever, three times of three: the tombstone had the backup's generation, and not the one in `replaces`.
 - **"Has no copy" was inferred from five fields of a report,** and was seen to be true of sound replicas just after a restart. The replica now says so itself, once it has loaded its store. The guess was that a restarted replica reports term 0 for a moment.
   A probe of the last release did not show that, and the new test of restarts passes with the old rule too. Reading found two other ways to the same wrong answer, and both are closed:
   a fleet narrowed to one name dropped the reports of a namesake that etcd lacks, and a namesake whose nodes had reported to etcd, but missed a command's question, was not counted at all.

@@ -66,13 +66,11 @@ fn write(
         }
         (None, _) => return Ok(()),
     };
-    let own = service.record().claim();
+    let (own, predecessor) = (service.record().claim(), service.predecessor());
     let listed_rivals = fleet.services.values().filter(|it| {
-        it.record().claim().clashes_with(&own)
-            && it.predecessor() != Some(id)
-            && service.predecessor() != Some(it.id)
+        it.record().claim().clashes_with(&own) && it.predecessor() != Some(id) && predecessor != Some(it.id)
     });
-    for rival @ Service { name, address, .. } in listed_rivals {
+    for rival @ Service { name, address, .. } in listed_rivals.clone() {
         // To users a recovered service is the same one, and `rm` would sound like its end.
         let is_predecessor = own.replaces.get(&rival.id) >= Some(&rival.placement.generation)
             && rival.state() == RecordState::Suspended;
@@ -83,7 +81,6 @@ fn write(
                  `understudy rm {name}` also removes it, and leaves this one alone"
             )));
         }
-        changes.remove_record(rival);
     }
     if keep {
         let mut replaces = BTreeMap::new();
@@ -107,6 +104,12 @@ fn write(
     } else if registry.known().any(|it| matches!(Dispute::between(&own, it), Some(Dispute::Removed(_)))) {
         let why = fleet.explain_dispute(&service);
         return Err(Failure::Refused(why.unwrap_or_else(|| "it was removed or replaced".to_owned())));
+    }
+    for mut rival in listed_rivals.cloned() {
+        // Its nodes may hold a later record than etcd does.
+        let up_to = service.placement.standing.replaces.get(&rival.id).copied().unwrap_or(0);
+        rival.placement.generation = rival.placement.generation.max(up_to);
+        changes.remove_record(&rival);
     }
     outbid(mirror, &mut service);
     changes.revoke_tombstone(&service);
