@@ -39,6 +39,18 @@ On four cores of a crowded machine, 7ba0775's release build beside an optimized 
 | The last of 3,000 answers, after all gateways were frozen for 8 s | 0.26 s | 0.75 s |
 | An answer after 35 s of a cut link, with the replay lost once | 0.37 s | 0.47 s |
 
+## An independent check
+
+A model that wrote none of this tried 27 cases on real daemons, and had five findings.
+
+| Finding | Outcome |
+|---|---|
+| An old write undid a newer one after 5 s of peace and a power cut, since a new process takes all time since the last epoch for a hold. | A hold no longer excuses a packet that newer input has overtaken by 0.2 s. |
+| The same after a freeze of 20 s that began just after the newer write. | The same. |
+| A stuck program lost 1 request of 500, at the moment when it stopped. | That 0.2 s now applies there too. |
+| A primary that was deaf to its gateways lost 103 of 500, until they went round by a backup. | Left, as a link's loss. The program goes on meanwhile, so those bytes could follow newer ones. To replay them only if nothing has overtaken them has not been tried. |
+| A request before an orderly close comes however late. | As on Linux, where the client's kernel repeats it. The promise now says so. |
+
 ## Cost
 
 - A probe for each stale connection. After a freeze it takes two, 0.6 s apart: a gateway can't date what it reads in its first 0.1 s, and Linux answers one probe in 0.5 s.
@@ -54,7 +66,7 @@ To reset the request at once would lose a write that a failover has parted from 
 
 ## Tests
 
-`old_bytes::*` in the cluster's tests, `stale::*` in `tcp`, and `intake::tests` in `replica-process`. These earlier ones tested what is gone:
+`old_bytes::*` in the cluster's tests, `stale::*` in `tcp`, and `intake::tests` in `replica-process`. All six of the first fail on 7ba0775's daemons. These earlier ones tested what is gone:
 
 | Earlier test | Its case is now in | Why that is as strict |
 |---|---|---|

@@ -19,6 +19,9 @@ use crate::holds::Holds;
 const SHORTEST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 const ASK_EVERY: Duration = Duration::from_millis(20);
+/// A packet that seems this much older than one which has gone in may have come with it: gateways date them roughly, and
+/// input gathers before the program gets it.
+const IN_FLIGHT: Duration = Duration::from_millis(200);
 /// The wait ends once this much has gathered.
 const MAX_BYTES: usize = 64 << 20;
 /// What this module's clock reads at first, so that it can name the time before this process.
@@ -46,8 +49,10 @@ pub(super) struct Intake {
     holds: Holds,
     is_primary: bool,
     last_input: Moment,
-    /// When the epoch was cut that this primary has begun with, until it has let anything in.
-    restored_from: Option<Moment>,
+    /// When the newest input that the program has had reached its gateway, or a later moment.
+    newest: Moment,
+    /// Whether this primary has yet to let anything in.
+    is_restored: bool,
     /// Numbers the gatherings.
     round: u64,
     gathering: Option<Gathering>,
@@ -62,7 +67,8 @@ impl Intake {
             holds,
             is_primary: false,
             last_input: AT_START,
-            restored_from: None,
+            newest: AT_START,
+            is_restored: false,
             round: 0,
             gathering: None,
         }
@@ -93,7 +99,7 @@ impl Intake {
         let now = self.moment(now);
         self.holds.end(now);
         self.holds.forget_before(now.earlier_by(epoch_age));
-        (self.is_primary, self.restored_from) = (true, Some(now.earlier_by(epoch_age)));
+        (self.is_primary, self.is_restored, self.newest) = (true, true, now.earlier_by(epoch_age));
         self.gather(now);
     }
 
@@ -156,15 +162,25 @@ impl Intake {
         if !self.is_gathering() && self.holds.within(silence, now) >= LONGEST_WAIT {
             self.gather(now);
         }
-        let held = self.holds.within(journey.elapsed, now);
-        // A primary that had this and cut no epoch was not idle, but stuck.
-        let came = now.earlier_by(journey.elapsed);
-        let was_stuck = journey.was_delivered && self.restored_from.is_some_and(|cut| cut < came);
-        journey.is_stale = !was_stuck && journey.elapsed.saturating_sub(held) > Journey::STALE_AFTER;
-        let Some(gathering) = &mut self.gathering else { return Some((packet, journey)) };
+        journey.is_stale = journey.elapsed.saturating_sub(self.excused(now, journey)) > Journey::STALE_AFTER;
+        let Some(gathering) = &mut self.gathering else {
+            self.newest = self.newest.max(now.earlier_by(journey.elapsed));
+            return Some((packet, journey));
+        };
         gathering.bytes += packet.len() + size_of::<Arrival>();
         gathering.arrivals.push(Arrival { at: now, packet, journey });
         None
+    }
+
+    /// How much of a packet's age does not count.
+    fn excused(&self, now: Moment, journey: Journey) -> Duration {
+        let is_overtaken = now.earlier_by(journey.elapsed) + IN_FLIGHT < self.newest;
+        match (journey.was_delivered, is_overtaken) {
+            (false, true) => Duration::ZERO,
+            // A primary that had this and cut no epoch was not idle, but stuck.
+            (true, false) if self.is_restored => journey.elapsed,
+            _ => self.holds.within(journey.elapsed, now),
+        }
     }
 
     /// All that has gathered, once the wait is over.
@@ -173,7 +189,7 @@ impl Intake {
         let is_over = |it: &mut Gathering| it.awaited.is_empty() || now >= it.until || it.bytes > MAX_BYTES;
         let Some(gathering) = self.gathering.take_if(is_over) else { return Vec::new() };
         self.holds.forget_before(now);
-        self.restored_from = None;
+        (self.newest, self.is_restored) = (now, false);
         as_they_came(gathering.arrivals).map(|it| (it.packet, it.journey.after(now - it.at))).collect()
     }
 }
@@ -283,8 +299,10 @@ mod tests {
         let mut bench = Bench::primary();
         bench.pass(20, true);
         assert_eq!(bench.oldest_fresh(), 23);
+        assert_eq!(bench.oldest_fresh(), 3);
+        bench.pass(20, true);
         bench.pass(0, false);
-        assert_eq!(bench.oldest_fresh(), 23);
+        assert_eq!(bench.oldest_fresh(), 20);
         assert_eq!(bench.oldest_fresh(), 3);
     }
 
@@ -306,7 +324,7 @@ mod tests {
 
     #[test]
     fn what_a_backup_has_not_seen_is_a_hold_only_after_the_last_epoch() {
-        for (epoch_age, oldest) in [(80, 23), (5, 8)] {
+        for (epoch_age, oldest) in [(80, 23), (5, 5)] {
             let mut bench = Bench::backup();
             // It wakes, and at first still trusts its primary.
             bench.now += 10 * SECOND;
@@ -321,18 +339,19 @@ mod tests {
     fn what_a_stuck_primary_has_had_is_not_stale_unless_an_epoch_has_followed_it() {
         let mut bench = Bench::backup();
         bench.promote(20);
-        for seconds in [21, 19] {
-            let journey = Journey { elapsed: seconds * SECOND, was_delivered: true, ..Journey::default() };
+        for millis in [21_000, 20_050, 19_000] {
+            let journey =
+                Journey { elapsed: Duration::from_millis(millis), was_delivered: true, ..Journey::default() };
             bench.intake.admit(bench.now, request(1, 0), journey);
         }
-        assert_eq!(Vec::from_iter(bench.replay().iter().map(|(_, it)| it.is_stale)), [true, false]);
+        assert_eq!(Vec::from_iter(bench.replay().iter().map(|(_, it)| it.is_stale)), [true, false, false]);
     }
 
     #[test]
-    fn a_power_cut_is_a_hold() {
+    fn a_power_cut_is_a_hold_but_excuses_nothing_that_an_epoch_has_followed() {
         let mut bench = Bench::started();
         bench.promote(60);
-        assert_eq!(bench.oldest_fresh(), 63);
+        assert_eq!(bench.oldest_fresh(), 60);
     }
 
     #[test]
