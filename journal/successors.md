@@ -48,3 +48,11 @@ Only the chosen design was built. The others were given up by argument.
 | `nor_can_they_through_a_gateway_that_has_missed_*`, marked | `*_that_was_off_when_the_recovery_began` | No listed gateway can miss one. |
 | `a_gateway_that_returns_with_the_old_majority_*` | the same | The gateway is forgotten first, as it now must be. |
 | `a_lone_copy_gets_new_machines_*` | `*_only_for_a_successor` | The old record must not move at all. |
+
+## An independent check
+
+A model that wrote none of this interrupted `run`, `import`, `rm` and `recover --accept-loss` about 30 times on real daemons. It killed or paused the command, cut the power of nodes, gateways, control and etcd, and wiped or restored etcd.
+It also recovered a stopped service and an updated one, gave two orders at once, and woke the old majority beside a restored etcd. No answer was lost, and no client reached the wrong service. It found two things:
+
+- With etcd restored to before a finished recovery, `reclaim` refused though all nodes were up, and its last line advised keeping the old service.
+- With etcd restored during an `import`, that command waited in silence for over a minute, though only `reclaim` could help.
