@@ -23,6 +23,7 @@ Only the chosen ways were built. The others fell to the counterexample beside th
 - That a packet waits only in its gateway. A former primary that wakes passes on all that lay in its socket, and each message says that it has hardly waited.
   The existing bound on a packet's age could not serve, since it is infinite for the first packets of a term. The primary now also has a lower bound, from its quickest recent message (`replica/src/output/age.rs`).
 - That every hold shows in `status`. A primary whose sandbox stands still is `protected` for 10 s. So a gateway marks what a primary has had in time, and if no epoch followed, that primary was stuck.
+- That one grant would mark them all. A reset that crossed the grant kept the requests behind it unmarked, and one run in six lost 2 of 24. A reset is now filed under the time of its bytes.
 - That a message had room for that mark. The largest was one byte too long for the tunnel, so the mark shares a number with the wait.
 
 ## Results
@@ -62,6 +63,7 @@ A model that wrote none of this tried 27 cases on real daemons, and had five fin
 ## The other direction
 
 A request that the program had aborted could [come after its successor](bug-aborted-write-comes-late.md), whose new connection found a gateway sooner. That SYN now waits for the earlier connection's ACK or reset, a second at most (`tcp/src/aborted_calls.rs`).
+With 40 threads that abort after 0.06 or 0.3 s, 66 writes went back in six deaths of a gateway on 7ba0775, four of them with the primary's. None does now.
 To reset the request at once would lose a write that a failover has parted from its close. What is left is a [limit](../docs/replication.md#limits).
 
 ## Tests

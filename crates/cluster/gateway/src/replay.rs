@@ -239,7 +239,7 @@ impl Replay {
             self.unanswered.keep(flow, packet, room);
         }
         if segment.reset {
-            self.keep_aborted(now, flow, packet, room);
+            self.keep_aborted(flow, packet, room);
         }
         if segment.reset || segment.syn {
             self.forget(flow, None);
@@ -267,13 +267,15 @@ impl Replay {
     }
 
     /// Not a SYN, which would only open what its client has given up.
-    fn keep_aborted(&mut self, now: Moment, flow: Flow, reset: &ClientPacket, room: usize) {
+    fn keep_aborted(&mut self, flow: Flow, reset: &ClientPacket, room: usize) {
         let Some(segments) = self.flows.get(&flow) else { return };
         let opens =
             |it: &ClientPacket| Headers::of(&it.bytes).and_then(|it| it.tcp).is_some_and(|it| it.opens());
         let packets =
             segments.list.iter().map(|span| (span.arrival.0, &self.kept.packets[&span.arrival].packet));
-        for (forwarded, packet) in packets.filter(|(_, it)| !opens(it)).chain([(now, reset)]) {
+        // No grant is asked for after a reset, so by its own time it could keep those behind it from counting as delivered.
+        let reset = segments.list.back().map(|last| (last.arrival.0, reset));
+        for (forwarded, packet) in packets.filter(|(_, it)| !opens(it)).chain(reset) {
             self.aborted.keep(forwarded, packet, room);
         }
     }

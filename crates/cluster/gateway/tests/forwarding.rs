@@ -428,6 +428,27 @@ fn a_request_before_a_reset_is_replayed_until_the_primary_has_committed_it() {
 }
 
 #[test]
+fn requests_count_as_delivered_though_their_resets_cross_the_grant_that_shows_it() {
+    let mut bench = Bench::new(1);
+    bench.grant(1);
+    let send = |bench: &mut Bench, flags, sequence, data: &[u8]| {
+        bench.wait_ms(1);
+        for client in [CLIENT, [10, 1, 0, 2]] {
+            bench.gateway.handle_client(bench.now, segment(client, SERVICE, flags, sequence, 1, data));
+        }
+    };
+    send(&mut bench, ACK, 1, b"four");
+    let stamp = bench.stamp(1);
+    send(&mut bench, RESET | ACK, 5, b"");
+    bench.primary_says(1, stamp, OutboundBody::Answer);
+    bench.sent();
+    bench.primary_says(2, None, OutboundBody::Locate(Vec::new()));
+    let is_request =
+        |it: &Inbound| matches!(&it.body, InboundBody::Packet(bytes) if bytes.ends_with(b"four"));
+    assert_eq!(bench.sent().iter().filter(|(_, it)| is_request(it) && it.source.was_delivered()).count(), 2);
+}
+
+#[test]
 fn junk_with_resets_pushes_out_nothing_that_a_client_sent_before_its_own() {
     let mut bench = Bench::new(1);
     let stamp = bench.stamp(1);
