@@ -51,4 +51,4 @@ and half of the further seeds of four of them scrub everything at every 16th cut
 
     UNDERSTUDY_MEMORY_SEEDS=40 cargo test --workspace --test sandbox -- seed_
 
-**An independent check by a model** read the fix, and found no other caller of the scan. It forced no moves of its own.
+**An independent check by a model** read the fix, and found no other caller of the scan than the probe at the start. It forced no moves of its own.
