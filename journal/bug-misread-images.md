@@ -6,7 +6,8 @@
 - **Cause.** The reader was written against our own test images, and not against the specification.
 - **Fix.** In `sandbox/src/base/oci` and `understudy/src/images`.
   - A tag is named as `PATH:TAG`. Without one, it is the only image or `latest`, and otherwise the command is refused with the tags. Layouts and registries share one rule for variants: the lowest wins.
-  - The kernel joins the names of a hard link at every start (`kernel/src/fs/update/hard_links.rs`), since an update puts in each name by itself.
+  - The kernel joins the names of a hard link at the first start, and those that an update has just put in (`kernel/src/fs/update/hard_links.rs`). I first did it at every start, which joined a copy that `cp` had brought.
+  - A whiteout follows no link that its own layer replaces. An update parts names that are no longer linked, and looks up a `--user` again in the new image. An independent check by a model found these three and the last.
   - `HOME`, groups and volumes are kept with the image's defaults, and not in `env` or the list of files. There they would have made every running service differ from its own line, and the first `apply` after the upgrade would have asked to restart them all.
     For the same reason the links follow the old list of files in its blob. A running service gets the first three at its next restart after an update, and links with its next image.
   - A byte that is not UTF-8 is written as a private-use character (`model/src/path_text.rs`).

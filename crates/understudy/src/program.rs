@@ -126,7 +126,10 @@ impl ProgramOptions {
         } = self;
         let from_files = env_file.iter().map(|file| read_variables(file)).collect::<Result<Vec<_>>>()?;
         let env = [from_files.concat(), env].concat();
-        image.into_iter().for_each(|image| image.lay_under(spec));
+        if let Some(image) = image {
+            image.lay_under(spec);
+            base::find_account_again(spec, blobs)?;
+        }
         let named = user.map(|name| base::find_user(spec, &name, blobs)).transpose()?;
         let user = named.as_ref().map(|(user, _)| *user);
         spec.image.iter_mut().for_each(|image| image.yield_to(&command, &env, workdir.as_deref(), user));

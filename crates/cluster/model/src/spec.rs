@@ -140,6 +140,9 @@ pub struct Account {
     pub home: Option<String>,
     /// The supplementary ones, in order.
     pub groups: Vec<u32>,
+    /// Whether a group was named with the user, who then has no others.
+    #[serde(default)]
+    pub has_named_group: bool,
 }
 
 impl Account {

@@ -180,6 +180,8 @@ pub struct FileUpdate {
     pub dated: BTreeSet<String>,
     /// The paths of those changes that come with another tree of system files.
     pub of_system: BTreeSet<String>,
+    /// The paths of each file of the new base that has several.
+    pub hard_links: Vec<Vec<String>>,
     pub overrides: model::Overrides,
 }
 

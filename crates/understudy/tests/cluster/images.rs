@@ -34,6 +34,24 @@ fn links_names_the_account_and_the_stop_signal_hold_through_an_update() {
 }
 
 #[test]
+fn names_are_one_file_only_while_the_image_says_so_and_an_account_follows_the_image() {
+    let cluster = cluster_with_images();
+    let build = r#"cp root/app/word copy; cp --remove-destination copy root/app/word
+        echo app:x:7:7::/srv: > root/etc/passwd
+        $PROGRAMS/make-image root '{"os": "linux", "architecture": "amd64"}' apart"#;
+    prepare(&cluster, build);
+    let look = || cluster.ok("exec app -- sh -c 'echo -n $(busybox stat -c %h /app/word) $HOME'");
+    cluster.ok("run app --image ./two --user app -- busybox sleep 600");
+    cluster.ok("update app --image ./apart");
+    assert_eq!(look(), "1 /srv");
+    cluster.ok("update app --image ./two");
+    assert_eq!(look(), "2 /home/app");
+    cluster.ok("cp copy app:/app/word");
+    cluster.ok("restart app");
+    assert_eq!(look(), "1 /home/app");
+}
+
+#[test]
 fn apply_reads_an_image_once_for_all_its_lines() {
     let cluster = cluster_with_images();
     // A pipe can be read only once.

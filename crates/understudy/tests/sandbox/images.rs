@@ -23,6 +23,7 @@ pub fn all() -> Vec<Trial> {
         the_build_that_asks_least_of_the_processor_is_run,
         hard_links_are_one_file_until_a_layer_replaces_a_name,
         the_user_has_its_home_its_groups_and_its_volumes,
+        a_whiteout_does_not_follow_a_link_that_its_layer_replaces,
         names_need_not_be_utf_8,
         a_packed_archive_is_read_and_a_broken_one_is_refused_in_words,
         an_archive_of_an_older_docker_is_read_and_verified,
@@ -186,6 +187,15 @@ fn the_user_has_its_home_its_groups_and_its_volumes() {
     studio.assert_prints("image.tar --user app:apple", "/home/app 102");
     studio.assert_prints("image.tar --user root", "/root 0");
     studio.assert_prints("image.tar --user 7", "/ 0");
+}
+
+fn a_whiteout_does_not_follow_a_link_that_its_layer_replaces() {
+    let mut studio = Studio::new();
+    let lower: &[Member] = &[(Regular, b"store/db", b"kept"), (Symlink, b"data", b"store")];
+    let upper: &[Member] = &[(Regular, b"data/", b""), (Regular, b"data/.wh..wh..opq", b"")];
+    let image = studio.image("busybox ls /data; busybox cat /store/db", json!({}), &[lower, upper]);
+    studio.save(&[image]);
+    studio.assert_prints("image.tar", "kept");
 }
 
 fn names_need_not_be_utf_8() {

@@ -64,8 +64,8 @@ pub(crate) fn start(cx: &mut Call, launch: &Launch) -> Result<(), Errno> {
         cx.kernel.fs.tree.add(Inode { links: 2, ..root });
     }
     cx.thread_mut().fs = context::first_context(cx);
-    super::update::join_hard_links(cx);
     if is_new {
+        cx.host.base().hard_links().into_iter().for_each(|paths| super::update::join_hard_links(cx, paths));
         furnish(cx);
     }
     let owner = Identity::effective(cx);

@@ -33,6 +33,16 @@ pub fn account_files(program: &ProgramSpec) -> Vec<ContentHash> {
     files.filter_map(|file| hash(&file.content)).collect()
 }
 
+/// For a user that the operator named for an earlier image. It keeps its numbers.
+pub fn find_account_again(program: &mut ProgramSpec, blobs: &BlobStore) -> io::Result<()> {
+    let User { uid, gid } = program.user;
+    if program.image.as_ref().is_some_and(|image| image.user != program.user) {
+        let name = if program.account().has_named_group { format!("{uid}:{gid}") } else { uid.to_string() };
+        program.set_user((program.user, find_user(program, &name, blobs)?.1));
+    }
+    Ok(())
+}
+
 /// Understands `USER` and `USER:GROUP`, each a name or a number.
 pub fn find_user(program: &ProgramSpec, name: &str, blobs: &BlobStore) -> io::Result<(User, Account)> {
     let mut base = BaseFiles::new(program, blobs.clone());
@@ -65,11 +75,14 @@ fn look_up(name: &str, users: &str, groups: &str) -> Option<(User, Account)> {
     let (uid, row) = find(users, user)?;
     let home = Some(row.get(5).filter(|home| !home.is_empty()).unwrap_or(&"/").to_string());
     if !group.is_empty() {
-        return Some((User { uid, gid: find(groups, group)?.0 }, Account { home, groups: Vec::new() }));
+        return Some((
+            User { uid, gid: find(groups, group)?.0 },
+            Account { home, groups: Vec::new(), has_named_group: true },
+        ));
     }
     let has_user =
         |group: &Vec<&str>| group.get(3).is_some_and(|it| it.split(',').any(|it| row.first() == Some(&it)));
     let groups = rows(groups).filter(has_user).filter_map(|group| number(&group, 2));
     let groups = BTreeSet::from_iter(groups).into_iter().take(MAX_GROUPS).collect();
-    Some((User { uid, gid: number(&row, 3).unwrap_or(0) }, Account { home, groups }))
+    Some((User { uid, gid: number(&row, 3).unwrap_or(0) }, Account { home, groups, has_named_group: false }))
 }

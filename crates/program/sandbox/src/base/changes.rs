@@ -21,6 +21,9 @@ pub fn changes(
     let mut paths = BTreeSet::from_iter(old.copies.iter().chain(&new.copies).map(|file| file.path.as_str()));
     let in_the_way = folders_in_the_way(old, new);
     paths.extend(&in_the_way);
+    let [old_links, new_links] = [old, new].map(|spec| BTreeSet::from_iter(&spec.hard_links));
+    let relinked = old_links.symmetric_difference(&new_links).flat_map(|paths| paths.iter());
+    let relinked = BTreeSet::from_iter(relinked.map(String::as_str));
     let jars = Vec::from_iter(new.copies.iter().map(|it| it.path.as_str()).filter(|it| it.ends_with(".jar")));
     let [mut old, mut new] = [old, new].map(|spec| BaseFiles::new(spec, blobs.clone()).beginning_with(first));
     // Each build of an image gives all its files new times.
@@ -30,6 +33,7 @@ pub fn changes(
     let (mut changed, mut retimed) = (BTreeSet::new(), Vec::new());
     for path in paths {
         if in_the_way.contains(path)
+            || relinked.contains(path) && new.manifest.get(path).is_some_and(|file| file.is_from_image)
             || old.manifest.get(path).map(essence) != new.manifest.get(path).map(essence)
         {
             changed.insert(path.to_owned());
@@ -41,7 +45,9 @@ pub fn changes(
     }
     let of_system = &system_changes(&mut old, &mut new)? - &changed;
     changed.extend(of_system.iter().cloned());
-    let mut update = FileUpdate { of_system, ..FileUpdate::default() };
+    let text = |paths: Vec<Vec<u8>>| paths.iter().map(|path| path_text::from_bytes(path)).collect();
+    let hard_links = new.hard_links().into_iter().map(text).collect();
+    let mut update = FileUpdate { of_system, hard_links, ..FileUpdate::default() };
     for path in changed {
         let bytes = path_text::to_bytes(&path);
         let (existed, file) = (old.entry(&bytes)?.is_some(), file_at(&mut new, &bytes)?);

@@ -23,7 +23,7 @@ use model::{CopiedContent, ProgramSpec, path_text};
 use state::ContentHash;
 use trees::{Contents, SystemFolders};
 
-pub use self::accounts::{account_files, find_user};
+pub use self::accounts::{account_files, find_account_again, find_user};
 pub use self::changes::changes;
 pub use self::copy::{CopyError, CopySpec, Owners, add_copy, add_copy_as, list_files};
 pub use self::large::LargeFile;

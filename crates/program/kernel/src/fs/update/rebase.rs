@@ -61,6 +61,11 @@ pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Outcome, String>
             leave_unpinned(cx, &change.path, hash);
         }
     }
+    for names in &update.hard_links {
+        let paths =
+            Files::of(cx, |files| names.iter().filter_map(|name| put_in(files, &update, name)).collect());
+        super::join_hard_links(cx, paths);
+    }
     Ok(Outcome::Kept(left.iter().take(MAX_LISTED).map(|it| shown(&path_text::to_bytes(&it.path))).collect()))
 }
 
@@ -80,6 +85,14 @@ fn footprint_of_rebase(cx: &mut Call, changes: &[Change]) -> Result<u64, Errno> 
 fn known(cx: &Call, path: &str) -> Option<InodeId> {
     let mut names = path.split('/').filter(|name| !name.is_empty());
     names.try_fold(InodeId::ROOT, |id, name| cx.kernel.fs.tree.known_child(id, &path_text::to_bytes(name)))
+}
+
+/// A path at which the update has just put a file.
+fn put_in(files: &mut Files, update: &FileUpdate, name: &str) -> Option<Vec<u8>> {
+    let change = &update.changes[update.changes.binary_search_by(|it| it.path.as_str().cmp(name)).ok()?];
+    let path = path_text::to_bytes(name);
+    let id = files.find(&path).filter(|_| update.overrides.of(name) != Some(Override::Keep))?;
+    files.holds(id, &change.file.as_ref()?.content).then_some(path)
 }
 
 /// The new base has the file at this path. Most of what a patch brings is never opened.

@@ -1,7 +1,7 @@
 //! One layer of an image: a tar of additions and whiteouts.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead, BufReader, Read, Write};
 
 use image::BlobStore;
@@ -86,6 +86,7 @@ pub(super) fn apply_again(
     let unpacked = spending(decompress(packed)?, room);
     // Whiteouts hide only what is in lower layers, so additions wait until all are done.
     let (mut additions, mut sparse_bytes) = (Vec::new(), 0u64);
+    let (mut added, mut whiteouts) = (BTreeSet::new(), Vec::new());
     for member in tar::Archive::new(unpacked).entries()? {
         let mut member = member?;
         let path = confine(&member.path_bytes())?;
@@ -98,13 +99,28 @@ pub(super) fn apply_again(
         }
         let cost = MEMBER_BYTES + if is_sparse { member.size() } else { 0 };
         room.set(room.get().checked_sub(cost).ok_or_else(too_large)?);
-        let (directory, name) = split(manifest, &path)?;
-        if name == OPAQUE {
-            manifest.empty(&directory);
-        } else if let Some(hidden) = name.strip_prefix(WHITEOUT) {
-            manifest.remove(&join(&directory, hidden));
-        } else if !name.is_empty() {
-            additions.extend(read(&mut member, path, blobs)?);
+        match split(manifest, &path)?.1 {
+            "" => {}
+            name if name.starts_with(WHITEOUT) => whiteouts.push(path),
+            _ => {
+                added.insert(path.clone());
+                additions.extend(read(&mut member, path, blobs)?);
+            }
+        }
+    }
+    for path in whiteouts {
+        // What is behind a link that this layer replaces is not in the whiteout's folder.
+        let is_link = |file: &CopiedFile| matches!(file.content, CopiedContent::Symlink { .. });
+        let mut replaced =
+            path.match_indices('/').map(|(end, _)| &path[..end]).filter(|it| added.contains(*it));
+        if replaced
+            .any(|folder| locate(manifest, folder).is_ok_and(|it| manifest.get(&it).is_some_and(is_link)))
+        {
+            continue;
+        }
+        match split(manifest, &path)? {
+            (directory, OPAQUE) => manifest.empty(&directory),
+            (directory, name) => manifest.remove(&join(&directory, &name[WHITEOUT.len()..])),
         }
     }
     for addition in additions {
