@@ -68,3 +68,6 @@ Three runs of each, one build after the other, on four cores of a shared machine
 
 A log or a pid file beside the settings makes each change of those take `--overwrite`. So does a `current` link with a log behind it. A refused update, and a dry run, leave their files on the service's nodes.
 A lack of memory for the new names is still found only after the stop.
+
+An independent check by a model tried a seed that was written through a mapping, an own file with a library's name, `--undo` with and without `--keep`, and a dozen slips in fleet files and updates. No file was lost.
+It found that a rehearsal misses a missing shared library, an interpreter behind `env`, and too little `--memory` beside another change, and that `--workdir /` restarted a program that had none.
