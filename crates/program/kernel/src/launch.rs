@@ -61,6 +61,8 @@ impl Kernel {
 
     /// Starts the program again after it has exited, with the files that it left.
     pub fn restart(&mut self, host: &mut dyn Host, launch: &Launch) -> Result<(), LaunchError> {
+        let is_renamed = !self.tasks.system.hostname.is_empty()
+            && self.tasks.system.hostname != launch.hostname.as_bytes();
         self.tasks.system.hostname = launch.hostname.clone().into_bytes();
         crate::net::interfaces::set_hardware_address(self, launch.mac_address);
         self.sysctls.remove_range(..);
@@ -73,7 +75,7 @@ impl Kernel {
         let credentials =
             Credentials { groups: launch.groups.clone(), ..Credentials::of(launch.uid, launch.gid) };
         let mut cx = self.create_first_process(host, credentials);
-        let launched = run_first_program(&mut cx, launch);
+        let launched = run_first_program(&mut cx, launch, is_renamed);
         if launched.is_err() {
             cx.end_process(ExitStatus::Exited(127));
         }
@@ -81,9 +83,13 @@ impl Kernel {
     }
 }
 
-fn run_first_program(cx: &mut Call, launch: &Launch) -> Result<(), LaunchError> {
+fn run_first_program(cx: &mut Call, launch: &Launch, is_renamed: bool) -> Result<(), LaunchError> {
     let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
     fs::start(cx, launch).map_err(|errno| LaunchError::Workdir(text(&launch.workdir), errno))?;
+    if is_renamed {
+        // The program may have put anything in the place of /etc/hosts.
+        let _ = fs::change_own_name(cx, launch.address, launch.address, &launch.hostname);
+    }
     cx.kernel.await_pid_file(cx.host, launch.pid_file.as_deref());
 
     let name = launch.command.first().map_or(&[][..], Vec::as_slice);

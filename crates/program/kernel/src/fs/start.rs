@@ -115,15 +115,26 @@ pub(super) fn add_own_name(cx: &mut Call, line: &str) -> Result<(), Errno> {
 }
 
 /// The names of a copied service lead to the copy, so that it doesn't take the original for itself.
+/// `name` becomes the first of them.
 pub(crate) fn change_own_name(cx: &mut Call, old: Ipv4Addr, new: Ipv4Addr, name: &str) -> Result<(), Errno> {
     let hosts = Walk::new(cx, Fd::WORKING_DIRECTORY).find(HOSTS, 0)?;
     let (hosts, size) = pin(cx, hosts)?;
     require(size <= contents::STEP, Errno::EFBIG)?;
     let mut lines = vec![0; size as usize];
     contents::read_at(cx, hosts, 0, &mut lines)?;
-    let lines = String::from_utf8_lossy(&lines).replace(&format!("\n{old}\t"), &format!("\n{new}\t{name} "));
-    contents::write_at(cx, hosts, 0, lines.as_bytes())?;
-    contents::resize(cx, hosts, lines.len() as u64)
+    let start = format!("{old}\t");
+    let rename = |line: &[u8]| {
+        let Some(names) = line.strip_prefix(start.as_bytes()) else { return line.to_vec() };
+        let first = format!("{new}\t{name}");
+        let others = names.split(|&byte| byte == b' ').filter(|&other| other != name.as_bytes());
+        Vec::from_iter([first.as_bytes()].into_iter().chain(others)).join(&b' ')
+    };
+    let changed = Vec::from_iter(lines.split(|&byte| byte == b'\n').map(rename)).join(&b'\n');
+    if changed == lines {
+        return Ok(());
+    }
+    contents::write_at(cx, hosts, 0, &changed)?;
+    contents::resize(cx, hosts, changed.len() as u64)
 }
 
 /// The machine's `/etc/shadow` is private, and PAM refuses an account that has no line there, even to root.
