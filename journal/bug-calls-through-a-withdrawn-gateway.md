@@ -8,7 +8,7 @@
 - **Cost.** The first call after such a fault takes 0.4 s longer. A host that takes over 400 ms is asked again through each such gateway, after up to two questions to every gateway. The primary keeps each SYN until its answer; that was not measured.
 - **Tried in vain.** A second tester broke the first form twice. It tried every shared gateway, so 0.7 s of lost SYNs moved the calls for good to another machine with the same address.
   And it doubted only a SYN that was repeated, which a program that gives up within 300 ms never sends.
-- **Mended later: other datagrams.** Many draw no answer at the best of times, so silence shows nothing. With `unique_clients`, a host that has been silent for 1 s now gets a ping beside its next datagram (`replica/src/output/hosts.rs`).
+- **Mended later: other datagrams.** Many draw no answer at the best of times, so silence shows nothing. With `unique_clients`, a host that has been silent for 1 s now gets a ping beside its next datagram (`delivery/src/hosts.rs`).
   The ping is tried through the other gateways as a SYN is, and its answer shows the way. On a local cluster, with 20 datagrams a second, none of 160 had arrived after the link was cut. Now 18 are lost, and none comes twice.
   Tests: `other_datagrams_go_the_way_*`, `a_ping_goes_only_*` and `a_host_that_answers_no_ping_*`.
   Such a host gets a ping each second. One that answers none gets fewer, down to one in 30 s, and each of those costs up to two questions to every gateway.

@@ -6,7 +6,7 @@
 - **Cause.** A gateway keeps segments for replay, and Linux keeps the queues of one that is paused. We send no timestamps, so TCP had only 32 bits to go by.
 - **Fix.** Each packet reaches TCP with a bound on its age, and a connection takes nothing that is older than the third last GiB that it passed (`tcp/src/provenance.rs`).
   The bound has three parts. The time in the host's queue counts from when that was last found empty (`gateway/src/daemon/backlog.rs`). The gateway adds the time that it has kept the packet.
-  The primary adds the time since the message was stamped, by tying the gateway's clock to its own (`replica/src/output/age.rs`), which covers a pause of the gateway after stamping, or of a backup that relays.
+  The primary adds the time since the message was stamped, by tying the gateway's clock to its own (`delivery/src/age.rs`), which covers a pause of the gateway after stamping, or of a backup that relays.
   A new primary counts no time since [the last that the old one saw](bug-replay-after-gigabytes.md), as its clock may be ahead, and gives a connection that was saved without milestones all three at once.
   The other direction has the same danger, since the client has no timestamps either. So a gateway drops output that may have lain in its socket for 2 s, and relayed output that brings no recent grant.
 - **Test.** `returning_gateways::what_a_paused_gateway_has_kept_for_4_gib_is_not_taken_for_new`; in `tcp`, `a_segment_from_before_the_numbers_came_round_is_not_taken_for_new` and `an_ack_from_before_the_numbers_came_round_frees_nothing`;

@@ -3,7 +3,7 @@
 - **Showed.** Two machines had containers with one address, and gateways that were not told `clients = []`. The second connected from a port that the first was using, and the first lost its connection.
 - **Cause.** The fix for [a refused port](bug-refused-port.md) took every SYN through another shared gateway for the same client's, showed it the connection's numbers, and believed its reset.
 - **Fix.** No packet tells the two apart: a client that lost its reset with a gateway, and connects again through another, sends the very same. So the operator says it, and the default is the safe one.
-  A gateway gives each client a *scope*: private, unique (`unique_clients`, and other services), or unknown. A SYN can succeed a connection only if both came as unique (`replica/src/output/routes.rs`).
+  A gateway gives each client a *scope*: private, unique (`unique_clients`, and other services), or unknown. A SYN can succeed a connection only if both came as unique (`delivery/src/routes.rs`).
   Any other gateway is a [realm](bug-foreign-reset.md) of its own, so TCP takes no bare reset from another, which also covers an unfinished handshake just after a failover.
   In case the setting is wrong, the old client is still asked first: TCP answers the SYN with a probe, which for 900 ms goes only the old way, or through every gateway but the newcomer's. If an answer comes, the newcomer is refused.
 - **Test.** In `replica`: `behind_shared_gateways_a_client_that_is_cut_off_keeps_its_port`, `gateways_are_one_realm_only_if_their_clients_addresses_are_unique`, `behind_shared_gateways_a_client_that_answers_keeps_its_port`

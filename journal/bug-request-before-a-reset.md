@@ -5,7 +5,7 @@
 - **Cause.** A gateway dropped a connection's unacknowledged segments at its peer's reset, so a new primary got only the reset. It is the mirror of [the program's own abrupt close](bug-answer-before-a-reset.md).
 - **Fix.** They are set aside for 5 s, and go first in any replay (`gateway/src/aborted.rs`). They outlast a new SYN from that port. They are not retried when overdue, since nothing would ever acknowledge them.
   That left one request of 800 lost, in 3 drains of about 50. The new primary's first ACK had crossed it, and drawn a second reset, which Linux routed through the other gateway, and which came first.
-  So for its first 1.5 s a primary believes such a reset only from the connection's carrier (`replica/src/output/routes.rs`). A peer that has rebooted says it again at the next retransmission.
+  So for its first 1.5 s a primary believes such a reset only from the connection's carrier (`delivery/src/routes.rs`). A peer that has rebooted says it again at the next retransmission.
 - **Test.** `what_a_client_sent_before_its_reset_*` and `junk_with_resets_*`, in `gateway`; `a_reset_through_another_gateway_*`, in `replica`.
 - **Cost.** Up to 16 MiB more for a service in a gateway. A peer that gives up within 50 ms, or 0.1 s behind a quiet gateway, may have its request carried out up to 5 s later, as if the network had delayed it.
 - **Left as it is.** Such bytes are lost if the outage lasts 5 s beyond the reset, or if the gateway or the tunnel loses them, or if such a reset overtakes them at another time. They were never acknowledged, and a Linux server that is away, or whose network drops them, misses them too.

@@ -2,7 +2,7 @@
 
 - **Showed.** Two machines had one private address. The first had used a port and closed in order; the second now subscribed from it. After a drain the subscriber heard nothing, and was reset.
 - **Cause.** The first machine's gateway replayed its last ACK. The primary gave the route to whoever had sent any segment, and so believed that machine's reset of our next packet.
-- **Fix.** A route keeps the position at which its gateway saw the client, and carries only packets that are near it. A far segment becomes a rival, and the service's next packet decides (`replica/src/output/routes.rs`).
+- **Fix.** A route keeps the position at which its gateway saw the client, and carries only packets that are near it. A far segment becomes a rival, and the service's next packet decides (`delivery/src/routes.rs`).
   TCP itself [no longer believes](bug-foreign-reset.md) that reset either.
 - **Test.** `a_segment_of_an_earlier_connection_takes_no_route`, in `replica`.
 - **Cost.** A route takes about three times the memory. Speed was not measured.

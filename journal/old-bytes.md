@@ -21,7 +21,7 @@ Only the chosen ways were built. The others fell to the counterexample beside th
 ## Wrong guesses
 
 - That a packet waits only in its gateway. A former primary that wakes passes on all that lay in its socket, and each message says that it has hardly waited.
-  The existing bound on a packet's age could not serve, since it is infinite for the first packets of a term. The primary now also has a lower bound, from its quickest recent message (`replica/src/output/age.rs`).
+  The existing bound on a packet's age could not serve, since it is infinite for the first packets of a term. The primary now also has a lower bound, from its quickest recent message (`delivery/src/age.rs`).
 - That every hold shows in `status`. A primary whose sandbox stands still is `protected` for 10 s. So a gateway marks what a primary has had in time, and if no epoch followed, that primary was stuck.
 - That one grant would mark them all. A reset that crossed the grant kept the requests behind it unmarked, and one run in six lost 2 of 24. A reset is now filed under the time of its bytes.
 - That a message had room for that mark. The largest was one byte too long for the tunnel, so the mark shares a number with the wait.

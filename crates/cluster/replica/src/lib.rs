@@ -6,7 +6,7 @@
 //! | to see how | read |
 //! |---|---|
 //! | an epoch is replicated and committed | `primary`, `primary/feed`, `backup`, `disk` |
-//! | output is held, fenced and routed | `output` |
+//! | output is held and fenced | `output` |
 //! | a lost primary is replaced | `election`, `backoff` |
 //! | replicas are added, copied and removed | `primary/reconfiguration`, `copy` |
 //! | a replica keeps its vote through a restart | `marker` |

@@ -16,25 +16,16 @@ pub(super) struct Released {
     headers: Headers,
 }
 
-impl Released {
-    pub fn bytes(&self) -> &Bytes {
+impl delivery::Packet for Released {
+    fn bytes(&self) -> &Bytes {
         &self.bytes
     }
 
-    pub fn headers(&self) -> &Headers {
+    fn headers(&self) -> &Headers {
         &self.headers
     }
 
-    /// Whether it is the reset of a request that the program has given up, and may since have replaced.
-    pub fn takes_back(&self) -> bool {
-        // Of the IP header and TCP's, which our stack makes with no options.
-        const WINDOW: std::ops::Range<usize> = 34..36;
-        self.headers.tcp.is_some_and(|segment| segment.reset)
-            && self.bytes.get(WINDOW) == Some(&state::TAKES_BACK.to_be_bytes())
-    }
-
-    /// A ping to the same host, which tells nothing of the service's state.
-    pub fn ping(&self) -> Option<Self> {
+    fn ping(&self) -> Option<Self> {
         let bytes = wire::ping::beside(&self.headers);
         Some(Self { headers: Headers::of(&bytes)?, bytes })
     }

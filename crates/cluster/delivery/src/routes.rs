@@ -12,9 +12,10 @@ use wire::packet::{Flow, Headers, Segment, TcpSeqNumber};
 use wire::traffic::{Position, Scope};
 use wire::{Destination, Recent};
 
-use super::hosts::Hosts;
+use crate::LinkId;
+use crate::hosts::Hosts;
 
-pub(super) const ROUTES: usize = 1 << 16;
+pub(crate) const ROUTES: usize = 1 << 16;
 /// Bare ACKs that are closer together than this are one answer.
 const ONE_ANSWER: Duration = Duration::from_millis(100);
 /// For this long a connection's client may answer before another's SYN is shown anything. The gateway repeats that
@@ -29,13 +30,9 @@ const TIME_TO_REPLAY: Duration = Duration::from_millis(1500);
 /// The gateway that has heard a datagram's client may only be away, so it is sought again after this long.
 const GUESS_LASTS: Duration = Duration::from_millis(500);
 
-/// A gateway's place among the primary's links.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct LinkId(pub usize);
-
 /// A gateway, as the way to one client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Via {
+pub(crate) struct Via {
     pub link: LinkId,
     pub scope: Scope,
 }
@@ -89,7 +86,7 @@ struct Route {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Opener {
+pub(crate) struct Opener {
     pub via: Via,
     pub syn: TcpSeqNumber,
     /// When it first came.
@@ -113,7 +110,7 @@ impl Opener {
 
 /// The way for a service's packet.
 #[derive(Default)]
-pub(super) struct Choice {
+pub(crate) struct Choice {
     pub link: Option<LinkId>,
     /// The service is asking a silent peer again, calling one, or saying its last word, and other gateways may
     /// reach that peer better.
@@ -208,7 +205,7 @@ impl Route {
 }
 
 #[derive(Default)]
-pub(super) struct Routes {
+pub(crate) struct Routes {
     flows: Recent<Flow, Route, ROUTES>,
     /// Apart from connections, since the same ports may be another machine's. A guess has the time when it ends.
     datagrams: Recent<Flow, (Via, Option<Moment>), ROUTES>,
@@ -219,12 +216,12 @@ pub(super) struct Routes {
 }
 
 /// Whether a service's packet belongs to a connection that some gateway should know.
-pub(super) fn needs_carrier(headers: &Headers) -> bool {
+pub(crate) fn needs_carrier(headers: &Headers) -> bool {
     headers.tcp.is_some_and(|segment| !segment.syn)
 }
 
 /// Whether it is a datagram that may leave only through a gateway which has heard from its client's port.
-pub(super) fn is_only_an_answer(headers: &Headers, connect_to: &[Destination]) -> bool {
+pub(crate) fn is_only_an_answer(headers: &Headers, connect_to: &[Destination]) -> bool {
     let has_port = headers.tcp.is_none() && headers.destination.port() != 0;
     has_port && !Destination::admit(connect_to, headers.destination)
 }
@@ -234,7 +231,7 @@ fn is_name_query(datagram: &Headers) -> bool {
 }
 
 /// This is how a machine answers a segment for a connection that it doesn't have.
-pub(super) fn is_bare_reset(segment: Segment) -> bool {
+pub(crate) fn is_bare_reset(segment: Segment) -> bool {
     segment.reset && segment.ack.is_none()
 }
 

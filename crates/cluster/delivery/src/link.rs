@@ -1,18 +1,16 @@
-//! The primary's dealings with one gateway: its lease, the way to it, and whether it is still there.
+//! The primary's dealings with one gateway: the way to it, and whether it is still there.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use state::{Moment, Realm};
 use wire::packet::Flow;
-use wire::traffic::{Admitted, OutboundBody, Stamp};
+use wire::traffic::Admitted;
 use wire::{GatewayId, NodeId};
 
-use super::age::GatewayClock;
-use super::held::Released;
+use crate::Packet;
+use crate::age::GatewayClock;
 
-/// Stamps that wait for a majority. When there are more, the newest stand in for the others.
-const MAX_STAMPS: usize = 16;
 const MAX_UNCONFIRMED: usize = 1024;
 /// The steps after output that a gateway hasn't confirmed, and when each is taken.
 const ESCALATION: [(Step, Duration); 3] = [
@@ -22,56 +20,49 @@ const ESCALATION: [(Step, Duration); 3] = [
 ];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Step {
+pub(crate) enum Step {
     Probe,
     ProbeThroughBackups,
     GiveUp,
 }
 
-/// Straight to the gateway, or through the backup on a node.
-pub(super) type Way = Option<NodeId>;
+/// A gateway's place among the primary's links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkId(pub usize);
 
-struct Sent {
+/// Straight to the gateway, or through the backup on a node.
+pub type Way = Option<NodeId>;
+
+struct Sent<P> {
     serial: u64,
     at: Moment,
     way: Way,
-    packet: Released,
+    packet: P,
     /// The gateway has admitted later packets, and not this one.
     skipped: bool,
     is_taken_back: bool,
 }
 
-pub(super) struct Link {
+pub(crate) struct Link<P> {
     pub gateway: GatewayId,
     pub way: Way,
     pub clock: GatewayClock,
     /// Of the clients whose addresses may mean others elsewhere.
     pub realm: Realm,
-    /// Each with the round that must be confirmed before it becomes the grant.
-    stamps: VecDeque<(u64, Stamp)>,
-    pub grant: Option<Stamp>,
-    asks: Vec<(u64, Way)>,
-    /// No grant of this term lasts beyond this.
-    pub leased_until: Moment,
-
     serial: u64,
-    unconfirmed: VecDeque<Sent>,
+    unconfirmed: VecDeque<Sent<P>>,
     steps_taken: usize,
     /// The highest serial that it has let out, and when that last rose.
     progress: (u64, Moment),
 }
 
-impl Link {
+impl<P: Packet> Link<P> {
     pub fn new(gateway: GatewayId) -> Self {
         Self {
             gateway,
             way: None,
             clock: GatewayClock::default(),
             realm: Realm::Private(name_hash(gateway)),
-            stamps: VecDeque::new(),
-            grant: None,
-            asks: Vec::new(),
-            leased_until: Moment::default(),
             serial: 0,
             unconfirmed: VecDeque::new(),
             steps_taken: 0,
@@ -79,36 +70,8 @@ impl Link {
         }
     }
 
-    /// The stamp was made before `now`, so its lease ends before `now` plus its length.
-    pub fn note_stamp(&mut self, now: Moment, round: u64, stamp: Stamp) {
-        if self.stamps.len() == MAX_STAMPS {
-            self.stamps.pop_back();
-        }
-        self.stamps.push_back((round, stamp));
-        self.leased_until = self.leased_until.max(now + stamp.lease());
-    }
-
-    /// Returns whether an earlier one by that way still waits.
-    pub fn note_ask(&mut self, round: u64, way: Way) -> bool {
-        let is_repeat = self.asks.iter().any(|(_, waiting)| *waiting == way);
-        // An ask that waited long for a majority is answered with the freshest stamp all the same.
-        if !is_repeat {
-            self.asks.push((round, way));
-        }
-        is_repeat
-    }
-
-    /// Grants what a majority has confirmed, and returns the ways by which an answer is due.
-    pub fn confirm_round(&mut self, confirmed: u64) -> Vec<Way> {
-        while let Some((_, stamp)) = self.stamps.pop_front_if(|(round, _)| *round <= confirmed) {
-            self.grant = Some(stamp);
-        }
-        self.asks.extract_if(.., |(round, _)| *round <= confirmed).map(|(_, way)| way).collect()
-    }
-
-    pub fn number(&mut self, now: Moment, packet: Released) -> OutboundBody {
+    pub fn number(&mut self, now: Moment, packet: P) -> u64 {
         self.serial += 1;
-        let body = OutboundBody::Packet { serial: self.serial, packet: packet.bytes().clone() };
         // A bare ACK too: it may be a probe, and the only packet that could show that this gateway is gone.
         if self.unconfirmed.len() < MAX_UNCONFIRMED {
             self.unconfirmed.push_back(Sent {
@@ -120,7 +83,7 @@ impl Link {
                 is_taken_back: false,
             });
         }
-        body
+        self.serial
     }
 
     /// Returns when the latest of them was sent, if that is still known.
@@ -163,7 +126,7 @@ impl Link {
         self.steps_taken > 0
     }
 
-    pub fn take_unconfirmed(&mut self) -> Vec<Released> {
+    pub fn take_unconfirmed(&mut self) -> Vec<P> {
         self.steps_taken = 0;
         self.unconfirmed.drain(..).filter(|sent| !sent.is_taken_back).map(|sent| sent.packet).collect()
     }

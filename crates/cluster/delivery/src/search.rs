@@ -6,7 +6,7 @@
 //! A shared gateway may also confirm every packet, and have lost its link to the clients. So when the service asks a
 //! silent client again, and still nothing comes, the other shared gateways are tried in the same way. So they are
 //! with the reset of a connection that the service aborts, which it sends only once. And where addresses are unique,
-//! with a SYN, a query to a name server, or the ping of a [silent host](super::hosts).
+//! with a SYN, a query to a name server, or the ping of a [silent host](crate::hosts).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,8 +15,8 @@ use state::Moment;
 use wire::packet::Flow;
 use wire::traffic::{Position, Sought};
 
-use super::held::Released;
-use super::routes::{LinkId, Via, needs_carrier};
+use crate::routes::{Via, needs_carrier};
+use crate::{LinkId, Packet};
 
 /// Beyond this, flows that have been sought for long give way: TCP sends again what still matters. It doesn't send
 /// resets again, so all 65,536 that a new primary may repeat must fit.
@@ -33,9 +33,8 @@ const DOUBT_AFTER: Duration = Duration::from_millis(400);
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LAST_RETRY: Duration = Duration::from_millis(800);
 
-#[derive(Default)]
-pub(super) struct Waiting {
-    pub packets: Vec<Released>,
+pub(crate) struct Waiting<P> {
+    pub packets: Vec<P>,
     /// The gateways that have had all of the packets.
     pub guesses: Vec<LinkId>,
     /// The carrier, if there is one. It has had the packets too.
@@ -52,16 +51,22 @@ pub(super) struct Waiting {
     searches: u32,
 }
 
-#[derive(Default)]
-pub(super) struct Unrouted {
-    flows: BTreeMap<Flow, Waiting>,
+impl<P> Waiting<P> {
+    fn new(since: Moment, due: Moment, searches: u32) -> Self {
+        let (packets, guesses, doubted, refusal, tries_all, seeks_writer) = Default::default();
+        Self { packets, guesses, doubted, refusal, tries_all, seeks_writer, since, due, searches }
+    }
+}
+
+pub(crate) struct Unrouted<P> {
+    flows: BTreeMap<Flow, Waiting<P>>,
     by_due: BTreeSet<(Moment, Flow)>,
     bytes: usize,
     last_search: Moment,
 }
 
 #[derive(Default)]
-pub(super) struct Search {
+pub(crate) struct Search {
     pub sought: Vec<Sought>,
     /// Every second retry takes that way too.
     pub through_backups: bool,
@@ -69,28 +74,32 @@ pub(super) struct Search {
     pub refusals: Vec<bytes::Bytes>,
 }
 
-fn cost(packet: &Released) -> usize {
+fn cost(packet: &impl Packet) -> usize {
     packet.bytes().len() + PACKET_OVERHEAD
 }
 
-impl Unrouted {
+impl<P: Packet> Unrouted<P> {
+    pub fn new() -> Self {
+        Self { flows: BTreeMap::new(), by_due: BTreeSet::new(), bytes: 0, last_search: Moment::default() }
+    }
+
     /// Returns the gateways that are being tried for its flow.
-    pub fn push(&mut self, now: Moment, packet: Released, seeks_writer: bool) -> Vec<LinkId> {
+    pub fn push(&mut self, now: Moment, packet: P, seeks_writer: bool) -> Vec<LinkId> {
         let flow = packet.headers().outbound_flow();
         if self.is_doubted(flow) {
             self.take(flow);
         }
         let searches = u32::from(!needs_carrier(packet.headers()) && !seeks_writer);
-        self.add(packet, Waiting { since: now, due: now, searches, seeks_writer, ..Waiting::default() })
+        self.add(packet, Waiting { seeks_writer, ..Waiting::new(now, now, searches) })
     }
 
     /// As `push`, for a packet that has gone through `carrier`.
-    pub fn push_doubtful(&mut self, now: Moment, packet: Released, carrier: LinkId) -> Vec<LinkId> {
+    pub fn push_doubtful(&mut self, now: Moment, packet: P, carrier: LinkId) -> Vec<LinkId> {
         let (due, doubted) = (now + DOUBT_AFTER, Some(carrier));
-        self.add(packet, Waiting { since: now, due, searches: 1, doubted, ..Waiting::default() })
+        self.add(packet, Waiting { doubted, ..Waiting::new(now, due, 1) })
     }
 
-    fn add(&mut self, packet: Released, new: Waiting) -> Vec<LinkId> {
+    fn add(&mut self, packet: P, new: Waiting<P>) -> Vec<LinkId> {
         let flow = packet.headers().outbound_flow();
         let waiting = self.flows.entry(flow).or_insert_with(|| {
             self.by_due.insert((new.due, flow));
@@ -105,7 +114,7 @@ impl Unrouted {
         guesses
     }
 
-    pub fn take(&mut self, flow: Flow) -> Option<Waiting> {
+    pub fn take(&mut self, flow: Flow) -> Option<Waiting<P>> {
         let waiting = self.flows.remove(&flow)?;
         self.by_due.remove(&(waiting.due, flow));
         self.bytes -= waiting.packets.iter().map(cost).sum::<usize>();
@@ -156,11 +165,11 @@ impl Unrouted {
     }
 
     /// A gateway can reach the flow's address. Returns the packets to try through it, which go on waiting.
-    pub fn guess(&mut self, flow: Flow, via: Via) -> Vec<Released> {
+    pub fn guess(&mut self, flow: Flow, via: Via) -> Vec<P> {
         let link = via.link;
         // What goes by address alone would be taken by any machine that has it.
         let is_fit = if self.awaits_carrier(flow) { !via.is_private() } else { via.is_unique() };
-        let is_wanted = |it: &&mut Waiting| {
+        let is_wanted = |it: &&mut Waiting<P>| {
             let may_reach = it.doubted.is_none_or(|carrier| carrier != link && is_fit);
             may_reach && (it.guesses.is_empty() || (it.tries_all && !it.guesses.contains(&link)))
         };
@@ -196,7 +205,7 @@ impl Unrouted {
                 continue;
             }
             waiting.tries_all = !waiting.guesses.is_empty();
-            let latest = waiting.packets.last().map(Released::headers).filter(|it| needs_carrier(it));
+            let latest = waiting.packets.last().map(P::headers).filter(|it| needs_carrier(it));
             let position = latest.and_then(Position::of_outbound).filter(|_| waiting.doubted.is_none());
             let position = position.or(waiting.seeks_writer.then_some(Position::DATAGRAM));
             search.sought.extend(position.map(|position| Sought { flow, position: Some(position) }));

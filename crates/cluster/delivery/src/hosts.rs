@@ -9,7 +9,8 @@ use std::time::Duration;
 use state::Moment;
 use wire::Recent;
 
-use super::routes::{LinkId, ROUTES, Via};
+use crate::LinkId;
+use crate::routes::{ROUTES, Via};
 
 /// The time between pings grows from the one to the other with the silence, since some hosts answer none.
 const FIRST_PING: Duration = Duration::from_secs(1);
@@ -25,7 +26,7 @@ struct Host {
 }
 
 #[derive(Default)]
-pub(super) struct Hosts(Recent<Ipv4Addr, Host, ROUTES>);
+pub(crate) struct Hosts(Recent<Ipv4Addr, Host, ROUTES>);
 
 impl Hosts {
     pub fn way_to(&self, address: Ipv4Addr) -> Option<Via> {

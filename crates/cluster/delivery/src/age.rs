@@ -13,7 +13,7 @@ use wire::traffic::Stamp;
 const DRIFT: u32 = 50;
 
 #[derive(Default)]
-pub(super) struct GatewayClock {
+pub(crate) struct GatewayClock {
     /// A stamp, and a moment of ours before which it was not made.
     tie: Option<(Stamp, Moment)>,
     /// The stamp that came soonest and when it did, in the period before this one and in this one. Earlier ones are
@@ -62,6 +62,6 @@ fn at_least(span: Duration) -> Duration {
 }
 
 /// The longest that a span on a gateway's clock can be on ours.
-pub(super) fn at_most(span: Duration) -> Duration {
+pub(crate) fn at_most(span: Duration) -> Duration {
     span.saturating_add(span / DRIFT)
 }

@@ -1,0 +1,25 @@
+//! Which gateway a primary's packet leaves by, and whose reset counts, with no I/O.
+//!
+//! A [`Router`] takes what gateways say, the output that a commit has released, and the time. It gives [`Event`]s.
+//! It knows nothing of terms, logs or leases.
+//!
+//! | to see how | read |
+//! |---|---|
+//! | a packet finds its gateway | `router`, `routes`, `hosts` |
+//! | one that has none gets one | `search` |
+//! | a dead gateway is noticed | `link` |
+//! | the age of a client's packet is bounded | `age` |
+
+#![forbid(unsafe_code)]
+
+mod age;
+mod hosts;
+mod link;
+mod packet;
+mod router;
+mod routes;
+mod search;
+
+pub use link::{LinkId, Way};
+pub use packet::Packet;
+pub use router::{Event, Router};

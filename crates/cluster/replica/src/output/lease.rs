@@ -1,0 +1,60 @@
+//! One gateway's lease. A stamp that it has sent is granted once a majority has followed this primary since.
+
+use std::collections::VecDeque;
+
+use delivery::Way;
+use state::Moment;
+use wire::GatewayId;
+use wire::traffic::Stamp;
+
+/// Stamps that wait for a majority. When there are more, the newest stand in for the others.
+const MAX_STAMPS: usize = 16;
+
+pub(super) struct Lease {
+    pub gateway: GatewayId,
+    /// Each with the round that must be confirmed before it becomes the grant.
+    stamps: VecDeque<(u64, Stamp)>,
+    pub grant: Option<Stamp>,
+    asks: Vec<(u64, Way)>,
+    /// No grant of this term lasts beyond this.
+    pub leased_until: Moment,
+}
+
+impl Lease {
+    pub fn new(gateway: GatewayId) -> Self {
+        Self {
+            gateway,
+            stamps: VecDeque::new(),
+            grant: None,
+            asks: Vec::new(),
+            leased_until: Moment::default(),
+        }
+    }
+
+    /// The stamp was made before `now`, so its lease ends before `now` plus its length.
+    pub fn note_stamp(&mut self, now: Moment, round: u64, stamp: Stamp) {
+        if self.stamps.len() == MAX_STAMPS {
+            self.stamps.pop_back();
+        }
+        self.stamps.push_back((round, stamp));
+        self.leased_until = self.leased_until.max(now + stamp.lease());
+    }
+
+    /// Returns whether an earlier one by that way still waits.
+    pub fn note_ask(&mut self, round: u64, way: Way) -> bool {
+        let is_repeat = self.asks.iter().any(|(_, waiting)| *waiting == way);
+        // An ask that waited long for a majority is answered with the freshest stamp all the same.
+        if !is_repeat {
+            self.asks.push((round, way));
+        }
+        is_repeat
+    }
+
+    /// Grants what a majority has confirmed, and returns the ways by which an answer is due.
+    pub fn confirm_round(&mut self, confirmed: u64) -> Vec<Way> {
+        while let Some((_, stamp)) = self.stamps.pop_front_if(|(round, _)| *round <= confirmed) {
+            self.grant = Some(stamp);
+        }
+        self.asks.extract_if(.., |(round, _)| *round <= confirmed).map(|(_, way)| way).collect()
+    }
+}
