@@ -89,7 +89,7 @@ async fn follow(cluster: &Cluster, node: NodeId, bar: &ProgressBar) -> Result<()
 fn holdup(fleet: &Fleet, node: NodeId) -> String {
     let Some(service) = fleet.services.values().min_by_key(|it| it.placement.leaving.is_empty()) else {
         return match fleet.ahead.values().flat_map(|ahead| ahead.get(&node)).next() {
-            Some(held) => format!(" ({}: {})", held.name, control::ahead::ADVICE),
+            Some(held) => format!(" ({}: {})", held.name, control::fleet::ahead::ADVICE),
             None => format!(" (waiting for it to delete them: see the log of {node})"),
         };
     };

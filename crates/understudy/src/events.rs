@@ -4,8 +4,9 @@ use std::io::{self, Write};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use control::events::{Event, Time};
+use control::events::Event;
 use control::home::Home;
+use control::time::Time;
 
 use crate::operator::with_cluster;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use control::daemon::Change;
+use control::api::Change;
 use control::fleet::Scope;
 use control::home::Home;
 use futures::{StreamExt, stream};

@@ -47,7 +47,7 @@ mod web;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use ::control::daemon::Change;
+use ::control::api::Change;
 use ::control::home::Home;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};

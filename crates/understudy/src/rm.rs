@@ -39,7 +39,7 @@ pub fn main(home: &Home, Arguments { names, force, grace }: Arguments) -> Result
         let services = names.iter().map(|name| {
             let service = fleet.service_named(*name);
             service.with_context(|| match fleet.unrecorded().flatten().any(|(_, held)| held.name == *name) {
-                true => format!("{name}: {}", control::ahead::ADVICE),
+                true => format!("{name}: {}", control::fleet::ahead::ADVICE),
                 false => format!("there is no service named {name}: `understudy status` lists them"),
             })
         });

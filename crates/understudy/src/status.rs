@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::Result;
 use bytesize::ByteSize;
 use control::client::Survey;
-use control::events::Time;
 use control::fleet::{Fleet, Scope};
 use control::home::Home;
 use control::status::{Limits, ServiceDescription, ServiceStatus};
+use control::time::Time;
 use model::bounds::printable;
 use wire::ServiceName;
 

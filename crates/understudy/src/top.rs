@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use control::fleet::NodeState;
 use control::health::State;
 use control::home::Home;
 use control::overview::{Activity, Overview, ServiceOverview};
-use control::status::NodeState;
 use rustix::termios::tcgetwinsize;
 
 use crate::operator::{cell, table, with_cluster};

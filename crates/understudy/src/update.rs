@@ -4,8 +4,8 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
+use control::api::{Change, check_fixed_options};
 use control::client::Cluster;
-use control::daemon::{Change, check_fixed_options};
 use control::fleet::{Fleet, Service};
 use control::home::Home;
 use image::{BlobStore, listing};

@@ -1,7 +1,8 @@
-//! What may link what, and how the packaged units are confined.
+//! What may link or import what, and how the packaged units are confined.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 const TOP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
@@ -68,6 +69,90 @@ fn crates_link_only_what_they_may() {
             assert!(wrong.is_empty(), "{user} links {wrong:?}");
         }
     }
+}
+
+/// The modules of `control` that are each one job, and that no other module may import.
+const CONTROLS_JOBS: [&str; 4] = ["client", "daemon", "front", "routes"];
+
+/// A module's or an item's names, from the crate's root down.
+type ModulePath = Vec<String>;
+
+fn sources(folder: &Path, module: &[String]) -> Vec<(ModulePath, PathBuf)> {
+    let in_entry = |path: PathBuf| {
+        let stem = path.file_stem().unwrap().to_str().unwrap().to_owned();
+        let below = [module, std::slice::from_ref(&stem)].concat();
+        match stem.as_str() {
+            _ if path.is_dir() => sources(&path, &below),
+            _ if stem == "tests" || path.extension().is_none_or(|it| it != "rs") => Vec::new(),
+            "lib" | "mod" => vec![(module.to_vec(), path)],
+            _ => vec![(below, path)],
+        }
+    };
+    fs::read_dir(folder).unwrap().flat_map(|entry| in_entry(entry.unwrap().path())).collect()
+}
+
+/// Every path that starts with `crate` or `super`, outside comments and tests.
+fn paths_in(module: &[String], source: &str) -> Vec<ModulePath> {
+    let code = source.split("#[cfg(test)]\nmod tests {").next().unwrap().lines();
+    let code = Vec::from_iter(code.map(|line| line.split("//").next().unwrap())).join(" ");
+    let is_in_name = |letter: char| letter.is_alphanumeric() || letter == '_';
+    let (mut paths, mut path, mut groups) = (Vec::new(), None::<ModulePath>, Vec::new());
+    for piece in code.replace("::", "/").split_inclusive(|letter| !is_in_name(letter)) {
+        let (name, mark) = piece.split_at(piece.trim_end_matches(|letter| !is_in_name(letter)).len());
+        match (name, &mut path) {
+            ("crate", None) if mark == "/" => path = Some(Vec::new()),
+            ("super", None) if mark == "/" => path = Some(module[..module.len() - 1].to_vec()),
+            ("super", Some(path)) => drop(path.pop()),
+            (name, Some(path)) if !name.is_empty() => path.push(name.to_owned()),
+            _ => {}
+        }
+        match mark {
+            "/" => {}
+            "{" if name.is_empty() => groups.extend(path.clone()),
+            _ => {
+                paths.extend(path.take());
+                if mark == "}" {
+                    groups.pop();
+                }
+                path = groups.last().cloned();
+            }
+        }
+    }
+    paths
+}
+
+/// For each module, those in its own folder that it imports from, or that any module below it does.
+fn imports_among_neighbours(folder: &str) -> BTreeMap<ModulePath, BTreeSet<ModulePath>> {
+    let mut imports = BTreeMap::<_, BTreeSet<_>>::new();
+    for (module, file) in sources(&Path::new(TOP).join(folder), &[]) {
+        for path in paths_in(&module, &fs::read_to_string(file).unwrap()) {
+            if let Some(fork) = module.iter().zip(&path).position(|(own, other)| own != other) {
+                imports.entry(module[..=fork].to_vec()).or_default().insert(path[..=fork].to_vec());
+            }
+        }
+    }
+    imports
+}
+
+#[test]
+fn controls_modules_import_each_other_one_way() {
+    let mut imports = imports_among_neighbours("crates/cluster/control/src");
+    assert!(imports[&vec!["daemon".to_owned()]].contains(&vec!["membership".to_owned()]));
+    for (user, used) in &imports {
+        let job = used.iter().find(|it| it.len() == 1 && CONTROLS_JOBS.contains(&it[0].as_str()));
+        assert!(job.is_none(), "{user:?} imports {job:?}: move what they share to a module of its own");
+    }
+    // What is left once those at either end have been taken away, again and again, lies on a circle.
+    loop {
+        let before = imports.clone();
+        imports.retain(|user, used| {
+            used.iter().any(|it| before.contains_key(it)) && before.values().any(|it| it.contains(user))
+        });
+        if imports.len() == before.len() {
+            break;
+        }
+    }
+    assert!(imports.is_empty(), "these import each other in a circle: {:?}", imports.keys());
 }
 
 /// Without its feature, `sabotage` is a function that returns `false`.

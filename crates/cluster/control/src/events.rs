@@ -2,42 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId, Term};
 
-use crate::fleet::{Fleet, SpecDigest};
+use crate::fleet::{Fleet, NodeState, SpecDigest};
 use crate::health::State;
-use crate::status::{NodeState, NodeStatus, ServiceStatus};
-
-/// Milliseconds since 1970.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Time(pub u64);
-
-impl Time {
-    pub fn now() -> Self {
-        SystemTime::now().into()
-    }
-}
-
-impl fmt::Display for Time {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        humantime::format_rfc3339_millis((*self).into()).fmt(out)
-    }
-}
-
-impl From<SystemTime> for Time {
-    fn from(time: SystemTime) -> Self {
-        Self(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
-    }
-}
-
-impl From<Time> for SystemTime {
-    fn from(Time(millis): Time) -> Self {
-        Self::UNIX_EPOCH + Duration::from_millis(millis)
-    }
-}
+use crate::status::{NodeStatus, ServiceStatus};
+use crate::time::Time;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Event {

@@ -2,14 +2,30 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::net::Ipv4Addr;
 
 use model::bounds::{Bounded, Cuts};
 use model::{MemberReport, ProgramState, ReplicaRole};
+use records::Digest;
 use serde::{Deserialize, Serialize};
-use wire::{NodeId, Term};
+use wire::{NodeId, ServiceName, Term};
 
-use crate::ahead::Held;
-use crate::fleet::COPIES;
+/// How many replicas each service has.
+pub const COPIES: usize = 3;
+
+/// Which record a node keeps a replica by.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Held {
+    pub name: ServiceName,
+    pub address: Ipv4Addr,
+    pub generation: u64,
+    pub revision: u64,
+    /// Of the record, unless the last release signed that.
+    #[serde(default)]
+    pub digest: Option<Digest>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_pending: bool,
+}
 
 /// What a node says of one replica. Nothing in it changes under steady load, since a change is a write to etcd.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

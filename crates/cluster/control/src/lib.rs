@@ -7,16 +7,20 @@
 //!    └── files, logs and fresh status ────────────────────────► agent
 //! ```
 //!
-//! [`fleet`] is the data, [`placement`], [`health`] and [`events`] are pure functions of it, and the rest moves it about.
+//! Four jobs stand side by side, and none imports another: the control [`daemon`], the command's [`client`], etcd's
+//! [`front`] and a gateway's [`routes`]. They share, from the bottom up:
+//!
+//! - the data: [`health`] and [`fleet`]
+//! - pure functions of it: [`placement`], [`status`], [`events`] and [`overview`]
+//! - what is said: [`api`] to control daemons, [`agent`] to nodes, and [`tokens`] to new machines
+//! - the ways to say it: [`https`], and to etcd [`store`], [`reporting`] and [`membership`]
 
 #![forbid(unsafe_code)]
 
 pub mod agent;
-pub mod ahead;
-mod audit;
+pub mod api;
 pub mod client;
 pub mod daemon;
-mod daemons;
 pub mod events;
 pub mod fleet;
 pub mod front;
@@ -26,16 +30,17 @@ pub mod https;
 pub mod kept_file;
 pub mod membership;
 pub mod metrics;
+mod order;
 pub mod overview;
-pub mod parts;
+mod page;
 pub mod placement;
-mod recoveries;
 pub mod reporting;
 pub mod routes;
 mod runtime;
 pub mod size;
 pub mod status;
 pub mod store;
+pub mod time;
 pub mod tokens;
 pub mod usages;
 pub mod versions;

@@ -7,10 +7,10 @@ use anyhow::{Result, anyhow};
 use tokio::time::sleep;
 use wire::{Credentials, Identity};
 
-use crate::client::POLL;
 use crate::home::ClusterConfig;
 use crate::https;
 use crate::store::{Change, Session, Store, keys};
+use crate::time::POLL;
 use crate::versions::Versions;
 
 const POLLS_FOR_A_WARNING: u32 = 200;

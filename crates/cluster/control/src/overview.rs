@@ -8,7 +8,8 @@ use wire::{NodeId, ServiceId};
 
 use crate::events::Event;
 use crate::fleet::{Fleet, Service};
-use crate::status::{NodeStatus, ServiceStatus, natural_order};
+use crate::order::natural_order;
+use crate::status::{NodeStatus, ServiceStatus};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Overview {
@@ -18,7 +19,7 @@ pub struct Overview {
     pub drains: BTreeMap<NodeId, usize>,
     /// The latest, oldest first.
     pub events: Vec<Event>,
-    pub parts: crate::parts::Parts,
+    pub parts: crate::fleet::parts::Parts,
     /// What is amiss with those, in words.
     pub troubles: Vec<String>,
     /// Whether the fleet could lose a rack, and that in words.
@@ -75,7 +76,7 @@ pub struct Activity {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sample {
-    pub time: crate::events::Time,
+    pub time: crate::time::Time,
     #[serde(flatten)]
     pub activity: Activity,
 }

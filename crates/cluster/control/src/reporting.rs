@@ -11,8 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tokio::sync::watch;
 use wire::{Credentials, Identity, ServiceId};
 
-use crate::front::LARGEST_REPORTS;
-use crate::store::{Change, Session, keys};
+use crate::store::{Change, LARGEST_REPORTS, Session, keys};
 
 /// A claim as etcd or a disk has it. The last release kept only addresses.
 pub enum Stored<Earlier> {

@@ -1,7 +1,6 @@
 //! What `status` and `nodes` show. Scripts depend on these fields: add to them, and change none.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use model::ProgramState;
@@ -9,9 +8,10 @@ use serde::{Deserialize, Serialize};
 use state::StateVersion;
 use wire::{NodeId, ServiceName, Term};
 
-use crate::events::Time;
-use crate::fleet::{COPIES, Fleet, Service};
+use crate::fleet::{COPIES, Fleet, NodeState, Service};
 use crate::health::State;
+use crate::order::natural_order;
+use crate::time::Time;
 use crate::versions::Versions;
 
 pub(crate) const UNCONFIRMED: &str =
@@ -161,7 +161,7 @@ impl ServiceStatus {
         if let Some(dispute) = fleet.explain_dispute(service) {
             reasons.push(dispute);
         } else if fleet.is_behind_on(service.id) {
-            reasons.push(crate::ahead::ADVICE.to_owned());
+            reasons.push(crate::fleet::ahead::ADVICE.to_owned());
         } else if service.history.remove_by.is_some() {
             reasons.push("being removed".to_owned());
         } else if health.is_serving() && health.revision() < service.intent.revision {
@@ -209,21 +209,6 @@ impl ServiceStatus {
         let mut all: Vec<_> = fleet.services.values().map(|service| Self::of(fleet, service)).collect();
         all.sort_by_cached_key(|service| natural_order(service.name.as_str()));
         all
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum NodeState {
-    Up,
-    Down,
-    Draining,
-    Drained,
-}
-
-impl fmt::Display for NodeState {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        self.serialize(out)
     }
 }
 
@@ -285,10 +270,4 @@ impl NodeStatus {
         all.sort_by_cached_key(|node| natural_order(node.name.as_str()));
         all
     }
-}
-
-/// Puts `n2` before `n10`.
-pub(crate) fn natural_order(name: &str) -> (String, usize, String) {
-    let stem = name.trim_end_matches(|letter: char| letter.is_ascii_digit());
-    (stem.to_owned(), name.len(), name.to_owned())
 }

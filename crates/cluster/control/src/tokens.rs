@@ -20,9 +20,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use wire::{Identity, Role};
 
-use crate::events::Time;
 use crate::home::{Home, replace_file, second_port};
 use crate::https::{Connection, Failure};
+use crate::time::Time;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const ROUNDS: usize = 3;

@@ -6,8 +6,9 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use control::fleet::NodeState;
 use control::health::State;
-use control::status::{NodeState, ServiceStatus};
+use control::status::ServiceStatus;
 use lab::dev::{Action, DiskFault, Machine, Target};
 use lab::load::{Load, Plan};
 use rand::Rng;

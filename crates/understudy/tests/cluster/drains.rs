@@ -3,10 +3,9 @@
 use std::fs;
 use std::process::{Child, Stdio};
 
-use control::fleet::Fleet;
+use control::fleet::{Fleet, NodeState};
 use control::health::State;
 use control::home::Home;
-use control::status::NodeState;
 use control::store::{self, Store, keys};
 use etcd_client::Txn;
 use lab::dev::{Action, DiskFault, Layout, Machine, Target};

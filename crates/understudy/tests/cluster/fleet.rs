@@ -2,8 +2,8 @@
 
 use std::process::Stdio;
 
+use control::fleet::NodeState;
 use control::health::State;
-use control::status::NodeState;
 use lab::dev::Layout;
 
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load};

@@ -9,14 +9,13 @@ use std::cell::{Cell, RefCell};
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
-use std::thread;
 use std::time::{Duration, Instant};
-use std::{fs, io};
+use std::{fs, io, thread};
 
 use control::client::Cluster;
-use control::fleet::{Fleet, Scope};
+use control::fleet::{Fleet, NodeState, Scope};
 use control::health::State;
-use control::status::{NodeState, NodeStatus, ServiceStatus};
+use control::status::{NodeStatus, ServiceStatus};
 pub use lab::PROMISED_STALL;
 use lab::dev::{Alarm, Layout, Machine, TemporaryLab};
 use lab::load::{Figures, Load, Plan, Protocol, Report, Target};

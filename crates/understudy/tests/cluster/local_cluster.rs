@@ -6,7 +6,7 @@ use std::net::{TcpStream, UdpSocket};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use control::status::NodeState;
+use control::fleet::NodeState;
 use lab::dev::{Action, Lab, Layout, Machine, Target};
 use rustix::process::{Pid, Signal, kill_process};
 

@@ -1,14 +1,14 @@
 //! Disks that come back old or empty while the third copy lags: the service remembers every answer, or holds.
 
-use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::process::Stdio;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
+use control::fleet::NodeState;
 use control::health::State;
-use control::status::{NodeState, ServiceStatus};
+use control::status::ServiceStatus;
 use lab::dev::{Action, DiskFault, Layout, Machine, Target};
 
 use crate::harness::{PROMISED_STALL, TestCluster, await_value, machine};

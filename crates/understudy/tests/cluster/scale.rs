@@ -4,9 +4,9 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use control::fleet::Fleet;
+use control::fleet::{Fleet, NodeState};
 use control::health::State;
-use control::status::{NodeState, ServiceStatus};
+use control::status::ServiceStatus;
 use lab::dev::{Action, Layout, Machine, Target};
 use lab::load::Plan;
 use rand::Rng;

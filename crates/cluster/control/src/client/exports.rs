@@ -21,7 +21,7 @@ use wire::{NodeId, ServiceId, ServiceName};
 use super::blobs::{SLOWEST_UPLOAD, upload_missing};
 use super::replicas::{MOST_TRIES, SLOW_TIMEOUT};
 use super::{CALL_TIMEOUT, Cluster, POLL, Source, within};
-use crate::daemon::{Admission, Wanted};
+use crate::api::{Admission, Wanted};
 use crate::fleet::{Fleet, Scope, Service, SpecDigest};
 use crate::https::{Connection, Failure};
 use crate::status::ServiceStatus;

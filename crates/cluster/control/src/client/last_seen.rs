@@ -10,10 +10,9 @@ use records::{Claim, Verdict, merge};
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId, ServiceName};
 
-use super::namesakes::Bearers;
-use crate::events::Time;
-use crate::fleet::{COPIES, Fleet, Service};
+use crate::fleet::{Bearers, COPIES, Fleet, Service};
 use crate::home::replace_file;
+use crate::time::Time;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct LastSeen(BTreeMap<ServiceName, Seen>);

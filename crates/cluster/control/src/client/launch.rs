@@ -14,8 +14,8 @@ use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
 
 use super::blobs::upload_missing;
 use super::{CALL_TIMEOUT, Cluster, POLL, Survey, within};
-use crate::ahead::ADVICE;
-use crate::daemon::{Admission, Wanted};
+use crate::api::{Admission, Wanted};
+use crate::fleet::ahead::ADVICE;
 use crate::fleet::{COPIES, Fleet, Scope, Service, SpecDigest};
 use crate::health::State;
 use crate::https::{Connection, Failure};

@@ -36,12 +36,14 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use wire::{Credentials, GatewayId, Identity, NodeId, Role, ServiceId};
 
-use crate::events::{Event, Time};
+use crate::events::Event;
+use crate::fleet::parts::Parts;
 use crate::fleet::{CommandId, Fleet, Scope, Service};
 use crate::home::{ClusterConfig, Home};
 use crate::https::{Connection, Failure};
 use crate::overview::Overview;
-use crate::parts::Parts;
+pub use crate::time::POLL;
+use crate::time::Time;
 use crate::tokens::{Invitation, Token};
 
 /// How long one control daemon has before the next is tried beside it.
@@ -51,8 +53,6 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Long enough for etcd to elect a leader, and for the control daemons to find it.
 const RETRY_FOR: Duration = Duration::from_secs(10);
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
-/// How often a command that waits for something looks again.
-pub const POLL: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Cluster {

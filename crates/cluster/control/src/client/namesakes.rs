@@ -8,9 +8,7 @@ use std::collections::BTreeMap;
 use records::{Claim, Dispute};
 use wire::{NodeId, ServiceId, ServiceName};
 
-use crate::fleet::{COPIES, Fleet};
-
-pub type Bearers = BTreeMap<ServiceId, [NodeId; COPIES]>;
+use crate::fleet::{Bearers, COPIES, Fleet};
 
 /// Finds the services that another replaces: one of the fleet's, or one that this machine has `seen`.
 pub(super) fn note_replaced<'a>(fleet: &mut Fleet, seen: impl Iterator<Item = &'a Claim>) {
@@ -85,8 +83,8 @@ pub(super) fn explain(name: ServiceName, bearers: &Bearers) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ahead::Held;
     use crate::fleet::{Scope, Service};
+    use crate::health::Held;
     use crate::health::Report;
     use crate::health::tests::node;
 

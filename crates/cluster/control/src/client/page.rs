@@ -15,11 +15,11 @@ use tokio::net::TcpListener;
 use wire::ServiceName;
 
 use super::{CALL_TIMEOUT, CONNECT_TIMEOUT, Cluster, unreachable, within};
-use crate::daemon::PAGE_FILES;
 use crate::events::Event;
 use crate::fleet::Scope;
 use crate::https::Failure;
 use crate::overview::Sample;
+use crate::page::PAGE_FILES;
 use crate::status::ServiceDescription;
 
 const LOG_BYTES_SHOWN: usize = 32 << 10;

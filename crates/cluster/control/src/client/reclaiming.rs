@@ -1,4 +1,4 @@
-//! Taking a service's record back from its nodes, when etcd is [behind](crate::ahead) them.
+//! Taking a service's record back from its nodes, when etcd is [behind](crate::fleet::ahead) them.
 
 use std::collections::BTreeMap;
 
@@ -10,9 +10,9 @@ use wire::{NodeId, ServiceId};
 use super::claims::of_own_nodes;
 use super::{CALL_TIMEOUT, Cluster, within};
 use crate::agent::Founding;
-use crate::ahead::Held;
-use crate::daemon::Reclaimed;
+use crate::api::Reclaimed;
 use crate::fleet::{Fleet, Service};
+use crate::health::Held;
 use crate::https::cut_to_size;
 
 impl Cluster {

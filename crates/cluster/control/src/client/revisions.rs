@@ -12,8 +12,8 @@ use tokio::time::{Instant, sleep};
 use super::launch::{LONGEST_WARM_UP, PROBATION};
 use super::rehearsal::files_of;
 use super::{Cluster, POLL, Stock};
-use crate::ahead::ADVICE;
-use crate::daemon::{Change, Revision, may_go};
+use crate::api::{Change, Revision, may_go};
+use crate::fleet::ahead::ADVICE;
 use crate::fleet::{Fleet, Scope, Service, SpecDigest};
 use crate::health::State;
 

@@ -18,7 +18,7 @@ use super::claims::{drop_unsigned_replaces, is_borne_out, of_own_nodes, piece_to
 use super::last_seen::LastSeen;
 use super::{Cluster, POLL, namesakes, persist, within};
 use crate::agent::Holdings;
-use crate::daemon::Admission;
+use crate::api::Admission;
 use crate::fleet::{CommandId, Fleet, Scope, Service};
 use crate::health::State;
 use crate::home::replace_file;
@@ -223,7 +223,7 @@ impl Cluster {
         }
     }
 
-    /// Puts what the nodes remember in the place of the records that etcd is [behind](crate::ahead) on, so
+    /// Puts what the nodes remember in the place of the records that etcd is [behind](crate::fleet::ahead) on, so
     /// that those services can be seen and reached. Returns those whose placement is so taken.
     async fn overlay_later_records(&self, fleet: &mut Fleet) -> Vec<ServiceId> {
         let ahead = fleet.ahead.values().flat_map(|ahead| ahead.keys().copied()).collect();

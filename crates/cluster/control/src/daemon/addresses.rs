@@ -8,10 +8,10 @@ use rand::seq::IteratorRandom;
 use records::Machine;
 use wire::{GatewayId, NodeId, ServiceName};
 
-use super::api::Admission;
-use super::view::Mirror;
-use crate::ahead::ADVICE;
+use super::mirror::Mirror;
+use crate::api::Admission;
 use crate::fleet::COPIES;
+use crate::fleet::ahead::ADVICE;
 
 /// Those who say that one address belongs to a service which etcd lacks.
 #[derive(Default)]

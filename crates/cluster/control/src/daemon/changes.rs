@@ -6,14 +6,29 @@ use std::net::Ipv4Addr;
 use anyhow::Result;
 use etcd_client::TxnOp;
 use records::{Claim, Machine, RecordState, Tombstone};
+use serde::{Deserialize, Serialize};
 use wire::{Credentials, GatewayId, NodeId, ServiceId, ServiceSpec};
 
-use super::view::Plan;
 use crate::fleet::{CommandId, Fleet, Service, SpecDigest};
 use crate::store::{self, keys};
 
 /// etcd takes 128 operations in a transaction, and one is the plan's.
 pub const MAX_WRITES: usize = 127;
+
+/// The value at [`keys::PLAN`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Plan {
+    /// The service address that was given out last.
+    pub last_address: Option<Ipv4Addr>,
+    /// Whether an operator has said that etcd has all services: by the first `run` after `init`, or by `reclaim`.
+    /// An empty etcd is otherwise taken to be lost.
+    #[serde(default = "is_whole_since_last_release")]
+    pub is_whole: bool,
+}
+
+fn is_whole_since_last_release() -> bool {
+    true
+}
 
 /// Steps, each of which is written whole and leaves the fleet consistent. Only some may be written.
 pub struct Changes {

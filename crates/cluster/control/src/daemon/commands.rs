@@ -3,15 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use axum::Json;
-use axum::extract::State;
 use records::founding::Command;
 use tokio::time::Instant;
 
-use super::api::Api;
 use crate::fleet::CommandId;
-use crate::https::Failure;
-use crate::store::{self, keys};
 
 /// A command that is silent for this long has ended. To be mistaken about that costs it another try, and no more.
 const SILENCE: Duration = Duration::from_secs(5);
@@ -40,9 +35,4 @@ impl Commands {
             _ => Command::Ended,
         }
     }
-}
-
-pub async fn announce(State(api): State<Api>, Json(command): Json<CommandId>) -> Result<Json<()>, Failure> {
-    api.view_as_it_is()?.session.transact(Vec::new(), vec![store::put(keys::COMMAND, &command)]).await?;
-    Ok(Json(()))
 }

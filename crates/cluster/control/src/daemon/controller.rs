@@ -11,8 +11,10 @@ use wire::{Credentials, signers_certificate};
 
 use super::changes::Changes;
 use super::founding::{self, Attempts};
-use super::view::{Mirror, View};
-use super::{recovery, revisions};
+use super::mirror::Mirror;
+use super::recovery;
+use super::view::View;
+use crate::api::may_go;
 use crate::fleet::{Fleet, Service};
 use crate::placement::{Planner, Timeouts, Timers, reconcile};
 use crate::store::{self, keys};
@@ -43,9 +45,7 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
                 timers.observe(&mirror.fleet, Instant::now());
                 // One at a time: a spec is deleted by whichever of its services goes last.
                 let mut all = mirror.fleet.services.values();
-                if let Some(service) =
-                    all.find(|it| is_elected(mirror) && revisions::may_go(&mirror.fleet, it))
-                {
+                if let Some(service) = all.find(|it| is_elected(mirror) && may_go(&mirror.fleet, it)) {
                     changes.remove_service(&mirror.fleet, service);
                     return Ok(Vec::new());
                 }

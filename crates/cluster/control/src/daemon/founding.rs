@@ -9,7 +9,7 @@ use records::founding::{self, Progress, Step};
 use wire::{NodeId, ServiceId, ServiceName};
 
 use super::changes::Changes;
-use super::view::Mirror;
+use super::mirror::Mirror;
 use crate::fleet::{COPIES, Fleet, Placement, Service};
 use crate::placement::Planner;
 

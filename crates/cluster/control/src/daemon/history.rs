@@ -10,8 +10,9 @@ use tokio::time::sleep;
 use wire::NodeId;
 
 use super::view::View;
-use crate::events::{Event, EventTracker, Kind, Time};
+use crate::events::{Event, EventTracker, Kind};
 use crate::fleet::Fleet;
+use crate::time::Time;
 
 /// Enough for the loss of a rack, and its rebuilding, in a fleet of thousands of services.
 const EVENTS_KEPT: usize = 20_000;

@@ -8,7 +8,7 @@ use records::Machine;
 use wire::{Credentials, Identity, Role, ServiceId, ServiceSpec};
 
 use super::api::Api;
-use super::view::Mirror;
+use super::mirror::Mirror;
 use crate::fleet::{COPIES, Service, SpecDigest};
 use crate::https::Failure;
 use crate::reporting::machine_of;

@@ -8,9 +8,9 @@ use axum::routing::post;
 use axum::{Json, Router};
 
 use super::api::Api;
-use crate::events::Time;
 use crate::https::Failure;
 use crate::store::{self, keys};
+use crate::time::Time;
 use crate::tokens::{Claim, Invitation};
 
 /// For this long after its end, a token is refused for what it is, and not as unknown.

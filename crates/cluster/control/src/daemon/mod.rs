@@ -5,6 +5,7 @@
 
 mod activity;
 mod addresses;
+mod admission;
 mod api;
 mod changes;
 mod commands;
@@ -13,7 +14,10 @@ mod founding;
 mod history;
 mod holders;
 mod joining;
+mod machines;
+mod mirror;
 mod observation;
+mod operators;
 mod probes;
 mod reclaiming;
 mod recovery;
@@ -27,10 +31,6 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::Result;
-pub use api::{Admission, Wanted};
-pub use observation::PAGE_FILES;
-pub use reclaiming::Reclaimed;
-pub use revisions::{Change, Revision, check_fixed_options, may_go};
 use wire::Credentials;
 
 use crate::home::{ClusterConfig, second_port};
@@ -55,7 +55,7 @@ pub async fn run(
         Api { view: current.clone(), service_network: cluster.service_network, parts: Default::default() };
     let mut routes = observation::routes(api.clone(), credentials.clone(), history.clone());
     routes.for_operators =
-        routes.for_operators.merge(api::routes(api.clone())).merge(holders::for_operators(api.clone()));
+        routes.for_operators.merge(operators::routes(api.clone())).merge(holders::for_operators(api.clone()));
     routes.for_operators = routes.for_operators.merge(joining::for_operators(api.clone()));
     routes.for_members = Some(holders::for_members(api.clone()));
     let (name, credentials, current, history) = (credentials.identity(), &credentials, &current, &history);
@@ -64,7 +64,7 @@ pub async fn run(
     let follow = store.while_connected(|session| async move {
         // What took this daemon's lease may have taken the nodes' too, and a new view would show them all as down.
         if last_lease.get().is_some_and(|lease| lease != session.lease()) {
-            tokio::time::sleep(view::LINGER).await;
+            tokio::time::sleep(mirror::LINGER).await;
         }
         last_lease.set(Some(session.lease()));
         holders::repeat_revocations(&session, credentials).await?;

@@ -12,28 +12,20 @@ use wire::Credentials;
 use super::activity::Meter;
 use super::api::Api;
 use super::history::History;
-use crate::events::{Event, Time};
+use crate::events::Event;
 use crate::fleet::Scope;
+use crate::fleet::parts::Parts;
 use crate::home::second_port;
 use crate::https::{Failure, Routes};
 use crate::metrics::{self, Scrape};
 use crate::overview::{Overview, ServiceOverview};
-use crate::parts::Parts;
+use crate::page::PAGE_FILES;
 use crate::status::NodeStatus;
+use crate::time::Time;
 
 const EVENTS_ON_THE_PAGE: usize = 200;
 /// Has the browser refuse anything that doesn't come from where the page did.
 const PAGE_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
-
-/// Each with its name, type and contents.
-pub const PAGE_FILES: [(&str, &str, &str); 6] = [
-    ("", "text/html; charset=utf-8", include_str!("page/index.html")),
-    ("service", "text/html; charset=utf-8", include_str!("page/service.html")),
-    ("style.css", "text/css", include_str!("page/style.css")),
-    ("elements.js", "text/javascript", include_str!("page/elements.js")),
-    ("script.js", "text/javascript", include_str!("page/script.js")),
-    ("service.js", "text/javascript", include_str!("page/service.js")),
-];
 
 struct Observer {
     api: Api,

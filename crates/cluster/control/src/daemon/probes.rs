@@ -15,10 +15,11 @@ use wire::{Credentials, Role};
 use super::api::Api;
 use super::history::History;
 use crate::events::Kind;
+use crate::fleet::NodeState;
+use crate::fleet::parts::{Part, Parts};
 use crate::home::{ClusterConfig, second_port};
 use crate::https::Connection;
-use crate::parts::{Part, Parts};
-use crate::status::{NodeState, natural_order};
+use crate::order::natural_order;
 use crate::store::Store;
 
 const PROBE_EVERY: Duration = Duration::from_secs(1);

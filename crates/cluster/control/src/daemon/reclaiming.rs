@@ -5,26 +5,16 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::extract::State;
 use records::{Claim, Dispute, RecordState};
-use serde::{Deserialize, Serialize};
-use wire::ServiceId;
 
 use super::addresses::any_address;
 use super::api::Api;
 use super::changes::Changes;
-use super::view::Mirror;
+use super::mirror::Mirror;
 use crate::agent::Founding;
-use crate::events::Time;
+use crate::api::Reclaimed;
 use crate::fleet::{Fleet, Placement, Service, SpecDigest};
 use crate::https::Failure;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Reclaimed {
-    pub id: ServiceId,
-    /// What its nodes hold, if they are ahead of etcd.
-    pub held: Option<Founding>,
-    /// Whether it is to win against every other record of its name or address, and those services are to be deleted.
-    pub keep: bool,
-}
+use crate::time::Time;
 
 pub async fn reclaim(State(api): State<Api>, Json(reclaimed): Json<Reclaimed>) -> Result<Json<()>, Failure> {
     let view = api.view().await?;

@@ -17,12 +17,12 @@ use wire::{NodeId, ServiceId};
 use super::api::Api;
 use super::changes::Changes;
 use super::founding::{Attempts, fit_members, is_fit};
-use super::view::Mirror;
-use crate::client::POLL;
+use super::mirror::Mirror;
 use crate::fleet::{COPIES, CommandId, Fleet, Service};
 use crate::home::second_port;
 use crate::https::{Connection, Failure};
 use crate::placement::Planner;
+use crate::time::POLL;
 
 /// Suspends a service for as long as `command` runs. A later command takes over from an earlier one.
 pub async fn order(

@@ -5,37 +5,16 @@ use std::time::{Duration, SystemTime};
 use axum::Json;
 use axum::extract::{Path, State};
 use model::{ServiceId, ServiceSpec};
-use serde::{Deserialize, Serialize};
 
 use super::api::Api;
 use super::changes::Changes;
-use crate::events::Time;
+use crate::api::{Change, Revision, check_fixed_options};
 use crate::fleet::{Fleet, Service, SpecDigest};
 use crate::https::Failure;
+use crate::time::Time;
 
 /// Beyond its grace, a program that is being removed has this long to be killed, with a failover on the way.
 const TIME_TO_KILL: Duration = Duration::from_secs(5);
-/// And this much more while it has a primary, which may have lost etcd, and must then be relieved first.
-const TIME_TO_RELIEVE: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Revision {
-    /// Chosen at random by the caller.
-    pub token: u64,
-    /// The revision that the caller saw. If there has been another since, this one is refused.
-    pub after: u64,
-    pub change: Change,
-    pub grace: Duration,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Change {
-    Start,
-    Stop,
-    Restart,
-    Remove,
-    Update { spec: Box<ServiceSpec>, reserve: u64 },
-}
 
 pub async fn spec(
     State(api): State<Api>,
@@ -125,39 +104,4 @@ fn apply(
     let given_up = before.specs().filter(|old| service.specs().all(|kept| kept != *old));
     given_up.for_each(|old| changes.release_spec(fleet, before, old));
     Ok(service)
-}
-
-/// Refuses to change an option that is built into a service's replicas or its saved state.
-pub fn check_fixed_options(
-    fleet: &Fleet,
-    service: &Service,
-    old: &ServiceSpec,
-    new: &ServiceSpec,
-) -> Result<(), String> {
-    // A record that was reclaimed has only the features that were granted.
-    let asked = new.program.cpu_features.as_deref();
-    let keeps_cpu = asked.is_none()
-        || asked == old.program.cpu_features.as_deref()
-        || fleet.cpu_for(asked).looks_like(&service.cpu);
-    let differences = [
-        (old.durability != new.durability, "its --durability"),
-        (old.epoch != new.epoch, "its --epoch"),
-        (!keeps_cpu, "its --cpu-features"),
-        (old.program.whole_base != new.program.whole_base, "between an image and the machine's folders"),
-    ];
-    let Some((_, what)) = differences.into_iter().find(|(differs, _)| *differs) else { return Ok(()) };
-    Err(format!(
-        "{} can't change {what}: copy its files out with `understudy cp`, and run it anew",
-        service.name
-    ))
-}
-
-/// Whether a service is being removed, and its clients have been told, or can't be.
-pub fn may_go(fleet: &Fleet, service: &Service) -> bool {
-    service.history.remove_by.is_some_and(|deadline| {
-        let health = fleet.health(service);
-        let extra = if health.followers().next().is_some() { TIME_TO_RELIEVE } else { Duration::ZERO };
-        health.revision() >= service.intent.revision
-            || Time::now().0 >= deadline.0.saturating_add(extra.as_millis() as u64)
-    })
 }

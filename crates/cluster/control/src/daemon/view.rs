@@ -1,244 +1,24 @@
-//! A control daemon's copy of the fleet, and the one way in which it changes the real one.
+//! Keeping the mirror up to date, and the one way in which a control daemon changes the real fleet.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use etcd_client::Compare;
-use records::{Claim, Digest, Fence, Machine, RecordState, Registry, Tombstone, Verdict, merge};
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
-use wire::{Credentials, GatewayId, NodeId, ServiceId};
+use wire::Credentials;
 
 use super::changes::Changes;
-use super::commands::Commands;
-use crate::fleet::{COPIES, Fleet, Service};
+use super::mirror::Mirror;
 use crate::https::Failure;
-use crate::reporting::{self, Stored};
+use crate::reporting::{self};
 use crate::store::{self, Change, Revision, Session, keys};
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a node's reports outlive its lease. An etcd leader that wakes from a pause revokes every lease
-/// that it thinks is overdue, and the living take this long to notice and write their reports again.
-pub const LINGER: Duration = Duration::from_secs(2);
 /// How long an operator's call waits for machines that are probably about to speak, before it goes by what is known.
 pub const PATIENCE: Duration = Duration::from_secs(5);
-
-/// The value at [`keys::PLAN`].
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Plan {
-    /// The service address that was given out last.
-    pub last_address: Option<Ipv4Addr>,
-    /// Whether an operator has said that etcd has all services: by the first `run` after `init`, or by `reclaim`.
-    /// An empty etcd is otherwise taken to be lost.
-    #[serde(default = "is_whole_since_last_release")]
-    pub is_whole: bool,
-}
-
-fn is_whole_since_last_release() -> bool {
-    true
-}
-
-#[derive(Default)]
-pub struct Mirror {
-    pub fleet: Fleet,
-    pub plan: Plan,
-    plan_revision: Revision,
-    pub controllers_lease: Option<i64>,
-    /// When each node that has lost its lease is to be taken for down.
-    lingering: BTreeMap<NodeId, Instant>,
-    pub registry: Registry,
-    /// Until when operators' calls wait. Set if etcd has gone back, or has services and this daemon can't tell.
-    patient_until: Option<Instant>,
-    /// A report from before this may have come out of a backup, though nothing shows that etcd has gone back: this
-    /// daemon may have been out of touch ever since.
-    roll_call: Revision,
-    /// The nodes with such reports.
-    unanswered: BTreeSet<NodeId>,
-    /// Those that have told what they hold since etcd last went back.
-    pub heard_gateways: BTreeSet<GatewayId>,
-    vacated: BTreeMap<ServiceId, Ipv4Addr>,
-    pub commands: Commands,
-}
-
-impl Mirror {
-    fn apply(&mut self, change: &Change, judge: &Credentials) -> Result<()> {
-        self.hear_machines(change, judge);
-        let (fleet, listing) = (&mut self.fleet, &mut self.registry.listing);
-        change.apply_claim(keys::NODES.0, &mut fleet.nodes);
-        change.apply_claim(keys::GATEWAYS.0, &mut fleet.gateways);
-        change.apply(keys::VACATED.0, &mut self.vacated)?;
-        if let Some(id) = change.name(keys::SERVICES.0) {
-            if let Some(service) = change.value::<Service>()? {
-                let claim = service.record().claim();
-                listing.removed.remove(&id);
-                for (&replaced, &generation) in claim.replaces.iter().filter(|_| claim.is_in_force()) {
-                    if !listing.has_removed(replaced, generation) {
-                        listing.removed.insert(replaced, Tombstone::UpTo { generation });
-                        fleet.compare_record(replaced, &listing.removed);
-                    }
-                }
-                listing.claims.insert(id, claim);
-                fleet.services.insert(id, service);
-            } else if let Some(service) = fleet.services.remove(&id) {
-                listing.removed.insert(id, Tombstone::UpTo { generation: service.placement.generation });
-                if listing.claims.get(&id).is_some_and(|it| it.state != RecordState::Removed) {
-                    listing.claims.remove(&id);
-                }
-            }
-            fleet.compare_record(id, &listing.removed);
-        } else if let Some(node) = change.name(keys::REPORTS.0) {
-            match change.claim() {
-                Some(reports) => {
-                    fleet.reports.insert(node, reports);
-                    fleet.compare_reports(node, &listing.removed);
-                    self.lingering.remove(&node);
-                    match change.revision() < self.roll_call {
-                        true => self.unanswered.insert(node),
-                        false => self.unanswered.remove(&node),
-                    };
-                }
-                None => drop(self.lingering.insert(node, Instant::now() + LINGER)),
-            }
-        } else if let Some(id) = change.name(keys::ROSTER.0) {
-            match change.value::<Stored<Ipv4Addr>>()? {
-                Some(Stored::Claim(claim)) if !claim.is_in_force() => {
-                    if !listing.has_removed(id, claim.generation) {
-                        listing.removed.insert(id, Tombstone::UpTo { generation: claim.generation });
-                        fleet.compare_record(id, &listing.removed);
-                    }
-                    listing.claims.insert(id, claim);
-                }
-                Some(_) => {}
-                None => {
-                    listing.claims.remove(&id);
-                    listing.removed.entry(id).or_insert(Tombstone::OF_ADDRESS);
-                }
-            }
-        } else if let Some(node) = change.name(keys::DRAINS.0) {
-            match change.value()? {
-                Some(()) => fleet.draining.insert(node),
-                None => fleet.draining.remove(&node),
-            };
-        } else if change.key() == keys::COMMAND && change.revision() > self.roll_call {
-            change.value()?.into_iter().for_each(|command| self.commands.hear(command));
-        } else if change.key() == keys::PLAN {
-            (self.plan, self.plan_revision) = (change.value()?.unwrap_or_default(), change.revision());
-        } else if change.key() == keys::CONTROLLER {
-            (fleet.controller, self.controllers_lease) = (change.value()?, change.lease());
-        }
-        Ok(())
-    }
-
-    /// Their nonsense must not stop anyone else.
-    fn hear_machines(&mut self, change: &Change, judge: &Credentials) {
-        if let Some((from, claims)) = reporting::remembered_in(change) {
-            self.registry.hear_claims(from, claims);
-        } else if let Some(from) = change.name(keys::OFFERED.0) {
-            let records = change.value().ok().flatten().unwrap_or_default();
-            self.registry.hear_records(from, records, |record| reporting::is_signed(judge, record));
-        } else if let Some(from) = change.name(keys::SAVED.0).filter(|_| change.revision() > self.roll_call) {
-            // What a machine has saved stays saved when its lease runs out.
-            let Ok(Some(saved)) = change.value() else { return };
-            self.fleet.acknowledgements.saved.insert(from, saved);
-            if let Machine::Gateway(gateway) = from {
-                self.heard_gateways.insert(gateway);
-            }
-        }
-    }
-
-    /// Takes over what the last view knew, and says whether etcd may have gone back since one that was trusted.
-    fn succeed(&mut self, earlier: &Self) -> bool {
-        let has_gone_back = self.plan_revision < earlier.plan_revision;
-        self.heard_gateways.extend(earlier.heard_gateways.iter().filter(|_| !has_gone_back));
-        has_gone_back || earlier.patient_until.is_some_and(|time| Instant::now() < time)
-    }
-
-    /// Whether a node is alive, by a report that can't have come out of a backup.
-    pub fn has_answered(&self, node: NodeId) -> bool {
-        self.fleet.is_alive(node) && !self.unanswered.contains(&node)
-    }
-
-    /// Whether a service's record must stay as it is, since a later one is known, or its holders may have moved on from
-    /// what a backup shows. Two with a copy speak for it, so that one that never answers can't pin it.
-    pub fn awaits_answers_on(&self, id: ServiceId) -> bool {
-        let holders = || self.fleet.services.get(&id).into_iter().flat_map(Service::holders);
-        self.fleet.disputes.get(&id).is_some_and(|it| it.forbids_change())
-            || holders().any(|node| self.unanswered.contains(&node))
-                && !self.have_most_answered(id, holders())
-    }
-
-    pub fn have_most_answered(&self, id: ServiceId, holders: impl Iterator<Item = NodeId>) -> bool {
-        let has_copy = |node| {
-            let report = self.fleet.reports.get(&node).and_then(|reports| reports.get(&id));
-            report.is_some_and(|it| it.replica.generation > 0 && !it.replica.is_empty)
-        };
-        holders.filter(|node| self.has_answered(*node) && has_copy(*node)).count() > COPIES / 2
-    }
-
-    /// Whether a claim that etcd lacks still holds its name and address.
-    pub fn may_be_running(&self, claim: &Claim) -> bool {
-        claim.is_in_force() && !self.fleet.services.contains_key(&claim.id)
-    }
-
-    /// Whether no machine can be hiding that a service has outlived its removal.
-    pub fn is_gone(&self, id: ServiceId) -> bool {
-        self.registry.listing.has_removed(id, 1)
-            && !self.fleet.ahead.contains_key(&id)
-            && self.registry.lost().all(|(it, _)| it.id != id || !it.is_in_force())
-            && self.fleet.nodes.keys().all(|node| self.has_answered(*node))
-            && self.fleet.acknowledgements.gateways.is_subset(&self.heard_gateways)
-    }
-
-    /// A removed service's nodes may have been cut off with a gateway, and would answer its successor's clients.
-    fn unaware_of_removal(&self, id: ServiceId) -> Option<Machine> {
-        let tombstone = Digest::of_tombstone(id, self.registry.listing.removed.get(&id)?.generation());
-        self.fleet.acknowledgements.awaited(&Fence::Gateways, tombstone).pop_first()
-    }
-
-    /// The addresses of removed services, each with a gateway that has yet to save the tombstone.
-    pub fn still_routed(&self) -> BTreeMap<Ipv4Addr, Machine> {
-        self.vacated
-            .iter()
-            .filter_map(|(id, address)| Some((*address, self.unaware_of_removal(*id)?)))
-            .collect()
-    }
-
-    /// The removals that every gateway has saved, and the tombstones that a later record at their address carries.
-    pub fn spent_keys(&self) -> Vec<String> {
-        let claims = &self.registry.listing.claims;
-        let carried = claims.values().flat_map(|later| {
-            let earlier = later.replaces.keys().filter_map(|id| claims.get(id));
-            earlier
-                .filter(|it| it.state == RecordState::Removed && it.address == later.address)
-                .filter(|it| merge(it, later) == Verdict::Take && !self.vacated.contains_key(&it.id))
-        });
-        let carried = BTreeSet::from_iter(carried.map(|it| keys::ROSTER.key(it.id)));
-        let saved = self.vacated.keys().filter(|id| self.unaware_of_removal(**id).is_none());
-        saved.map(|id| keys::VACATED.key(id)).chain(carried).collect()
-    }
-
-    fn take_in(&mut self, changes: &[Change], judge: &Credentials) -> Result<()> {
-        changes.iter().try_for_each(|change| self.apply(change, judge))?;
-        if changes.iter().any(|change| !change.key().starts_with(keys::REPORTS.0)) {
-            self.registry.review();
-            self.fleet.disputes = self.registry.disputes();
-        }
-        let now = Instant::now();
-        for (node, _) in self.lingering.extract_if(.., |_, until| *until <= now) {
-            self.fleet.reports.remove(&node);
-            self.unanswered.remove(&node);
-            self.fleet.compare_reports(node, &self.registry.listing.removed);
-        }
-        self.fleet.acknowledgements.gateways =
-            self.fleet.gateways.keys().copied().chain(self.fleet.unlisted_gateways()).collect();
-        Ok(())
-    }
-}
 
 pub struct View {
     pub session: Session,

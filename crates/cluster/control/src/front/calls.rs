@@ -6,8 +6,8 @@
 use anyhow::{Context, Result, ensure};
 use prost::Message;
 
-use super::rights::{LARGEST_REPORTS, Rights};
-use crate::store::LEASE_SECONDS;
+use super::rights::Rights;
+use crate::store::{LARGEST_REPORTS, LEASE_SECONDS};
 
 /// Room for a few keys.
 const LARGEST_QUESTION: usize = 1 << 10;

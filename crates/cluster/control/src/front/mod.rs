@@ -29,7 +29,6 @@ use crate::https;
 use allowance::Allowances;
 use refusals::Refusals;
 use revocations::Revocations;
-pub use rights::LARGEST_REPORTS;
 
 const HTTP2: &[u8] = b"h2";
 /// A member accepts connections from its start, and answers them only once it has found a majority.

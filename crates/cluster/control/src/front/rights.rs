@@ -3,10 +3,8 @@
 use wire::Identity;
 
 use crate::reporting::machine_of;
-use crate::store::keys;
+use crate::store::{LARGEST_REPORTS, keys};
 
-/// etcd keeps a thousand revisions, and so many of this size leave half of its room.
-pub const LARGEST_REPORTS: usize = 1 << 20;
 const LARGEST_NODE: usize = 16 << 10;
 const LARGEST_ADDRESS: usize = 128;
 /// The part of a lease's id that is drawn by lot. The rest stands for its holder.

@@ -5,10 +5,11 @@ use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use super::*;
-use crate::events::{EventTracker, Time};
+use crate::events::EventTracker;
 use crate::fleet::{Node, Reports, SpecDigest};
 use crate::health::tests::{node, report};
 use crate::status::ServiceStatus;
+use crate::time::Time;
 use crate::versions::Versions;
 
 const GIB: u64 = 1 << 30;

@@ -4,9 +4,11 @@
 //! forwards without etcd.
 
 mod contact;
+mod daemons;
 mod file;
 mod from_etcd;
 mod from_replicas;
+mod recoveries;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -28,7 +30,7 @@ use wire::{Credentials, GatewayId};
 use self::contact::Contact;
 use crate::home::{ClusterConfig, second_port};
 use crate::store::{Store, keys};
-use crate::{daemons, https, kept_file, membership, metrics};
+use crate::{https, kept_file, membership, metrics};
 
 /// Bounds the work that a stream of changes makes, since each hands over the whole table.
 const BETWEEN_UPDATES: Duration = Duration::from_millis(20);
@@ -57,7 +59,7 @@ struct Routes {
 /// Keeps a gateway's table up to date, and answers `GET /health` for routers: with its counters once
 /// it is ready, and while the forwarding threads answer. `GET /metrics` gives the same to Prometheus.
 pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
-    gateway.update(Update::Saved(crate::recoveries::load(&config.data)?));
+    gateway.update(Update::Saved(recoveries::load(&config.data)?));
     let health = https::bind(second_port(config.listen)).await?;
     let name = config.credentials.identity().gateway().context("these are not a gateway's credentials")?;
     let (table, data) = (watch::Sender::new(file::load(&config.data)), config.data.clone());

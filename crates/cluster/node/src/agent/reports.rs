@@ -7,9 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use control::fleet::Reports;
-use control::front::LARGEST_REPORTS;
 use control::health::Report;
-use control::store::{self, Session, keys};
+use control::store::{self, LARGEST_REPORTS, Session, keys};
 use model::ProgramState;
 use model::bounds::printable;
 use tokio::time::{sleep, timeout};
@@ -175,7 +174,7 @@ mod tests {
         let (name, node) = ("s".repeat(30).parse().unwrap(), "n".repeat(30).parse().unwrap());
         let member = model::MemberReport { node, voter: true, current: true, copied_percent: None };
         let replica = model::Report { primary: Some(node), members: vec![member; 3], ..Default::default() };
-        let held = Some(control::ahead::Held {
+        let held = Some(control::health::Held {
             name,
             address: [10, 200, 100, 100].into(),
             generation: 9,

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use control::events::Time;
 use control::overview::{Activity, Sample};
+use control::time::Time;
 use model::{Counters, ReplicaRole, ServiceId};
 use parking_lot::Mutex;
 

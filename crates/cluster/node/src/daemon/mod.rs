@@ -31,7 +31,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use control::ahead::Held;
+use control::health::Held;
 use hosting::channel::{Answer, Extent, Order, Question};
 use hosting::folder::{self, Folder};
 use hosting::frames::FrameReader;

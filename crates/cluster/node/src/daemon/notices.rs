@@ -35,12 +35,13 @@ impl Bounded for Received {
 mod tests {
     use std::time::Instant;
 
-    use control::events::{EventTracker, Time};
+    use control::events::EventTracker;
     use control::fleet::{self, Fleet, Reports, Service};
     use control::health;
     use control::overview::Activity;
     use control::placement::{Headroom, Planner, Timeouts, Timers, reconcile};
     use control::status::{NodeStatus, ServiceDescription, ServiceStatus};
+    use control::time::Time;
     use control::versions::Versions;
     use model::{Counters, Details, MemberReport, NodeId, ProgramState, ReplicaRole, Report, ServiceId};
     use serde::{Deserialize, Serialize};

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use axum::http::Method;
-use control::daemon::{Admission, Wanted};
+use control::api::{Admission, Wanted};
 use control::fleet::{CommandId, Fleet, Service, SpecDigest};
 use control::health::State;
 use control::https::Connection;

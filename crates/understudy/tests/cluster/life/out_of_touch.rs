@@ -5,9 +5,8 @@ use std::process::Stdio;
 use std::time::Duration;
 use std::{fs, thread};
 
-use control::fleet::Fleet;
+use control::fleet::{Fleet, NodeState};
 use control::health::State;
-use control::status::NodeState;
 use lab::dev::{DiskFault, Layout, Machine, Target};
 use wire::NodeId;
 

@@ -5,8 +5,9 @@ use std::net::TcpStream;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use control::events::{Event, Kind, Time};
+use control::events::{Event, Kind};
 use control::health::State;
+use control::time::Time;
 use lab::dev::Layout;
 
 use super::{Companion, history};

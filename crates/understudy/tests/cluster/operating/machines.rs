@@ -3,8 +3,8 @@
 use std::thread;
 use std::time::Duration;
 
+use control::fleet::NodeState;
 use control::health::State;
-use control::status::NodeState;
 use lab::dev::{DiskFault, Layout};
 
 use super::{history, stop};

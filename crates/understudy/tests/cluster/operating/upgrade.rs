@@ -2,8 +2,9 @@
 
 use std::fs;
 
+use control::fleet::NodeState;
 use control::health::State;
-use control::status::{NodeState, NodeStatus, ServiceStatus};
+use control::status::{NodeStatus, ServiceStatus};
 use lab::dev::{Layout, Machine};
 use state::{Format, StateVersion};
 

@@ -13,7 +13,7 @@ use axum::response::Response;
 use serde_json::{Map, Value};
 use wire::Identity;
 
-use crate::https::{Failure, LARGEST_JSON};
+use super::{Failure, LARGEST_JSON};
 
 /// They carry a question in their body, and change nothing.
 const QUESTIONS: &[&str] =

@@ -1,5 +1,7 @@
 //! JSON over HTTP over mutual TLS, as control daemons and agents serve it to the cluster's operators.
 
+mod audit;
+
 use std::convert::Infallible;
 use std::io::{self, Read};
 use std::net::SocketAddr;
@@ -26,8 +28,6 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::rustls::{self, CertificateError};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use wire::{Credentials, Identity, Role};
-
-use crate::audit;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const LONGEST_REFUSAL: usize = 4096;

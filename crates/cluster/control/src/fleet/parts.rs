@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use wire::{GatewayId, Role};
 
-use crate::status::{NodeState, natural_order};
+use super::node::NodeState;
+use crate::order::natural_order;
 
 const NO_SPACE: &str = "NOSPACE";
 

@@ -4,30 +4,15 @@
 //! decided about such a service until `understudy reclaim` has taken its record back from the nodes.
 
 use std::collections::BTreeMap;
-use std::net::Ipv4Addr;
 
 use anyhow::{Result, bail, ensure};
-use records::{Digest, Dispute, Tombstone};
-use serde::{Deserialize, Serialize};
-use wire::{NodeId, ServiceId, ServiceName};
+use records::{Dispute, Tombstone};
+use wire::{NodeId, ServiceId};
 
-use crate::fleet::{Fleet, Service};
+use super::{Fleet, Service};
+use crate::health::Held;
 
 pub const ADVICE: &str = "etcd is behind its nodes, so nothing about it can change: run `understudy reclaim`";
-
-/// Which record a node keeps a replica by.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Held {
-    pub name: ServiceName,
-    pub address: Ipv4Addr,
-    pub generation: u64,
-    pub revision: u64,
-    /// Of the record, unless the last release signed that.
-    #[serde(default)]
-    pub digest: Option<Digest>,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_pending: bool,
-}
 
 impl Held {
     fn is_ahead_of(&self, record: Option<&Service>, tombstone: Option<&Tombstone>) -> bool {

@@ -1,0 +1,107 @@
+//! What operators ask of a control daemon, and the rules that both ends apply to it.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use wire::{ServiceId, ServiceName, ServiceSpec};
+
+use crate::agent::Founding;
+use crate::fleet::{CommandId, Fleet, Service, SpecDigest};
+use crate::time::Time;
+
+/// And this much more while it has a primary, which may have lost etcd, and must then be relieved first.
+const TIME_TO_RELIEVE: Duration = Duration::from_secs(10);
+
+/// New services. If one of them is refused, none is admitted.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Admission {
+    pub specs: BTreeMap<SpecDigest, ServiceSpec>,
+    pub services: Vec<Wanted>,
+    /// While it runs, a service that is stuck starts over. Once it has ended, such a one is discarded.
+    pub command: CommandId,
+    #[serde(default)]
+    pub is_import: bool,
+    /// Where the caller's machine has seen services. It may be the only one in touch that knows of some.
+    #[serde(default)]
+    pub seen: Vec<(ServiceId, Ipv4Addr)>,
+    /// Whether that machine made the cluster, and has never seen a service in it. An empty etcd is then new.
+    #[serde(default)]
+    pub is_first: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Wanted {
+    /// Chosen by the caller, so that a repeated call is known for what it is.
+    pub id: ServiceId,
+    pub name: ServiceName,
+    pub spec: SpecDigest,
+    pub reserve: u64,
+    /// Without one, it gets the next that is free.
+    #[serde(default)]
+    pub address: Option<Ipv4Addr>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Reclaimed {
+    pub id: ServiceId,
+    /// What its nodes hold, if they are ahead of etcd.
+    pub held: Option<Founding>,
+    /// Whether it is to win against every other record of its name or address, and those services are to be deleted.
+    pub keep: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Revision {
+    /// Chosen at random by the caller.
+    pub token: u64,
+    /// The revision that the caller saw. If there has been another since, this one is refused.
+    pub after: u64,
+    pub change: Change,
+    pub grace: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Start,
+    Stop,
+    Restart,
+    Remove,
+    Update { spec: Box<ServiceSpec>, reserve: u64 },
+}
+
+/// Whether a service is being removed, and its clients have been told, or can't be.
+pub fn may_go(fleet: &Fleet, service: &Service) -> bool {
+    service.history.remove_by.is_some_and(|deadline| {
+        let health = fleet.health(service);
+        let extra = if health.followers().next().is_some() { TIME_TO_RELIEVE } else { Duration::ZERO };
+        health.revision() >= service.intent.revision
+            || Time::now().0 >= deadline.0.saturating_add(extra.as_millis() as u64)
+    })
+}
+
+/// Refuses to change an option that is built into a service's replicas or its saved state.
+pub fn check_fixed_options(
+    fleet: &Fleet,
+    service: &Service,
+    old: &ServiceSpec,
+    new: &ServiceSpec,
+) -> Result<(), String> {
+    // A record that was reclaimed has only the features that were granted.
+    let asked = new.program.cpu_features.as_deref();
+    let keeps_cpu = asked.is_none()
+        || asked == old.program.cpu_features.as_deref()
+        || fleet.cpu_for(asked).looks_like(&service.cpu);
+    let differences = [
+        (old.durability != new.durability, "its --durability"),
+        (old.epoch != new.epoch, "its --epoch"),
+        (!keeps_cpu, "its --cpu-features"),
+        (old.program.whole_base != new.program.whole_base, "between an image and the machine's folders"),
+    ];
+    let Some((_, what)) = differences.into_iter().find(|(differs, _)| *differs) else { return Ok(()) };
+    Err(format!(
+        "{} can't change {what}: copy its files out with `understudy cp`, and run it anew",
+        service.name
+    ))
+}

@@ -1,0 +1,131 @@
+//! Operators' calls that admit services, and remove them.
+
+use super::addresses::{self, Addresses};
+use super::api::Api;
+use super::changes::Changes;
+use super::mirror::Mirror;
+use super::view::PATIENCE;
+use crate::api::{Admission, Wanted};
+use crate::fleet::ahead::ADVICE;
+use crate::fleet::{History, Service};
+use crate::https::Failure;
+use crate::placement::Planner;
+use crate::time::Time;
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::Uri;
+use ipnet::Ipv4Net;
+use model::RecordState;
+use std::collections::BTreeSet;
+use tokio::time::timeout;
+use wire::ServiceId;
+
+pub async fn admit(
+    State(api): State<Api>,
+    Json(admission): Json<Admission>,
+) -> Result<Json<Vec<Service>>, Failure> {
+    let view = api.view().await?;
+    let (mut mirror, network) = (view.mirror.clone(), api.service_network);
+    let is_clear = |mirror: &Mirror| addresses::awaited(mirror, &admission, network).is_none();
+    let _ = timeout(PATIENCE, mirror.wait_for(is_clear)).await.is_ok();
+    view.change(None, |mirror, changes| place(&admission, mirror, network, changes)).await.map(Json)
+}
+
+fn place(
+    admission: &Admission,
+    mirror @ Mirror { fleet, registry, .. }: &Mirror,
+    network: Ipv4Net,
+    changes: &mut Changes,
+) -> Result<Vec<Service>, Failure> {
+    changes.plan.is_whole |= admission.is_first;
+    changes.note_command(admission.command);
+    let mut planner = Planner::new(fleet);
+    let mut names: BTreeSet<_> = fleet.services.values().map(|service| service.name).collect();
+    let mut specs: BTreeSet<_> = fleet.services.values().flat_map(Service::specs).collect();
+    let awaited = addresses::awaited(mirror, admission, network);
+    let mut addresses = Addresses::new(mirror, admission, network);
+    let lost = registry.believed().filter(|it| mirror.may_be_running(it) && !fleet.was_removed(it.id));
+    let lost_names = BTreeSet::from_iter(lost.map(|it| it.name));
+    let mut admit_one = |Wanted { id, name, spec, reserve, address: choice }: &'_ Wanted| {
+        if let Some(earlier) = fleet.services.get(id) {
+            return Ok(earlier.clone());
+        }
+        if fleet.unrecorded().any(|ahead| ahead.values().filter(|held| held.name == *name).count() > 1) {
+            return Err(Failure::Refused(format!("{name} already exists, and {ADVICE}")));
+        } else if choice.is_none() && lost_names.contains(name) {
+            return Err(Failure::Refused(format!(
+                "{name} already exists, on nodes that are out of touch, and {ADVICE} when they are back. If they are \
+                 gone for good, give the new one an --address"
+            )));
+        } else if !names.insert(*name) {
+            let advice = format!("choose another name, or remove it with `understudy rm {name}`");
+            return Err(Failure::Refused(format!("{name} already exists: {advice}")));
+        }
+        if let Some(why) = &awaited {
+            return Err(Failure::Refused(format!("{name} can't start yet: {why}")));
+        }
+        let (digest, contents) =
+            admission.specs.get_key_value(spec).ok_or(Failure::refused("a spec is missing"))?;
+        let cpu = fleet.cpu_for(contents.program.cpu_features.as_deref());
+        let mut placement = planner
+            .admit(*id, *reserve, &cpu)
+            .map_err(|why| Failure::Refused(format!("{name} doesn't fit: {why}")))?;
+        (placement.standing.state, placement.standing.is_import) =
+            (RecordState::Pending, admission.is_import);
+        let address = addresses.take(*name, *choice).map_err(Failure::Refused)?;
+        placement.standing.replaces = registry.replaced_by_new(*name, address);
+        if specs.insert(digest) {
+            changes.put_spec(digest, contents).map_err(Failure::refused)?;
+        }
+        let (id, name, spec, reserve) = (*id, *name, spec.clone(), *reserve);
+        let (intent, mut history) = (
+            Default::default(),
+            History { created: Time::now(), command: admission.command, ..History::default() },
+        );
+        history.note_limits(contents);
+        let service = Service {
+            id,
+            name,
+            address,
+            spec,
+            reserve,
+            connect_to: contents.connect_to.clone(),
+            cpu,
+            asked_cpu: contents.program.cpu_features.clone(),
+            started: false,
+            no_room: None,
+            placement,
+            intent,
+            history,
+        };
+        changes.plan.last_address = if choice.is_some() { changes.plan.last_address } else { Some(address) };
+        changes.put_service(fleet, &service);
+        Ok(service)
+    };
+    admission.services.iter().map(&mut admit_one).collect()
+}
+
+/// With `?revision=N`, only a service that no operator has changed since then. With `?pending`, only one that is.
+pub async fn remove(State(api): State<Api>, Path(id): Path<String>, uri: Uri) -> Result<Json<()>, Failure> {
+    let id: ServiceId = id.parse().map_err(Failure::refused)?;
+    let view = api.view().await?;
+    let removed = view.change(None, |mirror, changes| {
+        if let Some(service) = mirror.fleet.services.get(&id) {
+            mirror.fleet.require_latest(service).map_err(Failure::refused)?;
+            let holds = |condition| match condition {
+                "pending" => service.is_pending(),
+                _ => condition == format!("revision={}", service.intent.revision),
+            };
+            if !uri.query().is_none_or(holds) {
+                return Err(Failure::Refused(format!(
+                    "{} has been changed meanwhile, and is kept",
+                    service.name
+                )));
+            }
+            changes.remove_service(&mirror.fleet, service);
+            return Ok(());
+        }
+        mirror.fleet.require_gone(id).map_err(Failure::refused)
+    });
+    removed.await.map(Json)
+}

@@ -1,0 +1,60 @@
+//! What operators can ask of the control plane. Every call may safely be made twice.
+
+use super::api::Api;
+use super::view::View;
+use super::{admission, machines, reclaiming, recovery, revisions};
+use crate::fleet::{CommandId, Fleet, Scope};
+use crate::https::{self, Failure};
+use crate::store::{self, keys};
+use axum::extract::State;
+use axum::routing::{delete, get, post};
+use axum::{Json, Router};
+use model::RecordState;
+
+pub fn routes(api: Api) -> Router {
+    Router::new()
+        .route("/v1/ready", get(async |State(api): State<Api>| api.view().await.map(|_| Json(()))))
+        .route("/v1/rejected", get(async || Json(https::rejected())))
+        .route("/v1/fleet", get(fleet).post(fleet))
+        .route("/v1/services", post(admission::admit))
+        .route("/v1/services/{id}", delete(admission::remove).patch(revisions::revise))
+        .route("/v1/commands", post(announce))
+        .route("/v1/recoveries", post(recovery::order))
+        .route("/v1/reclaimed", post(reclaiming::reclaim))
+        .route("/v1/reclaimed/all", post(reclaiming::finish))
+        .route("/v1/specs", post(revisions::spec))
+        .route("/v1/drains", post(machines::drain).delete(machines::undrain))
+        .route("/v1/nodes", delete(machines::forget_node))
+        .route("/v1/gateways", delete(machines::forget_gateway))
+        .route("/v1/addresses", delete(machines::forget_address))
+        .with_state(api)
+}
+
+async fn fleet(State(api): State<Api>, scope: Option<Json<Scope>>) -> Result<Json<Fleet>, Failure> {
+    let view = api.view().await?;
+    let scope = scope.map_or(Scope::All, |scope| scope.0);
+    let fleet = api.fleet(&view, scope);
+    if !fleet.services.is_empty() {
+        return Ok(Json(fleet));
+    }
+    // A service that etcd has just lost must not pass for removed.
+    view.await_reports().await;
+    Ok(Json(api.fleet(&view, scope)))
+}
+
+async fn announce(State(api): State<Api>, Json(command): Json<CommandId>) -> Result<Json<()>, Failure> {
+    api.view_as_it_is()?.session.transact(Vec::new(), vec![store::put(keys::COMMAND, &command)]).await?;
+    Ok(Json(()))
+}
+
+impl Api {
+    pub fn fleet(&self, view: &View, scope: Scope) -> Fleet {
+        let mirror = view.mirror.borrow();
+        let mut fleet = mirror.fleet.narrowed_to(scope);
+        fleet.services.retain(|_, service| service.predecessor().is_none());
+        let suspended = fleet.services.values().filter(|it| it.state() == RecordState::Suspended);
+        fleet.recoveries = suspended.map(|it| (it.id, recovery::explain(&mirror, it))).collect();
+        fleet.parts = self.parts.borrow().with_gateways(&fleet.gateways);
+        fleet
+    }
+}

@@ -1,0 +1,260 @@
+//! The fleet as plain data: what should run where, what the nodes say does, and what follows from the two.
+
+pub mod ahead;
+mod cpu;
+mod node;
+pub mod parts;
+mod service;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use cpu::is_avx512;
+pub use cpu::{CpuFeatures, PROTECTION_KEYS, ZMM_LAYOUT};
+pub use node::{Node, NodeState};
+use records::{Acknowledgements, Dispute};
+use serde::{Deserialize, Serialize};
+pub use service::{CommandId, History, Placement, Service, SpecDigest};
+use state::StateVersion;
+use wire::{GatewayId, NodeId, ServiceId, ServiceName};
+
+pub use crate::health::COPIES;
+use crate::health::{Health, Report};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Fleet {
+    pub nodes: BTreeMap<NodeId, Node>,
+    /// The nodes that are to hold nothing.
+    pub draining: BTreeSet<NodeId>,
+    pub gateways: BTreeMap<GatewayId, SocketAddr>,
+    pub services: BTreeMap<ServiceId, Service>,
+    /// Of the nodes that are alive. A node's reports vanish with its lease.
+    pub reports: BTreeMap<NodeId, Reports>,
+    /// The name of the control daemon that is elected.
+    pub controller: Option<String>,
+    /// Not from etcd: whichever control daemon is asked fills this in.
+    #[serde(default)]
+    pub parts: parts::Parts,
+    /// Nor is this, which follows from the reports.
+    #[serde(default)]
+    pub ahead: BTreeMap<ServiceId, ahead::Ahead>,
+    /// Nor is this: what each recovery waits for, in words.
+    #[serde(default)]
+    pub recoveries: BTreeMap<ServiceId, String>,
+    /// Nor is this: what the records that machines hold say against etcd's, or against each other.
+    #[serde(default)]
+    pub disputes: BTreeMap<ServiceId, Dispute>,
+    /// Only control daemons have these.
+    #[serde(skip)]
+    pub acknowledgements: Acknowledgements,
+    /// In a survey: the nodes that have answered, and whose reports etcd lacks.
+    #[serde(skip)]
+    pub lacking_etcd: BTreeSet<NodeId>,
+    /// In a survey: the nodes whose certificates have expired.
+    #[serde(skip)]
+    pub expired: BTreeSet<NodeId>,
+    /// In a survey: the services that etcd doesn't place, and that may have left the few of their nodes that answer.
+    #[serde(skip)]
+    pub unconfirmed: BTreeSet<ServiceId>,
+    /// And those of which a member is silent, so that a recovery may have gone on from that one.
+    #[serde(skip)]
+    pub partly_heard: BTreeSet<ServiceId>,
+    /// In a survey: the names that more than one service may rightly have.
+    #[serde(skip)]
+    pub contested: BTreeMap<ServiceName, Bearers>,
+}
+
+/// The services that have one name, each with its members.
+pub type Bearers = BTreeMap<ServiceId, [NodeId; COPIES]>;
+
+/// What one node says of its replicas.
+pub type Reports = BTreeMap<ServiceId, Report>;
+
+/// Which services a question is about.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Scope {
+    All,
+    Service(ServiceName),
+    /// Those with a replica there.
+    Node(NodeId),
+}
+
+impl Fleet {
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        self.reports.contains_key(&node)
+    }
+
+    /// By that node's own word.
+    pub fn has_replica(&self, node: NodeId, service: ServiceId) -> bool {
+        self.reports.get(&node).is_some_and(|reports| reports.contains_key(&service))
+    }
+
+    /// Whether that node says that it has nothing of a program that has run. A restored etcd has nodes make empty
+    /// replicas of removed services. One that has yet to load its store says nothing.
+    pub fn lacks_copy(&self, node: NodeId, service: ServiceId) -> bool {
+        self.reports
+            .get(&node)
+            .is_some_and(|reports| reports.get(&service).is_none_or(|it| it.replica.is_empty))
+    }
+
+    /// From each node that remembers a gateway which etcd has lost, one of those.
+    pub fn unlisted_gateways(&self) -> impl Iterator<Item = GatewayId> {
+        self.reports.keys().filter_map(|node| self.nodes.get(node)?.unlisted_gateway)
+    }
+
+    /// Whether most of a service's members [lack a copy](Self::lacks_copy).
+    pub fn is_disowned(&self, service: ServiceId, members: &[NodeId; COPIES]) -> bool {
+        members.iter().filter(|node| self.lacks_copy(**node, service)).count() > COPIES / 2
+    }
+
+    pub fn service_named(&self, name: ServiceName) -> Option<&Service> {
+        // A restored etcd may list a namesake that has been removed since, and a node may have kept one.
+        let rank = |it: &&Service| {
+            (
+                !self.was_removed(it.id),
+                it.predecessor().is_none(),
+                !self.is_disowned(it.id, &it.placement.members),
+                self.is_behind_on(it.id),
+            )
+        };
+        self.services.values().filter(|it| it.name == name).max_by_key(rank)
+    }
+
+    /// The same fleet, without the services that are outside `scope`.
+    pub fn narrowed_to(&self, scope: Scope) -> Self {
+        let services = self.services.iter().filter(|(_, service)| match scope {
+            Scope::All => true,
+            Scope::Service(name) => service.name == name,
+            Scope::Node(node) => service.is_held_by(node),
+        });
+        let services: BTreeMap<_, _> = services.map(|(id, service)| (*id, service.clone())).collect();
+        let ahead = self.ahead.iter().filter(|(id, ahead)| match scope {
+            _ if services.contains_key(id) => true,
+            Scope::All => true,
+            Scope::Service(name) => ahead
+                .values()
+                .any(|held| held.name == name || services.values().any(|it| it.address == held.address)),
+            Scope::Node(node) => ahead.contains_key(&node),
+        });
+        let ahead: BTreeMap<_, _> = ahead.map(|(id, ahead)| (*id, ahead.clone())).collect();
+        let is_kept = |id: &ServiceId| services.contains_key(id) || ahead.contains_key(id);
+        let narrow = |(&node, reports): (&NodeId, &Reports)| {
+            let whole = scope == Scope::All || scope == Scope::Node(node);
+            let kept = reports.iter().filter(|(id, _)| whole || is_kept(id));
+            (node, kept.map(|(id, report)| (*id, report.clone())).collect())
+        };
+        let disputes = self.disputes.iter().filter(|(id, _)| is_kept(id));
+        Self {
+            disputes: disputes.map(|(id, dispute)| (*id, dispute.clone())).collect(),
+            acknowledgements: Acknowledgements::default(),
+            nodes: self.nodes.clone(),
+            draining: self.draining.clone(),
+            gateways: self.gateways.clone(),
+            reports: self.reports.iter().map(narrow).collect(),
+            services,
+            ahead,
+            controller: self.controller.clone(),
+            parts: self.parts.clone(),
+            recoveries: self.recoveries.clone(),
+            lacking_etcd: self.lacking_etcd.clone(),
+            expired: self.expired.clone(),
+            unconfirmed: self.unconfirmed.clone(),
+            partly_heard: self.partly_heard.clone(),
+            contested: self.contested.clone(),
+        }
+    }
+
+    /// The features for a new service: those asked for that some node has, or else those that let it run
+    /// on the most nodes. Where every node can hide features, these are the ones that all have.
+    ///
+    /// Makers save the AVX-512 registers in different layouts, which a program learns once and can't be shielded from.
+    /// So those instructions come with one layout, which counts as a feature.
+    pub fn cpu_for(&self, asked: Option<&[String]>) -> CpuFeatures {
+        let kinds = |hiding: bool| -> BTreeSet<_> {
+            self.nodes.values().filter(|node| node.hides_cpu == hiding).map(|node| &node.cpu).collect()
+        };
+        let (hiding, plain) = (kinds(true), kinds(false));
+        let layouts = BTreeSet::from_iter(
+            self.nodes
+                .values()
+                .filter_map(|node| node.zmm_layout.as_deref())
+                .filter(|name| name.starts_with(ZMM_LAYOUT) && !name.contains(char::is_whitespace)),
+        );
+        let reach = |cpu: &CpuFeatures| self.nodes.values().filter(|node| node.can_show(cpu)).count();
+        let with_layout = |cpu: CpuFeatures| {
+            let needs_one = cpu.lacks_layout();
+            let choices = layouts.iter().filter(|_| needs_one).map(|&it| cpu.names().chain([it]).collect());
+            choices.max_by_key(reach).unwrap_or(cpu)
+        };
+        if let Some(asked) = asked {
+            let is_offered = |name: &&str| {
+                layouts.contains(name) || hiding.iter().chain(&plain).any(|kind| kind.has(name))
+            };
+            let all_have_keys = hiding.iter().chain(&plain).all(|kind| kind.has(PROTECTION_KEYS));
+            let asked = asked.iter().map(String::as_str).chain(all_have_keys.then_some(PROTECTION_KEYS));
+            return with_layout(asked.filter(is_offered).collect());
+        }
+        let names = hiding.iter().flat_map(|kind| kind.names());
+        let common: CpuFeatures = names.filter(|name| hiding.iter().all(|kind| kind.has(name))).collect();
+        let narrow = common.names().filter(|name| !is_avx512(name)).collect();
+        // Of those that reach as far, the last is taken.
+        let choices = [narrow].into_iter().chain(plain.into_iter().cloned()).chain([common]);
+        choices.map(with_layout).max_by_key(reach).unwrap_or_default()
+    }
+
+    /// The newest that every node reads, even those that are down or drained: they may come back as they are.
+    pub fn state_version(&self) -> StateVersion {
+        self.nodes.values().map(|node| node.versions.newest_state).min().unwrap_or_default()
+    }
+
+    pub fn racks_among(&self, nodes: impl IntoIterator<Item = NodeId>) -> usize {
+        let racks = nodes.into_iter().filter_map(|node| Some(&self.nodes.get(&node)?.rack));
+        racks.collect::<BTreeSet<_>>().len()
+    }
+
+    pub fn health(&self, service: &Service) -> Health<'_> {
+        service
+            .holders()
+            .filter_map(|node| Some((node, self.reports.get(&node)?.get(&service.id)?)))
+            .collect()
+    }
+
+    /// How far the slowest of a service's living members has come towards being a current copy.
+    pub fn copied_percent(&self, service: &Service) -> u8 {
+        let health = self.health(service);
+        let percent = |node: &NodeId| match health.member(*node) {
+            Some(member) if member.current => 100,
+            member => member.and_then(|member| member.copied_percent).unwrap_or(0),
+        };
+        service.placement.members.iter().filter(|node| self.is_alive(**node)).map(percent).min().unwrap_or(0)
+    }
+
+    /// How many replicas a node should keep, or has yet to delete.
+    pub fn replicas_on(&self, node: NodeId) -> usize {
+        let assigned = self.services.values().filter(|service| service.is_held_by(node)).count();
+        assigned.max(self.reported_on(node))
+    }
+
+    /// Like one that is down, a node whose disk hangs is not waited for, unless etcd has lost track of its replica.
+    pub fn reported_on(&self, node: NodeId) -> usize {
+        let reported = self.reports.get(&node).into_iter().flat_map(Reports::keys);
+        let hangs = self.disk_hangs(node);
+        reported.filter(|service| !hangs || self.is_behind_on(**service)).count()
+    }
+
+    pub fn disk_hangs(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.disk_hangs)
+    }
+
+    /// Whether a pending service's first node waits for the files or the export that a command has.
+    pub fn awaits_upload(&self, service: &Service) -> bool {
+        service.is_pending()
+            && self.health(service).of(service.placement.members[0]).is_some_and(|it| it.awaits_upload)
+    }
+
+    /// Where each of `nodes` listens.
+    pub fn addresses(&self, nodes: impl Iterator<Item = NodeId>) -> BTreeMap<NodeId, SocketAddr> {
+        nodes.filter_map(|node| Some((node, self.nodes.get(&node)?.address))).collect()
+    }
+}

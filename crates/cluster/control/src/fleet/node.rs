@@ -1,0 +1,108 @@
+//! A node's record in etcd.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use model::bounds::{Bounded, Cuts};
+use serde::{Deserialize, Serialize};
+use wire::GatewayId;
+
+use super::cpu::{CpuFeatures, ZMM_LAYOUT};
+use crate::versions::Versions;
+
+const MOST_LETTERS_OF_FEATURES: usize = 4096;
+
+/// What a node says of itself when it starts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    pub rack: String,
+    /// Where other nodes and the gateways reach it.
+    pub address: SocketAddr,
+    /// Where its agent answers the operator's commands.
+    pub agent: SocketAddr,
+    /// The bytes that replicas may use.
+    pub memory: u64,
+    /// The same of its disk, if it could tell.
+    #[serde(default)]
+    pub disk: Option<u64>,
+    #[serde(default)]
+    pub cores: u32,
+    pub cpu: CpuFeatures,
+    /// Whether it can show a program fewer features than it has.
+    pub hides_cpu: bool,
+    /// Where it saves the AVX-512 registers, as the name of a feature. One that doesn't say passes for any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zmm_layout: Option<String>,
+    pub versions: Versions,
+    /// One of the gateways that it remembers, and that etcd neither lists nor says are forgotten.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unlisted_gateway: Option<GatewayId>,
+    /// Its daemon waits for its disk, so it can neither start a replica nor delete one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disk_hangs: bool,
+    /// Whatever has filled it, a new replica could not start there.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disk_is_full: bool,
+    /// Its daemon has been told to stop, and stays only for its handovers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_stopping: bool,
+}
+
+impl Node {
+    /// Whether a program here would see these features and no more. One that saw more could not move on.
+    pub fn can_show(&self, cpu: &CpuFeatures) -> bool {
+        self.has_all(cpu) && (self.hides_cpu || self.cpu.looks_like(cpu))
+    }
+
+    pub fn has_all(&self, cpu: &CpuFeatures) -> bool {
+        let (instructions, layout) = cpu.parts();
+        self.cpu.includes(instructions) && layout.is_none_or(|layout| self.has(layout))
+    }
+
+    pub fn has(&self, feature: &str) -> bool {
+        match feature.starts_with(ZMM_LAYOUT) {
+            true => self.zmm_layout.as_deref().is_none_or(|own| own == feature),
+            false => self.cpu.has(feature),
+        }
+    }
+}
+
+impl Bounded for Node {
+    fn bound(&mut self, cuts: &mut Cuts) {
+        let Self {
+            rack,
+            memory,
+            disk,
+            cpu,
+            zmm_layout,
+            versions,
+            address: _,
+            agent: _,
+            cores: _,
+            hides_cpu: _,
+            unlisted_gateway: _,
+            disk_hangs: _,
+            disk_is_full: _,
+            is_stopping: _,
+        } = self;
+        [rack, &mut versions.release].into_iter().for_each(|text| text.bound(cuts));
+        [memory].into_iter().chain(disk).for_each(|figure| cuts.figure(figure));
+        cuts.text(&mut cpu.0, MOST_LETTERS_OF_FEATURES);
+        zmm_layout.iter_mut().for_each(|name| name.bound(cuts));
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    Up,
+    Down,
+    Draining,
+    Drained,
+}
+
+impl fmt::Display for NodeState {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(out)
+    }
+}

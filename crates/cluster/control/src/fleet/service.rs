@@ -1,0 +1,215 @@
+//! A service's record in etcd: what it runs, and where it should be.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
+
+use model::{NodeAddress, RecordState, Signature, Standing};
+use records::Record;
+use serde::{Deserialize, Serialize};
+use state::StateVersion;
+use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
+
+use super::cpu::CpuFeatures;
+use crate::health::COPIES;
+use crate::time::Time;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Service {
+    pub id: ServiceId,
+    pub name: ServiceName,
+    pub address: Ipv4Addr,
+    pub spec: SpecDigest,
+    /// The least memory to set aside for each replica, in bytes.
+    pub reserve: u64,
+    /// As in its spec, which gateways may not read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub connect_to: Vec<wire::Destination>,
+    /// All that the program is shown, wherever it runs.
+    pub cpu: CpuFeatures,
+    /// As in its spec. Nodes hold that with `cpu` in their place, and need them to check its digest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub asked_cpu: Option<Vec<String>>,
+    /// Whether it has ever served.
+    pub started: bool,
+    /// Set while a replica should be replaced, and no node can take it: what rules the nodes out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub no_room: Option<String>,
+    pub placement: Placement,
+    #[serde(default)]
+    pub intent: model::Intent,
+    #[serde(default)]
+    pub history: History,
+}
+
+/// What operators have done to a service.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    pub created: Time,
+    /// The command that last asked for it to be founded or recovered.
+    #[serde(default)]
+    pub command: CommandId,
+    /// The spec that `update --undo` goes back to.
+    pub previous_spec: Option<SpecDigest>,
+    /// And the reserve that went with it, if that is on record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub previous_reserve: Option<u64>,
+    /// Chosen by whoever made the latest revision, so that a repeated call is known for what it is.
+    pub last_change: u64,
+    /// It is to be removed once its program has stopped, or at this time.
+    pub remove_by: Option<Time>,
+    /// The highest `--memory` and `--disk` that it has had, if they are on record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub highest_limits: Option<(u64, u64)>,
+}
+
+/// Chosen at random by a command that waits for the controller.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CommandId(pub u64);
+
+impl History {
+    pub fn note_limits(&mut self, spec: &ServiceSpec) {
+        let (memory, disk) = self.highest_limits.unwrap_or_default();
+        self.highest_limits = Some((memory.max(spec.program.memory), disk.max(spec.program.disk_limit())));
+    }
+}
+
+impl Service {
+    /// Every node that should keep its replica.
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.placement.members.iter().chain(&self.placement.leaving).copied()
+    }
+
+    pub fn state(&self) -> RecordState {
+        self.placement.standing.state
+    }
+
+    pub fn is_pending(&self) -> bool {
+        self.state() == RecordState::Pending
+    }
+
+    /// The service that it is to replace, while it is the pending successor of a recovery. Users see only that one.
+    pub fn predecessor(&self) -> Option<ServiceId> {
+        self.placement.standing.recovery.as_ref().filter(|_| self.is_pending()).map(|it| it.of)
+    }
+
+    /// Whether users know the two as one service. It gets a new id when it starts over, or is recovered.
+    pub fn is_same_to_users(&self, other: &Self) -> bool {
+        self.id == other.id
+            || self.known_as() == other.known_as() && self.history.created == other.history.created
+    }
+
+    pub fn specs(&self) -> impl Iterator<Item = &SpecDigest> {
+        self.history.previous_spec.iter().filter(|it| **it != self.spec).chain([&self.spec])
+    }
+
+    /// The part that is signed.
+    pub fn record(&self) -> Record {
+        let mut placement = self.placement.located();
+        placement.standing.connect_to.clone_from(&self.connect_to);
+        Record { id: self.id, name: self.name, address: self.address, placement }
+    }
+
+    /// In the generation and the standing of a later record.
+    pub fn with_record(&self, Record { placement: later, .. }: Record) -> Self {
+        let mut service = self.clone();
+        (service.placement.generation, service.placement.standing) = (later.generation, later.standing);
+        service
+    }
+
+    pub fn known_as(&self) -> (ServiceName, Ipv4Addr) {
+        (self.name, self.address)
+    }
+
+    /// Whether two records agree on what and where it is.
+    pub fn is_placed_like(&self, other: &Self) -> bool {
+        self.known_as() == other.known_as() && self.placement.is_like(&other.placement)
+    }
+
+    pub fn is_held_by(&self, node: NodeId) -> bool {
+        self.holders().any(|holder| holder == node)
+    }
+}
+
+/// Where a service should be. Its own primary takes the steps that lead there, in a safe order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Placement {
+    /// Grows with each change.
+    pub generation: u64,
+    pub members: [NodeId; COPIES],
+    /// Former members, which keep their replicas until all of `members` are current.
+    pub leaving: BTreeSet<NodeId>,
+    /// A member to hand over to. It is forgotten once that is done, so that a primary that fails over
+    /// is not handed back to a machine that has only just returned.
+    pub hand_to: Option<NodeId>,
+    /// The primary may save state in this version, so only nodes that read it can be members. It never falls.
+    pub state_version: StateVersion,
+    /// Of `members` and `leaving`, so that a node or gateway needs no list of the whole fleet.
+    pub addresses: BTreeMap<NodeId, SocketAddr>,
+    #[serde(default)]
+    pub standing: Standing,
+    /// Of what [`Self::located`] gives, by the control daemon that wrote the record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signature: Option<Signature>,
+}
+
+impl Placement {
+    /// From one that a node or gateway holds, if that is complete.
+    pub fn of(held: model::Placement) -> Option<Self> {
+        let addresses = held.nodes().map(|member| (member.node, member.address)).collect();
+        let model::Placement {
+            generation,
+            members,
+            leaving,
+            preferred_primary: hand_to,
+            state_version,
+            standing,
+            signature,
+        } = held;
+        let members = Vec::from_iter(members.iter().map(|member| member.node)).try_into().ok()?;
+        let leaving = leaving.iter().map(|member| member.node).collect();
+        Some(Self { generation, members, leaving, hand_to, state_version, addresses, standing, signature })
+    }
+
+    /// As nodes hold it, and pass it on.
+    pub fn located(&self) -> model::Placement {
+        let Self { generation, members, leaving, hand_to, state_version, addresses, standing, signature } =
+            self;
+        let locate = |node: &NodeId| Some(NodeAddress { node: *node, address: *addresses.get(node)? });
+        model::Placement {
+            generation: *generation,
+            members: members.iter().filter_map(locate).collect(),
+            leaving: leaving.iter().filter_map(locate).collect(),
+            preferred_primary: *hand_to,
+            state_version: *state_version,
+            standing: standing.clone(),
+            signature: signature.clone(),
+        }
+    }
+
+    /// Each write of a record has a signature of its own.
+    pub fn is_like(&self, other: &Self) -> bool {
+        let gist = |it: &Self| Self { signature: None, ..it.clone() };
+        gist(self) == gist(other)
+    }
+
+    /// Whether it is later than the one that a node has, or is the same and brings another signer's signature.
+    pub fn supersedes(&self, held: &model::Placement) -> bool {
+        let [signer, held_signer] = [&self.signature, &held.signature]
+            .map(|it| (wire::signers_certificate(it.as_ref()), wire::covers_whole_record(it.as_ref())));
+        let mut same = model::Placement { signature: held.signature.clone(), ..self.located() };
+        if !held_signer.1 {
+            same.standing.connect_to.clone_from(&held.standing.connect_to);
+        }
+        self.generation > held.generation || signer.0.is_some() && signer != held_signer && same == *held
+    }
+}
+
+/// Names a [`ServiceSpec`] by its contents. Specs can be large, so services that run the same one share it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SpecDigest(pub String);
+
+impl SpecDigest {
+    pub fn of(spec: &ServiceSpec) -> Self {
+        Self(blake3::hash(&serde_json::to_vec(spec).expect("a spec is plain data")).to_string())
+    }
+}
