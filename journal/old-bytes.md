@@ -49,7 +49,7 @@ A model that wrote none of this tried 27 cases on real daemons, and had five fin
 | An old write undid a newer one after 5 s of peace and a power cut, since a new process takes all time since the last epoch for a hold. | A hold no longer excuses a packet that newer input has overtaken by 0.2 s. |
 | The same after a freeze of 20 s that began just after the newer write. | The same. |
 | A stuck program lost 1 request of 500, at the moment when it stopped. | That 0.2 s now applies there too. |
-| A primary that was deaf to its gateways lost 103 of 500, until they went round by a backup. | Left, as a link's loss. The program goes on meanwhile, so those bytes could follow newer ones. To replay them only if nothing has overtaken them has not been tried. |
+| A primary that was deaf to its gateways lost 103 of 500, until they went round by a backup. | It now asks for a replay of what has come since its last input. What other input has overtaken stays lost: with one gateway's link cut, a client may have given up and had a newer write confirmed through another. |
 | A request before an orderly close comes however late. | As on Linux, where the client's kernel repeats it. The promise now says so. |
 
 ## Cost

@@ -1,9 +1,9 @@
-//! What peers sent just before they reset their connections, kept for the end of a hold or a change of primary.
+//! What peers sent just before they reset their connections, kept for when the primary asks for a replay.
 //!
 //! A peer that closes with something unread sends its last bytes and a reset at once, and never sends them again.
 //! They outlast its next SYN from that port too. But a reset may also mean that it has given up, and has sent
 //! something newer. So they go again only when the primary puts all gateways' packets in order. If just the way
-//! there has lost them, they stay lost, as in any network.
+//! there has lost them, it takes only those that nothing has overtaken.
 
 use std::collections::VecDeque;
 
@@ -53,6 +53,10 @@ impl Aborted {
 
     pub fn packets(&self, now: Moment) -> impl Iterator<Item = &ClientPacket> {
         self.packets.iter().filter(move |(since, _)| now < *since + KEPT_FOR).map(|(_, packet)| packet)
+    }
+
+    pub fn newest(&self) -> Option<Moment> {
+        self.packets.back().map(|(_, packet)| packet.came)
     }
 
     pub fn next_expiry(&self) -> Option<Moment> {

@@ -69,7 +69,7 @@ pub(crate) struct Forwarder {
     idle_acks: Vec<ClientPacket>,
     idle_acks_due: Option<Moment>,
     pub replay: Replay,
-    /// When all of that was last sent, and whether with what clients had aborted.
+    /// When all of that was last sent, and whether with all that clients had aborted.
     replayed: Option<(Moment, bool)>,
     /// The last request for it that has been met.
     replay_request: Option<(Term, u64)>,
@@ -252,8 +252,14 @@ impl Forwarder {
         if must_replay && had_primary {
             self.replay.unanswered.start_rounds(now);
         }
+        if must_replay && order == Ordering::Equal {
+            // What the primary has asked for meanwhile has gone the way that failed.
+            self.replay_request = None;
+            self.say_missed(now, shared);
+        }
         if must_replay {
-            self.send_again(now, shared, order == Ordering::Greater);
+            let aborted = (order == Ordering::Greater).then_some(Duration::MAX);
+            self.send_again(now, shared, aborted);
         } else if let Some(made) = granted.filter(|_| !self.is_seeking()) {
             self.replay.note_delivered(made);
         }
@@ -276,7 +282,10 @@ impl Forwarder {
             OutboundBody::Taken { flow, syn } => {
                 shared.clients.note_taken(self.service.id, flow, TcpSeqNumber(syn as i32))
             }
-            OutboundBody::Replay(number) => self.replay_after_hold(now, shared, number),
+            OutboundBody::Replay { number, within } => {
+                // The request may have lain in this gateway's queue, which only makes that time begin later.
+                self.replay_as_asked(now, shared, number, within.unwrap_or(Duration::MAX))
+            }
             OutboundBody::Receipt(stamp) => {
                 self.fence.time_of(now, stamp).into_iter().for_each(|sent| self.replay.note_committed(sent))
             }
@@ -548,7 +557,14 @@ impl Forwarder {
         self.service.nodes.values().for_each(|node| self.send(now, shared, *node, InboundBody::Ask));
     }
 
-    fn replay_after_hold(&mut self, now: Moment, shared: &mut Shared, number: u64) {
+    fn say_missed(&self, now: Moment, shared: &mut Shared) {
+        if let Some((hop, came)) = self.hop.zip(self.replay.newest()) {
+            let source = Source::new(now - came, Scope::default());
+            self.send_about(now, shared, hop.address, source, InboundBody::Missed);
+        }
+    }
+
+    fn replay_as_asked(&mut self, now: Moment, shared: &mut Shared, number: u64, within: Duration) {
         let Some(hop) = self.hop else { return };
         let request = Some((self.fence.term(), number));
         if request > self.replay_request {
@@ -556,17 +572,18 @@ impl Forwarder {
             // A new term, or the first grant, has usually just brought a replay about.
             match self.replayed.filter(|(at, _)| now < *at + FIRST_ASK) {
                 Some((_, true)) => {}
-                Some((_, false)) => self.send_packets(now, shared, hop, self.replay.aborted_packets(now)),
-                None => self.send_again(now, shared, true),
+                Some((_, false)) => self.send_packets(now, shared, hop, self.replay.aborted_packets(now, within)),
+                None => self.send_again(now, shared, Some(within)),
             }
         }
         self.send(now, shared, hop.address, InboundBody::Replayed(number));
     }
 
-    fn send_again(&mut self, now: Moment, shared: &mut Shared, with_aborted: bool) {
+    /// Bytes before a reset go too if they have come within the time `aborted`.
+    fn send_again(&mut self, now: Moment, shared: &mut Shared, aborted: Option<Duration>) {
         let Some(hop) = self.hop else { return };
-        self.replayed = Some((now, with_aborted));
-        let mut packets = if with_aborted { self.replay.aborted_packets(now) } else { Vec::new() };
+        self.replayed = Some((now, aborted == Some(Duration::MAX)));
+        let mut packets = aborted.map(|within| self.replay.aborted_packets(now, within)).unwrap_or_default();
         packets.extend(self.replay.packets());
         packets.extend(std::mem::take(&mut self.early_datagrams));
         self.replay.start_over(now);

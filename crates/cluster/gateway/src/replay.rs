@@ -160,9 +160,15 @@ impl Replay {
         segments.chain(acks).cloned().collect()
     }
 
-    /// What clients sent before their resets, and those resets.
-    pub fn aborted_packets(&self, now: Moment) -> Vec<ClientPacket> {
-        self.aborted.packets(now).cloned().collect()
+    /// What clients sent before their resets, and those resets, as far as it has come `within` the last time.
+    pub fn aborted_packets(&self, now: Moment, within: Duration) -> Vec<ClientPacket> {
+        self.aborted.packets(now).filter(|it| now - it.came <= within).cloned().collect()
+    }
+
+    /// When the last of the kept segments came.
+    pub fn newest(&self) -> Option<Moment> {
+        let kept = self.kept.packets.last_key_value().map(|(_, kept)| kept.packet.came);
+        kept.max(self.aborted.newest())
     }
 
     /// The first `most` of those whose time of arrival is `wanted`. The flows take turns, each in its own order.

@@ -360,7 +360,7 @@ fn a_request_before_a_reset_is_replayed_after_a_hold_but_not_after_the_gateways_
         (0..2).for_each(|_| bench.primary_says(1, stamp, OutboundBody::Answer));
         bench.wait_ms(pause);
         if has_held {
-            (0..2).for_each(|_| bench.primary_says(1, None, OutboundBody::Replay(7)));
+            (0..2).for_each(|_| bench.primary_says(1, None, OutboundBody::Replay { number: 7, within: None }));
         }
         let sent = Vec::from_iter(bench.sent().into_iter().map(|(_, message)| message.body));
         let copies =
@@ -369,6 +369,27 @@ fn a_request_before_a_reset_is_replayed_after_a_hold_but_not_after_the_gateways_
         assert_eq!(sent.last() == Some(&InboundBody::Replayed(7)), has_held);
         assert!(!bench.sent_within(1, 3).contains(&request));
     }
+}
+
+#[test]
+fn after_its_own_outage_a_gateway_replays_only_those_aborted_requests_that_the_primary_can_take() {
+    let mut bench = Bench::new(1);
+    bench.grant(1);
+    let requests = [CLIENT, [10, 1, 0, 2]].map(|client| {
+        let request = segment(client, SERVICE, ACK, 1, 1, b"four");
+        bench.gateway.handle_client(bench.now, request.clone());
+        bench.gateway.handle_client(bench.now, segment(client, SERVICE, RESET | ACK, 5, 1, b""));
+        (0..10).for_each(|_| bench.wait_ms(100));
+        request
+    });
+    let stamp = bench.stamp(1);
+    bench.primary_says(1, stamp, OutboundBody::Answer);
+    let (_, first) = bench.sent().remove(0);
+    assert_eq!((first.body, first.source.waited().as_secs()), (InboundBody::Missed, 1));
+    let within = Some(Duration::from_millis(1500));
+    bench.primary_says(1, None, OutboundBody::Replay { number: 7, within });
+    let sent = bench.sent_packets(replica(1));
+    assert_eq!(requests.map(|it| sent.contains(&it)), [false, true]);
 }
 
 #[test]

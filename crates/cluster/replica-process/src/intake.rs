@@ -4,6 +4,9 @@
 //! sound only as long as nothing newer has gone ahead of it. So when a hold ends, as with any change of primary, all
 //! gateways are asked for their replay, and input waits until that is here. Then it goes in as it came to the gateways.
 //! A gateway that is too late for this has the whole hold counted against its packets.
+//!
+//! The same is done when a gateway finds another way to a primary that has had no input from anyone meanwhile. That
+//! is no hold, so it excuses no age, and brings back only what has come since the last input.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -36,6 +39,8 @@ struct Arrival {
 /// The wait for the gateways' replay.
 struct Gathering {
     awaited: BTreeSet<GatewayId>,
+    /// If it follows no hold: when the last input before it came.
+    deaf_since: Option<Moment>,
     has_asked: bool,
     next_ask: Moment,
     until: Moment,
@@ -108,14 +113,34 @@ impl Intake {
         (self.is_primary, self.gathering) = (false, None);
     }
 
+    /// A gateway's way here has failed, and the newest packet that it keeps is so old.
+    pub fn note_missed(&mut self, now: Instant, age: Duration) {
+        let now = self.moment(now);
+        if !self.is_gathering() && age < now - self.last_input {
+            self.gather_since(now, Some(self.last_input));
+        }
+    }
+
+    /// How far back the replay may reach, if that is limited.
+    pub fn deaf_for(&self, now: Instant) -> Option<Duration> {
+        let since = self.gathering.as_ref()?.deaf_since?;
+        Some((now - self.started).saturating_sub(since - AT_START))
+    }
+
     fn gather(&mut self, now: Moment) {
+        self.gather_since(now, None);
+    }
+
+    fn gather_since(&mut self, now: Moment, deaf_since: Option<Moment>) {
         if self.is_primary {
-            let until = now + self.holds.within(LONGEST_WAIT, now).max(SHORTEST_WAIT);
+            let pause = deaf_since.map_or(self.holds.within(LONGEST_WAIT, now), |since| now - since);
+            let until = now + pause.clamp(SHORTEST_WAIT, LONGEST_WAIT);
             let (arrivals, bytes) =
                 self.gathering.take().map(|it| (it.arrivals, it.bytes)).unwrap_or_default();
             self.round += 1;
             self.gathering = Some(Gathering {
                 awaited: self.gateways.clone(),
+                deaf_since,
                 has_asked: false,
                 next_ask: now,
                 until,
@@ -313,6 +338,25 @@ mod tests {
         assert!(bench.bring(request(1, 0), 0).is_none());
         assert_eq!(bench.replay().len(), 1);
         assert!(bench.bring(request(1, 0), 0).is_some());
+    }
+
+    #[test]
+    fn what_a_gateway_has_missed_is_asked_for_only_as_far_back_as_the_last_input() {
+        let mut bench = Bench::primary();
+        assert!(bench.bring(request(1, 0), 0).is_some());
+        bench.pass(2, false);
+        bench.intake.note_missed(bench.now, 2 * SECOND);
+        assert!(!bench.intake.is_gathering());
+        bench.intake.note_missed(bench.now, SECOND);
+        assert!(bench.bring(request(2, 0), 0).is_none());
+        assert_eq!(bench.intake.deaf_for(bench.now), Some(2 * SECOND));
+        assert_eq!(bench.oldest_fresh(), 3);
+
+        bench.pass(20, false);
+        bench.intake.note_missed(bench.now, SECOND);
+        bench.pass(1, true);
+        bench.pass(0, false);
+        assert!(bench.intake.is_gathering() && bench.intake.deaf_for(bench.now).is_none());
     }
 
     #[test]

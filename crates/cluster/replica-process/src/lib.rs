@@ -409,6 +409,7 @@ impl Process {
             match message.body {
                 InboundBody::Packet(_) => self.receipts.note_packet(from, message.stamp),
                 InboundBody::Replayed(round) => self.intake.note_replayed(from, round),
+                InboundBody::Missed => self.intake.note_missed(arrived, message.source.waited()),
                 _ => {}
             }
             self.replica.tell_at(arrived, Input::Gateway { from, message });
@@ -423,8 +424,9 @@ impl Process {
     fn gather_replay(&mut self) {
         if let (true, Role::Primary(program, term)) = (self.intake.is_gathering(), &mut self.service.role) {
             let (now, service) = (Instant::now(), self.service.assignment.service);
-            for (gateway, round) in self.intake.take_requests(now) {
-                self.gateways.send(gateway, &Outbound::plain(service, *term, OutboundBody::Replay(round)));
+            for (gateway, number) in self.intake.take_requests(now) {
+                let body = OutboundBody::Replay { number, within: self.intake.deaf_for(now) };
+                self.gateways.send(gateway, &Outbound::plain(service, *term, body));
             }
             for (packet, journey) in self.intake.take_gathered(now) {
                 program.deliver(now, &packet, journey);

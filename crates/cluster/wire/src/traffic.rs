@@ -185,6 +185,8 @@ pub enum InboundBody {
     Replayed(u64),
     /// Before a recovery. Wants a `HasPrimary` from any replica that has one.
     SeekPrimary,
+    /// Precedes what goes again after the way to this primary has failed. The source dates the newest of that.
+    Missed,
 }
 
 /// From a primary to a gateway.
@@ -247,7 +249,8 @@ pub enum OutboundBody {
     /// Wants a `Witness`, and changes neither the fence nor the way to the primary.
     Question(Question),
     /// A hold has ended. Wants all that clients have no acknowledgement for, once for each number, and then `Replayed`.
-    Replay(u64),
+    /// With `within`, it wants only those bytes before a reset that have come in so much of the last time.
+    Replay { number: u64, within: Option<Duration> },
     /// An epoch is committed that was cut after the packet with this stamp had come.
     Receipt(Stamp),
     /// From any replica whose primary has a majority. It opens no fence.

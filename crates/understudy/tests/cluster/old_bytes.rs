@@ -157,6 +157,22 @@ fn requests_before_a_reset_outlast_a_program_that_stands_still_until_it_is_repla
 }
 
 #[test]
+fn requests_before_a_reset_reach_a_primary_that_its_gateways_have_to_go_round_to() {
+    let cluster = start(3, 2);
+    let primary = cluster.await_state("recorder", State::Protected).primary.unwrap();
+    let clients = greeted(&cluster, CLIENTS);
+    let ends = ["gateways".to_owned(), primary.to_string()].map(|name| [name.parse().unwrap()]);
+    cluster.lab.drop_packets(&ends[0], &ends[1], 100).unwrap();
+    // A gateway dates a packet by its last look at its queue, and that must be after the last input.
+    thread::sleep(PROMISED_STALL / 2);
+    let words = say(&clients, "last");
+    drop(clients);
+    thread::sleep(PROMISED_STALL / 3);
+    assert_seen_once(&seen(&cluster), &words);
+    assert_eq!(cluster.status("recorder").primary, Some(primary));
+}
+
+#[test]
 fn a_frozen_gateway_brings_no_abandoned_request_after_a_newer_one() {
     let cluster = start(3, 2);
     let clients = greeted(&cluster, CLIENTS);
