@@ -27,7 +27,7 @@ pub fn may_show(bug: &str, verdict: Result<(), String>) {
 #[track_caller]
 fn report(bug: &str, verdict: &Result<(), String>) {
     let section = README.split("\n## ").find(|section| section.starts_with("Known issues"));
-    let link = format!("(journal/bug-{bug}.md)");
+    let link = format!("journal/bug-{bug}.md)");
     assert!(
         section.into_iter().chain([LIMITS]).any(|it| it.contains(&link)),
         "the README's known issues have no link {link}"
