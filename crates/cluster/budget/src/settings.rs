@@ -136,8 +136,8 @@ pub mod usage {
     pub const THROTTLED: Duration = ms(200);
     /// A server that is only catching up on requests waits for less.
     pub const NEARLY_ALL: Duration = ms(850);
-    /// A program is heavy from a period in which it dirties this many bytes in bulk for each second that it may
-    /// run, and this many for each packet that it sends. At the reference load a packet stands for up to 30 kB.
+    /// A program is heavy from the second period in which it dirties this many bytes in bulk for each second that it
+    /// may run, and this many for each packet that it sends. At the reference load a packet stands for up to 30 kB.
     pub const HEAVY_FOR_A_SECOND: f64 = 8e6;
     pub const HEAVY_FOR_A_PACKET: f64 = 128e3;
     /// An epoch that is not full is bulk from this size.

@@ -2,7 +2,7 @@
 //!
 //! What it uses can't tell whether it is *heavy*. On a crowded link a heavy program ships less than a light
 //! one, since it gets only its share. So it is heavy if it changes memory in bulk, and sends its clients
-//! little for that.
+//! little for that, in two periods running. One burst is only an allocator or a collector that tidies up.
 
 use std::time::Duration;
 
@@ -79,6 +79,7 @@ struct Period {
 pub(crate) struct Usage {
     waiting: Option<(Moment, Bottleneck)>,
     period: Period,
+    was_bulky: bool,
     pub standing: Standing,
 }
 
@@ -115,7 +116,11 @@ impl Usage {
         if bottleneck == Bottleneck::Neighbours {
             period.waited[bottleneck as usize] += std::mem::take(&mut queued);
         }
-        self.standing = period.judge(length, queued, self.standing);
+        // Each period is judged as if the one before it had been enough.
+        let last = Standing { is_heavy: self.was_bulky, ..self.standing };
+        let standing = period.judge(length, queued, last);
+        self.standing = Standing { is_heavy: standing.is_heavy && self.was_bulky, ..standing };
+        self.was_bulky = standing.is_heavy;
     }
 }
 
@@ -164,14 +169,21 @@ mod tests {
 
     #[test]
     fn a_program_that_dirties_much_for_few_answers_is_heavy_even_once_it_is_slowed() {
-        let seconds = [(0, 400, 20), (0, 5, 20), (950, 0, 20), (0, 1, 20)];
-        assert_eq!(standings(seconds).map(|it| it.is_heavy), [true, true, true, false]);
+        let seconds = [(0, 400, 20), (0, 400, 20), (0, 5, 20), (950, 0, 20), (0, 1, 20)];
+        assert_eq!(standings(seconds).map(|it| it.is_heavy), [false, true, true, true, false]);
+    }
+
+    #[test]
+    fn a_burst_now_and_then_makes_no_program_heavy() {
+        let seconds = [(0, 40, 20), (0, 0, 20), (0, 400, 20), (0, 0, 20)];
+        assert_eq!(standings(seconds).map(|it| it.is_heavy), [false; 4]);
     }
 
     #[test]
     fn a_busy_server_is_light_even_while_it_catches_up_and_after_a_heavy_spell() {
-        let seconds = [(0, 64, 4000), (0, 250, 16_000), (700, 60, 2000), (0, 400, 20), (0, 120, 4000)];
-        assert_eq!(standings(seconds).map(|it| it.is_heavy), [false, false, false, true, false]);
+        let (busy, bulky) = ([(0, 64, 4000), (0, 250, 16_000), (700, 60, 2000)], (0, 400, 20));
+        assert!(busy.iter().all(|second| !standings([*second; 2])[1].is_heavy));
+        assert_eq!(standings([bulky, bulky, (0, 120, 4000)]).map(|it| it.is_heavy), [false, true, false]);
     }
 
     #[test]
