@@ -6,7 +6,7 @@ use std::{fmt, thread};
 use anyhow::{Context, Result};
 use serde::Serialize;
 
-use super::{Machine, Test, p99_ms, seconds_to_recover};
+use super::{Machine, SPARE, Test, p99_ms, seconds_to_recover};
 use crate::bench::service::checked;
 use crate::bench::{greatest, median};
 use crate::load::{Latency, Plan, ServiceReport};
@@ -38,18 +38,15 @@ impl Machine<'_> {
         let services = self.rig.await_protection()?;
         let first = services.iter().find(|service| service.address == self.targets[0].address.ip());
         let victim = first.and_then(|service| service.primary.as_ref()).context("it has no primary")?;
-        let spare = self.drained_node()?;
         let load = self.load(&self.targets, &Plan { keep_waits: true, ..self.plan(self.rate()) })?;
         thread::sleep(BEFORE);
 
         let struck = Instant::now();
-        match spare.filter(|_| test == Test::Drain) {
-            Some(spare) => self
-                .rig
-                .order(&format!("undrain {spare}"))
-                .and_then(|_| self.rig.order(&format!("drain {victim}")))?,
-            None => self.rig.order(&format!("dev fault kill {victim}"))?,
-        };
+        if test == Test::Drain {
+            self.move_replicas(victim, SPARE)?;
+        } else {
+            self.rig.order(&format!("dev fault kill {victim}"))?;
+        }
         let ended = Instant::now();
         thread::sleep(AFTER);
         let report = checked(load)?;
@@ -77,18 +74,15 @@ impl Machine<'_> {
             seconds_to_recover: worst(&|service| seconds_to_recover(&service.waits, struck, p99_before_ms)),
             p99_after_ms: worst(&p99_after),
         })?;
-        if test == Test::Kill {
-            self.rig.order(&format!("dev fault restart {victim}"))?;
+        match test {
+            Test::Drain => self.move_replicas(SPARE, victim),
+            _ => self.rig.order(&format!("dev fault restart {victim}")).map(drop),
         }
-        Ok(())
     }
 
-    fn drained_node(&self) -> Result<Option<String>> {
-        let nodes: Vec<serde_json::Value> = serde_json::from_str(&self.rig.order("nodes --json")?)?;
-        Ok(nodes
-            .iter()
-            .find(|node| node["state"] == "drained")
-            .and_then(|node| Some(node["name"].as_str()?.into())))
+    fn move_replicas(&self, from: &str, to: &str) -> Result<()> {
+        self.rig.order(&format!("undrain {to}"))?;
+        self.rig.order(&format!("drain {from}")).map(drop)
     }
 }
 

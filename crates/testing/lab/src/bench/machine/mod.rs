@@ -19,6 +19,8 @@ use crate::parallel::at_once;
 
 /// What `--garbage` goes by.
 const REFERENCE_RATE: u64 = 4000;
+/// The node that takes over in a drain.
+const SPARE: &str = "n4";
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -48,8 +50,8 @@ pub struct Arguments {
     /// What Java allocates in a second at 4,000 requests a second, beyond its needs
     #[arg(long, value_name = "SIZE", default_value = "0", value_parser = dispatch::parse_size)]
     garbage: u64,
-    /// How long each run is measured
-    #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
+    /// How long each run is measured. Checkpoints begin after about 40 s
+    #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
     duration: Duration,
     /// How long the load runs before that
     #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = humantime::parse_duration)]
@@ -78,7 +80,7 @@ enum Test {
     Highest,
     /// The first service's node is killed
     Kill,
-    /// It is drained, to a fourth node
+    /// It is drained, to a fourth node, which has cores of its own if there are sixteen
     Drain,
     /// Twice the most is offered, while the last service stays at 500 a second
     Overload,
@@ -123,6 +125,7 @@ struct Filled {
     heap_bytes: u64,
     cores: String,
     client_cores: String,
+    spare_cores: Option<String>,
     /// Until every service has answered with its whole heap, and has three copies of it.
     seconds: f64,
     disk_flush_ms: f64,
@@ -133,9 +136,11 @@ impl<'a> Machine<'a> {
     fn fill(arguments: &'a Arguments) -> Result<Self> {
         let Arguments { program, setup, services, .. } = *arguments;
         let has_spare = arguments.test.contains(&Test::Drain);
-        let rig = Rig::up(setup, &arguments.rig, 3 + u16::from(has_spare))?;
+        let mut rig = Rig::up(setup, &arguments.rig, 3 + u16::from(has_spare))?;
+        let mut spare_cores = None;
         if has_spare {
-            rig.order("drain n4")?;
+            rig.order(&format!("drain {SPARE}"))?;
+            spare_cores = rig.set_apart(SPARE)?;
         }
         let (disk_flush_ms, disk_bytes_per_second) = (rig.disk.flush_ms()?, rig.disk.bytes_per_second()?);
         let heap = |number: usize| arguments.heap[number.min(arguments.heap.len() - 1)];
@@ -175,6 +180,7 @@ impl<'a> Machine<'a> {
             heap_bytes: (0..targets.len()).map(heap).sum(),
             cores: rig.cores.to_string(),
             client_cores: rig.client_cores.to_string(),
+            spare_cores: spare_cores.map(|cores| cores.to_string()),
             seconds: start.elapsed().as_secs_f64(),
             disk_flush_ms,
             disk_bytes_per_second,
@@ -239,6 +245,7 @@ impl std::fmt::Display for Filled {
     fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
         let Self { program, setup, services, cores, client_cores, seconds, disk_flush_ms, .. } = self;
         writeln!(out, "{services} × {program}, {setup}, on cores {cores}, with clients on {client_cores}")?;
+        self.spare_cores.iter().try_for_each(|cores| writeln!(out, "the spare node is on cores {cores}"))?;
         write!(out, "fill: {} MiB in {seconds:.1} s. ", self.heap_bytes >> 20)?;
         write!(
             out,

@@ -29,6 +29,8 @@ use crate::dev::{Cgroup, Lab, Namespace, Tool, Undertaker, cgroup_of};
 pub const PATIENCE: Duration = Duration::from_secs(300);
 const GLANCE: Duration = Duration::from_millis(100);
 const MEASURED_CORES: usize = 8;
+/// For a node that is set apart. The clients keep at least as many.
+const SPARE_CORES: usize = 4;
 /// Where servers that are not protected see their clients.
 const CLIENTS: Ipv4Addr = Ipv4Addr::new(10, 200, 0, 254);
 /// The control group of servers that are not protected.
@@ -161,10 +163,22 @@ impl Rig {
         };
         if setup == Setup::Protected {
             let link = options.link_mbit.map_or(String::new(), |mbit| format!("--link-mbit {mbit}"));
-            rig.order(&format!("dev up --nodes {nodes} --racks {nodes} {link}"))?;
+            rig.order(&format!("dev up --nodes {nodes} --racks {nodes} --plain-disks {link}"))?;
             rig.clients = rig.clusters_clients()?;
         }
         Ok(rig)
+    }
+
+    /// Moves a node to cores that the clients can spare, as if it were another machine. Returns which, if any.
+    pub fn set_apart(&mut self, node: &str) -> Result<Option<Cores>> {
+        let Some(rest) = self.client_cores.0.len().checked_sub(SPARE_CORES).filter(|it| *it >= SPARE_CORES)
+        else {
+            return Ok(None);
+        };
+        let (spare, mut command) = (Cores(self.client_cores.0.split_off(rest)), self.command());
+        self.disk.watch(&mut command);
+        spare.within(|| succeed(command.args(["dev", "fault", "restart", node])))?;
+        Ok(Some(spare))
     }
 
     fn clusters_clients(&self) -> Result<Namespace> {
