@@ -116,7 +116,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [The fault campaign](campaign.md). Record faults, packets and each replica's own trace first, and judge the record afterwards.
 - [Fuzzing by coverage](fuzzing.md). Let libFuzzer drive ordinary tests, which otherwise replay its corpus.
 - [A checker that excuses less](stricter-checker.md). Judge each request's wait, and work out from the faults alone who should still have a vote.
-- [Fault tests that had been made lighter](strict-tests.md). Mend the placement bug, restore every load, and have someone else go over the five.
+- [Fault tests that had been made lighter](strict-tests.md). Mend the placement bug, restore every load, and have an independent check go over the five.
 - [Seeing three copies, and stopping a drain at each step](testing-drains.md). Count copies from the replicas' own traces, and stop a drain at each step with ordinary faults.
 - [A disk in memory for each test's cluster](disks-of-their-own.md). ext4 over FUSE, no quicker than the real disk was under the suite, with its tail.
 - [Running the tests](running-the-tests.md). A process and cores for each cluster test, the longest first, and the evidence at the end.
@@ -146,7 +146,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 
 ## Single bugs
 
-Each says how it showed, its cause, its fix, its test and what it cost. One that names no finder is from before testers were called in, and came from the review of 803c1e8 or from the work on its bugs. See also [what they cost together](cost-of-the-fixes.md).
+Each says how it showed, its cause, its fix, its test and what it cost. One that names no finder is from before the independent checks began, and came from the review of 803c1e8 or from the work on its bugs. See also [what they cost together](cost-of-the-fixes.md).
 
 ### Still open
 

@@ -1,7 +1,7 @@
 # The primary delivered a request that the program had aborted, after its successor
 
 - **Showed.** A program's 40 threads wrote rising numbers to an outside server, and closed with a linger of zero after a timeout. With one gateway killed, up to 24 keys went back. With both away for 1.5 s, nearly all did.
-- **Found by** a tester of clients.
+- **Found by** an independent check of clients.
 - **Cause.** TCP gave the bytes up, but the primary has its own copies, of what a gateway has not confirmed and of what has no route. The reset only queued behind them, and the next connection found its way sooner.
 - **Fix.** Such a reset has a window of 1, which peers ignore. The primary then drops its copies for that connection (`replica/src/output/mod.rs`). An answer to a client is kept as before.
   A connection that the program opened is reset in the same way when it times out, as by `TCP_USER_TIMEOUT`.

@@ -2,7 +2,7 @@
 
 - **Showed.** A server answered and closed, with a byte of the request unread or with a linger of zero. With its primary killed ten times, up to 21 clients got a reset and no byte, though the server had counted their requests.
   With the primary's packets to the gateways dropped three times for 1.5 s, 26 did.
-- **Found by** a tester of clients and real servers.
+- **Found by** an independent check of clients and real servers.
 - **Cause.** Such a close ended the connection at once, as on Linux. Its last bytes were then only in output that is not saved, and a new primary repeated [only the reset](bug-lost-reset.md).
   The same went for a connection that had been closed in order, and then got more data.
 - **Fix.** The connection stays until those bytes have left, so that a new primary can send them (`tcp/src/connection/last_words.rs`). That it owes a reset follows from what is saved already.

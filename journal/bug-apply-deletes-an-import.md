@@ -2,7 +2,7 @@
 
 - **Showed.** `apply` began while an `import` of one of its services was uploading. Nine seconds after that import had returned, it deleted the service with 400 confirmed saves, started an empty one, and exited with 0.
   With no delay at all, `apply` or a second `import` replaced the service during the upload, and the first `import` then reported the other's service as its own success.
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent check of the operator's tools.
 - **Cause.** Both took any service that had yet to start for one whose command was cut short, by reports of any age, and removed it without a condition. `import` then waited for the name.
 - **Fix.** `apply` uses [the rule for false starts](bug-import-cut-short.md): it calls the order off at the first node, and then all three must answer that they could never start it.
   It leaves an import alone, which the record now names as one. `import` removes no namesake. It follows its own service's id, as do `update`, `stop` and the like.

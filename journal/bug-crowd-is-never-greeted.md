@@ -1,7 +1,7 @@
 # After a drain in a crowd, clients that waited to be greeted hung for good
 
 - **Showed.** 18,000 clients connected in a second to a server that speaks first, and its primary was drained or killed. Up to 2,754 stayed established, and the program never knew of them.
-- **Found by** a tester of clients.
+- **Found by** an independent check of clients.
 - **Cause.** Under [SYN cookies](floods.md) a handshake's last ACK is all there is of a connection. A gateway kept only 4,096 bare ACKs, and replayed each once. A crowd's could also overrun the listener's backlog.
 - **Fix.** A gateway keeps those ACKs apart, 65,536 for a service, until either side says more or the primary has had something 5 s younger. After a replay it sends them in twelve rounds over 16 s, 1,000 at a time (`gateway/src/unanswered.rs`).
   Handshakes that end in that time are included: the SYNs that gather in an outage all get cookies at once, which left 3,676 of 12,000 beyond a backlog of 128.

@@ -22,7 +22,7 @@
 | A yielding thread had 96 yields, and once 15 on one CPU, which its test could not meet: it waited 48 times, for one thread each | 15 again, in a test that waits for all at once (`turns::*goes_behind_all*`) |
 | `whole-epochs` cited a simulation that shows only that nothing panics | It cites the tests of the image and of the ports. |
 
-**Later,** a review by someone who had written none of them found these:
+**Later,** a review by a model that had written none of them found these:
 
 | Was | Is |
 |---|---|

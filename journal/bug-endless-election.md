@@ -1,11 +1,11 @@
 # Beside slow disks, no election ever ended
 
-- **Showed.** A tester of the fixes gave two disks syncs of 700 ms, or one of 2 s, and killed or drained the primary. The service held until the disks were quick again, with a new term every 1.2 s.
+- **Showed.** An independent check of the fixes gave two disks syncs of 700 ms, or one of 2 s, and killed or drained the primary. The service held until the disks were quick again, with a new term every 1.2 s.
   A [handover for a disk that hangs](bug-hung-disk.md) led a service in memory into the same state.
 - **Cause.** A candidate had a fixed 1.2 s, in which its vote and then its voter's must be saved. Each grant came for a term that was over.
   And a primary that handed over stood again after 0.6 s, won with its quicker disk, and handed over again.
 - **Fix.** The first time doubles with each term that brings no primary, and the second with each handover that comes back, up to 16 times their length (`replica/src/election.rs`).
-- **Later.** A tester of this fix had a service in memory moved, for balance, to a backup with a slow disk. Each try cost twice the last, up to 9.6 s. Now only a primary that must go waits longer: `a_handover_for_balance_*`.
+- **Later.** An independent check of this fix had a service in memory moved, for balance, to a backup with a slow disk. Each try cost twice the last, up to 9.6 s. Now only a primary that must go waits longer: `a_handover_for_balance_*`.
 - **Rallies.** One had a fixed 2.4 s for two syncs in a row. And a leader counted as absent while it saved its pledge, so the other two outbid it, and then gave way to it again.
   Its own sync no longer counts. Each rally that runs out while a living follower saves, or that went without a disk which then came back, doubles the time for those that are still heard,
   and the wait before the next goes without a disk (`replica/src/rally.rs`). A dead follower costs what it did.
@@ -14,7 +14,7 @@
   The last two get more time only after two terms in vain.
 - **SIGTERM.** Beside one backup with a slow disk, that held a service in memory for 4 to 14 s. The daemon left as soon as there was a successor, which then needed that disk to save its term.
   Now it stays until both others have saved that, within its 10 s (`node/src/agent/stopping.rs`). [That was too short](bug-vote-behind-a-backlog.md).
-- **Later.** A tester of that fix saw the node which stayed, having no primaries, get those of other services, and new services too. One bounced through 20 terms, and a `run` never ended.
+- **Later.** An independent check of that fix saw the node which stayed, having no primaries, get those of other services, and new services too. One bounced through 20 terms, and a `run` never ended.
   Now its replicas tell their primaries that they won't lead, and its record says that it stops, so it gets no new ones. It had also waited for its own disk, if that was full. Tests: `a_backup_that_has_resigned_*`, `*_does_not_wait_for_its_own_disk`.
 - **Tried.** Calling those that have pledged again, so that they wait for as long as the rally lasts. Where a rally crossed an election, the simulator then found a stall of over 3 s.
 - **Open.** Two voters whose syncs take 3 s may never seat a third that has rebooted: 2 of 6,000 random reboots. Their elections and rallies keep ending each other.
@@ -23,4 +23,4 @@
 - **Tests.** In `replica`, `an_election_ends_though_*`, `a_rally_ends_though_*`, `a_handover_ends_though_*`, `a_primary_with_a_slow_disk_is_relieved_*` and `a_primary_that_has_resigned_*`. And `machines::a_node_that_is_stopped_stays_*`.
 - **Cost.** After several failed terms in a row, a rally waits longer for a candidate that has died, or for a disk that has stopped. Such an election still takes many seconds. A stopping daemon stays about 0.3 s longer, and up to a minute beside a slow disk.
 - **Later.** During a change of members, a candidate took a voter who had answered for one who was still saving, and waited 4.8 s after a split vote. The simulator found that in four seeds. Test: `seeds::a_split_vote_*`.
-- **One more cost,** which a tester measured. If all three nodes get SIGTERM at once, the primary's daemon stays for its whole 10 s, where it left after 0.6 s. Clients wait that much longer if none is started before all have ended.
+- **One more cost,** which an independent check measured. If all three nodes get SIGTERM at once, the primary's daemon stays for its whole 10 s, where it left after 0.6 s. Clients wait that much longer if none is started before all have ended.

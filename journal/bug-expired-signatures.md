@@ -2,7 +2,7 @@
 
 - **Showed.** The control daemons were renewed in time, their old certificates expired, and then etcd was lost. `reclaim` refused every service that had not moved since, and advised revoking a sound node.
   Gateways with new disks got no route.
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent check of the operator's tools.
 - **Cause.** A signature counts only while its signer's certificate does. The controller signed again only what had no signature, and a node took a new one only in place of none.
 - **Fix.** The controller signs again whatever has a signer that has expired, or expires over a day before its own certificate (`control/src/daemon/controller.rs`). A node takes the same placement from another signer.
   `reclaim` treats a signature that doesn't hold as none, which needs the word of two nodes. A liar could always leave it out.

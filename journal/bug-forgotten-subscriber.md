@@ -2,7 +2,7 @@
 
 - **Showed.** A client subscribed with one datagram, and was sent one every 50 ms. Each gateway was restarted in turn. Then none came in 15 s, twice in two tries, while the service was `protected`.
   Without `--connect-to`, 297 came.
-- **Found by** a tester of clients and real servers.
+- **Found by** an independent check of clients and real servers.
 - **Cause.** A datagram may leave for an address outside `--connect-to` only if that address has written to the service. Only the gateway that heard it knows, and only in memory (`gateway/src/clients.rs`).
 - **Open.** The datagrams flow again when the client writes. They never stop if `--connect-to` names the client's network.
 - **Test.** `subscribers::a_subscriber_goes_on_hearing_*`, which is expected to fail. It also checks both ways round.

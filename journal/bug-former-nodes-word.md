@@ -7,7 +7,7 @@
 - **Fix.** A service moves only with the knowledge of most of its members. So a placement that is not etcd's counts only if two of its members answer (`control/src/client/last_seen.rs`).
   Otherwise `status` says that it can't know, and all else is refused. A last survivor looks the same, so `cp`, `export` and `logs` take `--trust NODE`.
   The operator's machine also remembers where it last saw each service, and a placement from before that is not shown at all.
-  That memory at first overruled `--trust`, and so kept the last copy that was left from an operator who wanted it. A tester found that.
+  That memory at first overruled `--trust`, and so kept the last copy that was left from an operator who wanted it. An independent check found that.
 - **Test.** `security::impostors::a_node_that_has_left_a_service_*`.
 - **Cost.** With no control plane and one node of three, reading needs that flag, and `exec` fails at once where it used to wait for a minute. A file in the operator's cache, of 100 bytes for each name.
 - **Later.** `recover --accept-loss` moves a service without two of its members. If both came back while all else was silent, only that memory told them from a service that has lost one node.
@@ -16,7 +16,7 @@
 - **Later still.** A primary and a backup that were only cut off need no new term, and believe that they serve. All that they say is what an idle service says that has lost one node, so `logs` read their old copy, and in `memory` mode all commands did.
   But they can get no gateway to witness a commit. So such a command first asks for one, which now needs its witness in `memory` mode too. Tests: `security::impostors::nor_can_*`.
   It costs an epoch. With no gateway in reach either, reading needs `--trust`. In `memory` mode, an `export` with a member and all gateways silent now comes with the warning that there is no majority.
-- **A gateway that had been off** during the recovery was their witness, and served them, though the other was up: that took them for strangers, and told them nothing. A tester of founding found that.
+- **A gateway that had been off** during the recovery was their witness, and served them, though the other was up: that took them for strangers, and told them nothing. An independent check of founding found that.
   It now shows its record to any node that speaks in a timeline that has ended, which stops the two. Test: `a_former_node_is_shown_the_record_*`, in `gateway`. A stranger can so learn how far a recovered or imported service's log has come.
 - **Open.** Until they speak to such a gateway, or if there is none, they are the [two services](../docs/replication.md#limits) that a recovery can leave. With all who know better silent, nothing tells them from two survivors.
   A gateway that has once heard of the recovery [keeps it on disk](bug-recovery-that-strikes-later.md), so it takes one that has been away ever since, or was wiped. Test: `security::impostors::nor_can_they_through_a_gateway_*`.

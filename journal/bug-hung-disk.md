@@ -1,12 +1,12 @@
 # A primary whose disk hung stayed `protected`
 
-- **Showed.** A tester of real file systems froze ext4 under a primary. Clients were served from the other two disks, but `status` counted three copies, and `drain`, `update` and `cp` did not end.
+- **Showed.** An independent check of real file systems froze ext4 under a primary. Clients were served from the other two disks, but `status` counted three copies, and `drain`, `update` and `cp` did not end.
 - **Cause.** A primary judges its backups, and nobody judges its own disk unless a write fails. And a daemon saves each assignment before it passes that on, so the replica heard of no drain or update.
 - **Fix.** A primary whose disk has finished no sync for 10 s hands over. Its successor sees that it is behind, so `status` says `degraded`, and control replaces it. Time in which the whole process stood still counts for 2 s at most.
-  In the tester's case `update` then took 1 s, and no client waited for over 0.1 s.
-- **That fix stopped a service in memory,** as a tester of the core found. With a second disk hung or a machine dead it served until the handover, whose election then lacked two saved votes.
+  In the check's case `update` then took 1 s, and no client waited for over 0.1 s.
+- **That fix stopped a service in memory,** as an independent check of the core found. With a second disk hung or a machine dead it served until the handover, whose election then lacked two saved votes.
   Now the primary stays until the others have committed something that its own disk lacks, and while they are a majority that can save.
-  A second tester had a backup's disk hang after that commit, where nothing asked it to sync. So the primary first says hello for 2 s, and each hello has the backups write to their disks.
+  A second check had a backup's disk hang after that commit, where nothing asked it to sync. So the primary first says hello for 2 s, and each hello has the backups write to their disks.
   One that hangs in the last second still holds up the election, as it would any other.
 - **The node's daemon** waits for that disk too. So its `drain` never ended, and control chose it for new replicas, gave each up after 45 s, and moved it back for balance.
   A daemon that has spent 10 s on one change of its folder now says so in its record. Such a node gets no replica, one that lags there is replaced after 8 s, and a drain doesn't wait for its deletions, as with a node that is down.

@@ -1,9 +1,9 @@
 # A new image took the place of the operator's own settings
 
 - **Showed.** A service ran with `-e DATA=/data`, which was also its image's default. `update --image` gave it the new image's folder, and clients found an empty database.
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent check of the operator's tools.
 - **Cause.** A setting counted as the image's if it had the image's value. So did the working folder, the user and the arguments.
 - **Fix.** What the operator names is struck off the image's defaults in the spec (`ImageDefaults::yield_to`), also when a later image happens to ask for the same.
 - **Test.** `what_the_operator_has_named_outlasts_images_*`, in `understudy`.
 - **Cost.** None. A spec from before doesn't say what was named: name it again with the next `update --image`, or use `apply`.
-- **Later.** A tester of this fix saw the same image restart the service: a named variable moved to the end of the list. It now keeps its place, as with `run`.
+- **Later.** An independent check of this fix saw the same image restart the service: a named variable moved to the end of the list. It now keeps its place, as with `run`.

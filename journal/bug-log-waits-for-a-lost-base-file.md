@@ -13,7 +13,7 @@
 - **Later still.** If the machine's own file had changed in those seconds too, the bytes were nowhere, and the service waited for its third node. The former primary now takes back the epochs of its own term that it never
   counted as stored by a quorum, and keeps its memory and its vote (`replica/src/election.rs`). That is what a restart does in `disk` mode. It waits until a quorum is heard, since its disk has them until the next term replaces them.
   Tests: `base_files::nor_does_it_hold_them_if_*`, `restart_tests::a_former_primary_takes_back_*`.
-- **Lost after it was saved.** A tester of the core spoiled the file once the primary's disk had taken its epoch. Both remedies waited for a log that was blocked, so two replicas held in either mode.
+- **Lost after it was saved.** An independent check of the core spoiled the file once the primary's disk had taken its epoch. Both remedies waited for a log that was blocked, so two replicas held in either mode.
   They now also follow any 3 s without a base file. Test: `base_files::nor_does_one_that_is_lost_after_*`.
 - **Cost.** A replica is restarted in vain if the file was on its way, but took longer.
 - **Not tried.** Writing a vote ahead of the waiting entries. Syncs would then end out of order, which the replica and its marker rely on not happening, and the longer log would still hold two replicas.

@@ -15,7 +15,7 @@
 - **Cost.** On a full link with a short queue, a replica now backs off only at 10% loss. That was not measured. On a path that is long, lossy and thin, output may be held 0.8 s longer. A repeated ask costs one more datagram.
 - **Tried in vain.** Judging a queue by QUIC's shortest round trip. That is never forgotten, so a path that had become longer looked queued for good.
 - **The first doubling was taken out.** Datagrams went twice on a link of 80 ms or more that lost one in 200, until it showed a queue. The test's wait fell from 4.1-5.8 s to 1.3-2.1 s, though over 30 s clients with BBR still waited up to 16 s.
-  A tester then gave it a link of 90 ms, 1% loss and 12 Mbit/s with a deep queue, which had room for one copy. Waits rose from 0.7 and 2.7 s to 5.5 and 12.3 s, with failovers. A queue that grows slowly never shows against the recent shortest round trip.
+  An independent check then gave it a link of 90 ms, 1% loss and 12 Mbit/s with a deep queue, which had room for one copy. Waits rose from 0.7 and 2.7 s to 5.5 and 12.3 s, with failovers. A queue that grows slowly never shows against the recent shortest round trip.
 - **Datagrams go twice again, as a trial** (`wire/src/quic/doubling.rs`). It ends, for 30 s, once every round trip for 200 ms has been 50 ms over the shortest since it began, or once the path loses a tenth.
   Tests, in `wire`: `frames_on_a_long_and_lossy_path_*`, `nothing_is_sent_twice_*` and `a_long_and_lossy_path_with_room_for_one_copy_*`.
   A long and lossy path carries twice the bytes, which the machine's turns on its link don't count. A thin one gets a queue of up to 0.4 s from each trial.

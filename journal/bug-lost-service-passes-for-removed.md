@@ -1,7 +1,7 @@
 # For seconds after etcd was wiped, a service passed for removed
 
 - **Showed.** `exec` said that there was no such service, and `revoke` once took a primary for an empty node.
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent check of the operator's tools.
 - **Cause.** Changes waited for the nodes to report to an etcd that had gone back. Questions did not.
 - **Fix.** A question waits as long, if its answer would be that there is no service.
 - **Later.** The check of the promises found the same in a `stop`, `update` or `rm` that was under way. They now fail, and advise `reclaim`: `lost_etcd::a_change_does_not_take_*`.

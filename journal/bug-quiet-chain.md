@@ -1,7 +1,7 @@
 # Without etcd and one node, quiet services' calls failed or stalled
 
 - **Showed.** etcd was down, and one of three nodes. A service that had been quiet for 3 s got `ECONNREFUSED` for each name query, and the name server got that query up to nine times. Three quiet services in a row took 3.02 s to answer.
-- **Found by** a tester of clients.
+- **Found by** an independent check of clients.
 - **Cause.** A gateway then [holds output for a second](bug-unaware-gateway.md), and said nothing meanwhile. The primary gave it up after half of that, sent again, and found no way to the name server.
 - **Fix.** The gateway confirms what it holds for that reason, and goes on answering (`gateway/src/forwarder.rs`).
 - **Test.** `output_that_waits_for_a_dead_node_is_confirmed_*`, in `gateway`.

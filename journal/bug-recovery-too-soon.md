@@ -2,7 +2,7 @@
 
 - **Showed.** With 200 ms between all machines, `recover --accept-loss` on a stale copy went ahead beside an idle majority, and 58 confirmed answers were lost. That was seen once.
   The simulator does it every time, and also with gateways that are paused for 2 s, or a primary that is busy for seconds.
-- **Found by** a tester of [an earlier fix](bug-asker-evicts-the-primary.md). The other two ways were found by review.
+- **Found by** an independent check of [an earlier fix](bug-asker-evicts-the-primary.md). The other two ways were found by review.
 - **Cause.** The order went ahead if no word of a lease had come within 1 s. An idle service has no lease until it is asked for one, which takes three round trips. So "none" in a gateway's first answers meant only "not yet",
   and no answer at all counted the same. A primary that is busy, as with a long restore, grants nothing, though its majority lives.
 - **Fix.** Each gateway must be seen to search in vain for two longest leases, 2.4 s. That is counted from its own answers, each for at most the 100 ms between two questions, and afresh after word of a majority.

@@ -1,7 +1,7 @@
 # After an outage, a connection that has just moved gigabytes waits for its own timer
 
 - **Showed.** A connection sent 3.2 GiB in 13 s, and then a request during a power cut of 38 s. It was answered 15 s later than a new client.
-- **Found by** a tester of clients and real servers.
+- **Found by** an independent check of clients and real servers.
 - **Cause.** A connection [takes no segment that is older than its last 2 GiB](bug-old-segments-after-wrap.md). A new primary counted no time since those, as its clock may be ahead, so it dropped the gateway's replay.
 - **Mended in part.** The time until the last activity that the old primary saw, on any connection, now counts. What is left takes an outage longer than that time and those 2 GiB together.
 - **Test.** In `tcp`, `a_replay_is_taken_after_an_outage_if_the_gigabytes_were_moved_long_before`, and `..._that_follows_the_gigabytes_at_once`, which is expected to fail.

@@ -1,7 +1,7 @@
 # A stop killed a server behind a start script, with no grace
 
 - **Showed.** Redis was started by a script without `exec`. `stop --grace 60` returned at once, and after `start` all since its last save was gone.
-- **Found by** a tester of the operator's tools.
+- **Found by** an independent check of the operator's tools.
 - **Cause.** Only the first process gets the `SIGTERM`. The shell died of it, and the failure of the first process kills all others.
 - **Fix.** If that happens during a stop, all others get `SIGTERM`, and the rest of the grace (`kernel/src/task/exit.rs`). The kernel's state says that a stop is under way, so this holds across a failover.
 - **Test.** `life::updates::a_server_behind_start_scripts_*`.

@@ -1,7 +1,7 @@
 # A stopped process group that lost its parent stayed for ever
 
 - **Showed.** A parent ended while its child's group was stopped. Nothing continued it, and the service never ended.
-- **Found by** a tester of clients and real servers.
+- **Found by** an independent check of clients and real servers.
 - **Cause.** Linux sends such a group `SIGHUP` and `SIGCONT`. We sent nothing.
 - **Fix.** We send both (`kernel/src/task/orphans.rs`), except to a process in quarantine.
 - **Test.** `syscalls::process::a_stopped_group_is_hung_up_on_when_it_becomes_an_orphan`.

@@ -10,7 +10,7 @@
   The four runs, on a busy machine, gave 6.05 to 7.93 against 6.01 to 6.14. A null call took 0.34 µs at best, against 0.35.
 - **Tests.** `limits::a_program_is_not_charged_*`, `charges::*`, and `cpu_time.c` in `tests/syscalls`.
 - **Tried, and undone.** Each carrier read its own CPU clock from the host after a span of 1 ms, and charged no more than that had gained. The loop was then charged 18%.
-  But no carrier can read another's, so a computing thread was charged only at its own traps. A tester found that a sleeping thread then read 0.30 s where the process had used 0.89, with no limit set, and that the rest was lost at its exit.
+  But no carrier can read another's, so a computing thread was charged only at its own traps. An independent check found that a sleeping thread then read 0.30 s where the process had used 0.89, with no limit set, and that the rest was lost at its exit.
   A fix must bring in a process's other threads whenever its time is read, or it ends. To allow other carriers' clocks in the filter would let a program name any process of its jail.
 - **Mended with it.** Other threads' time was stale while they made no calls. With two threads, an `RLIMIT_CPU` of 1 s struck after 1.97 s of CPU time.
 - **Weighed, and not built.** Scaling each turn by `--cpus`: a thread that runs now and then is never throttled, and would be charged too little.

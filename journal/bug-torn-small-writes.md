@@ -1,7 +1,7 @@
 # Small writes to a unix stream or a terminal were split, and mixed
 
 - **Showed.** Four workers wrote records of 100 bytes to one unix socket, whose reader was behind. 62 to 191 of 8,000 had another's bytes in them, and on a pseudo-terminal 177 of 4,000.
-- **Found by** a tester of clients and real servers.
+- **Found by** an independent check of clients and real servers.
 - **Cause.** A write took exactly the room that was left, and waited with the rest. Linux takes a whole buffer of up to 36 KB while a socket has any room, and a terminal's writer holds a lock.
 - **Fix.** While there is any room, a socket takes as much as Linux's (`kernel/src/net/unix/mod.rs`), and a terminal's screen takes 4 KB.
 - **Test.** `syscalls::unix_socket::a_small_write_to_a_nearly_full_stream_is_not_split`, and `syscalls::terminal::lines_of_two_writers_*`.

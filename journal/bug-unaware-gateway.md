@@ -6,7 +6,7 @@
   3. A gateway without etcd [brought back a removed route](bug-route-after-a-blind-removal.md) at an address that had been given out since, and kept it for good.
 
   And a gateway without etcd stayed healthy, while it lost its share of the clients of a service that was run meanwhile.
-- **Found by** the check of the promises, and the third by a tester of clients.
+- **Found by** the check of the promises, and the third by an independent check of clients.
 - **Cause.** Nothing asked whether a gateway's table was still etcd's. The fence is for one service, and needs word of the later term.
 - **Fix.**
   1. A removal leaves its address in etcd until every listed gateway has said that its table is later (`control/src/daemon/vacated.rs`). Until then `run` and `import` pass it over, or wait 5 s and refuse it, naming the gateway.

@@ -1,6 +1,6 @@
 # One bad disk held a service whose program had just opened a system file
 
-- **Showed.** A tester of real file systems found it. The primary's disk turned read-only, died or hung just after the program had first opened a system file.
+- **Showed.** An independent check of real file systems found it. The primary's disk turned read-only, died or hung just after the program had first opened a system file.
   Two sound backups were there, and neither took over: the service held for 110 s, until that node was rebooted. It took 5 of 11 such faults on a read-only disk. Nothing was lost.
 - **Causes.** The epoch names a new base file, and a backup acknowledges nothing more until it has fetched that.
   1. The primary's daemon set the mode of the service's folder before each upload. That fails on a read-only disk, and waits on one that hangs.

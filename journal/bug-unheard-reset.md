@@ -2,7 +2,7 @@
 
 - **Showed.** A service kept a connection to a database, whose machine rebooted. Each retransmission drew a reset, and each was dropped, so the program waited for 15 minutes, and its clients with it.
   It took the loss of that connection's gateway, or only a restart of each gateway and a drain while the connection was idle.
-- **Found by** a tester of what clients see.
+- **Found by** an independent check of what clients see.
 - **Cause.** A reset without an ACK counted only from the gateway that the primary had last heard the connection through. A peer that has lost its end sends nothing else, so no other gateway could become that one.
 - **Fix.** Gateways that are told `unique_clients` are believed for each other. If no gateway remembers the connection, the reset goes to TCP, which has saved its realm.
   Neither holds while a SYN contests the port. And such a reset ends no search, since TCP may find that it is another machine's (`delivery/src/routes.rs`).
@@ -18,5 +18,5 @@
   The primary sees the same in both for as long as it waits. To end the connection in the first is to reset a living one in the second. Only the operator knows which network it is.
 - **Weighed.** While the carrier lives, a segment with a made-up ACK could go through it alone, and its reset would prove the way at any time.
   But a firewall, or a peer whose handshake is not complete, answers such a segment with a reset though the connection is sound.
-- **Open, also with `unique_clients`.** A new primary sends one ACK to each peer, and for 1.5 s believes the reset that this draws [only from the connection's carrier](bug-request-before-a-reset.md). A tester killed a primary and a gateway while 600 idle clients aborted:
+- **Open, also with `unique_clients`.** A new primary sends one ACK to each peer, and for 1.5 s believes the reset that this draws [only from the connection's carrier](bug-request-before-a-reset.md). An independent check killed a primary and a gateway while 600 idle clients aborted:
   300 stayed open in the program, and 150 before that rule. It stays, since it keeps requests from being lost. A second ACK after that time has not been tried. `a_new_primary_learns_that_*`, in `replica`, is expected to fail.

@@ -1,7 +1,7 @@
 # A new service can not lose a disk in its first moments
 
 - **Showed.** One backup's disk was wiped within 50 ms of the founding. `run` waited, and the service stayed `starting` until `recover`. It had answered nobody.
-- **Found by** a tester of other fixes.
+- **Found by** an independent check of other fixes.
 - **Cause.** The group is founded as soon as one other has answered, with the third seat vacant. That was [mended for imports](bug-import-cut-short.md) only.
 - **Fix.** The import's rule: the founder waits a second for all three (`replica/src/founding.rs`). Only a node that is slower than that still leaves a vacant seat.
 - **Test.** `a_new_service_can_do_without_the_first_backup_that_answers`, in `replica`.

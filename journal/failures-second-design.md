@@ -1,7 +1,7 @@
 # What an independent check of the second design found
 
 - **Problem.** The sandbox, the links, the budget and the jail all changed at once, and the promises had been checked only before that.
-- **Choice.** Have someone who wrote none of it run campaigns on virtual machines, and a checker of their own across five separate nodes.
+- **Choice.** Have a model that wrote none of it run campaigns on virtual machines, and a checker of their own across five separate nodes.
 - **Result.** About 3,860 faults gave no reset, gap, duplicate effect or forgotten answer. The 3 s stall was broken in several ways, of which most are mended. [The third check](#the-third-check) lost answers to a rolled-back disk.
 
 | Build | Rounds | Faults | Rounds by worst stall: under 1, 2, 3 s, and over |
@@ -48,7 +48,7 @@ With both, the stalls were 2.7, 1.0, 1.8 and 2.5 s, on a host that had also grow
 
 ## The second check
 
-At c286135, by someone who wrote none of it: 303 rounds with 5,924 faults and 2,880 failovers, two of them without cause, and 30 faults on separate machines, whose longest stall was 2.3 s.
+At c286135, by a model that wrote none of it: 303 rounds with 5,924 faults and 2,880 failovers, two of them without cause, and 30 faults on separate machines, whose longest stall was 2.3 s.
 No wrong answer, lost update, early release or zombie output. Rounds by worst stall: 44 under 1 s, 192 under 2, 26 under 3, 34 under 10, and 7 longer.
 
 | Found | Cause | Mend |
@@ -61,7 +61,7 @@ No wrong answer, lost update, early release or zombie output. Rounds by worst st
 
 ## The third check
 
-By someone who wrote none of it, on release builds, with fresh seeds and one round at a time on each machine of 8 cores (AMD EPYC). No round was repeated.
+By a model that wrote none of it, on release builds, with fresh seeds and one round at a time on each machine of 8 cores (AMD EPYC). No round was repeated.
 *Full size* is two or three services of 200 MB, each at the bursty 4,000 requests a second. Later commits have not been checked in this way.
 
 | | 4577ca9 | dbd6775 |

@@ -1,7 +1,7 @@
 # Fault tests that had been made lighter
 
 - **Problem.** Three fault tests were made lighter after they failed, and five more changes to tests and the checker had been seen only by their author.
-- **Choice.** Mend the placement bug, restore every load, and have someone else go over the five.
+- **Choice.** Mend the placement bug, restore every load, and have an independent check go over the five.
 - **Result.** The three are as they were. Four of the five had let something new pass, and are tightened.
 
 ## A drain that needs every last place (0156c70)
