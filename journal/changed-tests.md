@@ -50,3 +50,11 @@ The ported tests, `endless-election` and `recover_in_vain` are as strict. These 
 - A successor with two copies may hold when one disk is ruined, which the oracle used to refuse.
 - `a_gateway_that_claims_a_lease_*` is gone, and nothing tests that limit or its remedy.
 - No test has the ids of builds before the last release. A seat that still had one would make its disk count as lost, so the service would hold rather than answer wrongly.
+
+## Later
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `insiders::a_node_without_a_replica_*` | Its forged heartbeat has the message's new field. | It asserts that the forgery decodes, and that had failed. |
+| `power::an_exited_service_keeps_*` | It waits past the `holding` of a new term. | It had read `status` between the election and the restore. Any other state than `exited` with status 4 still fails it, and so does a hold that lasts. |
+| `usage::tests`, in `budget` | A heavy program has two bulky periods. | One burst is no longer meant to count. Each light period is now tried twice running. |

@@ -7,6 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use control::health::State;
+use control::status::ServiceStatus;
 use lab::dev::{Action, DiskFault, Layout, Machine, Target};
 use lab::load::{Load, Plan, Protocol, Report};
 use rand::prelude::*;
@@ -250,7 +251,9 @@ fn an_exited_service_keeps_its_status_its_log_and_its_files_through_a_power_cut(
     let _client = cluster.connect("job", 9);
     let term = cluster.await_state("job", State::Exited).term;
     cut_power(&cluster, &SITE);
-    let status = await_value(|| cluster.status("job"), |status| status.term > term);
+    // A new term holds until its primary has restored the program.
+    let has_resumed = |status: &ServiceStatus| status.term > term && status.state != State::Holding;
+    let status = await_value(|| cluster.status("job"), has_resumed);
     assert_eq!((status.state, status.exit_status), (State::Exited, Some(4)));
     assert!(cluster.ok("logs job").starts_with("done\n"));
     cluster.ok("cp job:/tmp/out out");
