@@ -47,6 +47,10 @@ impl<P: Packet> Router<P> {
         }
     }
 
+    pub fn way_to(&self, gateway: GatewayId) -> Way {
+        self.links.iter().find(|link| link.gateway == gateway)?.way
+    }
+
     pub fn poll(&mut self) -> Option<Event<P>> {
         self.events.pop_front()
     }

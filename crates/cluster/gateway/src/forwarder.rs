@@ -572,7 +572,9 @@ impl Forwarder {
             // A new term, or the first grant, has usually just brought a replay about.
             match self.replayed.filter(|(at, _)| now < *at + FIRST_ASK) {
                 Some((_, true)) => {}
-                Some((_, false)) => self.send_packets(now, shared, hop, self.replay.aborted_packets(now, within)),
+                Some((_, false)) => {
+                    self.send_packets(now, shared, hop, self.replay.aborted_packets(now, within))
+                }
                 None => self.send_again(now, shared, Some(within)),
             }
         }

@@ -360,7 +360,8 @@ fn a_request_before_a_reset_is_replayed_after_a_hold_but_not_after_the_gateways_
         (0..2).for_each(|_| bench.primary_says(1, stamp, OutboundBody::Answer));
         bench.wait_ms(pause);
         if has_held {
-            (0..2).for_each(|_| bench.primary_says(1, None, OutboundBody::Replay { number: 7, within: None }));
+            (0..2)
+                .for_each(|_| bench.primary_says(1, None, OutboundBody::Replay { number: 7, within: None }));
         }
         let sent = Vec::from_iter(bench.sent().into_iter().map(|(_, message)| message.body));
         let copies =

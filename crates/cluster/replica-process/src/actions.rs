@@ -34,6 +34,8 @@ impl Process {
                         program.deliver(now, &packet, journey);
                     }
                 }
+                (Action::Missed(age), _) => self.intake.note_missed(now, age),
+                (Action::Replayed(gateway, round), _) => self.intake.note_replayed(gateway, round),
 
                 (Action::Apply { index, epoch }, Role::Backup(_)) => unapplied.push((index, epoch)),
                 (Action::Settle(index), Role::Primary(program, term)) => {

@@ -55,7 +55,7 @@ use model::{Assignment, Counters, RecordState};
 use replica::{Holding, Input, Limits, Replica, ReplicaId};
 use sandbox::Attention;
 use state::Moment;
-use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody};
+use wire::traffic::{Inbound, InboundBody, OutboundBody};
 use wire::{Credentials, Revoked, ServiceId};
 
 use self::clock::Clock;
@@ -406,32 +406,30 @@ impl Process {
         }
         let arrived = Instant::now();
         for (from, message) in messages {
-            match message.body {
-                InboundBody::Packet(_) => self.receipts.note_packet(from, message.stamp),
-                InboundBody::Replayed(round) => self.intake.note_replayed(from, round),
-                InboundBody::Missed => self.intake.note_missed(arrived, message.source.waited()),
-                _ => {}
+            if let InboundBody::Packet(_) = message.body {
+                self.receipts.note_packet(from, message.stamp);
             }
             self.replica.tell_at(arrived, Input::Gateway { from, message });
         }
         self.service.program_mut().into_iter().for_each(|program| program.note_intake(arrived));
         self.act()?;
-        self.gather_replay();
-        Ok(())
+        self.gather_replay()
     }
 
     /// After a hold: asks the gateways for their replay, and gives the program its input once that is here.
-    fn gather_replay(&mut self) {
-        if let (true, Role::Primary(program, term)) = (self.intake.is_gathering(), &mut self.service.role) {
-            let (now, service) = (Instant::now(), self.service.assignment.service);
+    fn gather_replay(&mut self) -> Result<()> {
+        if let (true, Role::Primary(program, _)) = (self.intake.is_gathering(), &mut self.service.role) {
+            let now = Instant::now();
             for (gateway, number) in self.intake.take_requests(now) {
                 let body = OutboundBody::Replay { number, within: self.intake.deaf_for(now) };
-                self.gateways.send(gateway, &Outbound::plain(service, *term, body));
+                self.replica.tell_at(now, Input::Tell { gateway, body });
             }
             for (packet, journey) in self.intake.take_gathered(now) {
                 program.deliver(now, &packet, journey);
             }
+            self.act()?;
         }
+        Ok(())
     }
 
     fn cut_if_due(&mut self, now: Instant) -> Result<()> {

@@ -112,6 +112,11 @@ pub enum Input {
         from: GatewayId,
         message: Inbound,
     },
+    /// For a primary to say, by the way that the gateway has last used.
+    Tell {
+        gateway: GatewayId,
+        body: wire::traffic::OutboundBody,
+    },
     /// A link to the node has just been made. What was sent there before may be lost.
     Linked(NodeId),
     /// The machine has fallen silent.
@@ -173,6 +178,10 @@ pub enum Action {
     },
     /// A client's packet, for the program.
     Deliver(Bytes, state::Journey),
+    /// A gateway's way to this primary has failed, and the newest packet that it keeps is so old.
+    Missed(Duration),
+    /// A gateway has sent all that the request for a replay with this number has asked for.
+    Replayed(GatewayId, u64),
 
     /// Apply a committed epoch to a backup's image.
     Apply {

@@ -73,6 +73,11 @@ impl Replica {
         match input {
             Input::Peer { from, message } => self.on_message(now, from, message),
             Input::Gateway { from, message } => self.on_gateway(now, from, message),
+            Input::Tell { gateway, body } => {
+                if let Some(primary) = self.part.primary_mut() {
+                    primary.tell(&mut self.local, gateway, body);
+                }
+            }
             Input::Linked(node) => self.repeat_hello(now, node),
             Input::Suspected(node) => {
                 if !self.local.suspects(node) {

@@ -447,6 +447,8 @@ impl World {
                     self.transmit(self.service, index, MACHINES + edge, bytes);
                 }
             }
+            // Its clients never give a request up, so it asks for no replay.
+            Action::Missed(_) | Action::Replayed(..) => {}
             Action::Deliver(..) if self.is_poisoned => process.replica.handle(now, Input::ProgramFailed),
             Action::Deliver(packet, _) => match (&mut process.running, Segment::decode(&packet)) {
                 (Some(running), Some(segment)) => {

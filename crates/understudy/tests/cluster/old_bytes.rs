@@ -162,7 +162,7 @@ fn requests_before_a_reset_reach_a_primary_that_its_gateways_have_to_go_round_to
     let primary = cluster.await_state("recorder", State::Protected).primary.unwrap();
     let clients = greeted(&cluster, CLIENTS);
     let ends = ["gateways".to_owned(), primary.to_string()].map(|name| [name.parse().unwrap()]);
-    cluster.lab.drop_packets(&ends[0], &ends[1], 100).unwrap();
+    cluster.lab.partition(&ends[0], &ends[1]).unwrap();
     // A gateway dates a packet by its last look at its queue, and that must be after the last input.
     thread::sleep(PROMISED_STALL / 2);
     let words = say(&clients, "last");

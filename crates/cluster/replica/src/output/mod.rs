@@ -124,8 +124,17 @@ impl Output {
         if message.body == InboundBody::Ask && lease.note_ask(self.round, way) && way.is_none() {
             send(local, [gateway], None, None, OutboundBody::Answer);
         }
+        match message.body {
+            InboundBody::Missed => local.actions.push_back(Action::Missed(message.source.waited())),
+            InboundBody::Replayed(number) => local.actions.push_back(Action::Replayed(gateway, number)),
+            _ => {}
+        }
         self.router.on_gateway(now, &local.connect_to, id, way, is_current, message);
         self.follow_router(local);
+    }
+
+    pub fn tell(&self, local: &mut Local, gateway: GatewayId, body: OutboundBody) {
+        send(local, [gateway], self.router.way_to(gateway), None, body);
     }
 
     /// `confirmed` is the round that a majority has repeated, and `backups` can relay.

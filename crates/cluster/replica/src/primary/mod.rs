@@ -202,6 +202,10 @@ impl Primary {
         self.output.on_gateway(now, local, gateway, via, message);
     }
 
+    pub fn tell(&self, local: &mut Local, gateway: GatewayId, body: wire::traffic::OutboundBody) {
+        self.output.tell(local, gateway, body);
+    }
+
     /// A replica has spoken, and may not know of this primary.
     pub fn meet(&mut self, now: Moment, local: &Local, member: Member) {
         self.feed_for(local, member).on_greeting(now);
