@@ -163,6 +163,23 @@ pub mod sharing {
     pub const LONGEST_DISK_WAIT: Duration = ms(50);
 }
 
+/// A core of its own for a primary and its program.
+pub mod home {
+    use super::*;
+
+    pub const PERIOD: Duration = ms(500);
+    /// With a larger share of the machine idle, Linux finds a warm and free core by itself.
+    pub const BUSY_MACHINE: f64 = 0.5;
+    /// What the service must take. With less it would only keep a core from a busier one.
+    pub const CORES: std::ops::Range<f64> = 0.15..0.9;
+    /// An overloaded service leaves its home if this share of the machine is idle.
+    pub const BETTER_ELSEWHERE: f64 = 0.15;
+    /// More take too long to look at in each period.
+    pub const MOST_PROCESSES: usize = 16;
+    /// It leaves at once when several threads have been computing at so many cuts in a row.
+    pub const PARALLEL_CUTS: u32 = 3;
+}
+
 /// Turns on the machine's link.
 pub mod link {
     use super::*;

@@ -7,6 +7,7 @@ pub mod blob_requests;
 pub mod channel;
 mod config;
 pub mod damage;
+pub mod family;
 pub mod folder;
 pub mod frames;
 mod logging;

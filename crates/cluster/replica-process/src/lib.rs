@@ -438,6 +438,7 @@ impl Process {
         let (Some(index), Role::Primary(program, term)) = (index, &mut self.service.role) else {
             return Ok(());
         };
+        let is_parallel = program.sandbox().is_some_and(|it| it.computes_in_parallel());
         if !program.prepare_cut() {
             return Ok(());
         }
@@ -446,9 +447,7 @@ impl Process {
         if self.replica.connect_to() != program.connect_to() {
             self.replica.tell(Input::ConnectTo(program.connect_to().to_vec()));
         }
-        if !epoch.output.is_empty() {
-            self.sharing.note_work(Instant::now());
-        }
+        self.sharing.note_cut(now, !epoch.output.is_empty(), is_parallel);
         self.trace.write(|| {
             let packets = epoch.output.iter().map(|packet| packet_hash(packet)).collect();
             Event::Cut { term: *term, index, synced: epoch.synced, packets }
@@ -478,6 +477,9 @@ impl Process {
             self.peers.links.send_to_all(Header::Heavy);
         }
         self.peers.links.heavy = self.sharing.gets_fewer_turns();
+        if let Some(sandbox) = self.service.program_mut().and_then(|program| program.sandbox()) {
+            sandbox.set_short_of_cores(self.sharing.is_short_of_cores());
+        }
         Ok(())
     }
 
@@ -529,6 +531,7 @@ impl Process {
             review,
             look,
             self.intake.deadline(),
+            self.sharing.deadline(),
         ]
         .into_iter()
         .flatten()

@@ -572,7 +572,8 @@ impl Scheduler {
     fn needs_no_help(&self, space: SpaceId, now: Moment) -> bool {
         let is_serving =
             |cpu: &Cpu| cpu.space == Some(space) && cpu.turn.is_some() && !self.computes(cpu, now);
-        self.contention.is_high(now) && self.awake().any(is_serving)
+        let is_short_of_cores = status().to_kernel.is_short_of_cores.load(Relaxed) != 0;
+        (is_short_of_cores || self.contention.is_high(now)) && self.awake().any(is_serving)
     }
 
     /// For the last thread in a queue, from when the queue last moved.

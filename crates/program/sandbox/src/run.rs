@@ -139,6 +139,16 @@ impl Sandbox {
         self.is_asleep() || now.0 >= self.memory.platform.status().from_kernel.busy_until.load(Relaxed)
     }
 
+    /// Whether several carriers are awake, and none of them for a request.
+    pub fn computes_in_parallel(&self) -> bool {
+        self.memory.platform.awake_carriers(platform::layout::MAX_CPUS).nth(1).is_some() && self.is_idle()
+    }
+
+    /// While the machine is, woken threads wait for the carrier that serves their process, and get no other.
+    pub fn set_short_of_cores(&mut self, is_short: bool) {
+        self.memory.platform.status().to_kernel.is_short_of_cores.store(is_short.into(), Relaxed);
+    }
+
     /// Whether every thread is waiting for something.
     pub fn is_asleep(&self) -> bool {
         self.parked.is_some_and(|parked| !parked.has_ready_threads)

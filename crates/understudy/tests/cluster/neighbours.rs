@@ -66,7 +66,8 @@ fn a_heavy_service_keeps_to_half_of_the_cores_only_while_a_light_one_has_clients
 
     let load = cluster.load(&[light], light_load());
     await_value(|| cores_of("heavy"), |cores| *cores == [all.div_ceil(2)].into());
-    assert_eq!(cores_of("light"), [all].into());
+    // Its primary may have a home.
+    assert_eq!(&cores_of("light") - &[1].into(), [all].into());
     assert_unharmed(load);
     await_value(|| cores_of("heavy"), |cores| *cores == [all].into());
 }

@@ -3,7 +3,6 @@
 
 mod blobs;
 mod changing;
-mod cpu_time;
 mod heartbeat;
 mod hosted;
 mod idle_cores;

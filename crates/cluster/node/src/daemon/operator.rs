@@ -15,7 +15,7 @@ use state::ContentHash;
 use tempfile::NamedTempFile;
 use wire::witness::Position;
 
-use super::{Node, cpu_time};
+use super::Node;
 
 const SYNCED_AT_ONCE: u64 = 4 << 20;
 
@@ -112,7 +112,8 @@ impl Node {
         for (service, counters) in &mut usage.replicas {
             let primary =
                 self.0.hosted(*service).ok().filter(|it| it.status().report.role == ReplicaRole::Primary);
-            let used = primary.and_then(|it| it.line()).map(|line| cpu_time::of_family(line.pidfd.as_fd()));
+            let used =
+                primary.and_then(|it| it.line()).map(|line| hosting::family::cpu_time(line.pidfd.as_fd()));
             counters.cpu =
                 used.map(|used| CpuTime { used, at: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() });
         }

@@ -1,71 +1,105 @@
-//! Keeps a heavy replica, with all of its threads and its program, to half of the machine's cores.
+//! Which of the machine's cores a replica and its program may use.
 //!
-//! Priorities would not do. A program and its supervisor wake each other on one core, idle cores or not,
-//! so a light service needs cores that heavy ones stay off. And the lowest priority can starve a replica
-//! into a failover, while half of the cores only slows it.
+//! A heavy one keeps to half of them. Priorities would not do. A program and its supervisor wake each other on one
+//! core, idle cores or not, so a light service needs cores that heavy ones stay off. And the lowest priority can
+//! starve a replica into a failover, while half of the cores only slows it.
+//!
+//! A [home](super::home) is held by a lock on that core's folder in `/sys`. So it is nobody else's on the whole
+//! machine, however many nodes share that, and ends with its process.
 
-use std::{fs, io};
+use std::fs::{self, File};
+use std::io;
 
-use rustix::process::Pid;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use hosting::family;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+
+const TOPOLOGY: &str = "/sys/devices/system/cpu";
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Place {
+    #[default]
+    Anywhere,
+    Half,
+    /// Only for the threads that serve requests, and only if a core is free.
+    Home,
+}
 
 #[derive(Default)]
 pub(super) struct Cores {
-    /// While it is confined: the cores that it had before.
+    pub place: Place,
+    /// Unless it may be anywhere: the cores that it had before.
     usual: Option<CpuSet>,
+    home: Option<(usize, File)>,
 }
 
 impl Cores {
-    pub fn is_confined(&self) -> bool {
-        self.usual.is_some()
-    }
-
-    pub fn set_confined(&mut self, confined: bool) -> io::Result<()> {
-        if confined && self.usual.is_none() {
-            let usual = self.usual.insert(sched_getaffinity(None)?);
-            move_with_children(rustix::process::getpid(), &last_half(usual, first_sibling));
-        } else if let Some(usual) = self.usual.take_if(|_| !confined) {
-            move_with_children(rustix::process::getpid(), &usual);
+    pub fn move_to(&mut self, place: Place) -> io::Result<()> {
+        let usual = self.usual.take().map_or_else(|| sched_getaffinity(None), Ok)?;
+        (self.place, self.usual) = (place, (place != Place::Anywhere).then_some(usual));
+        if let Some((_, lock)) = self.home.take_if(|_| place != Place::Home) {
+            // A child that has just been forked may have it open too.
+            lock.unlock()?;
+        } else if place == Place::Home && self.home.is_none() {
+            self.home = take_free_core(&usual);
+        }
+        let others = if place == Place::Half { last_half(&usual, first_sibling) } else { usual };
+        let serving = self.home.as_ref().map_or(others, |(core, _)| set_of(&[*core]));
+        let own = rustix::process::getpid();
+        // Threads and processes that start later inherit these.
+        for member in family::members(own) {
+            for thread in member.threads {
+                let cores = if member.pid != own || thread == own { &serving } else { &others };
+                // It may have ended.
+                let _ = sched_setaffinity(Some(thread), cores);
+            }
         }
         Ok(())
     }
 }
 
+/// Where Linux has put this thread, or else the next one. Whole physical cores go first.
+fn take_free_core(usual: &CpuSet) -> Option<(usize, File)> {
+    let (mut cpus, here) = (list_of(usual), sched_getcpu());
+    cpus.sort_by_cached_key(|&cpu| (first_sibling(cpu).is_some_and(|first| first != cpu), cpu < here));
+    cpus.into_iter().find_map(|cpu| {
+        let folder = File::open(format!("{TOPOLOGY}/cpu{cpu}")).ok()?;
+        folder.try_lock().is_ok().then_some((cpu, folder))
+    })
+}
+
 /// Threads of one physical core stay together, or heavy replicas would have a part of every core.
 fn last_half(usual: &CpuSet, first_sibling: impl Fn(usize) -> Option<usize>) -> CpuSet {
-    let mut cpus: Vec<_> = (0..CpuSet::MAX_CPU).filter(|cpu| usual.is_set(*cpu)).collect();
+    let mut cpus = list_of(usual);
     cpus.sort_by_cached_key(|&cpu| first_sibling(cpu).unwrap_or(cpu));
-    let mut half = CpuSet::new();
-    cpus[cpus.len() / 2..].iter().for_each(|cpu| half.set(*cpu));
-    half
+    set_of(&cpus[cpus.len() / 2..])
 }
 
 fn first_sibling(cpu: usize) -> Option<usize> {
-    let list = fs::read_to_string(format!("/sys/devices/system/cpu/cpu{cpu}/topology/thread_siblings_list"));
+    let list = fs::read_to_string(format!("{TOPOLOGY}/cpu{cpu}/topology/thread_siblings_list"));
     list.ok()?.trim().split([',', '-']).next()?.parse().ok()
 }
 
-/// Threads and processes that start later inherit it.
-fn move_with_children(process: Pid, cpus: &CpuSet) {
-    let pid = |text: &str| Pid::from_raw(text.parse().ok()?);
-    for thread in fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten() {
-        if let Some(id) = pid(&thread.file_name().to_string_lossy()) {
-            // It may have ended.
-            let _ = sched_setaffinity(Some(id), cpus);
-        }
-        let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
-        children.split_whitespace().filter_map(pid).for_each(|child| move_with_children(child, cpus));
-    }
+fn list_of(set: &CpuSet) -> Vec<usize> {
+    (0..CpuSet::MAX_CPU).filter(|cpu| set.is_set(*cpu)).collect()
+}
+
+fn set_of(cpus: &[usize]) -> CpuSet {
+    let mut set = CpuSet::new();
+    cpus.iter().for_each(|cpu| set.set(*cpu));
+    set
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn set_of(cpus: &[usize]) -> CpuSet {
-        let mut set = CpuSet::new();
-        cpus.iter().for_each(|cpu| set.set(*cpu));
-        set
+    #[test]
+    fn a_core_is_the_home_of_one_at_a_time() {
+        let cores = sched_getaffinity(None).unwrap();
+        let homes = Vec::from_iter(std::iter::from_fn(|| take_free_core(&cores)).take(CpuSet::MAX_CPU));
+        let taken = Vec::from_iter(homes.iter().map(|(core, _)| *core));
+        assert!(!taken.is_empty() && list_of(&set_of(&taken)).len() == taken.len(), "{taken:?}");
+        assert!(taken.iter().all(|core| cores.is_set(*core)));
     }
 
     #[test]

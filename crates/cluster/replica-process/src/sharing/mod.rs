@@ -1,9 +1,10 @@
 //! How a replica shares its machine. A heavy service's three replicas get fewer turns on the link. While a
 //! light replica on the same machine has clients they also *give way*: they keep to half of the [`cores`],
-//! and to a share of the [`disk`]'s time.
+//! and to a share of the [`disk`]'s time. On a busy machine a light primary has a [`home`].
 
 mod cores;
 mod disk;
+mod home;
 mod run_queue;
 
 use std::sync::Arc;
@@ -15,8 +16,9 @@ use budget::{Bottleneck, Standing};
 use hosting::shared_times::SharedTimes;
 use image::store;
 
-use self::cores::Cores;
+use self::cores::{Cores, Place};
 use self::disk::DiskTurns;
+use self::home::Home;
 pub(super) use self::run_queue::RunQueue;
 
 pub(super) struct Sharing {
@@ -28,16 +30,17 @@ pub(super) struct Sharing {
     heard_at: Option<Instant>,
     pub machine: SharedTimes,
     cores: Cores,
+    home: Home,
     run_queue: RunQueue,
     disk: Arc<DiskTurns>,
 }
 
 impl Sharing {
     pub fn new(shared_times: SharedTimes) -> Self {
-        let (standing, told_at, heard_at) = Default::default();
+        let (standing, told_at, heard_at, home) = Default::default();
         let disk = Arc::new(DiskTurns::new(shared_times.disk_booked_until()));
         let (cores, run_queue) = (Cores::default(), RunQueue::of_this_thread());
-        Self { standing, told_at, heard_at, machine: shared_times, cores, run_queue, disk }
+        Self { standing, told_at, heard_at, machine: shared_times, cores, home, run_queue, disk }
     }
 
     pub fn disk_turns(&self) -> store::NextTurn {
@@ -47,9 +50,9 @@ impl Sharing {
 
     /// For a new primary, which needs all that it can get.
     pub fn start_afresh(&mut self) -> Result<()> {
-        (self.standing, self.heard_at) = Default::default();
+        (self.standing, self.heard_at, self.home) = Default::default();
         self.run_queue.take_waited();
-        self.give_way(false)
+        self.give_way(false, false)
     }
 
     pub fn hear_heavy(&mut self, now: Instant) {
@@ -63,6 +66,22 @@ impl Sharing {
         }
     }
 
+    pub fn note_cut(&mut self, now: Instant, has_output: bool, is_parallel: bool) {
+        self.home.note_cut(has_output, is_parallel);
+        if has_output {
+            self.note_work(now);
+        }
+    }
+
+    /// Whether another carrier would only take a core from somebody else, or wait for this one.
+    pub fn is_short_of_cores(&self) -> bool {
+        self.cores.place == Place::Home
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.home.deadline()
+    }
+
     /// How long the replica's thread has waited for a core since the last call.
     pub fn take_queued(&mut self) -> Duration {
         self.run_queue.take_waited()
@@ -72,15 +91,26 @@ impl Sharing {
     pub fn review(&mut self, now: Instant, standing: Standing) -> Result<bool> {
         self.standing = standing;
         self.heard_at.take_if(|at| now >= *at + BELIEVED_FOR);
-        self.give_way(self.is_heavy() && now < self.machine.light_busy_until().get())?;
+        let is_new_period =
+            self.home.review(now, self.machine.idle_share(), standing.is_overloaded, home::own_cpu_time);
+        self.give_way(self.is_heavy() && now < self.machine.light_busy_until().get(), is_new_period)?;
         let is_due = standing.is_heavy && self.told_at.is_none_or(|at| now >= at + REMINDER);
         self.told_at = is_due.then_some(now).or(self.told_at);
         Ok(is_due)
     }
 
-    fn give_way(&mut self, gives_way: bool) -> Result<()> {
+    fn give_way(&mut self, gives_way: bool, is_new_period: bool) -> Result<()> {
         self.disk.set_taken(gives_way);
-        Ok(self.cores.set_confined(gives_way)?)
+        let place = match () {
+            () if gives_way => Place::Half,
+            () if self.home.is_wanted && !self.is_heavy() => Place::Home,
+            () => Place::Anywhere,
+        };
+        // A core may have become free, and new threads have inherited the home.
+        if place != self.cores.place || place == Place::Home && is_new_period {
+            self.cores.move_to(place)?;
+        }
+        Ok(())
     }
 
     /// Whether a new replica should leave the disk to others' logs. A heavy service's log would outrun it.
@@ -98,7 +128,7 @@ impl Sharing {
 
     /// What epochs are waiting for, if they are.
     pub fn bottleneck(&self, link_is_contended: bool) -> Bottleneck {
-        match (link_is_contended, self.cores.is_confined()) {
+        match (link_is_contended, self.cores.place == Place::Half) {
             (true, _) => Bottleneck::Link,
             (_, true) => Bottleneck::Neighbours,
             _ => Bottleneck::Backups,
