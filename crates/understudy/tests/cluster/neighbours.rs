@@ -1,13 +1,15 @@
 //! Programs that dirty far more than the link can carry are slowed, and harm nobody.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::thread;
 
 use control::health::State;
 use lab::dev::{Action, Layout, Machine};
 use lab::load::Plan;
 use rustix::thread::sched_getaffinity;
 
-use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
+use crate::harness::{TestCluster, assert_unharmed, await_flow, await_value, light_load, machine};
 
 const OFFENDERS: usize = 3;
 /// An offender's 8 MiB, the allowance of 32 MiB, and as much again for the process and its buffers.
@@ -70,6 +72,31 @@ fn a_heavy_service_keeps_to_half_of_the_cores_only_while_a_light_one_has_clients
     assert_eq!(&cores_of("light") - &[1].into(), [all].into());
     assert_unharmed(load);
     await_value(|| cores_of("heavy"), |cores| *cores == [all].into());
+}
+
+#[test]
+fn a_busy_primary_has_a_core_of_its_own_only_while_its_machine_is_busy() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let (target, name) = (cluster.run_dispatch("jobs", "", "--heap 1M"), "jobs".parse().unwrap());
+    let cores = || -> BTreeSet<_> {
+        let node = machine(cluster.await_state("jobs", State::Protected).primary.unwrap());
+        let processes =
+            cluster.lab.supervisor(node, name).into_iter().chain(cluster.lab.program_processes(node, name));
+        processes.filter_map(|pid| sched_getaffinity(Some(pid)).ok()).map(|cores| cores.count()).collect()
+    };
+    let all = sched_getaffinity(None).unwrap().count();
+
+    let load = cluster.load(&[target], Plan { rate: 4000, ..light_load() });
+    await_flow(&load, 1);
+    let crowd = Arc::new(());
+    for _ in 0..all - 1 {
+        let crowd = Arc::downgrade(&crowd);
+        thread::spawn(move || while crowd.strong_count() > 0 {});
+    }
+    await_value(cores, |cores| *cores == [1].into());
+    drop(crowd);
+    assert_unharmed(load);
+    await_value(cores, |cores| *cores == [all].into());
 }
 
 /// Throttling changes how its writes are found. `dispatch` aborts if one of its background writes is lost.
