@@ -58,3 +58,4 @@ The ported tests, `endless-election` and `recover_in_vain` are as strict. These 
 | `insiders::a_node_without_a_replica_*` | Its forged heartbeat has the message's new field. | It asserts that the forgery decodes, and that had failed. |
 | `power::an_exited_service_keeps_*` | It waits past the `holding` of a new term. | It had read `status` between the election and the restore. Any other state than `exited` with status 4 still fails it, and so does a hold that lasts. |
 | `usage::tests`, in `budget` | A heavy program has two bulky periods. | One burst is no longer meant to count. Each light period is now tried twice running. |
+| `neighbours::a_heavy_service_keeps_to_half_*` | The light service's primary may be on one core. | That is its home. Its backups must still have all four, and two still fails. |
