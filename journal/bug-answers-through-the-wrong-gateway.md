@@ -9,3 +9,4 @@
 - **Test.** `subscribers::subscribers_behind_two_gateways_*`; in `replica`, `an_answer_that_only_its_own_gateway_*` and `a_new_primary_seeks_the_gateway_*`.
 - **Tried in vain.** To keep that guess for good. A second check paused a gateway for a second, and its subscribers never heard again.
 - **Cost.** A datagram to a forbidden place is refused up to 20 ms later. The question is an old message with a position of zero, which an earlier gateway leaves unanswered.
+- **Since then,** [the primary enforces the rule](realms.md), so any gateway lets an answer out, and this search is gone.

@@ -17,3 +17,4 @@
   and the second reaches another machine with its address. To move the calls would then give one database's writes to another. And a host that never answers anything looks the same through a sound gateway as through a broken one.
 - **Not done.** To send datagrams both ways would count each figure of a healthy `statsd` twice. To take turns would lose a share of them for good, and hide that.
   A call that leaves by one gateway and is answered through another shows beforehand that both lead to one machine. But a router that hashes only addresses seldom gives that proof, and a new primary would have lost it.
+- **Since then,** [realms are declared](realms.md), and calls move by default. Datagrams to a host that answers nothing are a limit.

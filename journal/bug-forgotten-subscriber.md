@@ -14,3 +14,4 @@
   - A gateway could sign a receipt for each writer, which the replicas keep in the log and show to any other gateway. That is sound. It needs a new message, a new kind of item in the log, and a bound on forged writers.
 - **Also.** The documents said that a service may always answer its clients. A UDP client whose own port is 7400, 7401, 7410 or 7411 is answered only if `--connect-to` names its very address.
   That is meant: one forged datagram would else open a daemon's port to the service. They now say so.
+- **Since then,** [declared realms and the primary's own check](realms.md) have mended what was open.

@@ -9,3 +9,4 @@
 - **Open.** `update` doesn't wait until the gateways have it, so a datagram can still leave in the milliseconds that their check takes. A new primary doesn't know who has written to the service, so it would drop answers too.
 - **Test.** `outbound::a_narrower_connect_to_*`, which asserts that `connect` fails, and allows for such a datagram.
 - **Left to try.** Gateways could acknowledge that record, as they do a suspension.
+- **Since then,** [declared realms and the primary's own check](realms.md) have mended what was open.

@@ -59,3 +59,18 @@ The ported tests, `endless-election` and `recover_in_vain` are as strict. These 
 | `power::an_exited_service_keeps_*` | It waits past the `holding` of a new term. | It had read `status` between the election and the restore. Any other state than `exited` with status 4 still fails it, and so does a hold that lasts. |
 | `usage::tests`, in `budget` | A heavy program has two bulky periods. | One burst is no longer meant to count. Each light period is now tried twice running. |
 | `neighbours::a_heavy_service_keeps_to_half_*` | The light service's primary may be on one core. | That is its home. Its backups must still have all four, and two still fails. |
+
+
+## Realms
+
+| Test | Change |
+|---|---|
+| `replica/tests/routing.rs` | The scope "unknown" is gone. Its cases run with two named realms, and the shared cases also with one named realm. A silent client is no longer tried through another realm, and that is asserted. |
+| `calls_leave_a_gateway_*`, `a_peer_may_reset_when_its_gateway_is_gone` | No longer marked. They use the default realm, as before. |
+| `a_peer_may_reset_through_another_gateway_though_*`, `no_reset_is_believed_that_*` | They tested the proof by a reset's number. `a_peer_that_has_lost_its_end_*` has the first for one realm, and `no_reset_is_believed_from_another_realm` the second. |
+| `a_new_primary_learns_that_*`, `a_reset_through_another_gateway_*` | Moved from the table of routes to a whole replica. The first is no longer marked, and its reset comes when the 1.5 s are over. |
+| `*_is_cut_off_keeps_its_port` | Also runs with private realms, as strictly as before. Between named realms, if no gateway remembers the connection, the other machine's reset now reaches TCP with its own realm, which `tcp`'s `provenance::*` show to be ignored. |
+| `datagrams_leave_a_gateway_*` | It was marked, and no design can pass it. `datagrams_keep_their_gateway_*` asserts the limit. |
+| `a_new_primary_seeks_the_gateway_that_may_*` | Gone with its search, since any gateway now lets an answer out. `subscribers::*` cover that on real daemons. |
+| `a_service_answers_a_datagram_only_*` | The same cases, moved from `gateway` to `replica-process`. |
+| `a_narrower_connect_to_*`, `a_subscriber_goes_on_hearing_*` | No longer marked. The second also kills the primary. |

@@ -11,6 +11,7 @@ use control::home::{Home, second_port};
 use control::routes;
 use ipnet::Ipv4Net;
 use wire::Role;
+use wire::traffic::Scope;
 
 use crate::daemon::{DaemonOptions, Setup};
 
@@ -37,14 +38,11 @@ pub struct Arguments {
     // client's own machine. See journal/one-address.md.
     #[arg(long, conflicts_with = "clients")]
     local: bool,
-    /// No two clients' machines share an address, among all gateways that are told so
-    // Lets a port whose reset was lost with its gateway connect again through another, after 2 s, has a
-    // rebooted peer's reset believed through any of them, takes a service's calls off one that has lost its
-    // link, and saves a record for each connection. Off because a gateway can't tell whether it is true, and
-    // if it is not, one machine can end another's connection. Turn it on if no two clients' machines share an
-    // address, as containers or NAT may. See journal/bug-port-clash.md, journal/bug-unheard-reset.md and
-    // journal/bug-calls-through-a-withdrawn-gateway.md.
-    #[arg(long, conflicts_with = "local")]
+    /// The realm of its clients, if their addresses mean other machines at other gateways [default: the shared one]
+    #[arg(long, value_name = "NAME", conflicts_with = "local")]
+    realm: Option<model::RealmName>,
+    /// Put its clients in the shared realm, which is the default
+    #[arg(long, hide = true, conflicts_with = "realm")]
     unique_clients: bool,
     /// The name of the TUN device to make
     #[arg(long, default_value = "understudy0")]
@@ -64,6 +62,9 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let Setup { cluster, credentials, machine, data } = arguments.daemon.set_up(home, Role::Gateway)?;
     await_predecessor(machine.listen);
     let clients = arguments.local.then(Vec::new).or(arguments.clients).or(machine.clients);
+    let own = (machine.unique_clients == Some(false)).then(|| credentials.identity().name().to_string());
+    let saved = machine.realm.map(|it| it.to_string()).or(own).filter(|_| !arguments.unique_clients);
+    let realm = arguments.realm.map(|it| it.to_string()).or(saved);
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let usual = if arguments.local { 1 } else { (cores / 2).min(MAX_THREADS.into()) as u8 };
     let (forwarder, handle) = gateway::Daemon::start(gateway::Config {
@@ -73,7 +74,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         device: arguments.device,
         services: cluster.service_network,
         clients: clients.unwrap_or_else(|| vec![Ipv4Net::default()]),
-        unique_clients: arguments.unique_clients || machine.unique_clients == Some(true),
+        realm: realm.as_deref().map_or(Scope::Shared, Scope::named),
         threads: NonZeroU8::new(arguments.threads.unwrap_or(usual)).unwrap_or(NonZeroU8::MIN),
         offloads: !arguments.no_offloads,
     })?;

@@ -41,28 +41,23 @@ pub struct Holder {
     // chosen.
     #[arg(long, value_name = "NETWORK,...", value_delimiter = ',', num_args = 0..=1)]
     clients: Option<Vec<ipnet::Ipv4Net>>,
-    /// No two clients' machines share an address, among all gateways that are told so
-    // Writes `unique_clients` into the gateway's settings. Lets a port whose reset was lost with its gateway
-    // connect again through another, after 2 s, has a rebooted peer's reset believed through any of them,
-    // takes a service's calls off one that has lost its link, and saves a record for each connection. Off
-    // because a gateway can't tell whether it is true, and if it is not, one machine can end another's
-    // connection. Turn it on if no two clients' machines share an address, as containers or NAT may. See
-    // journal/bug-port-clash.md, journal/bug-unheard-reset.md and
-    // journal/bug-calls-through-a-withdrawn-gateway.md.
-    #[arg(long)]
+    /// The realm of a gateway's clients, if their addresses mean other machines at other gateways [default: the shared one]
+    #[arg(long, value_name = "NAME")]
+    realm: Option<model::RealmName>,
+    /// Put its clients in the shared realm, which is the default
+    #[arg(long, hide = true, conflicts_with = "realm")]
     unique_clients: bool,
 }
 
 impl Holder {
     pub fn describe(self) -> Result<(Identity, Option<MachineConfig>)> {
-        let Self { role, name, address, rack, clients, unique_clients } = self;
-        let unique_clients = unique_clients.then_some(true);
+        let Self { role, name, address, rack, clients, realm, unique_clients: _ } = self;
         ensure!(address.is_some() || !role.is_daemon(), "say where the {role} will listen, with --address");
         ensure!(rack.is_some() || role != Role::Node, "say which rack the node is in, with --rack");
         let machine = address.map(|address| MachineConfig {
             rack,
             clients,
-            unique_clients,
+            realm,
             ..MachineConfig::at(address.of(role))
         });
         Ok((Identity::new(role, &name)?, machine))

@@ -73,13 +73,9 @@ pub struct MachineConfig {
     // the operator knows the routes. Set it if this gateway reaches only some clients. The journal has no
     // entry on it; journal/one-address.md says how a gateway is chosen.
     pub clients: Option<Vec<Ipv4Net>>,
-    /// Whether no two of those clients' machines share an address, among all gateways that have this set.
-    // Lets a port whose reset was lost with its gateway connect again through another, after 2 s, has a
-    // rebooted peer's reset believed through any of them, takes a service's calls off one that has lost its
-    // link, and saves a record for each connection. Off because a gateway can't tell whether it is true, and
-    // if it is not, one machine can end another's connection. Turn it on if no two clients' machines share an
-    // address, as containers or NAT may. See journal/bug-port-clash.md, journal/bug-unheard-reset.md and
-    // journal/bug-calls-through-a-withdrawn-gateway.md.
+    /// The realm of those clients, in which an address means one machine. By default, the one that all gateways share.
+    pub realm: Option<model::RealmName>,
+    /// `false` makes the gateway's name its realm, unless that is named.
     pub unique_clients: Option<bool>,
 }
 
@@ -93,6 +89,7 @@ impl MachineConfig {
             link_mbit: None,
             rebuild_rate: None,
             clients: None,
+            realm: None,
             unique_clients: None,
         }
     }

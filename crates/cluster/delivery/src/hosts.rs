@@ -1,7 +1,7 @@
 //! The way to each address, for what belongs to no connection.
 //!
 //! Many datagrams draw no answer, so nothing would show that their gateway has lost its link. A host that stays silent
-//! is therefore pinged. A ping may go through every gateway, which a datagram must not, and its answer shows the way.
+//! is therefore pinged. A ping may go through every gateway of its realm, which a datagram must not, and its answer shows the way.
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
@@ -42,10 +42,9 @@ impl Hosts {
         self.0.entry(address, || Host { via, heard: now, pinged: None });
     }
 
-    /// Whether a ping is to go with the datagram that goes there now. Unless addresses are unique, another machine
-    /// could answer it.
+    /// Whether a ping is to go with the datagram that goes there now.
     pub fn take_ping(&mut self, now: Moment, address: Ipv4Addr) -> bool {
-        let Some(host) = self.0.get_mut(&address).filter(|host| host.via.is_unique()) else { return false };
+        let Some(host) = self.0.get_mut(&address).filter(|host| host.via.has_others()) else { return false };
         let (first, last) = host.pinged.unwrap_or((host.heard, host.heard));
         let is_due = now >= last + ((last - first) / 4).clamp(FIRST_PING, LAST_PING);
         if is_due {

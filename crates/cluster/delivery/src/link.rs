@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use state::{Moment, Realm};
 use wire::packet::Flow;
-use wire::traffic::Admitted;
+use wire::traffic::{Admitted, Scope};
 use wire::{GatewayId, NodeId};
 
 use crate::Packet;
@@ -47,8 +47,9 @@ pub(crate) struct Link<P> {
     pub gateway: GatewayId,
     pub way: Way,
     pub clock: GatewayClock,
-    /// Of the clients whose addresses may mean others elsewhere.
-    pub realm: Realm,
+    /// Of the clients on its own machine.
+    private: Realm,
+
     serial: u64,
     unconfirmed: VecDeque<Sent<P>>,
     steps_taken: usize,
@@ -62,11 +63,19 @@ impl<P: Packet> Link<P> {
             gateway,
             way: None,
             clock: GatewayClock::default(),
-            realm: Realm::Private(name_hash(gateway)),
+            private: Realm::Private(name_hash(gateway)),
             serial: 0,
             unconfirmed: VecDeque::new(),
             steps_taken: 0,
             progress: Default::default(),
+        }
+    }
+
+    pub fn realm(&self, scope: Scope) -> Realm {
+        match scope {
+            Scope::Shared => Realm::Shared,
+            Scope::Private => self.private,
+            Scope::Named(hash) => Realm::Named(hash),
         }
     }
 

@@ -5,16 +5,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use state::{Journey, Moment, Realm};
+use state::{Journey, Moment};
 use wire::packet::{Flow, Headers};
-use wire::traffic::{Inbound, InboundBody, MAX_SOUGHT, OutboundBody, Position, Sought};
-use wire::{Destination, GatewayId, NodeId};
+use wire::traffic::{Inbound, InboundBody, MAX_SOUGHT, OutboundBody, Sought};
+use wire::{GatewayId, NodeId};
 
 use crate::link::{Link, Step};
 use crate::packet::takes_back;
-use crate::routes::{Choice, Routes, Via, is_bare_reset, is_only_an_answer};
+use crate::routes::{Choice, ROUTES, Routes, Via, is_bare_reset};
 use crate::search::Unrouted;
 use crate::{LinkId, Packet, Way, age};
+
+/// A new primary's first ACKs draw resets from peers that have just closed. Those may take another gateway, and get here
+/// before the peers' last bytes. So they wait until the gateways have had this long to replay.
+const TIME_TO_REPLAY: Duration = Duration::from_millis(1500);
 
 pub enum Event<P> {
     /// The gateway confirms it by its serial.
@@ -32,6 +36,8 @@ pub struct Router<P> {
     link_ids: FxHashMap<GatewayId, LinkId>,
     routes: Routes,
     unrouted: Unrouted<P>,
+    /// The resets that wait for [`TIME_TO_REPLAY`], and since when.
+    early_resets: Vec<(Moment, Via, Bytes, Journey)>,
     events: VecDeque<Event<P>>,
 }
 
@@ -41,7 +47,8 @@ impl<P: Packet> Router<P> {
             began: now,
             links: Vec::new(),
             link_ids: FxHashMap::default(),
-            routes: Routes::new(now),
+            routes: Routes::default(),
+            early_resets: Vec::new(),
             unrouted: Unrouted::new(),
             events: VecDeque::new(),
         }
@@ -57,7 +64,13 @@ impl<P: Packet> Router<P> {
 
     /// When `watch` or `search` next has work.
     pub fn next_deadline(&self) -> Option<Moment> {
-        self.links.iter().filter_map(Link::next_step_at).chain(self.unrouted.next_search()).min()
+        let replayed = self.early_resets.first().map(|_| self.began + TIME_TO_REPLAY);
+        self.links
+            .iter()
+            .filter_map(Link::next_step_at)
+            .chain(self.unrouted.next_search())
+            .chain(replayed)
+            .min()
     }
 
     /// Gateways are numbered from 0, in the order in which they are first named here.
@@ -69,15 +82,7 @@ impl<P: Packet> Router<P> {
     }
 
     /// `is_current` says that the gateway knew of this term when it made the message.
-    pub fn on_gateway(
-        &mut self,
-        now: Moment,
-        connect_to: &[Destination],
-        id: LinkId,
-        way: Way,
-        is_current: bool,
-        message: Inbound,
-    ) {
+    pub fn on_gateway(&mut self, now: Moment, id: LinkId, way: Way, is_current: bool, message: Inbound) {
         let link = &mut self.links[id.0];
         let delay = link.clock.least_delay(now, message.stamp);
         // Nothing bounds the age of an earlier term's message.
@@ -90,79 +95,79 @@ impl<P: Packet> Router<P> {
             }
         }
 
-        let (via, waited) = (Via { link: id, scope: message.source.scope }, message.source.waited());
+        let (via, waited) =
+            (Via { link: id, realm: link.realm(message.source.scope) }, message.source.waited());
         match message.body {
             InboundBody::Packet(packet) => {
-                let Some(headers) = Headers::of(&packet) else { return };
-                if headers.tcp.is_none() && self.unrouted.defer_refusal(now, &packet) {
-                    return;
-                }
                 let age = age.saturating_add(age::at_most(waited));
                 let (elapsed, was_delivered) = (waited.saturating_add(delay), message.source.was_delivered());
-                let mut journey = Journey { waited, age, elapsed, was_delivered, ..Journey::default() };
-                let may_be_another_way = !via.is_private() && !journey.is_late();
-                let via = self
-                    .routes
-                    .cause_of_reset(now, &headers, age)
-                    .filter(|_| may_be_another_way)
-                    .unwrap_or(via);
-                journey.realm = if via.is_unique() { Realm::Shared } else { self.links[via.link.0].realm };
-                // What has lain in a gateway says nothing of the way to its client now.
-                if journey.is_late() && self.routes.has_other_carrier(&headers, id) {
-                    self.events.push_back(Event::Deliver(packet, journey));
-                } else if self.routes.heard(now, &headers, via) {
-                    let shows_the_way = match headers.tcp {
-                        // TCP may yet find that it is another machine's.
-                        Some(segment) if is_bare_reset(segment) => false,
-                        // The carrier has had what waits, and each copy would draw another such segment.
-                        Some(_) => !self.routes.has_other_carrier(&headers, id),
-                        // A stream of datagrams would keep starting a connection's search afresh.
-                        None => !self.unrouted.awaits_carrier(headers.inbound_flow()),
-                    };
-                    if shows_the_way {
-                        self.stop_waiting(now, connect_to, headers.inbound_flow(), id);
-                    }
-                    self.events.push_back(Event::Deliver(packet, journey));
-                }
+                let journey =
+                    Journey { waited, age, elapsed, was_delivered, realm: via.realm, is_stale: false };
+                self.on_packet(now, via, packet, journey);
             }
             InboundBody::Claim(claimed) => {
                 // It is there, and yet lacks these: they were lost on the way.
                 if link.is_probed() {
                     let packets = link.take_unconfirmed();
-                    self.route_again(now, connect_to, packets);
+                    self.route_again(now, packets);
                 }
-                claimed.into_iter().for_each(|sought| self.on_claim(now, connect_to, via, sought));
+                claimed.into_iter().for_each(|sought| self.on_claim(now, via, sought));
             }
             _ => {}
         }
     }
 
-    pub fn send(&mut self, now: Moment, connect_to: &[Destination], packet: P) {
+    pub fn send(&mut self, now: Moment, packet: P) {
         if takes_back(&packet) {
             let flow = packet.headers().outbound_flow();
             self.unrouted.take(flow);
             self.links.iter_mut().for_each(|link| link.take_back(flow));
         }
-        self.route(now, connect_to, packet);
+        self.route(now, packet);
     }
 
-    fn on_claim(
-        &mut self,
-        now: Moment,
-        connect_to: &[Destination],
-        via: Via,
-        Sought { flow, position }: Sought,
-    ) {
+    fn on_packet(&mut self, now: Moment, via: Via, packet: Bytes, journey: Journey) {
+        let Some(headers) = Headers::of(&packet) else { return };
+        let (flow, id) = (headers.inbound_flow(), via.link);
+        if headers.tcp.is_none() && self.unrouted.defer_refusal(now, &packet) {
+            return;
+        }
+        let is_early_reset = headers.tcp.is_some_and(is_bare_reset) && now < self.began + TIME_TO_REPLAY;
+        if is_early_reset && self.routes.may_overtake(flow, id) {
+            // A copy, which keeps no larger buffer alive.
+            let reset = (now, via, Bytes::copy_from_slice(&packet), journey);
+            return self.early_resets.extend((self.early_resets.len() < ROUTES).then_some(reset));
+        }
+        // What has lain in a gateway says nothing of the way to its client now.
+        if !(journey.is_late() && self.routes.has_other_carrier(&headers, id)) {
+            if !self.routes.heard(now, &headers, via) {
+                return;
+            }
+            let shows_the_way = match headers.tcp {
+                // TCP may yet find that it is another machine's.
+                Some(segment) if is_bare_reset(segment) => false,
+                // The carrier has had what waits, and each copy would draw another such segment.
+                Some(_) => !self.routes.has_other_carrier(&headers, id),
+                // A stream of datagrams would keep starting a connection's search afresh.
+                None => !self.unrouted.awaits_carrier(flow),
+            };
+            if shows_the_way {
+                self.stop_waiting(now, flow, id);
+            }
+        }
+        self.events.push_back(Event::Deliver(packet, journey));
+    }
+
+    fn on_claim(&mut self, now: Moment, via: Via, Sought { flow, position }: Sought) {
         let id = via.link;
-        if position == Some(Position::DATAGRAM) {
-            self.routes.claim_datagrams(flow, via);
-        } else if let Some(position) = position {
+        if let Some(position) = position {
             self.routes.claim_flow(flow, position, via);
         } else if self.unrouted.awaits_carrier(flow) || self.unrouted.is_doubted(flow) {
             // A reset must not overtake what its carrier has yet to confirm. That is sent again, in order.
             let carrier = self.unrouted.carrier_of_reset(flow);
             if carrier.is_some_and(|it| self.links[it.0].may_lack(flow))
                 || self.routes.is_contested(now, flow, id)
+                || self.unrouted.awaits_carrier(flow) && !self.routes.may_reach(flow, via)
             {
                 return;
             }
@@ -170,76 +175,73 @@ impl<P: Packet> Router<P> {
             return packets.into_iter().for_each(|packet| self.send_packet(now, id, packet));
         } else {
             self.routes.claim_host(now, *flow.client.ip(), via);
-            if self.unrouted.seeks_writer(flow) {
-                // No gateway has heard it, so this one may tell the program that it is forbidden.
-                self.routes.guess_datagrams(now, flow, via);
-            }
         }
-        self.stop_waiting(now, connect_to, flow, id);
+        self.stop_waiting(now, flow, id);
     }
 
     /// The flow may have a route now, through `id`.
-    fn stop_waiting(&mut self, now: Moment, connect_to: &[Destination], flow: Flow, id: LinkId) {
+    fn stop_waiting(&mut self, now: Moment, flow: Flow, id: LinkId) {
         // A SYN or a query that was doubted has now had its answer.
         let is_answered = self.unrouted.is_doubted(flow) && !self.unrouted.awaits_carrier(flow);
         let waiting = self.unrouted.take(flow).filter(|_| !is_answered);
-        if let Some(waiting) = waiting.filter(|it| !it.guesses.contains(&id) && it.doubted != Some(id)) {
-            self.route_again(now, connect_to, waiting.packets);
+        if let Some(waiting) =
+            waiting.filter(|it| !it.guesses.contains(&id) && it.doubted.is_none_or(|it| it.link != id))
+        {
+            self.route_again(now, waiting.packets);
         }
     }
 
     /// An obsolete packet would make the carrier look like another connection's, and so hold up all behind it.
-    fn route_again(&mut self, now: Moment, connect_to: &[Destination], packets: Vec<P>) {
+    fn route_again(&mut self, now: Moment, packets: Vec<P>) {
         for packet in packets {
             if !self.routes.is_obsolete(packet.headers()) {
-                self.route(now, connect_to, packet);
+                self.route(now, packet);
             }
         }
     }
 
-    fn route(&mut self, now: Moment, connect_to: &[Destination], packet: P) {
-        let Choice { link: chosen, is_doubtful, too_late, wants_ping } =
-            self.routes.choose(now, packet.headers(), connect_to);
+    fn route(&mut self, now: Moment, packet: P) {
+        let Choice { via: chosen, is_doubtful, too_late, wants_ping } =
+            self.routes.choose(now, packet.headers());
         if let Some(opener) = too_late {
             let (link, flow) = (&self.links[opener.via.link.0], packet.headers().outbound_flow());
             let body = OutboundBody::Taken { flow, syn: opener.syn.0 as u32 };
             self.events.push_back(Event::Tell { gateways: vec![link.gateway], way: link.way, body });
         }
-        if let Some(id) = chosen.filter(|_| wants_ping)
+        if let Some(via) = chosen.filter(|_| wants_ping)
             && let Some(ping) = packet.ping()
         {
-            let guesses = self.unrouted.push_doubtful(now, ping.clone(), id);
-            [id].into_iter().chain(guesses).for_each(|id| self.send_packet(now, id, ping.clone()));
+            let guesses = self.unrouted.push_doubtful(now, ping.clone(), via);
+            [via.link].into_iter().chain(guesses).for_each(|id| self.send_packet(now, id, ping.clone()));
         }
         let guesses = match chosen {
-            Some(id) if !is_doubtful => return self.send_packet(now, id, packet),
-            Some(id) => {
+            Some(via) if !is_doubtful => return self.send_packet(now, via.link, packet),
+            Some(via) => {
                 if packet.headers().tcp.is_some_and(|segment| segment.reset) {
                     self.unrouted.drop_repeats(packet.headers().outbound_flow());
                 }
-                self.unrouted.push_doubtful(now, packet.clone(), id)
+                self.unrouted.push_doubtful(now, packet.clone(), via)
             }
-            None => self.unrouted.push(now, packet.clone(), is_only_an_answer(packet.headers(), connect_to)),
+            None => self.unrouted.push(now, packet.clone()),
         };
-        for id in chosen.into_iter().chain(guesses) {
+        for id in chosen.map(|via| via.link).into_iter().chain(guesses) {
             self.send_packet(now, id, packet.clone());
         }
     }
 
     fn send_packet(&mut self, now: Moment, id: LinkId, packet: P) {
-        self.routes.note_shown(now, packet.headers(), id);
         let link = &mut self.links[id.0];
         let serial = link.number(now, packet.clone());
         self.events.push_back(Event::Send { link: id, way: link.way, serial, packet });
     }
 
     /// Follows up output that a gateway hasn't confirmed, and in the end sends it through another. `backups` can relay.
-    pub fn watch(
-        &mut self,
-        now: Moment,
-        connect_to: &[Destination],
-        backups: impl Iterator<Item = NodeId> + Clone,
-    ) {
+    pub fn watch(&mut self, now: Moment, backups: impl Iterator<Item = NodeId> + Clone) {
+        if now >= self.began + TIME_TO_REPLAY {
+            for (came, via, reset, journey) in std::mem::take(&mut self.early_resets) {
+                self.on_packet(now, via, reset, journey.after(now - came));
+            }
+        }
         for id in (0..self.links.len()).map(LinkId) {
             let link = &mut self.links[id.0];
             let gateway = link.gateway;
@@ -254,7 +256,7 @@ impl<P: Packet> Router<P> {
                     link.way = None;
                     self.routes.forget(id);
                     let packets = link.take_unconfirmed();
-                    self.route_again(now, connect_to, packets);
+                    self.route_again(now, packets);
                 }
             }
         }

@@ -1,16 +1,16 @@
 //! Which gateway carries each connection.
 //!
-//! An address doesn't tell: clients on two machines, each with a gateway of its own, may have the same private one.
-//! So it serves only for what opens a connection, and for datagrams. Nor do the ports: a gateway may bring a segment
-//! of an earlier connection between them. So a gateway carries only what is near to where it saw its client stand.
+//! An address doesn't tell: machines of two realms may have the same one. So it serves only for what opens a
+//! connection, and for datagrams. Nor do the ports: a gateway may bring a segment of an earlier connection between
+//! them. So a gateway carries only what is near to where it saw its client stand.
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use state::Moment;
+use state::{Moment, Realm};
+use wire::Recent;
 use wire::packet::{Flow, Headers, Segment, TcpSeqNumber};
-use wire::traffic::{Position, Scope};
-use wire::{Destination, Recent};
+use wire::traffic::Position;
 
 use crate::LinkId;
 use crate::hosts::Hosts;
@@ -21,30 +21,22 @@ const ONE_ANSWER: Duration = Duration::from_millis(100);
 /// For this long a connection's client may answer before another's SYN is shown anything. The gateway repeats that
 /// SYN, each copy draws a probe, and Linux answers one of those in 500 ms. The SYN's own timer takes a second.
 const TIME_TO_ANSWER: Duration = Duration::from_millis(900);
-/// What an earlier primary has sent draws no reset after this long: its lease has ended, and Linux keeps a packet for
-/// 3 s while it seeks the next hop.
-const LATEST_RESET: Duration = Duration::from_secs(5);
-/// A new primary's first ACKs draw resets from peers that have just closed. Those may take another gateway, and get here
-/// before the peers' last bytes. So for this long only a connection's carrier can tell that its peer has gone.
-const TIME_TO_REPLAY: Duration = Duration::from_millis(1500);
-/// The gateway that has heard a datagram's client may only be away, so it is sought again after this long.
-const GUESS_LASTS: Duration = Duration::from_millis(500);
-
 /// A gateway, as the way to one client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Via {
     pub link: LinkId,
-    pub scope: Scope,
+    pub realm: Realm,
 }
 
 impl Via {
-    /// No other gateway reaches this client.
-    pub fn is_private(self) -> bool {
-        self.scope == Scope::Private
+    /// Whether other gateways may reach this client too.
+    pub fn has_others(self) -> bool {
+        !matches!(self.realm, Realm::Private(_))
     }
 
-    pub fn is_unique(self) -> bool {
-        self.scope == Scope::Unique
+    /// Whether an address means the same machine by both. A gateway that declares a new realm keeps its clients.
+    pub fn meets(self, other: Self) -> bool {
+        self.realm == other.realm || self.link == other.link
     }
 }
 
@@ -81,8 +73,6 @@ struct Route {
     handshake: Option<TcpSeqNumber>,
     /// The end of what was sent since the client was last heard, and when the last of it was.
     unanswered: Option<(TcpSeqNumber, Moment)>,
-    /// The furthest that the service has acknowledged, and the gateway that was given that, if only one was.
-    shown: Option<(TcpSeqNumber, Option<LinkId>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -100,7 +90,7 @@ impl Opener {
     /// Whether it may be taken for the client that had the connection, and has given that up. Silence doesn't show
     /// that: another machine's client may only be cut off.
     fn may_succeed(self, carrier: Option<Carrier>) -> bool {
-        !self.is_second && self.via.is_unique() && carrier.is_none_or(|it| it.via.is_unique())
+        !self.is_second && self.via.has_others() && carrier.is_none_or(|it| it.via.realm == self.via.realm)
     }
 
     fn must_wait(self, now: Moment, carrier: Option<Carrier>) -> bool {
@@ -111,7 +101,7 @@ impl Opener {
 /// The way for a service's packet.
 #[derive(Default)]
 pub(crate) struct Choice {
-    pub link: Option<LinkId>,
+    pub via: Option<Via>,
     /// The service is asking a silent peer again, calling one, or saying its last word, and other gateways may
     /// reach that peer better.
     pub is_doubtful: bool,
@@ -170,8 +160,8 @@ impl Route {
             headers.tcp.filter(|it| !it.syn && !it.reset).is_some_and(|it| self.note_sent(now, it));
         // Any other reset answers a segment, which its client will send again.
         let is_abort = answered.is_none() && headers.tcp.is_some_and(|it| it.reset && it.ack.is_some());
-        let is_doubtful = (is_repeat || is_abort) && !via.is_private();
-        Choice { link: Some(via.link), is_doubtful, too_late, wants_ping: false }
+        let is_doubtful = (is_repeat || is_abort) && via.has_others();
+        Choice { via: Some(via), is_doubtful, too_late, wants_ping: false }
     }
 
     /// Returns whether it is a retransmission or a probe, with nothing from the client in between.
@@ -188,15 +178,14 @@ impl Route {
 
     /// Whether a reset without an ACK may come from the machine that had the connection. One that has given up a
     /// handshake may say so through any gateway, and can't use that port again until it is believed.
-    fn believes_reset(&self, via: Via, start: TcpSeqNumber, is_replayed: bool) -> bool {
+    fn believes_reset(&self, via: Via, start: TcpSeqNumber) -> bool {
         let mut carriers = [self.carrier, self.rival].into_iter().flatten();
         let is_one_client = self.opener.is_some_and(|it| it.via == via && it.may_succeed(self.carrier));
         // A peer that has lost its end sends nothing else, so it can't show where it is now. If its gateway is
         // forgotten, TCP still knows the realm.
-        let may_have_moved = is_replayed
-            && self.opener.is_none()
+        let may_have_moved = self.opener.is_none()
             && self.sent.is_some()
-            && self.carrier.is_none_or(|it| it.via.is_unique() && via.is_unique());
+            && self.carrier.is_none_or(|it| it.via.realm == via.realm);
         carriers.any(|it| it.via.link == via.link)
             || is_one_client
             || may_have_moved
@@ -207,23 +196,14 @@ impl Route {
 #[derive(Default)]
 pub(crate) struct Routes {
     flows: Recent<Flow, Route, ROUTES>,
-    /// Apart from connections, since the same ports may be another machine's. A guess has the time when it ends.
-    datagrams: Recent<Flow, (Via, Option<Moment>), ROUTES>,
+    /// Apart from connections, since the same ports may be another machine's.
+    datagrams: Recent<Flow, Via, ROUTES>,
     hosts: Hosts,
-    /// Until then, segments may have gone out of which no route knows.
-    unwatched_until: Moment,
-    began: Moment,
 }
 
 /// Whether a service's packet belongs to a connection that some gateway should know.
 pub(crate) fn needs_carrier(headers: &Headers) -> bool {
     headers.tcp.is_some_and(|segment| !segment.syn)
-}
-
-/// Whether it is a datagram that may leave only through a gateway which has heard from its client's port.
-pub(crate) fn is_only_an_answer(headers: &Headers, connect_to: &[Destination]) -> bool {
-    let has_port = headers.tcp.is_none() && headers.destination.port() != 0;
-    has_port && !Destination::admit(connect_to, headers.destination)
 }
 
 fn is_name_query(datagram: &Headers) -> bool {
@@ -236,27 +216,18 @@ pub(crate) fn is_bare_reset(segment: Segment) -> bool {
 }
 
 impl Routes {
-    pub fn new(now: Moment) -> Self {
-        Self { unwatched_until: now, began: now, ..Self::default() }
-    }
-
-    pub fn choose(&mut self, now: Moment, headers: &Headers, connect_to: &[Destination]) -> Choice {
+    pub fn choose(&mut self, now: Moment, headers: &Headers) -> Choice {
         let flow = headers.outbound_flow();
         let host = self.hosts.way_to(*headers.destination.ip());
-        // A doubt sends the packet twice, so it is only for what may come twice and must be answered. And unless
-        // addresses are unique, another machine could answer in its host's place.
+        // A doubt sends the packet twice, so it is only for what may come twice and must be answered.
         let by_address = |via: Option<Via>, is_doubtful: bool| Choice {
-            link: via.map(|it| it.link),
-            is_doubtful: is_doubtful && via.is_some_and(Via::is_unique),
+            via,
+            is_doubtful: is_doubtful && via.is_some_and(Via::has_others),
             ..Choice::default()
         };
         let Some(segment) = headers.tcp else {
-            let own =
-                self.datagrams.get(&flow).filter(|(_, until)| until.is_none_or(|it| now < it)).map(|it| it.0);
-            if is_only_an_answer(headers, connect_to) {
-                return by_address(own, false);
-            }
-            let via = host.filter(|it| it.is_unique() && own.is_some_and(Via::is_unique)).or(own).or(host);
+            let own = self.datagrams.get(&flow).copied();
+            let via = host.filter(|it| own.is_none_or(|own| own.realm == it.realm)).or(own);
             let is_query = is_name_query(headers);
             let wants_ping = !is_query && via == host && self.hosts.take_ping(now, *headers.destination.ip());
             return Choice { wants_ping, ..by_address(via, is_query) };
@@ -269,33 +240,19 @@ impl Routes {
             // This is a new connection, whoever carried the last one between those ports.
             return Choice { too_late: choice.too_late, ..by_address(host, true) };
         }
-        Choice { link: choice.link.or(host.filter(|_| segment.syn).map(|it| it.link)), ..choice }
+        Choice { via: choice.via.or(host.filter(|_| segment.syn)), ..choice }
     }
 
-    /// The service's packet is being sent through `link`.
-    pub fn note_shown(&mut self, now: Moment, headers: &Headers, link: LinkId) {
-        let Some(ack) = headers.tcp.filter(|it| !it.reset).and_then(|it| it.ack) else { return };
-        let Some(route) = self.flows.get_mut(&headers.outbound_flow()) else {
-            self.unwatched_until = now;
-            return;
-        };
-        route.shown = Some(match route.shown {
-            Some((before, only)) if before == ack => (ack, only.filter(|it| *it == link)),
-            Some((before, only)) if Position::furthest(before, ack) == before => (before, only),
-            // Packets of two connections may come in turns.
-            Some((before, _)) if Position::furthest(ack, before) != ack => (ack, None),
-            _ => (ack, Some(link)),
-        });
+    /// Whether the flow's client may be the one that `via` reaches. Its realm is known once it has had a carrier.
+    pub fn may_reach(&self, flow: Flow, via: Via) -> bool {
+        self.flows.get(&flow).and_then(|route| route.carrier).is_none_or(|it| it.via.meets(via))
     }
 
-    /// A reset without an ACK repeats what the segment that drew it acknowledged. If only the carrier was given
-    /// that, it is from the machine which the carrier reaches, whichever gateway brings it. Returns the carrier.
-    pub fn cause_of_reset(&self, now: Moment, headers: &Headers, age: Duration) -> Option<Via> {
-        let reset = headers.tcp.filter(|it| is_bare_reset(*it))?;
-        let route = self.flows.get(&headers.inbound_flow())?;
-        let via = route.carrier?.via;
-        let is_watched = now - self.unwatched_until >= age.saturating_add(LATEST_RESET);
-        (is_watched && !via.is_private() && route.shown == Some((reset.start, Some(via.link)))).then_some(via)
+    /// Whether a segment through `link` may have overtaken what its client has sent through another gateway.
+    pub fn may_overtake(&self, flow: Flow, link: LinkId) -> bool {
+        let is_established = |route: &&Route| route.opener.is_none() && route.handshake.is_none();
+        let route = self.flows.get(&flow).filter(is_established);
+        route.is_some_and(|route| route.carrier.is_none_or(|it| it.via.link != link))
     }
 
     /// Whether the service has since sent something far from this packet: much later, or of a new connection.
@@ -324,11 +281,7 @@ impl Routes {
         let flow = headers.inbound_flow();
         match headers.tcp {
             Some(segment) if is_bare_reset(segment) => {
-                let is_replayed = now >= self.began + TIME_TO_REPLAY;
-                return self
-                    .flows
-                    .get(&flow)
-                    .is_some_and(|it| it.believes_reset(via, segment.start, is_replayed));
+                return self.flows.get(&flow).is_some_and(|it| it.believes_reset(via, segment.start));
             }
             Some(segment) if segment.opens() => {
                 let (route, syn) = (self.flows.entry(flow, Route::default), segment.start);
@@ -341,7 +294,7 @@ impl Routes {
             }
             // No stack sends this, and having no position it would be near to every connection.
             Some(segment) if segment.ack.is_none() => return true,
-            None => self.claim_datagrams(flow, via),
+            None => *self.datagrams.entry(flow, || via) = via,
             Some(_) => {
                 let route = self.flows.entry(flow, Route::default);
                 let position = Position::of_inbound(headers);
@@ -364,22 +317,13 @@ impl Routes {
         }
     }
 
-    pub fn claim_datagrams(&mut self, flow: Flow, via: Via) {
-        *self.datagrams.entry(flow, || (via, None)) = (via, None);
-    }
-
-    pub fn guess_datagrams(&mut self, now: Moment, flow: Flow, via: Via) {
-        let guess = (via, Some(now + GUESS_LASTS));
-        *self.datagrams.entry(flow, || guess) = guess;
-    }
-
     pub fn claim_host(&mut self, now: Moment, client: Ipv4Addr, via: Via) {
         self.hosts.claim(now, client, via);
     }
 
     pub fn forget(&mut self, lost: LinkId) {
         self.hosts.forget(lost);
-        self.datagrams.retain(|(via, _)| via.link != lost);
+        self.datagrams.retain(|via| via.link != lost);
         self.flows.retain(|route| {
             route.carrier.iter_mut().chain(&mut route.rival).for_each(|it| it.is_lost |= it.via.link == lost);
             route.opener.take_if(|opener| opener.via.link == lost);
@@ -398,8 +342,8 @@ mod tests {
 
     const CLIENT: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 0, 0, 1), 40_000);
     const SERVICE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 200, 0, 1), 80);
-    const OWN: Via = Via { link: LinkId(0), scope: Scope::Private };
-    const OTHER: Via = Via { link: LinkId(1), scope: Scope::Private };
+    const OWN: Via = Via { link: LinkId(0), realm: Realm::Private(0) };
+    const OTHER: Via = Via { link: LinkId(1), realm: Realm::Private(1) };
 
     fn from_client(flag: char, seq: i32, ack: Option<i32>) -> Headers {
         let (start, ack, syn, reset) = (TcpSeqNumber(seq), ack.map(TcpSeqNumber), flag == 'S', flag == 'R');
@@ -415,7 +359,7 @@ mod tests {
     fn a_handshake_can_be_reset_through_any_gateway_until_it_is_complete() {
         let mut routes = Routes::default();
         routes.heard(Moment(0), &from_client('S', 100, None), OWN);
-        routes.choose(Moment(0), &syn_ack(101), &[]);
+        routes.choose(Moment(0), &syn_ack(101));
         assert!(routes.heard(Moment(0), &from_client('R', 101, None), OTHER));
         assert!(!routes.heard(Moment(0), &from_client('R', 102, None), OTHER));
 
@@ -424,36 +368,13 @@ mod tests {
     }
 
     #[test]
-    fn a_reset_through_another_gateway_does_not_overtake_last_words_in_a_failover() {
-        let [own, other] = [0, 1].map(|link| Via { link: LinkId(link), scope: Scope::Unique });
-        let (began, reset) = (Moment(1 << 40), from_client('R', 101, None));
-        let (mut routes, mut ack) = (Routes::new(began), from_client('.', 1, Some(101)));
-        (ack.source, ack.destination) = (SERVICE, CLIENT);
-        routes.choose(began, &ack, &[]);
-        assert!(!routes.heard(began, &reset, other));
-        routes.heard(began, &from_client('.', 101, Some(1)), own);
-        assert!(!routes.heard(began, &reset, other) && routes.heard(began, &reset, own));
-        assert!(routes.heard(began + Duration::from_secs(2), &reset, other));
-    }
-
-    #[test]
-    fn a_new_primary_learns_that_a_peer_has_gone_whose_gateway_has_died_too() {
-        let (began, other) = (Moment(1 << 40), Via { link: LinkId(1), scope: Scope::Unique });
-        let (mut routes, mut ack) = (Routes::new(began), from_client('.', 1, Some(101)));
-        (ack.source, ack.destination) = (SERVICE, CLIENT);
-        routes.choose(began, &ack, &[]);
-        let verdict = routes.heard(began, &from_client('R', 101, None), other).then_some(());
-        known_bug::shows("unheard-reset", verdict.ok_or("its only reset is dropped".into()));
-    }
-
-    #[test]
     fn a_new_primary_believes_the_reset_of_a_handshake_only_once_its_port_is_used_again() {
         let mut routes = Routes::default();
-        routes.choose(Moment(0), &syn_ack(101), &[]);
+        routes.choose(Moment(0), &syn_ack(101));
         assert!(!routes.heard(Moment(0), &from_client('R', 101, None), OWN));
 
         routes.heard(Moment(0), &from_client('S', 5000, None), OWN);
-        routes.choose(Moment(0), &syn_ack(101), &[]);
+        routes.choose(Moment(0), &syn_ack(101));
         assert!(routes.heard(Moment(0), &from_client('R', 101, None), OWN));
     }
 }

@@ -3,10 +3,10 @@
 //! First the gateways are asked which of them carries the connection. If none does, it has died or restarted, and
 //! the primary guesses: it tries one that can reach the client's address, and if the client says nothing, all of them.
 //!
-//! A shared gateway may also confirm every packet, and have lost its link to the clients. So when the service asks a
-//! silent client again, and still nothing comes, the other shared gateways are tried in the same way. So they are
-//! with the reset of a connection that the service aborts, which it sends only once. And where addresses are unique,
-//! with a SYN, a query to a name server, or the ping of a [silent host](crate::hosts).
+//! A gateway may also confirm every packet, and have lost its link to the clients. So when the service asks a silent
+//! client again, and still nothing comes, the other gateways of that realm are tried in the same way. So they are with
+//! the reset of a connection that the service aborts, which it sends only once, and with a SYN, a query to a name
+//! server, or the ping of a [silent host](crate::hosts).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -38,13 +38,11 @@ pub(crate) struct Waiting<P> {
     /// The gateways that have had all of the packets.
     pub guesses: Vec<LinkId>,
     /// The carrier, if there is one. It has had the packets too.
-    pub doubted: Option<LinkId>,
+    pub doubted: Option<Via>,
     /// That there is no way for its SYN. The program is told if no other gateway finds one.
     refusal: Option<bytes::Bytes>,
     /// Whether the first guess has drawn no answer.
     tries_all: bool,
-    /// Whether they are datagrams for which the gateway that has heard their client's port is sought first.
-    seeks_writer: bool,
     since: Moment,
     due: Moment,
     /// The first search is for the carrier alone.
@@ -53,8 +51,8 @@ pub(crate) struct Waiting<P> {
 
 impl<P> Waiting<P> {
     fn new(since: Moment, due: Moment, searches: u32) -> Self {
-        let (packets, guesses, doubted, refusal, tries_all, seeks_writer) = Default::default();
-        Self { packets, guesses, doubted, refusal, tries_all, seeks_writer, since, due, searches }
+        let (packets, guesses, doubted, refusal, tries_all) = Default::default();
+        Self { packets, guesses, doubted, refusal, tries_all, since, due, searches }
     }
 }
 
@@ -84,17 +82,17 @@ impl<P: Packet> Unrouted<P> {
     }
 
     /// Returns the gateways that are being tried for its flow.
-    pub fn push(&mut self, now: Moment, packet: P, seeks_writer: bool) -> Vec<LinkId> {
+    pub fn push(&mut self, now: Moment, packet: P) -> Vec<LinkId> {
         let flow = packet.headers().outbound_flow();
         if self.is_doubted(flow) {
             self.take(flow);
         }
-        let searches = u32::from(!needs_carrier(packet.headers()) && !seeks_writer);
-        self.add(packet, Waiting { seeks_writer, ..Waiting::new(now, now, searches) })
+        let searches = u32::from(!needs_carrier(packet.headers()));
+        self.add(packet, Waiting::new(now, now, searches))
     }
 
     /// As `push`, for a packet that has gone through `carrier`.
-    pub fn push_doubtful(&mut self, now: Moment, packet: P, carrier: LinkId) -> Vec<LinkId> {
+    pub fn push_doubtful(&mut self, now: Moment, packet: P, carrier: Via) -> Vec<LinkId> {
         let (due, doubted) = (now + DOUBT_AFTER, Some(carrier));
         self.add(packet, Waiting { doubted, ..Waiting::new(now, due, 1) })
     }
@@ -152,11 +150,14 @@ impl<P: Packet> Unrouted<P> {
     /// The gateway that has had a reset which is in doubt.
     pub fn carrier_of_reset(&self, flow: Flow) -> Option<LinkId> {
         let waiting = self.flows.get(&flow)?;
-        waiting.packets.last()?.headers().tcp.filter(|segment| segment.reset).and(waiting.doubted)
-    }
-
-    pub fn seeks_writer(&self, flow: Flow) -> bool {
-        self.flows.get(&flow).is_some_and(|waiting| waiting.seeks_writer)
+        waiting
+            .packets
+            .last()?
+            .headers()
+            .tcp
+            .filter(|segment| segment.reset)
+            .and(waiting.doubted)
+            .map(|it| it.link)
     }
 
     pub fn awaits_carrier(&self, flow: Flow) -> bool {
@@ -167,10 +168,9 @@ impl<P: Packet> Unrouted<P> {
     /// A gateway can reach the flow's address. Returns the packets to try through it, which go on waiting.
     pub fn guess(&mut self, flow: Flow, via: Via) -> Vec<P> {
         let link = via.link;
-        // What goes by address alone would be taken by any machine that has it.
-        let is_fit = if self.awaits_carrier(flow) { !via.is_private() } else { via.is_unique() };
         let is_wanted = |it: &&mut Waiting<P>| {
-            let may_reach = it.doubted.is_none_or(|carrier| carrier != link && is_fit);
+            let may_reach =
+                it.doubted.is_none_or(|carrier| carrier.link != link && carrier.realm == via.realm);
             may_reach && (it.guesses.is_empty() || (it.tries_all && !it.guesses.contains(&link)))
         };
         let Some(waiting) = self.flows.get_mut(&flow).filter(is_wanted) else { return Vec::new() };
@@ -207,7 +207,6 @@ impl<P: Packet> Unrouted<P> {
             waiting.tries_all = !waiting.guesses.is_empty();
             let latest = waiting.packets.last().map(P::headers).filter(|it| needs_carrier(it));
             let position = latest.and_then(Position::of_outbound).filter(|_| waiting.doubted.is_none());
-            let position = position.or(waiting.seeks_writer.then_some(Position::DATAGRAM));
             search.sought.extend(position.map(|position| Sought { flow, position: Some(position) }));
             search.sought.extend((waiting.searches > 0).then_some(Sought { flow, position: None }));
             search.through_backups |= waiting.searches > 0 && waiting.searches.is_multiple_of(2);

@@ -8,8 +8,6 @@ use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::traffic::{Position, Scope, Sought};
 use wire::{Recent, ServiceId};
 
-use crate::egress;
-
 /// Forgetting a connection costs it a guess after the next failover. This is more than a fleet has.
 const FLOWS: usize = 200_000;
 const HOSTS: usize = 100_000;
@@ -42,8 +40,6 @@ pub(crate) struct Clients {
     flows: Recent<(ServiceId, Flow), Standing, FLOWS>,
     /// Those that were heard.
     hosts: Recent<Ipv4Addr, Scope, HOSTS>,
-    /// Who has sent a service a datagram or a ping, and from which port if from one.
-    writers: Recent<(ServiceId, Ipv4Addr, Option<u16>), (), HOSTS>,
     /// SYNs between the ports of a connection that another gateway carries.
     taken: Recent<(ServiceId, Flow), TcpSeqNumber, TAKEN>,
     is_own: Box<dyn Fn(Ipv4Addr) -> bool + Send>,
@@ -52,8 +48,8 @@ pub(crate) struct Clients {
 
 impl Clients {
     pub fn new(is_own: Box<dyn Fn(Ipv4Addr) -> bool + Send>) -> Self {
-        let (flows, hosts, writers, taken) = Default::default();
-        Self { flows, hosts, writers, taken, is_own, scope_of: Box::new(|_| Scope::Unknown) }
+        let (flows, hosts, taken) = Default::default();
+        Self { flows, hosts, taken, is_own, scope_of: Box::new(|_| Scope::Shared) }
     }
 
     /// `came` is the earliest that the packet can have reached this gateway.
@@ -73,10 +69,6 @@ impl Clients {
             is_stranger = !standing.answered.is_some_and(|answered| answered.is_near(position));
             ends_handshake =
                 headers.tcp.is_some_and(|it| standing.handshake == it.ack.map(|ack| (it.start, ack)));
-        } else if let Some(port) = egress::answerable(&bytes) {
-            for port in [None, port] {
-                self.writers.entry((service, client, port), || ());
-            }
         }
         ClientPacket { bytes, came, scope, is_stranger, ends_handshake, was_delivered: false }
     }
@@ -105,17 +97,9 @@ impl Clients {
         self.hosts.get(&client).copied().unwrap_or_else(|| (self.scope_of)(client))
     }
 
-    /// From that port, or with none named, at all.
-    pub fn has_written(&self, service: ServiceId, client: Ipv4Addr, port: Option<u16>) -> bool {
-        self.writers.get(&(service, client, port)).is_some()
-    }
-
     /// The position tells a connection from an earlier one between the same ports, whose end may not have been seen.
     pub fn can_claim(&self, service: ServiceId, Sought { flow, position }: Sought) -> bool {
         match position {
-            Some(Position::DATAGRAM) => {
-                self.has_written(service, *flow.client.ip(), Some(flow.client.port()))
-            }
             Some(_) => self.heard_near(service, flow, position).is_some(),
             None => self.hosts.get(flow.client.ip()).is_some() || (self.is_own)(*flow.client.ip()),
         }

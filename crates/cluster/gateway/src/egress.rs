@@ -1,6 +1,7 @@
 //! What a service may send, and to whom. Its sandbox makes the packets, so nothing about them is taken on trust.
 //!
-//! A TCP connection is judged by its SYN alone: a gateway that has restarted must carry the rest unseen.
+//! `--connect-to` is the primary's to enforce. In case that was taken over, a SYN is judged here too. The rest of a
+//! connection is not, and nor is a datagram: a gateway that has restarted can't tell them from answers.
 
 use std::net::SocketAddrV4;
 
@@ -29,49 +30,27 @@ pub(crate) enum Verdict {
     Forbidden,
 }
 
-/// Whether a client's packet is one that a service may answer, and if so, from which port it came, if from one.
-/// An ICMP error is not: the service itself can draw that.
-pub(crate) fn answerable(packet: &[u8]) -> Option<Option<u16>> {
-    let ip = Ipv4Packet::new_checked(packet).ok().filter(|ip| ip.frag_offset() == 0)?;
-    match (ip.next_header(), ip.payload()) {
-        (IpProtocol::Udp, [high, low, ..]) => Some(Some(u16::from_be_bytes([*high, *low]))),
-        (IpProtocol::Icmp, [kind, ..]) if Icmpv4Message::EchoRequest == (*kind).into() => Some(None),
-        _ => None,
-    }
-}
-
-/// `has_written` says whether the destination has sent this service something that it may always answer:
-/// from the given port, or with none, at all.
-pub(crate) fn judge(
-    service: &Service,
-    daemons: &Daemons,
-    (headers, packet): (&Headers, &[u8]),
-    has_written: impl Fn(Option<u16>) -> bool,
-) -> Verdict {
+pub(crate) fn judge(service: &Service, daemons: &Daemons, headers: &Headers, packet: &[u8]) -> Verdict {
     let (ip, host) = (Ipv4Packet::new_unchecked(packet), *headers.destination.ip());
     if *headers.source.ip() != service.address || ip.header_len() != PLAIN_HEADER {
         return Verdict::Forged;
     }
-    let reaches_host = || {
-        let mut allowed = service.connect_to.iter();
-        allowed.len() == 0 || allowed.any(|it| it.network.contains(&host)) || has_written(None)
+    let spares_daemons = |port| {
+        let address = SocketAddrV4::new(host, port);
+        !daemons.contain(address)
+            || service.connect_to.iter().any(|it| it.contains(address) && it.is_one_machine())
     };
-    let reaches = |port, may_answer: bool| {
-        let (address, allowed) = (SocketAddrV4::new(host, port), &service.connect_to);
-        let mut matching = allowed.iter().filter(|it| it.contains(address));
-        if daemons.contain(address) {
-            return matching.any(Destination::is_one_machine);
-        }
-        allowed.is_empty() || matching.next().is_some() || (may_answer && has_written(Some(port)))
-    };
+    let to = headers.destination;
     let is_allowed = match (ip.next_header(), headers.tcp, ip.payload()) {
-        (IpProtocol::Tcp, Some(segment), _) => !segment.opens() || reaches(headers.destination.port(), false),
+        (IpProtocol::Tcp, Some(segment), _) => {
+            !segment.opens() || spares_daemons(to.port()) && Destination::admit(&service.connect_to, to)
+        }
         // Without its first fragment, which has the port, the rest is never delivered.
-        (IpProtocol::Udp | IpProtocol::Icmp, ..) if ip.frag_offset() != 0 => reaches_host(),
-        (IpProtocol::Udp, _, [_, _, high, low, ..]) => reaches(u16::from_be_bytes([*high, *low]), true),
+        (IpProtocol::Udp | IpProtocol::Icmp, ..) if ip.frag_offset() != 0 => true,
+        (IpProtocol::Udp, _, [_, _, high, low, ..]) => spares_daemons(u16::from_be_bytes([*high, *low])),
         (IpProtocol::Icmp, _, [kind, ..]) => {
             use Icmpv4Message::*;
-            matches!((*kind).into(), EchoRequest | EchoReply | DstUnreachable) && reaches_host()
+            matches!((*kind).into(), EchoRequest | EchoReply | DstUnreachable)
         }
         _ => return Verdict::Forged,
     };

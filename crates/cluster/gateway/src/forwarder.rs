@@ -624,8 +624,7 @@ impl Forwarder {
 
     fn may_send(&mut self, now: Moment, shared: &mut Shared, headers: &Headers, packet: &[u8]) -> bool {
         let (from, to) = (self.service.address, headers.destination);
-        let has_written = |port| shared.clients.has_written(self.service.id, *to.ip(), port);
-        match egress::judge(&self.service, &shared.daemons, (headers, packet), has_written) {
+        match egress::judge(&self.service, &shared.daemons, headers, packet) {
             Verdict::Pass => return true,
             Verdict::Forged => shared.counters.wrong_source += 1,
             Verdict::Forbidden => {
@@ -648,18 +647,11 @@ impl Forwarder {
         if claimed.is_empty() {
             return self.send(now, shared, to, InboundBody::Claim(claimed));
         }
-        for scope in [Scope::Unique, Scope::Unknown, Scope::Private] {
-            let has_scope = |it: &mut Sought| shared.clients.scope(*it.flow.client.ip()) == scope;
-            let some = Vec::from_iter(claimed.extract_if(.., has_scope));
-            if !some.is_empty() {
-                self.send_about(
-                    now,
-                    shared,
-                    to,
-                    Source::new(Duration::ZERO, scope),
-                    InboundBody::Claim(some),
-                );
-            }
+        while let Some(scope) = claimed.first().map(|it| shared.clients.scope(*it.flow.client.ip())) {
+            // The first goes in any case: the machine's own addresses may have changed since.
+            let mut some = vec![claimed.remove(0)];
+            some.extend(claimed.extract_if(.., |it| shared.clients.scope(*it.flow.client.ip()) == scope));
+            self.send_about(now, shared, to, Source::new(Duration::ZERO, scope), InboundBody::Claim(some));
         }
     }
 

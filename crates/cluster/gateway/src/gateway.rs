@@ -184,7 +184,7 @@ impl Gateway {
         Self { session, forwarders, removed, saved, timers, ready, refusals, has_missed, shared }
     }
 
-    /// Says what each client's address means at the other gateways.
+    /// Says in which realm each client is.
     pub fn with_scopes(mut self, scope_of: impl Fn(Ipv4Addr) -> Scope + Send + 'static) -> Self {
         self.shared.clients.scope_of = Box::new(scope_of);
         self
@@ -269,8 +269,7 @@ impl Gateway {
             let (client, service) = (headers.source, headers.destination);
             tracing::warn!(
                 "refused {client} a connection to {service}: a client behind another gateway has one from the same \
-                 address and port. Give their machines different addresses, or different ranges of ports. If no two \
-                 machines share an address, say so with --unique-clients"
+                 address and port. Give their machines different addresses, or different ranges of ports"
             );
             self.shared.counters.collisions += 1;
             return self.refusals.push_back(refusal::of(&headers, &packet, Reason::PortUnreachable));

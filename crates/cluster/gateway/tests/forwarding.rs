@@ -235,35 +235,6 @@ fn a_service_opens_connections_only_to_where_it_may() {
 }
 
 #[test]
-fn a_service_answers_a_datagram_only_at_the_port_that_it_came_from() {
-    const UDP: u8 = 17;
-    const ICMP: u8 = 1;
-    let packet = |from: [u8; 4], to: [u8; 4], protocol: u8, body: [u8; 8]| -> Bytes {
-        [&[0x45, 0, 0, 28, 0, 0, 0, 0, 64, protocol, 0, 0][..], &from, &to, &body].concat().into()
-    };
-    let reaches = |(protocol, heard): (u8, [u8; 8]), port: u8| {
-        let mut bench = Bench::new(1);
-        let (nodes, connect_to) = ([(node(), replica(0))].into(), vec!["10.1.0.1:1".parse().unwrap()]);
-        let service = Service {
-            id: ServiceId(1),
-            address: SERVICE.into(),
-            nodes,
-            connect_to,
-            state: wire::RecordState::Live,
-        };
-        bench.gateway.update(Update::Put(service));
-        bench.gateway.handle_client(bench.now, packet(CLIENT, SERVICE, protocol, heard));
-        let (stamp, packet) = (bench.stamp(1), packet(SERVICE, CLIENT, UDP, [0, 9, 0, port, 0, 8, 0, 0]));
-        bench.primary_says(1, stamp, OutboundBody::Packet { serial: 1, packet });
-        bench.gateway.admit(bench.now).is_some()
-    };
-    let datagram = (UDP, [0, 53, 0, 9, 0, 8, 0, 0]);
-    let (unreachable, ping) = ((ICMP, [3, 3, 0, 0, 0, 0, 0, 0]), (ICMP, [8, 0, 0, 0, 0, 0, 0, 0]));
-    assert!(reaches(datagram, 53) && reaches(unreachable, 1));
-    assert!(!reaches(datagram, 54) && !reaches(unreachable, 54) && !reaches(ping, 54));
-}
-
-#[test]
 fn whatever_a_sandbox_makes_of_a_packet_it_leaves_with_the_services_address_or_not_at_all() {
     let (mut bench, mut random) = (Bench::new(1), StdRng::seed_from_u64(1));
     let (stamp, mut admitted) = (bench.stamp(1), 0);

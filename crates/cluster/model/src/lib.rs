@@ -20,7 +20,7 @@ mod trust;
 pub use assignment::{Assignment, GatewayAddress, Intent, NodeAddress, Placement};
 pub use destination::Destination;
 pub use identity::{MacAddress, MachineIdentity, Sysctl};
-pub use names::{BadName, GatewayId, Label, NodeId, ServiceId, ServiceName, Term};
+pub use names::{BadName, GatewayId, Label, NodeId, RealmName, ServiceId, ServiceName, Term};
 pub use overrides::{Override, Overrides};
 pub use report::{
     Counters, CpuTime, Details, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Stopped,

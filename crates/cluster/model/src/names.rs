@@ -133,6 +133,8 @@ names! {
     pub struct NodeId;
     /// A gateway, such as `g1`.
     pub struct GatewayId;
+    /// Gateways behind which an address means one machine.
+    pub struct RealmName;
     /// What people call a service, such as `kv`.
     pub struct ServiceName;
 }

@@ -444,9 +444,6 @@ impl Process {
         }
         let mut epoch = program.cut(index, &mut self.counters)?;
         epoch.is_reported |= is_awaited;
-        if self.replica.connect_to() != program.connect_to() {
-            self.replica.tell(Input::ConnectTo(program.connect_to().to_vec()));
-        }
         self.sharing.note_cut(now, !epoch.output.is_empty(), is_parallel);
         self.trace.write(|| {
             let packets = epoch.output.iter().map(|packet| packet_hash(packet)).collect();

@@ -153,8 +153,6 @@ pub enum Input {
     Gateways(Vec<GatewayId>),
     /// Those that etcd says were forgotten. One that is listed has come back since.
     ForgottenGateways(Vec<GatewayId>),
-    /// The program's `--connect-to`, which decides what gateways will let out.
-    ConnectTo(Vec<wire::Destination>),
     /// This sync, and each before it, is done.
     Synced(SyncId),
     /// The import that [`Action::Copy`] began is whole, and the image is now that of the source's mark.

@@ -67,7 +67,6 @@ pub(crate) struct Local {
     pub suspected: Vec<NodeId>,
     pub gateways: Vec<GatewayId>,
     pub forgotten_gateways: Vec<GatewayId>,
-    pub connect_to: Vec<wire::Destination>,
     /// Starts at random, so that no answer to an earlier process passes for one to this.
     pub last_question: u64,
 
@@ -139,7 +138,6 @@ impl Local {
             suspected: Vec::new(),
             gateways: Vec::new(),
             forgotten_gateways: Vec::new(),
-            connect_to: Vec::new(),
             waiting_for_disk: VecDeque::new(),
             deadline: None,
         })

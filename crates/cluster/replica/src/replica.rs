@@ -130,16 +130,10 @@ impl Replica {
                 self.local.forgotten_gateways = gateways;
                 self.part.primary_mut().into_iter().for_each(Primary::review_gateways);
             }
-            Input::ConnectTo(connect_to) => self.local.connect_to = connect_to,
             Input::Synced(id) => self.local.note_synced(now, id),
             Input::Copied(mark) => self.on_copied(&mark),
             Input::CopyFailed => self.on_copy_failed(),
         }
-    }
-
-    /// The last [`Input::ConnectTo`].
-    pub fn connect_to(&self) -> &[wire::Destination] {
-        &self.local.connect_to
     }
 
     pub fn poll(&mut self, now: Moment) -> Option<Action> {

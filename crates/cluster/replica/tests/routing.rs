@@ -19,7 +19,16 @@ const RESET: u8 = 0x04;
 const ACK: u8 = 0x10;
 /// Further than any window.
 const FAR: u32 = 1 << 30;
-const SHARED: [Scope; 2] = [Scope::Unique, Scope::Unknown];
+/// Stands for a realm of its own name at each gateway.
+const APART: Scope = Scope::Named(0);
+const NAMED: Scope = Scope::Named(7);
+/// Of gateways that serve other machines.
+const ROUTED: [Scope; 3] = [Scope::Shared, NAMED, APART];
+const ALL: [Scope; 4] = [Scope::Shared, NAMED, APART, Scope::Private];
+
+fn is_one_realm(scope: Scope) -> bool {
+    [Scope::Shared, NAMED].contains(&scope)
+}
 
 fn segment(from: [u8; 4], to: [u8; 4], flags: u8, sequence: u32, ack: u32, data: &[u8]) -> Bytes {
     let ip = [0x45, 0, 0, 40 + data.len() as u8, 0, 0, 0, 0, 64, 6, 0, 0];
@@ -72,6 +81,10 @@ struct Bench {
 
 impl Bench {
     fn new(scope: Scope) -> Self {
+        Self::after_ms(scope, 2000)
+    }
+
+    fn after_ms(scope: Scope, age: u64) -> Self {
         let now = Moment::default();
         let start = |index| {
             let (id, durability, limits) =
@@ -88,7 +101,7 @@ impl Bench {
         let (term, record, requests_to_record) = Default::default();
         let mut bench = Self { now, replicas, term, edges, scope, delivered, record, requests_to_record };
         bench.replicas[0].create(now).unwrap();
-        bench.wait_ms(2000);
+        bench.wait_ms(age);
         bench.term = bench.replicas[0].status().term;
         bench
     }
@@ -149,7 +162,8 @@ impl Bench {
     fn message(&self, index: usize, waited: Duration, body: InboundBody) -> Input {
         // Its clock is far from ours.
         let stamp = Stamp { session: 1, nanos: self.now.0 + (1 << 50), lease_millis: 300 };
-        let (admitted, source) = (self.edges[index].admitted, Source::new(waited, self.scope));
+        let scope = if self.scope == APART { Scope::Named(index as u32) } else { self.scope };
+        let (admitted, source) = (self.edges[index].admitted, Source::new(waited, scope));
         let message = Inbound { service: ServiceId(1), term: self.term, stamp, admitted, source, body };
         Input::Gateway { from: gateway(index), message }
     }
@@ -183,7 +197,7 @@ impl Bench {
 
 #[test]
 fn a_packets_age_counts_the_time_that_its_message_was_under_way() {
-    let mut bench = Bench::new(Scope::Unique);
+    let mut bench = Bench::new(Scope::Shared);
     bench.client_sends(0, ACK, 1, 1);
     bench.service_sends(1, 1, b"answer", 10);
     bench.client_sends(0, ACK, 1, 7);
@@ -200,7 +214,7 @@ fn a_packets_age_counts_the_time_that_its_message_was_under_way() {
 
 #[test]
 fn a_message_that_has_lain_on_its_way_is_known_to_be_old_but_a_clocks_step_is_forgotten() {
-    let mut bench = Bench::new(Scope::Unique);
+    let mut bench = Bench::new(Scope::Shared);
     let packet = || InboundBody::Packet(datagram(CLIENT, SERVICE));
     bench.edge_says(0, packet());
     let mut under_way = std::collections::VecDeque::new();
@@ -217,7 +231,7 @@ fn a_message_that_has_lain_on_its_way_is_known_to_be_old_but_a_clocks_step_is_fo
 
 #[test]
 fn a_packet_goes_on_ageing_while_the_primary_stands_still_with_it() {
-    let mut bench = Bench::new(Scope::Unique);
+    let mut bench = Bench::new(Scope::Shared);
     bench.client_sends(0, ACK, 1, 1);
     bench.service_sends(1, 1, b"answer", 10);
     bench.edge_says(0, InboundBody::Packet(segment(CLIENT, SERVICE, ACK, 1, 7, b"request")));
@@ -250,7 +264,7 @@ fn a_segment_that_acknowledges_nothing_takes_no_route() {
 
 #[test]
 fn a_segment_that_is_only_near_to_a_connection_takes_no_route() {
-    for scope in [Scope::Private, Scope::Unique, Scope::Unknown] {
+    for scope in ALL {
         let mut bench = Bench::new(scope);
         bench.edges.iter_mut().for_each(|edge| edge.knows_connection = true);
         bench.client_sends(1, ACK, 1, 1);
@@ -290,7 +304,7 @@ fn datagrams_between_its_ports_do_not_hold_up_the_search_for_a_connection() {
 
 #[test]
 fn a_segment_that_has_lain_in_a_gateway_takes_no_route() {
-    let mut bench = Bench::new(Scope::Unique);
+    let mut bench = Bench::new(Scope::Shared);
     bench.client_sends(1, ACK, 1, 1);
     let packet = InboundBody::Packet(segment(CLIENT, SERVICE, ACK, 1, 1, b"request"));
     let message = bench.message(0, Duration::from_secs(1), packet);
@@ -300,8 +314,8 @@ fn a_segment_that_has_lain_in_a_gateway_takes_no_route() {
 }
 
 #[test]
-fn a_client_that_stays_silent_is_tried_through_the_other_shared_gateways() {
-    for (scope, tries) in [(Scope::Unique, 1), (Scope::Unknown, 1), (Scope::Private, 0)] {
+fn a_client_that_stays_silent_is_tried_through_the_other_gateways_of_its_realm() {
+    for (scope, tries) in ALL.map(|it| (it, is_one_realm(it).into())) {
         // Data, and then the probes of a closed window.
         for (sequence, data) in [(1, &b"answer"[..]), (0, b"")] {
             let mut bench = Bench::new(scope);
@@ -320,7 +334,7 @@ fn a_client_that_stays_silent_is_tried_through_the_other_shared_gateways() {
 /// Each copy would draw another such segment.
 #[test]
 fn a_segment_that_takes_no_route_neither_repeats_what_is_in_doubt_nor_puts_off_the_other_gateways() {
-    for scope in SHARED {
+    for scope in [Scope::Shared, NAMED] {
         let mut bench = Bench::new(scope);
         bench.client_sends(0, ACK, 1, 7);
         assert_eq!(bench.service_sends(7, 1, b"answer", 50), [1, 0]);
@@ -334,11 +348,9 @@ fn a_segment_that_takes_no_route_neither_repeats_what_is_in_doubt_nor_puts_off_t
 }
 
 #[test]
-fn a_syn_with_no_answer_is_tried_through_other_gateways_only_if_addresses_are_unique() {
-    for [first, second] in
-        SHARED.into_iter().chain([Scope::Private]).flat_map(|it| SHARED.map(|other| [it, other]))
-    {
-        let (mut bench, tries) = (Bench::new(first), usize::from([first, second] == [Scope::Unique; 2]));
+fn a_syn_with_no_answer_is_tried_through_the_other_gateways_of_its_realm() {
+    for [first, second] in ALL.into_iter().flat_map(|it| ROUTED.map(|other| [it, other])) {
+        let (mut bench, tries) = (Bench::new(first), usize::from(first == second && is_one_realm(first)));
         bench.client_sends(0, ACK, FAR, FAR);
         bench.scope = second;
         assert_eq!(bench.service_cuts(syn(0), 1000), [1, tries]);
@@ -370,10 +382,11 @@ fn a_call_fails_for_want_of_a_route_only_once_the_other_gateways_have_been_tried
         bench.wait_ms(400);
         [at_once, bench.delivered.len(), tries]
     };
-    assert_eq!(outcome(Scope::Unique, Reason::HostUnreachable, true), [0, 0, 1]);
-    assert_eq!(outcome(Scope::Unique, Reason::NetUnreachable, false), [0, 1, 1]);
-    assert_eq!(outcome(Scope::Unique, Reason::CommProhibited, false)[..2], [1, 1]);
-    assert_eq!(outcome(Scope::Unknown, Reason::HostUnreachable, false), [1, 1, 0]);
+    assert_eq!(outcome(Scope::Shared, Reason::HostUnreachable, true), [0, 0, 1]);
+    assert_eq!(outcome(Scope::Shared, Reason::NetUnreachable, false), [0, 1, 1]);
+    assert_eq!(outcome(Scope::Shared, Reason::CommProhibited, false)[..2], [1, 1]);
+    assert_eq!(outcome(Scope::Private, Reason::HostUnreachable, false), [1, 1, 0]);
+    assert_eq!(outcome(APART, Reason::HostUnreachable, false), [0, 1, 0]);
 }
 
 fn syn(start: u32) -> Vec<Bytes> {
@@ -381,14 +394,10 @@ fn syn(start: u32) -> Vec<Bytes> {
 }
 
 #[test]
-fn calls_leave_a_gateway_that_has_lost_their_host_though_addresses_may_be_shared() {
-    let mut bench = Bench::new(Scope::Unknown);
+fn calls_leave_a_gateway_that_has_lost_their_host() {
+    let mut bench = Bench::new(Scope::default());
     bench.client_sends(0, ACK, FAR, FAR);
-    let moved = (0..10).any(|_| bench.service_cuts(syn(0), 1000)[1] > 0);
-    known_bug::shows(
-        "calls-through-a-withdrawn-gateway",
-        moved.then_some(()).ok_or("all went one way".into()),
-    );
+    assert!((0..10).any(|_| bench.service_cuts(syn(0), 1000)[1] > 0), "all went one way");
 }
 
 fn name_query() -> Bytes {
@@ -398,8 +407,8 @@ fn name_query() -> Bytes {
 }
 
 #[test]
-fn a_name_query_with_no_answer_is_tried_through_other_gateways_only_if_addresses_are_unique() {
-    for (scope, tries) in [(Scope::Unique, 1), (Scope::Unknown, 0), (Scope::Private, 0)] {
+fn a_name_query_with_no_answer_is_tried_through_the_other_gateways_of_its_realm() {
+    for (scope, tries) in ALL.map(|it| (it, is_one_realm(it).into())) {
         let mut bench = Bench::new(scope);
         bench.client_sends(0, ACK, 1, 1);
         assert_eq!(bench.service_cuts(vec![name_query()], 50), [1, 0]);
@@ -429,7 +438,7 @@ fn datagrams_beside_a_lost_link(bench: &mut Bench) -> Vec<[usize; 2]> {
 #[test]
 fn other_datagrams_go_the_way_by_which_their_host_answers_a_ping() {
     for has_written in [false, true] {
-        let mut bench = Bench::new(Scope::Unique);
+        let mut bench = Bench::new(Scope::Shared);
         bench.client_sends(0, ACK, 1, 1);
         if has_written {
             bench.edge_says(0, InboundBody::Packet(datagram(CLIENT, SERVICE)));
@@ -440,7 +449,7 @@ fn other_datagrams_go_the_way_by_which_their_host_answers_a_ping() {
 
 #[test]
 fn what_was_aborted_is_not_tried_through_another_gateway() {
-    let mut bench = Bench::new(Scope::Unique);
+    let mut bench = Bench::new(Scope::Shared);
     bench.client_sends(0, ACK, 1, 1);
     assert_eq!([100; 2].map(|then_ms| bench.service_sends(1, 1, b"request", then_ms)), [[1, 0]; 2]);
     let reset = segment(SERVICE, CLIENT, RESET | ACK, 8, 1, b"");
@@ -448,7 +457,7 @@ fn what_was_aborted_is_not_tried_through_another_gateway() {
 }
 
 #[test]
-fn an_answer_that_only_its_own_gateway_may_let_out_goes_there_with_all_its_fragments() {
+fn an_answer_goes_to_its_clients_realm_with_all_its_fragments() {
     let fragment = |from, to, flags_and_offset: [u8; 2]| {
         let mut packet = datagram(from, to).to_vec();
         packet[6..8].copy_from_slice(&flags_and_offset);
@@ -456,8 +465,7 @@ fn an_answer_that_only_its_own_gateway_may_let_out_goes_there_with_all_its_fragm
     };
     let (whole, first, last) = ([0, 0], [0x20, 0], [0, 1]);
     for request in [whole, first] {
-        let mut bench = Bench::new(Scope::Unique);
-        bench.replicas[0].handle(bench.now, Input::ConnectTo(vec!["none".parse().unwrap()]));
+        let mut bench = Bench::new(APART);
         bench.edge_says(0, InboundBody::Packet(fragment(CLIENT, SERVICE, request)));
         bench.client_sends(1, ACK, 1, 1);
         for _ in 0..3 {
@@ -468,25 +476,8 @@ fn an_answer_that_only_its_own_gateway_may_let_out_goes_there_with_all_its_fragm
 }
 
 #[test]
-fn a_new_primary_seeks_the_gateway_that_may_let_an_answer_out_and_else_takes_any() {
-    for (was_heard, went) in [(true, [0, 1]), (false, [1, 0])] {
-        let mut bench = Bench::new(Scope::Unique);
-        bench.replicas[0].handle(bench.now, Input::ConnectTo(vec!["none".parse().unwrap()]));
-        bench.client_sends(0, ACK, 1, 1);
-        bench.edges[1].knows_connection = was_heard;
-        for _ in 0..3 {
-            assert_eq!(bench.service_cuts(vec![datagram(SERVICE, CLIENT)], 100), went);
-        }
-        // It was only away.
-        bench.edges[1].knows_connection = true;
-        bench.wait_ms(500);
-        assert_eq!(bench.service_cuts(vec![datagram(SERVICE, CLIENT)], 100), [0, 1]);
-    }
-}
-
-#[test]
 fn a_reset_does_not_overtake_what_a_dead_gateway_was_given() {
-    let mut bench = Bench::new(Scope::Unique);
+    let mut bench = Bench::new(Scope::Shared);
     bench.client_sends(0, ACK, 1, 1);
     bench.edges[0].is_dead = true;
     bench.service_sends(1, 1, b"request", 5);
@@ -500,7 +491,7 @@ fn a_request_that_the_program_has_taken_back_waits_for_no_other_gateway() {
     reset[34..36].copy_from_slice(&state::TAKES_BACK.to_be_bytes());
     // Before its gateway is given up, and after.
     for patience in [5, 1000] {
-        let mut bench = Bench::new(Scope::Unique);
+        let mut bench = Bench::new(Scope::Shared);
         bench.client_sends(0, ACK, 1, 1);
         bench.edges.iter_mut().for_each(|edge| edge.is_dead = true);
         bench.service_sends(1, 1, b"request", patience);
@@ -511,19 +502,19 @@ fn a_request_that_the_program_has_taken_back_waits_for_no_other_gateway() {
 }
 
 #[test]
-fn a_ping_goes_only_through_gateways_whose_addresses_are_unique() {
-    for scopes in [[Scope::Unknown; 2], [Scope::Private; 2], [Scope::Unique, Scope::Unknown]] {
+fn a_ping_stays_in_its_realm() {
+    for scopes in [[APART; 2], [Scope::Private; 2], [Scope::Shared, APART]] {
         let mut bench = Bench::new(scopes[0]);
         bench.client_sends(0, ACK, 1, 1);
         bench.scope = scopes[1];
         assert_eq!(datagrams_beside_a_lost_link(&mut bench), [[1, 0]; 10]);
-        assert_eq!(bench.edges[0].pings > 0, scopes[0] == Scope::Unique);
+        assert_eq!(bench.edges[0].pings > 0, scopes[0] != Scope::Private);
     }
 }
 
 #[test]
 fn a_host_that_answers_no_ping_is_seldom_pinged_and_gets_each_datagram_once() {
-    let mut bench = Bench::new(Scope::Unique);
+    let mut bench = Bench::new(Scope::Shared);
     bench.client_sends(0, ACK, 1, 1);
     for _ in 0..200 {
         assert_eq!(bench.service_cuts(vec![datagram(SERVICE, CLIENT)], 500).iter().sum::<usize>(), 1);
@@ -531,30 +522,27 @@ fn a_host_that_answers_no_ping_is_seldom_pinged_and_gets_each_datagram_once() {
     assert!(bench.edges.iter().all(|edge| (10..25).contains(&edge.pings)));
 }
 
+/// Such a host looks the same through a sound gateway as through one that has lost its link.
 #[test]
-fn datagrams_leave_a_gateway_that_has_lost_their_host_though_it_answers_no_ping() {
-    let mut bench = Bench::new(Scope::Unique);
+fn datagrams_keep_their_gateway_while_their_host_answers_no_ping() {
+    let mut bench = Bench::new(Scope::Shared);
     bench.client_sends(0, ACK, 1, 1);
-    let moved = (0..10).any(|_| bench.service_cuts(vec![datagram(SERVICE, CLIENT)], 1000)[1] > 0);
-    known_bug::shows(
-        "calls-through-a-withdrawn-gateway",
-        moved.then_some(()).ok_or("all went one way".into()),
-    );
+    assert!((0..10).all(|_| bench.service_cuts(vec![datagram(SERVICE, CLIENT)], 1000) == [1, 0]));
 }
 
 #[test]
 fn a_peer_that_has_lost_its_end_may_say_so_through_another_gateway() {
-    for scope in [Scope::Unique, Scope::Unknown, Scope::Private] {
+    for scope in ALL {
         let mut bench = Bench::new(scope);
         bench.client_sends(0, ACK, 1, 1);
         bench.service_sends(1, 1, b"request", 50);
-        assert_eq!(bench.client_sends(1, RESET, 1, 0), scope == Scope::Unique);
+        assert_eq!(bench.client_sends(1, RESET, 1, 0), is_one_realm(scope));
     }
 }
 
 #[test]
 fn the_reset_of_a_connection_that_no_gateway_remembers_is_left_to_tcp_and_ends_no_search() {
-    for scope in [Scope::Unique, Scope::Unknown, Scope::Private] {
+    for scope in ALL {
         let mut bench = Bench::new(scope);
         assert!(!bench.client_sends(0, RESET, 1, 0));
         let guessed = bench.service_sends(1, 1, b"request", 50);
@@ -564,67 +552,54 @@ fn the_reset_of_a_connection_that_no_gateway_remembers_is_left_to_tcp_and_ends_n
     }
 }
 
-/// A connection through the first gateway, under a primary that has been there for a while.
-fn settled(scope: Scope) -> Bench {
-    let mut bench = Bench::new(scope);
-    (0..2).for_each(|index| bench.edge_says(index, InboundBody::Ask));
-    bench.wait_ms(10_000);
-    bench.client_sends(0, ACK, 1, 1);
-    bench
+#[test]
+fn no_reset_is_believed_from_another_realm() {
+    for scope in [APART, Scope::Private] {
+        let mut bench = Bench::new(scope);
+        bench.client_sends(0, ACK, 1, 1);
+        for is_dead in [false, false, true] {
+            bench.edges[0].is_dead = is_dead;
+            assert_eq!(bench.service_sends(1, 1, b"request", 2000)[1], 0, "another machine was shown it");
+            assert!(!bench.client_sends(1, RESET, 1, 0));
+        }
+    }
 }
 
 #[test]
-fn a_peer_may_reset_through_another_gateway_though_addresses_may_be_shared() {
-    let mut bench = settled(Scope::Unknown);
-    assert_eq!(bench.service_sends(1, 1, b"request", 50), [1, 0]);
-    assert!(!bench.client_sends(1, RESET, 2, 0) && bench.client_sends(1, RESET, 1, 0));
+fn a_peer_may_reset_when_its_gateway_is_gone() {
+    let mut bench = Bench::new(Scope::default());
+    bench.client_sends(0, ACK, 1, 1);
+    bench.edges[0].is_dead = true;
+    assert_eq!(bench.service_sends(1, 1, b"request", 1000)[1], 1);
+    assert!(bench.client_sends(1, RESET, 1, 0));
     assert_eq!(bench.delivered[0].realm, bench.delivered[1].realm);
 }
 
 #[test]
-fn no_reset_is_believed_that_another_gateways_packet_may_have_drawn() {
-    // The peer is only cut off. Its segment is tried through the other gateway, and later ones are not.
-    let mut bench = settled(Scope::Unknown);
-    let went = [1000, 1000, 50].map(|then_ms| bench.service_sends(1, 1, b"request", then_ms));
-    assert_eq!(went, [[1, 0], [1, 1], [1, 0]]);
-    assert!(!bench.client_sends(1, RESET, 1, 0));
-    bench.service_sends(8, 0, b"from before", 50);
-    bench.client_sends(0, ACK, 1, 8);
-    bench.service_sends(8, 1, b"more", 50);
-    assert!(!bench.client_sends(1, RESET, 1, 0));
-
-    // An earlier primary has tried that, and the gateway has kept the reset.
-    for waited in [0, 10] {
-        let mut bench = Bench::new(Scope::Unknown);
-        bench.edge_says(1, InboundBody::Ask);
-        bench.client_sends(0, ACK, 1, 1);
-        let reset = InboundBody::Packet(segment(CLIENT, SERVICE, RESET, 1, 0, b""));
-        let message = bench.message(1, Duration::ZERO, reset);
-        bench.service_sends(1, 1, b"request", 50 + waited * 1000);
-        bench.replicas[0].handle(bench.now, message);
-        bench.wait_ms(1);
-        assert_eq!(bench.delivered.len(), 1);
-    }
-
-    let mut bench = settled(Scope::Private);
-    bench.service_sends(1, 1, b"request", 50);
-    assert!(!bench.client_sends(1, RESET, 1, 0));
+fn a_reset_through_another_gateway_does_not_overtake_last_words_in_a_failover() {
+    let mut bench = Bench::after_ms(Scope::Shared, 1000);
+    bench.service_sends(1, 101, b"", 1);
+    assert!(!bench.client_sends(1, RESET, 101, 0));
+    assert!(bench.client_sends(0, ACK, 101, 1));
+    assert!(!bench.client_sends(1, RESET, 101, 0) && bench.client_sends(0, RESET, 101, 0));
+    bench.wait_ms(1000);
+    assert!(bench.client_sends(1, RESET, 101, 0));
 }
 
-/// The steps are the same if the peer lives on behind the first gateway, and the reset is another machine's.
 #[test]
-fn a_peer_may_reset_when_its_gateway_is_gone_though_addresses_may_be_shared() {
-    let mut bench = settled(Scope::Unknown);
+fn a_new_primary_learns_that_a_peer_has_gone_whose_gateway_has_died_too() {
+    let mut bench = Bench::after_ms(Scope::Shared, 1000);
     bench.edges[0].is_dead = true;
-    assert_eq!(bench.service_sends(1, 1, b"request", 1000)[1], 1);
-    let verdict = bench.client_sends(1, RESET, 1, 0).then_some(()).ok_or("it was dropped".into());
-    known_bug::shows("unheard-reset", verdict);
+    assert_eq!(bench.service_sends(1, 101, b"", 50)[1], 1);
+    assert!(!bench.client_sends(1, RESET, 101, 0));
+    bench.wait_ms(1500);
+    assert_eq!(bench.delivered.len(), 1, "its only reset is dropped");
 }
 
 #[test]
 fn a_port_whose_reset_was_lost_can_be_used_again_through_another_shared_gateway() {
     for is_new_primary in [false, true] {
-        let mut bench = Bench::new(Scope::Unique);
+        let mut bench = Bench::new(Scope::Shared);
         bench.edges[0].knows_connection = true;
         if !is_new_primary {
             bench.client_sends(0, ACK, 1, 1);
@@ -653,7 +628,7 @@ fn is_ended_by_other_machine(bench: &mut Bench, answered: impl Fn(usize) -> bool
 
 #[test]
 fn behind_shared_gateways_a_client_that_answers_keeps_its_port() {
-    for (scope, is_new_primary) in SHARED.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+    for (scope, is_new_primary) in ROUTED.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut bench = Bench::new(scope);
         if !is_new_primary {
             bench.client_sends(0, ACK, 1, 1);
@@ -667,7 +642,7 @@ fn behind_shared_gateways_a_client_that_answers_keeps_its_port() {
 #[test]
 fn behind_shared_gateways_a_client_that_no_gateway_remembers_is_asked_for_its_port() {
     // A guess goes first to the gateway that answers first.
-    for (scope, own, other) in SHARED.into_iter().flat_map(|it| [(it, 0, 1), (it, 1, 0)]) {
+    for (scope, own, other) in ROUTED.into_iter().flat_map(|it| [(it, 0, 1), (it, 1, 0)]) {
         let mut bench = Bench::new(scope);
         for _ in 0..20 {
             bench.client_sends(other, SYN, FAR, 0);
@@ -683,27 +658,34 @@ fn behind_shared_gateways_a_client_that_no_gateway_remembers_is_asked_for_its_po
 }
 
 #[test]
-fn behind_shared_gateways_a_client_that_is_cut_off_keeps_its_port() {
-    for (is_new_primary, is_remembered) in [(false, true), (true, true), (true, false)] {
-        let mut bench = Bench::new(Scope::Unknown);
+fn behind_shared_gateways_a_client_of_another_realm_that_is_cut_off_keeps_its_port() {
+    let cases = [(false, true), (true, true), (true, false)];
+    for (scope, (is_new_primary, is_remembered)) in
+        cases.iter().flat_map(|it| [(APART, *it), (Scope::Private, *it)])
+    {
+        let mut bench = Bench::new(scope);
         bench.edges[0].knows_connection = is_remembered;
         if !is_new_primary {
             bench.client_sends(0, ACK, 1, 1);
         }
-        assert!(!is_ended_by_other_machine(&mut bench, |_| false));
+        let is_delivered = is_ended_by_other_machine(&mut bench, |_| false);
+        let other = bench.delivered.last().unwrap().realm;
         bench.client_sends(0, ACK, 1, 1);
+        // If no gateway remembers the connection, only TCP knows its realm. It takes no reset from another.
+        assert!(!is_delivered || scope == APART && !is_remembered);
+        assert_ne!(bench.delivered.last().unwrap().realm, other);
         assert_eq!(bench.service_sends(1, 1, b"news", 50), [1, 0]);
     }
 }
 
 /// A new primary must guess the way of a SYN-ACK, so only TCP can tell whose reset that draws.
 #[test]
-fn gateways_are_one_realm_only_if_their_clients_addresses_are_unique() {
-    for scope in SHARED {
+fn gateways_are_one_realm_only_if_they_declare_the_same() {
+    for scope in ROUTED {
         let mut bench = Bench::new(scope);
         bench.client_sends(0, SYN, 1, 0);
         bench.client_sends(1, SYN, FAR, 0);
-        assert_eq!(bench.delivered[0].realm == bench.delivered[1].realm, scope == Scope::Unique);
+        assert_eq!(bench.delivered[0].realm == bench.delivered[1].realm, is_one_realm(scope));
     }
 }
 
@@ -719,7 +701,7 @@ fn another_machines_client_with_the_same_port_is_refused() {
 
 #[test]
 fn a_gateway_that_asks_again_is_shown_that_the_way_works_before_any_majority() {
-    let mut bench = Bench::new(Scope::Unique);
+    let mut bench = Bench::new(Scope::Shared);
     // The backups hear nothing.
     let grants = [(); 2].map(|()| {
         bench.edge_says(0, InboundBody::Ask);
@@ -734,7 +716,7 @@ fn a_gateway_that_asks_again_is_shown_that_the_way_works_before_any_majority() {
 
 #[test]
 fn a_gateway_that_is_working_through_its_queue_gets_no_copies() {
-    let mut bench = Bench::new(Scope::Unique);
+    let mut bench = Bench::new(Scope::Shared);
     bench.edges[0].is_slow = true;
     bench.client_sends(0, ACK, 1, 1);
     (1..=20).for_each(|sequence| assert_eq!(bench.service_sends(sequence, 1, b"x", 2), [1, 0]));
@@ -775,9 +757,9 @@ fn a_reset_that_still_seeks_its_way_does_not_hold_up_a_new_connection_between_it
 }
 
 #[test]
-fn a_reset_which_nothing_would_repeat_is_tried_through_the_other_shared_gateways() {
+fn a_reset_which_nothing_would_repeat_is_tried_through_the_other_gateways_of_its_realm() {
     let reset = |ack| vec![segment(SERVICE, CLIENT, RESET | ACK, 1, ack, b"")];
-    for (scope, tries) in [(Scope::Unique, 1), (Scope::Unknown, 1), (Scope::Private, 0)] {
+    for (scope, tries) in ALL.map(|it| (it, is_one_realm(it).into())) {
         let mut bench = Bench::new(scope);
         bench.client_sends(0, ACK, 1, 1);
         assert_eq!(bench.service_cuts(reset(1), 5000), [1, tries]);
@@ -790,12 +772,12 @@ fn a_reset_which_nothing_would_repeat_is_tried_through_the_other_shared_gateways
 #[test]
 fn a_gateway_holds_a_service_only_with_what_a_primary_has_said() {
     // The same group, as it was before its disks went back.
-    let mut lost = Bench::new(Scope::Unique);
+    let mut lost = Bench::new(Scope::Shared);
     let desired =
         Desired { generation: 2, members: (0..3).map(node).collect(), preferred_primary: Some(node(1)) };
     lost.replicas[0].handle(lost.now, Input::Desired(desired));
     lost.wait_ms(3000);
-    let mut bench = Bench::new(Scope::Unique);
+    let mut bench = Bench::new(Scope::Shared);
     let (own, later) = (bench.record, lost.record);
     assert!(later.committed.term > own.committed.term);
 

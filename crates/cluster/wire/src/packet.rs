@@ -44,6 +44,18 @@ pub fn is_later_fragment(packet: &[u8]) -> bool {
     Ipv4Packet::new_checked(packet).is_ok_and(|ip| ip.frag_offset() != 0)
 }
 
+/// The sender of a datagram or a ping, which a service may always answer. An ICMP error is neither: the service itself
+/// can draw that.
+pub fn answerable(packet: &[u8]) -> Option<SocketAddrV4> {
+    let ip = Ipv4Packet::new_checked(packet).ok().filter(|ip| ip.frag_offset() == 0)?;
+    let port = match (ip.next_header(), ip.payload()) {
+        (IpProtocol::Udp, [high, low, ..]) => u16::from_be_bytes([*high, *low]),
+        (IpProtocol::Icmp, [kind, ..]) if smoltcp::wire::Icmpv4Message::EchoRequest == (*kind).into() => 0,
+        _ => return None,
+    };
+    Some(SocketAddrV4::new(ip.src_addr().octets().into(), port))
+}
+
 impl Headers {
     /// `None` for anything but a whole IPv4 packet.
     pub fn of(packet: &[u8]) -> Option<Self> {

@@ -68,9 +68,6 @@ pub struct Position {
 }
 
 impl Position {
-    /// Stands for no connection: it is [sought](Sought) of the gateway that has had a datagram from the client's port.
-    pub const DATAGRAM: Self = Self { client: 0, service: 0 };
-
     pub fn of_inbound(headers: &Headers) -> Option<Self> {
         let segment = headers.tcp?;
         Some(Self { client: segment.start.0 as u32, service: segment.ack?.0 as u32 })
@@ -112,22 +109,31 @@ pub struct Sought {
     pub position: Option<Position>,
 }
 
-/// Whom a client's address means at the other gateways.
+/// A client's realm, as its gateway declares it. Within a realm an address means one machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scope {
-    /// Perhaps this client, and perhaps another machine's. No packet tells.
+    /// The realm of the services, and of every gateway that names no other.
     #[default]
-    Unknown,
-    /// Never this client, which is on the gateway's own machine.
+    Shared,
+    /// No other gateway reaches this client, which is on the gateway's own machine.
     Private,
-    /// This client, at every gateway that says so too.
-    Unique,
+    /// The realm whose name has this hash.
+    Named(#[serde(with = "postcard::fixint::le")] u32),
+}
+
+impl Scope {
+    /// The hash is saved with connections, so it must be the same in every release.
+    pub fn named(realm: &str) -> Self {
+        let [a, b, c, d, ..] = *blake3::hash(realm.as_bytes()).as_bytes();
+        Self::Named(u32::from_le_bytes([a, b, c, d]))
+    }
 }
 
 /// What a gateway knows of the packet that it sends, or of the clients that it claims.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
     /// The milliseconds that it has waited, and below them one bit for `was_delivered`. A message has no byte to spare.
+    #[serde(with = "postcard::fixint::le")]
     history: u32,
     pub scope: Scope,
 }
@@ -320,10 +326,12 @@ mod tests {
         let flow = Flow { client: "255.255.255.255:65535".parse().unwrap(), port: u16::MAX };
         let position = Some(Position { client: u32::MAX, service: u32::MAX });
         let clients = vec![Sought { flow, position }; MAX_SOUGHT];
-        let admitted = Admitted { latest: u64::MAX, recent: u32::MAX };
+        // A million packets a second take 17 years to get there.
+        let serial = (1 << 49) - 1;
+        let admitted = Admitted { latest: serial, recent: u32::MAX };
         let mut buffer = Vec::new();
         for body in [InboundBody::Packet(packet.clone()), InboundBody::Claim(clients.clone())] {
-            let source = Source::new(Duration::MAX, Scope::Private);
+            let source = Source::new(Duration::MAX, Scope::Named(u32::MAX));
             let message = Inbound { service, term, stamp, admitted, source, body };
             message.encode(&mut buffer);
             assert!(buffer.len() <= MAX_MESSAGE);
@@ -332,7 +340,7 @@ mod tests {
         }
         // A thousand epochs a second take a century to get there.
         let committed = (1 << 42) - 1;
-        for body in [OutboundBody::Packet { serial: (1 << 49) - 1, packet }, OutboundBody::Locate(clients)] {
+        for body in [OutboundBody::Packet { serial, packet }, OutboundBody::Locate(clients)] {
             let message = Outbound {
                 relayed: true,
                 grant: Some(stamp),

@@ -47,12 +47,14 @@ impl Journey {
     }
 }
 
-/// Where an address means one client. Machines behind different gateways may use the same addresses, so each gateway is one.
+/// Where an address means one machine. Machines of different realms may use the same addresses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Realm {
-    /// All gateways whose clients' addresses are known to be unique.
+    /// Of the services, and of the gateways that declare no other.
     #[default]
     Shared,
-    /// The gateway whose name has this hash.
+    /// The machine of the gateway whose name has this hash.
     Private(u64),
+    /// The gateways that declare a name with this hash.
+    Named(u32),
 }

@@ -3,7 +3,7 @@
 //! Sequence numbers come round after 4 GiB. A network never keeps a segment for that long, but a gateway may, and
 //! we send no timestamps. So a connection remembers when it passed its last few GiB, and takes nothing older.
 //!
-//! Machines behind different gateways may use the same address. One that is shown a segment of the other's
+//! Machines of different realms may use the same address. One that is shown a segment of the other's
 //! answers with a reset that has just the right number. So a connection remembers its realm.
 
 use serde::{Deserialize, Serialize};
@@ -52,7 +52,7 @@ impl Provenance {
         match realm {
             _ if realm == self.realm(id) => {}
             Realm::Shared => drop(self.private_realms.remove(&id)),
-            Realm::Private(_) => drop(self.private_realms.insert(id, realm)),
+            _ => drop(self.private_realms.insert(id, realm)),
         }
     }
 

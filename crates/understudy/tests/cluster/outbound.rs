@@ -126,11 +126,10 @@ fn a_narrower_connect_to_holds_at_a_gateway_without_etcd() {
     let connects = || cluster.command(&call).output().unwrap().status.success();
     assert!(!connects());
     cluster.ok(&format!("exec app -- bash -c 'echo >/dev/udp/{}/7001'", place.ip()));
-    let verdict = datagrams.recv_timeout(PROMISED_STALL).map_or(Ok(()), |_| Err("a datagram left".into()));
+    assert!(datagrams.recv_timeout(PROMISED_STALL).is_err(), "a datagram left");
 
     cluster.lab.heal_all().unwrap();
     assert!(!connects());
     cluster.ok("update app --undo");
     await_value(connects, |connects| *connects);
-    known_bug::may_show("old-connect-to", verdict);
 }

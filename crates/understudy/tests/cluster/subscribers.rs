@@ -80,7 +80,10 @@ fn a_subscriber_goes_on_hearing_after_its_gateway_has_restarted() {
     }
     cluster.ok("dev fault restart g1");
     await_value(|| hears(&named, Duration::from_millis(200)), |it| *it);
-    let verdict = hears(&unnamed, PROMISED_STALL).then_some(()).ok_or("it heard nothing more".into());
-    ask(&unnamed);
-    known_bug::shows("forgotten-subscriber", verdict);
+    assert!(hears(&unnamed, PROMISED_STALL), "it heard nothing more");
+
+    // Only the image can tell a new primary of this subscriber.
+    cluster.ok(&format!("dev fault kill {}", cluster.status("closed").primary.unwrap()));
+    while hears(&unnamed, Duration::from_millis(30)) {}
+    assert!((0..10).all(|_| hears(&unnamed, PROMISED_STALL)), "it was forgotten in a failover");
 }

@@ -63,8 +63,8 @@ pub struct Config {
     pub services: Ipv4Net,
     /// Clients on other machines that this gateway can deliver to. It always serves its own machine.
     pub clients: Vec<Ipv4Net>,
-    /// Whether their addresses mean the same machines at every gateway that has this set.
-    pub unique_clients: bool,
+    /// Their realm.
+    pub realm: Scope,
     /// How many threads forward.
     pub threads: NonZeroU8,
     /// Whether a connection's segments may pass the device as one large one.
@@ -241,10 +241,10 @@ impl Daemon {
                     || known.as_ref().is_some_and(|it| it.contain(client))
             };
             let (containers, own) = (containers.clone(), OwnAddresses::default());
-            let of_others = if config.unique_clients { Scope::Unique } else { Scope::Unknown };
+            let of_others = config.realm;
             // It is asked about each client that is heard for the first time, and about none that is out of reach.
             let scope_of = move |client| match &containers {
-                _ if services.contains(&client) => Scope::Unique,
+                _ if services.contains(&client) => Scope::Shared,
                 _ if own.contain(client) => Scope::Private,
                 Some(containers) => {
                     containers.note(client);

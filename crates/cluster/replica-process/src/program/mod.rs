@@ -22,6 +22,7 @@ use state::StateVersion;
 use wire::packet::Headers;
 use wire::{RestartPolicy, ServiceSpec};
 
+use self::connect_to::Writers;
 use self::machines::Origins;
 use self::records::LogTail;
 use self::scrub::ScrubPace;
@@ -62,6 +63,7 @@ struct Ledger {
     log: LogTail,
     record: records::Record,
     origins: Origins,
+    writers: Writers,
     spec: ServiceSpec,
     spec_changed: bool,
     has_spoken: bool,
@@ -87,7 +89,7 @@ pub(super) struct Program {
     /// When the cut began that the program has not yet resumed from.
     stopped_at: Option<Instant>,
     uncommitted: VecDeque<Uncommitted>,
-    /// How many of its SYNs this primary has refused.
+    /// How many of its packets this primary has refused.
     forbidden: u64,
     pub committed: Visible,
     pub is_warming_up: bool,
@@ -114,6 +116,7 @@ impl Program {
             log,
             record,
             origins: Origins::load(&image),
+            writers: Writers::load(&image, assignment.service),
             spec: spec.clone(),
             spec_changed: saved_spec.is_none(),
             has_spoken: records::has_spoken(&image),
@@ -246,6 +249,7 @@ impl Program {
     }
 
     pub fn deliver(&mut self, now: Instant, packet: &[u8], journey: state::Journey) {
+        self.ledger.writers.hear(packet);
         match Headers::of(packet) {
             Some(Headers { source, tcp: Some(segment), .. }) if segment.fin || segment.reset => {
                 self.budget.note_closed(source)
@@ -335,6 +339,7 @@ impl Program {
                 ledger.origins.note_opened(sandbox.take_system_files());
                 let cut = sandbox.cut_with(index, |image, output| {
                     ledger.origins.save(image);
+                    ledger.writers.save(image);
                     output.console.iter().for_each(|(_, text)| ledger.log.append(image, text));
                     ledger.note_events(image, index, &output.events);
                     ledger.note_packets(image, &output.packets);

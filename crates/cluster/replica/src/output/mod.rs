@@ -129,7 +129,7 @@ impl Output {
             InboundBody::Replayed(number) => local.actions.push_back(Action::Replayed(gateway, number)),
             _ => {}
         }
-        self.router.on_gateway(now, &local.connect_to, id, way, is_current, message);
+        self.router.on_gateway(now, id, way, is_current, message);
         self.follow_router(local);
     }
 
@@ -154,9 +154,9 @@ impl Output {
         if !local.is_due(now, self.fence.passes_at()) && !sabotage::is(Bug::IgnoreOldLeases) {
             return self.probe_lease_holders(now, local);
         }
-        self.router.watch(now, &local.connect_to, backups.clone());
+        self.router.watch(now, backups.clone());
         while let Some(packet) = self.held.release(&local.consensus) {
-            self.router.send(now, &local.connect_to, packet);
+            self.router.send(now, packet);
         }
         self.router.search(now, &local.gateways, backups);
         self.follow_router(local);
