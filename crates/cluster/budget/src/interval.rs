@@ -77,6 +77,10 @@ impl Interval {
         Some(if open.is_busy { wanted.max(self.runs_until) } else { wanted })
     }
 
+    pub fn is_fixed(&self) -> bool {
+        self.fixed.is_some()
+    }
+
     /// Until when input is left where it is.
     pub fn input_at(&self, open: Open, clients: &Clients) -> Moment {
         match self.intakes {

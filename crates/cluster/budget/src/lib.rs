@@ -5,7 +5,7 @@
 //!
 //! | the budget of | is in | and follows |
 //! |---|---|---|
-//! | epochs a second | `interval`, `clients`, `lag` | what an epoch costs, and the slowest backup |
+//! | epochs a second | `interval`, `clients`, `backlog`, `lag` | what an epoch costs, the program's unread input, and the slowest backup |
 //! | bytes in flight | `window` | what is committed in a given time |
 //! | the machine | `usage` | whether the service is heavy |
 //!
@@ -13,6 +13,7 @@
 
 #![forbid(unsafe_code)]
 
+mod backlog;
 mod clients;
 mod interval;
 mod lag;
@@ -25,6 +26,8 @@ use std::time::Duration;
 
 use state::Moment;
 
+use self::backlog::Backlog;
+pub use self::backlog::Reading;
 use self::clients::Clients;
 use self::interval::Interval;
 pub use self::lag::Lag;
@@ -42,6 +45,7 @@ pub struct Open {
     pub is_busy: bool,
     /// Whether clients wait for long work that it is doing, such as starting a process for each of a crowd.
     pub is_behind: bool,
+    pub reading: Reading,
 }
 
 /// What the group asks of its primary.
@@ -81,6 +85,7 @@ pub struct Cut {
     /// How long the program was stopped.
     pub pause: Duration,
     pub was_busy: bool,
+    pub reading: Reading,
     pub dirty_bytes: u64,
     pub shipped_bytes: u64,
     /// Hot pages stay dirty over a cut.
@@ -105,6 +110,7 @@ pub struct Plan {
 pub struct Budget {
     /// The host keeps this up to date.
     pub path: Path,
+    backlog: Backlog,
     clients: Clients,
     interval: Interval,
     window: Window,
@@ -116,6 +122,7 @@ impl Budget {
     pub fn new(now: Moment, fixed_length: Option<Duration>) -> Self {
         Self {
             path: Path::default(),
+            backlog: Backlog::default(),
             clients: Clients::new(now),
             interval: Interval::new(now, fixed_length),
             window: Window::new(now),
@@ -125,9 +132,11 @@ impl Budget {
 
     pub fn plan(&mut self, now: Moment, open: Open, group: Group) -> Plan {
         self.window.note_path(self.path);
-        let full_epoch = self.full_epoch(now);
+        let spared_until = self.backlog.spared_until(open.reading).filter(|_| !self.interval.is_fixed());
+        let full_epoch = if spared_until.is_some() { self.window.full_epoch() } else { self.full_epoch(now) };
         let is_full = open.dirty_bytes >= full_epoch;
         let wanted = self.interval.cut_at(now, open, &self.clients, self.window.epochs_in_flight());
+        let wanted = wanted.map(|at| at.max(spared_until.unwrap_or(at)));
         let cut_at = is_full.then_some(now).or(wanted);
         let cut_at = cut_at.map(|at| at.max(self.interval.last_cut + group.interval));
         let is_due = cut_at.is_some_and(|at| at <= now);
@@ -173,6 +182,7 @@ impl Budget {
         // Behind a slow disk any server's epochs are full, and its packets few.
         let is_bulk = is_bulk && (!self.path.has_slow_disk() || self.usage.standing.is_heavy);
         self.usage.note_cut(if is_bulk { newly_dirty } else { 0 }, cut.packets, cut.was_busy);
+        self.backlog.note_cut(&cut);
         self.clients.note_cut(cut.began);
         self.interval.note_cut(cut.began, cut.pause, cut.packets);
         self.window.note_cut(&cut);

@@ -41,6 +41,15 @@ pub mod interval {
     pub const LONGEST_RUN: Duration = ms(100);
 }
 
+/// Sparing a program that leaves its input unread.
+pub mod backlog {
+    use super::*;
+
+    /// It runs for as long as its input has waited, up to this, and up to this many times as long as a cut stops it.
+    pub const LONGEST: Duration = ms(50);
+    pub const PAUSES: u32 = 16;
+}
+
 /// Telling clients that wait for each answer from those that don't.
 pub mod clients {
     use super::*;

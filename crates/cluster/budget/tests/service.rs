@@ -5,14 +5,15 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use budget::settings::interval::{LONGEST, SHORTEST, SILENT, WORTH_SHIPPING};
-use budget::{Budget, Cut, Group, Open};
+use budget::{Budget, Cut, Group, Open, Reading};
 use state::Moment;
 
 const US: Duration = Duration::from_micros(1);
 const MS: Duration = Duration::from_millis(1);
 const STEP: Duration = Duration::from_micros(10);
 const WILLING: Group = Group { takes_epochs: true, interval: Duration::ZERO };
-const ANSWERED: Open = Open { has_output: true, dirty_bytes: 0, is_busy: false, is_behind: false };
+const ASLEEP: Reading = Reading { is_awake: false, read: 0, received: 0 };
+const ANSWERED: Open = Open { has_output: true, dirty_bytes: 0, is_busy: false, is_behind: false, reading: ASLEEP };
 
 #[derive(Clone, Copy)]
 enum Clients {
@@ -149,6 +150,37 @@ fn a_program_that_is_behind_is_cut_seldom_unless_its_epoch_is_full() {
     assert!(!plan.cuts && !plan.pauses && plan.takes_input && plan.review_at == Some(at(60)), "{plan:?}");
     assert!(budget.plan(at(10), Open { dirty_bytes: 1 << 30, ..behind }, WILLING).cuts);
     assert!(budget.plan(at(60), behind, WILLING).cuts);
+}
+
+/// The milliseconds at which a program is cut, if each cut takes 3 of them and it has read so far at each.
+fn cuts_of(reading_at: impl Fn(u64) -> Reading) -> Vec<u64> {
+    let (mut budget, mut cuts) = (Budget::new(Moment(0), None), Vec::new());
+    for ms in (0..400).step_by(5) {
+        let (now, reading) = (Moment(0) + Duration::from_millis(ms), reading_at(ms));
+        if budget.plan(now, Open { reading, ..ANSWERED }, WILLING).cuts {
+            budget.note_cut(Cut { index: ms, began: now, pause: 3 * MS, reading, ..Cut::default() });
+            budget.note_commit(now, ms);
+            cuts.push(ms);
+        }
+    }
+    cuts
+}
+
+#[test]
+fn a_program_that_stops_reading_is_cut_seldom_until_it_has_caught_up() {
+    let collecting = |ms| Reading { is_awake: true, read: if ms < 200 { 0 } else { ms }, received: ms };
+    let cuts = cuts_of(collecting);
+    assert!(cuts.iter().filter(|ms| **ms < 200).count() <= 8, "{cuts:?}");
+    assert!(cuts.windows(2).all(|pair| pair[1] - pair[0] <= 55), "{cuts:?}");
+    assert_eq!(cuts.iter().filter(|ms| **ms >= 200).count(), 40, "{cuts:?}");
+}
+
+#[test]
+fn neither_a_spinning_thread_nor_input_that_a_program_does_not_want_makes_epochs_longer() {
+    let usual = cuts_of(|_| ASLEEP);
+    assert_eq!(cuts_of(|ms| Reading { is_awake: true, read: ms, received: ms }), usual);
+    assert_eq!(cuts_of(|ms| Reading { is_awake: ms > 0, read: ms, received: ms + 1000 }), usual);
+    assert_eq!(cuts_of(|ms| Reading { is_awake: true, read: ms, received: ms + 2 }), usual);
 }
 
 #[test]

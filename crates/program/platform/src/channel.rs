@@ -56,6 +56,9 @@ pub struct FromKernel {
     pub page_limit: AtomicU64,
     pub object_bytes: AtomicU64,
     pub unsaved_bytes: AtomicU64,
+    /// How many bytes the program has read from the network, and how many have come.
+    pub input_read: AtomicU64,
+    pub input_received: AtomicU64,
     /// The address space for whose thread it is at work, if any, and else zero.
     pub served_space: AtomicU64,
     pub has_output: AtomicU32,

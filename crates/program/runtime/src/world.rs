@@ -243,6 +243,7 @@ impl World {
     /// A lull is a good moment for a cut, and from then on no thread will notice a deadline by itself.
     fn announce_lull(&mut self) {
         if self.host.scheduler.note_lull(self.host.clock.now()) {
+            self.publish_sizes();
             self.publish();
             // While it is behind no cut would follow, and the long work would wait until the supervisor listened.
             if status().from_kernel.has_arrears.load(Relaxed) == 0 {
@@ -258,6 +259,9 @@ impl World {
         shown.page_limit.store(self.host.page_limit, Relaxed);
         shown.object_bytes.store(kernel.object_bytes(), Relaxed);
         shown.unsaved_bytes.store(kernel.unsaved_bytes(), Relaxed);
+        let input = kernel.input_progress();
+        shown.input_read.store(input.start, Relaxed);
+        shown.input_received.store(input.end, Relaxed);
         let has_arrears =
             self.arrears.review(kernel, self.host.scheduler.ready_count(), || self.host.clock.now());
         shown.has_arrears.store(has_arrears.into(), Relaxed);

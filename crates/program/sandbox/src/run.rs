@@ -159,6 +159,12 @@ impl Sandbox {
         !self.is_asleep() && self.memory.platform.status().from_kernel.has_arrears.load(Relaxed) != 0
     }
 
+    /// How many bytes the program has read from the network, and how many have come, as its kernel last said.
+    pub fn input_progress(&self) -> std::ops::Range<u64> {
+        let shown = &self.memory.platform.status().from_kernel;
+        shown.input_read.load(Relaxed)..shown.input_received.load(Relaxed)
+    }
+
     pub fn set_dirty_mark(&mut self, bytes: u64) {
         self.announced.dirty &= bytes <= self.dirty_mark;
         self.dirty_mark = bytes;

@@ -165,6 +165,11 @@ impl Stack {
         self.saved.config.mtu
     }
 
+    /// How many bytes all sockets' readers have taken, and how many have come for them.
+    pub fn input_progress(&self) -> std::ops::Range<u64> {
+        self.saved.buffers.input_progress()
+    }
+
     /// About how much memory the stack takes, whoever made it do so. This costs a few additions.
     pub fn bytes_held(&self) -> usize {
         let saved = &self.saved;

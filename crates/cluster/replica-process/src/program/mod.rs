@@ -13,7 +13,7 @@ use std::os::fd::BorrowedFd;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use budget::{Budget, Group, Open, Plan, Standing};
+use budget::{Budget, Group, Open, Plan, Reading, Standing};
 use image::{Encoding, Image};
 use model::{Counters, Exit, ProgramState};
 use replica::{Epoch, Start};
@@ -296,11 +296,13 @@ impl Program {
         let Run::Sandbox(sandbox) = &self.run else {
             return Open { has_output: self.ledger.changed, ..Open::default() };
         };
+        let input = sandbox.input_progress();
         Open {
             has_output: self.ledger.changed || sandbox.has_output(),
             dirty_bytes: sandbox.dirty_bytes(),
             is_busy: self.has_input || !sandbox.is_idle(),
             is_behind: sandbox.is_behind(),
+            reading: Reading { is_awake: !sandbox.is_asleep(), read: input.start, received: input.end },
         }
     }
 
@@ -374,6 +376,7 @@ impl Program {
             began: self.clock.moment(began),
             pause: began.elapsed(),
             was_busy,
+            reading: open.reading,
             dirty_bytes: open.dirty_bytes,
             shipped_bytes: epoch.payload.len() as u64,
             still_dirty_bytes: self.open().dirty_bytes,

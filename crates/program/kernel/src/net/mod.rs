@@ -128,6 +128,11 @@ impl Kernel {
         self.net.stack.unaccepted()
     }
 
+    /// How many bytes the program has read from the network, and how many have come.
+    pub fn input_progress(&self) -> std::ops::Range<u64> {
+        self.net.stack.input_progress()
+    }
+
     /// Makes every IP packet that is due. Call it just before saving, and hold the packets.
     pub fn transmit(&mut self, now: Moment, emit: &mut dyn FnMut(&[u8])) -> Mark {
         self.with_stack(|stack| stack.transmit(now, emit))

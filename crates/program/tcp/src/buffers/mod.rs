@@ -2,7 +2,7 @@
 
 mod urgent;
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use state::{ByteQueue, Queues, Table};
@@ -39,6 +39,8 @@ state::saved! {
         early_total: usize,
         outgoing_total: usize,
         kept_back_total: usize,
+        /// How many incoming bytes have been read or dropped since the start or the restore.
+        consumed: u64,
     }
 }
 
@@ -68,6 +70,10 @@ impl Buffers {
 
     pub fn bytes_held(&self) -> usize {
         self.total + self.kept_back_total
+    }
+
+    pub fn input_progress(&self) -> Range<u64> {
+        self.consumed..self.consumed + (self.total - self.outgoing_total - self.early_total) as u64
     }
 
     /// Returns whether there was room.
@@ -147,6 +153,7 @@ impl Buffers {
         let count = count.min(self.incoming(id).len());
         if count > 0 {
             self.total -= count;
+            self.consumed += count as u64;
             self.incoming.get_mut(id).consume(count);
         }
     }
