@@ -434,6 +434,16 @@ impl Frame {
         unsafe { _mm_prefetch(self.arena.address(self.place()).wrapping_add(offset).cast(), _MM_HINT_T0) }
     }
 
+    /// As `prefetch`, for every line. The processor's own guesses begin anew, and late, in each page.
+    pub fn prefetch_all(&self) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        let start = self.arena.address(self.place());
+        for offset in (0..PAGE as usize).step_by(64) {
+            // SAFETY: a prefetch has no effect that a program can see.
+            unsafe { _mm_prefetch(start.wrapping_add(offset).cast(), _MM_HINT_T0) }
+        }
+    }
+
     pub fn write(&mut self, offset: usize, bytes: &[u8]) {
         assert!(offset + bytes.len() <= PAGE as usize);
         let to = self.arena.address(self.place()).wrapping_add(offset);

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// Runs can't reach past this.
 pub const LONGEST: usize = u16::MAX as usize;
 const WORD: usize = 8;
-const BLOCK: usize = 128;
+const BLOCK: usize = 64 * WORD;
 
 /// For each run: its offset and length, in two bytes each, and then its bytes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -61,24 +61,20 @@ pub fn changes(old: &[u8], new: &[u8], mut report: impl FnMut(Range<usize>)) {
     };
 
     let common = old.len().min(new.len()) / WORD * WORD;
-    let mut compare_words = |start: usize, old: &[u8], new: &[u8]| {
-        let words = old.as_chunks::<WORD>().0.iter().zip(new.as_chunks().0).enumerate();
-        let mut differing = words.fold(0u32, |bits, (word, (old, new))| bits | u32::from(old != new) << word);
+    let mut report_words = |start: usize, mut differing: u64| {
         while differing != 0 {
             let first = differing.trailing_zeros();
             let end = first + (differing >> first).trailing_ones();
             changed(start + first as usize * WORD..start + end as usize * WORD);
-            differing &= u32::MAX << end;
+            differing &= u64::MAX.unbounded_shl(end);
         }
     };
     let (old_blocks, old_rest) = old[..common].as_chunks();
     let (new_blocks, new_rest) = new[..common].as_chunks();
     for (block, (old, new)) in old_blocks.iter().zip(new_blocks).enumerate() {
-        if differ(old, new) {
-            compare_words(block * BLOCK, old, new);
-        }
+        report_words(block * BLOCK, differing_in_block(old, new));
     }
-    compare_words(old_blocks.len() * BLOCK, old_rest, new_rest);
+    report_words(old_blocks.len() * BLOCK, differing_words(old_rest, new_rest));
 
     if common < new.len() && old.get(common..new.len()) != Some(&new[common..]) {
         changed(common..new.len());
@@ -88,8 +84,50 @@ pub fn changes(old: &[u8], new: &[u8], mut report: impl FnMut(Range<usize>)) {
     }
 }
 
-/// Has no branch, so that it compiles to a few vector instructions.
-fn differ(old: &[u8; BLOCK], new: &[u8; BLOCK]) -> bool {
-    let words = old.as_chunks().0.iter().zip(new.as_chunks().0);
-    words.fold(0, |bits, (old, new)| bits | (u64::from_ne_bytes(*old) ^ u64::from_ne_bytes(*new))) != 0
+/// A bit for each word, of at most a block.
+fn differing_words(old: &[u8], new: &[u8]) -> u64 {
+    let words = old.as_chunks::<WORD>().0.iter().zip(new.as_chunks().0).enumerate();
+    words.fold(0, |bits, (word, (old, new))| bits | u64::from(old != new) << word)
+}
+
+fn differing_in_block(old: &[u8; BLOCK], new: &[u8; BLOCK]) -> u64 {
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: the processor has it.
+        unsafe { differing_by_vectors(old, new) }
+    } else if old == new {
+        0
+    } else {
+        differing_words(old, new)
+    }
+}
+
+#[target_feature(enable = "avx2")]
+fn differing_by_vectors(old: &[u8; BLOCK], new: &[u8; BLOCK]) -> u64 {
+    use std::arch::x86_64::*;
+    // SAFETY: it reads just those 32 bytes, and needs no alignment.
+    let load = |bytes: &[u8; 32]| unsafe { _mm256_loadu_si256(bytes.as_ptr().cast()) };
+    let mut equal = 0;
+    for (vector, (old, new)) in old.as_chunks().0.iter().zip(new.as_chunks().0).enumerate() {
+        let words = _mm256_movemask_pd(_mm256_castsi256_pd(_mm256_cmpeq_epi64(load(old), load(new))));
+        equal |= (words as u64) << (4 * vector);
+    }
+    !equal
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn vectors_find_the_words_that_plain_instructions_do() {
+        let random = &mut StdRng::seed_from_u64(1);
+        for changes in 0..600 {
+            let old: [u8; BLOCK] = std::array::from_fn(|_| random.random());
+            let mut new = old;
+            (0..changes).for_each(|_| new[random.random_range(0..BLOCK)] ^= 1 << random.random_range(0..8));
+            assert_eq!(differing_in_block(&old, &new), differing_words(&old, &new));
+        }
+    }
 }

@@ -19,6 +19,7 @@ pub struct Outbox {
     pub encoding: Encoding,
     pub undo: UndoLog,
     bytes: Vec<u8>,
+    last_size: usize,
     /// Such an epoch is not packed, so that backups can see what they need without unpacking any.
     names_blob: bool,
     packer: Packer,
@@ -38,6 +39,7 @@ impl Outbox {
             encoding,
             undo: UndoLog::default(),
             bytes: EPOCH.begin(0),
+            last_size: 0,
             names_blob: false,
             packer: Packer::default(),
             runs: Vec::new(),
@@ -53,10 +55,12 @@ impl Outbox {
     }
 
     /// For operations that are already encoded.
-    pub fn append<'a>(&mut self, parts: impl Iterator<Item = &'a [u8]> + Clone) {
-        // With room for the records that follow, so that a large epoch is not moved again.
-        self.bytes.reserve(parts.clone().map(<[u8]>::len).sum::<usize>() / 16 * 17);
-        parts.for_each(|ops| self.bytes.extend_from_slice(ops));
+    pub fn append(&mut self, ops: &[u8]) {
+        // Large epochs come in runs, and room for the whole of one spares moving it as it grows.
+        if self.bytes.len() + ops.len() > self.bytes.capacity().max(LARGE) {
+            self.bytes.reserve((self.last_size / 8 * 9).saturating_sub(self.bytes.len()));
+        }
+        self.bytes.extend_from_slice(ops);
     }
 
     /// Keeps what some pages hold now, for undoing a change to all of them.
@@ -129,6 +133,7 @@ impl Outbox {
 
     pub fn cut(&mut self, previous: u64, index: u64) -> Vec<u8> {
         self.undo.cut(index);
+        self.last_size = self.bytes.len();
         if !std::mem::take(&mut self.names_blob)
             && self.encoding == Encoding::PackedDeltas
             && let Some(packed) = self.packer.pack(&self.bytes[EPOCH.header_len()..])

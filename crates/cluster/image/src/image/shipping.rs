@@ -3,14 +3,16 @@
 //! Most of a page's cost is in fetching its two versions from memory. So while they are in the processor's cache it is
 //! compared, encoded, kept for undo and patched, all at once. Granules share nothing, so threads can share them out.
 
+use std::cell::RefCell;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use sabotage::Bug;
 use smallvec::SmallVec;
 use state::ObjectId;
 
 use super::Image;
+use super::outbox::Outbox;
 use crate::arena::{Arena, Frame};
 use crate::diff::{self, Runs};
 use crate::epoch::{Encoding, Op};
@@ -20,8 +22,33 @@ use crate::{Error, GRANULE, OBJECT_LIMIT, PAGE, Page, ZERO_PAGE, envelope, on_co
 
 /// As many pages as are read at once, and are still in the processor's cache when they are compared.
 const BATCH: usize = 16;
-/// Shipping this many takes several times as long as starting a thread.
+/// Shipping this many takes several times as long as waking a thread.
 const WORTH_A_THREAD: usize = 192;
+/// A thread hands in its operations when it has this many bytes of them, which are then still in its cache.
+const HANDED_IN_AT: usize = 96 << 10;
+
+thread_local! {
+    static SCRATCH: RefCell<Scratch> = RefCell::default();
+}
+
+/// A thread keeps these, so that it neither asks the allocator nor faults on them.
+#[derive(Default)]
+struct Scratch {
+    /// Pages as they were read. All else is made from these, so it agrees whatever is written meanwhile.
+    copies: Vec<Page>,
+    encoded: Encoded,
+}
+
+#[derive(Default)]
+struct Encoded {
+    ops: Vec<u8>,
+    /// The way back: patches, and the pages that were zeros.
+    undo: Vec<u8>,
+    new_pages: Vec<u64>,
+    /// Of one page.
+    runs: Vec<u8>,
+    old_runs: Vec<u8>,
+}
 
 /// Some pages, by their offsets, and the granules that they are in, by their first pages.
 struct Task<'a, 'image> {
@@ -31,18 +58,13 @@ struct Task<'a, 'image> {
 }
 
 /// One thread's part of the work.
-struct Shipper<'a> {
+struct Shipper<'a, 'outbox> {
     object: ObjectId,
     arena: &'a Arc<Arena>,
     stamp: u64,
     encoding: Encoding,
-    ops: Vec<u8>,
-    /// The way back: patches, and the pages that were zeros.
-    undo: Vec<u8>,
-    new_pages: Vec<u64>,
-    /// Scratch space.
-    runs: Vec<u8>,
-    old_runs: Vec<u8>,
+    outbox: &'a Mutex<&'outbox mut Outbox>,
+    encoded: &'a mut Encoded,
 }
 
 impl Image {
@@ -78,26 +100,20 @@ impl Image {
             (Arc::clone(&self.contents.arena), self.contents.stamp, self.outbox.encoding);
         let mut have_changed = vec![false; offsets.len()];
         let firsts = Vec::from_iter(by_granule(offsets).map(|offsets| first_page(offsets[0])));
-        let shipped = self.contents.with_granules(object, &firsts, |granules| {
+        let outbox = Mutex::new(&mut self.outbox);
+        let outcomes = self.contents.with_granules(object, &firsts, |granules| {
             let threads = (offsets.len() / WORTH_A_THREAD).min(granules.len());
             on_cores(threads, tasks(offsets, &mut have_changed, granules), |mut tasks| {
-                let mut shipper = Shipper::new(object, &arena, stamp, encoding);
-                let mut copies = vec![0; offsets.len().min(BATCH) * PAGE as usize];
-                let outcome =
-                    (&mut tasks).try_for_each(|task| shipper.work(task, &read, copies.as_chunks_mut().0));
-                (shipper, outcome)
+                SCRATCH.with_borrow_mut(|Scratch { copies, encoded }| {
+                    copies.resize(copies.len().max(offsets.len().min(BATCH)), ZERO_PAGE);
+                    let mut shipper = Shipper { object, arena: &arena, stamp, encoding, outbox: &outbox, encoded };
+                    let outcome = (&mut tasks).try_for_each(|task| shipper.work(task, &read, copies));
+                    shipper.hand_in();
+                    outcome
+                })
             })
         });
-        self.outbox.append(shipped.iter().map(|(shipper, _)| &shipper.ops[..]));
-        let mut outcome = Ok(());
-        for (Shipper { undo, new_pages, .. }, own_outcome) in shipped {
-            for run in new_pages.chunk_by(|page, next| page + 1 == *next) {
-                self.outbox.undo.push(Undo::Zero { object, pages: run[0]..run[run.len() - 1] + 1 });
-            }
-            self.outbox.undo.push_patches(undo);
-            outcome = outcome.and(own_outcome);
-        }
-        Ok(outcome.map(|()| have_changed))
+        Ok(outcomes.into_iter().collect::<io::Result<()>>().map(|()| have_changed))
     }
 }
 
@@ -135,10 +151,19 @@ fn tasks<'a, 'image>(
     })
 }
 
-impl<'a> Shipper<'a> {
-    fn new(object: ObjectId, arena: &'a Arc<Arena>, stamp: u64, encoding: Encoding) -> Self {
-        let (ops, undo, new_pages, runs, old_runs) = Default::default();
-        Self { object, arena, stamp, encoding, ops, undo, new_pages, runs, old_runs }
+impl Shipper<'_, '_> {
+    fn hand_in(&mut self) {
+        let (object, Encoded { ops, undo, new_pages, .. }) = (self.object, &mut *self.encoded);
+        let patches = undo.clone();
+        let mut outbox = self.outbox.lock().expect("nothing panics with the outbox locked");
+        outbox.append(ops);
+        for run in new_pages.chunk_by(|page, next| page + 1 == *next) {
+            outbox.undo.push(Undo::Zero { object, pages: run[0]..run[run.len() - 1] + 1 });
+        }
+        outbox.undo.push_patches(patches);
+        ops.clear();
+        undo.clear();
+        new_pages.clear();
     }
 
     fn work(
@@ -157,16 +182,22 @@ impl<'a> Shipper<'a> {
                 .filter_map(|(at, &place)| granules[place].1.table().frame(position(*at)));
             SmallVec::<[_; BATCH]>::from_iter(frames).into_iter().for_each(|frame| frame.prefetch(0));
             read(batch, &mut copies[..batch.len()])?;
-            let known = self.new_pages.len();
+            let known = self.encoded.new_pages.len();
             for (index, has_changed) in have_changed.iter_mut().enumerate() {
+                for ahead in index + usize::from(index > 0)..batch.len().min(index + 2) {
+                    let frame = granules[places[ahead]].1.table().frame(position(batch[ahead]));
+                    frame.inspect(|frame| frame.prefetch_all());
+                }
                 *has_changed = self.ship(granules[places[index]].1, batch[index], &copies[index]);
             }
-            for run in
-                self.new_pages[known..].chunk_by(|page, next| page + 1 == *next && position(next * PAGE) > 0)
-            {
+            let new_pages = &self.encoded.new_pages[known..];
+            for run in new_pages.chunk_by(|page, next| page + 1 == *next && position(next * PAGE) > 0) {
                 let index = batch.partition_point(|offset| offset / PAGE < run[0]);
                 let pages = SmallVec::<[_; BATCH]>::from_iter(&copies[index..index + run.len()]);
                 granules[places[index]].1.write_pages(self.arena, position(batch[index]), &pages, self.stamp);
+            }
+            if self.encoded.ops.len() >= HANDED_IN_AT {
+                self.hand_in();
             }
         }
         Ok(())
@@ -175,28 +206,29 @@ impl<'a> Shipper<'a> {
     /// A new page is left for the caller to write, together with its neighbours.
     fn ship(&mut self, granule: &mut Granule, offset: u64, bytes: &Page) -> bool {
         let (object, page) = (self.object, offset / PAGE);
+        let Encoded { ops, undo, new_pages, runs, old_runs } = &mut *self.encoded;
         let before = granule.table().frame(position(offset)).map(|frame| Frame::bytes(frame));
-        self.runs.clear();
-        self.old_runs.clear();
+        runs.clear();
+        old_runs.clear();
         diff::changes(before.unwrap_or(&ZERO_PAGE), bytes, |range| {
-            before.inspect(|before| diff::push_run(&mut self.old_runs, *before, range.clone()));
-            diff::push_run(&mut self.runs, bytes, range);
+            before.inspect(|before| diff::push_run(old_runs, *before, range.clone()));
+            diff::push_run(runs, bytes, range);
         });
-        if self.runs.is_empty() {
+        if runs.is_empty() {
             return false;
         }
         if before.is_some() {
-            envelope::push(&mut self.undo, &Op::Patch { object, page, runs: Runs(&self.old_runs) });
-            granule.own(self.arena, position(offset), self.stamp).patch(Runs(&self.runs));
+            envelope::push(undo, &Op::Patch { object, page, runs: Runs(old_runs) });
+            granule.own(self.arena, position(offset), self.stamp).patch(Runs(runs));
         } else {
-            self.new_pages.push(page);
+            new_pages.push(page);
         }
         if self.encoding == Encoding::WholePages {
-            self.runs.clear();
-            diff::push_run(&mut self.runs, bytes, 0..bytes.len());
+            runs.clear();
+            diff::push_run(runs, bytes, 0..bytes.len());
         }
         if !sabotage::strikes_now_and_then(Bug::SkipDirtyPage) {
-            envelope::push(&mut self.ops, &Op::Patch { object, page, runs: Runs(&self.runs) });
+            envelope::push(ops, &Op::Patch { object, page, runs: Runs(runs) });
         }
         true
     }
