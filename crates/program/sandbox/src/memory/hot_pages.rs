@@ -3,10 +3,7 @@
 //! Watching a page costs a fault, a scan and a comparison in each epoch that writes it. Leaving it *open* costs a
 //! comparison in every epoch, which is nearly half of that. Busy stacks, and a server's own counters, are cheaper open.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-
-use rustc_hash::FxHashMap;
 
 /// A page opens when it has been written in this many of the last eight epochs, and is watched again at this few.
 const HOT: u32 = 4;
@@ -21,68 +18,86 @@ type History = u8;
 /// One address space's. Pages are named by their addresses.
 #[derive(Default)]
 pub(super) struct HotPages {
-    cuts: u32,
     most_open: usize,
-    open: BTreeMap<u64, History>,
-    /// Pages that were written lately, each as of the cut at which it last was.
-    written: FxHashMap<u64, (u32, History)>,
-}
-
-fn aged(history: History, cuts: u32) -> History {
-    history.checked_shl(cuts).unwrap_or(0)
+    /// These lists are in order, so a cut goes through each just once.
+    open: Vec<(u64, History)>,
+    /// The other pages that were written lately, and room for the next such list.
+    written: Vec<(u64, History)>,
+    spare: Vec<(u64, History)>,
 }
 
 impl HotPages {
-    /// Opens the suspects that are often written, and takes all open pages out of the list.
+    /// Opens those of some rising suspects that are often written, and takes all open pages out of the list.
     pub fn begin_cut(&mut self, suspects: &mut Vec<u64>, most_open: usize, may_open: impl Fn(u64) -> bool) {
         self.most_open = most_open.min(MAX_OPEN);
-        self.cuts = self.cuts.wrapping_add(1);
-        if self.written.len() >= MAX_REMEMBERED {
-            self.written
-                .retain(|_, (cut, history)| aged(*history, self.cuts.wrapping_sub(*cut)).count_ones() > COLD);
-        }
+        std::mem::swap(&mut self.written, &mut self.spare);
+        let Self { open, written, spare, .. } = self;
+        let mut room = MAX_REMEMBERED.saturating_sub(spare.len());
+        let mut earlier = spare.drain(..).map(|(page, history)| (page, history << 1)).filter(|it| it.1 != 0).peekable();
+        let (mut still_open, mut opened) = (open.iter().map(|(page, _)| *page).peekable(), Vec::new());
         suspects.retain(|&page| {
-            if self.open.contains_key(&page) {
+            while still_open.next_if(|other| *other < page).is_some() {}
+            if still_open.peek() == Some(&page) {
                 return false;
             }
-            if self.written.len() >= MAX_REMEMBERED {
-                return true;
-            }
-            let (cut, history) = self.written.entry(page).or_default();
-            *history = aged(*history, self.cuts.wrapping_sub(std::mem::replace(cut, self.cuts))) | 1;
-            let opens = history.count_ones() >= HOT && self.open.len() < self.most_open && may_open(page);
-            self.open.extend(opens.then_some((page, *history >> 1)));
+            written.extend(std::iter::from_fn(|| earlier.next_if(|(other, _)| *other < page)));
+            let history = match earlier.next_if(|(other, _)| *other == page) {
+                Some((_, history)) => history | 1,
+                None if room == 0 => return true,
+                None => {
+                    room -= 1;
+                    1
+                }
+            };
+            let has_room = open.len() + opened.len() < self.most_open;
+            let opens = history.count_ones() >= HOT && has_room && may_open(page);
+            if opens { opened.push((page, history >> 1)) } else { written.push((page, history)) }
             !opens
         });
+        written.extend(earlier);
+        if !opened.is_empty() {
+            open.append(&mut opened);
+            open.sort();
+        }
+    }
+
+    fn place_of(&self, page: u64) -> usize {
+        self.open.partition_point(|(other, _)| *other < page)
     }
 
     pub fn is_open(&self, page: u64) -> bool {
-        self.open.contains_key(&page)
+        self.has_open_between(page, page + 1)
     }
 
     pub fn has_open_between(&self, low: u64, high: u64) -> bool {
-        self.open.range(low..high).next().is_some()
+        self.open.get(self.place_of(low)).is_some_and(|(page, _)| *page < high)
     }
 
     /// Gives every page that the cut must compare, in order.
     pub fn with_written(&self, written: impl Iterator<Item = u64>) -> Vec<u64> {
-        let mut pages = Vec::from_iter(written.chain(self.open.keys().copied()));
+        let mut pages = Vec::from_iter(written.chain(self.open.iter().map(|(page, _)| *page)));
         pages.sort();
         pages.dedup();
         pages
     }
 
-    /// Takes the result of a comparison, and says whether the page must now be watched again.
-    pub fn cools(&mut self, page: u64, has_changed: bool) -> bool {
-        let Some(history) = self.open.get_mut(&page) else { return false };
-        *history = aged(*history, 1) | History::from(has_changed);
-        (history.count_ones() <= COLD || self.open.len() > self.most_open)
-            && self.open.remove(&page).is_some()
+    /// Takes the results of comparing some rising pages, and gives those that must now be watched again.
+    pub fn cool(&mut self, verdicts: &[(u64, bool)]) -> Vec<u64> {
+        let (mut verdicts, mut excess) = (verdicts.iter().peekable(), self.open.len().saturating_sub(self.most_open));
+        let cooled = self.open.extract_if(.., |(page, history)| {
+            while verdicts.next_if(|(other, _)| other < page).is_some() {}
+            let Some((_, has_changed)) = verdicts.next_if(|(other, _)| other == page) else { return false };
+            *history = *history << 1 | History::from(*has_changed);
+            let cools = history.count_ones() <= COLD || excess > 0;
+            excess = excess.saturating_sub(cools.into());
+            cools
+        });
+        cooled.map(|(page, _)| page).collect()
     }
 
     /// For a range that has been unmapped. Gives the pages that were open.
     pub fn forget(&mut self, range: &Range<u64>) -> Vec<u64> {
-        self.open.extract_if(range.clone(), |_, _| true).map(|(page, _)| page).collect()
+        self.open.drain(self.place_of(range.start)..self.place_of(range.end)).map(|(page, _)| page).collect()
     }
 }
 
@@ -95,7 +110,7 @@ mod tests {
         let mut suspects = written.to_vec();
         hot.begin_cut(&mut suspects, MAX_OPEN, |_| true);
         let compared = hot.with_written(suspects.into_iter());
-        compared.iter().for_each(|page| _ = hot.cools(*page, written.contains(page)));
+        hot.cool(&Vec::from_iter(compared.iter().map(|page| (*page, written.contains(page)))));
         compared
     }
 

@@ -10,6 +10,7 @@ mod hot_pages;
 mod leftovers;
 mod live;
 mod objects;
+mod page_set;
 mod paging;
 mod private;
 mod runs;
@@ -33,6 +34,7 @@ use self::blob_pages::BlobPages;
 use self::hot_pages::HotPages;
 use self::leftovers::Leftover;
 use self::live::{GranuleName, Live};
+use self::page_set::PageSet;
 use self::paging::Sweeps;
 use self::windows::Windows;
 use crate::Error;
@@ -43,7 +45,7 @@ const EVERYWHERE: Range<u64> = 0..USER_TOP.0;
 struct Space {
     process: ProcessId,
     /// The pages that may have been written since the last cut, and how many more whose addresses were lost.
-    suspects: FxHashSet<u64>,
+    suspects: PageSet,
     lost: u64,
     hot: HotPages,
     /// At most how much its drafts take that the image doesn't count.
@@ -143,7 +145,7 @@ impl Memory {
             space,
             Space {
                 process,
-                suspects: FxHashSet::default(),
+                suspects: PageSet::default(),
                 lost: 0,
                 hot: HotPages::default(),
                 uncharged: 0,
@@ -165,7 +167,7 @@ impl Memory {
         if let Some(Space { process, suspects, lost, uncharged, .. }) = self.spaces.remove(&space) {
             self.uncharged -= uncharged;
             self.space_in.remove(&process);
-            self.suspects -= suspects.len() as u64 + lost;
+            self.suspects -= suspects.len() + lost;
         }
         Ok(())
     }

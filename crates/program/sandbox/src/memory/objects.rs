@@ -141,7 +141,7 @@ impl Memory {
     /// About how much of an object is in pages that were written, those since the last cut included.
     pub fn object_bytes(&self, object: ObjectId) -> u64 {
         let id = SpaceId::owning(object);
-        let is_new = |&&page: &&u64| {
+        let is_new = |&page: &u64| {
             self.windows.at(id, page).is_some_and(Window::may_have_drafts)
                 && !self.image.holds_page(object, page)
         };

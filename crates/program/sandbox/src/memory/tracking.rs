@@ -57,7 +57,7 @@ impl Memory {
         let Some(space) = self.space_in.get(&carrier.process()).and_then(|it| self.spaces.get_mut(it)) else {
             return;
         };
-        let (before, windows) = (space.suspects.len() as u64, &self.windows);
+        let (before, windows) = (space.suspects.len(), &self.windows);
         let id = self.space_in[&carrier.process()];
         // Faults on code are logged too. All others count: a window may have closed since, or may be writable by the
         // time that the host resolves the fault.
@@ -65,7 +65,7 @@ impl Memory {
             .platform
             .read_faults(carrier, |page| _ = !windows.is_code(id, page) && space.suspects.insert(page));
         space.lost += lost;
-        self.suspects += space.suspects.len() as u64 - before + lost;
+        self.suspects += space.suspects.len() - before + lost;
     }
 
     pub(super) fn suspect(&mut self, space: SpaceId, page: u64) {
@@ -146,10 +146,8 @@ impl Memory {
         let Ok(process) = self.process_of(id) else { return Ok(()) };
         self.platform.carriers_of(process).for_each(|carrier| self.read_fault_log(carrier));
         let space = self.spaces.get_mut(&id).expect("it has a process");
-        let (mut suspects, lost) = (Vec::from_iter(space.suspects.drain()), std::mem::take(&mut space.lost));
-        space.suspects.shrink_to(256);
+        let (mut suspects, lost) = (space.suspects.take(), std::mem::take(&mut space.lost));
         self.suspects -= suspects.len() as u64 + lost;
-        suspects.sort_unstable();
         let mut hot = std::mem::take(&mut space.hot);
         hot.begin_cut(&mut suspects, (self.most_unwatched / PAGE) as usize, |page| {
             self.windows.at(id, page).is_some_and(|window| window.is_writable)
@@ -168,10 +166,10 @@ impl Memory {
         };
         self.platform.require_alive(process)?;
 
-        let mut cooled = self.ship_written(id, hot.with_written(written.into_iter()), &hot)?;
-        cooled.retain(|&(page, has_changed)| hot.cools(page, has_changed));
+        let verdicts = self.ship_written(id, hot.with_written(written.into_iter()), &hot)?;
+        let cooled = hot.cool(&verdicts);
         self.spaces.get_mut(&id).expect("it has a process").hot = hot;
-        self.protect(process, &Vec::from_iter(cooled.into_iter().map(|(page, _)| page)))
+        self.protect(process, &cooled)
     }
 
     fn protect(&mut self, process: ProcessId, pages: &[u64]) -> Result<(), Error> {
@@ -237,7 +235,7 @@ impl Memory {
                     0 => space
                         .suspects
                         .iter()
-                        .filter_map(|&at| self.windows.at(id, at)?.writable_page(at))
+                        .filter_map(|at| self.windows.at(id, at)?.writable_page(at))
                         .collect(),
                     _ => self
                         .windows
@@ -331,6 +329,6 @@ impl Memory {
 /// The pages that may have been written through a window.
 pub(super) fn suspects_in(space: &super::Space, window: &Window) -> Vec<PageName> {
     let pages = window.is_writable.then(|| window.range.clone().step_by(PAGE as usize)).into_iter().flatten();
-    let suspects = pages.filter(|page| space.lost > 0 || space.suspects.contains(page));
+    let suspects = pages.filter(|page| space.lost > 0 || space.suspects.contains(*page));
     suspects.filter_map(|page| window.writable_page(page)).collect()
 }
