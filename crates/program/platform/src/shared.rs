@@ -88,6 +88,17 @@ impl SharedMemory {
         unsafe { _mm_prefetch(self.span(offset, 1).cast(), _MM_HINT_T0) }
     }
 
+    /// As `prefetch`, for every line of a range. The processor's own guesses begin anew, and late, in each page.
+    pub fn prefetch_all(&self, range: Range<u64>) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        let length = (range.end - range.start) as usize;
+        let start = self.span(range.start, length);
+        for offset in (0..length).step_by(64) {
+            // SAFETY: a prefetch has no effect that a program can see.
+            unsafe { _mm_prefetch(start.wrapping_add(offset).cast(), _MM_HINT_T0) }
+        }
+    }
+
     /// Reads through the host, which leaves holes as they are.
     pub fn read_sparse(&self, offset: u64, bytes: &mut [u8]) -> Result<()> {
         self.file.read_exact_at(bytes, offset).doing("read shared memory")

@@ -80,6 +80,7 @@ impl Sandbox {
         self.format.write(&mut self.memory.image, |sink| self.records.save_changes(sink));
         let mut cut =
             Cut { epoch: Vec::new(), output: self.output.take(), differences: self.compare_pages()? };
+        self.memory.adopt_if_due()?;
         self.announced = Announced::default();
         self.go_on()?;
 

@@ -112,6 +112,11 @@ impl Image {
         held
     }
 
+    /// How many pages the granule that starts at this offset has, of an object in memory.
+    pub fn count_pages(&self, object: ObjectId, granule: u64) -> u64 {
+        self.contents.granules.get(&(object, granule / PAGE)).map_or(0, |it| it.table().frame_count() as u64)
+    }
+
     pub fn holds_page(&self, object: ObjectId, offset: u64) -> bool {
         self.contents.frame(object, offset / PAGE).is_some()
     }

@@ -1,30 +1,116 @@
-//! Reading drafts out of their process, for the image to compare and ship.
+//! Giving the image written pages to compare and ship: live ones from our own mapping, and drafts out of their process.
 
 use std::io;
 
-use image::{Image, PAGE};
+use image::{GRANULE, Image, PAGE};
 use kernel::SpaceId;
-use platform::Reader;
+use platform::{Reader, SharedMemory};
 use sabotage::Bug;
+use state::ObjectId;
 
 use super::Memory;
+use super::live::position;
 use crate::Error;
 
+/// Where the bytes of a written page are.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Draft,
+    /// At this place among the live pages.
+    Filled(u64),
+    /// The same, but it may be a hole, which our mapping would fill.
+    Sparse(u64),
+}
+
 impl Memory {
-    /// Says for each of a space's own pages, whose addresses must rise, whether it has changed.
-    pub(super) fn ship_drafts(&mut self, space: SpaceId, pages: &[u64]) -> Result<Vec<bool>, Error> {
-        let (process, image) = (self.process_of(space)?, &mut self.image);
-        let charged = image.touched_bytes();
-        let (missed, pages): (Vec<u64>, Vec<u64>) = pages.iter().partition(|_| is_missed(image));
-        let mut verdicts = self.platform.with_reader(process, |reader| {
-            let shipped =
-                image.ship_pages(space.object(), &pages, |pages, into| read_pages(reader, pages, into));
+    /// Says for each of some pages of an object in memory, whose offsets must rise, whether it has changed.
+    /// Those that are not live count only if they are the `writer`'s own.
+    pub(super) fn ship_in_memory(
+        &mut self,
+        object: ObjectId,
+        pages: &[u64],
+        writer: Option<SpaceId>,
+    ) -> Result<Vec<bool>, Error> {
+        let owner = writer.filter(|space| space.object() == object);
+        let (offsets, sources) = self.find_sources(object, pages, owner.is_some());
+        if offsets.is_empty() {
+            return Ok(vec![false; pages.len()]);
+        }
+        let drafts = offsets.iter().zip(&sources).filter(|(_, source)| **source == Source::Draft);
+        let drafts = Vec::from_iter(drafts.map(|(offset, _)| *offset));
+        let owner = owner.filter(|_| !drafts.is_empty());
+        let process = owner.map(|space| self.process_of(space)).transpose()?;
+
+        let (charged, image, live) = (self.image.touched_bytes(), &mut self.image, &*self.live.memory);
+        let mut ship = |reader: Option<&Reader>| {
+            let shipped = image.ship_pages(object, &offsets, |batch, into| {
+                let first = offsets.partition_point(|offset| *offset < batch[0]);
+                read_batch((live, reader), batch, &sources[first..][..batch.len()], into)
+            });
             shipped.map_or_else(|refusal| Ok(Err(refusal)), |read| read.map(Ok))
-        })??;
-        missed.iter().rev().for_each(|page| verdicts.insert(pages.partition_point(|it| it < page), false));
-        self.blame(space, charged);
-        Ok(verdicts)
+        };
+        let have_changed = match process {
+            Some(process) => self.platform.with_reader(process, |reader| ship(Some(reader)))??,
+            None => ship(None).map_err(image::Error::from)??,
+        };
+        self.blame(writer.unwrap_or(SpaceId::owning(object)), charged);
+        owner.into_iter().for_each(|space| self.note_drafts_read(space, &drafts));
+
+        for ((&offset, source), &has_changed) in offsets.iter().zip(sources).zip(&have_changed) {
+            if let Source::Sparse(_) = source {
+                self.unmeasured += PAGE;
+                let granule = self.live.get_mut(object, offset).expect("it was just read");
+                granule.filled.set(position(offset), has_changed);
+            }
+        }
+        let mut verdicts = offsets.iter().zip(have_changed).peekable();
+        Ok(pages.iter().map(|page| verdicts.next_if(|it| it.0 == page).is_some_and(|it| it.1)).collect())
     }
+
+    fn find_sources(&self, object: ObjectId, pages: &[u64], has_drafts: bool) -> (Vec<u64>, Vec<Source>) {
+        let mut found = (Vec::with_capacity(pages.len()), Vec::with_capacity(pages.len()));
+        for near in pages.chunk_by(|page, next| page / GRANULE == next / GRANULE) {
+            let granule = self.live.get(object, near[0]);
+            let source_of = |page: u64| match granule {
+                None => has_drafts.then_some(Source::Draft),
+                Some(it) if it.absent.get(position(page)) => None,
+                Some(it) if it.filled.get(position(page)) => Some(Source::Filled(it.place(page))),
+                Some(it) => Some(Source::Sparse(it.place(page))),
+            };
+            let noticed = near.iter().filter(|_| !is_missed(&self.image));
+            found.extend(noticed.filter_map(|&page| Some((page, source_of(page)?))));
+        }
+        found
+    }
+}
+
+fn read_batch(
+    (live, reader): (&SharedMemory, Option<&Reader>),
+    mut pages: &[u64],
+    sources: &[Source],
+    mut into: &mut [[u8; PAGE as usize]],
+) -> io::Result<()> {
+    let filled = sources.iter().filter_map(|it| if let Source::Filled(place) = it { Some(*place) } else { None });
+    // Each page is a miss of the TLB too, and these overlap.
+    filled.clone().for_each(|place| live.prefetch(place));
+    let mut ahead = filled.map(|place| live.prefetch_all(place..place + PAGE));
+    ahead.next();
+    let is_one_read = |source: &Source, next: &Source| match (*source, *next) {
+        (Source::Sparse(place), Source::Sparse(next)) => place + PAGE == next,
+        both => both == (Source::Draft, Source::Draft),
+    };
+    for run in sources.chunk_by(is_one_read) {
+        let (pages, into) = pages.split_off(..run.len()).zip(into.split_off_mut(..run.len())).expect("all are as long");
+        match run[0] {
+            Source::Draft => read_pages(reader.expect("drafts come with a reader"), pages, into)?,
+            Source::Sparse(place) => live.read_sparse(place, into.as_flattened_mut()).map_err(io::Error::other)?,
+            Source::Filled(place) => {
+                ahead.next();
+                live.read_into(place, &mut into[0]);
+            }
+        }
+    }
+    Ok(())
 }
 
 /// A deliberate bug. Any sooner, it would end most programs as they start.

@@ -100,7 +100,7 @@ impl Memory {
                 self.windows.insert(space, Window { origin: Some(*origin), ..window });
             }
             Backing::Object(object) if object == space.object() && origin.is_private() => {
-                if !self.image.contains(object) {
+                if !self.image.contains(object) || !self.live.overlapping(object, range).is_empty() {
                     return Ok(false);
                 }
                 let layout = self.image.lay_out(object, range.clone());

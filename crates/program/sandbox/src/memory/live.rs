@@ -32,6 +32,8 @@ pub(super) struct Granule {
     pub absent: Bitmap,
     /// Pages that are known not to be holes, so that reading them through a mapping takes no memory.
     pub filled: Bitmap,
+    /// Whether it is a space's own memory.
+    pub is_adopted: bool,
 }
 
 pub(super) struct Live {
@@ -53,6 +55,10 @@ pub(super) fn position(offset: u64) -> usize {
 }
 
 impl Granule {
+    fn new(slot: u64, absent: Bitmap) -> Self {
+        Self { slot, absent, filled: Bitmap::default(), is_adopted: false }
+    }
+
     pub fn place(&self, offset: u64) -> u64 {
         self.slot + offset % GRANULE
     }
@@ -101,15 +107,24 @@ impl Live {
         let start = granule_start(offset);
         self.add_run(image, object, start);
         if !self.granules.contains_key(&(object, start)) {
-            self.free.extend(self.erased.1.try_iter());
-            let slot = self.free.pop().unwrap_or(self.unused);
-            self.unused = self.unused.max(slot + GRANULE);
-            (self.unused <= SIZE).then_some(()).ok_or(image::Error::Full)?;
-            let granule =
-                Granule { slot, absent: image.pages_held(object, start), filled: Bitmap::default() };
+            let granule = Granule::new(self.take_slot()?, image.pages_held(object, start));
             self.granules.insert((object, start), granule);
         }
         Ok(self.granules.get_mut(&(object, start)).expect("it is there"))
+    }
+
+    /// Adds a granule that is all holes, and gives its slot. The caller fills it.
+    pub fn adopt(&mut self, object: ObjectId, start: u64) -> Result<u64, Error> {
+        let slot = self.take_slot()?;
+        self.granules.insert((object, start), Granule { is_adopted: true, ..Granule::new(slot, Bitmap::default()) });
+        Ok(slot)
+    }
+
+    fn take_slot(&mut self) -> Result<u64, Error> {
+        self.free.extend(self.erased.1.try_iter());
+        let slot = self.free.pop().unwrap_or(self.unused);
+        self.unused = self.unused.max(slot + GRANULE);
+        Ok((self.unused <= SIZE).then_some(slot).ok_or(image::Error::Full)?)
     }
 
     /// Gives the granules of a run slots in their order, if the image has them all and none is live.
@@ -123,7 +138,7 @@ impl Live {
         {
             for start in starts {
                 let (slot, absent) = (self.unused, image.pages_held(object, start));
-                self.granules.insert((object, start), Granule { slot, absent, filled: Bitmap::default() });
+                self.granules.insert((object, start), Granule::new(slot, absent));
                 self.unused += GRANULE;
             }
         }
@@ -165,6 +180,16 @@ impl Live {
             return Ok(());
         }
         Ok(erase()?)
+    }
+}
+
+impl Drop for Live {
+    /// Freeing a heap takes longer than a replica that has just been demoted may keep silent.
+    fn drop(&mut self) {
+        if self.granules.values().map(|granule| granule.filled.count()).sum::<usize>() > FEW {
+            let memory = Arc::clone(&self.memory);
+            let _ = std::thread::Builder::new().name("eraser".into()).spawn(move || memory.erase(0..SIZE));
+        }
     }
 }
 

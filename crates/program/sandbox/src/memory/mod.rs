@@ -1,9 +1,10 @@
 //! The program's memory: the kernel's objects, as the image holds them and as host processes map them.
 //!
 //! A host process reaches them through `windows`, which are opened when it faults (`paging`). Its own memory is a
-//! `private` mapping of the image, and what it may share with others is `live` pages. It never writes the image:
-//! at a cut, the pages that it has written are compared with that (`tracking`).
+//! `private` mapping of the image, and what it may share with others is `live` pages, as is what it writes much
+//! (`adopting`). It never writes the image: at a cut, the pages that it has written are compared with that (`tracking`).
 
+mod adopting;
 mod blob_pages;
 mod comparing;
 mod hot_pages;
@@ -30,6 +31,7 @@ use runtime::protocol::Writes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use state::ObjectId;
 
+use self::adopting::{Adoptions, Heat};
 use self::blob_pages::BlobPages;
 use self::hot_pages::HotPages;
 use self::leftovers::Leftover;
@@ -48,6 +50,7 @@ struct Space {
     suspects: PageSet,
     lost: u64,
     hot: HotPages,
+    heat: Heat,
     /// At most how much its drafts take that the image doesn't count.
     uncharged: u64,
 }
@@ -78,6 +81,7 @@ pub(crate) struct Memory {
     /// The spaces whose pages were charged while the service was past its limit, and for how much.
     over_limit: FxHashMap<SpaceId, u64>,
 
+    adoptions: Adoptions,
     sweeps: Sweeps,
     cold_faults: warming::ColdFaults,
     /// Of all spaces together.
@@ -113,6 +117,7 @@ impl Memory {
             suspects: 0,
             charged_suspects: 0,
             over_limit: FxHashMap::default(),
+            adoptions: Adoptions::default(),
             sweeps: Sweeps::default(),
             cold_faults: Default::default(),
             uncharged: 0,
@@ -148,6 +153,7 @@ impl Memory {
                 suspects: PageSet::default(),
                 lost: 0,
                 hot: HotPages::default(),
+                heat: Heat::default(),
                 uncharged: 0,
             },
         );

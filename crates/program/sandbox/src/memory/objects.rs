@@ -62,6 +62,11 @@ impl Memory {
         if is_mapped(&from) || is_mapped(&onto) {
             return Err(Error::lie("it moved pages that are mapped"));
         }
+        for part in self.live.overlapping(object, &onto) {
+            if self.live.get(object, part.start).is_some_and(|granule| granule.is_adopted) {
+                self.evict(object, part.start)?;
+            }
+        }
         self.collect_dirty(object, from.clone())?;
         self.image.move_range(object, from.clone(), to)?;
         self.discard_live(object, from)?;
@@ -142,7 +147,7 @@ impl Memory {
     pub fn object_bytes(&self, object: ObjectId) -> u64 {
         let id = SpaceId::owning(object);
         let is_new = |&page: &u64| {
-            self.windows.at(id, page).is_some_and(Window::may_have_drafts)
+            self.windows.at(id, page).and_then(|window| window.writable_page(page)) == Some((object, page))
                 && !self.image.holds_page(object, page)
         };
         let new = self

@@ -77,7 +77,9 @@ impl Memory {
         self.make_room()?;
         if object == space.object() {
             (offset == page).then_some(()).ok_or(Error::lie("it mapped private memory out of its place"))?;
-            return self.page_in_private(fault).map(|()| true);
+            if !self.is_adopted(fault)? {
+                return self.page_in_private(fault).map(|()| true);
+            }
         }
         // Once a window has nothing more to get from the image, the host can fill its holes without us.
         // And a hole in a file is mapped read-only until it is first written.
@@ -308,7 +310,7 @@ impl Memory {
         places.into_iter().try_for_each(|(space, addresses)| self.unmap(space, addresses))
     }
 
-    fn evict(&mut self, object: ObjectId, offset: u64) -> Result<(), Error> {
+    pub(super) fn evict(&mut self, object: ObjectId, offset: u64) -> Result<(), Error> {
         let bytes = granule_start(offset)..granule_start(offset) + GRANULE;
         self.unmap_granule(object, bytes.start)?;
         self.collect_dirty(object, bytes.clone())?;

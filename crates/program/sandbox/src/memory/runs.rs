@@ -26,6 +26,7 @@ impl Memory {
         let room = self.windows.gap(space, fault.address, room);
         let place_of = |start: u64| {
             (room.start <= start && start + GRANULE <= room.end).then_some(())?;
+            self.live.get(object, start).is_none().then_some(())?;
             let Layout { offset, to_copy, pin } = self.image.lay_out(object, start..start + GRANULE);
             offset.filter(|_| to_copy.count() == 0 && pin.is_none())
         };

@@ -212,7 +212,7 @@ impl Memory {
             self.windows.writable_pages(id, addresses).unzip();
         let verdicts = Vec::from_iter(addresses.into_iter().zip(self.compare(&pages, Some(id))?));
         for (&(at, has_changed), (object, _)) in verdicts.iter().zip(pages) {
-            if !has_changed && object == id.object() && !hot.is_open(at) {
+            if !has_changed && object == id.object() && !hot.is_open(at) && self.live.get(object, at).is_none() {
                 self.note_uncharged(id, self.image.growth_from_writing(object, at..at + PAGE));
             }
         }
@@ -261,15 +261,18 @@ impl Memory {
 
     /// As `ship`, for drafts that are in order. Says for each page whether it has changed.
     fn compare(&mut self, pages: &[PageName], writer: Option<SpaceId>) -> Result<Vec<bool>, Error> {
-        let writer_of = |page: &PageName| writer.filter(|it| it.object() == page.0);
-        let drafts = Vec::from_iter(pages.iter().filter(|page| writer_of(page).is_some()).map(|page| page.1));
-        let verdicts = writer.filter(|_| !drafts.is_empty()).map(|space| self.ship_drafts(space, &drafts));
-        let mut verdicts = verdicts.transpose()?.into_iter().flatten();
-        let verdict = |page: &PageName| match writer_of(page) {
-            Some(_) => Ok(verdicts.next() == Some(true)),
-            None => self.ship_live(*page, writer.unwrap_or(SpaceId::owning(page.0))),
-        };
-        pages.iter().map(verdict).collect()
+        let mut verdicts = Vec::with_capacity(pages.len());
+        for run in pages.chunk_by(|page, next| page.0 == next.0 && page.1 < next.1) {
+            let object = run[0].0;
+            if self.image.is_file(object) {
+                for page in run {
+                    verdicts.push(self.ship_live(*page, writer.unwrap_or(SpaceId::owning(object)))?);
+                }
+            } else {
+                verdicts.extend(self.ship_in_memory(object, &Vec::from_iter(run.iter().map(|it| it.1)), writer)?);
+            }
+        }
+        Ok(verdicts)
     }
 
     fn ship_live(&mut self, (object, offset): PageName, writer: SpaceId) -> Result<bool, Error> {
