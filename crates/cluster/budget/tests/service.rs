@@ -13,7 +13,8 @@ const MS: Duration = Duration::from_millis(1);
 const STEP: Duration = Duration::from_micros(10);
 const WILLING: Group = Group { takes_epochs: true, interval: Duration::ZERO };
 const ASLEEP: Reading = Reading { is_awake: false, read: 0, received: 0 };
-const ANSWERED: Open = Open { has_output: true, dirty_bytes: 0, is_busy: false, is_behind: false, reading: ASLEEP };
+const ANSWERED: Open =
+    Open { has_output: true, dirty_bytes: 0, is_busy: false, is_behind: false, reading: ASLEEP };
 
 #[derive(Clone, Copy)]
 enum Clients {

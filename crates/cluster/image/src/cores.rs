@@ -153,7 +153,8 @@ mod tests {
 
     #[test]
     fn each_task_is_done_once_though_several_callers_share_the_threads() {
-        let sum_up_to = |last: u64| on_cores(4, 1..=last, |tasks| tasks.sum::<u64>()).into_iter().sum::<u64>();
+        let sum_up_to =
+            |last: u64| on_cores(4, 1..=last, |tasks| tasks.sum::<u64>()).into_iter().sum::<u64>();
         std::thread::scope(|scope| {
             for _ in 0..3 {
                 scope.spawn(|| (0..500).for_each(|n| assert_eq!(sum_up_to(20 * n), 10 * n * (20 * n + 1))));

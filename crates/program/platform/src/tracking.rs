@@ -67,7 +67,25 @@ impl Tracker {
     }
 }
 
+/// Protects pages of a host process, from any thread.
+pub struct Protector<'a>(&'a Userfault);
+
+impl Protector<'_> {
+    /// All of the range must be in mappings that are writable. It holds even for a page that the host is moving.
+    pub fn protect(&self, range: &Range<u64>) -> io::Result<()> {
+        self.0.set_protected(range, true)
+    }
+}
+
 impl Platform {
+    pub fn with_protector(
+        &mut self,
+        id: ProcessId,
+        work: impl Fn(&Protector) -> io::Result<()>,
+    ) -> Result<()> {
+        self.track(id, |userfault| work(&Protector(userfault)))
+    }
+
     pub fn tracking(&self) -> Tracking {
         self.tracking
     }

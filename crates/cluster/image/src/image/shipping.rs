@@ -106,7 +106,8 @@ impl Image {
             on_cores(threads, tasks(offsets, &mut have_changed, granules), |mut tasks| {
                 SCRATCH.with_borrow_mut(|Scratch { copies, encoded }| {
                     copies.resize(copies.len().max(offsets.len().min(BATCH)), ZERO_PAGE);
-                    let mut shipper = Shipper { object, arena: &arena, stamp, encoding, outbox: &outbox, encoded };
+                    let mut shipper =
+                        Shipper { object, arena: &arena, stamp, encoding, outbox: &outbox, encoded };
                     let outcome = (&mut tasks).try_for_each(|task| shipper.work(task, &read, copies));
                     shipper.hand_in();
                     outcome

@@ -46,7 +46,9 @@ pub(super) struct Adoptions {
 impl Memory {
     /// For drafts that have just been read, in order.
     pub(super) fn note_drafts_read(&mut self, id: SpaceId, pages: &[u64]) {
-        let Some(Heat { total, granules }) = self.spaces.get_mut(&id).map(|space| &mut space.heat) else { return };
+        let Some(Heat { total, granules }) = self.spaces.get_mut(&id).map(|space| &mut space.heat) else {
+            return;
+        };
         *total += pages.len() as u64;
         for near in pages.chunk_by(|page, next| page / GRANULE == next / GRANULE) {
             let start = granule_start(near[0]);
@@ -96,7 +98,8 @@ impl Memory {
         self.adoptions.next = None;
         let heat = self.spaces.get_mut(&id).and_then(|space| space.heat.granules.remove(&start));
         let holes = GRANULE - self.image.count_pages(id.object(), start) * PAGE;
-        let shared = self.image.growth_from_writing(id.object(), start..start + GRANULE).saturating_sub(holes);
+        let shared =
+            self.image.growth_from_writing(id.object(), start..start + GRANULE).saturating_sub(holes);
         if heat.is_some() && shared <= MOST_SHARED * PAGE && self.may_adopt(id, start) {
             self.adopt(id, start)?;
             self.adoptions.not_before = Some(began + began.elapsed() * PACE);
@@ -107,14 +110,17 @@ impl Memory {
     fn adopt(&mut self, space: SpaceId, start: u64) -> Result<(), Error> {
         let (object, whole) = (space.object(), start..start + GRANULE);
         let held = self.image.pages_held(object, start);
-        let pages = Vec::from_iter(whole.clone().step_by(PAGE as usize).filter(|&page| held.get(position(page))));
+        let pages =
+            Vec::from_iter(whole.clone().step_by(PAGE as usize).filter(|&page| held.get(position(page))));
         let slot = self.live.adopt(object, start)?;
         // From the process, so that the scrub can still find a write that tracking has missed.
         let mut bytes = Vec::new();
         for run in pages.chunk_by(|page, next| page + PAGE == *next).flat_map(|run| run.chunks(16)) {
             bytes.resize(run.len() * PAGE as usize, 0);
             self.image.read(object, run[0], &mut bytes)?;
-            for window in self.private_windows(space, &(run[0]..run[0] + bytes.len() as u64), Window::may_have_drafts) {
+            for window in
+                self.private_windows(space, &(run[0]..run[0] + bytes.len() as u64), Window::may_have_drafts)
+            {
                 let part = (window.range.start - run[0]) as usize..(window.range.end - run[0]) as usize;
                 self.platform.read_memory(self.process_of(space)?, &[window.range], &mut bytes[part])?;
             }

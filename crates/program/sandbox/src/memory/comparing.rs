@@ -90,7 +90,8 @@ fn read_batch(
     sources: &[Source],
     mut into: &mut [[u8; PAGE as usize]],
 ) -> io::Result<()> {
-    let filled = sources.iter().filter_map(|it| if let Source::Filled(place) = it { Some(*place) } else { None });
+    let filled =
+        sources.iter().filter_map(|it| if let Source::Filled(place) = it { Some(*place) } else { None });
     // Each page is a miss of the TLB too, and these overlap.
     filled.clone().for_each(|place| live.prefetch(place));
     let mut ahead = filled.map(|place| live.prefetch_all(place..place + PAGE));
@@ -100,10 +101,13 @@ fn read_batch(
         both => both == (Source::Draft, Source::Draft),
     };
     for run in sources.chunk_by(is_one_read) {
-        let (pages, into) = pages.split_off(..run.len()).zip(into.split_off_mut(..run.len())).expect("all are as long");
+        let (pages, into) =
+            pages.split_off(..run.len()).zip(into.split_off_mut(..run.len())).expect("all are as long");
         match run[0] {
             Source::Draft => read_pages(reader.expect("drafts come with a reader"), pages, into)?,
-            Source::Sparse(place) => live.read_sparse(place, into.as_flattened_mut()).map_err(io::Error::other)?,
+            Source::Sparse(place) => {
+                live.read_sparse(place, into.as_flattened_mut()).map_err(io::Error::other)?
+            }
             Source::Filled(place) => {
                 ahead.next();
                 live.read_into(place, &mut into[0]);

@@ -33,7 +33,8 @@ impl HotPages {
         std::mem::swap(&mut self.written, &mut self.spare);
         let Self { open, written, spare, .. } = self;
         let mut room = MAX_REMEMBERED.saturating_sub(spare.len());
-        let mut earlier = spare.drain(..).map(|(page, history)| (page, history << 1)).filter(|it| it.1 != 0).peekable();
+        let mut earlier =
+            spare.drain(..).map(|(page, history)| (page, history << 1)).filter(|it| it.1 != 0).peekable();
         let (mut still_open, mut opened) = (open.iter().map(|(page, _)| *page).peekable(), Vec::new());
         suspects.retain(|&page| {
             while still_open.next_if(|other| *other < page).is_some() {}
@@ -51,7 +52,11 @@ impl HotPages {
             };
             let has_room = open.len() + opened.len() < self.most_open;
             let opens = history.count_ones() >= HOT && has_room && may_open(page);
-            if opens { opened.push((page, history >> 1)) } else { written.push((page, history)) }
+            if opens {
+                opened.push((page, history >> 1))
+            } else {
+                written.push((page, history))
+            }
             !opens
         });
         written.extend(earlier);
@@ -83,7 +88,8 @@ impl HotPages {
 
     /// Takes the results of comparing some rising pages, and gives those that must now be watched again.
     pub fn cool(&mut self, verdicts: &[(u64, bool)]) -> Vec<u64> {
-        let (mut verdicts, mut excess) = (verdicts.iter().peekable(), self.open.len().saturating_sub(self.most_open));
+        let (mut verdicts, mut excess) =
+            (verdicts.iter().peekable(), self.open.len().saturating_sub(self.most_open));
         let cooled = self.open.extract_if(.., |(page, history)| {
             while verdicts.next_if(|(other, _)| other < page).is_some() {}
             let Some((_, has_changed)) = verdicts.next_if(|(other, _)| other == page) else { return false };

@@ -116,7 +116,8 @@ impl Live {
     /// Adds a granule that is all holes, and gives its slot. The caller fills it.
     pub fn adopt(&mut self, object: ObjectId, start: u64) -> Result<u64, Error> {
         let slot = self.take_slot()?;
-        self.granules.insert((object, start), Granule { is_adopted: true, ..Granule::new(slot, Bitmap::default()) });
+        self.granules
+            .insert((object, start), Granule { is_adopted: true, ..Granule::new(slot, Bitmap::default()) });
         Ok(slot)
     }
 

@@ -2,20 +2,22 @@
 
 use std::ops::Range;
 
-use image::PAGE;
+use image::{PAGE, on_cores};
 use kernel::SpaceId;
 use platform::{CarrierId, ProcessId, Tracking};
 use state::ObjectId;
 
 use super::comparing::is_missed;
 use super::hot_pages::HotPages;
-use super::live::position;
+use super::live::{Granule, position};
 use super::windows::Window;
 use super::{EVERYWHERE, Memory};
 use crate::Error;
 
 /// Scanning across a gap of this size costs about as much as starting another scan.
 const WIDEST_GAP: u64 = 256 * PAGE;
+/// Protecting this many runs of pages takes several times as long as waking a thread.
+const WORTH_A_THREAD: usize = 256;
 /// How many logs of carriers that have stopped are read at a glance.
 const GLANCED: usize = 16;
 
@@ -162,7 +164,12 @@ impl Memory {
             Tracking::Logged if self.platform.take_unlogged_faults(process)? || lost > 0 => {
                 self.scan(process, [EVERYWHERE].into_iter())?
             }
-            Tracking::Logged => self.scan_around(process, &suspects, &hot)?,
+            Tracking::Logged => {
+                let mut written = self.take_surely_written(id, &mut suspects);
+                self.protect(process, &written)?;
+                written.extend(self.scan_around(process, &suspects, &hot)?);
+                written
+            }
         };
         self.platform.require_alive(process)?;
 
@@ -172,10 +179,35 @@ impl Memory {
         self.protect(process, &cooled)
     }
 
+    /// Takes the suspects that a scan would only confirm. A page of the space's own that is live and has memory
+    /// faults for a read just once in each window's life, and comparing it in vain costs no more than the scan.
+    fn take_surely_written(&self, id: SpaceId, suspects: &mut Vec<u64>) -> Vec<u64> {
+        let mut last: Option<(&Window, Option<&Granule>)> = None;
+        let is_written = |&mut page: &mut u64| {
+            if last.is_none_or(|(window, _)| !window.range.contains(&page)) {
+                last = self.windows.at(id, page).map(|window| {
+                    let is_own = window.writable_page(page) == Some((id.object(), page));
+                    (window, is_own.then(|| self.live.get(id.object(), page)).flatten())
+                });
+            }
+            last.and_then(|(_, granule)| granule).is_some_and(|granule| granule.filled.get(position(page)))
+        };
+        suspects.extract_if(.., is_written).collect()
+    }
+
+    /// For rising pages in windows that can be written.
     fn protect(&mut self, process: ProcessId, pages: &[u64]) -> Result<(), Error> {
-        pages
-            .iter()
-            .try_for_each(|&page| Ok(self.platform.set_protected(process, page..page + PAGE, true)?))
+        let runs =
+            pages.chunk_by(|page, next| page + PAGE == *next).map(|run| run[0]..run[run.len() - 1] + PAGE);
+        let runs = Vec::from_iter(runs);
+        Ok(self.platform.with_protector(process, |protector| {
+            let protect = |tasks: &mut dyn Iterator<Item = &[Range<u64>]>| {
+                tasks.flatten().try_for_each(|run| protector.protect(run))
+            };
+            on_cores(runs.len() / WORTH_A_THREAD, runs.chunks(WORTH_A_THREAD / 4), protect)
+                .into_iter()
+                .collect()
+        })?)
     }
 
     /// As `scan`, around suspects that are in order. Open pages stay so.
@@ -212,7 +244,11 @@ impl Memory {
             self.windows.writable_pages(id, addresses).unzip();
         let verdicts = Vec::from_iter(addresses.into_iter().zip(self.compare(&pages, Some(id))?));
         for (&(at, has_changed), (object, _)) in verdicts.iter().zip(pages) {
-            if !has_changed && object == id.object() && !hot.is_open(at) && self.live.get(object, at).is_none() {
+            if !has_changed
+                && object == id.object()
+                && !hot.is_open(at)
+                && self.live.get(object, at).is_none()
+            {
                 self.note_uncharged(id, self.image.growth_from_writing(object, at..at + PAGE));
             }
         }
@@ -269,7 +305,11 @@ impl Memory {
                     verdicts.push(self.ship_live(*page, writer.unwrap_or(SpaceId::owning(object)))?);
                 }
             } else {
-                verdicts.extend(self.ship_in_memory(object, &Vec::from_iter(run.iter().map(|it| it.1)), writer)?);
+                verdicts.extend(self.ship_in_memory(
+                    object,
+                    &Vec::from_iter(run.iter().map(|it| it.1)),
+                    writer,
+                )?);
             }
         }
         Ok(verdicts)
