@@ -13,6 +13,7 @@ use rustix::mm::{MapFlags, ProtFlags};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
 use crate::counter::{ADDRESS, Counter};
+use crate::hangs::HangGuard;
 
 const PAGES: usize = 512;
 const LENGTH: usize = PAGES * abi::PAGE_SIZE as usize;
@@ -22,6 +23,7 @@ const SHARED: &[&str] = &["/counter", "shared"];
 pub fn all() -> Vec<Trial> {
     crate::trials![
         no_write_is_lost_after_shared_pages_have_moved_during_cuts,
+        no_write_is_lost_as_private_pages_become_live_and_are_moved_and_reclaimed,
         no_write_is_lost_if_its_page_is_reclaimed_before_the_cut,
         no_write_is_lost_if_the_host_is_asked_for_a_huge_page_before_the_cut,
     ]
@@ -36,6 +38,37 @@ fn no_write_is_lost_after_shared_pages_have_moved_during_cuts() {
         drop(going);
         mover.join().unwrap();
     });
+}
+
+fn no_write_is_lost_as_private_pages_become_live_and_are_moved_and_reclaimed() {
+    let on_its_own_thread = thread::spawn(|| {
+        let (mut counter, mut rounds) = (Counter::start("sandbox/page_counters.c", PRIVATE), 1..);
+        let mut raise = |counter: &mut Counter, before_cut: &dyn Fn()| {
+            raise_all(counter, &rounds.next().unwrap().to_string(), before_cut)
+        };
+        // The second time, the pages begin as the image's.
+        for _ in 0..2 {
+            raise(&mut counter, &|| {});
+            assert!(!HostMapping::find().is_shared);
+            let guard = &mut HangGuard::new();
+            while !HostMapping::find_if_mapped().is_some_and(|host| host.is_shared) {
+                guard.check().unwrap();
+                raise(&mut counter, &|| {});
+            }
+            let host = HostMapping::find();
+            raise(&mut counter, &|| host.advise(libc::MADV_PAGEOUT).unwrap());
+            let (going, ended) = mpsc::channel::<()>();
+            let mover =
+                thread::spawn(move || host.move_pages_while(|| ended.try_recv() == Err(TryRecvError::Empty)));
+            raise(&mut counter, &|| {});
+            drop(going);
+            mover.join().unwrap();
+            raise(&mut counter, &|| {});
+            counter = counter.fail_over();
+        }
+        raise(&mut counter, &|| {});
+    });
+    on_its_own_thread.join().unwrap();
 }
 
 /// Without swap, the host only unmaps shared pages, and leaves private ones.
@@ -77,6 +110,7 @@ fn raise_all(counter: &mut Counter, expected: &str, before_cut: impl Fn()) {
 struct HostMapping {
     process: Pid,
     offset_in_file: u64,
+    is_shared: bool,
 }
 
 impl HostMapping {
@@ -85,14 +119,19 @@ impl HostMapping {
     }
 
     fn find() -> Self {
+        Self::find_if_mapped().expect("a host process maps the counters")
+    }
+
+    fn find_if_mapped() -> Option<Self> {
         let in_child = |child: &str| {
             let maps = fs::read_to_string(format!("/proc/{child}/maps")).ok()?;
-            let offset = maps.lines().find(|line| line.starts_with(&Self::range()))?.split(' ').nth(2)?;
+            let mut fields = maps.lines().find(|line| line.starts_with(&Self::range()))?.split(' ');
+            let (is_shared, offset) = (fields.nth(1)?.ends_with('s'), fields.next()?);
             let process = Pid::from_raw(child.parse().ok()?)?;
-            Some(Self { process, offset_in_file: u64::from_str_radix(offset, 16).ok()? })
+            Some(Self { process, offset_in_file: u64::from_str_radix(offset, 16).ok()?, is_shared })
         };
         let children = fs::read_to_string("/proc/thread-self/children").unwrap();
-        children.split_whitespace().find_map(in_child).expect("a host process maps the counters")
+        children.split_whitespace().find_map(in_child)
     }
 
     fn advise(&self, advice: i32) -> io::Result<()> {
