@@ -66,8 +66,8 @@ impl Peers {
             blobs_sought: 0,
             large_files: LargeFiles::new(blobs.clone(), waker.clone()),
             late_tree: LateTree::new(blobs.clone()),
-            copies: Copies::new(own.credentials.clone(), own.service, own.uplink, copy_rate, waker),
-            links: Links::new(own, sockets, registry)?,
+            copies: Copies::new(own.credentials.clone(), own.service, own.uplink, copy_rate, waker.clone()),
+            links: Links::new(own, sockets, registry, waker)?,
             told_percent: 0,
         })
     }

@@ -2,9 +2,12 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
 
 use bytes::BytesMut;
 use mio::net::UdpSocket;
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::net::sockopt;
@@ -17,8 +20,8 @@ const LONGEST_RUN: usize = 65_000;
 const RUNS_AT_ONCE: usize = 2;
 
 pub struct Socket {
-    socket: UdpSocket,
-    offload: UdpSocketState,
+    socket: Arc<UdpSocket>,
+    offload: Arc<UdpSocketState>,
     incoming: Vec<u8>,
 }
 
@@ -27,6 +30,13 @@ pub struct Datagrams {
     pub from: SocketAddr,
     bytes: BytesMut,
     size: usize,
+}
+
+impl Datagrams {
+    /// Of all together.
+    pub fn size(&self) -> usize {
+        self.bytes.len()
+    }
 }
 
 impl Iterator for Datagrams {
@@ -46,11 +56,20 @@ impl Socket {
         sockopt::set_socket_send_buffer_size_force(&socket, SOCKET_BUFFER)
             .or_else(|_| sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER))?;
         let offload = UdpSocketState::new((&socket).into())?;
-        Ok(Self { socket, offload, incoming: vec![0; RUNS_AT_ONCE << u16::BITS] })
+        Ok(Self {
+            socket: socket.into(),
+            offload: offload.into(),
+            incoming: vec![0; RUNS_AT_ONCE << u16::BITS],
+        })
+    }
+
+    /// The same socket, for another thread. Only the original can receive.
+    pub fn for_sending(&self) -> Self {
+        Self { socket: Arc::clone(&self.socket), offload: Arc::clone(&self.offload), incoming: Vec::new() }
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.socket, token, Interest::READABLE)
+        registry.register(&mut SourceFd(&self.socket.as_raw_fd()), token, Interest::READABLE)
     }
 
     pub fn port(&self) -> io::Result<u16> {
@@ -63,7 +82,7 @@ impl Socket {
         let mut buffers: [_; RUNS_AT_ONCE] =
             std::array::from_fn(|_| buffers.next().expect("it has that size"));
         let mut runs = [RecvMeta::default(); RUNS_AT_ONCE];
-        let count = match self.offload.recv((&self.socket).into(), &mut buffers, &mut runs) {
+        let count = match self.offload.recv((&*self.socket).into(), &mut buffers, &mut runs) {
             Ok(count) => count,
             Err(error) => return error.kind() != io::ErrorKind::WouldBlock,
         };
@@ -82,6 +101,6 @@ impl Socket {
         let quinn_proto::Transmit { destination, size, segment_size, .. } = transmit;
         let run = Transmit { destination, ecn: None, contents: &bytes[..size], segment_size, src_ip: None };
         // A full buffer or a missing route is packet loss.
-        let _ = self.offload.try_send((&self.socket).into(), &run);
+        let _ = self.offload.try_send((&*self.socket).into(), &run);
     }
 }

@@ -1,18 +1,19 @@
-//! One link, and its turns on the machine's network.
+//! One link: what is known of its peer, and where its [`Flow`] is.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use budget::settings::link::{
-    CONTENDED_FOR, FAR, FARTHEST, LEVEL_WITHIN, LONGEST_REPAIR, TELLING_WAIT, WORTH_PACKING,
-};
-use budget::settings::window::COMMIT_TIME;
+use budget::settings::link::{FAR, FARTHEST, LONGEST_REPAIR};
 use bytes::Bytes;
 use hosting::channel::Incarnation;
-use hosting::uplink::{Standing, Turns, Uplink};
+use hosting::uplink::Uplink;
+use mio::Waker;
 use wire::quic::{self, Datagrams, Lane};
 
+use super::flow::{Flow, ROUND, Readings, Share};
 use super::packing::Packer;
+use super::pump::{Meter, Order, Pump};
 use super::sockets::{Side, Sockets};
 
 /// Far above what a primary sends unacknowledged. Only repeats to a stopped peer add up to it.
@@ -21,18 +22,20 @@ const MAX_BACKLOG: usize = 256 << 20;
 const SILENCE: Duration = Duration::from_millis(500);
 
 pub(super) struct Link {
-    quic: quic::Link,
+    /// It has one or the other.
+    flow: Option<Box<Flow>>,
+    pump: Option<Pump>,
+    meter: Meter,
+    /// For the pump, and from it.
+    orders: Vec<Order>,
+    frames: Vec<Bytes>,
+    share: Share,
+    /// As of the last call that could change them.
+    readings: Readings,
+    address: SocketAddr,
     pub side: Side,
     pub incarnation: Incarnation,
     pub made_at: Instant,
-    turns: Turns,
-    /// Set while its backlog waits for a turn on the machine's link.
-    turn_at: Option<Instant>,
-    /// Set for as long as a commit should take, after it had to wait long for one. A burst of its own also waits,
-    /// and if that counted for longer, the link would be blamed for a slow disk and the program starved.
-    waited_until: Option<Instant>,
-    /// Set for much longer, if its turns came so slowly that compressing would have been quicker.
-    contended_until: Option<Instant>,
     packer: Packer,
     /// What was last said about checkpoints, by this end and by the peer.
     pub told_checkpointing: bool,
@@ -44,15 +47,19 @@ pub(super) struct Link {
 
 impl Link {
     pub fn new(now: Instant, quic: quic::Link, side: Side, incarnation: Incarnation, uplink: Uplink) -> Self {
+        let flow = Box::new(Flow::new(quic, uplink));
         Self {
-            quic,
+            readings: flow.readings(),
+            address: flow.quic.address(),
+            flow: Some(flow),
+            pump: None,
+            meter: Meter::default(),
+            orders: Vec::new(),
+            frames: Vec::new(),
+            share: Share::default(),
             side,
             incarnation,
             made_at: now,
-            turns: Turns::new(uplink),
-            turn_at: None,
-            waited_until: None,
-            contended_until: None,
             packer: Packer::default(),
             told_checkpointing: false,
             peer_is_checkpointing: false,
@@ -63,23 +70,23 @@ impl Link {
     }
 
     pub fn address(&self) -> SocketAddr {
-        self.quic.address()
+        self.address
     }
 
     pub fn is_established(&self) -> bool {
-        self.quic.is_established()
+        self.readings.is_established
     }
 
     pub fn backlog(&self) -> usize {
-        self.quic.backlog()
+        self.readings.backlog
     }
 
     pub fn is_contended(&self) -> bool {
-        self.turn_at.or(self.waited_until).is_some()
+        self.readings.is_contended
     }
 
     pub fn silent_since(&self) -> Option<Instant> {
-        if self.is_established() { self.quic.silent_since() } else { Some(self.made_at) }
+        if self.is_established() { self.readings.silent_since } else { Some(self.made_at) }
     }
 
     pub fn overdue_at(&self) -> Option<Instant> {
@@ -88,73 +95,111 @@ impl Link {
 
     /// On a short path, all but the shortest is the machines' doing and not the network's.
     pub fn round_trip(&self) -> Option<Duration> {
-        self.quic
-            .round_trips()
+        self.readings
+            .round_trips
             .map(|(usual, shortest)| if usual < FAR { shortest } else { usual.min(FARTHEST) })
     }
 
     /// How much longer than a round trip an epoch takes, for the packets that it loses.
     pub fn repair(&self) -> Option<Duration> {
         let round_trip = self.round_trip()?;
-        Some(if self.quic.is_lossy() { LONGEST_REPAIR.min(2 * round_trip) } else { Duration::ZERO })
+        Some(if self.readings.is_lossy { LONGEST_REPAIR.min(2 * round_trip) } else { Duration::ZERO })
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.turn_at.into_iter().chain(self.quic.deadline()).min()
+        self.flow.as_ref()?.deadline()
     }
 
     pub fn hurry(&mut self) {
-        self.quic.hurry();
+        match &mut self.flow {
+            Some(flow) => flow.quic.hurry(),
+            None => self.orders.push(Order::Hurry),
+        }
     }
 
     /// Compresses a message, if that pays.
     pub fn pack(&mut self, parts: &[Bytes]) -> Option<Bytes> {
-        self.contended_until.and_then(|_| self.packer.pack(parts))
+        self.readings.is_worth_packing.then(|| self.packer.pack(parts))?
     }
 
     pub fn send(&mut self, lane: Lane, parts: &[Bytes]) {
         if self.backlog() < MAX_BACKLOG {
-            self.quic.send(lane, parts);
-        }
-    }
-
-    /// Lets up to `most` of the backlog go, as far as its turns allow. `least` is the smallest backlog of any link.
-    pub fn take_turns(
-        &mut self,
-        now: Instant,
-        most: usize,
-        least: usize,
-        heavy: bool,
-    ) -> Result<usize, quic::Error> {
-        let backlog = self.backlog();
-        let standing = Standing { heavy, behind: backlog > 2 * least + LEVEL_WITHIN };
-        self.turn_at =
-            self.turns.take(now, backlog.min(most), standing, |limit| self.quic.hand_over(now, limit))?;
-        self.waited_until.take_if(|until| now >= *until);
-        self.contended_until.take_if(|until| now >= *until);
-        if self.turn_at.is_some_and(|at| at >= now + TELLING_WAIT) {
-            self.waited_until = Some(now + COMMIT_TIME);
-            if self.turns.is_slower_than(now, WORTH_PACKING) {
-                self.contended_until = Some(now + CONTENDED_FOR);
+            self.readings.backlog += parts.iter().map(Bytes::len).sum::<usize>();
+            match &mut self.flow {
+                Some(flow) => flow.quic.send(lane, parts),
+                None => self.orders.push(Order::Send(lane, parts.to_vec())),
             }
         }
-        Ok(backlog - self.backlog())
-    }
-
-    pub fn transmit(&mut self, now: Instant, sockets: &Sockets, only_frames: bool) {
-        self.quic.transmit(now, sockets.get(self.side), only_frames);
     }
 
     pub fn handle(&mut self, now: Instant, datagrams: Datagrams) {
-        self.quic.handle(now, datagrams);
+        match &mut self.flow {
+            Some(flow) => Order::Handle(datagrams).carry_out(now, flow, &mut self.meter),
+            None => self.orders.push(Order::Handle(datagrams)),
+        }
     }
 
-    pub fn receive(&mut self) -> Result<Vec<Bytes>, quic::Error> {
-        let mut frames = Vec::new();
-        self.quic.receive(|frame| frames.push(frame)).map(|()| frames)
+    /// Lends the flow to a thread of its own, if it has that much to do.
+    pub fn lend_if_rushed(&mut self, share: Share, sockets: &Sockets, waker: &Arc<Waker>) {
+        self.share = share;
+        let is_rushed = |flow: &mut Box<Flow>| {
+            self.meter.take_rush(flow.quic.backlog())
+                && flow.quic.is_established()
+                && image::spare_cores() > 1
+        };
+        if let Some(flow) = self.flow.take_if(is_rushed) {
+            self.pump =
+                Some(Pump::start(flow, share, sockets.get(self.side).for_sending(), Arc::clone(waker)));
+        }
+    }
+
+    fn visit_pump(&mut self, now: Instant) -> Result<(), quic::Error> {
+        let Some(pump) = &self.pump else { return Ok(()) };
+        let (mut flow, outcome) = match pump.exchange(&mut self.orders, self.share, &mut self.frames) {
+            Ok(readings) => {
+                self.readings = readings;
+                return Ok(());
+            }
+            Err(returned) => returned,
+        };
+        self.orders.drain(..).for_each(|order| order.carry_out(now, &mut flow, &mut self.meter));
+        (self.flow, self.pump) = (Some(flow), None);
+        outcome
+    }
+
+    /// Lets a round of the backlog go, as far as its turns allow. Says whether another round could follow.
+    pub fn take_turns(&mut self, now: Instant) -> Result<bool, quic::Error> {
+        self.visit_pump(now)?;
+        self.flow.as_mut().map_or(Ok(false), |flow| Ok(flow.take_turns(now, self.share)? == ROUND))
+    }
+
+    pub fn transmit(&mut self, now: Instant, sockets: &Sockets, only_frames: bool) {
+        if let Some(flow) = &mut self.flow {
+            flow.quic.transmit(now, sockets.get(self.side), only_frames);
+            self.readings = flow.readings();
+        }
+    }
+
+    #[cfg(test)]
+    pub fn is_lent(&self) -> bool {
+        self.pump.is_some()
+    }
+
+    /// Whether [`receive`](Self::receive) has frames already.
+    pub fn has_frames(&self) -> bool {
+        !self.frames.is_empty()
+    }
+
+    pub fn receive(&mut self, now: Instant) -> Result<Vec<Bytes>, quic::Error> {
+        self.visit_pump(now)?;
+        if let Some(flow) = &mut self.flow {
+            flow.quic.receive(|frame| self.frames.push(frame))?;
+            self.readings = flow.readings();
+        }
+        Ok(std::mem::take(&mut self.frames))
     }
 
     pub fn close(self, now: Instant, sockets: &mut Sockets) {
-        self.quic.close(now, sockets.get(self.side));
+        self.flow.into_iter().for_each(|flow| flow.quic.close(now, sockets.get(self.side)));
     }
 }

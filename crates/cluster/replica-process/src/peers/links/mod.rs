@@ -4,24 +4,27 @@
 //! short outages. It is replaced when its peer has restarted, or answers a dial and not the link. Its frames are
 //! then lost. A replica that has missed a move learns of it from the first newcomer that calls.
 
+mod flow;
 mod handshake;
 mod header;
 mod link;
 mod packing;
 mod peer;
+mod pump;
 mod sockets;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use hosting::channel::{Incarnation, Verdict};
 use hosting::uplink::Uplink;
-use mio::{Registry, Token};
+use mio::{Registry, Token, Waker};
 use model::{NodeAddress, Placement};
 use replica::Message;
 use state::Moment;
@@ -29,6 +32,7 @@ use wire::quic::{self, Lane};
 use wire::tls::{self, Connection, Route};
 use wire::{Credentials, NodeId, Role, ServiceId};
 
+use self::flow::Share;
 use self::handshake::Handshake;
 pub(crate) use self::header::Arrived;
 use self::header::Greeting;
@@ -40,9 +44,6 @@ pub(crate) use self::sockets::Sockets;
 
 /// Connections that have not said who they are. The oldest gives way, so strangers block nobody.
 const MAX_ARRIVALS: usize = 32;
-
-/// Encrypting and sending this many bytes takes twice as long as starting a thread.
-const WORTH_A_THREAD: usize = 192 << 10;
 
 /// Who this end is.
 pub(crate) struct Own {
@@ -57,6 +58,7 @@ pub(crate) struct Links {
     own: Own,
     sockets: Sockets,
     registry: Registry,
+    waker: Arc<Waker>,
     last_token: Token,
     placement: Placement,
     peers: BTreeMap<NodeId, Peer>,
@@ -68,11 +70,12 @@ pub(crate) struct Links {
 
 impl Links {
     /// Uses the tokens above the sockets'.
-    pub fn new(own: Own, sockets: Sockets, registry: &Registry) -> Result<Self> {
+    pub fn new(own: Own, sockets: Sockets, registry: &Registry, waker: Arc<Waker>) -> Result<Self> {
         let (placement, peers, arrivals) = Default::default();
         Ok(Self {
             own,
             registry: registry.try_clone()?,
+            waker,
             last_token: Token(sockets.token.0 + 1),
             sockets,
             placement,
@@ -258,30 +261,26 @@ impl Links {
     }
 
     fn transmit(&mut self, now: Instant, only_frames: bool) {
-        let least = self.links().map(Link::backlog).min().unwrap_or(0);
+        let share = Share { least: self.links().map(Link::backlog).min().unwrap_or(0), heavy: self.heavy };
+        for link in self.peers.values_mut().filter_map(|peer| peer.link.as_mut()) {
+            link.lend_if_rushed(share, &self.sockets, &self.waker);
+        }
         // Links take their turns by rounds, so that each has as much to send as the others.
-        let mut bulky = 0;
-        loop {
-            let mut eager = 0;
+        let mut has_more = true;
+        while std::mem::take(&mut has_more) {
             for peer in self.peers.values_mut() {
-                let Some(link) = &mut peer.link else { continue };
-                match link.take_turns(now, WORTH_A_THREAD, least, self.heavy) {
-                    Ok(taken) => eager += usize::from(taken == WORTH_A_THREAD),
+                match peer.link.as_mut().map_or(Ok(false), |link| link.take_turns(now)) {
+                    Ok(is_eager) => has_more |= is_eager,
                     Err(cause) => {
                         peer.hang_up(now, &mut self.sockets);
                         self.rejected += u64::from(is_rejection(&cause.into()));
                     }
                 }
             }
-            bulky = bulky.max(eager);
-            if eager == 0 {
-                break;
-            }
         }
-        let (links, sockets) = (self.peers.values_mut().filter_map(|peer| peer.link.as_mut()), &self.sockets);
-        image::on_cores(bulky, links, |links| {
-            links.for_each(|link| link.transmit(now, sockets, only_frames))
-        });
+        for link in self.peers.values_mut().filter_map(|peer| peer.link.as_mut()) {
+            link.transmit(now, &self.sockets, only_frames);
+        }
         for peer in self.peers.values_mut().filter(|peer| peer.link.is_some()) {
             if let Err(cause) = peer.check_silence(now) {
                 peer.hang_up(now, &mut self.sockets);
@@ -301,7 +300,9 @@ impl Links {
     /// Whether [`receive`](Self::receive) may have more.
     pub fn is_readable(&self) -> bool {
         let dialled = self.peers.values().filter_map(|peer| peer.handshake.as_ref());
-        self.sockets.is_readable() || dialled.chain(&self.arrivals).any(|handshake| handshake.is_ready)
+        self.sockets.is_readable()
+            || self.links().any(Link::has_frames)
+            || dialled.chain(&self.arrivals).any(|handshake| handshake.is_ready)
     }
 
     pub fn receive(&mut self, now: Instant) -> Vec<Arrived> {

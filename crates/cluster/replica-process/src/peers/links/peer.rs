@@ -122,7 +122,7 @@ impl Peer {
 
     pub fn receive(&mut self, now: Instant, node: NodeId, arrived: &mut Vec<Arrived>) -> Result<()> {
         let Some(link) = &mut self.link else { return Ok(()) };
-        for frame in link.receive()? {
+        for frame in link.receive(now)? {
             match Header::split(frame)? {
                 (Header::Message, message) => arrived.push(Arrived::Message(node, message)),
                 (Header::Packed, packed) => arrived.push(Arrived::Message(node, packing::unpack(&packed)?)),
