@@ -44,6 +44,7 @@ impl Cores {
         }
         let others = if place == Place::Half { last_half(&usual, first_sibling) } else { usual };
         let serving = self.home.as_ref().map_or(others, |(core, _)| set_of(&[*core]));
+        image::set_spare_cores(others);
         let own = rustix::process::getpid();
         // Threads and processes that start later inherit these.
         for member in family::members(own) {
