@@ -144,3 +144,36 @@ TEST(a_message_is_its_sleeping_receivers_as_soon_as_it_is_sent) {
         CHECK_EQ(outcome_of(child), 0);
     }
 }
+
+TEST(a_semaphore_goes_to_its_sleepers_in_order_as_far_as_it_reaches) {
+    int id = semget(IPC_PRIVATE, 1, 0600), needs[] = {3, 1, 1, 2};
+    pid_t sleepers[4];
+    for (int i = 0; i < 4; i++) {
+        sleepers[i] = IN_CHILD(CHECK_EQ(semop(id, &(struct sembuf){0, -needs[i], 0}, 1), 0));
+        while (semctl(id, 0, GETNCNT) <= i) usleep(1000);
+    }
+    CHECK_EQ(semop(id, &(struct sembuf){0, 2, 0}, 1), 0);
+    CHECK(semctl(id, 0, GETVAL) == 0 && semctl(id, 0, GETNCNT) == 2);
+    CHECK_EQ(semctl(id, 0, GETPID), sleepers[2]);
+    CHECK_EQ(outcome_of(sleepers[1]) | outcome_of(sleepers[2]), 0);
+    CHECK_EQ(semctl(id, 0, SETVAL, 6), 0);
+    CHECK_EQ(semctl(id, 0, GETVAL), 1);
+    CHECK_EQ(semctl(id, 0, IPC_RMID), 0);
+    CHECK_EQ(outcome_of(sleepers[0]) | outcome_of(sleepers[3]), 0);
+}
+
+TEST(a_sleeper_for_several_semaphores_takes_them_once_all_are_there) {
+    int id = semget(IPC_PRIVATE, 3, 0600);
+    CHECK_EQ(semctl(id, 2, SETVAL, 2), 0);
+    struct sembuf all[] = {{0, -1, SEM_UNDO}, {1, -1, 0}, {2, -1, 0}, {2, 0, 0}};
+    pid_t child = IN_CHILD(CHECK_EQ(semop(id, all, 4), 0));
+    while (semctl(id, 0, GETNCNT) != 1) usleep(1000);
+    CHECK_EQ(semop(id, &(struct sembuf){0, 1, 0}, 1), 0);
+    CHECK(semctl(id, 0, GETNCNT) == 0 && semctl(id, 1, GETNCNT) == 1);
+    CHECK_EQ(semop(id, &(struct sembuf){1, 1, 0}, 1), 0);
+    CHECK(semctl(id, 1, GETVAL) == 1 && semctl(id, 2, GETZCNT) == 1);
+    CHECK_EQ(semop(id, &(struct sembuf){2, -1, 0}, 1), 0);
+    CHECK_EQ(outcome_of(child), 0);
+    CHECK(semctl(id, 0, GETVAL) == 1 && semctl(id, 1, GETVAL) == 0 && semctl(id, 2, GETVAL) == 0);
+    CHECK_EQ(semctl(id, 0, IPC_RMID), 0);
+}

@@ -46,6 +46,7 @@ pub enum Next {
 /// Why a thread has left its CPU.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sleep {
+    /// Or on a semaphore. Others may be waiting for what it gets.
     OnFutex,
     /// It waits for nothing, but lets others go first.
     Yielding,
@@ -64,10 +65,6 @@ pub(crate) struct Scheduler {
 impl Scheduler {
     pub fn make_ready(&mut self, tid: Tid) {
         self.ready.push_back(tid);
-    }
-
-    pub fn put_first(&mut self, tid: Tid) {
-        self.ready.push_front(tid);
     }
 
     /// Brings a thread into the kernel, if the host has it.
@@ -101,11 +98,12 @@ impl Kernel {
     /// it gets [`Next::Leave`] or the kernel drops it. Call this until `None` after every other entry.
     pub fn poll_woken(&mut self) -> Option<Tid> {
         while let Some(tid) = self.scheduler.ready.pop_front() {
-            if self.tasks.threads.contains_key(&tid)
-                && !self.waits.is_asleep(tid)
-                && !self.is_held_back(tid)
-                && self.scheduler.running.insert(tid)
-            {
+            if !self.tasks.threads.contains_key(&tid) || self.waits.is_asleep(tid) {
+                continue;
+            }
+            if self.is_held_back(tid) {
+                self.hand_on_pick(tid);
+            } else if self.scheduler.running.insert(tid) {
                 return Some(tid);
             }
         }
@@ -129,6 +127,7 @@ impl Kernel {
                 None => cx.return_to_program(),
             }
         };
+        self.hand_on_pick(tid);
         self.scheduler.note(tid, next)
     }
 
@@ -136,24 +135,6 @@ impl Kernel {
     /// whichever address space. Its waker counts on what it will do, as when the two open a FIFO.
     pub fn is_at_rendezvous(&self, tid: Tid) -> bool {
         self.waits.is_at_rendezvous(tid)
-    }
-
-    /// Whether a thread that has been woken was in a call that touches no memory if it has to wait again. When many
-    /// wait for one thing, most do, and it is cheaper to find that out from another address space than to go to theirs.
-    pub fn may_be_in_herd(&self, tid: Tid) -> bool {
-        use syscalls::Sysno::*;
-        let number = self.tasks.registers[tid].rax;
-        self.waits.has_unfinished(tid)
-            && [accept, accept4, read, recvfrom, flock].iter().any(|call| call.id() as u64 == number)
-    }
-
-    /// Whether more than so many such threads wait to be handed out, not counting those of one space.
-    pub fn has_woken_herd(&self, beside: Option<SpaceId>, more_than: usize) -> bool {
-        let is_elsewhere =
-            |tid: &&Tid| self.tasks.threads.get(tid).is_some_and(|it| Some(it.space) != beside);
-        let mut herd =
-            self.scheduler.ready.iter().filter(is_elsewhere).filter(|&&tid| self.may_be_in_herd(tid));
-        self.scheduler.ready.len() > more_than && herd.nth(more_than).is_some()
     }
 
     /// Whether a thread that has been woken was in a call, and nothing that it waited for has happened.
@@ -189,6 +170,9 @@ impl Kernel {
     pub fn sleep_of(&self, tid: Tid, now: Moment) -> Sleep {
         match self.waits.channels_of(tid) {
             Some([(Channel::Futex(..), _)]) => Sleep::OnFutex,
+            Some([_, (Channel::SystemV(..), _)]) if self.system_v.semaphores.wanted.contains_key(&tid) => {
+                Sleep::OnFutex
+            }
             Some([]) if self.alarms.get(Alarm::Wake(tid)).is_some_and(|due| due <= now) => Sleep::Yielding,
             _ => Sleep::Other,
         }
@@ -284,6 +268,7 @@ impl Call<'_> {
         fs::release_claim(self);
         self.end_replacing();
         self.release_kept_files();
+        self.kernel.system_v.semaphores.wanted.remove(&self.tid);
     }
 
     /// Has the thread make its call again, from the program.

@@ -2,6 +2,7 @@
 //!
 //! Waking a thread only makes its call run again, so a needless wake-up is harmless.
 
+mod herds;
 mod lines;
 
 use serde::{Deserialize, Serialize};
@@ -132,6 +133,8 @@ state::saved! {
     #[derive(Default)]
     pub(crate) struct Waits {
         calls: Map<Tid, Unfinished, 2>,
+        /// Woken threads behind which a [herd](herds) still sleeps on this channel.
+        picked: Map<Tid, Channel, 92>,
     }
     derived {
         lines: lines::Lines,
@@ -173,10 +176,6 @@ impl Waits {
         self.calls.get(&tid).map(|call| &call.channels[..])
     }
 
-    pub fn has_unfinished(&self, tid: Tid) -> bool {
-        self.calls.get(&tid).is_some()
-    }
-
     pub fn has_timed_out(&self, tid: Tid) -> bool {
         self.calls.get(&tid).is_some_and(|call| !call.progress.woken)
     }
@@ -202,7 +201,7 @@ impl Waits {
 
     /// Who waits on a channel for any of these events, longest first.
     pub fn waiters(&self, channel: Channel, events: u32) -> impl Iterator<Item = Tid> + '_ {
-        self.lines.waiters(channel, events)
+        self.lines.sleepers(channel, events).map(|(tid, _)| tid)
     }
 
     /// Moves a sleeper to the back of another channel's line.
@@ -232,9 +231,19 @@ impl Waits {
 impl Kernel {
     /// Tells the threads and pollers that wait on a channel that these events happened.
     pub(crate) fn notify(&mut self, channel: Channel, events: Ready) {
-        let waiters: SmallVec<[Tid; 4]> = self.waits.waiters(channel, events.bits()).collect();
-        for tid in waiters {
+        let is_herd =
+            self.waits.lines.has_several(channel) && !events.intersects(Ready::ERROR | Ready::HANG_UP);
+        let mut has_turns = false;
+        let at_once = self.waits.lines.sleepers(channel, events.bits()).filter_map(|(tid, wanted)| {
+            let waits_its_turn = is_herd && wanted & herds::IN_TURN != 0;
+            has_turns |= waits_its_turn;
+            (!waits_its_turn).then_some(tid)
+        });
+        for tid in SmallVec::<[Tid; 4]>::from_iter(at_once) {
             self.wake(tid, true);
+        }
+        if has_turns {
+            self.pick_from_herd(channel);
         }
         if !self.waits.watchful.is_empty() {
             self.waits.watchful.clear();
@@ -246,9 +255,16 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn put_to_sleep(&mut self, tid: Tid, wait: Wait, progress: Progress) {
+    pub(crate) fn put_to_sleep(&mut self, tid: Tid, mut wait: Wait, progress: Progress) {
+        self.mark_turns(tid, &mut wait);
         self.waits.enter(tid, Progress { resumed: true, woken: false, ..progress }, wait.channels);
         self.alarms.set(Alarm::Wake(tid), wait.deadline);
+    }
+
+    /// Wakes a thread whose call has been carried out for it, with a note that says so.
+    pub(crate) fn wake_with_note(&mut self, tid: Tid, note: u64) {
+        self.wake(tid, true);
+        self.waits.calls[tid].progress.note = note;
     }
 
     /// Has a sleeping thread make its call again. Returns whether it was asleep.

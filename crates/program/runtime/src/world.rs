@@ -14,8 +14,6 @@ use crate::protocol::{Boot, HOLD, LOOK, Message};
 use crate::saving::Outbox;
 use crate::{entry, logging};
 
-/// More threads of other spaces than this, woken together, probably waited for the same thing.
-const HERD: usize = 8;
 /// Adding up the sizes of the kernel's tables takes as long as a call.
 const STEPS_BETWEEN_SIZES: u32 = 64;
 
@@ -167,15 +165,12 @@ impl World {
     }
 
     fn admit(&mut self) {
-        // All of a herd look here or none, since the first to look gets what they waited for.
-        let own_space = self.host.scheduler.own_space();
-        let is_herd = self.kernel.has_woken_herd(own_space, HERD);
         loop {
             while let Some(tid) = self.kernel.poll_woken() {
                 let space = self.kernel.space_of(tid);
-                let is_in_herd = is_herd && own_space != Some(space) && self.kernel.may_be_in_herd(tid);
-                let resumes_here = is_in_herd || self.kernel.is_at_rendezvous(tid);
-                if !resumes_here || self.kernel.resume(&mut self.host, tid) == Next::Resume {
+                if !self.kernel.is_at_rendezvous(tid)
+                    || self.kernel.resume(&mut self.host, tid) == Next::Resume
+                {
                     self.host.scheduler.admit(
                         tid,
                         space,

@@ -330,6 +330,10 @@ impl Stack {
         ready
     }
 
+    pub fn has_socket(&self, id: SocketId) -> bool {
+        self.saved.sockets.contains_key(&id)
+    }
+
     /// The next socket with news, for wake-ups and edge-triggered polling. Any call that takes `now` may
     /// make events, for any socket, closed ones too. They are not saved: take them all before saving.
     pub fn next_event(&mut self) -> Option<(SocketId, Ready)> {

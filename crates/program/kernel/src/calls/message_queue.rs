@@ -6,7 +6,7 @@ use model::Sysctl;
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::Ready;
-use crate::system_v::messages::{Message, Queue};
+use crate::system_v::messages::{COPY, EXCEPT, Message, Queue};
 use crate::system_v::{Family, Found, INFO, IpcId, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE};
 use crate::task::CapabilitySet;
 use crate::wait::{Channel, OnSignal, Wait};
@@ -48,7 +48,7 @@ fn msgsnd(cx: &mut Call, id: IpcId, from: UserPtr<i64>, len: usize, flags: u32) 
     let channel = cx.resource(Family::Messages, id, WRITE)?.channel;
     let queue = cx.kernel.system_v.messages.queues[id];
     let (bytes, count) = (queue.bytes + len as u64, queue.count + 1);
-    if bytes.max(count) > queue.capacity {
+    if !queue.has_room_for(len as u64) {
         return wait(Wait::default().or(channel, Ready::WRITE), flags, Errno::EAGAIN);
     }
     if bytes.max(count) > Sysctl::QueueCapacity.initial() {
@@ -72,20 +72,10 @@ fn msgsnd(cx: &mut Call, id: IpcId, from: UserPtr<i64>, len: usize, flags: u32) 
 
 fn msgrcv(cx: &mut Call, id: IpcId, to: UserPtr<i64>, room: i64, wanted: i64, flags: u32) -> Outcome {
     const TRUNCATE: u32 = 0o10000;
-    const EXCEPT: u32 = 0o20000;
-    const COPY: u32 = 0o40000;
     require(flags & COPY == 0 || flags & (NO_WAIT | EXCEPT) == NO_WAIT, Errno::EINVAL)?;
     let room = usize::try_from(room).map_err(|_| Errno::EINVAL)?;
     let channel = cx.resource(Family::Messages, id, READ)?.channel;
-    let mut waiting = cx.kernel.system_v.messages.waiting.range((id, 0)..=(id, u64::MAX));
-    let found = match wanted {
-        _ if flags & COPY != 0 => waiting.nth(wanted as usize),
-        0 => waiting.next(),
-        1.. => waiting.find(|(_, message)| (message.kind == wanted) == (flags & EXCEPT == 0)),
-        _ => waiting
-            .filter(|(_, message)| message.kind <= wanted.saturating_neg())
-            .min_by_key(|(_, message)| message.kind),
-    };
+    let found = cx.kernel.system_v.messages.find(id, wanted, flags);
     let Some((&key, Message { kind, text })) = found.map(|(key, message)| (key, message.clone())) else {
         let rendezvous = Wait::default().or(channel, Ready::READ).or(Channel::SystemV(id, 0), Ready::READ);
         return wait(rendezvous, flags, Errno::ENOMSG);

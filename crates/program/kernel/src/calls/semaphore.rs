@@ -1,7 +1,5 @@
 //! System V semaphores.
 
-use std::collections::BTreeMap;
-
 use abi::{Errno, GuestAddr, TimeSpec, UserPtr};
 use model::Sysctl;
 use zerocopy::IntoBytes;
@@ -9,25 +7,15 @@ use zerocopy::IntoBytes;
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::Ready;
-use crate::system_v::semaphores::{LARGEST_VALUE, ONLY_LOOKS, Semaphore, Set};
-use crate::system_v::{Family, Found, INFO, IpcId, NO_WAIT, Permissions, READ, REMOVE, SET, STAT, WRITE};
+use crate::system_v::semaphores::{
+    FOR_INCREASE, FOR_ZERO, IS_DONE, LARGEST_VALUE, Obstacle, Operation, Semaphore, Set,
+};
+use crate::system_v::{Family, Found, INFO, IpcId, Permissions, READ, REMOVE, SET, STAT, WRITE};
 use crate::wait::{Channel, OnSignal, Wait};
 
 calls![semget, semop, semtimedop, semctl];
 
-const UNDO: u16 = 0x1000;
-
-/// What a blocked operation waits for, as the events of its wait.
-const FOR_INCREASE: Ready = Ready::READ;
-const FOR_ZERO: Ready = Ready::WRITE;
-
 abi::user_struct! {
-    struct Operation {
-        member: u16,
-        change: i16,
-        flags: u16,
-    }
-
     struct Status {
         permissions: Permissions,
         operated: [u64; 2],
@@ -66,48 +54,55 @@ fn semtimedop(
     count: usize,
     timeout: UserPtr<TimeSpec>,
 ) -> Outcome {
-    require(count > 0, Errno::EINVAL)?;
-    require(count as u64 <= cx.kernel.sysctl(Sysctl::MostSemaphoreOperations), Errno::E2BIG)?;
-    let operations = cx.read_array(operations, count)?;
-    let timeout = cx.read_timeout(timeout)?;
+    if cx.progress.note != IS_DONE {
+        operate(cx, id, operations, count, timeout)?;
+    }
+    let (now, sets) = (cx.wall_time().as_secs(), &mut cx.kernel.system_v.semaphores.sets);
+    if sets.get(&id).is_some_and(|set| set.operated != now) {
+        sets[id].operated = now;
+    }
+    Ok(0)
+}
+
+fn operate(
+    cx: &mut Call,
+    id: IpcId,
+    operations: UserPtr<Operation>,
+    count: usize,
+    timeout: UserPtr<TimeSpec>,
+) -> Outcome<()> {
+    let operations = match cx.kernel.system_v.semaphores.wanted.remove(&cx.tid) {
+        Some(operations) => operations,
+        None => {
+            require(count > 0, Errno::EINVAL)?;
+            require(count as u64 <= cx.kernel.sysctl(Sysctl::MostSemaphoreOperations), Errno::E2BIG)?;
+            let operations = cx.read_array(operations, count)?;
+            if let Some(timeout) = cx.read_timeout(timeout)? {
+                cx.deadline_after(timeout);
+            }
+            operations
+        }
+    };
     let alters = operations.iter().any(|operation| operation.change != 0);
     let channel = cx.resource(Family::Semaphores, id, if alters { WRITE } else { READ })?.channel;
-    let size = cx.kernel.system_v.semaphores.sets[id].size;
+    let semaphores = &mut cx.kernel.system_v.semaphores;
+    let size = semaphores.sets[id].size;
     require(operations.iter().all(|operation| operation.member < size), Errno::EFBIG)?;
-
-    let mut values = BTreeMap::new();
-    for &Operation { member, change, flags } in &operations {
-        let value = values
-            .entry(member)
-            .or_insert(i32::from(cx.kernel.system_v.semaphores.members[(id, member)].value));
-        *value += i32::from(change);
-        require(*value <= LARGEST_VALUE, Errno::ERANGE)?;
-        if *value < 0 || change == 0 && *value != 0 {
-            let deadline = timeout.map(|timeout| cx.deadline_after(timeout));
-            require(
-                u32::from(flags) & NO_WAIT == 0 && deadline.is_none_or(|deadline| cx.now() < deadline),
-                Errno::EAGAIN,
-            )?;
-            let events = if change == 0 { FOR_ZERO } else { FOR_INCREASE };
-            let marked = if alters { events } else { events | ONLY_LOOKS };
-            let wait = Wait::default().or(channel, marked).or(Channel::SystemV(id, member), events);
-            return wait.until(deadline).on_signal(OnSignal::Interrupt).block();
+    match semaphores.try_out(id, &operations) {
+        Ok(values) => {
+            let changed = semaphores.carry_out((id, cx.pid), &operations, values);
+            cx.kernel.announce_semaphores(id, changed);
+            Ok(())
+        }
+        Err(Obstacle::Fails(errno)) => fail(errno),
+        Err(Obstacle::Waits(member, events)) => {
+            let deadline = cx.progress.deadline;
+            require(deadline.is_none_or(|deadline| cx.now() < deadline), Errno::EAGAIN)?;
+            cx.kernel.system_v.semaphores.wanted.insert(cx.tid, operations);
+            let wait = Wait::default().or(channel, Ready::HANG_UP).or(Channel::SystemV(id, member), events);
+            wait.until(deadline).on_signal(OnSignal::Interrupt).block()
         }
     }
-
-    cx.kernel.system_v.semaphores.sets[id].operated = cx.wall_time().as_secs();
-    let semaphores = &mut cx.kernel.system_v.semaphores;
-    for (member, value) in values {
-        semaphores.members[(id, member)] = Semaphore { value: value as u16, last_user: cx.pid };
-    }
-    for operation in operations.iter().filter(|operation| operation.flags & UNDO != 0) {
-        let mut undo = semaphores.undo.remove(&(cx.pid, id)).unwrap_or_default();
-        let total = undo.entry(operation.member).or_default();
-        *total = total.saturating_sub(operation.change.into());
-        semaphores.undo.insert((cx.pid, id), undo);
-    }
-    cx.kernel.announce_semaphores(id);
-    Ok(0)
 }
 
 fn semctl(cx: &mut Call, id: IpcId, member: i32, command: u32, argument: GuestAddr) -> Outcome {
@@ -207,9 +202,9 @@ fn set_values(cx: &mut Call, id: IpcId, first: u16, values: &[u16]) -> Result<()
     let members = first..first + values.len() as u16;
     let semaphores = &mut cx.kernel.system_v.semaphores;
     semaphores.cancel_undo(id, members.clone());
-    for (member, &value) in members.zip(values) {
+    for (member, &value) in members.clone().zip(values) {
         semaphores.members[(id, member)] = Semaphore { value, last_user: cx.pid };
     }
-    cx.kernel.announce_semaphores(id);
+    cx.kernel.announce_semaphores(id, members);
     Ok(())
 }

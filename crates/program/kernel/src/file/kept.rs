@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use syscalls::x86_64::Sysno;
 
-use super::{Fd, FileId, TableId};
+use super::{Fd, FileId, Files, OpenFile, TableId};
+use crate::Tid;
 use crate::call::{Call, Outcome, Stop};
 use crate::calls::descriptor_arguments;
 use crate::fs::Node;
@@ -21,6 +22,13 @@ const UNNUMBERED: Fd = Fd(i32::MIN);
 pub(super) struct Kept {
     fd: Fd,
     file: FileId,
+}
+
+impl Files {
+    /// The first file of a sleeping call.
+    pub fn kept_by(&self, tid: Tid) -> Option<&OpenFile> {
+        self.kept.get(&tid).map(|kept| &self.open[kept.file])
+    }
 }
 
 impl Call<'_> {

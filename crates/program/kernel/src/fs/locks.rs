@@ -50,7 +50,7 @@ state::saved! {
     pub(super) struct Locks {
         /// With a serial number.
         held: Table<(Lockable, u64), Lock, 39>,
-        /// What threads have waited for on their processes' behalf. A row may outlast its wait.
+        /// What threads have waited for. A row may outlast its wait.
         wanted: Table<Tid, (Lockable, Lock), 44>,
         /// Tables of descriptors that own their record locks, as all do on Linux: a process's further ones, and those
         /// that processes share. Any other is its process's alone, and goes by that name.
@@ -276,11 +276,9 @@ fn first_conflict<'a>(cx: &'a Call, target: Lockable, lock: &Lock) -> Option<&'a
 fn acquire(cx: &mut Call, target: Lockable, mut lock: Lock, wait: bool) -> Outcome {
     if first_conflict(cx, target, &lock).is_some() {
         require(wait, Errno::EAGAIN)?;
-        if !lock.owner.is_a_file() {
-            forget_ended_waits(cx);
-            require(!would_deadlock(cx, target, &lock), Errno::EDEADLK)?;
-            cx.kernel.fs.locks.wanted.insert(cx.tid, (target, lock));
-        }
+        forget_ended_waits(cx);
+        require(lock.owner.is_a_file() || !would_deadlock(cx, target, &lock), Errno::EDEADLK)?;
+        cx.kernel.fs.locks.wanted.insert(cx.tid, (target, lock));
         return Wait::on(Channel::Locks(target)).block();
     }
     require_room(cx, target)?;
@@ -296,10 +294,20 @@ fn acquire(cx: &mut Call, target: Lockable, mut lock: Lock, wait: bool) -> Outco
     Ok(0)
 }
 
+/// For a thread that sleeps on [`Channel::Locks`].
+pub(crate) fn is_wanted_lock_free(kernel: &Kernel, tid: Tid) -> bool {
+    let Locks { held, wanted, .. } = &kernel.fs.locks;
+    let is_free =
+        |(target, lock): &(Lockable, Lock)| !held.range(target.rows()).any(|(_, it)| it.conflicts_with(lock));
+    wanted.get(&tid).is_none_or(is_free)
+}
+
 fn forget_ended_waits(cx: &mut Call) {
     let (wanted, waits) = (&mut cx.kernel.fs.locks.wanted, &cx.kernel.waits);
-    let still_waits =
-        |tid, target| waits.waiters(Channel::Locks(target), u32::MAX).any(|waiter| waiter == tid);
+    let still_waits = |tid, target| {
+        waits.is_asleep(tid)
+            && matches!(waits.channels_of(tid), Some([(it, _)]) if *it == Channel::Locks(target))
+    };
     let ended: Vec<_> = wanted
         .iter()
         .filter(|&(&tid, &(target, _))| !still_waits(tid, target))
@@ -315,8 +323,8 @@ fn forget_ended_waits(cx: &mut Call) {
 fn would_deadlock(cx: &Call, target: Lockable, lock: &Lock) -> bool {
     const MAX_STEPS: usize = 10;
     let holders = std::iter::successors(first_conflict(cx, target, lock), |held| {
-        let (target, wanted) =
-            cx.kernel.fs.locks.wanted.values().find(|(_, wanted)| wanted.owner == held.owner)?;
+        let mut wanted = cx.kernel.fs.locks.wanted.values().filter(|(_, wanted)| !wanted.owner.is_a_file());
+        let (target, wanted) = wanted.find(|(_, wanted)| wanted.owner == held.owner)?;
         first_conflict(cx, *target, wanted)
     });
     holders.take(MAX_STEPS).any(|held| held.owner == lock.owner)

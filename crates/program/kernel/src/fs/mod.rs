@@ -42,8 +42,8 @@ pub(crate) use self::import::copy_in;
 pub(crate) use self::inode::{Inode, InodeId, Kind, Regular, Timestamp};
 pub(crate) use self::inotify::{Inotify, report};
 pub(crate) use self::locks::{
-    Lockable, drop_file_locks, drop_process_locks, forget_table, has_locks, lock_records, lock_whole_file,
-    set_table_apart, share_process_locks,
+    Lockable, drop_file_locks, drop_process_locks, forget_table, has_locks, is_wanted_lock_free,
+    lock_records, lock_whole_file, set_table_apart, share_process_locks,
 };
 pub(crate) use self::names::{Renaming, create, find_socket, free_inodes, link, make_socket, remove, rename};
 pub(crate) use self::node::{Node, note_access};

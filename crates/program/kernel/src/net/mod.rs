@@ -34,7 +34,7 @@ pub(crate) use self::netlink::Netlink;
 pub(crate) use self::socket::{OpenSocket, Socket, limit_by_timeout};
 pub(crate) use self::transport::{Envelope, Flags, Kind, Name, Received};
 pub(crate) use self::unix::{Unix, open_system_log};
-use crate::file::{Body, FileId, OpenFile};
+use crate::file::{Body, FileId, OpenFile, Ready};
 use crate::wait::Channel;
 use crate::{Host, Kernel, Launch};
 
@@ -163,6 +163,12 @@ impl Kernel {
     /// Has no reset wait any longer for its peer to take what came before.
     pub fn send_owed_resets(&mut self, now: Moment) {
         self.with_stack(|stack| stack.send_owed_resets(now));
+    }
+
+    /// Whether a poller of the socket has a reason to look. Another thread may have closed it.
+    pub(crate) fn may_have_events(&self, socket: tcp::SocketId, events: u32) -> bool {
+        let stack = &self.net.stack;
+        !stack.has_socket(socket) || Ready::from(stack.readiness(socket)).bits() & events != 0
     }
 
     /// Every change to the stack goes through here, so that none of its events is left unannounced.

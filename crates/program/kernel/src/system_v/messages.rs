@@ -38,3 +38,41 @@ state::saved! {
         pub waiting: Weighed<(IpcId, u64), Message, 29>,
     }
 }
+
+/// Flags of `msgrcv`.
+pub(crate) const EXCEPT: u32 = 0o20000;
+pub(crate) const COPY: u32 = 0o40000;
+
+impl Queue {
+    pub fn has_room_for(&self, len: u64) -> bool {
+        self.bytes.saturating_add(len).max(self.count + 1) <= self.capacity
+    }
+}
+
+impl Messages {
+    /// The one that `msgrcv` would give.
+    pub fn find(&self, id: IpcId, wanted: i64, flags: u32) -> Option<(&(IpcId, u64), &Message)> {
+        let mut waiting = self.waiting.range((id, 0)..=(id, u64::MAX));
+        match wanted {
+            _ if flags & COPY != 0 => waiting.nth(wanted as usize),
+            0 => waiting.next(),
+            1.. => waiting.find(|(_, message)| (message.kind == wanted) == (flags & EXCEPT == 0)),
+            _ => waiting
+                .filter(|(_, message)| message.kind <= wanted.saturating_neg())
+                .min_by_key(|(_, message)| message.kind),
+        }
+    }
+
+    /// Whether the `msgrcv` in these registers would end.
+    pub fn can_receive(&self, registers: &abi::Registers) -> bool {
+        let [id, _, _, wanted, flags, _] = registers.call_arguments();
+        let id = IpcId(id as i32);
+        !self.queues.contains_key(&id) || self.find(id, wanted as i64, flags as u32).is_some()
+    }
+
+    /// The same for `msgsnd`.
+    pub fn can_send(&self, registers: &abi::Registers) -> bool {
+        let [id, _, len, ..] = registers.call_arguments();
+        self.queues.get(&IpcId(id as i32)).is_none_or(|queue| queue.has_room_for(len))
+    }
+}

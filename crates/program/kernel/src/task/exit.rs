@@ -92,6 +92,7 @@ impl Kernel {
     fn remove_thread(&mut self, tid: Tid) -> Thread {
         self.scheduler.forget(tid);
         self.waits.take_unfinished(tid);
+        self.hand_on_pick(tid);
         self.alarms.set(Alarm::Wake(tid), None);
         let thread = self.tasks.threads.remove(&tid).expect("the thread exists");
         self.tasks.members.remove(&(thread.pid, tid));

@@ -51,8 +51,13 @@ impl Lines {
         }
     }
 
-    pub fn waiters(&self, channel: Channel, events: u32) -> impl Iterator<Item = Tid> + '_ {
+    pub fn has_several(&self, channel: Channel) -> bool {
+        self.0.get(&channel).is_some_and(|line| !line.earlier.is_empty())
+    }
+
+    /// Those that wait for any of these events, with all of theirs.
+    pub fn sleepers(&self, channel: Channel, events: u32) -> impl Iterator<Item = (Tid, u32)> + '_ {
         let line = self.0.get(&channel).into_iter().flat_map(|line| line.earlier.iter().chain([&line.last]));
-        line.filter(move |sleeper| sleeper.events & events != 0).map(|sleeper| sleeper.tid)
+        line.filter(move |sleeper| sleeper.events & events != 0).map(|sleeper| (sleeper.tid, sleeper.events))
     }
 }
