@@ -230,6 +230,12 @@ impl Kernel {
         self.tasks.threads.iter().find(|(_, thread)| thread.space == space).map(|(&tid, _)| tid)
     }
 
+    /// The CPU time that the space's process has used.
+    pub fn run_time_in(&self, space: SpaceId) -> Duration {
+        self.user_of(space)
+            .map_or(Duration::ZERO, |tid| self.tasks.process_run_time(self.tasks.threads[tid].pid))
+    }
+
     pub(crate) fn rebuild_schedule(&mut self) {
         self.scheduler.ready =
             self.tasks.threads.keys().copied().filter(|&tid| !self.waits.is_asleep(tid)).collect();

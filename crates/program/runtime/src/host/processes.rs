@@ -4,7 +4,8 @@
 //! its mappings, which saves most of the cost of a `fork`. And an idle space gives its own up when there are too many.
 //!
 //! Making one holds up all threads for several times as long as passing one on does. So they are made at a bounded
-//! pace, and a crowd that comes faster shares those that there are.
+//! pace, and a crowd that comes faster shares those that there are. But a space that keeps coming back gets its own
+//! at once, and so does one that was busy before a restore.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
@@ -36,6 +37,10 @@ const BETWEEN_NEW_PROCESSES: Duration = Duration::from_millis(50);
 const NEW_AT_ONCE: u32 = 48;
 /// Meanwhile a space has this long to get its work done. Until it has, the next can't have its process.
 const FIRST_TURN: Duration = Duration::from_millis(10);
+/// Passing a process on costs about half as much as making one. So a space that has lost so many has paid for its own.
+const MOST_LOSSES: u32 = 2;
+/// So has one that has run for this long, here or before a restore. A child's first turn takes a fraction of it.
+const EARNS_A_PROCESS: Duration = Duration::from_millis(5);
 const MOST_HEIRS_IN_A_ROW: u32 = 16;
 
 #[derive(Default)]
@@ -68,8 +73,8 @@ pub(crate) struct Processes {
     is_short_until: Moment,
     /// How many have gone before the spaces that have no process, since one of those had its turn.
     heirs_in_a_row: u32,
-    /// The spaces that have had to give up their processes.
-    displaced: FxHashSet<SpaceId>,
+    /// The spaces that have had to give up their processes, and how often.
+    displaced: FxHashMap<SpaceId, u32>,
 }
 
 impl Processes {
@@ -85,7 +90,7 @@ impl Processes {
             paced_until: Moment(0),
             is_short_until: Moment(0),
             heirs_in_a_row: 0,
-            displaced: FxHashSet::default(),
+            displaced: FxHashMap::default(),
         }
     }
 
@@ -189,7 +194,7 @@ impl Host {
             return Some(process);
         }
         let began = self.clock.now();
-        let process = self.processes.spare.last().copied().unwrap_or_else(|| self.make_spare(space));
+        let process = self.processes.spare.last().copied().unwrap_or_else(|| self.make_spare(kernel, space));
         self.bind(kernel, process, space);
         self.settle();
         self.clock.forget();
@@ -197,18 +202,22 @@ impl Host {
         (!self.scheduler.is_awake_in(process)).then_some(process)
     }
 
-    fn make_spare(&mut self, taker: SpaceId) -> ProcessId {
+    fn make_spare(&mut self, kernel: &Kernel, taker: SpaceId) -> ProcessId {
         self.remove_spent();
         let now = self.clock.now();
+        let is_full = self.processes.all.len() >= self.processes.most;
+        let losses = self.processes.displaced.get(&taker).copied().unwrap_or(0);
+        if !is_full && (losses >= MOST_LOSSES || kernel.run_time_in(taker) >= EARNS_A_PROCESS) {
+            return self.add_process();
+        }
         let is_early = self.processes.paced_until > now + BETWEEN_NEW_PROCESSES * NEW_AT_ONCE;
         // Most of a crowd need only one turn, and no process is made for that. Nor could one that comes back
         // keep its process until the line has gone round.
-        let (line, is_back) = (self.scheduler.ready_count(), self.processes.displaced.contains(&taker));
+        let (line, is_back) = (self.scheduler.ready_count(), losses > 0);
         let is_passing = if is_back { is_early && line > self.processes.all.len() } else { line > CROWD };
         if is_early || is_passing {
             self.processes.is_short_until = now + BETWEEN_NEW_PROCESSES * NEW_AT_ONCE;
         }
-        let is_full = self.processes.all.len() >= self.processes.most;
         let shared = is_passing.then(|| self.process_to_pass_on()).flatten();
         let shared = shared.or_else(|| is_early.then(|| self.process_to_share()).flatten());
         if let Some((id, space)) = shared.or_else(|| is_full.then(|| self.process_to_take()).flatten()) {
@@ -219,6 +228,10 @@ impl Host {
         if !is_early {
             self.processes.paced_until = self.processes.paced_until.max(now) + BETWEEN_NEW_PROCESSES;
         }
+        self.add_process()
+    }
+
+    fn add_process(&mut self) -> ProcessId {
         let first: CarrierId = link::ask(&Message::AddProcess);
         self.processes.all.insert(first.process(), Process { asleep: vec![first], ..Process::default() });
         first.process()
@@ -261,7 +274,6 @@ impl Host {
     fn bind(&mut self, kernel: &Kernel, process: ProcessId, space: SpaceId) {
         self.processes.spare.retain(|&spare| spare != process);
         self.processes.get_mut(process).space = Some(space);
-        self.processes.displaced.remove(&space);
         self.processes.of_space.insert(space, process);
         self.scheduler.note_binding(process, Some(space));
         let shown = &mut self.processes.get_mut(process).shown;
@@ -278,9 +290,9 @@ impl Host {
 
     /// No thread is running in the space.
     pub fn unbind(&mut self, space: SpaceId, is_needed: bool) {
-        self.processes.displaced.remove(&space);
+        let losses = self.processes.displaced.remove(&space).unwrap_or(0);
         let Some(id) = self.processes.of_space.remove(&space) else { return };
-        self.processes.displaced.extend(is_needed.then_some(space));
+        self.processes.displaced.extend(is_needed.then_some((space, losses.saturating_add(1))));
         let Processes { all, spare, spent, .. } = &mut self.processes;
         let process = all.get_mut(&id).expect("the process exists");
         let is_spent = !is_needed && (process.page_ins > MANY_PAGE_INS || spare.len() >= MAX_SPARE);
