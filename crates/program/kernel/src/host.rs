@@ -12,6 +12,10 @@ use crate::task::Tid;
 pub trait Host: Objects + Processor {
     /// The service's monotonic clock. It never goes back, restores included.
     fn now(&self) -> Moment;
+    /// What `now` last gave, in the caller's turn or later. It costs nothing.
+    fn latest_reading(&self) -> Moment {
+        self.now()
+    }
     /// The time since 1970 at which the monotonic clock read zero. It never shrinks.
     fn boot_time(&self) -> Duration;
     fn fill_random(&mut self, bytes: &mut [u8]);

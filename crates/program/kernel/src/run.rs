@@ -115,6 +115,17 @@ impl Kernel {
         !self.scheduler.ready.is_empty()
     }
 
+    /// Reads what a thread's turn will need. Lookups that don't depend on each other wait for memory together.
+    pub fn fetch_thread(&self, tid: Tid) {
+        let tasks = &self.tasks;
+        std::hint::black_box((
+            tasks.registers.get(&tid).map(|it| it.r8 ^ it.rdi ^ it.gs_base),
+            tasks.threads.get(&tid).map(|it| (it.space, it.mask, it.mask_before_call, it.files)),
+            tasks.run_time.get(&tid).copied(),
+            self.files.kept_by(tid).map(|it| it.flags),
+        ));
+    }
+
     /// Call this at the start of each of a thread's turns, in its own address space. It makes a blocked call
     /// again, and acts on signals.
     pub fn resume(&mut self, host: &mut dyn Host, tid: Tid) -> Next {

@@ -26,22 +26,27 @@ impl Floats {
     }
 
     pub fn set(&mut self, thread: Tid, fpu: &Fpu) {
-        self.note_changes(thread, fpu);
-        self.threads.entry(thread).or_default().as_mut().clone_from(fpu);
-    }
-
-    pub fn reset(&mut self, thread: Tid) {
-        self.note_changes(thread, &Fpu::default());
-        self.threads.remove(&thread);
-    }
-
-    fn note_changes(&mut self, thread: Tid, new: &Fpu) {
-        let pairs = parts(self.get(thread)).iter().zip(parts(new)).enumerate();
-        let changed: u64 = pairs.map(|(index, (old, new))| u64::from(old != new) << index).sum();
+        let (old, mut changed) = (self.threads.entry(thread).or_default(), 0);
+        for (index, (old, new)) in old.0.as_chunks_mut().0.iter_mut().zip(parts(fpu)).enumerate() {
+            if differ(old, new) {
+                (*old, changed) = (*new, changed | 1 << index);
+            }
+        }
         if changed != 0 {
             *self.changed.entry(thread).or_default() |= changed;
         }
     }
+
+    pub fn reset(&mut self, thread: Tid) {
+        self.set(thread, &Fpu::default());
+        self.threads.remove(&thread);
+    }
+}
+
+/// Without a branch or a call.
+fn differ(one: &[u8; PART], other: &[u8; PART]) -> bool {
+    let word = |part: &[u8; PART], index: usize| u128::from_ne_bytes(part.as_chunks().0[index]);
+    (0..PART / size_of::<u128>()).fold(0, |bits, index| bits | word(one, index) ^ word(other, index)) != 0
 }
 
 fn parts(fpu: &Fpu) -> &[[u8; PART]] {

@@ -23,6 +23,7 @@ mod logging;
 mod mail;
 mod meter;
 mod patches;
+mod prefetch;
 pub mod protocol;
 mod queue;
 mod saving;

@@ -123,6 +123,8 @@ impl World {
                     return Step::Run;
                 }
             } else if !is_held && let Some(tid) = self.host.begin_turn(&self.kernel) {
+                self.kernel.fetch_thread(tid);
+                self.host.prefetch_thread(tid, self.kernel.registers(tid));
                 if self.on_behalf_of_own_space(|kernel, host| kernel.resume(host, tid)) == Next::Leave {
                     // A long call may have had a turn. That took time, and others may be due by now.
                     self.host.clock.forget();

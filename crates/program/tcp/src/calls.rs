@@ -193,6 +193,11 @@ impl Stack {
         self.saved.buffers.is_at_mark(id)
     }
 
+    /// Whether it is connected to this stack itself.
+    pub fn is_internal(&self, id: SocketId) -> bool {
+        self.saved.connections.get(&id).is_some_and(|connection| connection.route.is_internal())
+    }
+
     /// Drops bytes that the program has read from a TCP socket.
     pub fn consume(&mut self, now: Moment, id: SocketId, count: usize) {
         if count > 0 {

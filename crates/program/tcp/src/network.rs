@@ -129,6 +129,7 @@ impl Stack {
 
     fn receive_segment(&mut self, now: Moment, route: Route, segment: &Segment, journey: Journey) {
         let refused = if let Some(&id) = self.routes.get(&route) {
+            self.fetch(id);
             self.receive_on_connection(now, id, segment, journey)
         } else {
             let refused = self.receive_without_connection(now, route, segment, journey);

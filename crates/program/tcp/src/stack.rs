@@ -253,6 +253,16 @@ impl Stack {
         *self.events.entry(id).or_default() |= news;
     }
 
+    /// Reads a connection's rows, so that they wait for memory together and not in turn.
+    pub(crate) fn fetch(&self, id: SocketId) {
+        std::hint::black_box((
+            self.saved.connections.get(&id).copied(),
+            self.saved.sockets.get(&id).map(|it| (it.owner, it.options.defer_accept_seconds)),
+            self.unsaved.get(&id).map(|it| (it.deadline, it.history, it.round_trip())),
+            self.saved.buffers.outgoing(id).len(),
+        ));
+    }
+
     /// Acts on a socket's connection, if it has one, and then sees to what follows: its record, its
     /// timer, its output, news for the program, and its end.
     pub(crate) fn drive<T>(

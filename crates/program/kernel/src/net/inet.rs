@@ -104,7 +104,9 @@ impl Inet {
             buffer.put_both(&mut guest!(cx), unread)?
         };
         if !flags.contains(Flags::PEEK) {
-            let now = cx.now();
+            // No deadline counts from a read, but for those of what it lets the loopback carry.
+            let now =
+                if cx.kernel.net.stack.is_internal(self.id) { cx.now() } else { cx.host.latest_reading() };
             cx.kernel.with_stack(|stack| stack.consume(now, self.id, copied));
         }
         Ok(Received { copied, length: copied, ..Received::default() })

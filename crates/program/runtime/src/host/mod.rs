@@ -44,6 +44,7 @@ pub(crate) struct Host {
 
     pub floats: Floats,
     xsave: XsaveLayout,
+    xsave_extent: usize,
     pub signal_frames: FrameLayouts,
     /// The vector registers of the threads that have run, and which of those are newer than `floats`.
     areas: FxHashMap<Tid, Box<XsaveArea>>,
@@ -67,12 +68,15 @@ pub(crate) struct Host {
 
 /// The service's clock. Each reading is a host call, so one serves for as long as the lock is held.
 #[derive(Default)]
-pub(crate) struct Clock(Cell<Option<Moment>>);
+pub(crate) struct Clock {
+    fresh: Cell<Option<Moment>>,
+    latest: Cell<Moment>,
+}
 
 impl Clock {
     pub fn now(&self) -> Moment {
         const MONOTONIC: i32 = 1;
-        let now = self.0.get().unwrap_or_else(|| {
+        let now = self.fresh.get().unwrap_or_else(|| {
             // SAFETY: the vDSO has `clock_gettime` there.
             let read: extern "C" fn(i32, &mut [u64; 2]) =
                 unsafe { std::mem::transmute(LABELS.clock_gettime) };
@@ -80,16 +84,22 @@ impl Clock {
             read(MONOTONIC, &mut time);
             Moment(time[0] * 1_000_000_000 + time[1])
         });
-        self.0.set(Some(now));
+        self.fresh.set(Some(now));
+        self.latest.set(now);
         now
     }
 
+    /// The last reading, which is no older than the caller's turn.
+    pub fn latest(&self) -> Moment {
+        self.latest.get()
+    }
+
     pub fn last_reading(&self) -> Option<Moment> {
-        self.0.get()
+        self.fresh.get()
     }
 
     pub fn forget(&self) {
-        self.0.set(None);
+        self.fresh.set(None);
     }
 }
 
@@ -108,6 +118,7 @@ impl Host {
             page_ins: 0,
             floats: Floats::default(),
             xsave: boot.xsave,
+            xsave_extent: boot.xsave.extent(),
             signal_frames: boot.signal_frames,
             areas: FxHashMap::default(),
             newer_areas: FxHashSet::default(),
@@ -152,6 +163,10 @@ impl Host {
 impl kernel::Host for Host {
     fn now(&self) -> Moment {
         self.clock.now()
+    }
+
+    fn latest_reading(&self) -> Moment {
+        self.clock.latest()
     }
 
     fn boot_time(&self) -> Duration {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use abi::{GuestAddr, USER_TOP};
+use abi::{GuestAddr, Registers, USER_TOP};
 use kernel::{Processor, SpaceId, Tid};
 use platform::{Fpu, XsaveArea};
 
@@ -11,10 +11,13 @@ use super::Host;
 use crate::carrier::Carrier;
 use crate::imports::{understudy_guarded_copy, understudy_guarded_exchange};
 use crate::meter::own_cpu_time;
+use crate::prefetch::prefetch;
 use crate::protocol::{Message, Writes};
 
 /// How old the CPU time of a thread that runs on another carrier may be. On Linux that is a tick.
 const STALEST_RUN_TIME: Duration = Duration::from_millis(4);
+/// How far up its stack a thread usually returns from a call.
+const STACK_IN_USE: usize = 512;
 
 impl Host {
     /// Lets `access` touch some bytes of a space, if that is the carrier's own. Says whether it met no fault.
@@ -61,9 +64,22 @@ impl Host {
         &raw mut **self.areas.entry(tid).or_insert_with(|| Box::new(self.floats.get(tid).to_area(self.xsave)))
     }
 
+    /// For a thread whose turn begins: its vector registers, the top of its stack and its thread-local variables.
+    pub fn prefetch_thread(&self, tid: Tid, registers: &Registers) {
+        if let Some(area) = self.areas.get(&tid) {
+            prefetch(&raw const **area as u64, self.xsave_extent);
+        }
+        prefetch(registers.rsp, STACK_IN_USE);
+        prefetch(registers.fs_base.wrapping_sub(64), 128);
+    }
+
     /// Brings `floats` up to date. No thread may be running.
     pub fn collect_floats(&mut self) {
-        for tid in self.newer_areas.drain() {
+        let mut newer = self.newer_areas.drain().peekable();
+        while let Some(tid) = newer.next() {
+            newer
+                .peek()
+                .inspect(|&&next| prefetch(self.floats.get(next).0.as_ptr() as u64, size_of::<Fpu>()));
             self.floats.set(tid, &Fpu::from_area(&self.areas[&tid], self.xsave));
         }
     }
