@@ -110,6 +110,17 @@ impl Records {
         self.places.get(&key).map(|place| self.slots[*place].1.as_ref())
     }
 
+    /// Reads records that are about to change, so that they wait for memory together and not in turn.
+    pub fn fetch(&self, keys: impl Iterator<Item = RecordKey>) {
+        let mask = self.hints.len().wrapping_sub(1);
+        let hints = keys.filter_map(|key| self.hints.get(FxBuildHasher.hash_one(key) as usize & mask));
+        let slots = hints.filter_map(|&hint| self.slots.get(hint as usize));
+        let touch = |(key, record): &(RecordKey, Record)| {
+            key.id ^ record.changed ^ u64::from(record.as_ref().last().copied().unwrap_or(0))
+        };
+        std::hint::black_box(slots.map(touch).fold(0, |all, bits| all ^ bits));
+    }
+
     /// Returns its place, and whether it was there already. If not, it is now, and empty.
     fn find_or_add(&mut self, key: RecordKey) -> (usize, bool) {
         let wanted = (4 * self.slots.len()).next_power_of_two().min(MAX_HINTS);

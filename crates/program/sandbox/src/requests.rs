@@ -10,6 +10,7 @@ use model::bounds::{MOST_CALLS, MOST_LETTERS_OF_A_CALL, printable};
 use platform::Core;
 use runtime::protocol::{MAX_TRANSFER, Message, Record, Writes};
 use serde::Serialize;
+use smallvec::SmallVec;
 use state::{ObjectId, RecordKey};
 use tcp::Mark;
 
@@ -22,6 +23,7 @@ const SLACK: u64 = 1 << 30;
 /// Nor does any of its requests take this long. Only one with many messages can.
 const LONGEST_WORK: Duration = Duration::from_secs(2);
 const MANY_MESSAGES: u32 = 64;
+const RECORDS_AT_ONCE: usize = 32;
 const MAX_TEXT: usize = 4096;
 /// How many warnings one sandbox may put in our log.
 const MAX_WARNINGS: u32 = 1000;
@@ -51,7 +53,10 @@ impl Sandbox {
                 *bytes = join_writes((*object, *offset, bytes), &mut request, &mut joined);
             }
             self.answer.clear();
-            self.carry_out(message)?;
+            match message {
+                Message::Record(first) => self.take_records(first, &mut request)?,
+                _ => self.carry_out(message)?,
+            }
             self.check_growth()?;
             count += 1;
             if count.is_multiple_of(MANY_MESSAGES)
@@ -174,15 +179,7 @@ impl Sandbox {
                 self.launched = Some(outcome);
             }
 
-            Message::Record(Record { key, .. }) if !KERNEL_KINDS.contains(&key.kind.0) => {
-                return Err(Error::lie("it wrote a record that is not its own"));
-            }
-            Message::Record(Record { key, value }) => {
-                self.format.write(&mut memory.image, |sink| match value {
-                    Some(value) => sink.put(key, value),
-                    None => sink.delete(key),
-                })
-            }
+            Message::Record(record) => self.take_records(record, &mut &[][..])?,
             Message::Sample(sample) => self.compare_records(sample)?,
             Message::Packet(packet) => self.output.add_packet(packet),
             Message::Console(stream, bytes) => self.output.add_console(stream, bytes),
@@ -222,6 +219,31 @@ impl Sandbox {
             }
             Message::Failed(why) => return Err(Error::Kernel(printable(why, MAX_TEXT))),
         }
+        Ok(())
+    }
+
+    /// Takes a record and some of those that follow it, whose places in the image are fetched together.
+    fn take_records(&mut self, first: Record, request: &mut &[u8]) -> Result<(), Error> {
+        self.is_saved = false;
+        let mut run = SmallVec::<[Record; RECORDS_AT_ONCE]>::from_iter([first]);
+        while run.len() < RECORDS_AT_ONCE
+            && let Ok((Message::Record(next), rest)) = postcard::take_from_bytes(request)
+        {
+            run.push(next);
+            *request = rest;
+        }
+        if !run.iter().all(|record| KERNEL_KINDS.contains(&record.key.kind.0)) {
+            return Err(Error::lie("it wrote a record that is not its own"));
+        }
+        self.memory.image.fetch_records(run.iter().map(|record| record.key));
+        self.format.write(&mut self.memory.image, |sink| {
+            for &Record { key, value } in &run {
+                match value {
+                    Some(value) => sink.put(key, value),
+                    None => sink.delete(key),
+                }
+            }
+        });
         Ok(())
     }
 

@@ -106,6 +106,11 @@ impl Image {
         self.put(records::blob_key(blob), &blob.0);
     }
 
+    /// Makes it faster to change these records next.
+    pub fn fetch_records(&self, keys: impl Iterator<Item = RecordKey>) {
+        self.contents.records.fetch(keys);
+    }
+
     pub(super) fn require_unused(&self, object: ObjectId) -> Result<(), Error> {
         (!self.contains(object)).then_some(()).ok_or(Error::ObjectExists(object))
     }
