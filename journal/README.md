@@ -13,6 +13,8 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Crowds of threads and processes](crowds.md). Threads that only timed out go last, brief sleepers get every other turn, and computing threads half of the time.
 - [Mappings for the next child](leftovers.md). A host process keeps its mappings when its space ends, and the next space takes over those that are right for it.
 - [What the kernel itself costs](kernel-cost.md). Hash the tables that need no order, and keep descriptors in blocks that a `fork` shares.
+- [Calls with cold caches](cold-calls.md). Fetch together what a turn, a packet and a run of records will need.
+- [Waking only those that can go on](herds.md). Carry out a semaphore's sleeping operations, wake other herds one at a time, and give a busy child its host process at once.
 - [When a second carrier pays](second-carrier.md). Not for brief threads, nor while carriers mostly wait for the kernel's lock.
 - [The kernel as records](kernel-as-records.md). Keep state in tables that note each mutable borrow, and make a blocked call again from its start.
 - [The file system](file-system.md). Keep one tree, and copy each name into it from the base when it is first used.
