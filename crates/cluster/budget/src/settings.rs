@@ -136,6 +136,18 @@ pub mod batches {
     pub const LATEST_OVERDUE: Duration = ms(10);
 }
 
+/// Applying committed epochs to a backup's image, in batches.
+pub mod applying {
+    use super::*;
+
+    /// A batch begins with the first acknowledgement this long after the last began, or once it has this many bytes.
+    pub const SOONEST: Duration = ms(200);
+    pub const FULL: u64 = 1 << 20;
+    /// By then it begins though a commit may have to wait for it.
+    pub const LATEST: Duration = ms(250);
+    pub const OVERFULL: u64 = 2 << 20;
+}
+
 /// Judging what a program asks of its machine.
 pub mod usage {
     use super::*;

@@ -74,6 +74,12 @@ impl Process {
         }
     }
 
+    /// Before the image is read for someone else.
+    pub(super) fn bring_image_up_to_date(&mut self) -> Result<()> {
+        self.replica.tell(Input::ImageWanted);
+        self.act()
+    }
+
     fn sync(&mut self, now: Instant, id: SyncId) -> Result<()> {
         // An epoch's way through a backup is the longer one, so it starts first.
         self.peers.links.flush(now);

@@ -316,7 +316,7 @@ impl Process {
                 daemon.pong(&self.counters, peers.links.rejected + gateways.rejected(), replica, service)?
             }
             Order::Ask { id, question } => {
-                self.act()?;
+                self.bring_image_up_to_date()?;
                 if let Some(answer) = self.service.ask(id, question, file, &mut self.replica) {
                     self.daemon.send(&answer)?;
                 }
@@ -358,11 +358,11 @@ impl Process {
                 }
                 Arrived::Heavy => self.sharing.hear_heavy(now),
                 Arrived::CopyRequest(request, connection) => {
-                    self.act()?;
+                    self.bring_image_up_to_date()?;
                     self.peers.serve_copy(request, connection, &self.replica, self.service.image());
                 }
                 Arrived::FarCopy(from, id, step, frame) => {
-                    self.act()?;
+                    self.bring_image_up_to_date()?;
                     self.peers.hear_far_copy((from, id), step, frame, &self.replica, self.service.image());
                 }
             }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use budget::settings::batches;
 use detector::settings::replica::{ISOLATED, UNANSWERED};
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody};
@@ -14,6 +13,7 @@ use crate::gone::Gone;
 use crate::membership::Member;
 use crate::message::{Ack, Body, ImageState, LeaderState};
 use crate::part::Part;
+use crate::unapplied::Unapplied;
 use crate::{Action, Entry, Position, Replica};
 
 /// Long after any voter that is still saving a term has begun to say so.
@@ -40,7 +40,7 @@ pub(crate) struct Following {
     gap: Option<u32>,
     pub ack_due: bool,
     acknowledged: u64,
-    applies_at: Moment,
+    unapplied: Unapplied,
     /// Entries that came during a copy, and the position before them. They may be just what follows it.
     early: Option<(Position, Vec<Entry>)>,
 }
@@ -62,7 +62,7 @@ impl Following {
             gap: None,
             ack_due: false,
             acknowledged: 0,
-            applies_at: Moment(0),
+            unapplied: Unapplied::default(),
             early: None,
         }
     }
@@ -185,13 +185,14 @@ impl Replica {
             leader_state.isolated.then(|| (following.isolated.map_or(now, |(first, _)| first), now));
         following.round = following.round.max(leader_state.round);
         following.floor = following.floor.max(leader_state.floor);
+        following.unapplied.through = following.unapplied.through.max(leader_state.committed);
         Some(following)
     }
 
     pub(crate) fn on_probe(&mut self, now: Moment, from: Member, leader_state: LeaderState) {
         if let Some(following) = self.on_leader_state(now, from, leader_state) {
             following.ack_due = true;
-            self.commit_matched(leader_state.committed);
+            self.commit_heard();
         }
     }
 
@@ -215,15 +216,8 @@ impl Replica {
         }
         // New entries are acknowledged when they are stored, and not before as well.
         following.ack_due |= is_check || !matches!(outcome, Some(Ok(())));
-        // While epochs keep coming, they are applied in batches: each then finds much of what it changes in the cache.
-        let (log, committed) = (self.local.log(), self.local.consensus.committed());
-        if following.ack_due
-            || now >= following.applies_at
-            || log.membership_index() > committed
-            || log.bytes_between(committed, log.last().index) >= batches::FULL
-        {
-            following.applies_at = now + batches::LONGEST;
-            self.commit_matched(leader_state.committed);
+        if following.ack_due {
+            self.commit_heard();
         }
     }
 
@@ -284,16 +278,21 @@ impl Replica {
         Ok(())
     }
 
-    pub(crate) fn commit_matched(&mut self, committed: u64) {
+    /// Ends the wait of all that the primary is known to have committed.
+    pub(crate) fn commit_heard(&mut self) {
         if let Some(following) =
             self.part.following().filter(|_| self.local.image_state() == ImageState::Whole)
         {
             let matched = following.matched.min(self.local.log().last().index);
-            self.local.consensus.commit_to(committed.min(matched));
+            self.local.consensus.commit_to(following.unapplied.through.min(matched));
         }
     }
 
     pub(crate) fn advance_backup(&mut self, now: Moment) {
+        // Its image may be about to run.
+        if self.trusted(now).is_none() {
+            self.commit_heard();
+        }
         let local = &mut self.local;
         local.settle(false);
         let Some(following) = self.part.following_mut() else { return };
@@ -329,6 +328,11 @@ impl Replica {
             };
             (following.ack_due, following.acknowledged) = (false, stored);
             local.send(following.leader, Body::Ack(ack));
+        }
+        let Following { matched, acknowledged, unapplied, .. } = following;
+        if local.is_whole() && unapplied.is_due(now, local, *matched, acknowledged < matched) {
+            self.commit_heard();
+            self.local.settle(false);
         }
     }
 

@@ -343,6 +343,7 @@ impl Replica {
         }
         let from_leader = |following: &Following| following.leader == from && following.term == handover.term;
         if self.part.following().is_some_and(from_leader) && self.may_campaign() {
+            self.commit_heard();
             self.local.consensus.campaign(false);
             self.election.note_handover(now);
             self.election.handed_over = Some((self.local.term(), handover.leases));

@@ -153,6 +153,8 @@ pub enum Input {
     Gateways(Vec<GatewayId>),
     /// Those that etcd says were forgotten. One that is listed has come back since.
     ForgottenGateways(Vec<GatewayId>),
+    /// A backup's image is about to be read, so no committed epoch should wait for its batch.
+    ImageWanted,
     /// This sync, and each before it, is done.
     Synced(SyncId),
     /// The import that [`Action::Copy`] began is whole, and the image is now that of the source's mark.

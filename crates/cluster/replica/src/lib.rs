@@ -43,6 +43,7 @@ mod replica;
 mod restart_tests;
 mod secret;
 mod status;
+mod unapplied;
 
 pub use entry::{Entry, Mark};
 pub use interface::{

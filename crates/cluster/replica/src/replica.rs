@@ -130,6 +130,7 @@ impl Replica {
                 self.local.forgotten_gateways = gateways;
                 self.part.primary_mut().into_iter().for_each(Primary::review_gateways);
             }
+            Input::ImageWanted => self.commit_heard(),
             Input::Synced(id) => self.local.note_synced(now, id),
             Input::Copied(mark) => self.on_copied(&mark),
             Input::CopyFailed => self.on_copy_failed(),

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use budget::settings::batches;
+use budget::settings::{applying, batches};
 use replica::{
     Action, Config, Desired, Epoch, Holding, Input, Limits, Message, Refusal, Replica, ReplicaId, Role,
     Saved, Status, SyncId,
@@ -859,4 +859,44 @@ fn a_primary_keeps_its_program_through_a_suspension() {
     assert_eq!(group.deadline(), None);
     group.set_suspended([false; 3]);
     assert_eq!(group.replicas[0].status(), before);
+}
+
+/// How many entries a backup's image lacks of what the primary has committed.
+fn unapplied(group: &Group, backup: usize) -> u64 {
+    group.settled - group.replicas[backup].mark().unwrap().index
+}
+
+#[test]
+fn backups_apply_in_batches_that_are_bounded_in_time_and_size() {
+    // One epoch is proposed in each millisecond, and the spared backup hears of it a batch later.
+    let by_time = (applying::LATEST + batches::LONGEST).as_millis() as u64;
+    for (size, most) in [(1000, by_time), (100_000, (applying::OVERFULL + batches::FULL) / 100_000)] {
+        let mut group = Group::new(Durability::Disk);
+        let lags = Vec::from_iter((0..1000).map(|_| {
+            let payload = vec![7; size];
+            group.replicas[0].propose(Epoch { payload, synced: false, is_reported: false, output: vec![] });
+            group.wait(Duration::from_millis(1));
+            [1, 2].map(|backup| unapplied(&group, backup))
+        }));
+        for backup in 0..2 {
+            let longest = lags.iter().map(|lags| lags[backup]).max().unwrap();
+            assert!((most / 3..=most).contains(&longest), "{longest} epochs of {size} bytes");
+        }
+        group.wait(applying::LATEST);
+        assert!(unapplied(&group, 1) <= 1 && unapplied(&group, 2) <= 1);
+    }
+}
+
+#[test]
+fn a_backup_applies_at_once_when_its_image_is_wanted_or_its_primary_is_suspected() {
+    for input in [Input::ImageWanted, Input::Suspected(node(0))] {
+        let mut group = Group::new(Durability::Disk);
+        (0..100).for_each(|_| _ = group.propose(false));
+        group.wait(batches::LONGEST + batches::GRACE);
+        assert!(unapplied(&group, 1) > 50);
+        group.cut_off[1] = true;
+        group.replicas[1].handle(group.now, input);
+        group.run();
+        assert!(unapplied(&group, 1) <= 1);
+    }
 }
