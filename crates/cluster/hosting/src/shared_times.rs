@@ -16,6 +16,7 @@ use rustix::time::ClockId;
 struct Times {
     link_booked_until: AtomicU64,
     disk_booked_until: AtomicU64,
+    checkpoints_booked_until: AtomicU64,
     light_busy_until: AtomicU64,
     copies_booked_until: [AtomicU64; 2],
     idle_percent: AtomicU64,
@@ -68,6 +69,10 @@ impl SharedTimes {
 
     pub fn disk_booked_until(self) -> SharedInstant {
         SharedInstant { nanos: &self.times.disk_booked_until, boot: self.boot }
+    }
+
+    pub fn checkpoints_booked_until(self) -> SharedInstant {
+        SharedInstant { nanos: &self.times.checkpoints_booked_until, boot: self.boot }
     }
 
     /// Of the budget for rebuilds: for sending, and for receiving.

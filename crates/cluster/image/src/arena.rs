@@ -24,6 +24,7 @@ use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 use crate::bitmap::Bitmap;
 use crate::diff::Runs;
+use crate::lines::{LINE, Lines};
 use crate::{GRANULE, GRANULE_PAGES, PAGE, Page, ZERO_PAGE};
 
 const SIZE: u64 = 1 << 40;
@@ -60,6 +61,7 @@ pub struct Arena {
     base: *mut u8,
     ledger: Mutex<Ledger>,
     charged_frames: AtomicU64,
+    horizon: AtomicU64,
 }
 
 // SAFETY: `base` is a mapping that the arena owns, and `Frame` says who may touch which of its pages.
@@ -120,7 +122,8 @@ impl Arena {
         let (access, sharing) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::NORESERVE);
         // SAFETY: a new mapping, at an address of the host's choosing.
         let base = unsafe { rustix::mm::mmap(ptr::null_mut(), SIZE as usize, access, sharing, &file, 0)? };
-        let arena = Self { file, base: base.cast(), ledger: Mutex::default(), charged_frames: 0.into() };
+        let (ledger, charged_frames, horizon) = Default::default();
+        let arena = Self { file, base: base.cast(), ledger, charged_frames, horizon };
         for advice in [Advice::LinuxDontDump, Advice::LinuxDontFork] {
             // SAFETY: this advice changes no contents.
             unsafe { rustix::mm::madvise(base, SIZE as usize, advice)? };
@@ -164,6 +167,15 @@ impl Arena {
 
     pub fn charged_frames(&self) -> u64 {
         self.charged_frames.load(Ordering::Relaxed)
+    }
+
+    /// The index of the image's last checkpoint or import. Pages know which lines have changed after that.
+    pub fn horizon(&self) -> u64 {
+        self.horizon.load(Ordering::Relaxed)
+    }
+
+    pub fn set_horizon(&self, index: u64) {
+        self.horizon.store(index, Ordering::Relaxed);
     }
 
     /// Drops something large on the background thread.
@@ -476,6 +488,25 @@ impl Frame {
         for ((frame, was), page) in frames.iter().zip(places).zip(into) {
             if frame.place() != was {
                 read(frame.place(), std::slice::from_mut(page));
+            }
+        }
+    }
+
+    /// As `read_from_afar`, for a few lines, which are not worth a system call. If the frame moves at that very
+    /// moment a hole may be filled, with zeros, until its slot is next swept.
+    pub fn read_lines_from_afar(&self, lines: Lines, into: &mut Page) {
+        loop {
+            let place = self.place();
+            for at in lines.ranges().flat_map(|range| range.step_by(LINE)) {
+                let line = self.arena.address(place).wrapping_add(at).cast::<[AtomicU64; LINE / 8]>();
+                // SAFETY: the line is inside the mapping and aligned. If the frame has left it, it may be written
+                // meanwhile, and what was read is then thrown away.
+                let words = unsafe { &*line }.each_ref().map(|word| word.load(Ordering::Relaxed));
+                into[at..][..LINE].copy_from_slice(words.map(u64::to_ne_bytes).as_flattened());
+            }
+            fence(Ordering::SeqCst);
+            if self.place() == place {
+                return;
             }
         }
     }

@@ -172,7 +172,9 @@ impl Contents {
     }
 
     pub fn patch(&mut self, object: ObjectId, page: u64, runs: Runs) {
-        self.own(object, page).patch(runs);
+        let stamp = self.stamp;
+        let (granule, page, arena) = self.granule(object, page);
+        granule.patch(arena, page, stamp, runs);
     }
 
     /// Gives a page other bytes, in a frame at no home. In the live image the page must be cleared next.

@@ -12,9 +12,11 @@ use state::{ContentHash, ObjectId, RecordKey};
 
 use crate::arena::Frame;
 use crate::contents::Contents;
+use crate::diff::{self, Runs};
 use crate::envelope::{self, Envelope};
 use crate::files::{FileItem, Files, FilesExport, PageFile};
 use crate::granule::{Granule, Table};
+use crate::lines::Lines;
 use crate::resume::{Basis, Reach, ResumePoint};
 use crate::{ALL_PAGES, Error, GRANULE_PAGES, Image, PAGE, Page, Pages, ZERO_PAGE};
 
@@ -28,10 +30,18 @@ const CHUNK_SIZE: usize = 256 << 10;
 /// How many pages are looked at in a step, and how many steps a chunk may take though it stays small.
 const STEP_PAGES: u64 = 16;
 const CHUNK_STEPS: usize = 2048;
+/// About what a checkpoint takes to name a record or a file, and a page of a file.
+const NAME_SIZE: u64 = 16;
+const BLOCK_NAME_SIZE: u64 = 8;
 
 /// Whether a chunk says that it is the last, or is too short to say.
 pub fn is_last(chunk: &[u8]) -> bool {
     CHUNK.peek(chunk).is_none_or(|[.., flags]| flags & LAST != 0)
+}
+
+/// What any checkpoint takes to name records and files, whether or not they have changed.
+pub fn size_of_names(contents: &Contents, files: &Files) -> u64 {
+    (contents.records.len() + files.len()) as u64 * NAME_SIZE + files.blocks() * BLOCK_NAME_SIZE
 }
 
 /// Stored checkpoints depend on the order of these, and of their fields.
@@ -64,6 +74,12 @@ pub enum Item<'a> {
         key: RecordKey,
     },
     OfFile(#[serde(borrow)] FileItem<'a>),
+    /// The rest of the page is as it was.
+    Patch {
+        page: u64,
+        #[serde(borrow)]
+        runs: Runs<'a>,
+    },
 }
 
 /// An iterator of chunks of about 256 KiB, which any thread may drain while the image goes on.
@@ -76,6 +92,8 @@ pub struct Export {
     files: FilesExport,
     failure: Option<Error>,
     basis: Basis,
+    /// Whether pages are cut down to the lines that changed.
+    in_lines: bool,
     index: u64,
     blobs: Vec<ContentHash>,
     /// The object under way, and its next page.
@@ -94,6 +112,7 @@ impl Export {
             files: FilesExport::new(files),
             failure: None,
             basis: Basis { since, resumed: None },
+            in_lines: false,
             index,
             position: None,
             previous_checksum: 0,
@@ -167,7 +186,23 @@ impl Export {
 
     /// The same state, with what has not changed too. No chunk may have been taken.
     pub(crate) fn whole(self) -> Self {
-        Self { basis: Basis { since: 0, resumed: None }, ..self }
+        Self { basis: Basis::NONE, in_lines: false, ..self }
+    }
+
+    /// The same state, as what changed after the horizon that the image had when this was taken, but with all
+    /// of its files. No chunk may have been taken.
+    pub(crate) fn in_lines(self, horizon: u64) -> Self {
+        Self { basis: Basis { since: horizon, resumed: None }, in_lines: true, ..self }
+    }
+
+    /// About what a checkpoint of it takes if it is [`in_lines`](Self::in_lines). It looks at each page's stamp.
+    pub(crate) fn size_in_lines(&self, horizon: u64) -> u64 {
+        let of_granule = |granule: &Granule| -> u64 {
+            granule.table().frames().map(|(page, _)| granule.lines_changed(page, horizon).bytes()).sum()
+        };
+        self.view.granules.values().map(of_granule).sum::<u64>()
+            + self.view.records.bytes_changed_since(horizon)
+            + size_of_names(&self.view, &self.files.files)
     }
 
     /// Adds a little to the chunk, or returns false if nothing is left.
@@ -187,7 +222,8 @@ impl Export {
                 Item::UnchangedRecord { key }
             });
         } else {
-            let stepped = self.files.step(self.basis, |item| chunk.push(Item::OfFile(item)));
+            let basis = if self.in_lines { Basis::NONE } else { self.basis };
+            let stepped = self.files.step(basis, |item| chunk.push(Item::OfFile(item)));
             return stepped.map_err(|error| self.failure = Some(error)).unwrap_or(false);
         }
         true
@@ -206,7 +242,7 @@ impl Export {
         }
         let end = start + STEP_PAGES;
         let since = self.basis.through(Reach::Memory(object, end - 1));
-        chunk.pages(entry.get(), start..end, since, self.relatives.earlier(first));
+        chunk.pages(entry.get(), start..end, (since, self.in_lines), self.relatives.earlier(first));
         if end == first + GRANULE_PAGES {
             self.relatives.remember(object, first, entry.remove().table());
         }
@@ -310,8 +346,14 @@ struct Chunk {
 
 impl Chunk {
     /// Adds some pages of a granule, as far as they changed.
-    fn pages(&mut self, granule: &Granule, pages: Pages, since: u64, relatives: Option<&Holders>) {
-        let (mut numbers, mut frames) = (Vec::new(), Vec::<&Frame>::new());
+    fn pages(
+        &mut self,
+        granule: &Granule,
+        pages: Pages,
+        (since, in_lines): (u64, bool),
+        relatives: Option<&Holders>,
+    ) {
+        let (mut numbers, mut frames, mut parts) = (Vec::new(), Vec::<&Frame>::new(), Vec::new());
         for page in pages {
             let at = (page % GRANULE_PAGES) as usize;
             let Some(frame) = granule.table().frame(at) else {
@@ -321,14 +363,18 @@ impl Chunk {
             if granule.changed(at) <= since {
                 continue;
             }
+            let lines = if in_lines { granule.lines_changed(at, since) } else { Lines::ALL };
             match relatives.and_then(|relatives| relatives.of(at, frame)) {
                 Some(object) => self.extend_run(page..page + 1, Some(object)),
+                None if lines != Lines::ALL => parts.push((page, &**frame, lines)),
                 None => {
                     numbers.push(page);
                     frames.push(frame);
                 }
             }
         }
+
+        self.patches(&parts);
 
         let mut copies: Vec<Page> = vec![ZERO_PAGE; frames.len()];
         Frame::read_from_afar(&frames, &mut copies);
@@ -338,6 +384,22 @@ impl Chunk {
             } else {
                 self.push(Item::Page { page, bytes });
             }
+        }
+    }
+
+    fn patches(&mut self, parts: &[(u64, &Frame, Lines)]) {
+        if parts.is_empty() {
+            return;
+        }
+        for (_, frame, lines) in parts {
+            lines.ranges().for_each(|range| frame.prefetch(range.start));
+        }
+        let (mut bytes, mut runs) = (ZERO_PAGE, Vec::new());
+        for &(page, frame, lines) in parts {
+            frame.read_lines_from_afar(lines, &mut bytes);
+            runs.clear();
+            lines.ranges().for_each(|range| diff::push_run(&mut runs, &bytes, range));
+            self.push(Item::Patch { page, runs: Runs(&runs) });
         }
     }
 

@@ -10,6 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use crate::arena::{Arena, Frame, Home};
+use crate::diff::Runs;
+use crate::lines::Lines;
 use crate::{Page, ZERO_PAGE};
 
 #[derive(Clone, Default)]
@@ -17,6 +19,8 @@ struct Entry {
     /// A page without one is all zeros.
     frame: Option<Arc<Frame>>,
     changed: u64,
+    /// If it has changed after the arena's [horizon](Arena::horizon), then only in these.
+    lines: Lines,
 }
 
 #[derive(Default)]
@@ -130,6 +134,15 @@ impl Granule {
         self.table.entries.get(page).map_or(0, |entry| entry.changed).max(self.placed)
     }
 
+    /// Where the page may differ from what it was at `since`, which must not be before the horizon.
+    pub fn lines_changed(&self, page: usize, since: u64) -> Lines {
+        match self.table.entries.get(page) {
+            _ if self.placed > since => Lines::ALL,
+            Some(entry) if entry.changed > since => entry.lines,
+            _ => Lines::default(),
+        }
+    }
+
     /// Whether the page has a frame that no other page of the live image shares.
     pub fn is_charged_alone(&self, page: usize) -> bool {
         self.table.charges.load(Ordering::Relaxed) == 1
@@ -137,20 +150,35 @@ impl Granule {
     }
 
     pub fn stamp(&mut self, page: usize, stamp: u64) {
-        self.table_mut().entry(page).changed = stamp;
+        let entry = self.table_mut().entry(page);
+        (entry.changed, entry.lines) = (stamp, Lines::ALL);
     }
 
     /// Returns the frame that the page had. The home is left as it is.
     pub fn set(&mut self, page: usize, frame: Option<Arc<Frame>>, stamp: u64) -> Option<Arc<Frame>> {
         let live = self.role == Role::Live;
         frame.iter().filter(|_| live).for_each(|frame| frame.charge());
-        let old = self.table_mut().replace(page, Entry { frame, changed: stamp });
+        let old = self.table_mut().replace(page, Entry { frame, changed: stamp, lines: Lines::ALL });
         old.iter().filter(|_| live).for_each(|frame| frame.discharge());
         old
     }
 
     /// Gives the page a frame of its own, at home if there is room for one, and returns it.
     pub fn own(&mut self, arena: &Arc<Arena>, page: usize, stamp: u64) -> &mut Frame {
+        self.own_for(arena, page, stamp, Lines::ALL)
+    }
+
+    /// Cheaper for the next checkpoint than a write to the page's [`own`](Self::own) frame.
+    pub fn patch(&mut self, arena: &Arc<Arena>, page: usize, stamp: u64, runs: Runs) {
+        let earlier = match self.table.entries.get(page).filter(|entry| entry.frame.is_some()) {
+            None => Lines::ALL,
+            Some(entry) if entry.changed > arena.horizon() => entry.lines,
+            Some(_) => Lines::default(),
+        };
+        self.own_for(arena, page, stamp, earlier | Lines::of(runs)).patch(runs);
+    }
+
+    fn own_for(&mut self, arena: &Arc<Arena>, page: usize, stamp: u64, lines: Lines) -> &mut Frame {
         if self.home.is_none() && self.role == Role::Live {
             self.home = Home::new(arena);
         }
@@ -167,7 +195,7 @@ impl Granule {
             self.set(page, Some(Arc::new(frame)), stamp);
         }
         let entry = self.table_mut().entry(page);
-        entry.changed = stamp;
+        (entry.changed, entry.lines) = (stamp, lines);
         entry.frame.as_mut().and_then(Arc::get_mut).expect("the page has just got a frame of its own")
     }
 

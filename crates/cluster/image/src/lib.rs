@@ -29,6 +29,7 @@ mod export;
 mod files;
 mod granule;
 mod image;
+mod lines;
 pub mod listing;
 mod mending;
 mod open;

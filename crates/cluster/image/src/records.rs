@@ -190,6 +190,11 @@ impl Records {
         self.bytes
     }
 
+    pub fn bytes_changed_since(&self, index: u64) -> u64 {
+        let changed = self.slots.iter().filter(|(_, record)| record.changed > index);
+        changed.map(|(_, record)| record.as_ref().len() as u64).sum()
+    }
+
     /// Long values are shared, not copied.
     pub fn shares_of_kind(&self, kind: Kind) -> Vec<(RecordKey, Record)> {
         self.places.range(keys_of(kind)).map(|(_, place)| self.slots[*place].clone()).collect()

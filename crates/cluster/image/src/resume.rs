@@ -46,6 +46,8 @@ pub(crate) struct Basis {
 }
 
 impl Basis {
+    pub const NONE: Self = Self { since: 0, resumed: None };
+
     /// It has this page, and those before it, unless they changed after the index that is returned.
     pub fn through(self, page: Reach) -> u64 {
         self.resumed.filter(|point| page <= point.reach).map_or(self.since, |point| point.oldest)

@@ -7,6 +7,7 @@ use std::sync::mpsc;
 use std::thread;
 
 use crate::export::is_last;
+use crate::image::Source;
 use crate::{Error, Export, Image};
 
 const MAGIC: &[u8] = b"understudy snapshot\n";
@@ -42,8 +43,8 @@ pub fn load_into(image: &mut Image, path: &Path) -> Result<(), Error> {
             return Err(Error::Damaged("it is not a snapshot"));
         }
         match is_small {
-            true => import_all(std::iter::repeat_with(|| read_sized(&mut file)), image),
-            false => read_chunks(&mut file, image),
+            true => import_all(std::iter::repeat_with(|| read_sized(&mut file)), Source::Export, image),
+            false => read_chunks(&mut file, Source::Export, image),
         }
     };
     load().map_err(|cause| in_file(path, cause))
@@ -60,7 +61,11 @@ pub(crate) fn write_sized(to: &mut impl Write, bytes: &[u8]) -> io::Result<()> {
 }
 
 /// Another thread reads, so that the disk and the image don't wait for each other.
-pub(crate) fn read_chunks(from: &mut (impl Read + Send), image: &mut Image) -> Result<(), Error> {
+pub(crate) fn read_chunks(
+    from: &mut (impl Read + Send),
+    source: Source,
+    image: &mut Image,
+) -> Result<(), Error> {
     thread::scope(|scope| {
         let (sender, chunks) = mpsc::sync_channel(CHUNKS_AHEAD);
         thread::Builder::new().name("read-ahead".into()).spawn_scoped(scope, move || {
@@ -69,14 +74,18 @@ pub(crate) fn read_chunks(from: &mut (impl Read + Send), image: &mut Image) -> R
                 chunk = read_sized(from);
             }
         })?;
-        import_all(chunks.into_iter(), image)
+        import_all(chunks.into_iter(), source, image)
     })
 }
 
-fn import_all(chunks: impl Iterator<Item = Result<Vec<u8>, Error>>, image: &mut Image) -> Result<(), Error> {
+fn import_all(
+    chunks: impl Iterator<Item = Result<Vec<u8>, Error>>,
+    source: Source,
+    image: &mut Image,
+) -> Result<(), Error> {
     for chunk in chunks {
         let chunk = chunk.inspect_err(|_| image.abandon_import())?;
-        if image.import(&chunk)?.is_some() {
+        if image.import_from(source, &chunk)?.is_some() {
             return Ok(());
         }
         image.await_disk()?;

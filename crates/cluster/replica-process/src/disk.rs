@@ -60,7 +60,7 @@ impl Disk {
     pub fn open(
         folder: &Path,
         marker: MarkerFile,
-        options: store::Options,
+        (options, turns): (store::Options, CheckpointTurns),
         blobs: &BlobStore,
         waker: Arc<Waker>,
     ) -> Result<(Self, Image, Saved)> {
@@ -99,7 +99,7 @@ impl Disk {
                 base_files: BaseFiles::new(blobs.clone(), waker, logged, lost),
                 lacks_files_since: None,
                 written: Position::default(),
-                turns: CheckpointTurns::default(),
+                turns,
                 syncs: VecDeque::new(),
                 sync_wait: None,
                 was_hanging: false,
@@ -161,7 +161,8 @@ impl Disk {
         self.store.is_checkpointing()
     }
 
-    pub fn checkpoint(&mut self, mark: Mark, image: &Image) {
+    pub fn checkpoint(&mut self, now: Instant, mark: Mark, image: &Image) {
+        self.turns.note_begun(now);
         self.store.checkpoint(stored(mark), image);
     }
 

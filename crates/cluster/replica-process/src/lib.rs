@@ -58,6 +58,7 @@ use state::Moment;
 use wire::traffic::{Inbound, InboundBody, OutboundBody};
 use wire::{Credentials, Revoked, ServiceId};
 
+use self::checkpoint_turns::CheckpointTurns;
 use self::clock::Clock;
 use self::daemon::Daemon;
 use self::disk::Disk;
@@ -186,8 +187,9 @@ impl Process {
         let sharing = Sharing::new(shared_times);
         let options =
             store::Options { blobs: Some(blobs.clone()), next_turn: Some(sharing.disk_turns()), device };
+        let turns = CheckpointTurns::new(shared_times.checkpoints_booked_until());
         let (disk, image, saved) =
-            Disk::open(&folder.store(service), marker, options, &blobs, waker.clone())?;
+            Disk::open(&folder.store(service), marker, (options, turns), &blobs, waker.clone())?;
         tracing::info!(service = %assignment.name, entries = saved.entries.len(), took = ?origin.elapsed(), "loaded");
         let replica_config = replica::Config {
             service,
@@ -485,7 +487,7 @@ impl Process {
         if self.disk.is_due_a_checkpoint(now, image, links.is_a_peer_checkpointing(), links.rank())
             && let Some(mark) = self.replica.checkpoint_mark()
         {
-            self.disk.checkpoint(mark, image);
+            self.disk.checkpoint(now, mark, image);
         }
         links.announce_checkpointing(self.disk.is_checkpointing());
     }

@@ -4,19 +4,30 @@
 //! and can start over from any source. What it had received may be kept aside, for the next to go on from.
 
 use std::ops::Bound::{self, Excluded, Unbounded};
+use std::sync::Arc;
 
 use state::{ObjectId, RecordKey};
 
-use super::{FileVersions, Image};
+use super::{FileVersions, Image, Lineage};
 use crate::contents::Contents;
 use crate::epoch::is_valid;
 use crate::export::{CHUNK, Item, LAST, RESUMED};
 use crate::files::{FileItem, Files, FilesImport};
 use crate::granule::Role;
 use crate::resume::{Reach, ResumePoint};
-use crate::{ALL_PAGES, Error, GRANULE_PAGES, Page, envelope};
+use crate::{ALL_PAGES, Error, GRANULE_PAGES, PAGE, Page, envelope};
 
 const MISFIT: Error = Error::Damaged("an item doesn't fit the image");
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Source {
+    Export,
+    /// One file of a checkpoint. No view is kept, so after an error the image is of no more use.
+    /// Only the last names the files' pages as they lie now.
+    Checkpoint {
+        is_last: bool,
+    },
+}
 
 pub struct Import {
     before: Contents,
@@ -42,7 +53,11 @@ impl Image {
     /// Takes an export's chunks in order, and returns the index reached after the last. A first chunk
     /// abandons any unfinished import; so do an error and `roll_back`, leaving the image as it was.
     pub fn import(&mut self, chunk: &[u8]) -> Result<Option<u64>, Error> {
-        self.import_chunk(chunk).inspect_err(|_| self.abandon_import())
+        self.import_from(Source::Export, chunk)
+    }
+
+    pub(crate) fn import_from(&mut self, source: Source, chunk: &[u8]) -> Result<Option<u64>, Error> {
+        self.import_chunk(source, chunk).inspect_err(|_| self.abandon_import())
     }
 
     /// Whether an import is unfinished. If so, what the image shows is no state that the service ever had.
@@ -78,7 +93,7 @@ impl Image {
         }
     }
 
-    fn begin_import(&mut self, since: u64, index: u64, resumes: bool) -> Result<(), Error> {
+    fn begin_import(&mut self, source: Source, since: u64, index: u64, resumes: bool) -> Result<(), Error> {
         self.require_no_changes()?;
         self.abandon_import();
         let suspended =
@@ -86,7 +101,11 @@ impl Image {
         if resumes && suspended.is_none() {
             return Err(Error::Damaged("it goes on from an import that is gone"));
         }
-        let (before, resumed) = (self.contents.share(Role::View), suspended.as_ref().map(|it| it.point));
+        let before = match source {
+            Source::Export => self.contents.share(Role::View),
+            Source::Checkpoint { .. } => Contents::new(Arc::clone(&self.contents.arena), Role::View),
+        };
+        let resumed = suspended.as_ref().map(|it| it.point);
         if let Some(suspended) = suspended {
             (self.contents, self.files.live) = (suspended.contents, suspended.files);
         }
@@ -105,13 +124,13 @@ impl Image {
         Ok(())
     }
 
-    fn import_chunk(&mut self, chunk: &[u8]) -> Result<Option<u64>, Error> {
+    fn import_chunk(&mut self, source: Source, chunk: &[u8]) -> Result<Option<u64>, Error> {
         let ([since, index, previous_checksum, flags], body) = CHUNK.unseal(chunk)?;
         if index == u64::MAX || since > 0 && !(since..=index).contains(&self.index) {
             return Err(Error::OutOfOrder { from: since, to: index, at: self.index });
         }
         if previous_checksum == 0 {
-            self.begin_import(since, index, flags & RESUMED != 0)?;
+            self.begin_import(source, since, index, flags & RESUMED != 0)?;
         }
         let import = self.import.as_mut().filter(|import| import.previous_checksum == previous_checksum);
         let import = import.ok_or(Error::Damaged("a chunk is missing or out of order"))?;
@@ -130,6 +149,7 @@ impl Image {
                     }
                     import.take_pages(&mut self.contents, first, pages).ok_or(MISFIT)?;
                 }
+                Item::OfFile(_) if source == (Source::Checkpoint { is_last: false }) => {}
                 Item::OfFile(item) => {
                     if let (FileItem::Page { page, .. }, Some(file)) = (&item, import.files.file()) {
                         import.reach = Some(Reach::File(file, *page));
@@ -151,7 +171,8 @@ impl Image {
         let finished = self.import.take().filter(|import| !import.before.granules.is_empty());
         finished.into_iter().for_each(|import| self.contents.arena.dispose(import));
         self.reach(index);
-        self.settled = index;
+        (self.settled, self.lineage) = (index, Lineage::new());
+        self.contents.arena.set_horizon(index);
         Ok(Some(index))
     }
 }
@@ -171,6 +192,11 @@ impl Import {
             (Item::Zero { pages }, Some(object)) if is_valid(&pages) => contents.clear(object, pages),
             (Item::Share { pages, with }, Some(object)) if is_valid(&pages) && with < object => {
                 contents.replace(object, pages.clone(), &contents.span(with, pages));
+            }
+            (Item::Patch { page, runs }, Some(object))
+                if ALL_PAGES.contains(&page) && runs.fit(PAGE as usize) =>
+            {
+                contents.patch(object, page, runs)
             }
             (Item::Record { key, value }, _) => {
                 self.reach_record(contents, key)?;

@@ -1,6 +1,7 @@
 //! The image, and what can be asked of it in any role.
 
 mod backup;
+mod checkpoints;
 mod files;
 mod import;
 mod layout;
@@ -16,7 +17,10 @@ use std::sync::Arc;
 
 use state::{ContentHash, Kind, ObjectId, RecordKey, RecordSource};
 
+use self::checkpoints::Lineage;
+pub(crate) use self::checkpoints::{Horizon, Unsaved};
 use self::files::FileVersions;
+pub(crate) use self::import::Source;
 use self::import::{Import, Suspended};
 pub use self::layout::Layout;
 use self::outbox::Outbox;
@@ -35,6 +39,7 @@ pub struct Image {
     files: FileVersions,
     index: u64,
     settled: u64,
+    lineage: Lineage,
     /// The last two epochs in a row whose indexes had others between them.
     leap: Range<u64>,
     open: OpenPages,
@@ -60,6 +65,7 @@ impl Image {
             contents,
             index: 0,
             settled: 0,
+            lineage: Lineage::new(),
             leap: 0..0,
             open: OpenPages::default(),
             outbox: Outbox::default(),

@@ -220,7 +220,7 @@ impl Shipper<'_, '_> {
         }
         if before.is_some() {
             envelope::push(undo, &Op::Patch { object, page, runs: Runs(old_runs) });
-            granule.own(self.arena, position(offset), self.stamp).patch(Runs(runs));
+            granule.patch(self.arena, position(offset), self.stamp, Runs(runs));
         } else {
             new_pages.push(page);
         }

@@ -1,23 +1,17 @@
-//! The checkpoint file: a header, and a full export of the image, in which files' pages are only named.
+//! Writing the next file of a [`chain`](super::chain).
 //!
-//! A new one is written over the one before last, and then the two files swap names.
+//! A whole image is written over the one before last, and then the two files swap names.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use super::chain::{Chain, Header, Link};
+use super::disk::{BLOCK, Disk, DiskFile, gently};
+use crate::image::Unsaved;
 
-use super::disk::{Disk, DiskFile, gently};
-use super::reader::Reader;
-use super::{Mark, StoreError};
-use crate::envelope::{self, Envelope};
-use crate::files::Files;
-use crate::{Error, Export, Image, snapshot};
-
-pub const NAME: &str = "checkpoint";
 const SPARE: &str = "checkpoint.spare";
-const HEADER: Envelope<0> = Envelope(b'C');
+const UNFINISHED_INCREMENT: &str = "increment.new";
 /// The most that the log's flush can find ahead of it, when there is no hurry.
 const GENTLE_STEP: usize = 256 << 10;
 const PAUSE: Duration = Duration::from_millis(10);
@@ -26,18 +20,6 @@ const HURRIED_STEP: usize = 4 << 20;
 const AWAITED_STEP: usize = 16 << 20;
 /// A smaller checkpoint gains too little from being written over an old one to pay for keeping that.
 const WORTH_A_SPARE: u64 = 16 << 20;
-/// A restart can't wait for gigabytes to be read. Pages of files beyond these are checked as they are used.
-const CHECKED_AT_ONCE: usize = 4096;
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct Header {
-    pub mark: Mark,
-    pub meta: Option<Vec<u8>>,
-    /// The log goes on from this batch.
-    pub first_batch: u64,
-    /// Every batch before this one was durable.
-    pub next_batch: u64,
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pace {
@@ -49,96 +31,107 @@ pub enum Pace {
     Abandon,
 }
 
-/// Writes a checkpoint, asking at every step for the pace after so many bytes. Returns its size, or none if it was abandoned.
+/// Writes an increment to the chain, or else a whole image, asking at every step for the pace after so many bytes.
+/// Returns the chain as it then is, or none if this was abandoned.
 pub fn write(
     disk: &Arc<Disk>,
     header: &Header,
-    mut export: Export,
+    unsaved: Unsaved,
+    chain: Option<Chain>,
     pace: impl Fn(u64) -> Pace,
-) -> io::Result<Option<u64>> {
+) -> io::Result<Option<Chain>> {
+    let chain = chain.filter(|chain| chain.leads_to(&unsaved) && chain.has_room_for(&unsaved));
+    let (link, name, mut export) = match chain {
+        Some(chain) => {
+            (chain.last.next(), UNFINISHED_INCREMENT, unsaved.export.in_lines(chain.reaches.index))
+        }
+        None => (Link::first_of_new_series(), SPARE, unsaved.export.whole()),
+    };
     let files = export.refer_to(&disk.pages).map_err(io::Error::other)?;
     let is_awaited = pace(0) == Pace::Awaited;
     if !disk.pages.write_all(is_awaited, || pace(0) == Pace::Abandon).map_err(io::Error::other)? {
         return Ok(None);
     }
-    let file = disk.retries.until_done(|| disk.create(SPARE))?;
-    let mut out = Output { disk, file, offset: 0, waiting: Vec::new() };
-    let mut sealed = HEADER.begin(0);
-    envelope::push(&mut sealed, header);
-    for piece in std::iter::once(HEADER.seal(sealed, [])).chain(&mut export) {
-        snapshot::write_sized(&mut out.waiting, &piece)?;
-        while out.waiting.len() >= GENTLE_STEP {
-            match pace(out.offset) {
-                Pace::Wait => std::thread::sleep(PAUSE),
-                Pace::Gentle => gently(|| out.flush(GENTLE_STEP))?,
-                Pace::Hurried if out.waiting.len() >= HURRIED_STEP => out.flush(HURRIED_STEP)?,
-                Pace::Awaited if out.waiting.len() >= AWAITED_STEP => out.flush(AWAITED_STEP)?,
-                Pace::Hurried | Pace::Awaited => break,
-                Pace::Abandon => return Ok(None),
-            }
+    let file = disk.retries.until_done(|| disk.create(name))?;
+    let mut out =
+        Output::new(file, |file, offset, bytes| disk.retries.until_done(|| file.save(offset, bytes)));
+    for piece in std::iter::once(link.seal(header)).chain(&mut export) {
+        if !out.push(&piece, &pace)? {
+            return Ok(None);
         }
     }
     export.finish().map_err(io::Error::other)?;
-    out.flush(out.waiting.len())?;
-    let size = out.offset;
-    out.file.trim(size)?;
-    keep_places(disk, files.clone(), false);
-    disk.publish(SPARE, NAME)?;
-    keep_places(disk, files, true);
-    if size < WORTH_A_SPARE && disk.path(SPARE).exists() {
+    let bytes = out.finish()? + chain.map_or(0, |chain| chain.bytes);
+    disk.keep_places(files.clone(), false);
+    disk.publish(name, &link.name())?;
+    disk.keep_places(files, true);
+    if bytes < WORTH_A_SPARE && disk.path(SPARE).exists() {
         disk.remove(SPARE)?;
     }
-    Ok(Some(size))
+    Ok(Some(Chain { last: link, bytes, reaches: unsaved.reaches }))
 }
 
-/// Keeps a checkpoint's places in the page file, and frees those of all others if it is the `only` one.
-fn keep_places(disk: &Disk, files: Files, only: bool) {
-    let mut kept = disk.checkpointed.lock().expect("nothing panics with this lock");
-    kept.retain(|_| !only);
-    kept.push(files);
-}
-
-struct Output<'a> {
-    disk: &'a Disk,
+/// A file that is written from its start, in steps. Each step is durable.
+struct Output<Save> {
     file: DiskFile,
+    save: Save,
     offset: u64,
-    waiting: Vec<u8>,
+    /// What waits for the next step begins at `start`, which is that of a block, so that the disk can take it from here.
+    buffer: Vec<u8>,
+    start: usize,
 }
 
-impl Output<'_> {
-    fn flush(&mut self, len: usize) -> io::Result<()> {
-        self.disk.retries.until_done(|| self.file.save(self.offset, &self.waiting[..len]))?;
-        self.offset += len as u64;
-        self.waiting.drain(..len);
-        Ok(())
+impl<Save: Fn(&mut DiskFile, u64, &[u8]) -> io::Result<()>> Output<Save> {
+    fn new(file: DiskFile, save: Save) -> Self {
+        Self { file, save, offset: 0, buffer: Vec::new(), start: 0 }
     }
-}
 
-/// The checkpoint's header, and the rest of it, if there is one.
-pub fn open(disk: &Disk) -> Result<(Header, Option<Reader>), StoreError> {
-    let mut reader = match Reader::open(disk, NAME) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok((Header::default(), None)),
-        reader => reader.map_err(|error| unreadable(disk, error.into()))?,
-    };
-    let header = snapshot::read_sized(&mut reader).and_then(|sealed| {
-        let (_, body) = HEADER.unseal(&sealed)?;
-        envelope::items(body).next().unwrap_or(Err(Error::Damaged("it has no header")))
-    });
-    Ok((header.map_err(|error| unreadable(disk, error))?, Some(reader)))
-}
+    /// Adds a piece, after its length. Returns false if the pace is to abandon it all.
+    fn push(&mut self, piece: &[u8], pace: impl Fn(u64) -> Pace) -> io::Result<bool> {
+        self.reserve(size_of::<u32>() + piece.len());
+        crate::snapshot::write_sized(&mut self.buffer, piece)?;
+        while self.waiting() >= GENTLE_STEP {
+            match pace(self.offset) {
+                Pace::Wait => std::thread::sleep(PAUSE),
+                Pace::Gentle => gently(|| self.flush(GENTLE_STEP))?,
+                Pace::Hurried if self.waiting() >= HURRIED_STEP => self.flush(HURRIED_STEP)?,
+                Pace::Awaited if self.waiting() >= AWAITED_STEP => self.flush(AWAITED_STEP)?,
+                Pace::Hurried | Pace::Awaited => break,
+                Pace::Abandon => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
 
-/// Loads that rest into an empty image, and returns the checkpoint's size.
-pub fn load(disk: &Disk, mut rest: Reader, image: &mut Image) -> Result<u64, StoreError> {
-    snapshot::read_chunks(&mut rest, image)
-        .and_then(|()| image.settled_files().check_first(CHECKED_AT_ONCE))
-        .map_err(|error| unreadable(disk, error))?;
-    keep_places(disk, image.settled_files(), true);
-    Ok(rest.size())
-}
+    /// Returns the file's size.
+    fn finish(mut self) -> io::Result<u64> {
+        self.flush(self.waiting())?;
+        self.file.trim(self.offset)?;
+        Ok(self.offset)
+    }
 
-fn unreadable(disk: &Disk, error: Error) -> StoreError {
-    match error {
-        Error::Io(error) => StoreError::of_reading(&disk.path(NAME), error),
-        error => StoreError::Corrupt(format!("{}: {error}", disk.path(NAME).display())),
+    fn waiting(&self) -> usize {
+        self.buffer.len() - self.start
+    }
+
+    /// Moves what waits to the buffer's first block, and makes room for more.
+    fn reserve(&mut self, more: usize) {
+        let waiting = self.waiting();
+        if self.buffer.capacity() < BLOCK + waiting + more {
+            let mut larger = Vec::<u8>::with_capacity(BLOCK + 2 * (waiting + more));
+            let start = larger.as_ptr().align_offset(BLOCK);
+            larger.resize(start, 0);
+            larger.extend_from_slice(&self.buffer[self.start..]);
+            (self.buffer, self.start) = (larger, start);
+        }
+        let first = self.buffer.as_ptr().align_offset(BLOCK);
+        self.buffer.drain(first..self.start);
+        self.start = first;
+    }
+
+    fn flush(&mut self, len: usize) -> io::Result<()> {
+        (self.save)(&mut self.file, self.offset, &self.buffer[self.start..][..len])?;
+        (self.offset, self.start) = (self.offset + len as u64, self.start + len);
+        Ok(())
     }
 }

@@ -82,7 +82,7 @@ pub struct Disk {
     pub retries: Retries,
     pub pages: Arc<PageFile>,
     /// The files of each checkpoint that a restart might find. They keep their places in `pages`.
-    pub checkpointed: Mutex<Vec<Files>>,
+    checkpointed: Mutex<Vec<Files>>,
 }
 
 impl Disk {
@@ -120,6 +120,13 @@ impl Disk {
                 Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
             }
         }
+    }
+
+    /// Keeps a checkpoint's places in the page file, and frees those of all others if it is the `only` one.
+    pub fn keep_places(&self, files: Files, only: bool) {
+        let mut kept = self.checkpointed.lock().expect("nothing panics with this lock");
+        kept.retain(|_| !only);
+        kept.push(files);
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

@@ -311,17 +311,21 @@ impl Log {
         if is_quiet {
             unused.extend(self.spare.drain(..));
         }
-        if unused.is_empty() { Ok(()) } else { self.remove(unused) }
+        self.remove_files(unused.iter().map(|segment| segment_name(segment.file)).collect())
     }
 
-    /// Leaves that to another thread, and learns how the last one did.
-    fn remove(&mut self, segments: Vec<Segment>) -> io::Result<()> {
-        if let Some(thread) = self.removing.take() {
-            thread.join().expect("removing segments doesn't panic")?;
+    /// Leaves that to another thread, and learns how the last one did if it has ended.
+    pub fn remove_files(&mut self, names: Vec<String>) -> io::Result<()> {
+        let end = |thread: JoinHandle<io::Result<()>>| thread.join().expect("removing files doesn't panic");
+        self.removing.take_if(|thread| thread.is_finished()).map(end).transpose()?;
+        if !names.is_empty() {
+            let (disk, earlier) = (Arc::clone(&self.disk), self.removing.take());
+            let remove = move || {
+                earlier.map(end).transpose()?;
+                names.iter().try_for_each(|name| disk.remove(name))
+            };
+            self.removing = Some(std::thread::Builder::new().name("store-remove".into()).spawn(remove)?);
         }
-        let disk = Arc::clone(&self.disk);
-        let remove = move || segments.iter().try_for_each(|segment| disk.remove(&segment_name(segment.file)));
-        self.removing = Some(std::thread::Builder::new().name("store-remove".into()).spawn(remove)?);
         Ok(())
     }
 

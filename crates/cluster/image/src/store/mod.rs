@@ -2,11 +2,13 @@
 //!
 //! The event loop holds a [`Store`], whose calls only queue work; none but `open` and `sync_here` blocks.
 //! One thread (`writer`) appends to the `log`, as many entries to a flush as have gathered. Once the log
-//! has grown, another writes a `checkpoint`, and the log before that is reused. All writes go through `disk`.
+//! has grown, another writes a `checkpoint`, and the log before that is reused. Most checkpoints only add what
+//! has changed to a `chain` of files. All writes go through `disk`.
 //! An image that was copied from a peer goes into the log too, as an *increment*, unless most of it is new.
 //!
-//! The folder levels off at two checkpoints, and a log of about half their size, and the files.
+//! The folder levels off at two whole images, a chain and a log of about half that size each, and the files.
 
+mod chain;
 mod checkpoint;
 mod deleting;
 mod disk;
@@ -30,6 +32,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
 
+use self::chain::Chain;
 pub use self::deleting::{delete_at_once, delete_gently};
 use self::disk::Disk;
 pub use self::disk::{BLOCK, Device, DirectWrites, Writes};
@@ -177,6 +180,11 @@ impl Progress {
         self.forgone.lock().expect("nothing panics with this lock")
     }
 
+    /// `whole_size` is what the image would take in one file.
+    fn note_checkpoint(&self, chain: &Chain, whole_size: u64) {
+        self.checkpoint_size.store(chain.bytes.min(whole_size), Ordering::Relaxed);
+    }
+
     /// What a checkpoint would save.
     fn excess(&self) -> u64 {
         self.log_size.load(Ordering::Relaxed).saturating_sub(self.growth.load(Ordering::Relaxed))
@@ -231,14 +239,20 @@ impl Store {
         let progress = Arc::new(Progress::default());
         let wake_for_pages = Arc::clone(&wake);
         let open_pages = || disk.pages.open(pages::OnDisk::new(&disk), move || wake_for_pages());
-        let (log, recovered) =
+        let (log, chain, recovered) =
             recovery::recover(&disk, &progress, epoch_in, open_pages).inspect_err(|_| {
                 disk.retries.give_up();
                 disk.pages.close();
             })?;
         let (jobs, queue) = mpsc::channel();
-        let writer =
-            Writer::new(disk.clone(), log, recovered.meta.clone(), options.blobs, &progress, jobs.clone());
+        let writer = Writer::new(
+            disk.clone(),
+            (log, chain),
+            recovered.meta.clone(),
+            options.blobs,
+            &progress,
+            jobs.clone(),
+        );
         let writer = Arc::new(Mutex::new(writer));
         let thread = std::thread::Builder::new().name("store-log".into());
         let store = Self {
@@ -392,7 +406,7 @@ impl Store {
             (self.last_checkpoint, self.files_checkpointed) = (Instant::now(), self.disk.pages.saved_bytes());
             self.progress.growth.store(0, Ordering::Relaxed);
             self.send_records(None);
-            self.send(Job::Checkpoint(mark, Box::new(image.export(0))));
+            self.send(Job::Checkpoint(mark, Box::new(image.export_for_disk(0))));
         }
     }
 
@@ -401,7 +415,7 @@ impl Store {
     pub fn install(&mut self, mark: Mark, basis: u64, image: &Image) {
         self.send_records(None);
         self.progress.forgone().retain(|blob| !image.needs_blob(*blob));
-        let changes = Box::new(image.export(image.since_for(basis)));
+        let changes = Box::new(image.export_for_disk(image.since_for(basis)));
         self.send(Job::Install(mark, changes));
         self.progress.growth.store(0, Ordering::Relaxed);
         self.image_size = image.touched_bytes();

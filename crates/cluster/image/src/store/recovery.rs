@@ -10,11 +10,12 @@ use std::thread;
 
 use bytes::Bytes;
 
+use super::chain::{self, Chain};
 use super::disk::{BLOCK, Disk};
 use super::log::{End, Log, Record, SEGMENT_PREFIX, Salt, Segment, segment_name};
 use super::reader::Reader;
 use super::retry::Retries;
-use super::{EpochIn, Mark, Progress, Recovered, StoreError, checkpoint};
+use super::{EpochIn, Mark, Progress, Recovered, StoreError};
 use crate::envelope::{self, Envelope};
 use crate::files::PageFile;
 use crate::{Error, Image, checksum};
@@ -34,14 +35,17 @@ pub fn recover(
     progress: &Progress,
     epoch_in: EpochIn,
     open_pages: impl FnOnce(),
-) -> Result<(Log, Recovered), StoreError> {
-    let Found { recovered, salt, segments, end, damage, checkpoint_size } = read(disk, epoch_in, open_pages)?;
+) -> Result<(Log, Option<Chain>, Recovered), StoreError> {
+    let Found { recovered, salt, segments, end, damage, chain, left_over } =
+        read(disk, epoch_in, open_pages)?;
     if let Some(damage) = damage {
         return Err(damage);
     }
-    progress.checkpoint_size.store(checkpoint_size, Ordering::Relaxed);
+    chain.iter().for_each(|chain| progress.note_checkpoint(chain, recovered.image.checkpoint_size()));
     progress.log_size.store(segments.iter().map(|segment| segment.used).sum(), Ordering::Relaxed);
-    Ok((Log::resume(Arc::clone(disk), salt, end, segments)?, recovered))
+    let mut log = Log::resume(Arc::clone(disk), salt, end, segments)?;
+    log.remove_files(left_over)?;
+    Ok((log, chain, recovered))
 }
 
 /// What is left of a damaged folder: its checkpoint and its files' pages, which must be sound, and its log as far as
@@ -61,7 +65,8 @@ struct Found {
     end: End,
     /// Why the log may lack a batch that was synced.
     damage: Option<StoreError>,
-    checkpoint_size: u64,
+    chain: Option<Chain>,
+    left_over: Vec<String>,
 }
 
 fn read(disk: &Arc<Disk>, epoch_in: EpochIn, open_pages: impl FnOnce()) -> Result<Found, StoreError> {
@@ -71,23 +76,24 @@ fn read(disk: &Arc<Disk>, epoch_in: EpochIn, open_pages: impl FnOnce()) -> Resul
         names.iter().filter_map(|name| name.strip_prefix(SEGMENT_PREFIX)?.parse().ok()).collect();
     let salt = match has(FORMAT_NAME) {
         true => read_format(disk)?,
-        false if files.is_empty() && !has(checkpoint::NAME) => write_format(disk)?,
+        false if files.is_empty() && !has(chain::WHOLE) => write_format(disk)?,
         false => return Err(corrupt(disk, FORMAT_NAME, "it is missing")),
     };
 
     let mut image = Image::with_page_file(Arc::clone(&disk.pages))?;
-    let (header, rest) = checkpoint::open(disk)?;
+    let mut checkpoint = chain::find(disk, &names)?;
+    let header = std::mem::take(&mut checkpoint.header);
     let mut scan = Scan::new(disk, salt, header.first_batch);
-    let checkpoint_size = thread::scope(|scope| {
+    let chain = thread::scope(|scope| {
         let start = |files| {
             let part = Scan::new(disk, salt, header.first_batch);
             thread::Builder::new().name("store-scan".into()).spawn_scoped(scope, move || part.through(files))
         };
         let parts =
             files.chunks(files.len().div_ceil(SCANNERS).max(1)).map(start).collect::<io::Result<Vec<_>>>()?;
-        let size = rest.map_or(Ok(0), |rest| checkpoint::load(disk, rest, &mut image))?;
+        let chain = checkpoint.load(disk, &mut image)?;
         parts.into_iter().try_for_each(|part| scan.merge(part.join().expect("scanning doesn't panic")?))?;
-        Ok::<_, StoreError>(size)
+        Ok::<_, StoreError>(chain)
     })?;
 
     open_pages();
@@ -111,7 +117,15 @@ fn read(disk: &Arc<Disk>, epoch_in: EpochIn, open_pages: impl FnOnce()) -> Resul
     let missing = (next_batch < scan.begun.max(header.next_batch))
         .then(|| corrupt(disk, "", &format!("batch {next_batch} of the log was synced, but is not there")));
     let (end, damage) = (End { next_batch, is_exposed }, scan.unreadable.or(missing));
-    Ok(Found { recovered, salt, segments: scan.segments, end, damage, checkpoint_size })
+    Ok(Found {
+        recovered,
+        salt,
+        segments: scan.segments,
+        end,
+        damage,
+        chain,
+        left_over: checkpoint.left_over,
+    })
 }
 
 struct Replay<'a> {

@@ -11,11 +11,13 @@ use std::time::{Duration, Instant};
 
 use state::ContentHash;
 
-use super::checkpoint::{self, Header, Pace};
+use super::chain::{Chain, Header};
+use super::checkpoint::{self, Pace};
 use super::disk::Disk;
 use super::log::{Log, Record};
 use super::{LONG_LOG, Mark, Progress, Ticket};
-use crate::{BlobStore, Export};
+use crate::BlobStore;
+use crate::image::Unsaved;
 
 /// A backlog is written in batches of about this size, so that its first syncs needn't wait for all of it.
 const LARGE_BATCH: u64 = 4 << 20;
@@ -42,8 +44,8 @@ const LONGEST_REST: Duration = Duration::from_millis(60);
 pub enum Job {
     Write(Vec<Record>, Option<Ticket>),
     Blobs(Vec<ContentHash>),
-    Checkpoint(Mark, Box<Export>),
-    Install(Mark, Box<Export>),
+    Checkpoint(Mark, Box<Unsaved>),
+    Install(Mark, Box<Unsaved>),
     /// From the thread that wrote the checkpoint with this number.
     CheckpointEnded(u64),
     Stop,
@@ -52,14 +54,21 @@ pub enum Job {
 /// A checkpoint that another thread is writing.
 struct Background {
     number: u64,
-    first_batch: u64,
     abandon: Arc<AtomicBool>,
-    thread: JoinHandle<io::Result<Option<u64>>>,
+    thread: JoinHandle<io::Result<Option<Saved>>>,
+}
+
+/// A checkpoint that a restart would find.
+struct Saved {
+    chain: Chain,
+    whole_size: u64,
+    first_batch: u64,
 }
 
 pub struct Writer {
     disk: Arc<Disk>,
     log: Log,
+    chain: Option<Chain>,
     meta: Option<Vec<u8>>,
     blobs: Option<BlobStore>,
     durable_blobs: HashSet<ContentHash>,
@@ -78,7 +87,7 @@ pub struct Writer {
 impl Writer {
     pub fn new(
         disk: Arc<Disk>,
-        log: Log,
+        (log, chain): (Log, Option<Chain>),
         meta: Option<Vec<u8>>,
         blobs: Option<BlobStore>,
         progress: &Arc<Progress>,
@@ -87,6 +96,7 @@ impl Writer {
         Self {
             disk,
             log,
+            chain,
             meta,
             blobs,
             durable_blobs: HashSet::new(),
@@ -172,8 +182,8 @@ impl Writer {
                     }
                 }
                 Job::Blobs(blobs) => self.make_durable(blobs)?,
-                Job::Checkpoint(mark, export) => self.start_checkpoint(mark, *export)?,
-                Job::Install(mark, export) => self.install(mark, *export, wake)?,
+                Job::Checkpoint(mark, unsaved) => self.start_checkpoint(mark, *unsaved)?,
+                Job::Install(mark, unsaved) => self.install(mark, *unsaved, wake)?,
                 Job::CheckpointEnded(number) => {
                     if let Some(background) = self.background.take_if(|running| running.number == number) {
                         self.end_checkpoint(background)?;
@@ -248,17 +258,20 @@ impl Writer {
     fn plan_checkpoint<P: Fn(u64) -> Pace>(
         &mut self,
         mark: Mark,
-        export: Export,
+        unsaved: Unsaved,
         first_batch: u64,
         pace: P,
-    ) -> impl FnOnce() -> io::Result<Option<u64>> + use<P> {
+    ) -> impl FnOnce() -> io::Result<Option<Saved>> + use<P> {
         let header = Header { mark, meta: self.meta.clone(), first_batch, next_batch: self.log.next_batch() };
-        let disk = Arc::clone(&self.disk);
+        let (disk, chain, whole_size) = (Arc::clone(&self.disk), self.chain, unsaved.whole_size);
         self.progress.log_size.store(0, Ordering::Relaxed);
-        move || checkpoint::write(&disk, &header, export, pace)
+        move || {
+            let chain = checkpoint::write(&disk, &header, unsaved, chain, pace)?;
+            Ok(chain.map(|chain| Saved { chain, whole_size, first_batch }))
+        }
     }
 
-    fn start_checkpoint(&mut self, mark: Mark, export: Export) -> io::Result<()> {
+    fn start_checkpoint(&mut self, mark: Mark, unsaved: Unsaved) -> io::Result<()> {
         let abandon = Arc::new(AtomicBool::new(false));
         let (abandoned, progress) = (Arc::clone(&abandon), Arc::clone(&self.progress));
         let began = Instant::now();
@@ -271,7 +284,7 @@ impl Writer {
             false => Pace::Gentle,
         };
         let first_batch = self.log.first_batch_after(mark.index);
-        let work = self.plan_checkpoint(mark, export, first_batch, pace);
+        let work = self.plan_checkpoint(mark, unsaved, first_batch, pace);
 
         self.checkpoints += 1;
         let (number, jobs) = (self.checkpoints, self.jobs.clone());
@@ -280,13 +293,13 @@ impl Writer {
             let _ = jobs.send(Job::CheckpointEnded(number));
             outcome
         })?;
-        self.background = Some(Background { number, first_batch, abandon, thread });
+        self.background = Some(Background { number, abandon, thread });
         Ok(())
     }
 
     fn end_checkpoint(&mut self, background: Background) -> io::Result<()> {
-        let size = background.thread.join().expect("writing a checkpoint doesn't panic")?;
-        self.adopt_checkpoint(size, background.first_batch)?;
+        let saved = background.thread.join().expect("writing a checkpoint doesn't panic")?;
+        self.adopt_checkpoint(saved)?;
         self.progress.checkpointing.store(false, Ordering::Release);
         Ok(())
     }
@@ -298,13 +311,14 @@ impl Writer {
     }
 
     /// Nothing else is written meanwhile, since later entries make sense only on top of this image.
-    fn install(&mut self, mark: Mark, changes: Export, wake: &dyn Fn()) -> io::Result<()> {
-        let mut blobs = changes.blobs();
+    fn install(&mut self, mark: Mark, unsaved: Unsaved, wake: &dyn Fn()) -> io::Result<()> {
+        let mut blobs = unsaved.export.blobs();
         blobs.retain(|blob| !self.durable_blobs.contains(blob));
         self.make_durable(blobs)?;
-        if changes.is_mostly_changed() {
-            return self.install_checkpoint(mark, changes.whole());
+        if unsaved.export.is_mostly_changed() {
+            return self.install_checkpoint(mark, unsaved);
         }
+        let changes = unsaved.export;
         self.gather(vec![Record::Increment(changes.since())], None);
         for chunk in changes {
             self.gather(vec![Record::Chunk(chunk.into())], None);
@@ -316,20 +330,22 @@ impl Writer {
         Ok(())
     }
 
-    fn install_checkpoint(&mut self, mark: Mark, export: Export) -> io::Result<()> {
+    fn install_checkpoint(&mut self, mark: Mark, unsaved: Unsaved) -> io::Result<()> {
         self.abandon_checkpoint()?;
         let first_batch = self.log.next_batch();
         let (progress, began) = (Arc::clone(&self.progress), Instant::now());
         let is_gentle =
             move || progress.installs_gently.load(Ordering::Relaxed) && began.elapsed() < GENTLE_FOR;
         let pace = move |_| if is_gentle() { Pace::Gentle } else { Pace::Awaited };
-        let size = self.plan_checkpoint(mark, export, first_batch, pace)()?;
-        self.adopt_checkpoint(size, first_batch)
+        let saved = self.plan_checkpoint(mark, unsaved, first_batch, pace)()?;
+        self.adopt_checkpoint(saved)
     }
 
-    fn adopt_checkpoint(&mut self, size: Option<u64>, first_batch: u64) -> io::Result<()> {
-        let Some(size) = size else { return Ok(()) };
-        self.progress.checkpoint_size.store(size, Ordering::Relaxed);
+    fn adopt_checkpoint(&mut self, saved: Option<Saved>) -> io::Result<()> {
+        let Some(Saved { chain, whole_size, first_batch }) = saved else { return Ok(()) };
+        self.progress.note_checkpoint(&chain, whole_size);
+        let replaced = self.chain.replace(chain).filter(|earlier| !earlier.is_of_one_series_with(&chain));
+        self.log.remove_files(replaced.into_iter().flat_map(Chain::increments).collect())?;
         self.log.free_before(first_batch)
     }
 }

@@ -4,6 +4,7 @@ mod blobs;
 mod costs;
 mod files;
 mod hostile;
+mod increments;
 mod model;
 mod replication;
 mod scrub;

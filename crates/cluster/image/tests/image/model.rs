@@ -174,6 +174,18 @@ impl Primary {
         }
     }
 
+    /// Changes a few bytes in a few of each object's pages, as a server does.
+    pub fn poke(&mut self) {
+        for (object, pages) in self.model.objects.clone() {
+            for page in Vec::from_iter((0..3).filter_map(|_| pages.keys().take(20).choose(&mut self.random)))
+            {
+                let (at, bytes) = (self.random.random_range(0..PAGE - 8), self.random.random::<[u8; 8]>());
+                self.model.write(object, page + at, &bytes);
+                self.image.ship(object, *page, &self.model.page(object, *page)).unwrap();
+            }
+        }
+    }
+
     fn randomize(&mut self, object: ObjectId, offset: u64) {
         let mut page = [0; PAGE as usize];
         self.random.fill_bytes(&mut page);

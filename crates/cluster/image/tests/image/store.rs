@@ -15,27 +15,27 @@ use tempfile::TempDir;
 
 use crate::model::{Model, Primary};
 
-struct Machine(TempDir);
+pub struct Machine(TempDir);
 
-struct Running {
-    store: Store,
+pub struct Running {
+    pub store: Store,
     news: mpsc::Receiver<()>,
 }
 
 impl Machine {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self(TempDir::new().unwrap())
     }
 
-    fn folder(&self) -> PathBuf {
+    pub fn folder(&self) -> PathBuf {
         self.0.path().join("replicas/kv")
     }
 
-    fn set_fault(&self, fault: &str) {
+    pub fn set_fault(&self, fault: &str) {
         fs::write(self.0.path().join("fault"), fault).unwrap();
     }
 
-    fn start_with(&self, blobs: Option<BlobStore>) -> Result<(Running, Recovered), StoreError> {
+    pub fn start_with(&self, blobs: Option<BlobStore>) -> Result<(Running, Recovered), StoreError> {
         self.set_fault("");
         self.start_as_it_is(blobs)
     }
@@ -52,11 +52,11 @@ impl Machine {
         Ok((Running { store, news }, recovered))
     }
 
-    fn start(&self) -> (Running, Recovered) {
+    pub fn start(&self) -> (Running, Recovered) {
         self.start_with(None).unwrap()
     }
 
-    fn files(&self) -> Vec<PathBuf> {
+    pub fn files(&self) -> Vec<PathBuf> {
         let mut files: Vec<_> =
             fs::read_dir(self.folder()).unwrap().map(|file| file.unwrap().path()).collect();
         files.sort();
@@ -69,7 +69,7 @@ impl Machine {
 }
 
 impl Running {
-    fn sync(&mut self) -> Result<(), StoreError> {
+    pub fn sync(&mut self) -> Result<(), StoreError> {
         let ticket = self.store.sync();
         while self.store.durable()? < ticket {
             self.store.trouble().map_or(Ok(()), Err)?;
@@ -84,7 +84,7 @@ impl Running {
         }
     }
 
-    fn checkpoint(&mut self, index: u64, image: &Image) {
+    pub fn checkpoint(&mut self, index: u64, image: &Image) {
         self.store.checkpoint(mark(index), image);
         while self.store.is_checkpointing() {
             self.store.durable().unwrap();
@@ -93,7 +93,7 @@ impl Running {
     }
 }
 
-fn mark(index: u64) -> Mark {
+pub fn mark(index: u64) -> Mark {
     Mark { index, term: 1, note: index.to_le_bytes().to_vec() }
 }
 

@@ -1,0 +1,61 @@
+//! Which of a page's 64-byte lines have changed, so that a checkpoint can leave out the others.
+
+use std::ops::{BitOr, Range};
+
+use crate::diff::Runs;
+
+pub const LINE: usize = 64;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Lines(u64);
+
+impl Lines {
+    pub const ALL: Self = Self(u64::MAX);
+
+    /// Those that the runs touch, which must fit a page.
+    pub fn of(runs: Runs) -> Self {
+        let touched = |(offset, bytes): (usize, &[u8])| {
+            let (first, last) = (offset / LINE, (offset + bytes.len() - 1) / LINE);
+            u64::MAX << first & u64::MAX >> (63 - last)
+        };
+        Self(runs.iter().filter(|(_, bytes)| !bytes.is_empty()).map(touched).fold(0, BitOr::bitor))
+    }
+
+    pub fn bytes(self) -> u64 {
+        u64::from(self.0.count_ones()) * LINE as u64
+    }
+
+    /// The bytes of each run of lines.
+    pub fn ranges(mut self) -> impl Iterator<Item = Range<usize>> {
+        std::iter::from_fn(move || {
+            let first = (self.0 != 0).then(|| self.0.trailing_zeros())?;
+            let end = first + (self.0 >> first).trailing_ones();
+            self.0 &= u64::MAX.unbounded_shl(end);
+            Some(first as usize * LINE..end as usize * LINE)
+        })
+    }
+}
+
+impl BitOr for Lines {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ZERO_PAGE, diff};
+
+    #[test]
+    fn lines_cover_their_runs_to_both_ends_of_a_page() {
+        let mut runs = Vec::new();
+        [0..1, 7..7, 191..193, 256..320, 4095..4096]
+            .into_iter()
+            .for_each(|range| diff::push_run(&mut runs, &ZERO_PAGE, range));
+        assert_eq!(Vec::from_iter(Lines::of(Runs(&runs)).ranges()), [0..64, 128..320, 4032..4096]);
+        assert!(Lines::ALL.ranges().eq(std::iter::once(0..4096)));
+    }
+}
