@@ -39,6 +39,26 @@ pub fn is_last(chunk: &[u8]) -> bool {
     CHUNK.peek(chunk).is_none_or(|[.., flags]| flags & LAST != 0)
 }
 
+/// None unless the chunk says that it is the first. Then, whether its export needs no earlier state.
+pub fn begins_whole(chunk: &[u8]) -> Option<bool> {
+    let [since, _, previous_checksum, flags] = CHUNK.peek(chunk)?;
+    (previous_checksum == 0).then_some(since == 0 && flags & RESUMED == 0)
+}
+
+/// If files begin in a chunk that is known to be sound: a last chunk, with only what comes before them.
+pub fn without_files(chunk: &[u8]) -> Option<Vec<u8>> {
+    let [since, index, previous_checksum, flags] = CHUNK.peek(chunk)?;
+    let end = chunk.len().checked_sub(envelope::CHECKSUM)?;
+    let mut rest = chunk.get(CHUNK.header_len()..end)?;
+    loop {
+        match postcard::take_from_bytes(rest).ok()? {
+            (Item::OfFile(_), _) => break,
+            (_, later) => rest = later,
+        }
+    }
+    Some(CHUNK.seal(chunk[..end - rest.len()].to_vec(), [since, index, previous_checksum, flags | LAST]))
+}
+
 /// What any checkpoint takes to name records and files, whether or not they have changed.
 pub fn size_of_names(contents: &Contents, files: &Files) -> u64 {
     (contents.records.len() + files.len()) as u64 * NAME_SIZE + files.blocks() * BLOCK_NAME_SIZE

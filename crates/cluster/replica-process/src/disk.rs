@@ -8,6 +8,7 @@ use std::{fs, thread};
 
 use anyhow::{Result, anyhow, ensure};
 use budget::settings::window::{FLUSH_STEP, SLOW_FLUSH, SLOWEST_FLUSH};
+use bytes::Bytes;
 use hosting::damage::{self, blobs_added, entry, epoch_in, lost_blobs, set_aside};
 use hosting::folder;
 use hosting::marker::MarkerFile;
@@ -133,6 +134,14 @@ impl Disk {
         self.written = Position { term: mark.term, index: mark.index };
         self.store.forgo_blobs(self.base_files.drop_entries(0));
         self.store.install(stored(mark), basis, image);
+    }
+
+    pub fn save_imported(&mut self, chunk: Bytes, size: u64, image: &Image) {
+        self.store.save_imported(chunk, size, image);
+    }
+
+    pub fn has_room_for_imported(&mut self) -> bool {
+        self.store.has_room_for_imported()
     }
 
     pub fn install_gently(&self, gently: bool) {

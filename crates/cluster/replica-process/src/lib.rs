@@ -462,8 +462,8 @@ impl Process {
     }
 
     fn advance_import(&mut self) -> Result<()> {
-        let Self { daemon, replica, service, peers, counters, trace, .. } = self;
-        if peers.advance_import(daemon.primary(), service, replica, counters, trace)? {
+        let Self { daemon, replica, service, peers, disk, counters, trace, .. } = self;
+        if peers.advance_import(daemon.primary(), (service, disk), replica, counters, trace)? {
             self.act()?;
         }
         Ok(())

@@ -18,6 +18,7 @@ use crate::{Error, Image, snapshot};
 pub const WHOLE: &str = "checkpoint";
 const INCREMENT: &str = "increment-";
 const HEADER: Envelope<0> = Envelope(b'C');
+const MISSING: Error = Error::Damaged("it is missing");
 /// A restart opens each.
 const MOST_INCREMENTS: u32 = 32;
 /// A chain may outgrow a whole image by between these percentages, as its series has it. So services that
@@ -70,10 +71,10 @@ impl Link {
         Some(link).filter(|link| link.name() == name)
     }
 
-    /// How the file begins.
-    pub fn seal(self, header: &Header) -> Vec<u8> {
+    /// How the file begins. One that `needs_next` says nothing by its header.
+    pub fn seal(self, header: &Header, needs_next: bool) -> Vec<u8> {
         let mut bytes = HEADER.begin(0);
-        envelope::push(&mut bytes, &(header, self));
+        envelope::push(&mut bytes, &(header, self, needs_next));
         HEADER.seal(bytes, [])
     }
 }
@@ -127,10 +128,11 @@ pub fn find(disk: &Disk, names: &[String]) -> Result<Found, StoreError> {
         let left_over = increments().map(Link::name).collect();
         return Ok(Found { header: Header::default(), left_over, ends: None, last: Link::default() });
     }
-    let (header, first, whole) = open(disk, WHOLE)?;
+    let (header, (first, needs_next), whole) = open(disk, WHOLE)?;
     let (own, others): (Vec<_>, Vec<_>) = increments().partition(|link| link.series == first.series);
     let last = own.into_iter().max_by_key(|link| link.number).unwrap_or(first);
     let (header, increment) = match last.is_whole() {
+        true if needs_next => return Err(unreadable(disk, &first.next().name(), MISSING)),
         true => (header, None),
         false => open_link(disk, last).map(|(header, rest)| (header, Some(rest)))?,
     };
@@ -160,15 +162,15 @@ impl Found {
 
 fn open_link(disk: &Disk, wanted: Link) -> Result<(Header, Reader), StoreError> {
     match open(disk, &wanted.name())? {
-        (header, link, rest) if link == wanted => Ok((header, rest)),
+        (header, (link, _), rest) if link == wanted => Ok((header, rest)),
         _ => Err(unreadable(disk, &wanted.name(), Error::Damaged("it belongs elsewhere"))),
     }
 }
 
-fn open(disk: &Disk, name: &str) -> Result<(Header, Link, Reader), StoreError> {
+fn open(disk: &Disk, name: &str) -> Result<(Header, (Link, bool), Reader), StoreError> {
     let read = || {
         let mut reader = Reader::open(disk, name).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => Error::Damaged("it is missing"),
+            ErrorKind::NotFound => MISSING,
             _ => error.into(),
         })?;
         let sealed = snapshot::read_sized(&mut reader)?;

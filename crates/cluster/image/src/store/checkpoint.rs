@@ -6,11 +6,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::chain::{Chain, Header, Link};
+use super::chain::{Chain, Header, Link, WHOLE};
 use super::disk::{BLOCK, Disk, DiskFile, gently};
 use crate::image::Unsaved;
 
-const SPARE: &str = "checkpoint.spare";
+pub const SPARE: &str = "checkpoint.spare";
 const UNFINISHED_INCREMENT: &str = "increment.new";
 /// The most that the log's flush can find ahead of it, when there is no hurry.
 const GENTLE_STEP: usize = 256 << 10;
@@ -31,16 +31,28 @@ pub enum Pace {
     Abandon,
 }
 
+/// What an increment may be added to.
+#[derive(Clone, Copy)]
+pub enum Basis {
+    /// The folder's checkpoint.
+    Chain(Chain),
+    /// The spare file, which holds a copy that has [arrived](super::arriving).
+    Copy(Chain),
+}
+
 /// Writes an increment to the chain, or else a whole image, asking at every step for the pace after so many bytes.
 /// Returns the chain as it then is, or none if this was abandoned.
 pub fn write(
     disk: &Arc<Disk>,
     header: &Header,
     unsaved: Unsaved,
-    chain: Option<Chain>,
+    basis: Option<Basis>,
     pace: impl Fn(u64) -> Pace,
 ) -> io::Result<Option<Chain>> {
-    let chain = chain.filter(|chain| chain.leads_to(&unsaved) && chain.has_room_for(&unsaved));
+    let chain = basis.and_then(|basis| match basis {
+        Basis::Chain(chain) => (chain.leads_to(&unsaved) && chain.has_room_for(&unsaved)).then_some(chain),
+        Basis::Copy(chain) => chain.leads_to(&unsaved).then_some(chain),
+    });
     let (link, name, mut export) = match chain {
         Some(chain) => {
             (chain.last.next(), UNFINISHED_INCREMENT, unsaved.export.in_lines(chain.reaches.index))
@@ -55,7 +67,7 @@ pub fn write(
     let file = disk.retries.until_done(|| disk.create(name))?;
     let mut out =
         Output::new(file, |file, offset, bytes| disk.retries.until_done(|| file.save(offset, bytes)));
-    for piece in std::iter::once(link.seal(header)).chain(&mut export) {
+    for piece in std::iter::once(link.seal(header, false)).chain(&mut export) {
         if !out.push(&piece, &pace)? {
             return Ok(None);
         }
@@ -64,6 +76,9 @@ pub fn write(
     let bytes = out.finish()? + chain.map_or(0, |chain| chain.bytes);
     disk.keep_places(files.clone(), false);
     disk.publish(name, &link.name())?;
+    if !link.is_whole() && matches!(basis, Some(Basis::Copy(_))) {
+        disk.publish(SPARE, WHOLE)?;
+    }
     disk.keep_places(files, true);
     if bytes < WORTH_A_SPARE && disk.path(SPARE).exists() {
         disk.remove(SPARE)?;
@@ -72,7 +87,7 @@ pub fn write(
 }
 
 /// A file that is written from its start, in steps. Each step is durable.
-struct Output<Save> {
+pub struct Output<Save> {
     file: DiskFile,
     save: Save,
     offset: u64,
@@ -82,12 +97,12 @@ struct Output<Save> {
 }
 
 impl<Save: Fn(&mut DiskFile, u64, &[u8]) -> io::Result<()>> Output<Save> {
-    fn new(file: DiskFile, save: Save) -> Self {
+    pub fn new(file: DiskFile, save: Save) -> Self {
         Self { file, save, offset: 0, buffer: Vec::new(), start: 0 }
     }
 
     /// Adds a piece, after its length. Returns false if the pace is to abandon it all.
-    fn push(&mut self, piece: &[u8], pace: impl Fn(u64) -> Pace) -> io::Result<bool> {
+    pub fn push(&mut self, piece: &[u8], pace: impl Fn(u64) -> Pace) -> io::Result<bool> {
         self.reserve(size_of::<u32>() + piece.len());
         crate::snapshot::write_sized(&mut self.buffer, piece)?;
         while self.waiting() >= GENTLE_STEP {
@@ -104,7 +119,7 @@ impl<Save: Fn(&mut DiskFile, u64, &[u8]) -> io::Result<()>> Output<Save> {
     }
 
     /// Returns the file's size.
-    fn finish(mut self) -> io::Result<u64> {
+    pub fn finish(mut self) -> io::Result<u64> {
         self.flush(self.waiting())?;
         self.file.trim(self.offset)?;
         Ok(self.offset)

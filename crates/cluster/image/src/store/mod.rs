@@ -5,9 +5,11 @@
 //! has grown, another writes a `checkpoint`, and the log before that is reused. Most checkpoints only add what
 //! has changed to a `chain` of files. All writes go through `disk`.
 //! An image that was copied from a peer goes into the log too, as an *increment*, unless most of it is new.
+//! A whole copy is saved while it is `arriving`.
 //!
 //! The folder levels off at two whole images, a chain and a log of about half that size each, and the files.
 
+mod arriving;
 mod chain;
 mod checkpoint;
 mod deleting;
@@ -32,6 +34,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
 
+use self::arriving::Inlet;
 use self::chain::Chain;
 pub use self::deleting::{delete_at_once, delete_gently};
 use self::disk::Disk;
@@ -41,7 +44,7 @@ use self::log::Record;
 pub use self::recovery::salvage;
 use self::retry::Retries;
 use self::writer::{Job, Writer};
-use crate::{BlobStore, Image};
+use crate::{BlobStore, Image, export};
 
 /// Entries that nobody waits for are written once there are this many bytes of them.
 const LAZY_BYTES: u64 = 256 << 10;
@@ -56,6 +59,10 @@ const FILES_PER_LOG: u64 = 4;
 const AHEAD_OF_LOG: u64 = 32 << 20;
 /// A restart holds the whole log in memory before it applies any, so no more of it than this is excused as growth.
 const MOST_GROWTH: u64 = 256 << 20;
+/// A smaller copy is written in less time than the further flushes for saving it as it arrives may take.
+const LARGE_COPY: u64 = 32 << 20;
+
+type Wake = Arc<dyn Fn() + Send + Sync>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -208,6 +215,8 @@ pub struct Store {
     writer: Arc<Mutex<Writer>>,
     thread: Option<JoinHandle<()>>,
     progress: Arc<Progress>,
+    wake: Wake,
+    arriving: Option<Inlet>,
     unsent: Vec<Record>,
     /// Bytes of records taken from the caller, and passed on to the writer.
     taken: u64,
@@ -258,6 +267,8 @@ impl Store {
         let store = Self {
             disk,
             jobs,
+            wake: wake.clone(),
+            arriving: None,
             writer: Arc::clone(&writer),
             thread: Some(thread.spawn(move || Writer::run(&writer, &queue, &*wake))?),
             progress,
@@ -367,6 +378,7 @@ impl Store {
 
     /// Call it before `checkpoint_need`.
     pub fn note_image(&mut self, image: &Image) {
+        self.arriving.take_if(|_| !image.is_torn());
         let Progress { growth, log_size, .. } = &*self.progress;
         let (before, now) = (self.image_size, image.touched_bytes());
         let most = MOST_GROWTH.min(log_size.load(Ordering::Relaxed) + AHEAD_OF_LOG);
@@ -405,14 +417,38 @@ impl Store {
         if !self.progress.checkpointing.swap(true, Ordering::AcqRel) {
             (self.last_checkpoint, self.files_checkpointed) = (Instant::now(), self.disk.pages.saved_bytes());
             self.progress.growth.store(0, Ordering::Relaxed);
+            self.arriving = None;
             self.send_records(None);
             self.send(Job::Checkpoint(mark, Box::new(image.export_for_disk(0))));
         }
     }
 
+    /// For each chunk that the image has just imported, of about `size` bytes in all. The next `install` then has
+    /// little left to write.
+    pub fn save_imported(&mut self, chunk: Bytes, size: u64, image: &Image) {
+        if let Some(is_whole) = export::begins_whole(&chunk) {
+            self.arriving = None;
+            if is_whole && size >= LARGE_COPY {
+                let (inlet, outlet) = arriving::channel(self.wake.clone());
+                self.send(Job::SaveCopy(outlet));
+                self.arriving = Some(inlet);
+            }
+        }
+        self.arriving.iter().for_each(|inlet| inlet.send(chunk.clone()));
+        self.arriving.take_if(|_| !image.is_torn()).into_iter().for_each(|inlet| inlet.end(image.horizon()));
+    }
+
+    /// If not, the next chunk should wait for `wake`, or be asked about again in a second.
+    pub fn has_room_for_imported(&mut self) -> bool {
+        let has_room = self.arriving.as_mut().and_then(Inlet::has_room);
+        self.arriving.take_if(|_| has_room.is_none());
+        has_room.unwrap_or(true)
+    }
+
     /// Ends the log with an image that it doesn't lead to. Later syncs wait for it. The entries up to `basis`
     /// are part of that image's past, so it costs what changed after them.
     pub fn install(&mut self, mark: Mark, basis: u64, image: &Image) {
+        self.arriving = None;
         self.send_records(None);
         self.progress.forgone().retain(|blob| !image.needs_blob(*blob));
         let changes = Box::new(image.export_for_disk(image.since_for(basis)));
@@ -455,6 +491,7 @@ impl Store {
 impl Drop for Store {
     fn drop(&mut self) {
         self.disk.retries.give_up();
+        self.arriving = None;
         self.send(Job::Stop);
         if let Some(thread) = self.thread.take() {
             let _ = thread.join();

@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 
 use state::ContentHash;
 
+use super::arriving::{Outlet, Saver};
 use super::chain::{Chain, Header};
-use super::checkpoint::{self, Pace};
+use super::checkpoint::{self, Basis, Pace};
 use super::disk::Disk;
 use super::log::{Log, Record};
 use super::{LONG_LOG, Mark, Progress, Ticket};
@@ -46,6 +47,7 @@ pub enum Job {
     Blobs(Vec<ContentHash>),
     Checkpoint(Mark, Box<Unsaved>),
     Install(Mark, Box<Unsaved>),
+    SaveCopy(Outlet),
     /// From the thread that wrote the checkpoint with this number.
     CheckpointEnded(u64),
     Stop,
@@ -81,7 +83,9 @@ pub struct Writer {
     quick_flushes: u32,
     last_flush: Duration,
     checkpoints: u64,
+    /// These two write the same file, so there is at most one.
     background: Option<Background>,
+    copy: Option<Saver>,
 }
 
 impl Writer {
@@ -109,6 +113,7 @@ impl Writer {
             last_flush: Duration::ZERO,
             checkpoints: 0,
             background: None,
+            copy: None,
         }
     }
 
@@ -128,6 +133,7 @@ impl Writer {
         wake();
         // Nobody is left to hear of a failure here, and the last checkpoint still stands.
         let _ = lock().abandon_checkpoint();
+        lock().copy.take().into_iter().for_each(Saver::abandon);
     }
 
     /// Whether writing this much is likely to take no more than one fast flush.
@@ -184,6 +190,7 @@ impl Writer {
                 Job::Blobs(blobs) => self.make_durable(blobs)?,
                 Job::Checkpoint(mark, unsaved) => self.start_checkpoint(mark, *unsaved)?,
                 Job::Install(mark, unsaved) => self.install(mark, *unsaved, wake)?,
+                Job::SaveCopy(outlet) => self.save_copy(outlet)?,
                 Job::CheckpointEnded(number) => {
                     if let Some(background) = self.background.take_if(|running| running.number == number) {
                         self.end_checkpoint(background)?;
@@ -258,20 +265,22 @@ impl Writer {
     fn plan_checkpoint<P: Fn(u64) -> Pace>(
         &mut self,
         mark: Mark,
-        unsaved: Unsaved,
+        (unsaved, copy): (Unsaved, Option<Chain>),
         first_batch: u64,
         pace: P,
     ) -> impl FnOnce() -> io::Result<Option<Saved>> + use<P> {
         let header = Header { mark, meta: self.meta.clone(), first_batch, next_batch: self.log.next_batch() };
-        let (disk, chain, whole_size) = (Arc::clone(&self.disk), self.chain, unsaved.whole_size);
+        let (disk, whole_size) = (Arc::clone(&self.disk), unsaved.whole_size);
+        let basis = copy.map(Basis::Copy).or(self.chain.map(Basis::Chain));
         self.progress.log_size.store(0, Ordering::Relaxed);
         move || {
-            let chain = checkpoint::write(&disk, &header, unsaved, chain, pace)?;
+            let chain = checkpoint::write(&disk, &header, unsaved, basis, pace)?;
             Ok(chain.map(|chain| Saved { chain, whole_size, first_batch }))
         }
     }
 
     fn start_checkpoint(&mut self, mark: Mark, unsaved: Unsaved) -> io::Result<()> {
+        self.copy.take().into_iter().for_each(Saver::abandon);
         let abandon = Arc::new(AtomicBool::new(false));
         let (abandoned, progress) = (Arc::clone(&abandon), Arc::clone(&self.progress));
         let began = Instant::now();
@@ -284,7 +293,7 @@ impl Writer {
             false => Pace::Gentle,
         };
         let first_batch = self.log.first_batch_after(mark.index);
-        let work = self.plan_checkpoint(mark, unsaved, first_batch, pace);
+        let work = self.plan_checkpoint(mark, (unsaved, None), first_batch, pace);
 
         self.checkpoints += 1;
         let (number, jobs) = (self.checkpoints, self.jobs.clone());
@@ -315,8 +324,9 @@ impl Writer {
         let mut blobs = unsaved.export.blobs();
         blobs.retain(|blob| !self.durable_blobs.contains(blob));
         self.make_durable(blobs)?;
-        if unsaved.export.is_mostly_changed() {
-            return self.install_checkpoint(mark, unsaved);
+        let copy = self.copy.take().and_then(Saver::finish).filter(|copy| copy.leads_to(&unsaved));
+        if copy.is_some() || unsaved.export.is_mostly_changed() {
+            return self.install_checkpoint(mark, unsaved, copy);
         }
         let changes = unsaved.export;
         self.gather(vec![Record::Increment(changes.since())], None);
@@ -330,14 +340,25 @@ impl Writer {
         Ok(())
     }
 
-    fn install_checkpoint(&mut self, mark: Mark, unsaved: Unsaved) -> io::Result<()> {
+    fn save_copy(&mut self, outlet: Outlet) -> io::Result<()> {
         self.abandon_checkpoint()?;
-        let first_batch = self.log.next_batch();
+        self.copy.take().into_iter().for_each(Saver::abandon);
+        self.copy = Saver::start(Arc::clone(&self.disk), outlet, self.pace_of_install()).ok();
+        Ok(())
+    }
+
+    fn pace_of_install(&self) -> impl Fn() -> Pace + use<> {
         let (progress, began) = (Arc::clone(&self.progress), Instant::now());
-        let is_gentle =
-            move || progress.installs_gently.load(Ordering::Relaxed) && began.elapsed() < GENTLE_FOR;
-        let pace = move |_| if is_gentle() { Pace::Gentle } else { Pace::Awaited };
-        let saved = self.plan_checkpoint(mark, unsaved, first_batch, pace)()?;
+        move || match progress.installs_gently.load(Ordering::Relaxed) && began.elapsed() < GENTLE_FOR {
+            true => Pace::Gentle,
+            false => Pace::Awaited,
+        }
+    }
+
+    fn install_checkpoint(&mut self, mark: Mark, unsaved: Unsaved, copy: Option<Chain>) -> io::Result<()> {
+        self.abandon_checkpoint()?;
+        let (first_batch, pace) = (self.log.next_batch(), self.pace_of_install());
+        let saved = self.plan_checkpoint(mark, (unsaved, copy), first_batch, move |_| pace())()?;
         self.adopt_checkpoint(saved)
     }
 

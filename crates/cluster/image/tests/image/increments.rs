@@ -187,3 +187,102 @@ fn a_power_cut_at_any_point_of_a_chain_loses_nothing_on_a_primary_or_a_backup() 
     }
     assert!(most_increments >= 4, "{most_increments}");
 }
+
+/// Imports as a replica does, and returns whether it came to the end. `goes_on` is asked before each chunk.
+fn import(
+    source: &Image,
+    image: &mut Image,
+    running: &mut Running,
+    mut goes_on: impl FnMut() -> bool,
+) -> bool {
+    for chunk in source.export(0) {
+        if !goes_on() {
+            image.roll_back();
+            running.store.note_image(image);
+            return false;
+        }
+        while !running.store.has_room_for_imported() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        image.import(&chunk).unwrap();
+        running.store.save_imported(chunk.into(), u64::MAX, image);
+    }
+    true
+}
+
+#[test]
+fn a_copy_is_saved_as_it_arrives_and_its_files_only_once() {
+    let (machine, mut primary) = (Machine::new(), Primary::new(1));
+    primary.fill(40 * MEGABYTE);
+    let first = cut(&mut primary);
+    primary.image.settle(first.index);
+    let (mut running, Recovered { mut image, .. }) = machine.start();
+    assert!(import(&primary.image, &mut image, &mut running, || true));
+    let size = |name: &str| fs::metadata(machine.folder().join(name)).map_or(0, |it| it.len());
+    assert!(size("checkpoint.spare") >= 8 * MEGABYTE && size("checkpoint") == 0);
+
+    // The install may have to wait for a sync, and the image goes on meanwhile.
+    primary.poke();
+    let next = cut(&mut primary);
+    image.apply(next.index, &next.bytes).unwrap();
+    running.store.install(mark(next.index), 0, &image);
+    running.sync().unwrap();
+    machine.set_fault("failing");
+    drop(running);
+    let [increment] = &increments(&machine)[..] else { panic!("it was written out whole") };
+    assert!(size("checkpoint") < 41 * MEGABYTE && fs::metadata(increment).unwrap().len() < MEGABYTE);
+    let Recovered { image, mark: at, .. } = machine.start().1;
+    assert_eq!(at, mark(next.index));
+    primary.model.assert_matches(&image);
+
+    fs::remove_file(increment).unwrap();
+    assert!(matches!(machine.start_with(None), Err(StoreError::Corrupt(_))));
+}
+
+#[test]
+fn a_copy_that_is_cut_short_or_meets_a_bad_disk_or_a_power_cut_leaves_the_old_state_or_the_new() {
+    for seed in crate::seeds(40) {
+        let (machine, mut random) = (Machine::new(), StdRng::seed_from_u64(seed));
+        let (mut running, mut primary) = chain_of(&machine, 1);
+        let old = primary.model.clone();
+        drop(running);
+        let recovered;
+        (running, recovered) = machine.start();
+        let mut image = replayed(recovered);
+        primary.poke();
+        primary.scribble();
+        let index = cut(&mut primary).index;
+        primary.image.settle(index);
+
+        let (trouble, mut chunks_left) = (seed % 4, random.random_range(0..30));
+        let goes_on = || {
+            chunks_left -= 1;
+            if trouble == 1 && chunks_left == -1 {
+                machine.set_fault("full");
+            }
+            trouble != 0 || chunks_left >= 0
+        };
+        let has_ended = import(&primary.image, &mut image, &mut running, goes_on);
+        machine.set_fault("");
+        if !has_ended && random.random() {
+            running.checkpoint(image.index(), &image);
+            drop(running);
+            old.assert_matches(&replayed(machine.start().1));
+            continue;
+        }
+        assert!(has_ended || import(&primary.image, &mut image, &mut running, || true));
+        running.store.install(mark(index), 0, &image);
+        let ticket = running.store.sync();
+        let start = Instant::now();
+        let patience =
+            if trouble < 2 { Duration::MAX } else { Duration::from_millis(random.random_range(0..40)) };
+        while running.store.durable().unwrap() < ticket && start.elapsed() < patience {
+            std::thread::sleep(Duration::from_micros(100));
+        }
+        machine.set_fault("failing");
+        let is_saved = running.store.durable().unwrap() >= ticket;
+        drop(running);
+        let image = replayed(machine.start().1);
+        if is_saved || image.index() == index { &primary.model } else { &old }.assert_matches(&image);
+    }
+}

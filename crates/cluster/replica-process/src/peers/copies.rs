@@ -28,6 +28,7 @@ use wire::{Credentials, NodeId, ServiceId};
 use super::far_copies::{Incoming, Outgoing, Step, Transfer};
 use super::links::{Header, Links};
 use super::throttle::{Allowance, Throttle};
+use crate::disk::Disk;
 
 /// Heartbeats end a copy from a failed source much sooner. This one may be at the back of a long queue.
 pub(super) const COPY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -94,10 +95,10 @@ impl Import {
         self.blobs_lost = true;
     }
 
-    /// Puts the next chunk into the image, if one has arrived and `has_blobs` finds all that the copy needs.
+    /// Puts the next chunk into the image and on its way to the disk, if one has arrived and `has_blobs` finds all that the copy needs.
     pub fn advance(
         &mut self,
-        image: &mut Image,
+        (image, disk): (&mut Image, &mut Disk),
         links: &mut Links,
         is_of_use: impl FnOnce(&Mark) -> bool,
         has_blobs: impl FnOnce(&[ContentHash]) -> bool,
@@ -114,7 +115,7 @@ impl Import {
             return Ok(Progress::Waiting);
         };
         offer.blobs.clear();
-        if image.is_backlogged() {
+        if image.is_backlogged() || !disk.has_room_for_imported() {
             return Ok(Progress::Waiting);
         }
         let Some(chunk) = self.way.next_frame(self.source, links)? else {
@@ -122,7 +123,9 @@ impl Import {
         };
         self.is_busy = true;
         self.received += chunk.len() as u64;
-        Ok(match image.import(&chunk)? {
+        let reached = image.import(&chunk)?;
+        disk.save_imported(chunk, offer.bytes, image);
+        Ok(match reached {
             Some(_) => Progress::Whole(offer.mark.clone()),
             None => Progress::Percent((self.received * 100 / offer.bytes.max(1)).min(99) as u8),
         })

@@ -34,6 +34,7 @@ use self::late_tree::LateTree;
 pub use self::links::Header;
 use self::links::Links;
 pub(crate) use self::links::{Arrived, Own, Sockets};
+use crate::disk::Disk;
 use crate::service::Service;
 use crate::timed_replica::TimedReplica;
 
@@ -262,7 +263,7 @@ impl Peers {
     pub fn advance_import(
         &mut self,
         primary: Option<NodeId>,
-        service: &mut Service,
+        (service, disk): (&mut Service, &mut Disk),
         replica: &mut TimedReplica,
         counters: &mut Counters,
         trace: &mut Trace,
@@ -272,8 +273,9 @@ impl Peers {
         };
         let (source, received) = (import.source, import.received);
         let is_of_use = |mark: &_| replica.takes_copy(mark);
-        let progress =
-            import.advance(image, &mut self.links, is_of_use, |blobs| self.blob_gate.has_all(source, blobs));
+        let progress = import.advance((image, disk), &mut self.links, is_of_use, |blobs| {
+            self.blob_gate.has_all(source, blobs)
+        });
         counters.copied_bytes += import.received - received;
         match progress {
             Ok(Progress::Waiting) => return Ok(false),
