@@ -244,6 +244,14 @@ pub mod copies {
     pub const QUEUE_FACTOR: u32 = 4;
     /// That slows a node's copies to no less than this many bytes a second, for about an eighth of a core.
     pub const LEAST_RATE: f64 = 64e6;
+    /// A program that would outrun a copy may fill what is left of the log in no less than this time.
+    pub const LOG_LASTS: Duration = ms(4000);
+    /// It keeps this many bytes a second, well above a busy server's, until it has outrun one.
+    pub const FIRST_LEAST_LOG_RATE: f64 = 8e6;
+    /// Each copy that it outruns halves both rates, up to this many times.
+    pub const MOST_SLOWINGS: u32 = 3;
+    /// Its clients wait for this long at most.
+    pub const LONGEST_SPACING: Duration = ms(1000);
     /// How often a waiting thread looks whether it has become favoured.
     pub const RECHECK: Duration = ms(20);
 }

@@ -900,3 +900,39 @@ fn a_backup_applies_at_once_when_its_image_is_wanted_or_its_primary_is_suspected
         assert!(unapplied(&group, 1) <= 1);
     }
 }
+
+/// A backup's copy takes 20 s, while the program makes an epoch of `size` bytes every 10 ms if it may.
+/// Returns how many copies it took, and the widest gap between epochs.
+fn copy_beside_a_writer(size: usize) -> (usize, Duration) {
+    let (mut group, mut widest) = (Group::new(Durability::Disk), Duration::ZERO);
+    let mut write = |group: &mut Group, span: Duration| {
+        let end = group.now + span;
+        while group.now < end {
+            let payload = vec![7; size];
+            group.replicas[0].propose(Epoch { payload, synced: false, is_reported: false, output: vec![] });
+            group.run();
+            let spacing = group.replicas[0].epoch_spacing();
+            group.wait(spacing.max(Duration::from_millis(10)));
+            widest = widest.max(spacing);
+        }
+    };
+    (group.slow_copies, group.cut_off[2]) = (true, true);
+    write(&mut group, Duration::from_secs(6));
+    group.cut_off[2] = false;
+    while group.replicas[0].status().current_voters() < 3 && group.copied_from.len() < 5 {
+        group.wait(Duration::from_millis(500));
+        let mark = group.replicas[0].mark().unwrap();
+        write(&mut group, Duration::from_secs(20));
+        group.replicas[2].handle(group.now, Input::Copied(mark));
+        group.wait(Duration::from_millis(500));
+    }
+    assert_eq!(group.replicas[0].epoch_spacing(), Duration::ZERO);
+    (group.copied_from.len(), widest)
+}
+
+#[test]
+fn a_program_that_would_outrun_a_copy_is_slowed_until_that_ends_and_no_other_is() {
+    assert_eq!(copy_beside_a_writer(40_000), (1, Duration::ZERO));
+    let (copies, widest) = copy_beside_a_writer(1 << 20);
+    assert!(copies == 2 && widest < Duration::from_millis(300), "{copies} copies, {widest:?}");
+}

@@ -6,10 +6,12 @@
 use std::time::Duration;
 
 use budget::Lag;
+use budget::settings::copies::LONGEST_SPACING;
 use detector::settings::replica::{OVERDUE, SKEW};
 use state::Moment;
 use wire::NodeId;
 
+use super::catch_up::CatchUp;
 use crate::gone::Gone;
 use crate::local::Local;
 use crate::membership::Member;
@@ -75,7 +77,8 @@ pub(super) struct Feed {
     pub is_expected: bool,
     pub reachable: bool,
     pub current_since: Option<Moment>,
-    pub lag: Lag,
+    lag: Lag,
+    catch_up: CatchUp,
 }
 
 impl Feed {
@@ -113,6 +116,7 @@ impl Feed {
             reachable: true,
             current_since: None,
             lag: Lag::default(),
+            catch_up: CatchUp::default(),
         }
     }
 
@@ -218,6 +222,20 @@ impl Feed {
         self.current_since = current.then(|| self.current_since.unwrap_or(now));
         self.copies_in_vain = if current { 0 } else { self.copies_in_vain };
         self.lag.review(now, last, self.stored);
+        match current {
+            true => self.catch_up = CatchUp::default(),
+            false => self.catch_up.review(local, self.image == ImageState::Copying, self.received),
+        }
+    }
+
+    /// The least time between two epochs that this replica needs. Usually none.
+    pub fn epoch_spacing(&self, local: &Local) -> Duration {
+        let for_copy = self.catch_up.rate(local).filter(|_| self.is_expected).map(|rate| {
+            let last = local.log().last().index;
+            LONGEST_SPACING
+                .min(Duration::from_secs_f64(local.log().bytes_between(last - 1, last) as f64 / rate))
+        });
+        self.lag.interval().max(for_copy.unwrap_or_default())
     }
 
     /// Sends whatever is due. `source` is where a copy should come from.

@@ -1,6 +1,7 @@
 //! Leading a term: proposing epochs, committing what a quorum has stored, and releasing its output.
 
 mod caretaker;
+mod catch_up;
 mod feed;
 mod hedge;
 mod reconfiguration;
@@ -119,9 +120,10 @@ impl Primary {
             return (local.disk.last_sync_took / 8).min(LONGEST_GATHERING);
         }
         let is_alone = |feed: &Feed| reachable(&self.feeds).all(|node| node == feed.node);
-        let lagging = self.feeds.iter().filter(|feed| !feed.lag.interval().is_zero());
-        let wanted = lagging.filter(|feed| local.wants(feed.node) && !is_alone(feed));
-        wanted.map(|feed| feed.lag.interval()).max().unwrap_or_default()
+        let wanted = |feed: &&Feed| local.wants(feed.node) && !is_alone(feed);
+        let spacings = self.feeds.iter().map(|feed| (feed, feed.epoch_spacing(local)));
+        let asked = spacings.filter(|(feed, spacing)| !spacing.is_zero() && wanted(feed));
+        asked.map(|(_, spacing)| spacing).max().unwrap_or_default()
     }
 
     /// Whether the next commit takes an acknowledgement that is still to come, whatever this disk does.
