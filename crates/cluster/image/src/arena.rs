@@ -281,6 +281,14 @@ impl Drop for Arena {
     }
 }
 
+/// How many threads are adding pages. Writing them through the file takes half as long as through the mapping, where
+/// each is zeroed first, but the host lets only one thread at a time do that.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Writers {
+    One,
+    Several,
+}
+
 /// The slot that keeps a granule's pages side by side, so that they are read and freed in runs.
 pub struct Home {
     arena: Arc<Arena>,
@@ -325,21 +333,32 @@ impl Home {
         Frame::at(&self.arena, place)
     }
 
-    /// Gives frames with these bytes to pages in a row that have none, if they have room. Writing them through the
-    /// file takes half as long as through the mapping, where each would fault and be zeroed first.
-    pub fn fill(&mut self, first: usize, pages: &[&Page]) -> Option<Vec<Frame>> {
+    /// Gives frames with these bytes to pages in a row that have none, if they have room.
+    pub fn fill(&mut self, first: usize, pages: &[&Page], writers: Writers) -> Option<Vec<Frame>> {
         let (numbers, len) = (first..first + pages.len(), pages.len() * PAGE as usize);
         assert!(numbers.end <= GRANULE_PAGES as usize);
-        numbers.clone().all(|page| self.has_room(page, None)).then_some(())?;
-        numbers.clone().for_each(|page| self.arena.ledger().claim(self.place(page)));
-        let frames = Vec::from_iter(numbers.map(|page| Frame::at(&self.arena, self.place(page))));
-        let slices = Vec::from_iter(pages.iter().map(|page| IoSlice::new(*page)));
-        let written = rustix::io::pwritev(&self.arena.file, &slices, self.place(first).file_offset());
-        (written == Ok(len)).then_some(())?;
-        // SAFETY: the pages are inside the mapping and are there, and this advice changes no contents.
-        let _ = unsafe {
-            rustix::mm::madvise(self.arena.address(self.place(first)).cast(), len, Advice::LinuxPopulateRead)
+        let mut ledger = self.arena.ledger();
+        let Slot { frames, pins, .. } = &ledger.slots[self.slot];
+        (*pins == 0 && !numbers.clone().any(|page| frames.get(page))).then_some(())?;
+        numbers.clone().for_each(|page| ledger.claim(self.place(page)));
+        drop(ledger);
+        let mut frames = Vec::from_iter(numbers.map(|page| Frame::at(&self.arena, self.place(page))));
+        let populate = |advice| {
+            // SAFETY: the pages are inside the mapping and have just been claimed, and this advice changes no contents.
+            let _ = unsafe { rustix::mm::madvise(self.arena.address(self.place(first)).cast(), len, advice) };
         };
+        match writers {
+            Writers::One => {
+                let slices = Vec::from_iter(pages.iter().map(|page| IoSlice::new(*page)));
+                let written = rustix::io::pwritev(&self.arena.file, &slices, self.place(first).file_offset());
+                (written == Ok(len)).then_some(())?;
+                populate(Advice::LinuxPopulateRead);
+            }
+            Writers::Several => {
+                populate(Advice::LinuxPopulateWrite);
+                frames.iter_mut().zip(pages).for_each(|(frame, bytes)| frame.write(0, *bytes));
+            }
+        }
         Some(frames)
     }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use crate::arena::{Arena, Frame, Home};
+use crate::arena::{Arena, Frame, Home, Writers};
 use crate::diff::Runs;
 use crate::lines::Lines;
 use crate::{Page, ZERO_PAGE};
@@ -201,12 +201,23 @@ impl Granule {
 
     /// Writes whole pages in a row, in the live image.
     pub fn write_pages(&mut self, arena: &Arc<Arena>, first: usize, pages: &[&Page], stamp: u64) {
+        self.write_pages_among(Writers::One, arena, first, pages, stamp);
+    }
+
+    pub fn write_pages_among(
+        &mut self,
+        writers: Writers,
+        arena: &Arc<Arena>,
+        first: usize,
+        pages: &[&Page],
+        stamp: u64,
+    ) {
         if self.home.is_none() {
             self.home = Home::new(arena);
         }
         // For one page, a fault is cheaper than two calls.
         let are_new = pages.len() > 1 && self.table.frames_in(first..first + pages.len()).next().is_none();
-        match self.home.as_mut().filter(|_| are_new).and_then(|home| home.fill(first, pages)) {
+        match self.home.as_mut().filter(|_| are_new).and_then(|home| home.fill(first, pages, writers)) {
             Some(frames) => {
                 (first..).zip(frames).for_each(|(page, it)| _ = self.set(page, Some(Arc::new(it)), stamp))
             }

@@ -11,8 +11,8 @@ use crate::image::Source;
 use crate::{Error, Export, Image};
 
 const MAGIC: &[u8] = b"understudy snapshot\n";
-/// Enough to keep the image busy during one large read.
-const CHUNKS_AHEAD: usize = 32;
+/// Enough to keep several threads busy, and the reader as long with the next.
+const CHUNKS_AT_ONCE: usize = 64;
 /// A smaller file is read in less time than a new thread may wait for a busy core.
 const WORTH_A_THREAD: u64 = 16 << 20;
 
@@ -67,7 +67,7 @@ pub(crate) fn read_chunks(
     image: &mut Image,
 ) -> Result<(), Error> {
     thread::scope(|scope| {
-        let (sender, chunks) = mpsc::sync_channel(CHUNKS_AHEAD);
+        let (sender, chunks) = mpsc::sync_channel(CHUNKS_AT_ONCE);
         thread::Builder::new().name("read-ahead".into()).spawn_scoped(scope, move || {
             let mut chunk = read_sized(from);
             while let (true, Ok(())) = (chunk.as_ref().is_ok_and(|it| !is_last(it)), sender.send(chunk)) {
@@ -83,9 +83,15 @@ fn import_all(
     source: Source,
     image: &mut Image,
 ) -> Result<(), Error> {
+    let mut batch = Vec::new();
     for chunk in chunks {
         let chunk = chunk.inspect_err(|_| image.abandon_import())?;
-        if image.import_from(source, &chunk)?.is_some() {
+        let is_due = is_last(&chunk) || batch.len() + 1 == CHUNKS_AT_ONCE;
+        batch.push(chunk);
+        if !is_due {
+            continue;
+        }
+        if image.import_from(source, &std::mem::take(&mut batch))?.is_some() {
             return Ok(());
         }
         image.await_disk()?;

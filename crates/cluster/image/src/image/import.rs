@@ -9,15 +9,23 @@ use std::sync::Arc;
 use state::{ObjectId, RecordKey};
 
 use super::{FileVersions, Image, Lineage};
+use crate::arena::Writers;
 use crate::contents::Contents;
 use crate::epoch::is_valid;
 use crate::export::{CHUNK, Item, LAST, RESUMED};
 use crate::files::{FileItem, Files, FilesImport};
 use crate::granule::Role;
 use crate::resume::{Reach, ResumePoint};
-use crate::{ALL_PAGES, Error, GRANULE_PAGES, PAGE, Page, envelope};
+use crate::{ALL_PAGES, Error, GRANULE_PAGES, PAGE, Page, envelope, on_cores};
 
 const MISFIT: Error = Error::Damaged("an item doesn't fit the image");
+/// Most of a new page's time goes to the host's finding memory, which more threads than these hardly speed up.
+const MOST_WRITERS: usize = 4;
+const PAGES_FOR_A_WRITER: usize = 1024;
+
+/// The current object's pages that have come and are not yet written: runs within a granule, by their first pages.
+/// No other item of a sound export is about the same pages, so the order doesn't matter.
+type Unwritten<'a> = Vec<(u64, Vec<&'a Page>)>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Source {
@@ -53,11 +61,23 @@ impl Image {
     /// Takes an export's chunks in order, and returns the index reached after the last. A first chunk
     /// abandons any unfinished import; so do an error and `roll_back`, leaving the image as it was.
     pub fn import(&mut self, chunk: &[u8]) -> Result<Option<u64>, Error> {
-        self.import_from(Source::Export, chunk)
+        self.import_from(Source::Export, &[chunk])
     }
 
-    pub(crate) fn import_from(&mut self, source: Source, chunk: &[u8]) -> Result<Option<u64>, Error> {
-        self.import_chunk(source, chunk).inspect_err(|_| self.abandon_import())
+    /// As `import`, for chunks in a row. Many are shared among threads.
+    pub(crate) fn import_from(
+        &mut self,
+        source: Source,
+        chunks: &[impl AsRef<[u8]>],
+    ) -> Result<Option<u64>, Error> {
+        let mut unwritten = Unwritten::new();
+        let mut import = || {
+            let import_next = |_, chunk| self.import_chunk(source, chunk, &mut unwritten);
+            let reached = chunks.iter().map(AsRef::as_ref).try_fold(None, import_next)?;
+            self.import.iter().try_for_each(|import| import.write(&mut self.contents, &mut unwritten))?;
+            Ok(reached)
+        };
+        import().inspect_err(|_| self.abandon_import())
     }
 
     /// Whether an import is unfinished. If so, what the image shows is no state that the service ever had.
@@ -124,12 +144,18 @@ impl Image {
         Ok(())
     }
 
-    fn import_chunk(&mut self, source: Source, chunk: &[u8]) -> Result<Option<u64>, Error> {
+    fn import_chunk<'a>(
+        &mut self,
+        source: Source,
+        chunk: &'a [u8],
+        unwritten: &mut Unwritten<'a>,
+    ) -> Result<Option<u64>, Error> {
         let ([since, index, previous_checksum, flags], body) = CHUNK.unseal(chunk)?;
         if index == u64::MAX || since > 0 && !(since..=index).contains(&self.index) {
             return Err(Error::OutOfOrder { from: since, to: index, at: self.index });
         }
         if previous_checksum == 0 {
+            unwritten.clear();
             self.begin_import(source, since, index, flags & RESUMED != 0)?;
         }
         let import = self.import.as_mut().filter(|import| import.previous_checksum == previous_checksum);
@@ -147,7 +173,11 @@ impl Image {
                         let Some(Ok(Item::Page { bytes, .. })) = items.next_if(follows) else { break };
                         pages.push(bytes);
                     }
-                    import.take_pages(&mut self.contents, first, pages).ok_or(MISFIT)?;
+                    unwritten.push((first, import.take_pages(first, pages).ok_or(MISFIT)?));
+                }
+                item @ Item::Object { .. } => {
+                    import.write(&mut self.contents, unwritten)?;
+                    import.take(&mut self.contents, item)?;
                 }
                 Item::OfFile(_) if source == (Source::Checkpoint { is_last: false }) => {}
                 Item::OfFile(item) => {
@@ -164,6 +194,7 @@ impl Image {
             return Ok(None);
         }
 
+        import.write(&mut self.contents, unwritten)?;
         import.drop_objects_before(&mut self.contents, Unbounded);
         import.delete_records_before(&mut self.contents, Unbounded);
         import.files.remove_before(&mut self.files.live, Unbounded);
@@ -211,14 +242,33 @@ impl Import {
     }
 
     /// They follow each other in one granule.
-    fn take_pages(&mut self, contents: &mut Contents, first: u64, pages: Vec<&[u8]>) -> Option<()> {
-        let pages: Vec<&Page> =
-            pages.into_iter().map(|bytes| bytes.try_into().ok()).collect::<Option<_>>()?;
-        let (object, stamp) = (self.last_object?, contents.stamp);
-        let (granule, position, arena) = contents.granule(object, first);
-        granule.write_pages(arena, position, &pages, stamp);
-        self.reach = Some(Reach::Memory(object, first + pages.len() as u64 - 1));
-        Some(())
+    fn take_pages<'a>(&mut self, first: u64, pages: Vec<&'a [u8]>) -> Option<Vec<&'a Page>> {
+        self.reach = Some(Reach::Memory(self.last_object?, first + pages.len() as u64 - 1));
+        pages.into_iter().map(|bytes| bytes.try_into().ok()).collect()
+    }
+
+    fn write(&self, contents: &mut Contents, unwritten: &mut Unwritten) -> Result<(), Error> {
+        let (runs, Some(object)) = (std::mem::take(unwritten), self.last_object) else { return Ok(()) };
+        let granule_of = |(first, _): &(u64, _)| first - first % GRANULE_PAGES;
+        let by_granule = || runs.chunk_by(|run, next| granule_of(run) == granule_of(next));
+        let firsts = Vec::from_iter(by_granule().map(|runs| granule_of(&runs[0])));
+        if !firsts.is_sorted() {
+            return Err(MISFIT);
+        }
+        let pages: usize = runs.iter().map(|(_, pages)| pages.len()).sum();
+        let threads = (pages / PAGES_FOR_A_WRITER).min(MOST_WRITERS);
+        let writers = if threads > 1 { Writers::Several } else { Writers::One };
+        let (arena, stamp) = (Arc::clone(&contents.arena), contents.stamp);
+        contents.with_granules(object, &firsts, |granules| {
+            on_cores(threads, granules.iter_mut().zip(by_granule()), |tasks| {
+                for ((start, granule), runs) in tasks {
+                    for (first, pages) in runs {
+                        granule.write_pages_among(writers, &arena, (first - *start) as usize, pages, stamp);
+                    }
+                }
+            })
+        });
+        Ok(())
     }
 
     fn reach_record(&mut self, contents: &mut Contents, key: RecordKey) -> Result<(), Error> {
