@@ -107,8 +107,15 @@ impl Contents {
     /// Starts fetching one byte of each of some pages. Finding a cold page takes several misses of the cache, one
     /// after another, which overlap if each step is taken for many pages at once.
     pub fn prefetch(&self, bytes: impl Iterator<Item = (ObjectId, u64, usize)>) {
-        let find =
-            |(object, page, at)| Some((self.granules.get(&(object, locate(page).0))?, locate(page).1, at));
+        let mut last = None;
+        let find = |(object, page, at)| {
+            let (first, page) = locate(page);
+            let (_, granule) = match last {
+                Some(known @ (key, _)) if key == (object, first) => known,
+                _ => *last.insert(((object, first), self.granules.get(&(object, first))?)),
+            };
+            Some((granule, page, at))
+        };
         let granules = SmallVec::<[_; 32]>::from_iter(bytes.filter_map(find));
         let frames =
             granules.iter().filter_map(|&(granule, page, at)| Some((granule.table().frame(page)?, at)));

@@ -41,6 +41,10 @@ impl Image {
                 Op::Patch { object, page, runs } => Some((*object, *page, runs.iter().next()?.0)),
                 _ => None,
             }));
+            self.contents.records.fetch(ops.as_slice().iter().take(AHEAD).filter_map(|op| match op {
+                Op::PutRecord { key, .. } | Op::PatchRecord { key, .. } => Some(*key),
+                _ => None,
+            }));
             let added = self.add_new_pages(ops.as_slice());
             match added {
                 0 => ops.by_ref().take(AHEAD).try_for_each(|op| self.perform(op))?,
@@ -78,6 +82,7 @@ impl Image {
     /// Finds any operation that could not be performed in its turn.
     fn check(&self, ops: &[Op]) -> Result<(), Error> {
         let mut made_or_dropped = BTreeMap::<ObjectId, Option<Kind>>::new();
+        let mut last_patched = None;
         for op in ops {
             let kind = |object: &ObjectId| {
                 let before = || match self.contents.objects.contains_key(object) {
@@ -98,7 +103,9 @@ impl Image {
                     is_memory(object) && is_valid(from) && *to <= ALL_PAGES.end - (from.end - from.start)
                 }
                 Op::Patch { object, page, runs } => {
-                    exists(object) && ALL_PAGES.contains(page) && runs.fit(PAGE as usize)
+                    (last_patched == Some(*object) || exists(object))
+                        && ALL_PAGES.contains(page)
+                        && runs.fit(PAGE as usize)
                 }
                 Op::PatchRecord { len, runs, .. } => runs.fit(usize::from(*len)),
                 Op::PutRecord { .. } | Op::DeleteRecord { .. } => true,
@@ -114,6 +121,7 @@ impl Image {
             if !possible {
                 return Err(Error::Damaged("an operation doesn't fit the image"));
             }
+            last_patched = if let Op::Patch { object, .. } = *op { Some(object) } else { None };
             match *op {
                 Op::Create { object } | Op::Clone { child: object, .. } => {
                     made_or_dropped.insert(object, Some(Kind::Memory))
