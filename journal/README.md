@@ -49,6 +49,8 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Finding a record without a search](finding-records.md). One array, with short values in place, and a table of hints before the tree.
 - [The disk log](disk-log.md). Write past the page cache, into segments that were filled beforehand and are reused.
 - [How fast to write a checkpoint](checkpoint-pace.md). Eight times as fast as the log grows, and not at all for an image that is only growing.
+- [Checkpoints of what changed](incremental-checkpoints.md). Each page knows which of its lines have changed, and a checkpoint adds those to a chain of files.
+- [Applying epochs in batches](batched-apply.md). Five times a second, just after an acknowledgement, with records fetched ahead.
 - [One log for each replica, not one for the node](one-log-each.md). Keep a log for each replica, and have [the budget](budget.md) make epochs rarer where flushes are dear.
 - [From the cut to the client](commit-path.md). Send each epoch at once to one backup and in batches to the other, and let backups flush without a second thread.
 - [The bytes in an epoch](epoch-bytes.md). Compress each epoch alone, with LZ4.
@@ -91,6 +93,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Neighbours that dirty more than the machine can carry](fair-shares.md). Bound what is in flight by time, take turns on the link, and make heavy services give way on cores and disk.
 - [Twenty-four busy services on three nodes](density.md). Longer epochs, pinning and short time slices were tried, and none was kept.
 - [Keeping rebuilds out of the way of epochs](rebuild-bandwidth.md). Copies book one budget for each node, and slow down while cores are short.
+- [Copies that are saved as they arrive, and that end](saving-copies.md). A copy is the first file of a new chain, and a program that would outrun it is slowed.
 - [Forty machines, and a rack lost](forty-machines.md). A queue of a machine's own making is no slow link, and primaries are evened out at once.
 - [A gateway that falls behind](gateway-backlog.md). Copies of what it has queued keep it behind. One mend was built, and taken out again.
 - [300 nodes and 2,400 services](scale.md). Cut what an idle replica costs in memory, disk and wake-ups.

@@ -10,4 +10,4 @@ whatever the load. A quiet service writes 16 MB/s. A log that gets long again me
 Filling a heap used to write a checkpoint each time that the image grew by half, which is three times the heap in all, to save little. Excusing all growth was wrong, though:
 a restart reads the whole log into memory first, and applies it only after an election. So at most 256 MB is excused.
 
-Not built: checkpoints of only the pages that changed. By the load's keys, about a third of the pages change in a period, so they would save two thirds. A longer log would halve the cost too, and double the time to load after a power cut.
+Not built then: checkpoints of only the pages that changed (see [what came of it](incremental-checkpoints.md)). By the load's keys, about a third of the pages change in a period, so they would save two thirds. A longer log would halve the cost too, and double the time to load after a power cut.

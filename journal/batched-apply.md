@@ -1,0 +1,28 @@
+# Applying epochs in batches
+
+- **Problem.** The two backups took 12 µs a request to apply epochs, nearly all of it for memory that had gone cold since the last. Nine epochs could also be applied between a sync and its acknowledgement.
+- **Choice.** Apply every 200 ms or 1 MB, just after an acknowledgement, and at the latest after 250 ms or 2 MB. Fetch each group of records ahead, as pages already were.
+- **Result.** The batches took 3 to 5 µs a request off the backups' 37 to 39. Fetching ahead took `Records::find_or_add` from 5.5% of their profile to 1.8%, which is about 1 µs more.
+
+| Threaded servers at a bursty 4,000/s on four cores; one run each on a busy Zen 5 guest | both backups, µs a request |
+|---|---|
+| three of 64 MB, with batches of 40 ms or 192 kB | 39.1 |
+| the same, with these batches | 36.5, under a profiler |
+| one of 100 MB, with batches of 40 ms or 192 kB | 37.2 |
+| the same, with these batches | 32.2 |
+
+A backup puts off *learning* of a commit, and not only applying it. That was already so, and is safe by itself: to the others it is a backup whose news is late.
+It learns at once when it doubts its primary or is handed the role, so the last batch is applied during the election.
+
+**A wrong guess:** that a batch would warm the records' tables. `Records::find_or_add` was still the largest function, with half of its time at the load of a hint and 40% at the slot's.
+Each segment of a connection is a new record, so most keys are met only a few times.
+
+**Not built: merging a batch,** with patches sorted by page and only each record's last state. The scrub's checksums stand between epochs, and each would end a merge.
+It would save the tree's insertions and removals, which are about 1.5 µs a request in the profile.
+
+**Tried and dropped: huge pages for the replicas' heaps** (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`). In alternating runs all replicas took 110.6 and 110.0 µs a request with them, and 110.2 and 111.5 without.
+A first single run had seemed to gain 5 µs on the backups, before records were fetched ahead.
+
+**Left:** unpacking an epoch is now the largest part of applying it, at 5% of a backup's time.
+
+**The simulator found** that a batch which began at the end of a turn left a deadline in the past. It now begins in that turn.
