@@ -297,6 +297,7 @@ impl Copies {
     fn in_background(&self, work: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
         let waker = self.waker.clone();
         thread::Builder::new().name("copy".into()).spawn(move || {
+            image::move_to_spare_cores();
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
             if let Err(error) = work() {
                 tracing::info!("a copy ended early: {error:#}");
