@@ -3,6 +3,7 @@
 - **Problem.** The two backups took 12 µs a request to apply epochs, nearly all of it for memory that had gone cold since the last. Nine epochs could also be applied between a sync and its acknowledgement.
 - **Choice.** Apply every 200 ms or 1 MB, just after an acknowledgement, and at the latest after 250 ms or 2 MB. Fetch each group of records ahead, as pages already were.
 - **Result.** The batches took 3 to 5 µs a request off the backups' 37 to 39. Fetching ahead took `Records::find_or_add` from 5.5% of their profile to 1.8%, which is about 1 µs more.
+  That was with prefetch instructions; the code now shares the primary's plain loads, which were not measured here.
 
 | Threaded servers at a bursty 4,000/s on four cores; one run each on a busy Zen 5 guest | both backups, µs a request |
 |---|---|
