@@ -97,6 +97,8 @@ bench-baseline: packages build
 
 bench-failover: packages build
 	$(FOR_EACH) $(UNDERSTUDY) bench failover --program $$program --runs $(RUNS); done
+	$(UNDERSTUDY) bench routing --runs $(RUNS)
+	$(UNDERSTUDY) bench routing --runs $(RUNS) --bgp
 	$(UNDERSTUDY) bench sentinel --runs $(RUNS)
 
 bench-crowds: packages build

@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use control::home::{Home, second_port};
 use control::routes;
 use ipnet::Ipv4Net;
+use tokio::signal::unix::{SignalKind, signal};
 use wire::Role;
 use wire::traffic::Scope;
 
@@ -44,6 +45,11 @@ pub struct Arguments {
     /// Put its clients in the shared realm, which is the default
     #[arg(long, hide = true, conflicts_with = "realm")]
     unique_clients: bool,
+    /// Have routers send each block of four addresses through one gateway, with the others standing by
+    // A service's packets then share datagrams: see journal/blocks.md for the gain. Off because one service can then use
+    // only one gateway, and routers need a route for every four services. Turn it on at all gateways, if you have many.
+    #[arg(long, conflicts_with = "local")]
+    blocks: bool,
     /// The name of the TUN device to make
     #[arg(long, default_value = "understudy0")]
     device: String,
@@ -71,21 +77,30 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         credentials: home.credentials_folder(),
         data: data.clone(),
         listen: machine.listen,
+        checks: second_port(machine.listen),
         device: arguments.device,
         services: cluster.service_network,
         clients: clients.unwrap_or_else(|| vec![Ipv4Net::default()]),
         realm: realm.as_deref().map_or(Scope::Shared, Scope::named),
+        blocks: arguments.blocks || machine.blocks == Some(true),
         threads: NonZeroU8::new(arguments.threads.unwrap_or(usual)).unwrap_or(NonZeroU8::MIN),
         offloads: !arguments.no_offloads,
     })?;
-    let Err(error) = control::block_on(async {
+    control::block_on(async {
+        let (mut told_to_stop, leaver) = (signal(SignalKind::terminate())?, handle.clone());
+        let leave = async {
+            told_to_stop.recv().await;
+            tracing::info!("leaving the routes, and then stopping");
+            tokio::task::spawn_blocking(move || leaver.leave()).await
+        };
         let forwarding = tokio::task::spawn_blocking(|| forwarder.run());
-        tokio::select! {
+        let Err(error) = tokio::select! {
             outcome = routes::feed(routes::Config { cluster, credentials, listen: machine.listen, data }, handle) => outcome,
             outcome = forwarding => outcome?.context("forwarding failed"),
-        }
-    });
-    Err(error)
+            left = leave => return Ok(left?),
+        };
+        Err(error)
+    })
 }
 
 /// A gateway that has just been killed keeps its ports for as long as the kernel takes to tidy up.

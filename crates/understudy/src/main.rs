@@ -24,6 +24,7 @@ mod kill;
 mod lab;
 mod lifecycle;
 mod logs;
+mod network;
 mod node;
 mod nodes;
 mod operator;
@@ -34,6 +35,7 @@ mod recover;
 mod renew;
 mod revoke;
 mod rm;
+mod route;
 mod run;
 mod sandbox;
 mod status;
@@ -106,6 +108,7 @@ enum Command {
     /// Let drained nodes hold replicas again
     Undrain(drain::Arguments),
     Forget(forget::Arguments),
+    Network(network::Arguments),
     /// Run a program in the sandbox, with no cluster
     #[command(
         after_help = "Example:\n  understudy sandbox --restore-every 50ms -- python3 -c 'print(sum(range(10**7)))'"
@@ -128,6 +131,8 @@ enum Command {
     Doctor(doctor::Arguments),
     Node(node::Arguments),
     Gateway(gateway::Arguments),
+    Announce(route::AnnounceArguments),
+    Route(route::RouteArguments),
     Control(control::Arguments),
     Etcd(etcd::Arguments),
     /// Print the script that lets a shell complete these commands, and the names of services and nodes
@@ -185,6 +190,7 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Nodes(arguments) => nodes::main(&home()?, arguments),
         Command::Drain(arguments) => drain::main(&home()?, arguments),
         Command::Undrain(arguments) => drain::undo(&home()?, arguments),
+        Command::Network(arguments) => network::main(&home()?, arguments),
         Command::Forget(arguments) => forget::main(&home()?, arguments),
         Command::Dev(_) | Command::Load(_) | Command::Bench(_) | Command::Campaign(_) => lab::hand_over(),
         Command::Init(arguments) => init::main(&home()?, arguments),
@@ -194,6 +200,8 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Doctor(arguments) => doctor::main(&home()?, arguments),
         Command::Node(arguments) => node::main(&home()?, arguments),
         Command::Gateway(arguments) => gateway::main(&home()?, arguments),
+        Command::Announce(arguments) => route::announce(arguments),
+        Command::Route(arguments) => route::route(arguments),
         Command::Control(arguments) => control::main(&home()?, arguments),
         Command::Etcd(arguments) => etcd::main(&home()?, arguments),
         Command::Export(arguments) => export::export(&home()?, arguments),

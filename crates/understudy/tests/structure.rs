@@ -180,7 +180,7 @@ fn only_the_labs_replica_has_the_faulty_disk() {
 
 #[test]
 fn systemd_rates_each_unit_but_the_nodes_under_4() {
-    for daemon in ["gateway", "control", "etcd"] {
+    for daemon in ["gateway", "control", "etcd", "announce", "route"] {
         let mut analyze = Command::new("systemd-analyze");
         analyze.args(["security", "--offline=true", "--threshold=39"]);
         output_of(analyze.arg(format!("deploy/systemd/understudy-{daemon}.service")));

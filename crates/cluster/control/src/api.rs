@@ -52,6 +52,15 @@ pub struct Reclaimed {
     pub keep: bool,
 }
 
+/// One that services' addresses may lie in.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Network {
+    pub network: ipnet::Ipv4Net,
+    pub services: usize,
+    /// Whether it is the one from which addresses are given out.
+    pub is_default: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Revision {
     /// Chosen at random by the caller.

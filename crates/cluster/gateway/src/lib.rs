@@ -23,4 +23,5 @@ pub use egress::Daemons;
 pub use gateway::{Counters, Gateway, Service, Update};
 pub use ipnet::Ipv4Net;
 pub use reunion::TABLE_LASTS;
+pub use routing::Rank;
 pub use witness::Recovery;

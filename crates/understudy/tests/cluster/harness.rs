@@ -21,6 +21,7 @@ use lab::dev::{Alarm, Layout, Machine, TemporaryLab};
 use lab::load::{Figures, Load, Plan, Protocol, Report, Target};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use routing::Reach;
 use runner::{LONGEST_WAIT, Needs};
 use rustix::process::Pid;
 use sabotage::Bug;
@@ -213,13 +214,15 @@ impl TestCluster {
         stream
     }
 
-    /// Waits until the clients' route goes through these of the two gateways, and no other.
+    /// Waits until the clients' route goes through these gateways and no other, and none that answers is still starting.
     #[track_caller]
     pub fn await_route_via(&self, gateways: &[u16]) {
-        let is_used =
-            |route: &str, number| route.contains(&format!("via {} ", Machine::Gateway(number).address()));
-        let look = || self.ok("dev exec -- ip route");
-        await_value(look, |route| (1..=2).all(|number| is_used(route, number) == gateways.contains(&number)));
+        let wanted = Vec::from_iter(gateways.iter().map(|number| Machine::Gateway(*number)));
+        let is_starting = |gateway: &Machine| {
+            self.lab.rank_of(*gateway).unwrap().is_some_and(|it| it.is_held_down || it.reach == Reach::NoNode)
+        };
+        let look = || (wanted.iter().any(is_starting), self.lab.route().unwrap());
+        await_value(look, |(any_is_starting, route)| !any_is_starting && *route == wanted);
     }
 
     /// What a machine has received from the network since it was switched on.

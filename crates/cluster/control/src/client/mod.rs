@@ -115,6 +115,18 @@ impl Cluster {
         self.decide(Method::DELETE, "/v1/addresses", &address).await
     }
 
+    pub async fn networks(&self) -> Result<Vec<crate::api::Network>> {
+        self.decide(Method::GET, "/v1/networks", &()).await
+    }
+
+    pub async fn add_network(&self, network: ipnet::Ipv4Net) -> Result<()> {
+        self.decide(Method::POST, "/v1/networks", &network).await
+    }
+
+    pub async fn remove_network(&self, network: ipnet::Ipv4Net) -> Result<()> {
+        self.decide(Method::DELETE, "/v1/networks", &network).await
+    }
+
     pub async fn revoke(&self, holder: Identity) -> Result<()> {
         self.decide::<()>(Method::POST, "/v1/revocations", &(holder.role(), holder.name())).await?;
         Ok(self.credentials.revoked().extend(&[holder])?)

@@ -8,7 +8,9 @@ use rand::seq::IteratorRandom;
 use records::Machine;
 use wire::{GatewayId, NodeId, ServiceName};
 
+use super::api::Api;
 use super::mirror::Mirror;
+use super::networks;
 use crate::api::Admission;
 use crate::fleet::COPIES;
 use crate::fleet::ahead::ADVICE;
@@ -112,13 +114,17 @@ fn silent_gateway(mirror @ Mirror { fleet, heard_gateways, .. }: &Mirror) -> Opt
 /// The addresses for one admission.
 pub struct Addresses {
     network: Ipv4Net,
+    further: Vec<Ipv4Net>,
+    machines: BTreeMap<Ipv4Addr, String>,
     taken: BTreeMap<Ipv4Addr, ServiceName>,
     claimed: BTreeMap<Ipv4Addr, Claimants>,
     free: std::vec::IntoIter<Ipv4Addr>,
 }
 
 impl Addresses {
-    pub fn new(mirror: &Mirror, admission: &Admission, network: Ipv4Net) -> Self {
+    pub fn new(mirror: &Mirror, admission: &Admission, api: &Api) -> Self {
+        let (network, further) = (api.service_network, mirror.networks.keys().copied().collect());
+        let machines = networks::machines(api, &mirror.fleet);
         let taken = BTreeMap::from_iter(mirror.fleet.services.values().map(|it| (it.address, it.name)));
         let (claimed, routed) = (claimed(mirror), mirror.still_routed());
         let chosen = BTreeSet::from_iter(admission.services.iter().filter_map(|wanted| wanted.address));
@@ -139,7 +145,7 @@ impl Addresses {
         }));
         // A claim that is not believed may yet be true, so its address goes last.
         free.sort_by_cached_key(|it| (claimed.contains_key(it) || seen.contains(it), Some(*it) <= last));
-        Self { network, taken, claimed, free: free.into_iter() }
+        Self { network, further, machines, taken, claimed, free: free.into_iter() }
     }
 
     pub fn take(&mut self, name: ServiceName, choice: Option<Ipv4Addr>) -> Result<Ipv4Addr, String> {
@@ -158,14 +164,21 @@ impl Addresses {
             refuse(format!("{holder} has it. Choose another address, or remove {holder}"))
         } else if let Some(claimants) = self.claimed.get(&address).filter(|it| it.are_believed()) {
             refuse(claimants.explain(address))
-        } else if !network.contains(&address)
-            || network.prefix_len() < 31 && [network.network(), network.broadcast()].contains(&address)
-        {
-            refuse(format!("choose one of the hosts of {network}, which clients route to the gateways"))
+        } else if let Some(machine) = self.machines.get(&address) {
+            refuse(format!("{machine} has it. Choose another address"))
+        } else if !self.further.iter().chain([&network]).any(|it| is_host_of(*it, address)) {
+            refuse(format!(
+                "choose one of the hosts of {network}, or of a network that you add with `understudy network add`"
+            ))
         } else {
             Ok(address)
         }
     }
+}
+
+fn is_host_of(network: Ipv4Net, address: Ipv4Addr) -> bool {
+    let is_an_end = network.prefix_len() < 31 && [network.network(), network.broadcast()].contains(&address);
+    network.contains(&address) && !is_an_end
 }
 
 /// But for the last, after which the first would come.

@@ -14,7 +14,6 @@ use crate::time::Time;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::Uri;
-use ipnet::Ipv4Net;
 use model::RecordState;
 use std::collections::BTreeSet;
 use tokio::time::timeout;
@@ -28,13 +27,13 @@ pub async fn admit(
     let (mut mirror, network) = (view.mirror.clone(), api.service_network);
     let is_clear = |mirror: &Mirror| addresses::awaited(mirror, &admission, network).is_none();
     let _ = timeout(PATIENCE, mirror.wait_for(is_clear)).await.is_ok();
-    view.change(None, |mirror, changes| place(&admission, mirror, network, changes)).await.map(Json)
+    view.change(None, |mirror, changes| place(&admission, mirror, &api, changes)).await.map(Json)
 }
 
 fn place(
     admission: &Admission,
     mirror @ Mirror { fleet, registry, .. }: &Mirror,
-    network: Ipv4Net,
+    api: &Api,
     changes: &mut Changes,
 ) -> Result<Vec<Service>, Failure> {
     changes.plan.is_whole |= admission.is_first;
@@ -42,8 +41,8 @@ fn place(
     let mut planner = Planner::new(fleet);
     let mut names: BTreeSet<_> = fleet.services.values().map(|service| service.name).collect();
     let mut specs: BTreeSet<_> = fleet.services.values().flat_map(Service::specs).collect();
-    let awaited = addresses::awaited(mirror, admission, network);
-    let mut addresses = Addresses::new(mirror, admission, network);
+    let awaited = addresses::awaited(mirror, admission, api.service_network);
+    let mut addresses = Addresses::new(mirror, admission, api);
     let lost = registry.believed().filter(|it| mirror.may_be_running(it) && !fleet.was_removed(it.id));
     let lost_names = BTreeSet::from_iter(lost.map(|it| it.name));
     let mut admit_one = |Wanted { id, name, spec, reserve, address: choice }: &'_ Wanted| {

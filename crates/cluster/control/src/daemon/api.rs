@@ -12,6 +12,8 @@ use crate::https::Failure;
 pub struct Api {
     pub view: Arc<Mutex<Weak<View>>>,
     pub service_network: Ipv4Net,
+    /// The machines of etcd's members and the control daemons.
+    pub control_plane: Arc<[std::net::IpAddr]>,
     pub parts: tokio::sync::watch::Sender<crate::fleet::parts::Parts>,
 }
 

@@ -161,6 +161,11 @@ impl Changes {
         self.step(vec![if draining { store::put(&key, &()) } else { store::delete(&key) }]);
     }
 
+    pub fn set_network(&mut self, network: ipnet::Ipv4Net, is_there: bool) {
+        let key = keys::NETWORKS.key(network);
+        self.step(vec![if is_there { store::put(&key, &()) } else { store::delete(&key) }]);
+    }
+
     pub fn forget_node(&mut self, node: NodeId) {
         self.forget(Machine::Node(node), [keys::NODES, keys::DRAINS].map(|it| store::delete(&it.key(node))));
     }

@@ -36,6 +36,7 @@ pub struct Mirror {
     /// Those that have told what they hold since etcd last went back.
     pub heard_gateways: BTreeSet<GatewayId>,
     vacated: BTreeMap<ServiceId, Ipv4Addr>,
+    pub networks: BTreeMap<ipnet::Ipv4Net, ()>,
     pub commands: Commands,
 }
 
@@ -46,6 +47,7 @@ impl Mirror {
         change.apply_claim(keys::NODES.0, &mut fleet.nodes);
         change.apply_claim(keys::GATEWAYS.0, &mut fleet.gateways);
         change.apply(keys::VACATED.0, &mut self.vacated)?;
+        change.apply(keys::NETWORKS.0, &mut self.networks)?;
         if let Some(id) = change.name(keys::SERVICES.0) {
             if let Some(service) = change.value::<Service>()? {
                 let claim = service.record().claim();

@@ -16,6 +16,7 @@ mod holders;
 mod joining;
 mod machines;
 mod mirror;
+mod networks;
 mod observation;
 mod operators;
 mod probes;
@@ -51,8 +52,13 @@ pub async fn run(
     let (listener, door) = (https::bind(listen).await?, https::bind(second_port(listen)).await?);
     let current = Arc::new(Mutex::new(Weak::new()));
     let history = Arc::new(History::default());
-    let api =
-        Api { view: current.clone(), service_network: cluster.service_network, parts: Default::default() };
+    let control_plane = cluster.etcd.iter().chain(&cluster.control).map(SocketAddr::ip).collect();
+    let api = Api {
+        view: current.clone(),
+        service_network: cluster.service_network,
+        control_plane,
+        parts: Default::default(),
+    };
     let mut routes = observation::routes(api.clone(), credentials.clone(), history.clone());
     routes.for_operators =
         routes.for_operators.merge(operators::routes(api.clone())).merge(holders::for_operators(api.clone()));

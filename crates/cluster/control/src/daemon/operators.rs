@@ -2,7 +2,7 @@
 
 use super::api::Api;
 use super::view::View;
-use super::{admission, machines, reclaiming, recovery, revisions};
+use super::{admission, machines, networks, reclaiming, recovery, revisions};
 use crate::fleet::{CommandId, Fleet, Scope};
 use crate::https::{self, Failure};
 use crate::store::{self, keys};
@@ -24,6 +24,7 @@ pub fn routes(api: Api) -> Router {
         .route("/v1/reclaimed/all", post(reclaiming::finish))
         .route("/v1/specs", post(revisions::spec))
         .route("/v1/drains", post(machines::drain).delete(machines::undrain))
+        .route("/v1/networks", get(networks::list).post(networks::add).delete(networks::remove))
         .route("/v1/nodes", delete(machines::forget_node))
         .route("/v1/gateways", delete(machines::forget_gateway))
         .route("/v1/addresses", delete(machines::forget_address))

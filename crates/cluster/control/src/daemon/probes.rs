@@ -93,7 +93,15 @@ pub async fn run(
 impl Probe {
     fn new(role: Role, name: String, address: SocketAddr) -> Self {
         Self {
-            part: Part { name, role, address, state: NodeState::Up, alarms: Vec::new(), is_unready: false },
+            part: Part {
+                name,
+                role,
+                address,
+                state: NodeState::Up,
+                alarms: Vec::new(),
+                is_unready: false,
+                rank: None,
+            },
             misses: 0,
             connection: None,
             etcd: None,
@@ -102,7 +110,7 @@ impl Probe {
 
     /// Says whether its state has changed.
     async fn take(&mut self, credentials: &Credentials, store: &Store) -> bool {
-        self.part.is_unready = false;
+        (self.part.is_unready, self.part.rank) = (false, None);
         let answered = matches!(timeout(PROBE_EVERY, self.ask(credentials, store)).await, Ok(Ok(())));
         self.misses = if answered { 0 } else { self.misses.saturating_add(1) };
         self.part.alarms.retain(|_| self.misses < MISSES);
@@ -133,9 +141,10 @@ impl Probe {
             (Some(connection), _) => (connection, "/v1/alive"),
             (None, _) => (Connection::open(credentials, address, role.dns_name()).await?, "/v1/alive"),
         };
-        let answer = connection.get::<serde::de::IgnoredAny>(path).await;
+        let answer = connection.get::<serde_json::Value>(path).await;
         self.part.is_unready = answer.is_err() && role == Role::Gateway;
-        answer?;
+        let rank = serde_json::from_value::<gateway::Rank>(answer?["rank"].clone());
+        self.part.rank = rank.ok().map(|rank| rank.to_string());
         self.connection = Some(connection).filter(|_| role != Role::Gateway);
         Ok(())
     }

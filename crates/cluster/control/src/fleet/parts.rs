@@ -26,6 +26,9 @@ pub struct Part {
     /// It answers that it can't do its work. A gateway does when it reaches no node.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unready: bool,
+    /// What a gateway that is up tells routers, in words.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rank: Option<String>,
 }
 
 /// As one control daemon finds them. There are none if no control daemon could be asked.
@@ -50,6 +53,7 @@ impl Parts {
                 state,
                 alarms: Vec::new(),
                 is_unready,
+                rank: known.get(name.as_str()).and_then(|it| it.rank.clone()),
             }
         };
         let others = self.0.iter().filter(|part| part.role != Role::Gateway).cloned();

@@ -62,7 +62,7 @@ pub fn of_node(credentials: &Credentials, holdings: &Holdings, usage: &Usage) ->
     scrape
 }
 
-pub fn of_gateway(credentials: &Credentials, counters: &gateway::Counters) -> Scrape {
+pub fn of_gateway(credentials: &Credentials, counters: &gateway::Counters, rank: gateway::Rank) -> Scrape {
     let mut scrape = Scrape::new(credentials, counters.rejected);
     let by = |label| move |(word, count): (&str, u64)| (vec![(label, word.to_owned())], Counter(count));
     let forwarded = [("in", counters.packets_in), ("out", counters.packets_out)];
@@ -78,6 +78,7 @@ pub fn of_gateway(credentials: &Credentials, counters: &gateway::Counters) -> Sc
     ];
     scrape.add("gateway_drops", "Packets and messages dropped.", dropped.map(by("reason")));
     scrape.add_one("gateway_replays", "Packets sent again to a new primary.", Counter(counters.replayed));
+    scrape.add_one("gateway_rank", "What routers are told. 0 is the best.", Gauge(rank.number().into()));
     scrape.add_one("gateway_new_terms", "Changes of primary seen.", Counter(counters.new_terms));
     scrape
 }

@@ -149,6 +149,13 @@ fn lines_of(table: &Table<Record>) -> Vec<gateway::Service> {
     BTreeMap::from_iter(removed.into_iter().chain(in_force).map(line)).into_values().collect()
 }
 
+#[derive(serde::Serialize)]
+struct Health {
+    #[serde(flatten)]
+    counters: Counters,
+    rank: gateway::Rank,
+}
+
 async fn serve_counters(listener: TcpListener, credentials: &Credentials, gateway: Handle) -> Infallible {
     let forwarders = gateway.clone();
     let seek_lease = move |Path(id): Path<String>| async move {
@@ -156,11 +163,12 @@ async fn serve_counters(listener: TcpListener, credentials: &Credentials, gatewa
         Json(tokio::task::spawn_blocking(seek).await.unwrap_or(false))
     };
     let count = move || async move {
-        let is_ready = gateway.is_ready();
+        let (is_ready, rank) = (gateway.is_ready(), gateway.rank());
         let answer = tokio::task::spawn_blocking(move || gateway.counters(HEALTH_TIMEOUT)).await;
         match answer {
             Ok(Some(counters)) if is_ready => {
-                Ok(Counters { rejected: counters.rejected + https::rejected(), ..counters })
+                let counters = Counters { rejected: counters.rejected + https::rejected(), ..counters };
+                Ok(Health { counters, rank })
             }
             _ => Err(StatusCode::SERVICE_UNAVAILABLE),
         }
@@ -168,7 +176,9 @@ async fn serve_counters(listener: TcpListener, credentials: &Credentials, gatewa
     let (check, credentials) = (count.clone(), credentials.clone());
     let routes = Router::new().route("/health", get(move || async move { check().await.map(Json) })).route(
         "/metrics",
-        get(move || async move { count().await.map(|it| metrics::of_gateway(&credentials, &it)) }),
+        get(move || async move {
+            count().await.map(|it| metrics::of_gateway(&credentials, &it.counters, it.rank))
+        }),
     );
     https::serve_openly(listener, routes.route("/leases/{id}", get(seek_lease))).await
 }

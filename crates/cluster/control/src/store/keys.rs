@@ -29,6 +29,8 @@ pub const NODES: Folder = Folder("understudy/fleet/nodes/");
 /// Each node's reports, under its lease.
 pub const REPORTS: Folder = Folder("understudy/fleet/reports/");
 pub const DRAINS: Folder = Folder("understudy/fleet/drains/");
+/// The further networks that services' addresses may lie in.
+pub const NETWORKS: Folder = Folder("understudy/fleet/networks/");
 pub const GATEWAYS: Folder = Folder("understudy/fleet/gateways/");
 /// The addresses of removed services, by their ids, until every gateway has saved the tombstone.
 pub const VACATED: Folder = Folder("understudy/fleet/vacated/");

@@ -1,7 +1,7 @@
 //! The gateway's sessions with the nodes' daemons: one for each node, on a thread that forwards nothing.
 //!
-//! When a primary is sought, this also probes a few nodes. A gateway that none answers is no way to any service, and
-//! tells routers so. One answer is enough, or lost nodes would take every gateway away from the services that are left.
+//! When a primary is sought, this also probes a few nodes, and a gateway that none answers fails its health check. One
+//! that routers may choose also keeps a [`Survey`], by which they compare it with the others.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
@@ -13,11 +13,13 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Token};
 use rand::seq::IteratorRandom;
+use routing::Reach;
 use rustc_hash::FxHashMap;
 use wire::Identity;
 use wire::tunnel::ticket::{Master, MasterId};
 use wire::tunnel::{self, KEY_LIFETIME, SESSIONS_PER_PEER};
 
+use super::survey::{self, Survey};
 use super::{Common, Inbox, Request};
 use crate::Update;
 
@@ -85,6 +87,8 @@ pub(super) struct Handshakes {
     /// While it probes: in how many rounds no node has answered.
     silent_rounds: Option<u32>,
     garbled: u64,
+    /// With its next round. A gateway that serves only its own machine has none.
+    survey: Option<(Survey, Instant)>,
 }
 
 impl Handshakes {
@@ -92,6 +96,7 @@ impl Handshakes {
         mut tunnel: tunnel::Socket,
         inbox: Inbox<(SocketAddr, Vec<u8>)>,
         common: Arc<Common>,
+        is_shared: bool,
     ) -> io::Result<Self> {
         tunnel.register(inbox.poll.registry(), TUNNEL)?;
         let now = Instant::now();
@@ -106,6 +111,7 @@ impl Handshakes {
             has_met_nodes: false,
             silent_rounds: Some(SILENT_ROUNDS),
             garbled: 0,
+            survey: is_shared.then(|| (Survey::default(), now)),
         })
     }
 
@@ -128,15 +134,17 @@ impl Handshakes {
             }
             for (to, message) in self.inbox.packets.try_iter() {
                 self.tunnel.send(now, to, &message);
+                self.survey.iter_mut().for_each(|(survey, _)| survey.doubt(to));
                 self.silent_rounds.get_or_insert(0);
                 self.next_round = self.next_round.min(now + QUICK_ROUNDS);
             }
             if now >= self.next_round {
                 self.greet_nodes(now);
             }
+            self.keep_survey(now);
             self.tunnel.flush();
-            let timeout =
-                if has_more { Duration::ZERO } else { self.next_round.saturating_duration_since(now) };
+            let next = self.survey.iter().fold(self.next_round, |next, (_, round)| next.min(*round));
+            let timeout = if has_more { Duration::ZERO } else { next.saturating_duration_since(now) };
             match self.inbox.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
                 _ => {}
@@ -157,7 +165,24 @@ impl Handshakes {
                 (self.last_progress, self.next_round) = (now, now);
             }
             self.nodes = Some(nodes);
+            if let Some((survey, _)) = &mut self.survey {
+                let served = services.iter().filter(|it| it.passes_packets());
+                survey.follow(served.map(|it| it.nodes.values().copied().collect()).collect());
+            }
         }
+    }
+
+    fn keep_survey(&mut self, now: Instant) {
+        let mut reach = [Reach::All; 2];
+        if let Some((survey, next_round)) = &mut self.survey {
+            std::iter::from_fn(|| self.tunnel.poll_full_answer()).for_each(|node| survey.note_answer(node));
+            if now >= *next_round {
+                *next_round = now + survey::ROUND;
+                survey.next_round().into_iter().for_each(|node| self.tunnel.probe_in_full(node));
+            }
+            reach = survey.reach();
+        }
+        self.common.standing.set_reach(if self.has_met_nodes { reach } else { [Reach::NoNode; 2] });
     }
 
     fn greet_nodes(&mut self, now: Instant) {

@@ -12,18 +12,22 @@ mod moderation;
 mod offload;
 mod own_addresses;
 mod replicas;
+mod routers;
+mod served;
 mod shard;
 mod starvation;
 mod steering;
+mod survey;
+mod tracking;
 mod tray;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::num::NonZeroU8;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, PoisonError, RwLock, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -41,6 +45,8 @@ use wire::{Credentials, NodeId, Role, ServiceId};
 use self::containers::Containers;
 use self::handshakes::{Handshakes, Masters};
 use self::own_addresses::OwnAddresses;
+use self::routers::Standing;
+use self::served::Served;
 use self::shard::Shard;
 use self::tray::Tray;
 use crate::{Counters, Gateway, Update};
@@ -48,6 +54,10 @@ use crate::{Counters, Gateway, Update};
 const MAIL: Token = Token(0);
 /// Packets that wait to pass from one thread to another. More are lost.
 const MAX_PASSING: usize = 16_384;
+/// A gateway that leaves takes its routes to be gone when no client's packet has come for this long.
+const DESERTED_AFTER: Duration = Duration::from_millis(250);
+/// It may be the only one, and services' calls to each other never cease.
+const LONGEST_LEAVE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Config {
@@ -57,6 +67,8 @@ pub struct Config {
     pub data: PathBuf,
     /// The tunnel's UDP address.
     pub listen: SocketAddr,
+    /// The UDP address at which it answers routers.
+    pub checks: SocketAddr,
     /// The name of the TUN device to make.
     pub device: String,
     /// The range of service addresses, which is routed to the device.
@@ -65,6 +77,8 @@ pub struct Config {
     pub clients: Vec<Ipv4Net>,
     /// Their realm.
     pub realm: Scope,
+    /// Whether routers are offered blocks of addresses too, each of which they send through one gateway.
+    pub blocks: bool,
     /// How many threads forward.
     pub threads: NonZeroU8,
     /// Whether a connection's segments may pass the device as one large one.
@@ -111,7 +125,9 @@ impl<Packet> Mailbox<Packet> {
 
 /// What the threads share.
 struct Common {
-    services: Ipv4Net,
+    served: RwLock<Served>,
+    /// For the thread that keeps the routes.
+    tables: mpsc::Sender<Served>,
     /// These take clients' packets, each with the earliest that it can have come.
     shards: Vec<Mailbox<(Moment, Bytes)>>,
     /// This takes messages for nodes' daemons.
@@ -120,12 +136,18 @@ struct Common {
     reaches_nodes: AtomicBool,
     is_questioned: AtomicBool,
     hold_down: Arc<hold_down::HoldDown>,
+    standing: Standing,
+    rejected_checks: AtomicU64,
     rejected_handshakes: AtomicU64,
     shown: Tray<(NodeId, ServiceId, u8), Piece>,
     rejected_placements: AtomicU64,
 }
 
 impl Common {
+    fn served(&self) -> Served {
+        self.served.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
     fn shard_of(&self, service: Ipv4Addr) -> usize {
         usize::from(ticket::lane(service)) % self.shards.len()
     }
@@ -136,6 +158,11 @@ pub struct Handle(Arc<Common>);
 
 impl Handle {
     pub fn update(&self, update: Update) {
+        if let Update::Replace(all) = &update {
+            let served = self.0.served().with(all);
+            self.0.served.write().unwrap_or_else(PoisonError::into_inner).clone_from(&served);
+            let _ = self.0.tables.send(served);
+        }
         for (index, shard) in self.0.shards.iter().enumerate() {
             let is_own = |service: &crate::Service| self.0.shard_of(service.address) == index;
             shard.request(Request::Update(match &update {
@@ -175,6 +202,25 @@ impl Handle {
         self.0.reaches_nodes.load(Ordering::Relaxed) && self.0.hold_down.is_over()
     }
 
+    /// What routers are told.
+    pub fn rank(&self) -> routing::Rank {
+        self.0.rank()
+    }
+
+    /// Tells routers to prefer any other gateway, and blocks while their packets still come.
+    pub fn leave(&self) {
+        self.0.standing.is_leaving.store(true, Ordering::Relaxed);
+        let (deadline, count) =
+            (Instant::now() + LONGEST_LEAVE, || self.counters(DESERTED_AFTER).map(|it| it.packets_in));
+        while self.0.standing.has_routers() && Instant::now() < deadline {
+            let before = count();
+            thread::sleep(DESERTED_AFTER);
+            if count() == before {
+                break;
+            }
+        }
+    }
+
     /// See [`Gateway::seek_lease`].
     pub fn seek_lease(&self, service: ServiceId, patience: Duration) -> bool {
         let (reply, answers) = mpsc::channel();
@@ -186,8 +232,8 @@ impl Handle {
     pub fn counters(&self, patience: Duration) -> Option<Counters> {
         let (deadline, (reply, answers)) = (Instant::now() + patience, mpsc::channel());
         self.0.shards.iter().for_each(|shard| shard.request(Request::Counters(reply.clone())));
-        let rejected =
-            [&self.0.rejected_handshakes, &self.0.rejected_placements].map(|it| it.load(Ordering::Relaxed));
+        let rejected = [&self.0.rejected_handshakes, &self.0.rejected_checks, &self.0.rejected_placements]
+            .map(|it| it.load(Ordering::Relaxed));
         let first = Counters { rejected: rejected.iter().sum(), ..Counters::default() };
         self.0.shards.iter().try_fold(first, |sum, _| {
             Some(sum + answers.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()?)
@@ -198,6 +244,10 @@ impl Handle {
 pub struct Daemon {
     shards: Vec<Shard>,
     handshakes: Handshakes,
+    checks: UdpSocket,
+    tables: mpsc::Receiver<Served>,
+    config: Config,
+    common: Arc<Common>,
 }
 
 impl Daemon {
@@ -208,22 +258,31 @@ impl Daemon {
         let (sockets, for_handshakes) = steering::bind(config.listen, config.threads)
             .with_context(|| format!("can't listen on {}", config.listen))?;
         let tunnel = tunnel::Socket::new(for_handshakes, credentials, &[Role::Node])?;
+        let checks =
+            UdpSocket::bind(config.checks).with_context(|| format!("can't listen on {}", config.checks))?;
         let queues = device::open(&config)?;
+        let is_shared = !config.clients.is_empty();
+        if is_shared {
+            tracking::keep_harmless(&config.device)?;
+        }
 
         let mail = queues.iter().map(|_| Mailbox::new()).collect::<io::Result<Vec<_>>>()?;
         let ((shards, inboxes), (handshakes, inbox)): ((_, Vec<_>), _) =
             (mail.into_iter().unzip(), Mailbox::new()?);
         let (masters, reaches_nodes, rejected_handshakes) = Default::default();
         let hold_down = hold_down::HoldDown::start()?;
-        let services = config.services;
+        let (table_sender, tables) = mpsc::channel();
         let common = Arc::new(Common {
-            services,
+            served: RwLock::new(Served::new(config.services, [])),
+            tables: table_sender,
             shards,
             handshakes,
             masters,
             reaches_nodes,
             is_questioned: Default::default(),
             hold_down,
+            standing: Standing::new(queues.len()),
+            rejected_checks: Default::default(),
             rejected_handshakes,
             shown: Tray::new(),
             rejected_placements: Default::default(),
@@ -233,18 +292,19 @@ impl Daemon {
         let containers = config.clients.is_empty().then(load).transpose()?;
         let mut shards = Vec::new();
         for (index, ((queue, socket), inbox)) in queues.into_iter().zip(sockets).zip(inboxes).enumerate() {
-            let (ranges, own) = ([&config.clients[..], &[services]].concat(), OwnAddresses::default());
+            let (ranges, own, all) = (config.clients.clone(), OwnAddresses::default(), common.clone());
             let known = containers.clone();
             let is_own_client = move |client| {
                 ranges.iter().any(|range| range.contains(&client))
+                    || all.served().contains(&client)
                     || own.contain(client)
                     || known.as_ref().is_some_and(|it| it.contain(client))
             };
-            let (containers, own) = (containers.clone(), OwnAddresses::default());
+            let (containers, own, all) = (containers.clone(), OwnAddresses::default(), common.clone());
             let of_others = config.realm;
             // It is asked about each client that is heard for the first time, and about none that is out of reach.
             let scope_of = move |client| match &containers {
-                _ if services.contains(&client) => Scope::Shared,
+                _ if all.served().contains(&client) => Scope::Shared,
                 _ if own.contain(client) => Scope::Private,
                 Some(containers) => {
                     containers.note(client);
@@ -255,8 +315,8 @@ impl Daemon {
             let gateway = Gateway::new(rand::random(), is_own_client).with_scopes(scope_of);
             shards.push(Shard::new(index, gateway, queue, Port::new(socket)?, inbox, common.clone())?);
         }
-        let handshakes = Handshakes::new(tunnel, inbox, common.clone())?;
-        Ok((Self { shards, handshakes }, Handle(common)))
+        let handshakes = Handshakes::new(tunnel, inbox, common.clone(), is_shared)?;
+        Ok((Self { shards, handshakes, checks, tables, config, common: common.clone() }, Handle(common)))
     }
 
     /// Returns when one of its threads fails.
@@ -271,6 +331,12 @@ impl Daemon {
             spawn(format!("forward-{index}"), Box::new(|| shard.run()))?;
         }
         spawn("handshakes".into(), Box::new(|| self.handshakes.run()))?;
+        let (common, Config { device, blocks, .. }) = (self.common.clone(), self.config);
+        spawn(
+            "routes".into(),
+            Box::new(move || served::keep_routed(&self.tables, (&device, blocks), &common)),
+        )?;
+        spawn("routers".into(), Box::new(move || routers::answer(&self.checks, &self.common)))?;
         failures.recv()?.context("a thread panicked")?
     }
 }

@@ -25,6 +25,7 @@ use super::device::{QUEUE_LENGTH, Queue};
 use super::moderation::{Moderation, TURN};
 use super::offload::Train;
 use super::replicas::{Heard, Replicas};
+use super::served::Served;
 use super::starvation::Starvation;
 use super::{Common, Inbox, MAIL, Request};
 use crate::{Counters, Gateway, Update};
@@ -45,6 +46,7 @@ pub(super) struct Shard {
     replicas: Replicas,
     inbox: Inbox<(Moment, Bytes)>,
     common: Arc<Common>,
+    served: Served,
     /// A timeout on each wait would set a timer each time, which costs more than a packet in a virtual machine.
     timer: OwnedFd,
     timer_fires: Option<Moment>,
@@ -82,6 +84,7 @@ impl Shard {
             port,
             replicas,
             inbox,
+            served: common.served(),
             common,
             timer,
             timer_fires,
@@ -101,6 +104,7 @@ impl Shard {
         let (mut from_clients, mut from_replicas, mut from_threads) = (true, true, true);
         loop {
             let began = now();
+            self.common.standing.pulses[self.index].note(began);
             from_threads = from_threads && self.read_mail();
             let is_due = |backlog: &Backlog| began >= backlog.since() + LOOK_EVERY / 2;
             from_replicas = (from_replicas || is_due(&self.in_tunnel)) && self.read_tunnel();
@@ -162,6 +166,7 @@ impl Shard {
             match request {
                 Request::Update(update @ Update::Replace(_)) => {
                     self.gateway.update(update);
+                    self.served = self.common.served();
                     self.replicas.retain_services(|service| self.gateway.has_service(service));
                 }
                 Request::Update(update) => self.gateway.update(update),
@@ -218,7 +223,7 @@ impl Shard {
     fn read_device(&mut self) -> io::Result<bool> {
         let (now, came, mut count, mut reads) = (now(), self.in_device.since(), 0, 0);
         while count < BATCH {
-            let read = self.device.read(|packet| match owner(&self.common, &packet) {
+            let read = self.device.read(|packet| match owner(&self.common, &self.served, &packet) {
                 Some(shard) if shard != self.index => self.common.shards[shard].pass((came, packet)),
                 _ => {
                     destination(&packet).inspect(|service| self.moderation.note_service(*service));
@@ -243,7 +248,7 @@ impl Shard {
 
     fn write_device(&mut self) {
         while let Some(packet) = self.gateway.admit(now()) {
-            match owner(&self.common, &packet) {
+            match owner(&self.common, &self.served, &packet) {
                 Some(shard) if shard != self.index => self.common.shards[shard].pass((now(), packet)),
                 Some(_) => self.counters.unknown_service += 1,
                 None => {
@@ -270,9 +275,9 @@ impl Shard {
     }
 }
 
-/// The thread that a packet is for, if it is addressed to the services' network.
-fn owner(common: &Common, packet: &[u8]) -> Option<usize> {
-    destination(packet).filter(|it| common.services.contains(it)).map(|it| common.shard_of(it))
+/// The thread that a packet is for, if it is addressed to a service or their network.
+fn owner(common: &Common, served: &Served, packet: &[u8]) -> Option<usize> {
+    destination(packet).filter(|it| served.contains(it)).map(|it| common.shard_of(it))
 }
 
 fn destination(packet: &[u8]) -> Option<Ipv4Addr> {

@@ -11,7 +11,8 @@
 //! | data | the receiver's session id, counter, sealed messages (each a length and bytes) |
 //! | unknown | the session id of a datagram that the sender could not place, because it has restarted |
 //!
-//! Data with one empty message is a probe, and is answered by data with none.
+//! Data with one empty message is a probe, and is answered by data with none. A full probe and its answer
+//! are data of the greatest length, which begins with an empty message, and a byte that says which it is.
 //!
 //! Clients' packets take another kind of session, which [`ticket`] derives from these.
 
@@ -50,6 +51,12 @@ const DATA: u8 = 3;
 const UNKNOWN: u8 = 4;
 const CHALLENGE: u8 = 5;
 const PROBE: [u8; 2] = [0; 2];
+const FULL_PROBE: [u8; MAX_BATCH] = [0; MAX_BATCH];
+const FULL_ANSWER: [u8; MAX_BATCH] = {
+    let mut batch = FULL_PROBE;
+    batch[PROBE.len()] = 1;
+    batch
+};
 
 /// The least time between two handshakes with one peer. It doubles with each that is unanswered: a gateway that
 /// starts has thousands to make, and repeats of those that only wait their turn would keep it from finishing any.
@@ -88,6 +95,7 @@ struct Session {
     confirmed: bool,
     /// Whether data has come, which shows that the other end has confirmed it too.
     heard: bool,
+    awaits_full_answer: bool,
     made: Instant,
     /// Between a node and a gateway, until it is handed out.
     master: Option<Master>,
@@ -128,6 +136,7 @@ impl Session {
             window: ReplayWindow::default(),
             confirmed: false,
             heard: false,
+            awaits_full_answer: false,
             made: now,
             master,
         })
@@ -178,6 +187,7 @@ pub struct Tunnel {
     last_swept: Option<Instant>,
     rejected: u64,
     has_heard: bool,
+    full_answers: Vec<SocketAddr>,
 }
 
 impl Tunnel {
@@ -196,6 +206,7 @@ impl Tunnel {
             last_swept: None,
             rejected: 0,
             has_heard: false,
+            full_answers: Vec::new(),
         })
     }
 
@@ -217,10 +228,23 @@ impl Tunnel {
 
     /// Asks a peer that it has a session with for a sign of life.
     pub fn probe(&mut self, to: SocketAddr) {
-        let latest = self.peers.get(&to).and_then(|peer| peer.sessions.back());
-        if let Some(session) = latest.and_then(|id| self.sessions.get_mut(id)) {
-            self.datagrams.push_back((to, session.seal(&PROBE)));
-        }
+        self.send_probe(to, &PROBE);
+    }
+
+    /// The same, with datagrams of the greatest length both ways.
+    pub fn probe_in_full(&mut self, to: SocketAddr) {
+        self.send_probe(to, &FULL_PROBE).into_iter().for_each(|session| session.awaits_full_answer = true);
+    }
+
+    fn send_probe(&mut self, to: SocketAddr, probe: &[u8]) -> Option<&mut Session> {
+        let session = self.sessions.get_mut(self.peers.get(&to)?.sessions.back()?)?;
+        self.datagrams.push_back((to, session.seal(probe)));
+        Some(session)
+    }
+
+    /// A peer that has answered such a probe.
+    pub fn poll_full_answer(&mut self) -> Option<SocketAddr> {
+        self.full_answers.pop()
     }
 
     /// Whether any peer has sent data since the last call.
@@ -324,7 +348,13 @@ impl Tunnel {
         session.window.admit(counter).then_some(())?;
         let (sender, translation) = (session.peer, session.protocol.translation);
         (session.heard, self.has_heard) = (true, true);
-        let is_probe = batch[..length] == PROBE;
+        let [is_probe, is_full_probe, is_full_answer] =
+            [&PROBE[..], &FULL_PROBE, &FULL_ANSWER].map(|it| batch[..length] == *it);
+        if is_full_probe {
+            self.datagrams.push_back((sender.address, session.seal(&FULL_ANSWER)));
+        } else if is_full_answer && std::mem::take(&mut session.awaits_full_answer) {
+            self.full_answers.push(sender.address);
+        }
         self.masters.extend(session.master.take());
         if !session.confirmed || is_probe {
             // Now the opener learns that this end has it too.
@@ -336,7 +366,7 @@ impl Tunnel {
         self.peers.get_mut(&sender.address)?.last_used = now;
 
         let topic = Topic::Tunnelled { from: sender.identity.role(), to: self.handshaker.role() };
-        for message in unpack(&batch[..length]).filter(|_| !is_probe) {
+        for message in unpack(&batch[..length]).filter(|_| !(is_probe || is_full_probe || is_full_answer)) {
             match translation {
                 None => deliver(&sender, message?),
                 Some(translation) => {

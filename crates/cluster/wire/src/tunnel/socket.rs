@@ -68,6 +68,16 @@ impl Socket {
         self.tunnel.probe(to);
     }
 
+    /// See [`Tunnel::probe_in_full`].
+    pub fn probe_in_full(&mut self, to: SocketAddr) {
+        self.tunnel.probe_in_full(to);
+    }
+
+    /// See [`Tunnel::poll_full_answer`].
+    pub fn poll_full_answer(&mut self) -> Option<SocketAddr> {
+        self.tunnel.poll_full_answer()
+    }
+
     /// See [`Tunnel::take_heard`].
     pub fn take_heard(&mut self) -> bool {
         self.tunnel.take_heard()

@@ -13,6 +13,7 @@ mod native;
 mod neighbours;
 mod program;
 mod rig;
+mod routing;
 mod save;
 mod scale;
 mod sentinel;
@@ -50,6 +51,7 @@ enum Benchmark {
     Failover(failover::Arguments),
     Scale(scale::Arguments),
     Gateways(gateways::Arguments),
+    Routing(routing::Arguments),
     Sentinel(sentinel::Arguments),
     Neighbours(neighbours::Arguments),
     Density(density::Arguments),
@@ -66,6 +68,7 @@ pub fn command(arguments: Arguments) -> Result<()> {
         Benchmark::Failover(arguments) => failover::run(&arguments),
         Benchmark::Scale(arguments) => scale::run(&arguments),
         Benchmark::Gateways(arguments) => gateways::run(&arguments),
+        Benchmark::Routing(arguments) => routing::run(&arguments),
         Benchmark::Sentinel(arguments) => sentinel::run(&arguments),
         Benchmark::Neighbours(arguments) => neighbours::run(&arguments),
         Benchmark::Density(arguments) => density::run(&arguments),

@@ -24,6 +24,8 @@ const MACHINES_AT_ONCE: usize = 16;
 /// The descriptor on which the clients' router holds its network namespace. A link to `/proc/PID/ns/net`
 /// would lead to the real network, once the cluster was gone and another process had that id.
 const HELD_NETWORK: u8 = 9;
+/// As many as the router's settings merge.
+const BGP_PATHS: usize = 64;
 const NICENESS: i32 = -15;
 const READY_TIMEOUT: Duration = Duration::from_secs(180);
 
@@ -65,16 +67,11 @@ impl Lab {
         daemon.env("UNDERSTUDY_HOME", self.folder(machine));
         match machine {
             Machine::Clients => {
-                let gateways = self.listeners(Target::Gateways)?;
-                let hops: Vec<_> = gateways.iter().map(SocketAddr::ip).collect();
-                // Hashing on ports as well spreads one client's connections over the gateways.
-                network.tune(&[("ipv4/fib_multipath_hash_policy", "1")])?;
-                network.run(Tool::Ip, &router::route(DEFAULT_SERVICE_NETWORK, &hops))?;
+                let router = self.router(&network)?;
                 daemon = Command::new("sh");
                 daemon.arg("-c").arg(format!(r#"exec "$0" "$@" {HELD_NETWORK}</proc/self/ns/net"#));
-                daemon.arg(&self.settings.program).env("UNDERSTUDY_HOME", self.folder(machine));
-                daemon.args(["dev", "router"]).arg(DEFAULT_SERVICE_NETWORK.to_string());
-                daemon.args(gateways.into_iter().map(|gateway| second_port(gateway).to_string()));
+                daemon.arg(router.get_program()).args(router.get_args());
+                daemon.env("UNDERSTUDY_HOME", self.folder(machine));
             }
             Machine::Gateway(_) => {
                 // Until the gateway's own route is there, clients must hear nothing, and not "unreachable".
@@ -86,6 +83,7 @@ impl Lab {
                 let (clients, hardware) = (Machine::Clients.address(), Machine::Clients.hardware_address());
                 network.run(Tool::Ip, &format!("neighbour replace {clients} lladdr {hardware} dev eth0"))?;
                 daemon.args(["--threads", &self.layout().gateway_threads.to_string()]);
+                daemon.args(self.layout().blocks.then_some("--blocks"));
                 // The campaign finds each captured packet in an epoch by its hash.
                 daemon.args(self.layout().instrumented.then_some("--no-offloads"));
             }
@@ -116,6 +114,9 @@ impl Lab {
             daemon.arg("--rejoin");
         }
         network.within(|| self.cgroup.child(machine).spawn(&daemon, &self.log(machine)))?;
+        if matches!(machine, Machine::Gateway(_)) && self.layout().bgp {
+            self.announce(machine)?;
+        }
         if !matches!(machine, Machine::Node(_)) {
             self.processes(machine).into_iter().for_each(put_before_nodes);
         }
@@ -166,7 +167,14 @@ impl Lab {
             let fleet = fleet.ok().and_then(Result::ok).unwrap_or_default();
             let (nodes, all_nodes) = (fleet.reports.len(), usize::from(self.layout().nodes));
             let healthy = gateways.iter().filter(|gateway| router::is_healthy(second_port(**gateway)));
-            if nodes == all_nodes && fleet.controller.is_some() && healthy.count() == gateways.len() {
+            let is_routed = || {
+                !self.layout().bgp || self.route().is_ok_and(|it| it.len() == gateways.len().min(BGP_PATHS))
+            };
+            if nodes == all_nodes
+                && fleet.controller.is_some()
+                && healthy.count() == gateways.len()
+                && is_routed()
+            {
                 return Ok(());
             }
             ensure!(

@@ -1,15 +1,12 @@
 //! `understudy dev`
 
 use std::ffi::OsString;
-use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 
 use anyhow::{Context, Result};
 use control::home::Home;
 use control::size::parse_node_memory;
-use ipnet::Ipv4Net;
 
-use super::router::route_through_healthy_gateways;
 use super::{Action, Lab, Layout, Machine, Target};
 
 /// Run a whole cluster on this machine, and break it
@@ -38,6 +35,16 @@ enum Command {
         /// How many threads of each gateway forward
         #[arg(long, default_value_t = Layout::default().gateway_threads, value_name = "COUNT")]
         gateway_threads: u8,
+        /// Route the clients by BGP and BFD, with BIRD, and not with `understudy route`
+        // Tries routing as real routers do it; it is no faster. Off because it needs BIRD, and a gateway takes seconds to
+        // return. Turn it on to try `announce`. See journal/routing.md.
+        #[arg(long)]
+        bgp: bool,
+        /// Send each block of four addresses through one gateway
+        // A service's packets then share datagrams: see journal/blocks.md for the gain. Off because one service can then use
+        // only one gateway, and routers need a route for every four services. Turn it on at all gateways, if you have many.
+        #[arg(long)]
+        blocks: bool,
         /// Cap the link of each node and gateway
         #[arg(long, value_name = "N")]
         link_mbit: Option<u32>,
@@ -71,18 +78,28 @@ enum Command {
     /// Copy this machine's system files now, which the first service would otherwise wait for
     #[command(hide = true)]
     Prepare,
-    #[command(hide = true)]
-    Router { services: Ipv4Net, gateways: Vec<SocketAddr> },
 }
 
 pub fn command(home: &Home, arguments: Arguments) -> Result<()> {
     match arguments.command {
-        Command::Up { nodes, racks, gateways, gateway_threads, link_mbit, node_memory, plain_disks } => {
+        Command::Up {
+            nodes,
+            racks,
+            gateways,
+            gateway_threads,
+            bgp,
+            blocks,
+            link_mbit,
+            node_memory,
+            plain_disks,
+        } => {
             let layout = Layout {
                 nodes,
                 racks,
                 gateways,
                 gateway_threads,
+                bgp,
+                blocks,
                 link_mbit,
                 node_memory,
                 volatile_disks: !plain_disks,
@@ -105,9 +122,5 @@ pub fn command(home: &Home, arguments: Arguments) -> Result<()> {
         Command::Fault { action, targets } => Lab::open(home)?.fault(action, &targets),
         Command::Down => Lab::down(home),
         Command::Prepare => Ok(super::system_files::fill_shared_store()?),
-        Command::Router { services, gateways } => {
-            tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
-            route_through_healthy_gateways(services, &gateways)
-        }
     }
 }

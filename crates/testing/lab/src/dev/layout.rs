@@ -24,6 +24,16 @@ pub struct Layout {
     pub gateways: u16,
     /// How many threads of each gateway forward.
     pub gateway_threads: u8,
+    /// Whether the clients' router is BIRD, which the gateways announce themselves to, and not `understudy route`.
+    // Tries routing as real routers do it; it is no faster. Off because it needs BIRD, and a gateway takes seconds to
+    // return. Turn it on to test `announce`. See journal/routing.md.
+    #[serde(default)]
+    pub bgp: bool,
+    /// Whether gateways have the router send each block of addresses through one of them.
+    // A service's packets then share datagrams: see journal/blocks.md for the gain. Off because one service can then use
+    // only one gateway, and routers need a route for every four services. Turn it on at all gateways, if you have many.
+    #[serde(default)]
+    pub blocks: bool,
     /// Caps the link of each node and gateway, in each direction.
     pub link_mbit: Option<u32>,
     /// The memory that each node offers, in bytes. By default each offers the whole machine's.
@@ -55,6 +65,8 @@ impl Default for Layout {
             racks: 3,
             gateways: 2,
             gateway_threads: 1,
+            bgp: false,
+            blocks: false,
             link_mbit: None,
             node_memory: None,
             volatile_disks: true,

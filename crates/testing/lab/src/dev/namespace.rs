@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Write;
 use std::os::fd::{AsFd, AsRawFd};
-use std::process::{Command, Stdio};
 use std::thread;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+pub(crate) use routing::tools::Tool;
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 #[derive(Debug)]
@@ -87,39 +86,6 @@ impl Namespace {
 
     pub(crate) fn run(&self, tool: Tool, script: &str) -> Result<()> {
         self.within(|| tool.run(script))
-    }
-}
-
-/// The programs that configure a network, each of which reads a script.
-#[derive(Clone, Copy)]
-pub(crate) enum Tool {
-    Ip,
-    Tc,
-    Nft,
-}
-
-impl Tool {
-    pub fn run(self, script: &str) -> Result<()> {
-        let (program, flag, package) = match self {
-            Self::Ip => ("ip", "-batch", "iproute2"),
-            Self::Tc => ("tc", "-batch", "iproute2"),
-            Self::Nft => ("nft", "-f", "nftables"),
-        };
-        // Giving the child another PATH would have it made by `fork`, which stalls every thread of a large caller.
-        let path = std::env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin";
-        let found =
-            std::env::split_paths(&path).map(|folder| folder.join(program)).find(|file| file.exists());
-        let mut child = Command::new(found.unwrap_or(program.into()))
-            .args([flag, "-"])
-            .stdin(Stdio::piped())
-            .stdout(Stdio::null())
-            .stderr(Stdio::piped())
-            .spawn()
-            .with_context(|| format!("can't run {program}: install the package {package}"))?;
-        let written = writeln!(child.stdin.take().expect("it is piped"), "{script}");
-        let output = child.wait_with_output()?;
-        ensure!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr).trim());
-        Ok(written?)
     }
 }
 

@@ -1,57 +1,106 @@
-//! The clients' one route to the services: equal-cost paths through the gateways that are healthy.
-//!
-//! This is what a top-of-rack switch does with BFD. The check is answered by the gateway's process and
-//! not by its kernel, so a paused gateway counts as dead.
+//! The clients' route to the services. `understudy route` keeps it, or else BIRD, to which the gateways announce themselves.
 
+use std::fs;
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
-use std::sync::mpsc;
-use std::thread;
+use std::net::{SocketAddr, SocketAddrV4, TcpStream};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use anyhow::Result;
-use ipnet::Ipv4Net;
+use anyhow::{Context, Result};
+use control::home::{DEFAULT_SERVICE_NETWORK, default_port, second_port};
+use routing::{Rank, tools};
+use rustix::process::{Pid, Signal, kill_process};
+use wire::Role;
 
-use super::namespace::Tool;
+use super::namespace::{Namespace, Tool};
+use super::{Lab, Machine, Target};
 
-/// `ip` takes only so many words in a command.
-const MAX_HOPS: usize = 128;
-const CHECK_EVERY: Duration = Duration::from_millis(100);
-/// With the interval, less than the 0.6 s at which a Linux client resends for the second time.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(300);
+const ROUTERS_AS: u32 = 65_000;
+const GATEWAYS_AS: u32 = 65_001;
 
-/// Keeps the route to `services` up to date in the current namespace, for ever. `gateways` are the
-/// addresses of their health checks.
-pub fn route_through_healthy_gateways(services: Ipv4Net, gateways: &[SocketAddr]) -> Result<()> {
-    let (results, checks) = mpsc::channel();
-    for (index, &gateway) in gateways.iter().enumerate() {
-        let results = results.clone();
-        thread::spawn(move || {
-            while results.send((index, is_healthy(gateway))).is_ok() {
-                thread::sleep(CHECK_EVERY);
-            }
-        });
-    }
-    let mut healthy = vec![true; gateways.len()];
-    for (index, result) in checks {
-        if std::mem::replace(&mut healthy[index], result) == result {
-            continue;
+impl Lab {
+    /// Prepares the clients' network, and returns the command that keeps its route.
+    pub(super) fn router(&self, network: &Namespace) -> Result<Command> {
+        let (gateways, services) = (self.listeners(Target::Gateways)?, DEFAULT_SERVICE_NETWORK);
+        // Hashing on ports as well spreads one client's connections over the gateways.
+        network.tune(&[("ipv4/fib_multipath_hash_policy", "1")])?;
+        if self.layout().bgp {
+            network.run(Tool::Ip, &format!("route add blackhole {services} metric 1000"))?;
+            return self.bird(&gateways);
         }
-        tracing::info!(gateway = %gateways[index].ip(), healthy = result, "a gateway's health changed");
-        let hops = gateways.iter().zip(&healthy).filter(|(_, healthy)| **healthy);
-        let hops: Vec<_> = hops.map(|(gateway, _)| gateway.ip()).collect();
-        // With none left the route stays, since a client that has no route gets an error and not a stall.
-        if !hops.is_empty() {
-            Tool::Ip.run(&route(services, &hops))?;
+        let hops = Vec::from_iter(gateways.iter().map(SocketAddr::ip));
+        network.run(Tool::Ip, &routing::kernel::route(services, &hops))?;
+        let [mut router, mut question] = [(); 2].map(|()| Command::new(&self.settings.program));
+        if question.args(["route", "--help"]).stdout(Stdio::null()).stderr(Stdio::null()).status()?.success()
+        {
+            router.args(["route", &services.to_string(), "--follow"]);
+            router.args(gateways.iter().map(|gateway| format!("--via={gateway}")));
+        } else {
+            // Benchmarks run the last release too, whose lab has its own router.
+            router.args(["dev", "router", &services.to_string()]);
+            router.args(gateways.into_iter().map(|gateway| second_port(gateway).to_string()));
         }
+        Ok(router)
     }
-    Ok(())
-}
 
-pub(super) fn route(services: Ipv4Net, gateways: &[impl std::fmt::Display]) -> String {
-    let hops: String =
-        gateways.iter().take(MAX_HOPS).map(|gateway| format!(" nexthop via {gateway}")).collect();
-    format!("route replace {services}{hops}")
+    /// With the settings that the package gives a router, as they are.
+    fn bird(&self, gateways: &[SocketAddr]) -> Result<Command> {
+        let (example, folder) =
+            (include_str!("../../../../../deploy/bird/router.conf"), self.markers(Machine::Clients));
+        let common =
+            example.lines().filter(|line| !line.starts_with("protocol bgp")).map(|line| format!("{line}\n"));
+        let session = |(number, gateway): (usize, &SocketAddr)| {
+            format!(
+                "protocol bgp g{number} from understudy {{ neighbor {} as {GATEWAYS_AS}; }}\n",
+                gateway.ip()
+            )
+        };
+        fs::create_dir_all(&folder)?;
+        fs::write(
+            folder.join("bird.conf"),
+            String::from_iter(common.chain((1..).zip(gateways).map(session))),
+        )?;
+        let mut bird = tools::command("bird");
+        bird.arg("-f").arg("-c").arg(folder.join("bird.conf")).arg("-s").arg(folder.join("bird.ctl"));
+        Ok(bird)
+    }
+
+    pub(super) fn announce(&self, gateway: Machine) -> Result<()> {
+        let (mut announce, peer) = (Command::new(&self.settings.program), Machine::Clients.address());
+        announce.arg("announce").arg(gateway.address().to_string());
+        announce.args([format!("--as={GATEWAYS_AS}"), format!("--peer={peer},{ROUTERS_AS}")]);
+        fs::create_dir_all(self.markers(gateway))?;
+        self.spawn(gateway, announce.env("TMPDIR", self.markers(gateway)))
+    }
+
+    /// The gateways that the clients' route goes through.
+    pub fn route(&self) -> Result<Vec<Machine>> {
+        let show = || {
+            Ok(tools::command("ip").args(["route", "show", &DEFAULT_SERVICE_NETWORK.to_string()]).output()?)
+        };
+        let route = String::from_utf8(self.network(Machine::Clients)?.within(show)?.stdout)?;
+        let mut gateways = self.layout().resolve(Target::Gateways)?;
+        gateways.retain(|gateway| route.contains(&format!("via {} ", gateway.address())));
+        Ok(gateways)
+    }
+
+    /// What a gateway tells routers, if it answers.
+    pub fn rank_of(&self, gateway: Machine) -> Result<Option<Rank>> {
+        let check = SocketAddrV4::new(gateway.address(), default_port(Role::Gateway) + 1);
+        self.network(Machine::Clients)?.within(|| Ok(routing::ask(&[check])?[0]))
+    }
+
+    /// Sends a signal to the gateway's process alone. The rest of its machine goes on.
+    pub fn signal_gateway(&self, gateway: Machine, signal: Signal) -> Result<()> {
+        let words = |pid: &u32| fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+        let pid =
+            self.processes(gateway).into_iter().find(|pid| words(pid).split('\0').nth(1) == Some("gateway"));
+        let pid = pid
+            .and_then(|pid| Pid::from_raw(pid as i32))
+            .with_context(|| format!("{gateway} is not running"))?;
+        Ok(kill_process(pid, signal)?)
+    }
 }
 
 pub(super) fn is_healthy(gateway: SocketAddr) -> bool {

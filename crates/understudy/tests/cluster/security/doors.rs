@@ -23,6 +23,7 @@ pub enum Kind {
     Agent,
     GatewayTunnel,
     GatewayHealth,
+    GatewayRank,
     Control,
     Joining,
     EtcdClients,
@@ -52,6 +53,7 @@ impl Door {
                         }
                         (Machine::Gateway(_), "udp", 7410) => vec![Kind::GatewayTunnel],
                         (Machine::Gateway(_), "tcp", 7411) => vec![Kind::GatewayHealth],
+                        (Machine::Gateway(_), "udp", 7411) => vec![Kind::GatewayRank],
                         (Machine::Control(_), "tcp", 7420) => vec![Kind::Control],
                         (Machine::Control(_), "tcp", 7421) => vec![Kind::Joining],
                         (Machine::Etcd(_), "tcp", 2379) => vec![Kind::EtcdClients],
@@ -78,7 +80,7 @@ impl Door {
             Kind::Control => &[Role::Admin, Role::Monitor, Role::Control, Role::Node, Role::Gateway],
             Kind::EtcdPeers => &[Role::Etcd],
             Kind::EtcdClients => &[Role::Control, Role::Etcd, Role::Node, Role::Gateway],
-            Kind::GatewayHealth | Kind::Joining => &Role::ALL,
+            Kind::GatewayHealth | Kind::GatewayRank | Kind::Joining => &Role::ALL,
         }
     }
 
@@ -99,7 +101,9 @@ impl Door {
             Kind::Node(Route::Replica(_)) | Kind::ReplicaTunnel | Kind::ReplicaLinks => {
                 usage().replicas.iter().map(|(_, counters)| counters.rejected).sum()
             }
-            Kind::GatewayTunnel | Kind::GatewayHealth => gateway_counters(self.machine).rejected,
+            Kind::GatewayTunnel | Kind::GatewayHealth | Kind::GatewayRank => {
+                gateway_counters(self.machine).rejected
+            }
             Kind::Control | Kind::Joining => self.ask(cluster, 7420, "/v1/rejected"),
             Kind::EtcdClients | Kind::EtcdPeers => {
                 let log = fs::read_to_string(cluster.lab.log(self.machine)).unwrap();

@@ -34,7 +34,7 @@ fn every_port_turns_strangers_away_and_counts_them() {
     let (before, doors) = (cluster.status("depot"), Door::all(&cluster));
     let processes = || BTreeSet::from_iter(doors.iter().flat_map(|door| cluster.lab.processes(door.machine)));
     let at_first = processes();
-    assert_eq!(doors.len(), 3 * 7 + 2 * 2 + 3 * 2 + 3 * 2, "{doors:#?}");
+    assert_eq!(doors.len(), 3 * 7 + 2 * 3 + 3 * 2 + 3 * 2, "{doors:#?}");
 
     let mut siege =
         Siege { cluster: &cluster, random: StdRng::seed_from_u64(4), other: Authority::generate().unwrap() };
@@ -44,6 +44,7 @@ fn every_port_turns_strangers_away_and_counts_them() {
             let (attacks, knocks) = match door.kind {
                 Kind::ReplicaLinks => (siege.on_links(door), Vec::new()),
                 Kind::Heartbeats | Kind::ReplicaTunnel | Kind::GatewayTunnel => siege.on_tunnel(door),
+                Kind::GatewayRank => (siege.with_garbage_datagrams(door), Vec::new()),
                 Kind::GatewayHealth | Kind::Joining => (siege.with_garbage(door), Vec::new()),
                 _ => (siege.with_garbage(door) + siege.on_tls(door), Vec::new()),
             };
@@ -89,6 +90,12 @@ impl Siege<'_> {
         }
         shout(door, &[&visitor::preamble(door)[..], b"GET /v1/fleet HTTP/1.0\r\n\r\n"].concat());
         ROUNDS + 1
+    }
+
+    fn with_garbage_datagrams(&mut self, door: &Door) -> u64 {
+        let socket = UdpSocket::bind("0.0.0.0:0").unwrap();
+        (0..ROUNDS).for_each(|_| _ = socket.send_to(&self.garbage(1400), door.address).unwrap());
+        ROUNDS
     }
 
     fn on_tls(&mut self, door: &Door) -> u64 {

@@ -1,0 +1,96 @@
+//! Answering routers' checks, on a thread that does nothing else.
+
+use std::convert::Infallible;
+use std::net::UdpSocket;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+use routing::check::{Asked, Offer};
+use routing::{Rank, Reach};
+use state::Moment;
+
+use super::Common;
+use super::backlog::LOOK_EVERY;
+use super::shard::now;
+
+/// A forwarding thread that has not turned for this long is stuck.
+const STUCK: Duration = LOOK_EVERY.saturating_mul(4);
+/// Longer than between any router's checks.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(2);
+
+/// When something last happened. Each has a cache line to itself, since a thread writes it at every turn.
+#[derive(Default)]
+#[repr(align(64))]
+pub(super) struct Pulse(AtomicU64);
+
+impl Pulse {
+    pub fn note(&self, now: Moment) {
+        self.0.store(now.0, Ordering::Relaxed);
+    }
+
+    fn is_within(&self, time: Duration) -> bool {
+        now() < Moment(self.0.load(Ordering::Relaxed)) + time
+    }
+}
+
+pub(super) struct Standing {
+    /// One for each forwarding thread.
+    pub pulses: Vec<Pulse>,
+    /// As the survey gives it.
+    reach: Mutex<[Reach; 2]>,
+    /// There is none until it has a table. Routers would take the lack of an address for its removal.
+    offer: Mutex<Option<Offer>>,
+    pub is_leaving: AtomicBool,
+    asked: Pulse,
+}
+
+impl Standing {
+    pub fn new(threads: usize) -> Self {
+        let (reach, offer, is_leaving, asked) = Default::default();
+        Self { pulses: (0..threads).map(|_| Pulse::default()).collect(), reach, offer, is_leaving, asked }
+    }
+
+    pub fn set_reach(&self, new @ [reach, _]: [Reach; 2]) {
+        let [old, _] =
+            std::mem::replace(&mut *self.reach.lock().unwrap_or_else(PoisonError::into_inner), new);
+        if old != reach {
+            tracing::info!("this gateway is {}", Rank { reach, ..Rank::BEST });
+        }
+    }
+
+    pub fn set_offer(&self, offer: Offer) {
+        *self.offer.lock().unwrap_or_else(PoisonError::into_inner) = Some(offer);
+    }
+
+    pub fn has_routers(&self) -> bool {
+        self.asked.is_within(FORGOTTEN_AFTER)
+    }
+}
+
+impl Common {
+    pub(super) fn rank(&self) -> Rank {
+        let [reach, sure_reach] = *self.standing.reach.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_leaving = self.standing.is_leaving.load(Ordering::Relaxed);
+        Rank { is_leaving, reach, sure_reach, is_held_down: !self.hold_down.is_over() }
+    }
+}
+
+pub(super) fn answer(socket: &UdpSocket, common: &Common) -> anyhow::Result<Infallible> {
+    let standing = &common.standing;
+    loop {
+        match Asked::receive(socket) {
+            Ok(Some(asked)) if standing.pulses.iter().all(|pulse| pulse.is_within(STUCK)) => {
+                standing.asked.note(now());
+                let rank = common.rank();
+                if let Some(offer) = &*standing.offer.lock().unwrap_or_else(PoisonError::into_inner) {
+                    asked.answer(socket, rank, offer);
+                }
+            }
+            Ok(Some(_)) => {}
+            Ok(None) => _ = common.rejected_checks.fetch_add(1, Ordering::Relaxed),
+            Err(error) if error.kind() == std::io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Which nodes this gateway can exchange packets of full size with, and so which services it can serve.
+//!
+//! It probes whether or not it has clients. Otherwise a gateway that lost its routes would never win them back, and
+//! of two that miss the same dead nodes, the idle one would seem the better.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use routing::Reach;
+
+pub(super) const ROUND: Duration = Duration::from_millis(50);
+/// Each node has its turn once in this many rounds, unless there are too many.
+const ROUNDS_IN_A_CYCLE: usize = 10;
+const MOST_IN_TURN: usize = 4;
+/// A node that has missed a probe gets one in each round, and is out of reach when it has missed this many.
+const MISSES: u8 = 10;
+/// One miss may be chance.
+const DOUBTFUL_MISSES: u8 = 2;
+/// For so many rounds after a node's return, other gateways may not have noticed it.
+const PROBATION: u8 = 2 * ROUNDS_IN_A_CYCLE as u8;
+
+#[derive(Default)]
+struct Node {
+    /// With the probe that is on its way.
+    unanswered: u8,
+    is_lost: bool,
+    is_wanted: bool,
+    /// For how many more rounds it can't be counted on.
+    doubt: u8,
+}
+
+/// Rounds are counted, and not time, so a gateway that was paused doesn't wake up with its nodes lost.
+#[derive(Default)]
+pub(super) struct Survey {
+    nodes: BTreeMap<SocketAddr, Node>,
+    /// Each service's nodes.
+    groups: Vec<Vec<SocketAddr>>,
+    /// What [`reach`](Self::reach) has found, while that still holds.
+    reach: Option<[Reach; 2]>,
+    /// Whose turn it was last.
+    cursor: Option<SocketAddr>,
+    /// Turns that are due, in parts of which a cycle has one for each round.
+    credit: usize,
+    /// Nodes come and go together, so news of one has all probed, once in a cycle at most.
+    has_news: bool,
+    rounds_until_sweep: usize,
+}
+
+impl Survey {
+    pub fn follow(&mut self, groups: Vec<Vec<SocketAddr>>) {
+        let mut known = std::mem::take(&mut self.nodes);
+        for address in groups.iter().flatten() {
+            let new = || Node { is_wanted: true, ..Node::default() };
+            self.nodes.entry(*address).or_insert_with(|| known.remove(address).unwrap_or_else(new));
+        }
+        (self.groups, self.reach) = (groups, None);
+    }
+
+    /// Clients are waiting for one of its services.
+    pub fn doubt(&mut self, address: SocketAddr) {
+        self.nodes.entry(address).and_modify(|node| node.is_wanted = true);
+    }
+
+    pub fn note_answer(&mut self, address: SocketAddr) {
+        let Some(node) = self.nodes.get_mut(&address) else { return };
+        (node.unanswered, node.is_wanted) = (0, false);
+        if std::mem::take(&mut node.is_lost) {
+            (node.doubt, self.has_news, self.reach) = (PROBATION, true, None);
+        }
+    }
+
+    /// The nodes to probe in this round.
+    pub fn next_round(&mut self) -> Vec<SocketAddr> {
+        self.credit = (self.credit + self.nodes.len()).min(MOST_IN_TURN * ROUNDS_IN_A_CYCLE);
+        while self.credit >= ROUNDS_IN_A_CYCLE {
+            self.credit -= ROUNDS_IN_A_CYCLE;
+            let later = self.cursor.and_then(|last| self.nodes.range(last..).find(|(it, _)| **it != last));
+            self.cursor = later.or(self.nodes.first_key_value()).map(|(address, _)| *address);
+            self.cursor.into_iter().for_each(|address| self.doubt(address));
+        }
+        self.rounds_until_sweep = self.rounds_until_sweep.saturating_sub(1);
+        let sweeps = self.rounds_until_sweep == 0 && std::mem::take(&mut self.has_news);
+        if sweeps {
+            self.rounds_until_sweep = ROUNDS_IN_A_CYCLE;
+        }
+        let mut probed = Vec::new();
+        for (address, node) in &mut self.nodes {
+            if !node.is_lost && node.unanswered >= MISSES {
+                (node.is_lost, self.reach) = (true, None);
+            }
+            let is_doubted = !node.is_lost && node.unanswered > 0;
+            self.has_news |= is_doubted && node.unanswered == DOUBTFUL_MISSES;
+            let doubt = node.doubt.saturating_sub(1).max((node.unanswered >= DOUBTFUL_MISSES).into());
+            if (std::mem::replace(&mut node.doubt, doubt) == 0) != (doubt == 0) {
+                self.reach = None;
+            }
+            if std::mem::take(&mut node.is_wanted) || is_doubted || sweeps {
+                node.unanswered = node.unanswered.saturating_add(1);
+                probed.push(*address);
+            }
+        }
+        probed
+    }
+
+    /// A service counts as missed without most of its nodes: the rest may have no primary among them, nor a way to one.
+    /// The second leaves out the nodes that are in doubt too.
+    pub fn reach(&mut self) -> [Reach; 2] {
+        let without = |is_out: fn(&Node) -> bool| {
+            let out = |group: &Vec<SocketAddr>| group.iter().filter(|it| is_out(&self.nodes[it])).count();
+            let missed = self.groups.iter().filter(|group| 2 * out(group) > group.len());
+            Reach::of(missed.count(), self.groups.len())
+        };
+        *self
+            .reach
+            .get_or_insert_with(|| [without(|it| it.is_lost), without(|it| it.is_lost || it.doubt > 0)])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn node(number: u16) -> SocketAddr {
+        ([192, 0, 2, 1], number).into()
+    }
+
+    /// Each service has three nodes in a row.
+    fn fleet(nodes: u16) -> Survey {
+        let mut survey = Survey::default();
+        survey.follow((0..nodes).map(|it| (it..it + 3).map(|it| node(it % nodes)).collect()).collect());
+        survey
+    }
+
+    /// Returns how many probes that took.
+    fn run(survey: &mut Survey, rounds: usize, answers: impl Fn(u16) -> bool) -> usize {
+        let mut round = || {
+            let probed = survey.next_round();
+            probed.iter().filter(|it| answers(it.port())).for_each(|it| survey.note_answer(*it));
+            probed.len()
+        };
+        (0..rounds).map(|_| round()).sum()
+    }
+
+    #[test]
+    fn a_gateway_that_is_left_with_its_own_rack_knows_within_a_second() {
+        for nodes in [6, 1000] {
+            let mut survey = fleet(nodes);
+            run(&mut survey, 47, |_| true);
+            run(&mut survey, 20, |number| number % 3 == 0);
+            assert_eq!(survey.reach(), [Reach::Few; 2], "{nodes}");
+            run(&mut survey, 40, |_| true);
+            assert_eq!(survey.reach(), [Reach::All; 2], "{nodes}");
+        }
+    }
+
+    /// Each is at another point of its cycle.
+    #[test]
+    fn no_gateway_is_surely_better_than_another_while_the_same_nodes_go_and_return() {
+        let mut surveys = [(); ROUNDS_IN_A_CYCLE].map(|()| fleet(3));
+        surveys.iter_mut().enumerate().for_each(|(head_start, it)| _ = run(it, 5 + head_start, |_| true));
+        for round in 0..100 {
+            let reaches = surveys.each_mut().map(|survey| {
+                run(survey, 1, |number| number == 0 || round >= 50);
+                survey.reach()
+            });
+            assert!(
+                reaches.iter().all(|[own, _]| reaches.iter().all(|[_, sure]| own <= sure)),
+                "{reaches:?}"
+            );
+            assert!(round != 49 || reaches == [[Reach::Few; 2]; ROUNDS_IN_A_CYCLE]);
+        }
+    }
+
+    #[test]
+    fn a_lost_rack_lowers_no_gateway_and_costs_few_probes() {
+        let mut survey = fleet(999);
+        run(&mut survey, 100, |number| number % 3 != 0);
+        assert_eq!(survey.reach(), [Reach::All; 2]);
+        assert_eq!(run(&mut survey, 100, |number| number % 3 != 0), 100 * MOST_IN_TURN);
+    }
+}

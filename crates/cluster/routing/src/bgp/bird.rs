@@ -1,0 +1,132 @@
+//! A BIRD of our own, which ends with this process.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use tempfile::TempDir;
+
+use crate::tools;
+
+/// One that takes longer is ended, since its BFD may go on vouching for routes that it should have withdrawn.
+const PATIENCE: Duration = Duration::from_secs(2);
+const GLANCE: Duration = Duration::from_millis(10);
+const SETTINGS_FILE: &str = "bird.conf";
+const SOCKET_FILE: &str = "bird.ctl";
+
+struct Process(Child);
+
+pub(super) struct Bird {
+    process: Process,
+    console: BufReader<UnixStream>,
+    folder: TempDir,
+    settings: String,
+    next_look: Instant,
+    sessions: Vec<String>,
+}
+
+impl Bird {
+    pub fn start(settings: &str) -> Result<Self> {
+        let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
+        let folder = tempfile::Builder::new().prefix("understudy-bird").permissions(private).tempdir()?;
+        let (file, socket) = (folder.path().join(SETTINGS_FILE), folder.path().join(SOCKET_FILE));
+        fs::write(&file, settings)?;
+        let mut command = tools::command("bird");
+        command.arg("-f").arg("-c").arg(file).arg("-s").arg(&socket).stdin(Stdio::null());
+        // SAFETY: it makes one system call, and allocates nothing.
+        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        let mut process = Process(command.spawn().context("can't run bird: install the package bird2")?);
+        let console = loop {
+            process.check()?;
+            match UnixStream::connect(&socket) {
+                Ok(console) => break console,
+                Err(_) => std::thread::sleep(GLANCE),
+            }
+        };
+        let (console, next_look, sessions) = (BufReader::new(console), Instant::now(), Vec::new());
+        let mut bird = Self { process, console, folder, settings: settings.to_owned(), next_look, sessions };
+        bird.read_reply()?;
+        bird.console.get_ref().set_read_timeout(Some(PATIENCE))?;
+        Ok(bird)
+    }
+
+    /// Its sessions go on.
+    pub fn configure(&mut self, settings: &str) -> Result<()> {
+        if self.settings == settings {
+            return Ok(());
+        }
+        settings.clone_into(&mut self.settings);
+        fs::write(self.folder.path().join(SETTINGS_FILE), settings)?;
+        self.order("configure").map(drop)
+    }
+
+    /// Fails if it has ended or hangs, and logs what has become of its sessions.
+    pub fn check(&mut self) -> Result<()> {
+        self.process.check()?;
+        if Instant::now() < self.next_look {
+            return Ok(());
+        }
+        self.next_look = Instant::now() + Duration::from_secs(1);
+        let sessions =
+            Vec::from_iter(self.order("show protocols")?.iter().filter_map(|line| session_in(line)));
+        sessions.iter().filter(|it| !self.sessions.contains(it)).for_each(|news| tracing::info!("{news}"));
+        self.sessions = sessions;
+        Ok(())
+    }
+
+    fn order(&mut self, order: &str) -> Result<Vec<String>> {
+        writeln!(self.console.get_mut(), "{order}").context("bird has ended")?;
+        self.read_reply()
+    }
+
+    /// Its last line has a code and a space. Codes from 8000 are errors.
+    fn read_reply(&mut self) -> Result<Vec<String>> {
+        let mut lines = Vec::new();
+        loop {
+            let mut line = String::new();
+            ensure!(self.console.read_line(&mut line).context("bird does not answer")? > 0, "bird has ended");
+            match line.split_once(' ').and_then(|(code, text)| Some((code.parse::<u16>().ok()?, text))) {
+                Some((8000.., text)) => bail!("bird refuses: {}", text.trim()),
+                Some(_) => return Ok(lines),
+                None => lines.push(line),
+            }
+        }
+    }
+}
+
+/// A line has a name, a protocol, a table, a state, a time, the state of BGP, and perhaps the last error.
+fn session_in(line: &str) -> Option<String> {
+    let words = Vec::from_iter(line.split_once("peer_")?.1.split_whitespace());
+    let state = match (*words.get(5)?, &words[6..]) {
+        ("Established", _) => "up".to_owned(),
+        (_, []) => "down".to_owned(),
+        (_, cause) => format!("down: {}", cause.join(" ")),
+    };
+    Some(format!("the session with {} is {state}", words[0].replace('_', ".")))
+}
+
+impl Process {
+    fn check(&mut self) -> Result<()> {
+        self.0
+            .try_wait()?
+            .map_or(Ok(()), |status| bail!("bird has ended, with {status}: its own words are above"))
+    }
+}
+
+impl Drop for Process {
+    /// Given the time, it tells its peers.
+    fn drop(&mut self) {
+        let deadline = Instant::now() + PATIENCE;
+        if self.check().is_ok() && kill_process(Pid::from_child(&self.0), Signal::TERM).is_ok() {
+            while self.check().is_ok() && Instant::now() < deadline {
+                std::thread::sleep(GLANCE);
+            }
+        }
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}

@@ -1,0 +1,25 @@
+# Blocks of addresses, and further networks
+
+## Blocks
+
+With one equal-cost route, a gateway sees one or two of a service's 64 connections, and nothing shares a datagram. Datagram calls for a request were 0.38 with one gateway, 0.62 to 0.65 with two, 1.13 with eight and 1.41 to 1.44 with 32.
+
+The plan was for control to give each block an active gateway and a standby in another rack. That needs records, racks for gateways, and etcd to be there when both have failed.
+Instead every gateway offers every block, and a hash of block and gateway orders them. All others are standbys, so racks don't matter, and nothing is stored.
+
+| | Assigned by control | By hash |
+|---|---|---|
+| both gateways of a block lost | waits for control, or falls to the equal-cost route | the third takes it as soon |
+| evenness | exact | the busiest of 32 has under twice the mean of 600 blocks (`a_fleets_blocks_*`) |
+| paths in a router, for 2,400 services | 1,200 | 19,200, of which 600 are in use |
+| keeps a block out of its primaries' racks | could | no |
+
+Only the second was built. A block has four addresses, since addresses are given out in a row: with 256, the whole fleet would use ten gateways.
+
+It is off by default, because with two gateways and a few services it gains little, and puts all load on one.
+
+## Further networks
+
+The first design sent the list of networks to the gateways, which would have saved it. That is a second table to keep through a lost etcd, and a whole /24 would go to the gateways while most of its servers were still on their old machines.
+Now a network is only a permission in control. A gateway routes each address outside the services' network because it has a signed record with that address.
+The cost is one route for each such service, and a lookup in a tree for each outgoing packet once there is one. Neither was measured.
