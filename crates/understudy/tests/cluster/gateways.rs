@@ -40,8 +40,10 @@ fn start_gateway(cluster: &TestCluster, machine: Machine, options: &str) {
 }
 
 fn kill_own_gateway(cluster: &TestCluster, machine: Machine) {
-    let is_gateway =
-        |pid: &Pid| fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("--local"));
+    let is_gateway = |pid: &Pid| {
+        fs::read_to_string(format!("/proc/{pid}/cmdline"))
+            .is_ok_and(|it| it.contains("--local") || it.contains("--realm"))
+    };
     let gateway = cluster.processes(machine, "understudy").into_iter().find(is_gateway).unwrap();
     kill_process(gateway, Signal::KILL).unwrap();
     await_value(|| cluster.lab.processes(machine).len(), |count| *count == 1);
@@ -230,31 +232,55 @@ fn restart_the_gateway_of_a_container(spoil_data_folder: fn(&Path)) {
     worker.read_exact(&mut [0; b"*2\r\n$4\r\njobs\r\n$1\r\nx\r\n".len()]).unwrap();
 }
 
-#[test]
-fn containers_with_one_address_behind_shared_gateways_are_told_apart() {
-    const MACHINES: [Machine; 2] = [Machine::Control(2), Machine::Control(3)];
-    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
-    let service = cluster.run_redis("kv", "").address;
-    cluster.connect("kv", 6379);
-    let [first, second] = MACHINES.map(|machine| {
+const TWINS: [Machine; 2] = [Machine::Control(2), Machine::Control(3)];
+
+/// A socket on each of two machines, with the same address and port, and each behind a gateway with these options.
+fn twin_sockets(cluster: &TestCluster, options: impl Fn(Machine) -> String) -> [Socket; 2] {
+    TWINS.map(|machine| {
         // Sockets there may use the address, and yet it is none of the gateway's own.
         cluster.ok(&format!("dev exec --on {machine} -- ip route add local 192.168.7.0/24 dev lo"));
-        start_gateway(&cluster, machine, "--clients 192.168.7.0/24");
+        start_gateway(cluster, machine, &options(machine));
         let new_socket = || Ok(Socket::new(Domain::IPV4, Type::STREAM, None)?);
         let socket = cluster.lab.network(machine).unwrap().within(new_socket).unwrap();
         socket.bind(&SocketAddr::from(([192, 168, 7, 7], 5000)).into()).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         socket
-    });
-    let ping = |mut stream: &Socket| {
-        stream.write_all(b"PING\r\n").unwrap();
-        stream.read_exact(&mut [0; b"+PONG\r\n".len()]).unwrap();
-    };
+    })
+}
+
+fn ping_redis(mut stream: &Socket) {
+    stream.write_all(b"PING\r\n").unwrap();
+    stream.read_exact(&mut [0; b"+PONG\r\n".len()]).unwrap();
+}
+
+#[test]
+fn containers_with_one_address_behind_shared_gateways_are_told_apart() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let service = cluster.run_redis("kv", "").address;
+    cluster.connect("kv", 6379);
+    let [first, second] = twin_sockets(&cluster, |_| "--clients 192.168.7.0/24".into());
     first.connect_timeout(&service.into(), PATIENCE).unwrap();
-    ping(&first);
+    ping_redis(&first);
     let refusal = second.connect_timeout(&service.into(), PATIENCE).unwrap_err();
     assert_eq!(refusal.kind(), io::ErrorKind::ConnectionRefused);
-    ping(&first);
+    ping_redis(&first);
+}
+
+#[test]
+fn a_client_without_its_gateway_keeps_its_port_against_another_realm() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let service = cluster.run_redis("kv", "").address;
+    cluster.connect("kv", 6379);
+    let options = |machine| format!("--clients 192.168.7.0/24 --realm {machine}");
+    let [first, second] = twin_sockets(&cluster, options);
+    first.connect_timeout(&service.into(), PATIENCE).unwrap();
+    ping_redis(&first);
+    kill_own_gateway(&cluster, TWINS[0]);
+    // Within one realm it would have the port by then.
+    second.connect_timeout(&service.into(), Duration::from_secs(4)).unwrap_err();
+    drop(second);
+    start_gateway(&cluster, TWINS[0], &options(TWINS[0]));
+    ping_redis(&first);
 }
 
 #[test]
