@@ -82,6 +82,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [One transport between replicas](quic.md). `quinn-proto`, with our own congestion window and timers. TLS over TCP is left to introduce two processes, and to carry whole copies.
 - [Clients on two machines with one address](one-address.md). Route output by who has seen the connection, and not by the client's address.
 - [Declared realms](realms.md). Gateways share one unless they name another, and the primary enforces `--connect-to` with the writers in its image.
+- [The gateway's own work](gateways-own-work.md). Keep the replay buffer in a ring. One buffer for a train, and fewer sends, gain nothing.
 - [What one client can make us keep](floods.md). SYN cookies that are good only once, early segments counted at their real size, and a replay list with no scans.
 - [One handshake for each node and gateway](tickets.md). Only daemons shake hands, and each replica gets keys derived from that.
 - [When a gateway is healthy](gateway-health.md). While it seeks a primary it probes a few nodes, and is unhealthy if none answers.

@@ -15,6 +15,7 @@ mod gateway;
 mod late;
 mod replay;
 mod reunion;
+mod ring;
 mod unanswered;
 mod witness;
 

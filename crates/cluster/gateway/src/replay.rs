@@ -15,6 +15,7 @@ use wire::packet::{Flow, Headers, Segment, TcpSeqNumber};
 
 use crate::aborted::Aborted;
 use crate::clients::ClientPacket;
+use crate::ring::Ring;
 use crate::unanswered::Unanswered;
 
 /// Longer than a client's longest wait, after which it brings a fresh copy.
@@ -95,7 +96,7 @@ impl Segments {
 /// The packets of all flows, by age.
 #[derive(Default)]
 struct Store {
-    packets: BTreeMap<Arrival, Kept>,
+    packets: Ring<Arrival, Kept>,
     cost: usize,
     /// Those of strangers' flows.
     strangers: BTreeSet<Arrival>,
@@ -112,9 +113,13 @@ impl Store {
         self.packets.insert(arrival, kept);
     }
 
+    fn get(&self, arrival: Arrival) -> &Kept {
+        self.packets.get(arrival).expect("each span has its packet")
+    }
+
     /// Returns the cost that this frees.
     fn remove(&mut self, arrival: Arrival) -> usize {
-        let freed = self.packets.remove(&arrival).map_or(0, |kept| cost(&kept.packet));
+        let freed = self.packets.remove(arrival).map_or(0, |kept| cost(&kept.packet));
         self.cost -= freed;
         if self.strangers.remove(&arrival) {
             self.strangers_cost -= freed;
@@ -167,7 +172,7 @@ impl Replay {
 
     /// When the last of the kept segments came.
     pub fn newest(&self) -> Option<Moment> {
-        let kept = self.kept.packets.last_key_value().map(|(_, kept)| kept.packet.came);
+        let kept = self.kept.packets.last().map(|last| self.kept.get(last).packet.came);
         kept.max(self.aborted.newest())
     }
 
@@ -181,7 +186,7 @@ impl Replay {
             );
         }
         order.sort_unstable();
-        order.into_iter().take(most).map(|(.., arrival)| &self.kept.packets[&arrival])
+        order.into_iter().take(most).map(|(.., arrival)| self.kept.get(arrival))
     }
 
     /// All that is kept has just been sent, or should have been, and so may be lost once more.
@@ -277,8 +282,7 @@ impl Replay {
         let Some(segments) = self.flows.get(&flow) else { return };
         let opens =
             |it: &ClientPacket| Headers::of(&it.bytes).and_then(|it| it.tcp).is_some_and(|it| it.opens());
-        let packets =
-            segments.list.iter().map(|span| (span.arrival.0, &self.kept.packets[&span.arrival].packet));
+        let packets = segments.list.iter().map(|span| (span.arrival.0, &self.kept.get(span.arrival).packet));
         // No grant is asked for after a reset, so by its own time it could keep those behind it from counting as delivered.
         let reset = segments.list.back().map(|last| (last.arrival.0, reset));
         for (forwarded, packet) in packets.filter(|(_, it)| !opens(it)).chain(reset) {
@@ -317,7 +321,7 @@ impl Replay {
             Ok(place) => {
                 let replaced = std::mem::replace(&mut segments.list[place], span);
                 // Bytes are as old as their first copy.
-                packet.came = self.kept.packets[&replaced.arrival].packet.came;
+                packet.came = self.kept.get(replaced.arrival).packet.came;
                 segments.cost -= self.kept.remove(replaced.arrival);
             }
             Err(_) if segments.list.len() == MAX_IN_A_FLOW || segments.cost > share => return,
@@ -353,8 +357,8 @@ impl Replay {
         }
         let (from, started_over) =
             (if now < self.tries_all_until { Moment(0) } else { horizon }, self.started_over);
-        let Some(((oldest, _), _)) = self.kept.packets.range((from, 0)..).next() else { return Vec::new() };
-        let oldest = started_over.max(*oldest);
+        let Some((oldest, _)) = self.kept.packets.first_from((from, 0)) else { return Vec::new() };
+        let oldest = started_over.max(oldest);
         if now - oldest < OVERDUE.start {
             self.next_review = Some(oldest + OVERDUE.start);
             return Vec::new();
@@ -369,19 +373,19 @@ impl Replay {
     }
 
     fn next_expiry(&self) -> Option<Moment> {
-        self.kept.packets.first_key_value().map(|((since, _), _)| *since + KEPT_FOR)
+        self.kept.packets.first().map(|(since, _)| since + KEPT_FOR)
     }
 
     /// Drops the oldest packets, until none has expired and the rest fit `room`.
     pub fn trim(&mut self, now: Moment, room: usize) {
         self.aborted.expire(now);
-        while let Some((&oldest, _)) = self.kept.packets.first_key_value() {
+        while let Some(oldest) = self.kept.packets.first() {
             let arrival = match self.kept.strangers.first() {
                 _ if now >= oldest.0 + KEPT_FOR => oldest,
                 _ if self.kept.cost <= room => return,
                 stranger => stranger.copied().unwrap_or(oldest),
             };
-            let Kept { flow, end, .. } = self.kept.packets[&arrival];
+            let Kept { flow, end, .. } = *self.kept.get(arrival);
             let segments = self.flows.get_mut(&flow).expect("each packet is in its flow");
             segments.list.remove(segments.find(end).expect("each packet is in its flow"));
             segments.cost -= self.kept.remove(arrival);
