@@ -313,25 +313,6 @@ impl Inbound {
     }
 }
 
-impl Outbound {
-    /// As `decode`, but a packet takes its memory from the next bytes of `room`, and keeps all of that allocation.
-    pub fn decode_within(bytes: &[u8], room: &mut BytesMut) -> Option<Self> {
-        /// The first of [`OutboundBody`]'s kinds.
-        #[derive(Deserialize)]
-        enum Borrowed<'a> {
-            Packet(u64, &'a [u8]),
-        }
-        let Ok((service, term, relayed, grant, committed, seal, Borrowed::Packet(serial, packet))) =
-            postcard::from_bytes(bytes)
-        else {
-            return Self::decode(bytes);
-        };
-        room.extend_from_slice(packet);
-        let body = OutboundBody::Packet { serial, packet: room.split().freeze() };
-        Some(Self { service, term, relayed, grant, committed, seal, body })
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -368,7 +349,6 @@ mod tests {
             };
             message.encode(&mut buffer);
             assert!(buffer.len() <= MAX_MESSAGE);
-            assert_eq!(Outbound::decode_within(&buffer, &mut BytesMut::new()).as_ref(), Some(&message));
             assert_eq!(Outbound::decode(&buffer), Some(message));
         }
     }

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 
-use bytes::BytesMut;
 use rustc_hash::{FxHashMap, FxHashSet};
 use wire::traffic::Outbound;
 use wire::tunnel::Port;
@@ -14,8 +13,6 @@ use super::handshakes::Masters;
 
 /// More than a service has replicas, even while it moves.
 const ADDRESSES_PER_SERVICE: usize = 8;
-/// Packets that come together share a buffer of this size, which is used again once they have all left.
-const ROOM: usize = 16 << 10;
 
 type Key = (MasterId, Holder);
 
@@ -51,7 +48,6 @@ pub(super) struct Replicas {
     /// Answers to datagrams under masters that this gateway doesn't know.
     unknown: Vec<(MasterId, SocketAddr)>,
     after_sweep: usize,
-    room: BytesMut,
 }
 
 fn derive(master: &Arc<Master>, holder: Holder) -> Replica {
@@ -97,20 +93,11 @@ impl Replicas {
             return hear(Heard::Rejected);
         };
         let opened = replica.session.open(datagram, |bytes| {
-            if self.room.capacity() < bytes.len() {
-                self.room.reserve(ROOM);
-            }
-            hear(
-                match if super::shard::KNOBS[2] == 0 {
-                    Outbound::decode(bytes)
-                } else {
-                    Outbound::decode_within(bytes, &mut self.room)
-                } {
-                    Some(message) if message.service == holder.service => Heard::Message(node, message),
-                    Some(_) => Heard::Trespass,
-                    None => Heard::Rejected,
-                },
-            )
+            hear(match Outbound::decode(bytes) {
+                Some(message) if message.service == holder.service => Heard::Message(node, message),
+                Some(_) => Heard::Trespass,
+                None => Heard::Rejected,
+            })
         });
         if opened.is_none() {
             return hear(Heard::Rejected);

@@ -22,7 +22,7 @@ use wire::tunnel::Port;
 
 use super::backlog::{Backlog, LOOK_EVERY};
 use super::device::{QUEUE_LENGTH, Queue};
-use super::moderation::Moderation;
+use super::moderation::{Moderation, TURN};
 use super::offload::Train;
 use super::replicas::{Heard, Replicas};
 use super::served::Served;
@@ -37,9 +37,6 @@ const TIMER: Token = Token(3);
 const BATCH: usize = 256;
 /// Linux counts at least this for each train in a socket, beside its bytes.
 const TRAIN_OVERHEAD: usize = 256;
-
-/// Microseconds in a turn, turns between two sends, and whether a train shares a buffer.
-pub const KNOBS: [u64; 3] = [500, 2, 1];
 
 pub(super) struct Shard {
     index: usize,
@@ -104,7 +101,6 @@ impl Shard {
     /// Forwards until the device fails.
     pub fn run(mut self) -> anyhow::Result<Infallible> {
         let mut events = Events::with_capacity(4);
-        let mut turns = 0u64;
         let (mut from_clients, mut from_replicas, mut from_threads) = (true, true, true);
         loop {
             let began = now();
@@ -123,17 +119,14 @@ impl Shard {
             }
             self.gateway.advance(now());
             self.write_device();
+            self.write_tunnel();
 
             let (has_more, is_busy) =
                 (from_clients || from_replicas || from_threads, self.moderation.is_busy(began));
-            turns += 1;
-            if has_more || !is_busy || turns % KNOBS[1] == 0 {
-                self.write_tunnel();
-            }
             match (has_more, is_busy) {
                 (true, _) => {}
                 (false, true) => {
-                    thread::sleep(began + Duration::from_micros(KNOBS[0]) - now());
+                    thread::sleep(began + TURN - now());
                     // Looking costs less than asking first.
                     (from_clients, from_replicas, from_threads) = (true, true, true);
                     continue;
