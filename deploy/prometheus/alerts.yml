@@ -64,7 +64,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.node }} is down, and was not drained"
+          summary: "{{ $labels.node }} is down, and was neither drained nor in maintenance"
           next_step: "Start it, or run `understudy forget node {{ $labels.node }}`."
       - alert: NodeMemoryShort
         expr: max by (node) (understudy_node_memory_used_bytes / understudy_node_memory_offered_bytes) > 0.85

@@ -39,7 +39,7 @@ fn add_names(subcommand: &str, argument: Arg) -> Arg {
     let services = |fleet: &Fleet| fleet.services.values().map(|it| it.name.to_string()).collect();
     let names: fn(&Fleet) -> Vec<String> = match (subcommand, argument.get_id().as_str()) {
         ("run" | "import" | "issue" | "token" | "revoke", _) => return argument,
-        ("drain" | "undrain", _) if argument.is_positional() => {
+        ("drain" | "undrain" | "cordon" | "uncordon" | "maintain", _) if argument.is_positional() => {
             |fleet| fleet.nodes.keys().map(ToString::to_string).collect()
         }
         ("cp", "source" | "destination") => {

@@ -14,7 +14,7 @@ use wire::NodeId;
 use crate::operator::{progress_bar, with_cluster};
 
 /// How often to say what a drain is waiting for, where there is no terminal to draw on.
-const REMIND_EVERY: Duration = Duration::from_secs(10);
+pub const REMIND_EVERY: Duration = Duration::from_secs(10);
 /// How many times in a row the control plane may be out of reach, each time for several seconds.
 const MAX_OUTAGES: u32 = 10;
 
@@ -93,10 +93,11 @@ fn holdup(fleet: &Fleet, node: NodeId) -> String {
             None => format!(" (waiting for it to delete them: see the log of {node})"),
         };
     };
-    let waiting = if service.placement.leaving.contains(&node) {
-        "handing over"
-    } else {
-        "waiting for a node to go to"
+    let leads_any = fleet.services.values().any(|it| fleet.health(it).primary() == Some(node));
+    let waiting = match service.placement.leaving.contains(&node) {
+        _ if leads_any => "handing over",
+        true => "moving",
+        false => "waiting for a node to go to",
     };
     format!(" ({}: {})", service.name, ServiceStatus::of(fleet, service).reason.unwrap_or(waiting.to_owned()))
 }

@@ -3,6 +3,7 @@
 mod apply;
 mod completions;
 mod control;
+mod cordon;
 mod cp;
 mod daemon;
 mod differences;
@@ -24,6 +25,7 @@ mod kill;
 mod lab;
 mod lifecycle;
 mod logs;
+mod maintain;
 mod network;
 mod node;
 mod nodes;
@@ -107,6 +109,12 @@ enum Command {
     Drain(drain::Arguments),
     /// Let drained nodes hold replicas again
     Undrain(drain::Arguments),
+    Maintain(maintain::Arguments),
+    /// Give some nodes no new replicas, and leave them those that they have
+    #[command(after_help = "Example:\n  understudy cordon n4")]
+    Cordon(cordon::Arguments),
+    /// Let cordoned nodes take new replicas again
+    Uncordon(cordon::Arguments),
     Forget(forget::Arguments),
     Network(network::Arguments),
     /// Run a program in the sandbox, with no cluster
@@ -191,6 +199,9 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Drain(arguments) => drain::main(&home()?, arguments),
         Command::Undrain(arguments) => drain::undo(&home()?, arguments),
         Command::Network(arguments) => network::main(&home()?, arguments),
+        Command::Maintain(arguments) => maintain::main(&home()?, arguments),
+        Command::Cordon(arguments) => cordon::main(&home()?, arguments),
+        Command::Uncordon(arguments) => cordon::undo(&home()?, arguments),
         Command::Forget(arguments) => forget::main(&home()?, arguments),
         Command::Dev(_) | Command::Load(_) | Command::Bench(_) | Command::Campaign(_) => lab::hand_over(),
         Command::Init(arguments) => init::main(&home()?, arguments),

@@ -31,10 +31,16 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
 }
 
 fn row(node: NodeStatus) -> [String; 8] {
+    let state = match node.maintenance {
+        _ if node.lacks_etcd => format!("{} (no etcd)", node.state),
+        Some(it) if it.is_cut_short => format!("{} (seats no longer kept)", node.state),
+        Some(it) => format!("{} (seats kept until {})", node.state, it.until),
+        None => node.state.to_string(),
+    };
     [
         node.name.to_string(),
         node.rack,
-        if node.lacks_etcd { format!("{} (no etcd)", node.state) } else { node.state.to_string() },
+        state,
         node.address.to_string(),
         node.primaries.to_string(),
         node.replicas.to_string(),

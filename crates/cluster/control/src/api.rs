@@ -1,11 +1,11 @@
 //! What operators ask of a control daemon, and the rules that both ends apply to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use wire::{ServiceId, ServiceName, ServiceSpec};
+use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
 
 use crate::agent::Founding;
 use crate::fleet::{CommandId, Fleet, Service, SpecDigest};
@@ -13,6 +13,16 @@ use crate::time::Time;
 
 /// And this much more while it has a primary, which may have lost etcd, and must then be relieved first.
 const TIME_TO_RELIEVE: Duration = Duration::from_secs(10);
+
+/// Services have two copies meanwhile. A node that is away for longer is drained instead.
+pub const LONGEST_ABSENCE: Duration = Duration::from_secs(24 * 3600);
+
+/// Nodes that are to go into maintenance. If one of them is refused, none does.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Absence {
+    pub nodes: BTreeSet<NodeId>,
+    pub length: Duration,
+}
 
 /// New services. If one of them is refused, none is admitted.
 #[derive(Debug, Default, Serialize, Deserialize)]

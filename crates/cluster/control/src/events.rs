@@ -100,7 +100,7 @@ impl EventTracker {
                 let detail = format!("rack {}, replicas: {}", node.rack, node.replicas);
                 tell(node.name.as_str(), Kind::Node(node.state), detail);
             }
-            if node.cordoned {
+            if node.draining {
                 let fullest = self.drains.entry(node.name).or_default();
                 *fullest = node.replicas.max(*fullest);
             }

@@ -148,6 +148,11 @@ impl<'a> Health<'a> {
         voting.map(|(node, _)| node).filter(is_current)
     }
 
+    /// How many the primary counts. While a seat changes hands, both of its holders vote.
+    pub fn voters(&self) -> usize {
+        self.primarys_report().map_or(0, |(_, primary)| primary.members.iter().filter(|it| it.voter).count())
+    }
+
     /// Whether the group could take in a new member.
     /// This takes the primary's word, since a node that has lost only etcd still votes.
     pub fn can_change(&self) -> bool {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use state::StateVersion;
 use wire::{NodeId, ServiceName, Term};
 
-use crate::fleet::{COPIES, Fleet, NodeState, Service};
+use crate::fleet::{COPIES, Fleet, Maintenance, NodeState, Service};
 use crate::health::State;
 use crate::order::natural_order;
 use crate::time::Time;
@@ -141,6 +141,10 @@ impl ServiceStatus {
         reasons.extend(
             expired.map(|node| format!("the certificate of {node} has expired: see `understudy renew`")),
         );
+        let away = members.iter().filter(|node| fleet.keeps_seats(**node) && !health.is_vouched_for(**node));
+        reasons.extend(
+            away.map(|node| format!("{node} is in maintenance until {}", fleet.maintained[node].until)),
+        );
         reasons.extend(health.stopped_process().map(|process| {
             format!("process {process} is stopped, since it makes the sandbox fail, and its clients wait: see its log")
         }));
@@ -218,8 +222,13 @@ pub struct NodeStatus {
     pub rack: String,
     pub state: NodeState,
     pub address: SocketAddr,
-    /// Whether it is to hold nothing, even if it is down.
+    /// Whether it takes no new replicas, for whatever reason, even if it is down.
     pub cordoned: bool,
+    /// Whether it is to hold nothing.
+    #[serde(default)]
+    pub draining: bool,
+    #[serde(default)]
+    pub maintenance: Option<Maintenance>,
     /// It answers, and its replicas count. But it is out of touch with etcd, and so is taken for down.
     #[serde(default)]
     pub lacks_etcd: bool,
@@ -241,10 +250,14 @@ impl NodeStatus {
         let status = |(&name, node): (&NodeId, &crate::fleet::Node)| {
             let (held, reports) = (held.remove(&name).unwrap_or_default(), fleet.reports.get(&name));
             let replicas = held.len().max(fleet.reported_on(name));
-            let cordoned = fleet.draining.contains(&name);
+            let (draining, maintenance) =
+                (fleet.draining.contains(&name), fleet.maintained.get(&name).copied());
+            let cordoned = fleet.is_to_lead_nothing(name) || fleet.cordoned.contains(&name);
             let lacks_etcd = fleet.lacking_etcd.contains(&name);
-            let state = match (reports.filter(|_| !lacks_etcd), cordoned, replicas) {
+            let state = match (reports.filter(|_| !lacks_etcd), draining, replicas) {
                 (None, ..) => NodeState::Down,
+                (_, false, _) if maintenance.is_some() => NodeState::Maintenance,
+                (_, false, _) if cordoned => NodeState::Cordoned,
                 (_, false, _) => NodeState::Up,
                 (_, true, 0) => NodeState::Drained,
                 (_, true, _) => NodeState::Draining,
@@ -255,6 +268,8 @@ impl NodeStatus {
                 state,
                 address: node.address,
                 cordoned,
+                draining,
+                maintenance,
                 lacks_etcd,
                 primaries: held
                     .iter()

@@ -111,10 +111,10 @@ fn gateways_that_have_lost_etcd_follow_a_service_to_nodes_that_they_never_heard_
 fn a_successor_with_a_slow_disk_does_not_hold_up_a_drain() {
     let cluster = TestCluster::start();
     let load = cluster.load(&cluster.run_many(1, "--heap 4M"), light_load());
-    let drain = Drain::held_at(&cluster, Step::Placed);
-    let successor = cluster.fleet().services.values().find_map(|it| it.placement.hand_to).unwrap();
-    cluster.lab.set_disk_fault(machine(successor), SLOW).unwrap();
-    cluster.lab.heal_all().unwrap();
+    let drain = Drain::held_at(&cluster, Step::Vacating);
+    for node in cluster.fleet().nodes.into_keys().filter(|node| *node != drain.target) {
+        cluster.lab.set_disk_fault(machine(node), None).unwrap();
+    }
     await_success(drain.command);
     assert_unharmed(load);
 }
@@ -151,11 +151,13 @@ fn a_replica_that_is_wanted_again_just_after_its_dismissal_keeps_its_process() {
 enum Step {
     /// The drain is recorded, and the controller has not acted on it.
     Asked,
+    /// The source is trying to hand over to a backup, before anything is copied. That backup is the target.
+    Vacating,
     /// The target is chosen, and has not heard so.
     Placed,
     /// The target has part of the image.
     Copying,
-    /// The target votes beside the source, which is trying to hand over.
+    /// No backup was fit to take over. The target votes beside the source, which is trying to hand over.
     HandingOver,
     /// Another is primary, and the controller has not heard so.
     HandedOver,
@@ -196,25 +198,37 @@ impl<'a> Drain<'a> {
             Step::Asked => lab.fault(Action::Pause, &[controller.into()]).unwrap(),
             Step::Placed | Step::HandedOver => cut_from_etcd(target),
             Step::Copying => {}
-            Step::HandingOver => {
+            Step::Vacating | Step::HandingOver => {
                 let others = fleet.nodes.keys().filter(|node| **node != source);
                 others.for_each(|node| lab.set_disk_fault(machine(*node), SLOW).unwrap());
             }
             Step::Released => cut_from_etcd(source),
         }
-        let drain = Self { cluster, command: start_drain(cluster, source), source, target, controller };
+        let members = fleet.services.values().next().unwrap().placement.members;
+        if step == Step::HandingOver {
+            // A primary is not handed to a backup that is drained too. The first member is replaced first.
+            assert_eq!(members[0], source);
+            cluster.as_operator(async |operator| operator.drain(&members).await);
+            await_value(|| cluster.fleet(), |fleet| fleet.services.values().any(|it| it.is_held_by(target)));
+            cluster.as_operator(async |operator| operator.undrain(&members[1..]).await);
+        }
+        let mut drain = Self { cluster, command: start_drain(cluster, source), source, target, controller };
         if step == Step::HandedOver {
             drain.await_step(Step::Placed);
             lab.fault(Action::Pause, &[Target::Control]).unwrap();
             lab.heal_all().unwrap();
         }
-        drain.await_step(step);
+        let fleet = drain.await_step(step);
+        if step == Step::Vacating {
+            let service = fleet.services.values().next().unwrap();
+            drain.target = service.placement.hand_to.or(fleet.health(service).primary()).unwrap();
+        }
         drain
     }
 
     #[track_caller]
-    fn await_step(&self, step: Step) {
-        await_value(|| self.cluster.survey(), |fleet| self.is_at(step, fleet));
+    fn await_step(&self, step: Step) -> Fleet {
+        await_value(|| self.cluster.survey(), |fleet| self.is_at(step, fleet))
     }
 
     fn is_at(&self, step: Step, fleet: &Fleet) -> bool {
@@ -225,6 +239,9 @@ impl<'a> Drain<'a> {
         match step {
             Step::Asked => {
                 fleet.draining.contains(&self.source) && service.placement.members.contains(&self.source)
+            }
+            Step::Vacating => {
+                service.placement.hand_to.or(health.primary()).is_some_and(|it| it != self.source)
             }
             Step::Placed => is_leaving && service.is_held_by(self.target) && !has_replica(self.target),
             Step::Copying => target.and_then(|it| it.copied_percent).is_some_and(|it| (5..80).contains(&it)),
@@ -289,6 +306,7 @@ macro_rules! a_death_at_each_step {
 
 a_death_at_each_step! {
     once_asked: Asked,
+    while_vacating: Vacating,
     once_placed: Placed,
     while_copying: Copying,
     while_handing_over: HandingOver,

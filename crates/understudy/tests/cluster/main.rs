@@ -25,6 +25,7 @@ mod life;
 mod limits;
 mod local_cluster;
 mod lost_etcd;
+mod maintenance;
 mod moves;
 mod namesakes;
 mod neighbours;

@@ -36,6 +36,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use wire::{Credentials, GatewayId, Identity, NodeId, Role, ServiceId};
 
+use crate::api::Absence;
 use crate::events::Event;
 use crate::fleet::parts::Parts;
 use crate::fleet::{CommandId, Fleet, Scope, Service};
@@ -91,6 +92,19 @@ impl Cluster {
 
     pub async fn undrain(&self, nodes: &[NodeId]) -> Result<()> {
         self.decide(Method::DELETE, "/v1/drains", &nodes).await
+    }
+
+    pub async fn set_cordoned(&self, nodes: &[NodeId], is_cordoned: bool) -> Result<()> {
+        self.decide(if is_cordoned { Method::POST } else { Method::DELETE }, "/v1/cordons", &nodes).await
+    }
+
+    /// Gives the time at which it ends by itself.
+    pub async fn begin_maintenance(&self, absence: &Absence) -> Result<Time> {
+        self.decide(Method::POST, "/v1/maintenance", absence).await
+    }
+
+    pub async fn end_maintenance(&self, nodes: &[NodeId]) -> Result<()> {
+        self.decide(Method::DELETE, "/v1/maintenance", &nodes).await
     }
 
     pub async fn remove(&self, service: ServiceId) -> Result<()> {

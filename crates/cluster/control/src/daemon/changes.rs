@@ -9,7 +9,7 @@ use records::{Claim, Machine, RecordState, Tombstone};
 use serde::{Deserialize, Serialize};
 use wire::{Credentials, GatewayId, NodeId, ServiceId, ServiceSpec};
 
-use crate::fleet::{CommandId, Fleet, Service, SpecDigest};
+use crate::fleet::{CommandId, Fleet, Maintenance, Service, SpecDigest};
 use crate::store::{self, keys};
 
 /// etcd takes 128 operations in a transaction, and one is the plan's.
@@ -156,9 +156,15 @@ impl Changes {
         }
     }
 
-    pub fn set_draining(&mut self, node: NodeId, draining: bool) {
-        let key = keys::DRAINS.key(node);
-        self.step(vec![if draining { store::put(&key, &()) } else { store::delete(&key) }]);
+    /// For [`keys::DRAINS`] and [`keys::CORDONS`].
+    pub fn set_mark(&mut self, folder: &keys::Folder, node: NodeId, is_marked: bool) {
+        let key = folder.key(node);
+        self.step(vec![if is_marked { store::put(&key, &()) } else { store::delete(&key) }]);
+    }
+
+    pub fn set_maintenance(&mut self, node: NodeId, maintenance: Option<Maintenance>) {
+        let key = keys::MAINTENANCE.key(node);
+        self.step(vec![maintenance.map_or_else(|| store::delete(&key), |it| store::put(&key, &it))]);
     }
 
     pub fn set_network(&mut self, network: ipnet::Ipv4Net, is_there: bool) {
@@ -167,7 +173,8 @@ impl Changes {
     }
 
     pub fn forget_node(&mut self, node: NodeId) {
-        self.forget(Machine::Node(node), [keys::NODES, keys::DRAINS].map(|it| store::delete(&it.key(node))));
+        let folders = [keys::NODES, keys::DRAINS, keys::CORDONS, keys::MAINTENANCE];
+        self.forget(Machine::Node(node), folders.map(|it| store::delete(&it.key(node))));
     }
 
     pub fn forget_gateway(&mut self, gateway: GatewayId) {
@@ -176,7 +183,7 @@ impl Changes {
         self.forget(Machine::Gateway(gateway), writes);
     }
 
-    fn forget(&mut self, machine: Machine, writes: [TxnOp; 2]) {
+    fn forget(&mut self, machine: Machine, writes: impl IntoIterator<Item = TxnOp>) {
         self.step(keys::said_by(machine).iter().map(|key| store::delete(key)).chain(writes).collect());
     }
 

@@ -16,8 +16,9 @@ use super::recovery;
 use super::view::View;
 use crate::api::may_go;
 use crate::fleet::{Fleet, Service};
-use crate::placement::{Planner, Timeouts, Timers, reconcile};
+use crate::placement::{Planner, Timeouts, Timers, reconcile, review_maintenance};
 use crate::store::{self, keys};
+use crate::time::Time;
 
 /// Lets the reports of one event gather, and bounds the controller's share of a core.
 const BETWEEN_PASSES: Duration = Duration::from_millis(50);
@@ -56,6 +57,9 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
                 let mut services = Vec::new();
                 if is_elected(mirror) {
                     mirror.spent_keys().iter().for_each(|key| changes.delete(key));
+                    for (node, maintenance) in review_maintenance(&mirror.fleet, &timers, Time::now()) {
+                        changes.set_maintenance(node, maintenance);
+                    }
                     services = reconcile(&mirror.fleet, &timers);
                     // A generation that the nodes have used already would hide that they are ahead.
                     services.retain(|service| !mirror.awaits_answers_on(service.id));

@@ -1,13 +1,18 @@
-//! Operators' calls about machines: draining them, and forgetting them.
+//! Operators' calls about machines: draining, cordoning, maintaining and forgetting them.
 
 use super::addresses::{self};
 use super::api::Api;
+use super::changes::Changes;
 use super::mirror::Mirror;
 use super::recovery;
-use crate::fleet::{Fleet, Service};
+use crate::api::{Absence, LONGEST_ABSENCE};
+use crate::fleet::{Fleet, Maintenance, Service};
 use crate::home::second_port;
 use crate::https::Failure;
-use crate::placement::Planner;
+use crate::placement::{Planner, check_maintenance};
+use crate::store::keys;
+use crate::time::Time;
+use anyhow::Context;
 use axum::Json;
 use axum::extract::State;
 use std::collections::BTreeSet;
@@ -15,7 +20,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use wire::{GatewayId, NodeId};
+use wire::{GatewayId, NodeId, Role};
 
 /// How long a gateway that is to be forgotten has to show that it still runs.
 const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
@@ -28,7 +33,7 @@ pub async fn drain(State(api): State<Api>, Json(nodes): Json<BTreeSet<NodeId>>) 
         Planner::new(fleet)
             .check_drain(&new)
             .map_err(|why| Failure::Refused(format!("can't drain: {why}")))?;
-        new.iter().for_each(|node| changes.set_draining(*node, true));
+        new.iter().for_each(|node| changes.set_mark(&keys::DRAINS, *node, true));
         Ok(())
     });
     begun.await.map(Json)
@@ -38,13 +43,62 @@ pub async fn undrain(
     State(api): State<Api>,
     Json(nodes): Json<BTreeSet<NodeId>>,
 ) -> Result<Json<()>, Failure> {
+    change_each(&api, &nodes, |changes, node| changes.set_mark(&keys::DRAINS, node, false)).await
+}
+
+pub async fn cordon(
+    State(api): State<Api>,
+    Json(nodes): Json<BTreeSet<NodeId>>,
+) -> Result<Json<()>, Failure> {
+    change_each(&api, &nodes, |changes, node| changes.set_mark(&keys::CORDONS, node, true)).await
+}
+
+pub async fn uncordon(
+    State(api): State<Api>,
+    Json(nodes): Json<BTreeSet<NodeId>>,
+) -> Result<Json<()>, Failure> {
+    change_each(&api, &nodes, |changes, node| changes.set_mark(&keys::CORDONS, node, false)).await
+}
+
+/// Of two that are asked for at once, the second is judged with the first in view, as every decision is.
+pub async fn maintain(
+    State(api): State<Api>,
+    Json(Absence { nodes, length }): Json<Absence>,
+) -> Result<Json<Time>, Failure> {
     let view = api.view().await?;
-    let ended = view.change(None, |mirror, changes| {
-        check_names(&mirror.fleet, &nodes)?;
-        nodes.iter().for_each(|node| changes.set_draining(*node, false));
+    let until = Time(Time::now().0.saturating_add(length.min(LONGEST_ABSENCE).as_millis() as u64));
+    let begun = view.change(None, |Mirror { fleet, .. }, changes| {
+        check_names(fleet, &nodes)?;
+        let parts = api.parts.borrow().with_gateways(&fleet.gateways);
+        parts.of(Role::Etcd).next().context("it has yet to hear from etcd's members")?;
+        check_maintenance(fleet, &parts, &nodes)
+            .map_err(|why| Failure::Refused(format!("can't begin maintenance: {why}")))?;
+        let maintenance = Maintenance { until, is_cut_short: false };
+        nodes.iter().for_each(|node| changes.set_maintenance(*node, Some(maintenance)));
+        Ok(until)
+    });
+    begun.await.map(Json)
+}
+
+pub async fn end_maintenance(
+    State(api): State<Api>,
+    Json(nodes): Json<BTreeSet<NodeId>>,
+) -> Result<Json<()>, Failure> {
+    change_each(&api, &nodes, |changes, node| changes.set_maintenance(node, None)).await
+}
+
+async fn change_each(
+    api: &Api,
+    nodes: &BTreeSet<NodeId>,
+    change: impl Fn(&mut Changes, NodeId),
+) -> Result<Json<()>, Failure> {
+    let view = api.view().await?;
+    let changed = view.change(None, |mirror, changes| {
+        check_names(&mirror.fleet, nodes)?;
+        nodes.iter().for_each(|node| change(changes, *node));
         Ok(())
     });
-    ended.await.map(Json)
+    changed.await.map(Json)
 }
 
 pub async fn forget_node(State(api): State<Api>, Json(node): Json<NodeId>) -> Result<Json<()>, Failure> {

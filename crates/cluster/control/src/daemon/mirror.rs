@@ -46,6 +46,7 @@ impl Mirror {
         let (fleet, listing) = (&mut self.fleet, &mut self.registry.listing);
         change.apply_claim(keys::NODES.0, &mut fleet.nodes);
         change.apply_claim(keys::GATEWAYS.0, &mut fleet.gateways);
+        change.apply(keys::MAINTENANCE.0, &mut fleet.maintained)?;
         change.apply(keys::VACATED.0, &mut self.vacated)?;
         change.apply(keys::NETWORKS.0, &mut self.networks)?;
         if let Some(id) = change.name(keys::SERVICES.0) {
@@ -99,6 +100,11 @@ impl Mirror {
             match change.value()? {
                 Some(()) => fleet.draining.insert(node),
                 None => fleet.draining.remove(&node),
+            };
+        } else if let Some(node) = change.name(keys::CORDONS.0) {
+            match change.value()? {
+                Some(()) => fleet.cordoned.insert(node),
+                None => fleet.cordoned.remove(&node),
             };
         } else if change.key() == keys::COMMAND && change.revision() > self.roll_call {
             change.value()?.into_iter().for_each(|command| self.commands.hear(command));

@@ -25,6 +25,8 @@ pub fn routes(api: Api) -> Router {
         .route("/v1/specs", post(revisions::spec))
         .route("/v1/drains", post(machines::drain).delete(machines::undrain))
         .route("/v1/networks", get(networks::list).post(networks::add).delete(networks::remove))
+        .route("/v1/cordons", post(machines::cordon).delete(machines::uncordon))
+        .route("/v1/maintenance", post(machines::maintain).delete(machines::end_maintenance))
         .route("/v1/nodes", delete(machines::forget_node))
         .route("/v1/gateways", delete(machines::forget_gateway))
         .route("/v1/addresses", delete(machines::forget_address))

@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 
 use cpu::is_avx512;
 pub use cpu::{CpuFeatures, PROTECTION_KEYS, ZMM_LAYOUT};
-pub use node::{Node, NodeState};
+pub use node::{Maintenance, Node, NodeState};
 use records::{Acknowledgements, Dispute};
 use serde::{Deserialize, Serialize};
 pub use service::{CommandId, History, Placement, Service, SpecDigest};
@@ -26,6 +26,11 @@ pub struct Fleet {
     pub nodes: BTreeMap<NodeId, Node>,
     /// The nodes that are to hold nothing.
     pub draining: BTreeSet<NodeId>,
+    /// Those that keep their replicas, and take no more.
+    #[serde(default)]
+    pub cordoned: BTreeSet<NodeId>,
+    #[serde(default)]
+    pub maintained: BTreeMap<NodeId, Maintenance>,
     pub gateways: BTreeMap<GatewayId, SocketAddr>,
     pub services: BTreeMap<ServiceId, Service>,
     /// Of the nodes that are alive. A node's reports vanish with its lease.
@@ -83,6 +88,24 @@ pub enum Scope {
 impl Fleet {
     pub fn is_alive(&self, node: NodeId) -> bool {
         self.reports.contains_key(&node)
+    }
+
+    pub fn is_to_lead_nothing(&self, node: NodeId) -> bool {
+        self.draining.contains(&node) || self.maintained.contains_key(&node)
+    }
+
+    /// Whether its replicas are not to be replaced, though it be down.
+    pub fn keeps_seats(&self, node: NodeId) -> bool {
+        self.maintained.get(&node).is_some_and(|it| !it.is_cut_short)
+    }
+
+    /// Whether a service has a majority of current copies on other nodes: as its group is, and as it is to be.
+    pub fn can_do_without(&self, service: &Service, away: &BTreeSet<NodeId>) -> bool {
+        let (health, members) = (self.health(service), service.placement.members);
+        let stays =
+            |node: &&NodeId| !away.contains(*node) && self.nodes.get(*node).is_none_or(|it| !it.is_stopping);
+        health.copies().iter().filter(stays).count() > health.voters().max(COPIES) / 2
+            && members.iter().filter(stays).count() > COPIES / 2
     }
 
     /// By that node's own word.
@@ -150,6 +173,8 @@ impl Fleet {
             acknowledgements: Acknowledgements::default(),
             nodes: self.nodes.clone(),
             draining: self.draining.clone(),
+            cordoned: self.cordoned.clone(),
+            maintained: self.maintained.clone(),
             gateways: self.gateways.clone(),
             reports: self.reports.iter().map(narrow).collect(),
             services,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use wire::GatewayId;
 
 use super::cpu::{CpuFeatures, ZMM_LAYOUT};
+use crate::time::Time;
 use crate::versions::Versions;
 
 const MOST_LETTERS_OF_FEATURES: usize = 4096;
@@ -99,10 +100,20 @@ pub enum NodeState {
     Down,
     Draining,
     Drained,
+    Cordoned,
+    Maintenance,
 }
 
 impl fmt::Display for NodeState {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         self.serialize(out)
     }
+}
+
+/// A node's leave to be away for a while. It leads no service, and takes no new replica.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Maintenance {
+    pub until: Time,
+    /// Another node has been lost meanwhile, so this one's seats are no longer kept for it.
+    pub is_cut_short: bool,
 }

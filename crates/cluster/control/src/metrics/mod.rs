@@ -106,8 +106,8 @@ pub fn of_control(credentials: &Credentials, fleet: Option<&Fleet>) -> Scrape {
     let states =
         nodes.iter().map(|it| ([labels(it), vec![("state", it.state.to_string())]].concat(), Gauge(1)));
     scrape.add("node_state", "1, under the label of the state that a node is in.", states);
-    let cordons = nodes.iter().map(|it| (labels(it), flag(it.cordoned)));
-    scrape.add("node_cordoned", "Whether it is to hold nothing.", cordons);
+    let cordons = nodes.iter().map(|it| (labels(it), flag(it.draining || it.maintenance.is_some())));
+    scrape.add("node_cordoned", "Whether it may be down: it is drained, or in maintenance.", cordons);
     let used = nodes.iter().map(|it| (labels(it), Gauge(it.memory_used)));
     scrape.add("node_memory_used_bytes", "The size of its replicas' images.", used);
     let offered = nodes.iter().map(|it| (labels(it), Gauge(it.memory_offered)));

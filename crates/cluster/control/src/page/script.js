@@ -113,7 +113,7 @@ function drawRacks({ nodes, drains }) {
     const words = small(`${atFirst - replicas} of ${several(atFirst, "replica")} moved`);
     return make("div", { className: "drain draining" }, make("b", {}, name), badge("draining"), bar(atFirst - replicas, atFirst), words);
   };
-  find("drains").replaceChildren(...nodes.filter((node) => node.cordoned && node.replicas > 0).map(progress));
+  find("drains").replaceChildren(...nodes.filter((node) => node.draining && node.replicas > 0).map(progress));
 }
 
 function drawServices({ services }, wanted) {

@@ -55,6 +55,8 @@ pub struct Load<'a> {
     pub node: &'a Node,
     pub alive: bool,
     pub draining: bool,
+    /// It keeps its replicas, and takes no more.
+    pub cordoned: bool,
     pub memory: u64,
     /// The part of that which replicas on their way out will give back.
     pub leaving_memory: u64,
@@ -74,6 +76,7 @@ impl<'a> Load<'a> {
             node,
             alive,
             draining,
+            cordoned: fleet.cordoned.contains(&id) || fleet.maintained.contains_key(&id),
             memory: 0,
             leaving_memory: 0,
             disk: 0,
@@ -85,7 +88,7 @@ impl<'a> Load<'a> {
     }
 
     pub fn is_open(&self) -> bool {
-        self.alive && !self.draining && !self.node.disk_hangs
+        self.alive && !self.draining && !self.cordoned && !self.node.disk_hangs
     }
 
     pub fn is_overfull(&self) -> bool {
@@ -104,6 +107,18 @@ impl<'a> Load<'a> {
     /// Whether it could become the primary of a service that uses this much.
     pub fn stays_cool(&self, millicores: u64) -> bool {
         millicores == 0 || (self.millicores + millicores) * 100 <= self.capacity() * COOL_PERCENT
+    }
+
+    /// Whether it could at all, if only for a while.
+    pub fn has_cores_for(&self, millicores: u64) -> bool {
+        millicores == 0 || self.millicores + millicores <= self.capacity()
+    }
+
+    /// Makes a backup a primary, or with a `sign` of -1 a primary a backup.
+    pub fn count_primary(&mut self, millicores: u64, sign: i32) {
+        self.primaries += sign;
+        self.count_cpu(millicores, true, sign);
+        self.count_cpu(millicores, false, -sign);
     }
 
     /// `millicores` is what the service's primary uses.
@@ -134,6 +149,8 @@ impl<'a> Load<'a> {
             Some(Obstacle::Down)
         } else if self.draining {
             Some(Obstacle::Draining)
+        } else if self.cordoned {
+            Some(Obstacle::Cordoned)
         } else if self.node.disk_hangs {
             Some(Obstacle::HungDisk)
         } else if self.replicas >= MOST_REPLICAS as i32 {

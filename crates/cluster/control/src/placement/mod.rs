@@ -2,9 +2,11 @@
 //!
 //! [`Planner`] places new services and vets drains; [`reconcile()`] decides what should move.
 
+mod handovers;
 mod headroom;
 mod layout;
 mod load;
+mod maintenance;
 mod reconcile;
 mod room;
 #[cfg(test)]
@@ -21,6 +23,7 @@ use wire::{NodeId, ServiceId, ServiceName};
 use crate::fleet::{COPIES, CpuFeatures, Fleet, Placement, Service};
 pub use headroom::Headroom;
 use load::{Demand, Load};
+pub use maintenance::{check_maintenance, review_maintenance};
 pub use reconcile::reconcile;
 pub use timers::{Timeouts, Timers};
 
@@ -46,6 +49,7 @@ enum Obstacle {
     Member,
     Down,
     Draining,
+    Cordoned,
     HungDisk,
     Full,
     Memory,
@@ -72,6 +76,7 @@ impl fmt::Display for Obstacles {
                 Obstacle::Member => "already holding one",
                 Obstacle::Down => "down",
                 Obstacle::Draining => "drained",
+                Obstacle::Cordoned => "cordoned or in maintenance",
                 Obstacle::HungDisk => "with a disk that hangs",
                 Obstacle::Full => &format!("at the limit of {MOST_REPLICAS} replicas"),
                 Obstacle::Memory => "short of memory",

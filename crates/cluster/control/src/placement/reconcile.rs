@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use model::RecordState;
 use wire::NodeId;
 
+use super::handovers::Handovers;
 use super::load::{Demand, Load};
 use super::{Planner, Timers, others};
 use crate::fleet::{COPIES, Fleet, Service};
@@ -33,7 +34,12 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
     let (mut cases, mut stuck): (Vec<_>, Vec<_>) =
         cases.into_iter().partition(|(_, health)| health.can_change());
 
-    let mut pass = Pass { planner: Planner::new(fleet), timers, copying: BTreeMap::new() };
+    let mut pass = Pass {
+        planner: Planner::new(fleet),
+        timers,
+        copying: BTreeMap::new(),
+        handovers: Handovers::new(timers),
+    };
     let state_version = fleet.state_version();
     for (service, health) in &mut cases {
         record_progress(fleet, service, health);
@@ -45,11 +51,19 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
     for (service, health) in &mut stuck {
         pass.relieve_silent_primary(service, health);
     }
+    cases.iter().chain(&stuck).for_each(|(service, health)| pass.handovers.count(service, health));
+    for (service, health) in &mut cases {
+        pass.handovers.vacate(&mut pass.planner, service, health);
+    }
     let (mut urgent_moves_wait, mut homeless) = (false, Vec::new());
     for (index, (service, health)) in cases.iter_mut().enumerate() {
         service.no_room = None;
         pass.relieve_hung_primary(service, health);
         let Some(member) = pass.member_to_replace(service, health) else { continue };
+        if pass.awaits_handovers(service, health, member) {
+            urgent_moves_wait = true;
+            continue;
+        }
         match pass.try_move(service, member, COPIES_AT_ONCE, |_| true) {
             Outcome::Moved => {}
             Outcome::Busy => urgent_moves_wait = true,
@@ -66,6 +80,7 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
     }
     let fair_share = pass.fair_share().filter(|_| !urgent_moves_wait);
     let mut at_rest = Vec::from_iter(cases.iter_mut().filter(|(it, health)| is_at_rest(it, health)));
+    at_rest.retain(|(it, _)| it.placement.members.iter().all(|node| !fleet.maintained.contains_key(node)));
     // Any replica evens out a count as well as another, and a small one is the cheapest to copy.
     at_rest.sort_by_cached_key(|(it, health)| (fleet.racks_among(it.placement.members), health.memory()));
     at_rest.into_iter().for_each(|(service, health)| pass.balance(service, health, fair_share));
@@ -96,7 +111,9 @@ fn exposure(fleet: &Fleet, service: &Service, health: &Health) -> impl Ord + use
 fn record_progress(fleet: &Fleet, service: &mut Service, health: &Health) {
     service.started |= health.is_serving();
     let placement = &mut service.placement;
-    placement.hand_to.take_if(|heir| health.primary() == Some(*heir) || !fleet.is_alive(*heir));
+    placement.hand_to.take_if(|heir| {
+        health.primary() == Some(*heir) || !fleet.is_alive(*heir) || fleet.maintained.contains_key(heir)
+    });
     if all_are_current(&placement.members, health)
         && health.have_all_moved(&placement.members, placement.generation)
     {
@@ -130,6 +147,7 @@ struct Pass<'a> {
     timers: &'a Timers,
     /// How many copies each node takes part in.
     copying: BTreeMap<NodeId, usize>,
+    handovers: Handovers<'a>,
 }
 
 impl Pass<'_> {
@@ -176,9 +194,13 @@ impl Pass<'_> {
     /// whose release or processor could not take over.
     fn member_to_replace(&self, service: &Service, health: &Health) -> Option<NodeId> {
         let members = service.placement.members;
-        // A node that has lost only etcd is still a good backup, and its primary knows it.
-        let is_lost = |node: &NodeId| self.timers.is_lost(service.id, *node) && !health.is_vouched_for(*node);
         let fleet = self.planner.fleet;
+        // A node that has lost only etcd is still a good backup, and its primary knows it.
+        let is_lost = |node: &NodeId| {
+            self.timers.is_lost(service.id, *node)
+                && !health.is_vouched_for(*node)
+                && !fleet.keeps_seats(*node)
+        };
         let is_outdated = |node: &NodeId| {
             fleet.nodes.get(node).is_some_and(|it| !it.versions.reads(service.placement.state_version))
         };
@@ -188,6 +210,13 @@ impl Pass<'_> {
         let may_leave = |node: &NodeId| service.placement.leaving.is_empty() || !health.is_vouched_for(*node);
         let leavers = members.into_iter().filter(is_unwanted).chain(members.into_iter().filter(is_foreign));
         members.into_iter().find(is_lost).or(leavers.into_iter().find(may_leave))
+    }
+
+    /// A service that is short of a copy waits for nothing.
+    fn awaits_handovers(&self, service: &Service, health: &Health, member: NodeId) -> bool {
+        self.planner.fleet.draining.contains(&member)
+            && health.is_vouched_for(member)
+            && self.handovers.come_before(service, member)
     }
 
     /// The most replicas that a node may have without giving any to another. `None` if no node could take one.
@@ -221,20 +250,14 @@ impl Pass<'_> {
         let is_fit =
             |load: &Load| timers.may_lead(load.id) && load.stays_cool(millicores) && load.has(layout);
         let heir = self.planner.least_busy(&members, is_fit).filter(|heir| *heir != primary);
-        let loads = &mut self.planner.loads;
+        let loads = &self.planner.loads;
         let Some(source) = loads.get(&primary) else { return };
         // Moving a service that does little would cool nothing.
         let is_a_cause_of_heat =
             source.is_hot() && millicores * source.primaries.max(1) as u64 * 2 >= source.millicores;
         match heir {
             Some(heir) if is_a_cause_of_heat || source.primaries >= loads[&heir].primaries + 2 => {
-                service.placement.hand_to = Some(heir);
-                for (node, sign) in [(primary, -1), (heir, 1)] {
-                    let load = loads.get_mut(&node).expect("both were found above");
-                    load.primaries += sign;
-                    load.count_cpu(millicores, true, sign);
-                    load.count_cpu(millicores, false, -sign);
-                }
+                self.handovers.begin(&mut self.planner, service, health, heir);
             }
             // No backup's node has the cores, so the replica goes to one that has.
             None if is_a_cause_of_heat && fair_share.is_some() => {

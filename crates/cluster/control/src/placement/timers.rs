@@ -23,11 +23,18 @@ pub struct Timeouts {
     pub settle: Duration,
     /// How long a replica on a live node may be neither current nor receiving a copy.
     pub lag: Duration,
+    /// How long a planned handover may hold up other handovers, and a drain's copies.
+    pub handover: Duration,
 }
 
 impl Default for Timeouts {
     fn default() -> Self {
-        Self { grace: Duration::from_secs(8), settle: Duration::from_secs(30), lag: Duration::from_secs(45) }
+        Self {
+            grace: Duration::from_secs(8),
+            settle: Duration::from_secs(30),
+            lag: Duration::from_secs(45),
+            handover: Duration::from_secs(3),
+        }
     }
 }
 
@@ -40,6 +47,8 @@ pub struct Timers {
     lagging_since: BTreeMap<(ServiceId, NodeId), Instant>,
     /// Each service's last known primary, which it keeps through an election.
     primaries: BTreeMap<ServiceId, NodeId>,
+    /// To whom each service is to be handed over, and since when.
+    heirs: BTreeMap<ServiceId, (NodeId, Instant)>,
 }
 
 /// A stretch of time in which a node's state has not changed.
@@ -56,8 +65,8 @@ struct NodePeriod {
 
 impl Timers {
     pub fn new(timeouts: Timeouts, now: Instant) -> Self {
-        let (first_look, nodes, lagging_since, primaries) = Default::default();
-        Self { timeouts, now, first_look, nodes, lagging_since, primaries }
+        let (first_look, nodes, lagging_since, primaries, heirs) = Default::default();
+        Self { timeouts, now, first_look, nodes, lagging_since, primaries, heirs }
     }
 
     pub fn observe(&mut self, fleet: &Fleet, now: Instant) {
@@ -78,7 +87,8 @@ impl Timers {
             period.disk_hangs = disk_hangs;
             let lasted = now - period.since;
             if (period.alive, period.draining) != (alive, draining) {
-                let losses = period.losses + u32::from(!period.alive && lasted >= self.timeouts.grace);
+                let was_lost = !period.alive && lasted >= self.timeouts.grace && !fleet.keeps_seats(*node);
+                let losses = period.losses + u32::from(was_lost);
                 *period = NodePeriod { alive, draining, disk_hangs, since: now, losses, deposed: None };
             } else if alive && lasted >= self.timeouts.settle * (2 << MAX_DOUBLINGS) {
                 period.losses = 0;
@@ -87,8 +97,13 @@ impl Timers {
 
         let earlier = std::mem::take(&mut self.lagging_since);
         self.primaries.retain(|service, _| fleet.services.contains_key(service));
+        let earlier_heirs = std::mem::take(&mut self.heirs);
         for service in fleet.services.values() {
             let health = fleet.health(service);
+            if let Some(heir) = service.placement.hand_to {
+                let same = earlier_heirs.get(&service.id).filter(|(earlier, _)| *earlier == heir);
+                self.heirs.insert(service.id, same.copied().unwrap_or((heir, now)));
+            }
             if let Some(primary) = health.primary()
                 && let Some(last) = self.primaries.insert(service.id, primary)
                 && last != primary
@@ -111,13 +126,24 @@ impl Timers {
         }
     }
 
+    pub(super) fn is_gone(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| !it.alive && self.now - it.since >= self.timeouts.grace)
+    }
+
+    pub(super) fn last_primary(&self, service: ServiceId) -> Option<NodeId> {
+        self.primaries.get(&service).copied()
+    }
+
+    pub(super) fn is_handover_overdue(&self, service: ServiceId) -> bool {
+        self.heirs.get(&service).is_some_and(|(_, since)| self.now - *since >= self.timeouts.handover)
+    }
+
     /// Whether it is time to give up on a service's replica on `node`.
     pub(super) fn is_lost(&self, service: ServiceId, node: NodeId) -> bool {
-        let gone = |period: &NodePeriod| !period.alive && self.now - period.since >= self.timeouts.grace;
         let hangs = self.nodes.get(&node).is_some_and(|period| period.disk_hangs);
         let patience = if hangs { self.timeouts.grace } else { self.timeouts.lag };
         let stuck = |since: &Instant| self.now - *since >= patience;
-        self.nodes.get(&node).is_some_and(gone) || self.lagging_since.get(&(service, node)).is_some_and(stuck)
+        self.is_gone(node) || self.lagging_since.get(&(service, node)).is_some_and(stuck)
     }
 
     /// Whether it may be handed a primary for balance. A new controller trusts the nodes that it finds up with that much:

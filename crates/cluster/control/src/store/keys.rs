@@ -31,6 +31,8 @@ pub const REPORTS: Folder = Folder("understudy/fleet/reports/");
 pub const DRAINS: Folder = Folder("understudy/fleet/drains/");
 /// The further networks that services' addresses may lie in.
 pub const NETWORKS: Folder = Folder("understudy/fleet/networks/");
+pub const CORDONS: Folder = Folder("understudy/fleet/cordons/");
+pub const MAINTENANCE: Folder = Folder("understudy/fleet/maintenance/");
 pub const GATEWAYS: Folder = Folder("understudy/fleet/gateways/");
 /// The addresses of removed services, by their ids, until every gateway has saved the tombstone.
 pub const VACATED: Folder = Folder("understudy/fleet/vacated/");

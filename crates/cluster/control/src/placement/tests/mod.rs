@@ -1,5 +1,7 @@
 //! Placement and its upkeep, on made-up fleets.
 
+mod leaving;
+
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
@@ -416,9 +418,11 @@ fn a_leaving_replica_is_kept_until_its_replacement_is_current() {
     let mut world = World::new(6, 3).with_services(1);
     let drained = world.members()[0];
     world.fleet.draining.insert(drained);
+    world.pass(1);
+    world.obey();
     let moved = world.decide().remove(0);
     assert_eq!(moved.placement.leaving, [drained].into());
-    assert!(moved.placement.hand_to.is_some_and(|heir| moved.placement.members.contains(&heir)));
+    assert!(world.fleet.health(&moved).primary().is_some_and(|heir| moved.placement.members.contains(&heir)));
     world.fleet.services.insert(moved.id, moved);
     assert_eq!(world.decide(), []);
     world.pass(1);
