@@ -74,3 +74,15 @@ The ported tests, `endless-election` and `recover_in_vain` are as strict. These 
 | `a_new_primary_seeks_the_gateway_that_may_*` | Gone with its search, since any gateway now lets an answer out. `subscribers::*` cover that on real daemons. |
 | `a_service_answers_a_datagram_only_*` | The same cases, moved from `gateway` to `replica-process`. |
 | `a_narrower_connect_to_*`, `a_subscriber_goes_on_hearing_*` | No longer marked. The second also kills the primary. |
+
+## Drains and placement
+
+Listed by their author.
+
+| Test | Change | Why |
+|---|---|---|
+| `drains::a_successor_with_a_slow_disk_*` | The slow node is the backup that is named first, and it is slow from the start. | A drain no longer names a successor when it places the newcomer. |
+| `drains::while_handing_over::*` | The backups are drained too until the newcomer is placed, so that the primary goes the old way. `while_vacating::*` has the same deaths on the new way. | The same. |
+| `a_leaving_replica_is_kept_until_*` | The primary has moved before the replica is replaced. | The same. |
+| `a_fleet_is_spread_evenly_*` | A node needs 12 partners, and not 40. `few_pairs_of_nodes_*` bounds them from above. | Copysets. |
+| `repairs_go_before_drains_and_are_rationed`, `even_a_new_controller_*` | Twice the services. A node may receive five repairs, where it took part in four. No drain's copy may begin beside them. | One wave. |

@@ -15,6 +15,8 @@ use crate::daemon::{DaemonOptions, Setup};
 
 /// In the data folder. etcd takes it only in the form of a host and a port, and so as a relative path.
 const SOCKET: &str = "socket:0";
+/// Between two compactions, a thousand nodes that each write 20 kB of reports every two seconds take 3 GB.
+const QUOTA: u64 = 8 << 30;
 
 /// Run this machine's member of etcd, with the cluster's addresses and mutual TLS
 #[derive(clap::Args)]
@@ -76,6 +78,10 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         etcd.arg(format!("--{side}trusted-ca-file")).arg(folder.join(Credentials::AUTHORITY_FILE));
         etcd.arg(format!("--{side}cert-file")).arg(folder.join(Credentials::CERTIFICATE_FILE));
         etcd.arg(format!("--{side}key-file")).arg(folder.join(Credentials::KEY_FILE));
+    }
+    // etcd refuses a setting that is both a flag and a variable. Of two flags, the later counts.
+    if std::env::var_os("ETCD_QUOTA_BACKEND_BYTES").is_none() {
+        etcd.arg(format!("--quota-backend-bytes={QUOTA}"));
     }
     etcd.args(arguments.flags);
 

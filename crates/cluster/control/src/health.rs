@@ -77,11 +77,17 @@ impl fmt::Display for State {
 #[derive(Clone, Debug, Default)]
 pub struct Health<'a> {
     reports: Vec<(NodeId, &'a Report)>,
+    /// The primary's place among those. Nearly every question begins with it.
+    primary: Option<usize>,
 }
 
 impl<'a> FromIterator<(NodeId, &'a Report)> for Health<'a> {
     fn from_iter<I: IntoIterator<Item = (NodeId, &'a Report)>>(reports: I) -> Self {
-        Self { reports: reports.into_iter().collect() }
+        let health = Self { reports: reports.into_iter().collect(), primary: None };
+        let term = health.term();
+        let primary =
+            health.replicas().position(|(_, it)| it.role == ReplicaRole::Primary && it.term == term);
+        Self { primary, ..health }
     }
 }
 
@@ -328,8 +334,7 @@ impl<'a> Health<'a> {
     }
 
     fn primarys_report(&self) -> Option<(NodeId, &'a model::Report)> {
-        let term = self.term();
-        self.replicas().find(|(_, replica)| replica.role == ReplicaRole::Primary && replica.term == term)
+        self.primary.map(|place| (self.reports[place].0, &self.reports[place].1.replica))
     }
 }
 

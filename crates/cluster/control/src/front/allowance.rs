@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 use wire::Identity;
 
-/// Through all three members, that is about a tenth of etcd's room in the five minutes between compactions.
+/// Through all three members, that is about a fortieth of etcd's room in the five minutes between compactions.
 const BYTES_A_SECOND: f64 = (256 << 10) as f64;
 /// What was not used can be saved up for this long, for a node's reports while a rack's services fail over.
 const SAVED_FOR: Duration = Duration::from_secs(60);

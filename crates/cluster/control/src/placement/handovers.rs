@@ -3,6 +3,7 @@
 //! A new primary starts cold, and needs spare cores to work off what has gathered meanwhile. So a node takes part in
 //! one handover at a time, and a drain copies nothing until its primaries have gone to backups that are there already.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use wire::NodeId;
@@ -39,20 +40,26 @@ impl<'a> Handovers<'a> {
     }
 
     /// Begins one, unless either end is taken up with another.
-    pub fn begin(&mut self, planner: &mut Planner, service: &mut Service, health: &Health, heir: NodeId) {
+    pub fn begin(
+        &mut self,
+        planner: &mut Planner,
+        service: &mut Cow<Service>,
+        health: &Health,
+        heir: NodeId,
+    ) {
         let Some(primary) = health.primary() else { return };
         if self.engaged.contains(&primary) || self.engaged.contains(&heir) {
             return;
         }
         self.engaged.extend([primary, heir]);
-        let counted = service.placement.hand_to.replace(heir).unwrap_or(primary);
+        let counted = service.to_mut().placement.hand_to.replace(heir).unwrap_or(primary);
         for (node, sign) in [(counted, -1), (heir, 1)] {
             planner.loads.entry(node).and_modify(|load| load.count_primary(health.millicores(), sign));
         }
     }
 
     /// Has a primary leave a node that is drained or in maintenance, when its turn has come.
-    pub fn vacate(&mut self, planner: &mut Planner, service: &mut Service, health: &Health) {
+    pub fn vacate(&mut self, planner: &mut Planner, service: &mut Cow<Service>, health: &Health) {
         let (fleet, placement) = (planner.fleet, &service.placement);
         let Some(primary) = health.primary().filter(|it| fleet.is_to_lead_nothing(*it)) else { return };
         // A drain has another way: once a newcomer has taken the primary's seat, that tries each backup in turn.

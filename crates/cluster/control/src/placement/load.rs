@@ -53,6 +53,8 @@ impl Demand {
 pub struct Load<'a> {
     pub id: NodeId,
     pub node: &'a Node,
+    /// A number that stands for its rack.
+    pub rack: usize,
     pub alive: bool,
     pub draining: bool,
     /// It keeps its replicas, and takes no more.
@@ -69,11 +71,12 @@ pub struct Load<'a> {
 }
 
 impl<'a> Load<'a> {
-    pub fn new(fleet: &Fleet, id: NodeId, node: &'a Node) -> Self {
+    pub fn new(fleet: &Fleet, id: NodeId, node: &'a Node, rack: usize) -> Self {
         let (alive, draining) = (fleet.is_alive(id), fleet.draining.contains(&id));
         Self {
             id,
             node,
+            rack,
             alive,
             draining,
             cordoned: fleet.cordoned.contains(&id) || fleet.maintained.contains_key(&id),
@@ -172,6 +175,10 @@ impl<'a> Load<'a> {
         }
     }
 
+    pub fn partners(&self) -> impl ExactSizeIterator<Item = &NodeId> {
+        self.partners.keys()
+    }
+
     pub fn shared_with(&self, nodes: &[NodeId]) -> i32 {
         nodes.iter().filter_map(|node| self.partners.get(node)).sum()
     }
@@ -181,11 +188,15 @@ impl<'a> Load<'a> {
         xxhash_rust::xxh3::xxh3_64_with_seed(self.id.as_str().as_bytes(), service.0)
     }
 
-    pub fn count_member(&mut self, beside: &[NodeId], is_primary: bool, sign: i32) {
+    pub fn count_member(&mut self, members: &[NodeId], is_primary: bool, sign: i32) {
         self.replicas += sign;
         self.primaries += sign * i32::from(is_primary);
-        for partner in beside {
-            *self.partners.entry(*partner).or_default() += sign;
+        for partner in members.iter().filter(|it| **it != self.id) {
+            let shared = self.partners.entry(*partner).or_default();
+            *shared += sign;
+            if *shared == 0 {
+                self.partners.remove(partner);
+            }
         }
     }
 

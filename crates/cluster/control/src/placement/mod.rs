@@ -2,6 +2,7 @@
 //!
 //! [`Planner`] places new services and vets drains; [`reconcile()`] decides what should move.
 
+mod choice;
 mod handovers;
 mod headroom;
 mod layout;
@@ -13,6 +14,7 @@ mod room;
 mod tests;
 mod timers;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -20,7 +22,8 @@ use bytesize::ByteSize;
 use state::StateVersion;
 use wire::{NodeId, ServiceId, ServiceName};
 
-use crate::fleet::{COPIES, CpuFeatures, Fleet, Placement, Service};
+use crate::fleet::{COPIES, CpuFeatures, Fleet, Node, Placement, Service};
+use crate::health::Health;
 pub use headroom::Headroom;
 use load::{Demand, Load};
 pub use maintenance::{check_maintenance, review_maintenance};
@@ -109,18 +112,29 @@ struct Need<'a> {
 pub struct Planner<'a> {
     fleet: &'a Fleet,
     loads: BTreeMap<NodeId, Load<'a>>,
+    /// How often it has looked through all nodes.
+    searches: Cell<usize>,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(fleet: &'a Fleet) -> Self {
-        let loads = fleet.nodes.iter().map(|(id, node)| (*id, Load::new(fleet, *id, node))).collect();
-        let mut planner = Self { fleet, loads };
-        for service in fleet.services.values() {
-            let health = fleet.health(service);
-            let primary = service.placement.hand_to.or(health.primary());
-            planner.count(&service.placement, primary, Demand::of(service, &health), 1);
-        }
+        let mut planner = Self::without_services(fleet);
+        fleet.services.values().for_each(|service| planner.count_service(service, &fleet.health(service)));
         planner
+    }
+
+    fn without_services(fleet: &'a Fleet) -> Self {
+        let mut racks = BTreeMap::new();
+        let load = |(&id, node): (&NodeId, &'a Node)| {
+            let next = racks.len();
+            (id, Load::new(fleet, id, node, *racks.entry(&node.rack).or_insert(next)))
+        };
+        Self { fleet, loads: fleet.nodes.iter().map(load).collect(), searches: Cell::new(0) }
+    }
+
+    fn count_service(&mut self, service: &Service, health: &Health) {
+        let primary = service.placement.hand_to.or(health.primary());
+        self.count(&service.placement, primary, Demand::of(service, health), 1);
     }
 
     /// Places a new service. The first member is to be its primary.
@@ -237,27 +251,6 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// The best node for a replica: in a rack of its own, then lightly loaded and sharing few services
-    /// with the other members, so that a machine's failovers and rebuilds fall on many others.
-    fn choose(&self, need: Need, allowed: impl Fn(&Load) -> bool) -> Option<NodeId> {
-        let racks: Vec<_> = need.beside.iter().filter_map(|node| self.rack_of(*node)).collect();
-        let mut best = None;
-        for load in self.loads.values() {
-            // This is the controller's inner loop, and most nodes have lost before their partners are counted.
-            let rack_mates = racks.iter().filter(|rack| **rack == load.node.rack).count();
-            if best.is_some_and(|(to_beat, _, _)| to_beat < (rack_mates, load.replicas)) {
-                continue;
-            }
-            if load.obstacle(need).is_none() && allowed(load) {
-                let shared = load.shared_with(need.beside);
-                let ties = (shared, load.memory, load.lot(need.service));
-                let rank = ((rack_mates, load.replicas + shared), ties, load.id);
-                best = Some(best.map_or(rank, |best| rank.min(best)));
-            }
-        }
-        best.map(|(.., node)| node)
-    }
-
     fn candidates(&self, need: Need) -> impl Iterator<Item = &Load<'a>> {
         self.loads.values().filter(move |load| load.obstacle(need).is_none())
     }
@@ -340,11 +333,12 @@ impl<'a> Planner<'a> {
     fn count(&mut self, placement: &Placement, primary: Option<NodeId>, demand: Demand, sign: i32) {
         for member in placement.members {
             if let Some(load) = self.loads.get_mut(&member) {
-                load.count_member(&others(placement, member), primary == Some(member), sign);
+                load.count_member(&placement.members, primary == Some(member), sign);
                 load.count_cpu(demand.millicores, primary == Some(member), sign);
+                load.count_demand(demand, sign);
             }
         }
-        for holder in placement.members.iter().chain(&placement.leaving) {
+        for holder in &placement.leaving {
             self.loads.entry(*holder).and_modify(|load| load.count_demand(demand, sign));
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! It keeps no plan from one call to the next, so a controller may die at any step.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,41 +12,55 @@ use wire::NodeId;
 use super::handovers::Handovers;
 use super::load::{Demand, Load};
 use super::{Planner, Timers, others};
-use crate::fleet::{COPIES, Fleet, Service};
+use crate::fleet::{COPIES, Fleet, Placement, Service};
 use crate::health::Health;
 
-/// How many copies one node may take part in at once, as a possible sender or as the receiver. The
-/// rest wait here, where they can be put in order of urgency, or dropped when their node returns.
-const COPIES_AT_ONCE: usize = 4;
-/// Balance is never urgent, and leaves most of that for repairs.
-const BALANCING_COPIES_AT_ONCE: usize = 1;
+/// How many copies for repairs a node receives at once. That is enough for a lost rack in one wave. The rest wait here,
+/// where they can be put in order of urgency, or dropped when their node returns.
+const REPAIRS: Ration = Ration::Received(5);
+const DRAINS: Ration = Ration::TakenPartIn(4);
+/// Balance is never urgent, and leaves most of that for others.
+const BALANCE: Ration = Ration::TakenPartIn(1);
+/// Once a pass has looked through all nodes so often, only one service in so many looks for a better place, in turn.
+const SEARCHES_FOR_BALANCE: usize = 1000;
+const SERVICES_PER_FURTHER_SEARCH: u64 = 64;
+/// Making room for one replica goes through all services. A pass goes through so many in all.
+const SERVICES_SEARCHED_FOR_ROOM: usize = 20_000;
 /// In replicas.
 const NEARLY_AS_EMPTY: i32 = 2;
 
 /// The services whose records should change, most urgent first.
 pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
-    // A change to an old record would sooner or later outrank the true one, and leave out its replicas.
-    let known = fleet.services.values().filter(|service| !fleet.is_behind_on(service.id));
-    // Any other record must stay as it is, until founding or recovery takes its next step.
-    let known = known.filter(|service| service.state() == RecordState::Live);
-    let mut cases: Vec<_> = known.map(|service| (service.clone(), fleet.health(service))).collect();
+    let (mut planner, mut cases) = (Planner::without_services(fleet), Vec::new());
+    for service in fleet.services.values() {
+        let health = fleet.health(service);
+        planner.count_service(service, &health);
+        // A change to an old record would sooner or later outrank the true one, and leave out its replicas.
+        // One that is not live must stay as it is, until founding or recovery takes its next step.
+        if !fleet.is_behind_on(service.id) && service.state() == RecordState::Live {
+            cases.push((Cow::Borrowed(service), health));
+        }
+    }
     cases.sort_by_cached_key(|(service, health)| exposure(fleet, service, health));
     // Without a majority a group can't change, and each replica that it has may hold the last good copy.
     let (mut cases, mut stuck): (Vec<_>, Vec<_>) =
         cases.into_iter().partition(|(_, health)| health.can_change());
 
     let mut pass = Pass {
-        planner: Planner::new(fleet),
+        planner,
         timers,
         copying: BTreeMap::new(),
+        receiving: BTreeMap::new(),
         handovers: Handovers::new(timers),
     };
     let state_version = fleet.state_version();
     for (service, health) in &mut cases {
         record_progress(fleet, service, health);
-        service.placement.state_version = service.placement.state_version.max(state_version);
+        if service.placement.state_version < state_version {
+            service.to_mut().placement.state_version = state_version;
+        }
         if !service.placement.leaving.is_empty() {
-            pass.count_copy(&service.placement.members);
+            pass.count_copy(&service.placement.members, |node| !health.is_vouched_for(node));
         }
     }
     for (service, health) in &mut stuck {
@@ -57,26 +72,34 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
     }
     let (mut urgent_moves_wait, mut homeless) = (false, Vec::new());
     for (index, (service, health)) in cases.iter_mut().enumerate() {
-        service.no_room = None;
+        if service.no_room.is_some() {
+            service.to_mut().no_room = None;
+        }
         pass.relieve_hung_primary(service, health);
         let Some(member) = pass.member_to_replace(service, health) else { continue };
         if pass.awaits_handovers(service, health, member) {
             urgent_moves_wait = true;
             continue;
         }
-        match pass.try_move(service, member, COPIES_AT_ONCE, |_| true) {
+        let ration = if health.is_vouched_for(member) { DRAINS } else { REPAIRS };
+        match pass.try_move(service, member, ration, |_| true) {
             Outcome::Moved => {}
             Outcome::Busy => urgent_moves_wait = true,
             Outcome::Nowhere => homeless.push((index, member)),
         }
     }
-    cases.iter().for_each(|(service, health)| pass.expect_room(service, health));
-    for (index, member) in homeless {
-        if pass.await_room(&mut cases, index, member) {
-            urgent_moves_wait = true;
-        } else {
-            cases[index].0.no_room = Some(pass.why_nowhere(&cases[index].0, member));
+    if !homeless.is_empty() {
+        cases.iter().for_each(|(service, health)| pass.expect_room(service, health));
+    }
+    // Those beyond the most urgent are taken to fare as the last of these did.
+    let (searches_for_room, mut no_room) = ((SERVICES_SEARCHED_FOR_ROOM / cases.len().max(1)).max(1), None);
+    for (place, (index, member)) in homeless.into_iter().enumerate() {
+        if place < searches_for_room {
+            no_room = (!pass.await_room(&mut cases, index, member))
+                .then(|| pass.why_nowhere(&cases[index].0, member));
         }
+        urgent_moves_wait |= no_room.is_none();
+        cases[index].0.to_mut().no_room.clone_from(&no_room);
     }
     let fair_share = pass.fair_share().filter(|_| !urgent_moves_wait);
     let mut at_rest = Vec::from_iter(cases.iter_mut().filter(|(it, health)| is_at_rest(it, health)));
@@ -88,7 +111,18 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
     cases.into_iter().chain(stuck).filter_map(|(service, _)| next_generation(fleet, service)).collect()
 }
 
-fn next_generation(fleet: &Fleet, mut service: Service) -> Option<Service> {
+fn next_generation(fleet: &Fleet, service: Cow<Service>) -> Option<Service> {
+    let Placement { addresses, leaving, .. } = &service.placement;
+    let is_located = |node| {
+        addresses.get(&node).is_some_and(|it| fleet.nodes.get(&node).is_none_or(|own| own.address == *it))
+    };
+    if matches!(service, Cow::Borrowed(_))
+        && addresses.len() == COPIES + leaving.len()
+        && service.holders().all(is_located)
+    {
+        return None;
+    }
+    let mut service = service.into_owned();
     // A node that has been down since etcd was lost is not listed.
     let mut addresses = service.placement.addresses.clone();
     addresses.retain(|node, _| service.is_held_by(*node));
@@ -108,7 +142,11 @@ fn exposure(fleet: &Fleet, service: &Service, health: &Health) -> impl Ord + use
 }
 
 /// Takes note of what the service's primary has finished.
-fn record_progress(fleet: &Fleet, service: &mut Service, health: &Health) {
+fn record_progress(fleet: &Fleet, service: &mut Cow<Service>, health: &Health) {
+    if service.started && service.placement.hand_to.is_none() && service.placement.leaving.is_empty() {
+        return;
+    }
+    let service = service.to_mut();
     service.started |= health.is_serving();
     let placement = &mut service.placement;
     placement.hand_to.take_if(|heir| {
@@ -134,6 +172,14 @@ fn is_at_rest(service: &Service, health: &Health) -> bool {
     placement.leaving.is_empty() && placement.hand_to.is_none() && all_are_current(&placement.members, health)
 }
 
+/// How many copies a node may have under way, for another to begin.
+#[derive(Clone, Copy)]
+enum Ration {
+    Received(usize),
+    /// As the receiver, or as a possible sender.
+    TakenPartIn(usize),
+}
+
 #[derive(PartialEq)]
 enum Outcome {
     Moved,
@@ -147,13 +193,15 @@ struct Pass<'a> {
     timers: &'a Timers,
     /// How many copies each node takes part in.
     copying: BTreeMap<NodeId, usize>,
+    /// And how many of those it receives.
+    receiving: BTreeMap<NodeId, usize>,
     handovers: Handovers<'a>,
 }
 
 impl Pass<'_> {
     /// A primary that has lost only etcd serves on, but nothing can be known of its group, and so nothing
     /// moved. Its backups pass this wish on to it.
-    fn relieve_silent_primary(&self, service: &mut Service, health: &Health) {
+    fn relieve_silent_primary(&self, service: &mut Cow<Service>, health: &Health) {
         // Nor does it hear of an operator's change, which can't wait.
         let is_due =
             |primary| self.timers.is_lost(service.id, primary) || health.revision() < service.intent.revision;
@@ -165,13 +213,13 @@ impl Pass<'_> {
             .filter(|it| service.placement.members.contains(it))
             .collect();
         if !heirs.is_empty() && service.placement.hand_to.is_none_or(|heir| !heirs.contains(&heir)) {
-            service.placement.hand_to = Some(heirs[0]);
+            service.to_mut().placement.hand_to = Some(heirs[0]);
         }
     }
 
     /// Nor does one whose daemon waits for its disk hear of a drain, or of an operator's change. The election needs
     /// both backups' disks, so they must have saved that news.
-    fn relieve_hung_primary(&self, service: &mut Service, health: &Health) {
+    fn relieve_hung_primary(&self, service: &mut Cow<Service>, health: &Health) {
         let fleet = self.planner.fleet;
         let Some(primary) = health.primary().filter(|it| fleet.disk_hangs(*it)) else { return };
         let latest = (service.placement.generation, service.intent.revision);
@@ -186,7 +234,7 @@ impl Pass<'_> {
         let has_heir = service.placement.hand_to.is_some_and(|heir| heirs.contains(&heir));
         if is_due && heirs.len() > COPIES / 2 && !has_heir {
             let is_fit = |it: &NodeId| members.contains(it) && self.planner.can_follow(service, *it, primary);
-            service.placement.hand_to = heirs.into_iter().find(is_fit).or(service.placement.hand_to);
+            service.to_mut().placement.hand_to = heirs.into_iter().find(is_fit).or(service.placement.hand_to);
         }
     }
 
@@ -206,7 +254,9 @@ impl Pass<'_> {
         };
         let is_unwanted = |node: &NodeId| fleet.draining.contains(node) || is_outdated(node);
         let layout = self.planner.layout_to_gather_on(service, health, &members);
-        let is_foreign = |node: &NodeId| self.planner.loads.get(node).is_some_and(|load| !load.has(layout));
+        let is_foreign = |node: &NodeId| {
+            layout.is_some() && self.planner.loads.get(node).is_some_and(|load| !load.has(layout))
+        };
         let may_leave = |node: &NodeId| service.placement.leaving.is_empty() || !health.is_vouched_for(*node);
         let leavers = members.into_iter().filter(is_unwanted).chain(members.into_iter().filter(is_foreign));
         members.into_iter().find(is_lost).or(leavers.into_iter().find(may_leave))
@@ -230,17 +280,19 @@ impl Pass<'_> {
 
     /// Makes at most one change for the better: to more racks, off a full node, off a hot one, or towards even load.
     /// With no `fair_share` it copies nothing. A handover needn't wait for repairs, and is needed most after failovers.
-    fn balance(&mut self, service: &mut Service, health: &Health, fair_share: Option<i32>) {
+    fn balance(&mut self, service: &mut Cow<Service>, health: &Health, fair_share: Option<i32>) {
         let (mut members, timers) = (service.placement.members, self.timers);
         // The fullest node gives first, and among equals a backup, whose move no client notices.
         let replicas_on = |node| self.planner.loads.get(&node).map_or(0, |load| load.replicas);
         members.sort_by_cached_key(|node| (Reverse(replicas_on(*node)), health.primary() == Some(*node)));
-        let is_free = members.iter().all(|node| self.is_free(*node, BALANCING_COPIES_AT_ONCE));
-        let fair_share = fair_share.filter(|_| is_free);
+        let may_search = self.planner.searches.get() < SEARCHES_FOR_BALANCE
+            || timers.is_turn_of(service.id, SERVICES_PER_FURTHER_SEARCH);
+        let fair_share =
+            fair_share.filter(|_| may_search && members.iter().all(|node| self.is_free(*node, BALANCE)));
         if let Some(fair_share) = fair_share
             && members
                 .into_iter()
-                .any(|member| self.try_balancing_move(service, member, fair_share) == Outcome::Moved)
+                .any(|member| self.try_balancing_move(service, health, member, fair_share) == Outcome::Moved)
         {
             return;
         }
@@ -248,7 +300,7 @@ impl Pass<'_> {
         let millicores = health.millicores();
         let layout = self.planner.layout_in_use(service, health);
         let is_fit =
-            |load: &Load| timers.may_lead(load.id) && load.stays_cool(millicores) && load.has(layout);
+            |load: &Load| load.stays_cool(millicores) && load.has(layout) && timers.may_lead(load.id);
         let heir = self.planner.least_busy(&members, is_fit).filter(|heir| *heir != primary);
         let loads = &self.planner.loads;
         let Some(source) = loads.get(&primary) else { return };
@@ -265,18 +317,23 @@ impl Pass<'_> {
                 let keeps_racks = |load: &Load| {
                     fleet.racks_among(beside.iter().copied().chain([load.id])) >= fleet.racks_among(members)
                 };
-                self.try_move(service, primary, BALANCING_COPIES_AT_ONCE, |load| {
-                    timers.has_settled(load.id) && is_fit(load) && keeps_racks(load)
+                self.try_move(service, primary, BALANCE, |load| {
+                    is_fit(load) && timers.has_settled(load.id) && keeps_racks(load)
                 });
             }
             _ => {}
         }
     }
 
-    fn try_balancing_move(&mut self, service: &mut Service, member: NodeId, fair_share: i32) -> Outcome {
+    fn try_balancing_move(
+        &mut self,
+        service: &mut Cow<Service>,
+        health: &Health,
+        member: NodeId,
+        fair_share: i32,
+    ) -> Outcome {
         let Some(source) = self.planner.loads.get(&member) else { return Outcome::Nowhere };
         let (timers, fleet) = (self.timers, self.planner.fleet);
-        let health = fleet.health(service);
         let millicores = if health.primary() == Some(member) { health.millicores() } else { 0 };
         let (replicas, overfull) = (source.replicas, source.is_overfull());
         let racks = fleet.racks_among(service.placement.members);
@@ -297,16 +354,14 @@ impl Pass<'_> {
             return Outcome::Nowhere;
         };
         let most = self.planner.loads[&ideal].replicas + NEARLY_AS_EMPTY;
-        self.try_move(service, member, BALANCING_COPIES_AT_ONCE, |load| {
-            is_better(load) && load.replicas <= most
-        })
+        self.try_move(service, member, BALANCE, |load| is_better(load) && load.replicas <= most)
     }
 
     fn try_move(
         &mut self,
-        service: &mut Service,
+        service: &mut Cow<Service>,
         member: NodeId,
-        limit: usize,
+        ration: Ration,
         allowed: impl Fn(&Load) -> bool,
     ) -> Outcome {
         let beside = others(&service.placement, member);
@@ -315,16 +370,19 @@ impl Pass<'_> {
 
         // A busy node is worth waiting for if the idle ones would cost the service a rack.
         let racks_with = |node| self.planner.fleet.racks_among(beside.iter().copied().chain([node]));
-        let is_free = |node: &NodeId| self.is_free(*node, limit);
-        let target = self.planner.choose(need, |load| allowed(load) && is_free(&load.id));
-        let already_counted = !service.placement.leaving.is_empty();
+        let is_free = |node: &NodeId| self.is_free(*node, ration);
+        let target = Some(ideal)
+            .filter(is_free)
+            .or_else(|| self.planner.choose(need, |load| allowed(load) && is_free(&load.id)));
+        let may_all_send = || {
+            matches!(ration, Ration::Received(_))
+                || !service.placement.leaving.is_empty()
+                || beside.iter().all(is_free)
+        };
         match target {
-            Some(target)
-                if racks_with(target) == racks_with(ideal)
-                    && (already_counted || beside.iter().all(is_free)) =>
-            {
-                self.planner.replace(service, member, target);
-                self.count_copy(&service.placement.members);
+            Some(target) if racks_with(target) == racks_with(ideal) && may_all_send() => {
+                self.planner.replace(service.to_mut(), member, target);
+                self.count_copy(&service.placement.members, |node| node == target);
                 Outcome::Moved
             }
             _ => Outcome::Busy,
@@ -343,7 +401,7 @@ impl Pass<'_> {
     }
 
     /// Whether there will be a place for a member's successor. If need be, it starts a move to make one.
-    fn await_room(&mut self, cases: &mut [(Service, Health)], index: usize, member: NodeId) -> bool {
+    fn await_room(&mut self, cases: &mut [(Cow<Service>, Health)], index: usize, member: NodeId) -> bool {
         let beside = others(&cases[index].0.placement, member);
         let need = self.planner.need(&cases[index].0, &beside, member);
         if self.planner.loads.values().any(|load| load.fits_without(load.leaving_memory, need)) {
@@ -351,13 +409,14 @@ impl Pass<'_> {
         }
         let soon_at_rest =
             cases.iter().filter(|(it, health)| is_at_rest(it, health) || !it.placement.leaving.is_empty());
-        let Some(way) = self.planner.make_room(need, soon_at_rest.map(|(service, _)| service)) else {
+        let Some(way) = self.planner.make_room(need, soon_at_rest.map(|(service, _)| service.as_ref()))
+        else {
             return false;
         };
         let (other, health) =
             cases.iter_mut().find(|(it, _)| it.id == way.service).expect("it was among them");
         if is_at_rest(other, health)
-            && self.try_move(other, way.from, COPIES_AT_ONCE, |load| load.id == way.to) == Outcome::Moved
+            && self.try_move(other, way.from, DRAINS, |load| load.id == way.to) == Outcome::Moved
         {
             let memory = Demand::of(other, health).memory;
             self.planner.loads.entry(way.from).and_modify(|load| load.leaving_memory += memory);
@@ -370,13 +429,18 @@ impl Pass<'_> {
         self.planner.obstacles(self.planner.need(service, &beside, member)).to_string()
     }
 
-    fn is_free(&self, node: NodeId, limit: usize) -> bool {
-        self.copying.get(&node).is_none_or(|copies| *copies < limit)
+    fn is_free(&self, node: NodeId, ration: Ration) -> bool {
+        let (counts, most) = match ration {
+            Ration::Received(most) => (&self.receiving, most),
+            Ration::TakenPartIn(most) => (&self.copying, most),
+        };
+        counts.get(&node).is_none_or(|copies| *copies < most)
     }
 
-    fn count_copy(&mut self, members: &[NodeId]) {
+    fn count_copy(&mut self, members: &[NodeId], receives: impl Fn(NodeId) -> bool) {
         for member in members {
             *self.copying.entry(*member).or_default() += 1;
+            *self.receiving.entry(*member).or_default() += usize::from(receives(*member));
         }
     }
 }

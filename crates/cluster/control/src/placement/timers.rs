@@ -43,6 +43,7 @@ pub struct Timers {
     timeouts: Timeouts,
     now: Instant,
     first_look: Option<Instant>,
+    looks: u64,
     nodes: BTreeMap<NodeId, NodePeriod>,
     lagging_since: BTreeMap<(ServiceId, NodeId), Instant>,
     /// Each service's last known primary, which it keeps through an election.
@@ -66,11 +67,12 @@ struct NodePeriod {
 impl Timers {
     pub fn new(timeouts: Timeouts, now: Instant) -> Self {
         let (first_look, nodes, lagging_since, primaries, heirs) = Default::default();
-        Self { timeouts, now, first_look, nodes, lagging_since, primaries, heirs }
+        Self { timeouts, now, first_look, looks: 0, nodes, lagging_since, primaries, heirs }
     }
 
     pub fn observe(&mut self, fleet: &Fleet, now: Instant) {
         (self.now, self.first_look) = (now, self.first_look.or(Some(now)));
+        self.looks += 1;
         // A node that has been down since etcd was lost is not listed.
         let members = fleet.services.values().flat_map(|service| &service.placement.members);
         for node in fleet.nodes.keys().chain(members.filter(|node| !fleet.nodes.contains_key(node))) {
@@ -124,6 +126,11 @@ impl Timers {
                 }
             }
         }
+    }
+
+    /// True for each service at one look in so many.
+    pub(super) fn is_turn_of(&self, service: ServiceId, one_in: u64) -> bool {
+        service.0.wrapping_add(self.looks).is_multiple_of(one_in)
     }
 
     pub(super) fn is_gone(&self, node: NodeId) -> bool {

@@ -34,7 +34,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The largest value that etcd is set to take: more than any command line and environment.
 pub const LARGEST_VALUE: usize = 10 << 20;
 
-/// etcd keeps a thousand revisions, and so many of this size leave half of its room.
+/// etcd keeps a thousand revisions, and so many of this size take an eighth of its room.
 pub const LARGEST_REPORTS: usize = 1 << 20;
 /// gRPC's `UNAUTHENTICATED`, which a [front](crate::front) says only to one who is revoked.
 pub(crate) const REVOKED_STATUS: i32 = 16;

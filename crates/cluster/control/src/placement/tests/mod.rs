@@ -1,5 +1,6 @@
 //! Placement and its upkeep, on made-up fleets.
 
+mod large;
 mod leaving;
 
 use std::collections::BTreeSet;
@@ -303,7 +304,7 @@ fn a_fleet_is_spread_evenly_and_heals_and_evens_out_after_a_lost_rack() {
     let everyone: Vec<_> = world.fleet.nodes.keys().copied().collect();
     let (partners, _) =
         world.range(|load| everyone.iter().filter(|n| load.shared_with(&[**n]) > 0).count() as i32);
-    assert!(partners >= 40, "a node shares its services with only {partners} others");
+    assert!(partners >= 12, "a node shares its services with only {partners} others");
 
     world.set_rack("r1", false);
     world.pass(20);
@@ -368,7 +369,7 @@ fn a_node_that_primaries_have_failed_over_from_gets_none_back_until_it_has_settl
 
 #[test]
 fn even_a_new_controller_evens_out_primaries_while_repairs_wait_for_their_turn() {
-    let mut world = World::new(8, 8).with_services(64);
+    let mut world = World::new(8, 8).with_services(128);
     world.pass(60);
     world.set_rack("r1", false);
     world.timers = Timers::new(Timeouts::default(), world.now);
@@ -376,7 +377,7 @@ fn even_a_new_controller_evens_out_primaries_while_repairs_wait_for_their_turn()
     world.decide();
     world.now += Timeouts::default().grace;
     let decided = world.decide();
-    assert!(decided.iter().filter(|it| !it.placement.leaving.is_empty()).count() < 20, "no repair waits");
+    assert!(decided.iter().filter(|it| !it.placement.leaving.is_empty()).count() < 40, "no repair waits");
     assert!(decided.iter().any(|it| it.placement.leaving.is_empty() && it.placement.hand_to.is_some()));
 }
 
@@ -431,15 +432,18 @@ fn a_leaving_replica_is_kept_until_its_replacement_is_current() {
 
 #[test]
 fn repairs_go_before_drains_and_are_rationed() {
-    let mut world = World::new(5, 5).with_services(40);
+    let mut world = World::new(5, 5).with_services(80);
     world.fleet.reports.remove(&node(1));
     world.pass(10);
     world.fleet.draining.insert(node(2));
     world.now += Duration::from_secs(1);
     let moves = world.decide();
-    assert!(moves[0].placement.leaving.contains(&node(1)));
-    for busy in 2..=5 {
-        assert!(moves.iter().filter(|service| service.placement.members.contains(&node(busy))).count() <= 4);
+    let copies = Vec::from_iter(moves.iter().filter(|it| !it.placement.leaving.is_empty()));
+    assert!(!copies.is_empty() && copies.iter().all(|it| it.placement.leaving.contains(&node(1))));
+    for receiver in (2..=5).map(node) {
+        let is_new_there =
+            |it: &&&Service| it.is_held_by(receiver) && !world.fleet.services[&it.id].is_held_by(receiver);
+        assert!(copies.iter().filter(is_new_there).count() <= 5);
     }
 }
 

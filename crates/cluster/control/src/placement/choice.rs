@@ -1,0 +1,57 @@
+//! The best node for a replica: in a rack of its own, lightly loaded, and among the right partners.
+//!
+//! Any two nodes that share a service stop it by failing together. But a node's failovers and rebuilds should fall on
+//! many others. So it takes new partners until it has [`PARTNERS`], and then keeps to those: its services gather in
+//! a few sets of three nodes, its copysets.
+
+use wire::NodeId;
+
+use super::load::Load;
+use super::{Need, Planner};
+
+/// Two for each of eight copysets.
+const PARTNERS: usize = 16;
+/// What a further one counts as, in replicas. More leaves nodes uneven, and evening them out makes new partners too.
+const FURTHER_PARTNER: i32 = 2;
+
+fn has_enough_partners(load: &Load) -> bool {
+    load.partners().len() >= PARTNERS
+}
+
+/// What it counts as, in replicas, that two nodes get one more service in common.
+fn cost_of_pair(one: &Load, other: &Load) -> i32 {
+    match (one.shared_with(&[other.id]), has_enough_partners(one) || has_enough_partners(other)) {
+        (0, true) => FURTHER_PARTNER,
+        (_, true) => 0,
+        (shared, false) => shared,
+    }
+}
+
+impl Planner<'_> {
+    pub(super) fn choose(&self, need: Need, allowed: impl Fn(&Load) -> bool) -> Option<NodeId> {
+        self.searches.set(self.searches.get() + 1);
+        let beside = Vec::from_iter(need.beside.iter().filter_map(|node| self.loads.get(node)));
+        let rack_mates = |load: &Load| beside.iter().filter(|it| it.rack == load.rack).count();
+        let rank = |load: &Load| {
+            let pairs: i32 = beside.iter().map(|it| cost_of_pair(it, load)).sum();
+            let merit = (rack_mates(load), load.replicas + pairs, load.shared_with(need.beside), load.memory);
+            ((merit, load.lot(need.service)), load.id)
+        };
+        let is_possible = |load: &Load| allowed(load) && load.obstacle(need).is_none();
+        let partners = beside.iter().flat_map(|it| it.partners()).filter_map(|node| self.loads.get(node));
+        let mut best = partners.filter(|load| is_possible(load)).map(rank).min();
+
+        // This is the controller's inner loop, and most nodes lose even if all else about them is at its best.
+        let least_pairs = FURTHER_PARTNER * beside.iter().filter(|it| has_enough_partners(it)).count() as i32;
+        for load in self.loads.values() {
+            let at_best = (rack_mates(load), load.replicas + least_pairs, 0, load.memory);
+            let loses = |((merit, lot), _): &((_, u64), _)| {
+                at_best.cmp(merit).then_with(|| load.lot(need.service).cmp(lot)).is_gt()
+            };
+            if !best.as_ref().is_some_and(loses) && is_possible(load) {
+                best = best.into_iter().chain([rank(load)]).min();
+            }
+        }
+        best.map(|(_, node)| node)
+    }
+}
