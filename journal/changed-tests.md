@@ -83,6 +83,7 @@ Listed by their author.
 |---|---|---|
 | `drains::a_successor_with_a_slow_disk_*` | The slow node is the backup that is named first, and it is slow from the start. | A drain no longer names a successor when it places the newcomer. |
 | `drains::while_handing_over::*` | The backups are drained too until the newcomer is placed, so that the primary goes the old way. `while_vacating::*` has the same deaths on the new way. | The same. |
+| `the_drain_of_a_node_whose_disk_hangs_ends_though_*` | The 3 s for the command count from when the hang is known, if that is later than the move. The 45 s for the whole stay. It no longer reaches the relief of a primary whose hang is known. | It took the move to come after the hang is known, as it did. The primary now leaves within a second. |
 | `a_leaving_replica_is_kept_until_*` | The primary has moved before the replica is replaced. | The same. |
 | `a_fleet_is_spread_evenly_*` | A node needs 12 partners, and not 40. `few_pairs_of_nodes_*` bounds them from above. | Copysets. |
 | `repairs_go_before_drains_and_are_rationed`, `even_a_new_controller_*` | Twice the services. A node may receive five repairs, where it took part in four. No drain's copy may begin beside them. | One wave. |

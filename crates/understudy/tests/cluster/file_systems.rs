@@ -243,12 +243,15 @@ fn drain_a_node_whose_disk_hangs(is_primary: bool) {
             await_value(|| drain.try_wait().unwrap(), |it| it.is_some() || Instant::now() > end)
         };
         let mut ended = ends_soon();
-        // A primary leaves only once the hang is known, and a backup before that.
+        // Its replica may have left before the hang is known.
         if !is_primary {
             known_bug::may_show("hung-disk", ended.map(drop).ok_or("the drain waited for the disk".into()));
+        }
+        if !is_primary || ended.is_none() {
             await_value(|| cluster.fleet().disk_hangs(node), |is_known| *is_known);
             ended = ends_soon();
         }
+        assert!(!is_primary || Instant::now() < end, "the drain of a primary took too long");
         assert!(ended.expect("the drain waits for a disk that is known to hang").success());
         let backups = cluster.await_state("log", State::Protected).backups;
         assert!(backups.len() == 2 && !backups.contains(&node));
