@@ -1,11 +1,11 @@
-//! Rallies, with disks that are rolled back, wiped or deleted, and gateways that restart, come and go.
+//! Rallies, with disks that are rolled back, wiped or deleted, and gateways that restart, are enrolled and are dropped.
 //!
 //! Every entry may be seen: by a client once a quorum has it, and by an operator once it is committed. A rally is
 //! one step. Markers and what replicas know of each other's disks are left out, since they only rule disks out.
 
 use stateright::{Model, Property};
 
-const NODES: usize = 4;
+const NODES: usize = 5;
 const GATEWAYS: usize = 2;
 /// More than any budget has elections.
 const TERMS_SKIPPED: u8 = 3;
@@ -25,11 +25,25 @@ enum Flaw {
     /// A gateway's record counts though the primary has lost its majority.
     RecordWithoutARound,
     NoTermsSkipped,
+    /// A gateway's record commits the membership that enrols it.
+    NewcomerIsItsOwnWitness,
+    DroppedGatewayLetsOut,
+    /// A dropped gateway's record counts, though some voter that was present at the drop lacks the entry.
+    DroppedGatewayRecordsAlone,
+    /// A rally does without a dropped gateway by the vote of one that was absent at the drop.
+    AbsentVoterWillDo,
+    /// A rally goes by its last membership, committed or not.
+    DropCountsAtOnce,
+    DroppedGatewayHasNoVeto,
+    EmptySetVouches,
 }
 
 /// How much may happen.
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 struct Budget {
+    voters: usize,
+    /// How many gateways the group begins with.
+    witnesses: usize,
     entries: usize,
     epochs: u8,
     elections: u8,
@@ -39,6 +53,7 @@ struct Budget {
     moves: u8,
     gateway_restarts: u8,
     gateway_changes: u8,
+    drops: u8,
     replacements: u8,
 }
 
@@ -60,6 +75,9 @@ struct Membership {
     /// The same, unless the membership is joint.
     outgoing: Voters,
     gateways: [bool; GATEWAYS],
+    dropped: [bool; GATEWAYS],
+    /// The nodes that were away when those were dropped, one bit each.
+    absent: u8,
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
@@ -108,6 +126,8 @@ struct State {
     /// The longest log that anyone has seen, and how much of it clients have.
     seen: Vec<Entry>,
     let_out: usize,
+    committed: usize,
+    has_rallied_without_a_gateway: bool,
     has_rallied_a_majority: bool,
     has_rallied_unseated: bool,
     is_undetectable: bool,
@@ -145,6 +165,12 @@ enum Step {
         primary: usize,
         gateway: usize,
     },
+    /// Nothing rests on the gateway's being dead, or on those nodes' being away.
+    Drop {
+        primary: usize,
+        gateway: usize,
+        absent: u8,
+    },
     /// The only gateway is forgotten, though it may be running, and the other takes its place.
     ReplaceGateway(usize),
     /// Voters are a set of nodes, one bit each.
@@ -178,7 +204,15 @@ impl Membership {
 
     fn is_quorum(&self, counts: impl Fn(usize, Id) -> bool) -> bool {
         let votes = |set: &Voters| (0..NODES).filter(|it| set[*it].is_some_and(|id| counts(*it, id))).count();
-        votes(&self.voters) >= 2 && votes(&self.outgoing) >= 2
+        [self.voters, self.outgoing].iter().all(|set| 2 * votes(set) > set.iter().flatten().count())
+    }
+
+    fn present(&self) -> impl Iterator<Item = (usize, Id)> {
+        self.seats().filter(|(node, _)| self.absent >> node & 1 == 0)
+    }
+
+    fn has_witnesses(&self) -> bool {
+        self.gateways.contains(&true)
     }
 }
 
@@ -198,15 +232,13 @@ impl Node {
 
     /// Those that may be in force.
     fn memberships(&self) -> impl Iterator<Item = Membership> + Clone {
-        let (committed, later) = self.log.split_at(self.committed());
-        let in_force = committed.iter().rev().find_map(|entry| entry.membership);
-        later.iter().filter_map(|entry| entry.membership).chain(in_force)
+        self.memberships_from(self.committed())
     }
 
-    /// Whether the gateway is in each of them, and whether it is in any.
-    fn enrols(&self, gateway: usize) -> (bool, bool) {
-        let mut all = self.memberships();
-        (all.clone().all(|it| it.gateways[gateway]), all.any(|it| it.gateways[gateway]))
+    fn memberships_from(&self, committed: usize) -> impl Iterator<Item = Membership> + Clone {
+        let (committed, later) = self.log.split_at(committed);
+        let in_force = committed.iter().rev().find_map(|entry| entry.membership);
+        later.iter().filter_map(|entry| entry.membership).chain(in_force)
     }
 
     /// Its membership, if it is a primary and that is committed.
@@ -271,6 +303,7 @@ impl State {
     fn commit(&mut self, primary: usize, length: usize) -> Option<()> {
         let lead = self.nodes[primary].lead.as_mut()?;
         lead.committed = lead.committed.max(length);
+        self.committed = self.committed.max(length);
         self.show(primary, length);
         Some(())
     }
@@ -316,7 +349,12 @@ impl Rally {
 
     fn let_out(&self, state: &mut State, primary: usize, gateway: usize) -> Option<()> {
         let node = &state.nodes[primary];
-        let (term, is_enrolled) = (node.term, node.enrols(gateway).0 || self.has(Flaw::AnyGatewayLetsOut));
+        let enrols = |it: Membership| {
+            it.gateways[gateway]
+                || !it.has_witnesses()
+                || (it.dropped[gateway] && self.has(Flaw::DroppedGatewayLetsOut))
+        };
+        let (term, is_enrolled) = (node.term, node.memberships().all(enrols) || self.has(Flaw::AnyGatewayLetsOut));
         let is_leased = state.gateways[gateway].lease == Some(term);
         let may_lease = state.has_majority(primary) && !state.is_fenced_off(term);
         (node.lead?.committed > 0 && is_enrolled && (is_leased || may_lease)).then_some(())?;
@@ -325,6 +363,40 @@ impl Rally {
         state.let_out = state.let_out.max(reached);
         state.show(primary, reached);
         Some(())
+    }
+
+    fn record(&self, state: &mut State, primary: usize, gateway: usize) -> Option<()> {
+        let (node, lead) = (&state.nodes[primary], state.nodes[primary].lead?);
+        let is_living =
+            |it: &Membership| (0..GATEWAYS).any(|one| it.gateways[one] && !state.gateways[one].is_forgotten);
+        let has_it = |(voter, _)| {
+            voter == primary || lead.stored[voter] >= lead.reached || self.has(Flaw::DroppedGatewayRecordsAlone)
+        };
+        let counts = |it: Membership| it.gateways[gateway] || (it.dropped[gateway] && it.present().all(has_it));
+        let is_fit = node.memberships().filter(is_living).all(counts) || self.has(Flaw::NewcomerIsItsOwnWitness);
+        (is_fit && node.memberships().any(|it| it.gateways[gateway] || it.dropped[gateway])).then_some(())?;
+        let recorded = state.record(primary, gateway)?;
+        if state.has_majority(primary) || self.has(Flaw::RecordWithoutARound) {
+            state.commit(primary, recorded)?;
+        }
+        Some(())
+    }
+
+    /// The gateways that must vouch for a rally of `voters`, if any can.
+    fn witnesses(&self, state: &State, best: &Node, voters: u8) -> Option<Vec<usize>> {
+        // Any replica may have told it of a commit. To know of more is to ask fewer.
+        let told = best.log.iter().zip(&state.seen[..state.committed]).take_while(|(a, b)| a == b).count();
+        let committed = if self.has(Flaw::DropCountsAtOnce) { best.log.len() } else { told.max(best.committed()) };
+        let memberships = best.memberships_from(committed);
+        let remembers = |(node, id): (usize, Id)| voters >> node & 1 == 1 && state.nodes[node].id == id;
+        let is_needed = |gateway: &usize| {
+            memberships.clone().any(|it| {
+                let does_without = it.present().any(remembers) || self.has(Flaw::AbsentVoterWillDo);
+                it.gateways[*gateway] || (it.dropped[*gateway] && !does_without)
+            })
+        };
+        let can_vouch = memberships.clone().all(|it| it.has_witnesses()) || self.has(Flaw::EmptySetVouches);
+        can_vouch.then(|| (0..GATEWAYS).filter(is_needed).collect())
     }
 
     fn rally(&self, state: &mut State, candidate: usize, voters: u8) -> Option<()> {
@@ -336,9 +408,12 @@ impl Rally {
         let excuses = |node| self.has(Flaw::EmptyDiskCounts) && is_present(node);
         let has_all_disks = old.seats().all(|(node, id)| counts(node, id) || excuses(node));
 
-        let asked = Vec::from_iter((0..GATEWAYS).filter(|gateway| best.enrols(*gateway).1));
-        let knows_better = asked.iter().any(|gateway| state.gateways[*gateway].record > last);
-        (!knows_better || self.has(Flaw::NoGatewayIsAsked)).then_some(())?;
+        // Any other gateway may be out of reach. But with all disks there, no rally may pass over one that knows better.
+        let asked = if has_all_disks { Vec::from_iter(0..GATEWAYS) } else { self.witnesses(state, best, voters)? };
+        let knows_better = |gateway: &usize| state.gateways[*gateway].record > last;
+        let has_veto = |gateway: &&usize| !(old.dropped[**gateway] && self.has(Flaw::DroppedGatewayHasNoVeto));
+        (!asked.iter().filter(has_veto).any(knows_better) || self.has(Flaw::NoGatewayIsAsked)).then_some(())?;
+        let knows_better = asked.iter().any(knows_better);
         let mut term = state.latest_term(voters) + 1;
         let seats = |set: Voters| (0..NODES).filter_map(move |node| Some((node, set[node]?)));
         let are_all_heard = |set: Voters| seats(set).all(|(node, _)| is_present(node));
@@ -378,6 +453,7 @@ impl Rally {
         let membership = Membership { voters: rename(old.voters), outgoing: rename(old.outgoing), ..old };
         membership.seats().any(|seat| seat == (candidate, best.id)).then_some(())?;
         if !has_all_disks {
+            state.has_rallied_without_a_gateway |= (0..GATEWAYS).any(|it| old.dropped[it] && !asked.contains(&it));
             asked.into_iter().for_each(|gateway| state.gateways[gateway].backs = term);
             state.has_rallied_a_majority = true;
         }
@@ -390,13 +466,15 @@ impl Model for Rally {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let voters = std::array::from_fn(|node| (node < 3).then(Id::default));
-        let membership = Some(Membership { voters, outgoing: voters, gateways: [true, false] });
+        let voters = std::array::from_fn(|node| (node < self.0.voters).then(Id::default));
+        let gateways = std::array::from_fn(|gateway| gateway < self.0.witnesses);
+        let membership =
+            Some(Membership { voters, outgoing: voters, gateways, dropped: [false; GATEWAYS], absent: 0 });
         let log = vec![Entry { term: 1, author: 0, committed: 0, membership }];
-        let mut state = State { seen: log.clone(), left: self.0, ..State::default() };
-        state.nodes[..3].fill(Node { term: 1, log, ..Node::default() });
+        let mut state = State { seen: log.clone(), committed: 1, left: self.0, ..State::default() };
+        state.nodes[..self.0.voters].fill(Node { term: 1, log, ..Node::default() });
         state.nodes[0].lead = Some(Lead { stored: [0; NODES], reached: 1, committed: 1 });
-        state.gateways[0] = Gateway { record: (1, 1), is_complete: true, ..Gateway::default() };
+        state.gateways[..self.0.witnesses].fill(Gateway { record: (1, 1), is_complete: true, ..Gateway::default() });
         vec![state]
     }
 
@@ -412,7 +490,7 @@ impl Model for Rally {
             steps.extend((1..=node.log.len()).map(|entries| Step::RollBack { node: one, entries }));
             let seated: u8 = (0..NODES).map(|node| u8::from(membership.has_node(node)) << node).sum();
             let is_electorate =
-                |voters: &u8| voters >> one & 1 == 1 && voters.count_ones() > 1 && voters & !seated == 0;
+                |voters: &u8| voters >> one & 1 == 1 && 2 * voters.count_ones() as usize > self.0.voters && voters & !seated == 0;
             for voters in (0..1u8 << NODES).filter(is_electorate).filter(|_| state.left.elections > 0) {
                 steps
                     .extend([Step::Elect { candidate: one, voters }, Step::Rally { candidate: one, voters }]);
@@ -429,6 +507,11 @@ impl Model for Rally {
                 steps.extend([Step::LetOut { primary, gateway }, Step::Record { primary, gateway }]);
                 steps.push(Step::AddOrForget { primary, gateway });
             }
+            // The gateways are alike, and so are the backups until one of them has been named.
+            let last = self.0.voters - 1;
+            for absent in [1 << last, 3 << (last - 1)].into_iter().take(self.0.voters / 2) {
+                steps.push(Step::Drop { primary, gateway: 0, absent });
+            }
         }
     }
 
@@ -442,21 +525,7 @@ impl Model for Rally {
             }
             Step::Feed { primary, node } => self.feed(&mut next, primary, node)?,
             Step::LetOut { primary, gateway } => self.let_out(&mut next, primary, gateway)?,
-            Step::Record { primary, gateway } => {
-                let is_living = |it: &Membership| {
-                    (0..GATEWAYS).any(|one| it.gateways[one] && !state.gateways[one].is_forgotten)
-                };
-                state.nodes[primary]
-                    .memberships()
-                    .filter(is_living)
-                    .all(|it| it.gateways[gateway])
-                    .then_some(())?;
-                state.nodes[primary].enrols(gateway).1.then_some(())?;
-                let recorded = next.record(primary, gateway)?;
-                if state.has_majority(primary) || self.has(Flaw::RecordWithoutARound) {
-                    next.commit(primary, recorded)?;
-                }
-            }
+            Step::Record { primary, gateway } => self.record(&mut next, primary, gateway)?,
             Step::LeasesEnd => next.gateways.iter_mut().for_each(|gateway| gateway.lease = None),
             Step::Move { primary, from } => {
                 spend(&mut next.left.moves)?;
@@ -478,14 +547,22 @@ impl Model for Rally {
                 spend(&mut next.left.gateway_changes)?;
                 let mut membership = state.nodes[primary].settled()?;
                 membership.gateways[gateway] ^= true;
-                membership.gateways.contains(&true).then_some(())?;
+                (membership.dropped, membership.absent) = ([false; GATEWAYS], 0);
+                membership.has_witnesses().then_some(())?;
                 next.append(primary, Some(membership))?;
+            }
+            Step::Drop { primary, gateway, absent } => {
+                spend(&mut next.left.drops)?;
+                let mut membership = state.nodes[primary].settled().filter(|it| it.gateways == [true; GATEWAYS])?;
+                (membership.gateways[gateway], membership.dropped[gateway]) = (false, true);
+                next.append(primary, Some(Membership { absent, ..membership }))?;
             }
             Step::ReplaceGateway(primary) => {
                 spend(&mut next.left.replacements)?;
-                let membership = state.nodes[primary].settled().filter(|it| it.gateways == [true, false])?;
-                next.gateways[0].is_forgotten = true;
-                next.append(primary, Some(Membership { gateways: [false, true], ..membership }))?;
+                let old = state.nodes[primary].settled().filter(|it| it.gateways[0] != it.gateways[1])?;
+                next.gateways[usize::from(old.gateways[1])].is_forgotten = true;
+                let gateways = old.gateways.map(|it| !it);
+                next.append(primary, Some(Membership { gateways, dropped: [false; GATEWAYS], ..old }))?;
             }
             Step::Elect { candidate, voters } => {
                 let membership = state.nodes[candidate].membership()?;
@@ -526,6 +603,9 @@ impl Model for Rally {
                 state.has_rallied_a_majority
                     && state.seen.last().is_some_and(|entry| entry.term > TERMS_SKIPPED)
             }),
+            Property::sometimes("it does so without a dropped gateway", |rally: &Self, state: &State| {
+                rally.0.drops == 0 || state.has_rallied_without_a_gateway
+            }),
             Property::sometimes("a disk that doesn't count leads", |rally: &Self, state: &State| {
                 rally.0.wipes == 0 || state.has_rallied_unseated
             }),
@@ -537,6 +617,8 @@ impl Model for Rally {
 }
 
 const ONE_OLD_DISK: Budget = Budget {
+    voters: 3,
+    witnesses: 1,
     entries: 3,
     epochs: 1,
     elections: 1,
@@ -546,6 +628,7 @@ const ONE_OLD_DISK: Budget = Budget {
     moves: 0,
     gateway_restarts: 1,
     gateway_changes: 0,
+    drops: 0,
     replacements: 0,
 };
 const DRAIN: Budget = Budget { entries: 4, epochs: 0, moves: 1, ..ONE_OLD_DISK };
@@ -556,6 +639,44 @@ const REBOOT: Budget = Budget { elections: 2, reboots: 1, ..ONE_OLD_DISK };
 const NEW_GATEWAY: Budget = Budget { entries: 4, gateway_changes: 1, ..ONE_OLD_DISK };
 const OTHER_GATEWAY: Budget = Budget { epochs: 0, gateway_changes: 2, ..NEW_GATEWAY };
 const FORGOTTEN_GATEWAY: Budget = Budget { entries: 4, gateway_restarts: 0, replacements: 1, ..ONE_OLD_DISK };
+const FIRST_GATEWAY: Budget = Budget { witnesses: 0, gateway_restarts: 0, ..NEW_GATEWAY };
+const DROP: Budget = Budget { witnesses: 2, entries: 4, drops: 1, gateway_restarts: 0, ..ONE_OLD_DISK };
+const DROP_AND_RETURN: Budget = Budget { epochs: 0, gateway_changes: 1, gateway_restarts: 1, ..DROP };
+const DROP_AND_FAILOVER: Budget = Budget { epochs: 0, elections: 2, ..DROP };
+const DROP_AND_FORGET: Budget = Budget { epochs: 0, replacements: 1, ..DROP };
+const DROP_AND_TWO_OLD_DISKS: Budget = Budget { roll_backs: 2, ..DROP };
+const DROP_AMONG_FIVE: Budget = Budget { voters: 5, ..DROP };
+
+#[test]
+fn a_group_does_without_the_gateways_that_it_has_dropped() {
+    for budget in [FIRST_GATEWAY, DROP, DROP_AND_RETURN, DROP_AND_FAILOVER, DROP_AND_FORGET, DROP_AND_TWO_OLD_DISKS] {
+        crate::assert_safe(Rally(budget, None));
+    }
+}
+
+#[test]
+fn so_does_a_group_of_five() {
+    crate::assert_safe(Rally(DROP_AMONG_FIVE, None));
+}
+
+#[test]
+fn each_rule_for_enrolling_and_dropping_is_needed() {
+    use Flaw::*;
+    for (budget, flaw) in [
+        (FIRST_GATEWAY, EmptySetVouches),
+        (NEW_GATEWAY, NewcomerIsItsOwnWitness),
+        (DROP, DroppedGatewayLetsOut),
+        (DROP, DroppedGatewayRecordsAlone),
+        (DROP, AbsentVoterWillDo),
+        (DROP_AND_FAILOVER, DropCountsAtOnce),
+        (DROP_AND_TWO_OLD_DISKS, DroppedGatewayHasNoVeto),
+        (DROP_AMONG_FIVE, DroppedGatewayRecordsAlone),
+        (DROP_AMONG_FIVE, AbsentVoterWillDo),
+    ] {
+        println!("{flaw:?}");
+        crate::assert_unsafe(Rally(budget, Some(flaw)));
+    }
+}
 
 #[test]
 fn nothing_that_was_seen_is_forgotten_unless_two_old_disks_look_sound() {
