@@ -68,6 +68,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Failovers that had no cause](needless-failovers.md). A gateway's start held a core inside Linux for 200 ms. Its device now has no queueing discipline.
 - [Keeping a vote through a restart](keeping-the-vote.md). A marker in memory vouches for the disk; a full disk or a failed sandbox ends no replica.
 - [Fewer syncs in a row after a restart](syncs-in-a-row.md). Six became four, and the simulator counts them.
+- [Witnesses are the gateways that a group uses](witnesses-in-use.md). Dropping a silent one, and the simpler rule that the model refuted.
 - [A model of records, founding and recovery](model-of-authority.md). What it found, and why a restored etcd can let a forgotten gateway vouch.
 - [Changed and deleted tests](changed-tests.md). An independent check by a model of whether each is as strict as before.
 - [Deleting timelines and trials](no-timelines.md). The migration, control in the simulator, and the tests that were replaced.

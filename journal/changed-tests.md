@@ -41,6 +41,10 @@ No old test was run against the new code. Where a test was deleted, its successo
 
 The rest only follow a renamed type, file or flag, such as `--allow-restart` and `records.json`.
 
+## Witnesses
+
+`a_gateway_holds_a_service_only_with_what_a_primary_has_said` first lets a due announcement go out, since that now has requests to record of its own. Its assertions are the same. The imitated gateway of `restart_tests` sets the new field `is_listed`.
+
 ## Replication and the simulator
 
 [Their author's list](no-timelines.md#tests-that-were-replaced) was checked against the gateway's tests, `restart_tests`, `seeds`, the oracle and the endings. The new scripts of recoveries were judged by their names only.

@@ -290,9 +290,6 @@ impl Forwarder {
                 self.fence.time_of(now, stamp).into_iter().for_each(|sent| self.replay.note_committed(sent))
             }
             OutboundBody::Probe => self.claim(now, shared, from, Vec::new()),
-            OutboundBody::Announce { .. } if !self.witness.is_complete() && self.wait.is_none() => {
-                self.send(now, shared, from, InboundBody::Ask)
-            }
             OutboundBody::Answer
             | OutboundBody::HasPrimary
             | OutboundBody::Placed(_)
@@ -337,6 +334,11 @@ impl Forwarder {
             Lineage::Unknown => self.claim(now, shared, from, Vec::new()),
             _ if is_answered => self.show_record(now, shared, from, None),
             _ => {}
+        }
+        // Only witnesses are asked to record, and one needs a grant before it can vouch.
+        let is_witness = lineage == Lineage::Sound && is_answered && self.service.passes_packets();
+        if is_witness && !self.witness.is_complete() && self.wait.is_none() {
+            self.send(now, shared, from, InboundBody::Ask);
         }
         is_answered
     }

@@ -34,7 +34,7 @@ pub(crate) struct Witness {
 impl Witness {
     pub fn record(&self, is_listed: bool) -> Record {
         let Recovery { committed, proof } = self.latest();
-        Record { committed, proof, is_complete: self.heard.is_complete && is_listed, ..self.heard }
+        Record { committed, proof, is_listed, ..self.heard }
     }
 
     fn latest(&self) -> Recovery {

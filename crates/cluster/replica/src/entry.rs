@@ -167,20 +167,16 @@ impl Summary {
         if position == Position::default() {
             return Ok(Self::default());
         }
-        match decode_with_tail::<(Membership, LastEpoch), _>(&mark.note) {
-            Some(((membership, last_epoch), (gateways, secret, gaps)))
-                if membership.is_valid() && is_valid_position(position) =>
-            {
-                let membership = Membership { gateways, secret, gaps, ..membership };
-                Ok(Self { position, membership, last_epoch })
-            }
-            _ => Err(Malformed("mark")),
-        }
+        let read = || {
+            let ((membership, last_epoch), tail) =
+                postcard::take_from_bytes::<(Membership, LastEpoch)>(&mark.note).ok()?;
+            Some(Self { position, membership: membership.with_tail(tail)?, last_epoch })
+        };
+        read().filter(|it| it.membership.is_valid() && is_valid_position(position)).ok_or(Malformed("mark"))
     }
 
     pub fn to_mark(&self) -> Mark {
-        let Membership { gateways, secret, gaps, .. } = &self.membership;
-        let note = encode(&(&self.membership, self.last_epoch, gateways, secret, gaps));
+        let note = [encode(&(&self.membership, self.last_epoch)), self.membership.tail()].concat();
         Mark { index: self.position.index, term: self.position.term, note }
     }
 

@@ -64,7 +64,7 @@ impl Replica {
         Membership {
             voters: nodes.iter().enumerate().map(seat).collect(),
             generation: self.local.placement().map_or(0, |desired| desired.generation),
-            gateways: Membership::witnesses(self.local.gateways.iter().copied()),
+            gateways: self.local.spare_witnesses.clone(),
             ..Membership::default()
         }
     }

@@ -10,18 +10,19 @@ use wire::{GatewayId, Term};
 
 use crate::Action;
 use crate::local::Local;
+use crate::membership::Membership;
 
 /// How long a gateway that may be dead is waited for, by those who can do without it.
 const PATIENCE: Duration = Duration::from_secs(1);
 const FIRST_INTERVAL: Duration = Duration::from_millis(50);
 const LAST_INTERVAL: Duration = Duration::from_millis(400);
 const ANSWER_LASTS: Duration = Duration::from_millis(1500);
-/// To vouch, a gateway must keep reading etcd. For so long it is asked to in any case, which saves a rally the wait.
-const IN_ADVANCE: Duration = Duration::from_secs(10);
 
 /// One question, repeated for as long as the answers matter.
 pub(crate) struct Inquiry {
     question: Question,
+    /// Whether all the witnesses that are needed have complete records.
+    is_ripe: bool,
     since: Moment,
     next_try: Moment,
     answers: BTreeMap<GatewayId, (Moment, Record)>,
@@ -31,24 +32,24 @@ impl Inquiry {
     pub fn new(now: Moment, local: &mut Local, purpose: Purpose) -> Self {
         local.last_question = local.last_question.wrapping_add(1);
         let question = Question { number: local.last_question, purpose, wants_vouching: false };
-        Self { question, since: now, next_try: now, answers: BTreeMap::new() }
+        Self { question, is_ripe: false, since: now, next_try: now, answers: BTreeMap::new() }
     }
 
-    /// `has_majority` is whether enough disks are there for the gateways' word to be of use.
-    pub fn advance(&mut self, now: Moment, local: &mut Local, has_majority: bool) {
-        let is_of_use = now < self.since + IN_ADVANCE || has_majority && self.has_all_answers(local);
-        self.question.wants_vouching = is_of_use && has_witnesses(local);
+    /// The word of `witnesses` would let a rally go on. Only once nothing else is lacking do they read etcd for that.
+    pub fn advance(&mut self, now: Moment, local: &mut Local, witnesses: &[GatewayId]) {
+        let is_ripe = !witnesses.is_empty() && self.lacking(witnesses, |it| it.is_complete).is_empty();
+        let was_ripe = std::mem::replace(&mut self.is_ripe, is_ripe);
         // While this replica was held up, it asked nothing and read nothing. That time counts against no gateway.
         let late = now - self.next_try;
         let answered = self.answers.values_mut().map(|(at, _)| at);
         answered.chain([&mut self.since]).for_each(|at| *at = *at + late);
         self.answers.retain(|_, (at, _)| now < *at + ANSWER_LASTS);
-        if now >= self.next_try {
+        if now >= self.next_try || (is_ripe && !was_ripe) {
             self.next_try = now + ((now - self.since) / 4).clamp(FIRST_INTERVAL, LAST_INTERVAL);
-            let (service, body) = (local.config.service, OutboundBody::Question(self.question));
-            let message = Outbound::plain(service, Term::default(), body);
             for to in known_gateways(local) {
-                local.actions.push_back(Action::ToGateway { to, message: message.clone() });
+                let question = Question { wants_vouching: is_ripe && witnesses.contains(&to), ..self.question };
+                let message = Outbound::plain(local.config.service, Term::default(), OutboundBody::Question(question));
+                local.actions.push_back(Action::ToGateway { to, message });
             }
         }
         local.wake_at(self.next_try);
@@ -82,17 +83,24 @@ impl Inquiry {
         known_gateways(local).iter().all(|it| self.answers.contains_key(it))
     }
 
-    /// Whether all that was ever let out or witnessed is in these answers.
-    pub fn is_complete(&self, local: &Local) -> bool {
+    /// An empty set vouches for nothing.
+    pub fn is_vouched(&self, witnesses: &[GatewayId]) -> bool {
+        !witnesses.is_empty() && self.awaited(witnesses).is_empty()
+    }
+
+    /// Those of `witnesses` that have yet to vouch. One that only waits for etcd is named when no other is.
+    pub fn awaited(&self, witnesses: &[GatewayId]) -> Vec<GatewayId> {
         let backs = |record: &Record| match self.question.purpose {
             Purpose::Rally { candidacy, .. } => record.backs == candidacy,
-            _ => true,
+            Purpose::Look => true,
         };
-        let vouches = |gateway: &GatewayId| {
-            self.answers.get(gateway).is_some_and(|(_, it)| it.is_complete && backs(it))
-        };
-        // One that only the node lists may have taken over from all that an old disk knows of.
-        has_witnesses(local) && known_gateways(local).iter().all(vouches)
+        let incomplete = self.lacking(witnesses, |it| it.is_complete);
+        if incomplete.is_empty() { self.lacking(witnesses, |it| it.is_listed && backs(it)) } else { incomplete }
+    }
+
+    fn lacking(&self, witnesses: &[GatewayId], will_do: impl Fn(&Record) -> bool) -> Vec<GatewayId> {
+        let has_answered = |it: &GatewayId| self.answers.get(it).is_some_and(|(_, record)| will_do(record));
+        witnesses.iter().copied().filter(|it| !has_answered(it)).collect()
     }
 
     pub fn backed(&self) -> impl Iterator<Item = Candidacy> {
@@ -100,13 +108,10 @@ impl Inquiry {
     }
 }
 
-fn has_witnesses(local: &Local) -> bool {
-    local.consensus.possible_memberships().all(|it| !it.gateways.is_empty())
-}
-
+/// Any of them may know better, enrolled or not.
 fn known_gateways(local: &Local) -> Vec<GatewayId> {
     let mut gateways = local.gateways.clone();
-    gateways.extend(local.consensus.possible_memberships().flat_map(|it| &it.gateways));
+    gateways.extend(local.consensus.possible_memberships().flat_map(Membership::all_gateways));
     gateways.sort();
     gateways.dedup();
     gateways

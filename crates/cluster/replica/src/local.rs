@@ -66,6 +66,8 @@ pub(crate) struct Local {
     pub busy: Vec<NodeId>,
     pub suspected: Vec<NodeId>,
     pub gateways: Vec<GatewayId>,
+    /// Those of them that the group enrols though it doesn't use them.
+    pub spare_witnesses: Vec<GatewayId>,
     pub forgotten_gateways: Vec<GatewayId>,
     /// Starts at random, so that no answer to an earlier process passes for one to this.
     pub last_question: u64,
@@ -137,6 +139,7 @@ impl Local {
             busy: Vec::new(),
             suspected: Vec::new(),
             gateways: Vec::new(),
+            spare_witnesses: Vec::new(),
             forgotten_gateways: Vec::new(),
             waiting_for_disk: VecDeque::new(),
             deadline: None,

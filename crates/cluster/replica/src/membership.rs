@@ -1,6 +1,5 @@
 //! Who votes.
 
-use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
@@ -92,31 +91,52 @@ pub(crate) struct Membership {
     /// In the tail too: those of the latest rallies that the gateways did not vouch for.
     #[serde(skip)]
     pub gaps: Vec<Gap>,
+    /// At the tail's end, if there are any.
+    #[serde(skip)]
+    pub dropped: Dropped,
+}
+
+/// Witnesses that fell silent while some voters were absent. Such a gateway lets nothing out. Its record still commits
+/// what all the other voters have stored, so a rally needs its word unless one of those has kept its vote.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Dropped {
+    pub gateways: Vec<GatewayId>,
+    pub absent: Vec<NodeId>,
 }
 
 impl Membership {
     pub const MAX_VOTERS: usize = 7;
-    const MAX_GATEWAYS: usize = 64;
     /// So many fit in a message to a gateway.
     const MAX_GAPS: usize = 32;
 
-    /// With too many, some would always be down, and could vouch for nothing.
-    pub fn witnesses(gateways: impl Iterator<Item = GatewayId>) -> Vec<GatewayId> {
-        let gateways = BTreeSet::from_iter(gateways);
-        if gateways.len() > Self::MAX_GATEWAYS { Vec::new() } else { Vec::from_iter(gateways) }
-    }
-
     pub fn encode(&self) -> Vec<u8> {
-        encode(&(self, &self.gateways, self.secret, &self.gaps))
+        [encode(self), self.tail()].concat()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        decode_with_tail(bytes).map(|(membership, (gateways, secret, gaps))| Self {
-            gateways,
-            secret,
-            gaps,
-            ..membership
-        })
+        let (membership, tail) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        membership.with_tail(tail)
+    }
+
+    pub fn tail(&self) -> Vec<u8> {
+        let dropped = if self.dropped.gateways.is_empty() { Vec::new() } else { encode(&self.dropped) };
+        [encode(&(&self.gateways, self.secret, &self.gaps)), dropped].concat()
+    }
+
+    /// In state version 1 it may be missing.
+    pub fn with_tail(self, tail: &[u8]) -> Option<Self> {
+        let ((gateways, secret, gaps), dropped) =
+            if tail.is_empty() { Default::default() } else { decode_with_tail(tail)? };
+        Some(Self { gateways, secret, gaps, dropped, ..self })
+    }
+
+    pub fn all_gateways(&self) -> impl Iterator<Item = &GatewayId> {
+        self.gateways.iter().chain(&self.dropped.gateways)
+    }
+
+    /// The voters that were there when its gateways were dropped.
+    pub fn present(&self) -> impl Iterator<Item = &Member> {
+        self.members().filter(|voter| !self.dropped.absent.contains(&voter.node))
     }
 
     pub fn add_gap(&mut self, gap: Gap) {

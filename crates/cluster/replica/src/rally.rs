@@ -1,7 +1,7 @@
 //! Carrying on when most voters have restarted, so that no election can succeed.
 //!
 //! A disk counts only if it is the very one that took the seat, and is not known to have gone back. If all count,
-//! one may be old unnoticed. A majority needs more: the word of every gateway that nothing later has got out,
+//! one may be old unnoticed. A majority needs more: the word of the group's witnesses that nothing later has got out,
 //! or an operator's that no disk is old. `docs/replication.md` says why that is enough.
 
 use std::time::Duration;
@@ -10,7 +10,7 @@ use sabotage::Bug;
 use state::Moment;
 use wire::traffic::LONGEST_LEASE;
 use wire::witness::{Gap, Purpose, TERMS_SKIPPED};
-use wire::{Durability, NodeId, Term, Trust};
+use wire::{Durability, GatewayId, NodeId, Term, Trust};
 
 use crate::backup::Following;
 use crate::election::CANDIDACY;
@@ -76,10 +76,49 @@ impl Replica {
         self.local.membership().members().all(|seat| seat.id.is_vacant() || self.heir_of(now, seat).is_some())
     }
 
+    fn has_kept_its_vote(&self, now: Moment, seat: &Member) -> bool {
+        self.heir_of(now, seat).is_some_and(|(heir, _)| heir == *seat)
+    }
+
+    /// The gateways that together know of all that was seen beyond this log. Empty if none can vouch for it.
+    fn witnesses(&self, now: Moment) -> Vec<GatewayId> {
+        // A restart forgets that the last entry is committed, and that may be the one that dropped a gateway.
+        let log = self.local.log();
+        let told = log.membership().members().filter_map(|seat| Some(self.word_of(now, seat.node)?.1.committed));
+        let committed = told.filter(|it| log.contains(*it)).map(|it| it.index);
+        let mut witnesses = Vec::new();
+        for membership in log.memberships_from(committed.fold(self.local.consensus.committed(), u64::max)) {
+            if membership.gateways.is_empty() {
+                return Vec::new();
+            }
+            let does_without = membership.present().any(|seat| self.has_kept_its_vote(now, seat));
+            witnesses.extend(&membership.gateways);
+            witnesses.extend(membership.dropped.gateways.iter().filter(|_| !does_without));
+        }
+        // One that only the node lists may have taken over from all that an old disk knows of.
+        let is_new = |spare: &&GatewayId| log.membership().all_gateways().all(|it| it != *spare);
+        witnesses.extend(self.local.spare_witnesses.iter().filter(is_new));
+        witnesses.sort();
+        witnesses.dedup();
+        witnesses
+    }
+
+    /// Those whose word is all that a rally needs.
+    fn needed_witnesses(&self, now: Moment) -> Vec<GatewayId> {
+        match self.plan_if_vouched(now, self.regroup.trust(now)) {
+            Ok(Some(Plan { proof: Proof::Gateways, .. })) => self.witnesses(now),
+            _ => Vec::new(),
+        }
+    }
+
+    pub(crate) fn awaited_witnesses(&self, now: Moment) -> Vec<GatewayId> {
+        self.regroup.inquiry.as_ref().map_or_else(Vec::new, |it| it.awaited(&self.needed_witnesses(now)))
+    }
+
     /// What every voter has stored may have reached no gateway. So one voter must have forgotten nothing, or else
     /// each must be heard, and have nothing of that kind beyond `best`, whether its disk counts or not.
     fn has_what_all_stored(&self, now: Moment, best: Position) -> bool {
-        let is_unchanged = |seat: &Member| self.heir_of(now, seat).is_some_and(|(heir, _)| heir == *seat);
+        let is_unchanged = |seat: &Member| self.has_kept_its_vote(now, seat);
         let agrees = |seat: &Member| {
             seat.id.is_vacant() || self.word_of(now, seat.node).is_some_and(|(_, its)| its.reported <= best)
         };
@@ -110,6 +149,24 @@ impl Replica {
 
     /// Who may rally the others. `None` if an ordinary election may yet succeed.
     fn plan(&self, now: Moment, trust: Option<Trust>) -> Result<Option<Plan>, Holding> {
+        let plan = self.plan_if_vouched(now, trust)?;
+        let is_vouched = || self.regroup.inquiry.as_ref().is_some_and(|it| it.is_vouched(&self.witnesses(now)));
+        match plan {
+            Some(Plan { proof: Proof::Gateways, .. }) if !is_vouched() => Err(self.lacking_disks(now)),
+            _ => Ok(plan),
+        }
+    }
+
+    fn lacking_disks(&self, now: Moment) -> Holding {
+        let (absent, mut lost) = (self.absent_voters(now), Vec::new());
+        let membership = self.local.membership();
+        lost.extend(membership.members().filter(|seat| self.heir_of(now, seat).is_none()).map(|seat| seat.node));
+        lost.sort();
+        lost.dedup();
+        if absent.is_empty() { Holding::DisksLost(lost) } else { Holding::AwaitingReturn(absent) }
+    }
+
+    fn plan_if_vouched(&self, now: Moment, trust: Option<Trust>) -> Result<Option<Plan>, Holding> {
         let trusts_disks = trust == Some(Trust::NotRolledBack);
         let (local, membership) = (&self.local, self.local.membership());
         if membership.voters.is_empty() {
@@ -123,17 +180,7 @@ impl Replica {
         if is_early || (has_majority || absent.is_empty()) && states().any(|its| its.electable) {
             return Ok(None);
         }
-        let lacking = || {
-            let lost = membership.members().filter(|seat| self.heir_of(now, seat).is_none());
-            let mut nodes = Vec::from_iter(lost.map(|seat| seat.node));
-            nodes.sort();
-            nodes.dedup();
-            if absent.is_empty() {
-                Holding::DisksLost(nodes)
-            } else {
-                Holding::AwaitingReturn(absent.clone())
-            }
-        };
+        let lacking = || self.lacking_disks(now);
         if !has_majority {
             return Err(lacking());
         }
@@ -150,20 +197,13 @@ impl Replica {
         if let Some(witness) = local.evidence.knows_better(best) {
             return Err(Holding::AnswersLost(witness));
         }
-        let proof = match &self.regroup.inquiry {
-            _ if self.has_all_disks(now) => Proof::AllDisks,
-            _ if trusts_disks => Proof::Operator,
-            Some(inquiry) if inquiry.is_complete(local) && self.has_what_all_stored(now, best) => {
-                Proof::Gateways
-            }
-            Some(inquiry) if inquiry.is_complete(local) => {
-                let leader = self.leader_beyond(now, best).ok_or_else(lacking)?;
-                return Ok(Some(Plan { leader, proof: Proof::Gateways }));
-            }
-            _ => return Err(lacking()),
-        };
         let leader = fit().filter(|(_, its)| its.whole).map(|(heir, _)| heir.node).min();
-        Ok(leader.map(|leader| Plan { leader, proof }))
+        if self.has_all_disks(now) || trusts_disks {
+            let proof = if self.has_all_disks(now) { Proof::AllDisks } else { Proof::Operator };
+            return Ok(leader.map(|leader| Plan { leader, proof }));
+        }
+        let leader = if self.has_what_all_stored(now, best) { leader } else { self.leader_beyond(now, best) };
+        Ok(Some(Plan { leader: leader.ok_or_else(lacking)?, proof: Proof::Gateways }))
     }
 
     /// Why neither an election nor a rally can succeed, if that is known.
@@ -199,9 +239,9 @@ impl Replica {
         if matches!(plan, None | Some(Ok(None) | Err(Holding::NoGroup))) {
             self.regroup.inquiry = None;
         } else {
-            let has_majority = self.local.membership().is_quorum(|seat| self.heir_of(now, seat).is_some());
+            let witnesses = self.needed_witnesses(now);
             let ask = || Inquiry::new(now, &mut self.local, Purpose::Look);
-            self.regroup.inquiry.get_or_insert_with(ask).advance(now, &mut self.local, has_majority);
+            self.regroup.inquiry.get_or_insert_with(ask).advance(now, &mut self.local, &witnesses);
         }
         if let Some(Ok(Some(Plan { leader, proof }))) = plan
             && leader == self.local.config.node
@@ -304,6 +344,7 @@ impl Replica {
     }
 
     fn pursue_rally(&mut self, now: Moment) {
+        let witnesses = self.part.rally().map_or_else(Vec::new, |_| self.witnesses(now));
         let (Some(rally), local) = (self.part.rally_mut(), &mut self.local) else { return };
         let (term, last) = (rally.term, local.log().last());
         if now >= rally.next_try {
@@ -324,8 +365,8 @@ impl Replica {
             let candidacy = secret.candidacy(service, term, candidate);
             let ask = || Inquiry::new(now, local, Purpose::Rally { candidacy, last });
             let inquiry = rally.inquiry.get_or_insert_with(ask);
-            if !inquiry.is_complete(local) {
-                return inquiry.advance(now, local, true);
+            if !inquiry.is_vouched(&witnesses) {
+                return inquiry.advance(now, local, &witnesses);
             }
         }
         let mut membership = std::mem::take(&mut rally.membership);

@@ -14,7 +14,7 @@ use crate::local::Local;
 use crate::membership::{Member, Membership};
 use crate::message::{Body, Leases};
 use crate::part::Part;
-use crate::primary::Primary;
+use crate::primary::{Primary, spare_witnesses};
 use crate::regroup::Regroup;
 use crate::{Action, Config, Epoch, Holding, Input, Malformed, Mark, Message, Position, Role, Saved, Status};
 
@@ -123,6 +123,7 @@ impl Replica {
                 self.part.following_mut().into_iter().for_each(|following| following.ack_due = true);
             }
             Input::Gateways(gateways) => {
+                self.local.spare_witnesses = spare_witnesses(self.local.config.service, &gateways);
                 self.local.gateways = gateways;
                 self.part.primary_mut().into_iter().for_each(Primary::review_gateways);
             }
@@ -284,7 +285,15 @@ impl Replica {
             }
         };
         let leading = self.part.primary().filter(|it| it.is_established(local) && !it.is_caretaker());
+        let awaited_witnesses = match (&holding, self.part.primary()) {
+            (Some(Holding::NoWitness), Some(primary)) => primary.awaited_witnesses(local),
+            (Some(Holding::AwaitingReturn(_) | Holding::DisksLost(_)), _) => self.awaited_witnesses(self.latest),
+            _ => Vec::new(),
+        };
+        let in_force = local.consensus.possible_memberships().next();
         Status {
+            awaited_witnesses,
+            dropped_witnesses: in_force.map_or_else(Vec::new, |it| it.dropped.gateways.clone()),
             role,
             term: local.term(),
             primary: running.map(|_| local.config.node).or(leader.map(|following| following.leader.node)),

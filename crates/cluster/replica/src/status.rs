@@ -1,6 +1,6 @@
 //! What a replica says about itself and its group.
 
-use wire::{NodeId, Term};
+use wire::{GatewayId, NodeId, Term};
 
 /// Changes with events, and not with each epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,6 +15,10 @@ pub struct Status {
     pub members: Vec<MemberStatus>,
     /// Set when this replica knows of no way to release output.
     pub holding: Option<Holding>,
+    /// The gateways whose word would end that.
+    pub awaited_witnesses: Vec<GatewayId>,
+    /// Those that the group does without while a voter is away.
+    pub dropped_witnesses: Vec<GatewayId>,
     /// On a primary: whether it came by a handover, and not by a failover.
     pub handed_over: bool,
     /// On a primary: whether some voter has yet to store the membership, and so may count on a replica that has left.

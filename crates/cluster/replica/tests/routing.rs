@@ -781,6 +781,9 @@ fn a_gateway_holds_a_service_only_with_what_a_primary_has_said() {
     let (own, later) = (bench.record, lost.record);
     assert!(later.committed.term > own.committed.term);
 
+    // An announcement is due, and has requests of its own.
+    bench.edge_says(0, InboundBody::Ask);
+    bench.wait_ms(1);
     (bench.term, bench.requests_to_record) = (later.committed.term, 0);
     bench.edge_says(0, InboundBody::Ask);
     bench.wait_ms(1);

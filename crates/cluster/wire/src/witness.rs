@@ -86,8 +86,10 @@ pub struct Record {
     /// The latest position that it has heard to be committed.
     pub committed: Position,
     pub proof: Proof,
-    /// Whether that covers all that a gateway of this name has ever let out or recorded, and none has taken its place.
+    /// Whether that covers all that a gateway of this name has ever let out or recorded.
     pub is_complete: bool,
+    /// Whether etcd has lately listed it, so that none has taken its place.
+    pub is_listed: bool,
     /// What a primary said that has turned up, and lacks `committed`. Nothing is let out after that.
     pub contradiction: Option<(Position, Proof)>,
     /// The last rally that it has backed.

@@ -31,6 +31,8 @@ pub enum Bug {
     GatewayForgetsCommits,
     /// What no gateway lets out is committed with no witness.
     CommitUnwitnessed,
+    /// A dropped gateway's record commits what a voter lacks that was there at the drop.
+    DroppedGatewayRecordsAlone,
     ClockGoesBack,
     /// A system call that comes through a patched site forgets one of the program's registers.
     PatchLosesRegister,

@@ -108,6 +108,27 @@ fn beside_a_dead_machine_the_gateways_vouch_for_another_that_reboots() {
     assert_unharmed(load);
 }
 
+#[test]
+fn a_gateway_that_is_lost_beside_a_dead_machine_is_dropped_and_may_return_in_the_others_place() {
+    let (cluster, load, [primary, _]) = lose_a_machine(light_load());
+    let [first, second] = [1, 2].map(Machine::Gateway);
+    load.outage_begins();
+    cluster.lab.fault(Action::Kill, &[second.into()]).unwrap();
+    cluster.await_route_via(&[1]);
+    await_value(|| fs::read_to_string(cluster.lab.log(primary)).unwrap(), |log| log.contains("does without g2"));
+    cluster.lab.fault(Action::Restart, &[primary.into()]).unwrap();
+    load.outage_ends();
+    load.wait_for_answers(200).unwrap();
+
+    load.outage_begins();
+    cluster.lab.fault(Action::Kill, &[first.into()]).unwrap();
+    cluster.lab.fault(Action::Restart, &[second.into()]).unwrap();
+    cluster.await_route_via(&[2]);
+    load.wait_for_answers(200).unwrap();
+    load.outage_ends();
+    assert_unharmed(load);
+}
+
 /// A daemon tries the members in turn, so these are the two that it would take longest to give up.
 #[test]
 fn a_gateway_vouches_in_time_though_it_has_just_lost_its_member_of_etcd_and_the_next() {
@@ -132,6 +153,7 @@ fn after_a_reboot_beside_a_dead_machine_an_operators_word_keeps_the_connections(
     cluster.lab.fault(Action::Kill, &[primary.into()]).unwrap();
     cluster.lab.fault(Action::Restart, &[Machine::Gateway(1).into(), primary.into()]).unwrap();
     await_value(|| cluster.status("jobs"), |status| says(status, "back to compare logs"));
+    await_value(|| cluster.status("jobs"), |status| says(status, "awaited as witnesses: g1)"));
     let answers = load.answers();
     let offer = cluster.ok("recover jobs");
     assert!(offer.contains("--trust-disks") && offer.contains("answered updates are lost"), "{offer}");

@@ -24,6 +24,7 @@ pub(super) struct Reported {
     copied: BTreeMap<NodeId, u8>,
     /// Follows the counter only at each ping, since a report is a write to etcd.
     differences: u64,
+    dropped_witnesses: Vec<wire::GatewayId>,
 }
 
 impl Reported {
@@ -60,6 +61,12 @@ impl Daemon {
     ) -> Result<()> {
         let (reported, program) = (&mut self.reported, service.program());
         reported.copied.retain(|node, _| status.members.iter().any(|it| it.node == *node && it.copying));
+        if reported.dropped_witnesses != status.dropped_witnesses {
+            for gateway in status.dropped_witnesses.iter().filter(|it| !reported.dropped_witnesses.contains(it)) {
+                tracing::info!("does without {gateway} as a witness, since it is silent while a copy is missing");
+            }
+            reported.dropped_witnesses.clone_from(&status.dropped_witnesses);
+        }
         let is_suspended = service.assignment.placement.standing.state == RecordState::Suspended;
         let report = Report {
             service: service.assignment.service,
@@ -93,7 +100,11 @@ impl Daemon {
             holding: status.holding.as_ref().map(|why| match why {
                 Holding::ProgramFails(_) => format!("on {}, {why}: {}", service.node, service.program_error),
                 Holding::Forked => format!("on {}, {why}", service.node),
-                _ => why.to_string(),
+                _ if status.awaited_witnesses.is_empty() => why.to_string(),
+                _ => {
+                    let gateways = Vec::from_iter(status.awaited_witnesses.iter().map(|it| it.as_str()));
+                    format!("{why} (gateways awaited as witnesses: {})", gateways.join(", "))
+                }
             }),
             awaits_upload: service.founding == Founding::AwaitsUpload,
             could_serve: status.holding == Some(Holding::Suspended),

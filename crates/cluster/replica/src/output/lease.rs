@@ -50,6 +50,11 @@ impl Lease {
         is_repeat
     }
 
+    pub fn is_due(&self, confirmed: u64) -> bool {
+        self.stamps.front().is_some_and(|(round, ..)| *round <= confirmed)
+            || self.asks.iter().any(|(round, _)| *round <= confirmed)
+    }
+
     /// Grants what a majority has confirmed, and returns the ways by which an answer is due.
     pub fn confirm_round(&mut self, confirmed: u64) -> Vec<Way> {
         while let Some((_, stamp)) = self.stamps.pop_front_if(|(round, _)| *round <= confirmed) {

@@ -86,12 +86,15 @@ impl Output {
         self.round += 1;
     }
 
-    /// Tells every gateway of this term, which makes those with clients replay what is unacknowledged. A service
-    /// that is at work anyway repeats it, so that gateways which carry nothing of it can be witnesses too.
+    /// Tells the group's gateways of this term, which makes those with clients replay what is unacknowledged. A service
+    /// that is at work anyway repeats it, so that a witness which has restarted asks for the grant that it needs.
     fn announce(&mut self, now: Moment, local: &mut Local) {
         if now >= self.next_announcement {
             self.next_announcement = now + (now - self.since).clamp(FIRST_ANNOUNCEMENT, LAST_ANNOUNCEMENT);
-            send(local, local.gateways.clone(), None, None, announcement(local));
+            let enrolled = local.membership().gateways.clone();
+            let gateways = if enrolled.is_empty() { local.gateways.clone() } else { enrolled.clone() };
+            send(local, gateways, None, None, announcement(local));
+            ask_to_record(local, &enrolled, std::iter::empty());
         }
     }
 
@@ -147,6 +150,9 @@ impl Output {
     ) {
         self.announce(now, local);
         for lease in &mut self.granted {
+            if !lease.is_due(confirmed) || !is_enrolled(local, lease.gateway) {
+                continue;
+            }
             for way in lease.confirm_round(confirmed) {
                 send(local, [lease.gateway], way, lease.grant, OutboundBody::Answer);
             }

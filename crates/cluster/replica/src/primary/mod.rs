@@ -5,6 +5,7 @@ mod catch_up;
 mod feed;
 mod hedge;
 mod reconfiguration;
+mod roll_call;
 mod witness;
 
 use std::time::Duration;
@@ -18,7 +19,9 @@ use wire::{Durability, GatewayId, NodeId};
 use self::feed::Feed;
 use self::hedge::Hedge;
 use self::reconfiguration::Succession;
-use self::witness::Witnesses;
+use self::roll_call::RollCall;
+pub(crate) use self::roll_call::spare_witnesses;
+use self::witness::{Witnesses, fit_to_record, is_forgotten};
 pub(crate) use self::witness::is_enrolled;
 use crate::entry::{Kind, LastEpoch};
 use crate::local::Local;
@@ -51,6 +54,7 @@ pub(crate) struct Primary {
     succession: Succession,
     hedge: Hedge,
     witnesses: Witnesses,
+    roll_call: RollCall,
     next_evidence: Moment,
 }
 
@@ -70,6 +74,7 @@ impl Primary {
             succession: Succession::default(),
             hedge: Hedge::new(opening),
             witnesses: Witnesses::default(),
+            roll_call: RollCall::default(),
             next_evidence: now,
         };
         primary.witnesses.require_for(local, opening);
@@ -102,8 +107,13 @@ impl Primary {
         self.witnesses.is_asking()
     }
 
+    /// Any one of these would end its wait for a witness.
+    pub fn awaited_witnesses(&self, local: &Local) -> Vec<GatewayId> {
+        fit_to_record(local, |id| self.stored_by(local, id) >= local.reached)
+    }
+
     pub fn review_gateways(&mut self) {
-        self.witnesses.review_gateways();
+        self.roll_call = RollCall::default();
     }
 
     pub fn takes_epochs(&self, local: &Local) -> bool {
@@ -179,9 +189,13 @@ impl Primary {
                 local.hear_record(gateway, **record);
             }
             let Position { term, index } = record.committed;
-            let round = self.output.round() + 1;
-            if term == local.term() && self.witnesses.note_recorded(local, gateway, index, round) {
+            self.roll_call.note_heard(local, gateway, false);
+            if term == local.term()
+                && self.witnesses.lacks_record(local, index)
+                && fit_to_record(local, |id| self.stored_by(local, id) >= index).contains(&gateway)
+            {
                 self.output.begin_round();
+                self.witnesses.note_recorded(index, self.output.round());
                 self.feeds.iter_mut().for_each(Feed::probe_soon);
             }
             return;
@@ -193,9 +207,13 @@ impl Primary {
             }
             return;
         }
-        self.witnesses.note_heard(gateway);
+        let is_in_use = match &message.body {
+            InboundBody::Claim(claimed) => !claimed.is_empty(),
+            body => matches!(body, InboundBody::Ask | InboundBody::Packet(_)),
+        };
+        self.roll_call.note_heard(local, gateway, is_in_use);
         // Until then the gateway keeps what it sent, and will replay it when it learns of this term.
-        if !self.serves(local) || !is_enrolled(local, gateway) {
+        if !self.serves(local) || !is_enrolled(local, gateway) && is_forgotten(local, &gateway) {
             return;
         }
         if message.body == InboundBody::Ask {
@@ -252,6 +270,9 @@ impl Primary {
             self.commit(now, local);
         }
         self.judge(now, local);
+        if !is_overtaken && self.is_established(local) {
+            self.call_the_roll(now, local);
+        }
         let successor = if is_overtaken { None } else { self.reconcile(now, local) };
         if self.serves(local) {
             let confirmed = self.confirmed_round(local, |feed| feed.lease_round);
@@ -263,6 +284,15 @@ impl Primary {
             self.feed_all(now, local, floor);
         }
         successor.filter(|_| self.output.held_bytes() == 0)
+    }
+
+    fn call_the_roll(&mut self, now: Moment, local: &mut Local) {
+        let absent = local.membership().members().filter(|voter| !self.is_current(local, voter));
+        let absent = absent.map(|voter| voter.node).collect();
+        let called = self.roll_call.advance(now, local, absent);
+        if !called.is_empty() {
+            output::ask_to_record(local, &called, reachable(&self.feeds));
+        }
     }
 
     /// Whether another voter has the whole log, and would stand for election.

@@ -50,7 +50,7 @@ impl Primary {
         if self.succession.is_under_way() && !is_caretaker {
             return self.pursue_handover(now, local);
         }
-        if let Some(membership) = self.next_membership(local).or_else(|| self.with_other_gateways(local)) {
+        if let Some(membership) = self.next_membership(local).or_else(|| self.roll_call.next_membership(local)) {
             let index = local.propose(Kind::Membership, membership.encode());
             self.witnesses.require_for(local, index);
             return None;
@@ -89,12 +89,6 @@ impl Primary {
             Membership { voters, outgoing: membership.voters.clone(), generation, ..membership.clone() }
         };
         (next.is_valid() && next.is_quorum(|voter| self.is_current(local, voter))).then_some(next)
-    }
-
-    fn with_other_gateways(&mut self, local: &Local) -> Option<Membership> {
-        let (wanted, membership) = (self.witnesses.wanted(local), local.membership());
-        (*wanted != membership.gateways)
-            .then(|| Membership { gateways: wanted.clone(), ..membership.clone() })
     }
 
     /// The voters with `newcomer` among them, if there is a seat for it.

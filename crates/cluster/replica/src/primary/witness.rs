@@ -11,11 +11,13 @@ use sabotage::Bug;
 use state::Moment;
 use wire::GatewayId;
 
+use super::roll_call::SPARES;
+use crate::ReplicaId;
 use crate::local::Local;
 use crate::membership::Membership;
 
 const FIRST_RETRY: Duration = Duration::from_millis(20);
-const LAST_RETRY: Duration = Duration::from_millis(200);
+pub(super) const LAST_RETRY: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Witnesses {
@@ -28,10 +30,6 @@ pub(super) struct Witnesses {
     /// What gateways have recorded, each with the round that a quorum must repeat for it to count. A rally asks
     /// only after its voters have left this term, so it will see any record that was made before they repeated that.
     recorded: VecDeque<(u64, u64)>,
-    /// Gateways that have spoken since the node's list last changed. That list may be out of date.
-    heard: Vec<GatewayId>,
-    /// The witnesses that the membership should have, once that is worked out.
-    wanted: Option<Vec<GatewayId>>,
 }
 
 struct Request {
@@ -45,19 +43,22 @@ pub(crate) fn is_enrolled(local: &Local, gateway: GatewayId) -> bool {
 }
 
 /// That the node's list lacks a gateway shows nothing: the list may be older than the membership.
-fn is_forgotten(local: &Local, gateway: &GatewayId) -> bool {
+pub(super) fn is_forgotten(local: &Local, gateway: &GatewayId) -> bool {
     !local.gateways.is_empty()
         && !local.gateways.contains(gateway)
         && local.forgotten_gateways.contains(gateway)
 }
 
-/// Those whose record will do. A membership whose gateways have all been forgotten has none to rally by.
-fn fit_to_record(local: &Local) -> Vec<GatewayId> {
-    let lists = local.consensus.possible_memberships().map(|it| &it.gateways);
-    let living = lists.filter(|list| !list.iter().all(|it| is_forgotten(local, it)));
-    let mut fit = living.clone().next().unwrap_or(&local.gateways).clone();
-    fit.retain(|gateway| living.clone().all(|list| list.contains(gateway)));
-    fit
+/// Those whose record of an entry will do. A membership whose gateways have all been forgotten has none to rally by.
+pub(super) fn fit_to_record(local: &Local, has_entry: impl Fn(ReplicaId) -> bool) -> Vec<GatewayId> {
+    let is_living = |it: &&Membership| !it.gateways.iter().all(|it| is_forgotten(local, it));
+    let fit_in = |it: &Membership| {
+        let is_kept = it.present().all(|voter| has_entry(voter.id)) || sabotage::is(Bug::DroppedGatewayRecordsAlone);
+        Vec::from_iter(it.gateways.iter().chain(it.dropped.gateways.iter().filter(|_| is_kept)).copied())
+    };
+    let lists = local.consensus.possible_memberships().filter(is_living).map(fit_in);
+    let both = |one: Vec<_>, other: Vec<_>| one.into_iter().filter(|it| other.contains(it)).collect();
+    lists.reduce(both).unwrap_or_else(|| local.gateways.clone())
 }
 
 impl Witnesses {
@@ -96,14 +97,15 @@ impl Witnesses {
         self.waiting.iter().copied().find(|index| *index > recorded).filter(|index| *index <= local.reached)
     }
 
-    /// Which gateways to ask now, and whether through the backups too.
+    /// Which gateways to ask now, and whether through the backups too. At first a few will do.
     pub fn request(&mut self, now: Moment, local: &mut Local) -> Option<(Vec<GatewayId>, bool)> {
+        let some = |local: &Local, most| fit_to_record(local, |_| true).into_iter().take(most).collect();
         if self.unrecorded(local).is_none() {
             self.request = None;
             // What every voter has stored waits for no gateway. They are told all the same, in case two disks go back.
             let is_untold = self.last_witnessed > self.last_asked;
             self.last_asked = self.last_asked.max(self.last_witnessed);
-            return is_untold.then(|| (fit_to_record(local), false));
+            return is_untold.then(|| (some(local, SPARES), false));
         }
         let request = self.request.get_or_insert(Request { since: now, next_try: now });
         if !local.is_due(now, request.next_try) {
@@ -112,35 +114,18 @@ impl Witnesses {
         request.next_try = now + (now - request.since).clamp(FIRST_RETRY, LAST_RETRY);
         local.wake_at(request.next_try);
         self.last_asked = local.reached;
-        Some((fit_to_record(local), now > request.since))
+        let is_retry = now > request.since;
+        Some((some(local, if is_retry { usize::MAX } else { SPARES }), is_retry))
     }
 
-    /// Returns whether it is news, which counts once a quorum has repeated `round`.
-    pub fn note_recorded(&mut self, local: &Local, gateway: GatewayId, index: u64, round: u64) -> bool {
-        let is_news = self.unrecorded(local).is_some_and(|wanted| (wanted..=local.reached).contains(&index))
-            && fit_to_record(local).contains(&gateway);
-        if is_news {
-            self.recorded.push_back((round, index));
-            self.request = None;
-        }
-        is_news
+    /// Whether a record of `index` would be news.
+    pub fn lacks_record(&self, local: &Local, index: u64) -> bool {
+        self.unrecorded(local).is_some_and(|wanted| (wanted..=local.reached).contains(&index))
     }
 
-    pub fn note_heard(&mut self, gateway: GatewayId) {
-        if self.wanted.as_ref().is_none_or(|wanted| !wanted.is_empty()) && !self.heard.contains(&gateway) {
-            self.heard.push(gateway);
-            self.wanted = None;
-        }
-    }
-
-    pub fn review_gateways(&mut self) {
-        (self.heard, self.wanted) = (Vec::new(), None);
-    }
-
-    pub fn wanted(&mut self, local: &Local) -> &Vec<GatewayId> {
-        let (listed, enrolled) = (&local.gateways, &local.membership().gateways);
-        let heard = self.heard.iter().filter(|_| !(listed.is_empty() && enrolled.is_empty()));
-        let kept = enrolled.iter().chain(heard).filter(|it| !is_forgotten(local, it));
-        self.wanted.get_or_insert_with(|| Membership::witnesses(listed.iter().chain(kept).copied()))
+    /// It counts once a quorum has repeated `round`.
+    pub fn note_recorded(&mut self, index: u64, round: u64) {
+        self.recorded.push_back((round, index));
+        self.request = None;
     }
 }

@@ -1,6 +1,6 @@
 //! Groups that start from disks which the test has written, on a perfect network.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use state::Moment;
@@ -17,6 +17,7 @@ use crate::{
     Role, Saved,
 };
 
+mod fleet;
 mod last_release;
 
 const MOST_STEPS: usize = 100_000;
@@ -32,6 +33,10 @@ struct Group {
     told: u64,
     /// The only one that answers. It vouches for any log.
     gateway: Option<GatewayId>,
+    /// More that are listed, and answer in the same way unless they are dead.
+    fleet: Vec<GatewayId>,
+    dead_gateways: Vec<GatewayId>,
+    spoken_to: BTreeSet<GatewayId>,
     /// What it answers questions with instead.
     lie: Option<Record>,
     /// The disk that ends no sync.
@@ -77,7 +82,7 @@ fn witness(from: GatewayId, term: Term, question: Option<u64>, record: Record) -
 }
 
 fn vouch(gateway: GatewayId, message: &Outbound, lie: Option<Record>) -> Option<Input> {
-    let mut record = Record { committed: message.statement().0, is_complete: true, ..Record::default() };
+    let mut record = Record { committed: message.statement().0, is_complete: true, is_listed: true, ..Record::default() };
     let question = match message.body {
         OutboundBody::Record { .. } => None,
         OutboundBody::Question(question) => Some(question),
@@ -128,9 +133,10 @@ impl Group {
             limits: Limits::default(),
         };
         let mut replica = Replica::new(self.now, config, self.disks[index].clone()).unwrap();
-        let desired = Desired { generation: 1, members: (0..3).map(node).collect(), preferred_primary: None };
+        let members = (0..if self.disks.len() == 5 { 5 } else { 3 }).map(node).collect();
+        let desired = Desired { generation: 1, members, preferred_primary: None };
         replica.handle(self.now, Input::Desired(desired));
-        replica.handle(self.now, Input::Gateways(Vec::from_iter(self.gateway)));
+        replica.handle(self.now, Input::Gateways(self.gateway.iter().chain(&self.fleet).copied().collect()));
         self.replicas[index] = Some(replica);
     }
 
@@ -187,9 +193,11 @@ impl Group {
                             replica.as_mut().unwrap().handle(self.now, Input::ProgramFailed);
                         }
                         Action::Promote { start, .. } => self.starts_of_program.push(start),
-                        Action::ToGateway { message, .. } => {
+                        Action::ToGateway { to, message } => {
+self.spoken_to.insert(to);
+let living = Some(to).filter(|it| self.fleet.contains(it) && !self.dead_gateways.contains(it));
                             self.told = self.told.max(message.committed);
-                            let answer = self.gateway.and_then(|gateway| vouch(gateway, &message, self.lie));
+                            let answer = self.gateway.or(living).and_then(|gateway| vouch(gateway, &message, self.lie));
                             inputs.extend(answer.map(|answer| (node(index), answer)));
                         }
                         Action::Append(entry) => {
@@ -200,7 +208,7 @@ impl Group {
                         Action::SetMeta(meta) => disk.meta = Some(meta),
                         Action::SetMarker(marker) => disk.marker = marker,
                         Action::Sync(_) if self.full == Some(index) => {}
-                        Action::Sync(id) if !self.sync_times[index].is_zero() => {
+                        Action::Sync(id) if self.sync_times.get(index).is_some_and(|it| !it.is_zero()) => {
                             // It follows the one that is under way, along with any others that wait for that.
                             let mut own = self.syncs.iter().filter(|(_, on, _)| *on == node(index));
                             let begins = own.next().map_or(self.now, |it| it.0);

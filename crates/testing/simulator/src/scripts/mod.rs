@@ -1,6 +1,7 @@
 //! The rare orders of events that the witness is for, played on purpose. The oracle watches them as it does a storm.
 
 mod recoveries;
+mod witnesses;
 
 use std::time::Duration;
 

@@ -55,6 +55,8 @@ struct Budget {
     gateway_changes: u8,
     drops: u8,
     replacements: u8,
+    /// Whether a run ends with its last election, whose winner must have all that was seen.
+    ends_with_elections: bool,
 }
 
 struct Rally(Budget, Option<Flaw>);
@@ -479,15 +481,17 @@ impl Model for Rally {
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        if state.is_undetectable {
+        if state.is_undetectable || (self.0.ends_with_elections && state.left.elections == 0) {
             return;
         }
         steps.push(Step::LeasesEnd);
         steps.extend((0..GATEWAYS).map(Step::RestartGateway));
         for (one, node) in state.nodes.iter().enumerate() {
             let Some(membership) = node.membership() else { continue };
-            steps.extend([Step::Reboot(one), Step::Wipe(one)]);
-            steps.extend((1..=node.log.len()).map(|entries| Step::RollBack { node: one, entries }));
+            steps.extend((state.left.reboots > 0).then_some(Step::Reboot(one)));
+            steps.extend((state.left.wipes > 0).then_some(Step::Wipe(one)));
+            let lengths = (1..=node.log.len()).filter(|_| state.left.roll_backs > 0);
+            steps.extend(lengths.map(|entries| Step::RollBack { node: one, entries }));
             let seated: u8 = (0..NODES).map(|node| u8::from(membership.has_node(node)) << node).sum();
             let is_electorate =
                 |voters: &u8| voters >> one & 1 == 1 && 2 * voters.count_ones() as usize > self.0.voters && voters & !seated == 0;
@@ -589,6 +593,10 @@ impl Model for Rally {
                 spend(&mut next.left.gateway_restarts).map(|()| next.gateways[gateway] = blank)?
             }
         }
+        if let Step::Elect { candidate, .. } | Step::Rally { candidate, .. } = step {
+            let is_judged = self.0.ends_with_elections && next.left.elections == 0 && !next.is_undetectable;
+            next.is_broken |= is_judged && !next.nodes[candidate].log.starts_with(&next.seen);
+        }
         // Fewer states tell the same story.
         for lead in next.nodes.iter_mut().filter_map(|node| node.lead.as_mut()) {
             lead.stored = lead.stored.map(|stored| if stored > lead.committed { stored } else { 0 });
@@ -599,9 +607,9 @@ impl Model for Rally {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("safe", |_, state: &State| !state.is_broken),
-            Property::sometimes("a majority goes on by the gateways' word", |_, state: &State| {
-                state.has_rallied_a_majority
-                    && state.seen.last().is_some_and(|entry| entry.term > TERMS_SKIPPED)
+            Property::sometimes("a majority goes on by the gateways' word", |rally: &Self, state: &State| {
+                let has_served = state.seen.last().is_some_and(|entry| entry.term > TERMS_SKIPPED);
+                state.has_rallied_a_majority && (has_served || rally.0.ends_with_elections)
             }),
             Property::sometimes("it does so without a dropped gateway", |rally: &Self, state: &State| {
                 rally.0.drops == 0 || state.has_rallied_without_a_gateway
@@ -630,6 +638,7 @@ const ONE_OLD_DISK: Budget = Budget {
     gateway_changes: 0,
     drops: 0,
     replacements: 0,
+    ends_with_elections: false,
 };
 const DRAIN: Budget = Budget { entries: 4, epochs: 0, moves: 1, ..ONE_OLD_DISK };
 const EMPTY_DISK: Budget = Budget { elections: 2, wipes: 1, ..ONE_OLD_DISK };
@@ -639,13 +648,14 @@ const REBOOT: Budget = Budget { elections: 2, reboots: 1, ..ONE_OLD_DISK };
 const NEW_GATEWAY: Budget = Budget { entries: 4, gateway_changes: 1, ..ONE_OLD_DISK };
 const OTHER_GATEWAY: Budget = Budget { epochs: 0, gateway_changes: 2, ..NEW_GATEWAY };
 const FORGOTTEN_GATEWAY: Budget = Budget { entries: 4, gateway_restarts: 0, replacements: 1, ..ONE_OLD_DISK };
-const FIRST_GATEWAY: Budget = Budget { witnesses: 0, gateway_restarts: 0, ..NEW_GATEWAY };
+const FIRST_GATEWAY: Budget = Budget { witnesses: 0, gateway_restarts: 0, ends_with_elections: true, ..NEW_GATEWAY };
 const DROP: Budget = Budget { witnesses: 2, entries: 4, drops: 1, gateway_restarts: 0, ..ONE_OLD_DISK };
-const DROP_AND_RETURN: Budget = Budget { epochs: 0, gateway_changes: 1, gateway_restarts: 1, ..DROP };
-const DROP_AND_FAILOVER: Budget = Budget { epochs: 0, elections: 2, ..DROP };
-const DROP_AND_FORGET: Budget = Budget { epochs: 0, replacements: 1, ..DROP };
-const DROP_AND_TWO_OLD_DISKS: Budget = Budget { roll_backs: 2, ..DROP };
-const DROP_AMONG_FIVE: Budget = Budget { voters: 5, ..DROP };
+const BRIEF_DROP: Budget = Budget { ends_with_elections: true, ..DROP };
+const DROP_AND_RETURN: Budget = Budget { epochs: 0, gateway_changes: 1, gateway_restarts: 1, ..BRIEF_DROP };
+const DROP_AND_FAILOVER: Budget = Budget { epochs: 0, elections: 2, ..BRIEF_DROP };
+const DROP_AND_FORGET: Budget = Budget { epochs: 0, replacements: 1, ..BRIEF_DROP };
+const DROP_AND_TWO_OLD_DISKS: Budget = Budget { roll_backs: 2, gateway_restarts: 1, ..BRIEF_DROP };
+const DROP_AMONG_FIVE: Budget = Budget { voters: 5, ..BRIEF_DROP };
 
 #[test]
 fn a_group_does_without_the_gateways_that_it_has_dropped() {
@@ -665,9 +675,9 @@ fn each_rule_for_enrolling_and_dropping_is_needed() {
     for (budget, flaw) in [
         (FIRST_GATEWAY, EmptySetVouches),
         (NEW_GATEWAY, NewcomerIsItsOwnWitness),
-        (DROP, DroppedGatewayLetsOut),
-        (DROP, DroppedGatewayRecordsAlone),
-        (DROP, AbsentVoterWillDo),
+        (BRIEF_DROP, DroppedGatewayLetsOut),
+        (BRIEF_DROP, DroppedGatewayRecordsAlone),
+        (BRIEF_DROP, AbsentVoterWillDo),
         (DROP_AND_FAILOVER, DropCountsAtOnce),
         (DROP_AND_TWO_OLD_DISKS, DroppedGatewayHasNoVeto),
         (DROP_AMONG_FIVE, DroppedGatewayRecordsAlone),

@@ -1,0 +1,105 @@
+//! Which gateways a group has as witnesses: those that it uses, and a few spares.
+//!
+//! A rally needs the word of each. So while a voter is away, and one more restart would call for a rally, the
+//! primary calls the roll and drops those that stay silent. Safety does not rest on any of these choices.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use state::Moment;
+use wire::{GatewayId, NodeId, ServiceId};
+
+use super::witness::{LAST_RETRY, is_forgotten};
+use crate::local::Local;
+use crate::membership::{Dropped, Membership};
+
+/// A group whose witnesses all die with one of its voters holds. So many are unlikely to share a rack.
+pub(super) const SPARES: usize = 8;
+const BETWEEN_CALLS: Duration = LAST_RETRY;
+/// A gateway is dropped once it has missed so many calls in a row.
+const MOST_MISSED: u32 = 5;
+
+#[derive(Default)]
+pub(super) struct RollCall {
+    /// Those that have spoken since the last call, or since the node's list changed. That list may be out of date.
+    heard: Vec<GatewayId>,
+    /// The voters that are not current.
+    absent: Vec<NodeId>,
+    missed: BTreeMap<GatewayId, u32>,
+    next_call: Option<Moment>,
+    /// Whether the membership is known to have the right ones.
+    is_settled: bool,
+}
+
+/// Every replica of a service picks the same ones, and each service has its own.
+pub(crate) fn spare_witnesses(service: ServiceId, listed: &[GatewayId]) -> Vec<GatewayId> {
+    let mut spares = listed.to_vec();
+    spares.sort_by_cached_key(|it| *blake3::hash(format!("{service} {it}").as_bytes()).as_bytes());
+    spares.truncate(SPARES);
+    spares.sort();
+    spares
+}
+
+fn roll(local: &Local) -> impl Iterator<Item = &GatewayId> {
+    local.membership().all_gateways().chain(&local.spare_witnesses)
+}
+
+impl RollCall {
+    /// One that only answers a question which went to all is not in use.
+    pub fn note_heard(&mut self, local: &Local, gateway: GatewayId, is_in_use: bool) {
+        if !self.heard.contains(&gateway) && (is_in_use || roll(local).any(|it| *it == gateway)) {
+            self.heard.push(gateway);
+            self.missed.remove(&gateway);
+            self.is_settled = false;
+        }
+    }
+
+    /// Returns whom to call now.
+    pub fn advance(&mut self, now: Moment, local: &mut Local, absent: Vec<NodeId>) -> Vec<GatewayId> {
+        self.is_settled &= absent == self.absent;
+        self.absent = absent;
+        if self.absent.is_empty() || !self.has_quorum(local) || roll(local).next().is_none() {
+            self.next_call = None;
+            self.missed.clear();
+            return Vec::new();
+        }
+        if !local.is_due(now, *self.next_call.get_or_insert(now + BETWEEN_CALLS)) {
+            return Vec::new();
+        }
+        (self.next_call, self.is_settled) = (Some(now + BETWEEN_CALLS), false);
+        local.wake_at(now + BETWEEN_CALLS);
+        let heard = std::mem::take(&mut self.heard);
+        let quiet = BTreeSet::from_iter(roll(local).filter(|it| !heard.contains(it)).copied());
+        quiet.iter().for_each(|it| *self.missed.entry(*it).or_default() += 1);
+        Vec::from_iter(quiet)
+    }
+
+    fn has_quorum(&self, local: &Local) -> bool {
+        local.membership().is_quorum(|voter| !self.absent.contains(&voter.node))
+    }
+
+    /// The membership with the witnesses that it should have, if those are others.
+    pub fn next_membership(&mut self, local: &Local) -> Option<Membership> {
+        let old = local.membership();
+        if self.is_settled || !self.has_quorum(local) || (local.gateways.is_empty() && old.gateways.is_empty()) {
+            return None;
+        }
+        // If none answers, the fault may be this machine's, and none could witness the drop.
+        let can_drop = self.heard.iter().any(|it| old.gateways.contains(it) && !is_forgotten(local, it));
+        let is_silent = |it: &GatewayId| can_drop && self.missed.get(it).is_some_and(|it| *it > MOST_MISSED);
+        let spares = local.spare_witnesses.iter().filter(|_| self.absent.is_empty());
+        let kept = old.gateways.iter().filter(|it| !is_silent(it)).chain(&self.heard).chain(spares);
+        let gateways = BTreeSet::from_iter(kept.filter(|it| !is_forgotten(local, it)).copied());
+
+        let is_dropped = |it: &&GatewayId| !(gateways.contains(it) || is_forgotten(local, it));
+        let dropped = old.all_gateways().chain(local.spare_witnesses.iter().filter(|it| is_silent(it))).filter(is_dropped);
+        let dropped = Vec::from_iter(BTreeSet::from_iter(dropped.copied()));
+        let dropped = match dropped.is_empty() || self.absent.is_empty() {
+            true => Dropped::default(),
+            false => Dropped { gateways: dropped, absent: self.absent.clone() },
+        };
+        let next = Membership { gateways: Vec::from_iter(gateways), dropped, ..old.clone() };
+        self.is_settled = next == *old || next.gateways.is_empty();
+        (!self.is_settled).then_some(next)
+    }
+}

@@ -1,0 +1,120 @@
+//! A gateway is lost with a voter, as when a rack goes, and the group drops it.
+
+use sabotage::Bug;
+
+use super::{SECOND, parted, prepared_worlds, with_one_left_behind, with_one_parted};
+use crate::faults::{Damage, Fault, isolation};
+use crate::machine::MACHINES;
+use crate::world::World;
+
+impl World {
+    #[track_caller]
+    fn assert_lets_out(&mut self, gateway: usize) {
+        let let_out = self.edges[gateway].let_out;
+        self.is_loaded = true;
+        self.clients.iter_mut().for_each(|client| client.stop_backing_off(self.now));
+        self.run_for(3 * SECOND).unwrap();
+        assert!(self.edges[gateway].let_out > let_out);
+    }
+
+    fn awaited_by(&self, machine: usize) -> Vec<wire::GatewayId> {
+        self.machines[machine].status().unwrap().awaited_witnesses
+    }
+}
+
+#[test]
+fn a_reboot_after_the_loss_of_a_voter_and_a_gateway_needs_no_operator() {
+    for (rebooted, is_loaded) in [(0, true), (1, true), (0, false), (1, false)] {
+        for mut world in prepared_worlds(|_| {}, Fault::PowerCut(2)) {
+            world.is_loaded = is_loaded;
+            world.strike([Fault::KillGateway(1)]);
+            world.run_for(4 * SECOND).unwrap();
+            world.strike([Fault::PowerCut(rebooted)]);
+            world.boot_and_wait(&[rebooted]);
+            world.assert_lets_out(0);
+        }
+    }
+}
+
+#[test]
+fn a_rack_that_returns_with_its_gateway_stands_in_for_a_machine_that_has_died_since() {
+    with_one_left_behind(|world, [primary, _, racked]| {
+        world.strike([Fault::KillGateway(1)]);
+        world.run_for(2 * SECOND).unwrap();
+        world.strike([Fault::PowerCut(primary)]);
+        world.repair(Damage::GatewayDown(1));
+        world.boot_and_wait(&[racked]);
+        world.assert_lets_out(1);
+    });
+}
+
+#[test]
+fn a_gateway_that_restarts_beside_a_dead_machine_is_a_witness_again_though_the_service_is_idle() {
+    with_one_left_behind(|world, [_, backup, _]| {
+        world.is_loaded = false;
+        world.run_for(2 * SECOND).unwrap();
+        world.strike([0, 1].map(Fault::KillGateway)).into_iter().for_each(|down| world.repair(down));
+        world.run_for(SECOND).unwrap();
+        world.strike([Fault::PowerCut(backup)]);
+        world.boot_and_wait(&[backup]);
+        world.assert_lets_out(0);
+    });
+}
+
+#[test]
+fn a_dropped_gateway_takes_over_from_the_last_witness_when_that_dies() {
+    with_one_left_behind(|world, _| {
+        world.strike([Fault::KillGateway(1)]);
+        world.run_for(2 * SECOND).unwrap();
+        world.strike([Fault::KillGateway(0), Fault::EtcdOutage]);
+        world.repair(Damage::GatewayDown(1));
+        world.assert_lets_out(1);
+    });
+}
+
+#[test]
+fn a_dropped_gateway_lets_nothing_out_that_a_voter_which_dropped_it_lacks() {
+    with_one_parted(
+        |_| {},
+        |world, [primary, lagging, returning]| {
+            let dropped_is_cut = world.strike([isolation(MACHINES + 1, true, true)]);
+            world.run_for(3 * SECOND).unwrap();
+            let witness_is_cut = world.strike([isolation(MACHINES, true, true)]);
+            world.run_for(SECOND / 10).unwrap();
+            world.repair(Damage::Cut(parted(returning)));
+            world.strike([Fault::Cut(parted(lagging))]);
+            dropped_is_cut.into_iter().for_each(|cut| world.repair(cut));
+            world.run_for(5 * SECOND).unwrap();
+            let awaited = world.awaited_by(primary);
+
+            world.strike([Fault::PowerCut(primary), Fault::RollBack(returning), Fault::KillGateway(1)]);
+            witness_is_cut.into_iter().chain([Damage::Cut(parted(lagging))]).for_each(|it| world.repair(it));
+            world.boot_and_wait(&[returning]);
+            world.assert_lets_out(0);
+            assert_eq!(awaited, [world.edges[0].id]);
+        },
+    );
+}
+
+#[test]
+#[should_panic = "a stale replica was promoted"]
+fn a_dropped_gateway_that_is_the_only_witness_is_caught() {
+    sabotage::choose(Bug::DroppedGatewayRecordsAlone);
+    a_dropped_gateway_lets_nothing_out_that_a_voter_which_dropped_it_lacks();
+}
+
+#[test]
+fn a_service_that_holds_for_a_witness_names_it_and_has_no_other_read_etcd() {
+    for has_restarted in [false, true] {
+        for mut world in prepared_worlds(|_| {}, Fault::PowerCut(2)) {
+            // Nothing takes a gateway's wish now.
+            world.strike([Fault::EtcdOutage, Fault::KillGateway(1), Fault::PowerCut(1)]);
+            if has_restarted {
+                world.repair(Damage::GatewayDown(1));
+            }
+            world.boot_and_wait(&[1]);
+            assert_eq!([0, 1].map(|machine| world.awaited_by(machine)), [[world.edges[1].id]; 2]);
+            assert!(!world.edges[0].gateway.as_mut().unwrap().take_questioned());
+        }
+    }
+}
