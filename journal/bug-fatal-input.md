@@ -19,3 +19,6 @@
 - **Later.** A server's only worker is stopped too, if its parent holds the listener or that is a unix socket. Nobody was served then, and `status` said only `protected`. Review found it.
   Nothing tells such a parent from a worker that is busy. So `status` now names a stopped process, through failovers, until it is continued or killed. The state stays `protected`, which counts copies.
   That took a record of a new kind, 59, and a field in reports. Test: `open_bugs::status_names_a_servers_only_worker_*`.
+- **Later.** `recover --accept-loss` did not end the hold, since a reset leaves acknowledged bytes to be read. To drop them in every recovery would lose what a client has sent, had acknowledged and closed behind.
+  So they are dropped only if the chosen copy's replica has failed twice in a row, with no progress anywhere since. The founder notes that in the image, so any primary of the successor knows.
+  Test: `open_bugs::a_recovery_drops_the_unread_input_*`. A program that had already read the input at the last cut still fails, and needs `restart`.

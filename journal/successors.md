@@ -24,7 +24,7 @@ Only the chosen design was built. The others were given up by argument.
 
 - The operator's machine remembers each name's last id. After a recovery it took the old nodes for a removed namesake's, so that even `status` was refused without etcd. `two_nodes_that_a_recovery_has_left_behind_*` showed it. It now remembers the earlier ids too.
 - Uploading to each founder only when it asked sent a shared file twice to one that was late, since it fetched that as a backup too. `scale::a_file_that_many_services_share_*` showed it. All founders are now supplied first, as before.
-- We expected a recovery to end the hold of [a fatal input](bug-fatal-input.md). The successor was made, and failed in the same way. The likely cause is that a reset leaves acknowledged bytes to be read. Dropping those would lose more in every other recovery, and was not tried.
+- We expected a recovery to end the hold of [a fatal input](bug-fatal-input.md). The successor was made, and failed in the same way. A reset leaves acknowledged bytes to be read. Those are now dropped if the program kept failing.
 
 ## Cost
 

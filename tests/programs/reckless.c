@@ -53,15 +53,17 @@ static int entrust(char place, const char *text) {
 }
 
 /* Serves two clients of port 7000 in one process. A worker's parent keeps the listener, and does nothing with it. */
-static int serve_alone(int is_worker, void (*end_the_host_process)(void)) {
+static int serve_alone(const char *how, void (*end_the_host_process)(void)) {
     struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(7000)};
     int listener = socket(AF_INET, SOCK_STREAM, 0);
     if (bind(listener, (struct sockaddr *)&address, sizeof address) || listen(listener, 8)) return 1;
-    if (is_worker && fork()) for (;;) pause();
+    if (!strcmp(how, "worker") && fork()) for (;;) pause();
     struct pollfd clients[2];
     for (int i = 0; i < 2; i++) clients[i] = (struct pollfd){accept(listener, NULL, NULL), POLLIN};
     for (char letter; poll(clients, 2, -1) > 0;) {
         int client = clients[!clients[0].revents].fd;
+        /* By then the input is committed. */
+        if (!strcmp(how, "late")) usleep(200000);
         if (read(client, &letter, 1) != 1) break;
         if (letter == 'f') end_the_host_process();
         write(client, &letter, 1);
@@ -72,7 +74,7 @@ static int serve_alone(int is_worker, void (*end_the_host_process)(void)) {
 int main(int count, char **arguments) {
     static const char kept[] = "kept for the program, by the kernel";
     void (*end_the_host_process)(void) = way_out();
-    if (count > 1) return serve_alone(!strcmp(arguments[1], "worker"), end_the_host_process);
+    if (count > 1) return serve_alone(arguments[1], end_the_host_process);
     int source = -1;
     for (char letter; read(0, &letter, 1) == 1; write(1, &letter, 1)) {
         if (letter == 'f') end_the_host_process();

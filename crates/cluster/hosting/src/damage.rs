@@ -113,7 +113,7 @@ impl Salvage {
     pub fn surviving(&self) -> Surviving {
         let Recovered { mark, entries, .. } = &self.0;
         let (term, index) = entries.last().map_or((mark.term, mark.index), |last| (last.term, last.index));
-        Surviving { term: Term(term), index, was_set_aside: true }
+        Surviving { term: Term(term), index, was_set_aside: true, keeps_failing: false }
     }
 
     /// With all of its log applied.

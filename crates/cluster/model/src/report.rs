@@ -169,6 +169,9 @@ pub struct Surviving {
     pub index: u64,
     /// Whether it is what can be read of files that were found damaged.
     pub was_set_aside: bool,
+    /// Whether each try to run the program from it fails. Input that is yet to be read may be the cause.
+    #[serde(default)]
+    pub keeps_failing: bool,
 }
 
 /// What a suspended replica can give to a recovery.

@@ -318,6 +318,7 @@ fn import(folder: &Path, store: &mut Store, image: &mut Image, mark: &mut store:
         if let Some(recovery) = &placement.standing.recovery {
             let (first, index) = (records::identity(image, recovery.of), image.index() + 1);
             records::set_identity(image, service, first);
+            records::set_kept_failing(image, recovery.copy.keeps_failing);
             image.cut(index);
             image.settle(index);
             term = recovery.copy.term;

@@ -218,6 +218,11 @@ impl Replica {
         self.local.is_resumed
     }
 
+    /// Whether the program has failed here more than once, and has not got on anywhere since.
+    pub fn keeps_failing(&self) -> bool {
+        self.backoff.unresolved_failures(self.latest).is_some_and(|failures| failures > 1)
+    }
+
     /// How far this copy's log goes.
     pub fn last(&self) -> Position {
         self.local.log().last()

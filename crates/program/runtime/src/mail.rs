@@ -34,6 +34,7 @@ impl World {
             Mail::PidFile(path) => kernel.set_pid_file(path),
             Mail::Operate(request) => kernel.operate(host, request),
             Mail::ResetConnections => kernel.reset_connections(host.now()),
+            Mail::DropUnreadInput => kernel.drop_unread_input(),
             Mail::SendOwedResets => kernel.send_owed_resets(host.now()),
             Mail::ForgetStop => kernel.forget_stop(),
             Mail::Quarantine(space) => kernel.quarantine(host, space),

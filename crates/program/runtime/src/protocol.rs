@@ -198,6 +198,7 @@ pub enum Mail<'a> {
     Signal(Signal),
     Operate(operations::Request),
     ResetConnections,
+    DropUnreadInput,
     SendOwedResets,
     ForgetStop,
     PidFile(#[serde(borrow)] Option<&'a [u8]>),

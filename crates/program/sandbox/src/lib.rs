@@ -162,6 +162,11 @@ impl Sandbox {
         self.post(&Mail::ResetConnections);
     }
 
+    /// Drops what those connections have brought and the program has yet to read, and all datagrams that wait.
+    pub fn drop_unread_input(&mut self) {
+        self.post(&Mail::DropUnreadInput);
+    }
+
     /// Once the program has ended: whether clients may still be taking what it wrote.
     pub fn may_have_last_readers(&self) -> bool {
         self.memory.platform.status().from_kernel.has_no_last_readers.load(Relaxed) == 0

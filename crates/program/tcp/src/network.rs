@@ -10,7 +10,7 @@ use state::{Journey, Moment};
 use crate::connection::{Connection, Ending};
 use crate::packet::{Control, Malformed, Route, Segment};
 use crate::time_wait::Ended;
-use crate::{Arrival, Error, Link, SocketId, Stack};
+use crate::{Arrival, Error, Link, Protocol, SocketId, Stack};
 
 /// Connections active this long before the last activity of all may have lost output in a takeover.
 const RECENT: Duration = Duration::from_secs(10);
@@ -337,6 +337,26 @@ impl Stack {
             // Not `abort`, which would first send data that may contradict what the peer has.
             self.drive(id, now, |stream, _| stream.ending = Some(Ending::Abandoned(Error::ConnectionReset)));
             self.reset_peer(now, &connection, false);
+        }
+    }
+
+    /// After [`abort_all`](Self::abort_all): drops what the outside has sent and the program has not read, and all
+    /// datagrams that wait.
+    pub fn drop_unread_input(&mut self) {
+        for id in Vec::from_iter(self.saved.sockets.iter().map(|(id, _)| *id)) {
+            let socket = &self.saved.sockets[id];
+            if socket.protocol == Protocol::Udp {
+                while !self.saved.buffers.incoming(id).is_empty() {
+                    self.consume_datagram(id, self.peek_datagram(id, &mut []).length);
+                }
+            } else if socket.peer.is_some_and(|peer| !Route { local: socket.local, peer }.is_internal())
+                && !self.saved.buffers.incoming(id).is_empty()
+            {
+                self.saved.buffers.consume_incoming(id, usize::MAX);
+                // A stream that has lost its end must not seem to have ended in order.
+                self.saved.finished_by_peer.remove(&id);
+                self.saved.sockets[id].error = Some(Error::ConnectionReset);
+            }
         }
     }
 

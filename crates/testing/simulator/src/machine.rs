@@ -164,7 +164,7 @@ impl Process {
     pub fn surviving(&self) -> Option<(Surviving, EpochId)> {
         let last = Some(self.replica.last()).filter(|last| last.index > 0)?;
         let tip = self.replica.unsettled_epochs().last().map(|(_, payload)| EpochId::of(&payload));
-        Some((Surviving { term: last.term, index: last.index, was_set_aside: false }, tip.or(self.image)?))
+        Some((Surviving { term: last.term, index: last.index, ..Surviving::default() }, tip.or(self.image)?))
     }
 
     fn whole_image(&self) -> Option<EpochId> {

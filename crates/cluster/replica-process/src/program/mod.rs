@@ -140,6 +140,11 @@ impl Program {
             } else if start == Start::Recovered {
                 sandbox.reset_connections();
                 ledger.remark(sandbox.image_mut(), "recovered from a copy that may lack the last answers");
+                // Any other recovery delivers it, since it was acknowledged.
+                if records::kept_failing(sandbox.image()) {
+                    sandbox.drop_unread_input();
+                    ledger.remark(sandbox.image_mut(), "dropped unread input, since the program kept failing");
+                }
             }
             Run::Sandbox(Box::new(sandbox))
         } else if ledger.state == ProgramState::Starting {

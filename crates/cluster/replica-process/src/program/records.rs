@@ -24,6 +24,8 @@ const SPOKEN: RecordKey = RecordKey { kind: Kind(165), id: 0, part: 0 };
 const STOP: RecordKey = RecordKey { kind: Kind(170), id: 0, part: 0 };
 /// A recovery's successor, and the id by which the other records know the service.
 const SUCCESSION: RecordKey = RecordKey { kind: Kind(175), id: 0, part: 0 };
+/// It is empty, and is there if the last recovery found that the program fails on every try.
+const KEPT_FAILING: RecordKey = RecordKey { kind: Kind(176), id: 0, part: 0 };
 const MAX_TIMES_IN_A_CHUNK: usize = 128;
 const TIME_GRAIN_MS: u64 = 10;
 
@@ -59,6 +61,14 @@ pub(crate) fn identity(records: &dyn RecordSource, service: ServiceId) -> Servic
 
 pub(crate) fn set_identity(records: &mut dyn RecordSink, successor: ServiceId, first: ServiceId) {
     records.put(SUCCESSION, &postcard::to_stdvec(&(successor, first)).expect("plain data serializes"));
+}
+
+pub(crate) fn kept_failing(records: &dyn RecordSource) -> bool {
+    records.records(KEPT_FAILING.kind).next().is_some()
+}
+
+pub(crate) fn set_kept_failing(records: &mut dyn RecordSink, kept_failing: bool) {
+    if kept_failing { records.put(KEPT_FAILING, &[]) } else { records.delete(KEPT_FAILING) }
 }
 
 pub(crate) fn record(records: &dyn RecordSource) -> Record {

@@ -27,7 +27,8 @@ impl Service {
     /// How far that goes, if a recovery could go on from it.
     pub fn surviving(&self, replica: &Replica) -> Option<Surviving> {
         let Position { term, index } = replica.last();
-        (index > 0 && replica.mark().is_some()).then_some(Surviving { term, index, was_set_aside: false })
+        let copy = Surviving { term, index, was_set_aside: false, keeps_failing: replica.keeps_failing() };
+        (index > 0 && replica.mark().is_some()).then_some(copy)
     }
 
     /// Only begins it. If it fails later, the reader finds it cut off.

@@ -155,6 +155,10 @@ impl Kernel {
         self.with_stack(|stack| stack.abort_all(now));
     }
 
+    pub fn drop_unread_input(&mut self) {
+        self.with_stack(|stack| stack.drop_unread_input());
+    }
+
     /// Whether the program has ended, and peers are still taking what it wrote.
     pub fn has_last_readers(&self) -> bool {
         self.exit_status().is_some() && self.net.stack.has_readers()

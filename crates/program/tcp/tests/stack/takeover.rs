@@ -155,6 +155,20 @@ fn aborting_resets_connections_and_keeps_listeners() {
 }
 
 #[test]
+fn unread_input_outlasts_an_abort_unless_it_is_dropped() {
+    for is_dropped in [false, true] {
+        let (mut script, id) = Script::connected();
+        script.inject("F. 1:6 ack 1");
+        script.stack.abort_all(script.now);
+        if is_dropped {
+            script.stack.drop_unread_input();
+        }
+        assert_eq!(script.stack.info(id).unread, if is_dropped { 0 } else { 5 });
+        assert_eq!(script.read(id).err(), is_dropped.then_some(Error::ConnectionReset));
+    }
+}
+
+#[test]
 fn a_takeover_repeats_no_datagram() {
     let mut script = Script::listening();
     let id = script.stack.open(Protocol::Udp, Family::V4);

@@ -59,7 +59,7 @@ fn members_of(set: u8) -> impl Iterator<Item = usize> {
     (0..MACHINES).filter(move |index| set & 1 << index != 0)
 }
 
-const COPY: Surviving = Surviving { term: Term(1), index: 1, was_set_aside: false };
+const COPY: Surviving = Surviving { term: Term(1), index: 1, was_set_aside: false, keeps_failing: false };
 
 impl Origin {
     fn of(recovery: &Recovery) -> Self {
