@@ -120,6 +120,12 @@ impl<P: Packet> Link<P> {
         sent_at
     }
 
+    pub fn doubt(&mut self, serial: u64) {
+        if let Ok(place) = self.unconfirmed.binary_search_by_key(&serial, |sent| sent.serial) {
+            self.unconfirmed[place].skipped = true;
+        }
+    }
+
     pub fn may_lack(&self, flow: Flow) -> bool {
         self.unconfirmed.iter().any(|sent| sent.packet.headers().outbound_flow() == flow)
     }

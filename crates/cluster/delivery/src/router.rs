@@ -235,6 +235,11 @@ impl<P: Packet> Router<P> {
         self.events.push_back(Event::Send { link: id, way: link.way, serial, packet });
     }
 
+    /// The packet may well be refused, so it has arrived only if its gateway says so.
+    pub fn doubt(&mut self, link: LinkId, serial: u64) {
+        self.links[link.0].doubt(serial);
+    }
+
     /// Follows up output that a gateway hasn't confirmed, and in the end sends it through another. `backups` can relay.
     pub fn watch(&mut self, now: Moment, backups: impl Iterator<Item = NodeId> + Clone) {
         if now >= self.began + TIME_TO_REPLAY {

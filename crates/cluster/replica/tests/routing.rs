@@ -230,6 +230,23 @@ fn a_message_that_has_lain_on_its_way_is_known_to_be_old_but_a_clocks_step_is_fo
 }
 
 #[test]
+fn a_burst_that_a_backup_passes_on_with_a_stale_grant_is_sent_again_though_later_packets_get_out() {
+    let mut bench = Bench::new(Scope::Shared);
+    let packet = InboundBody::Packet(segment(CLIENT, SERVICE, ACK, 1, 1, b""));
+    let message = bench.message(0, Duration::ZERO, packet);
+    bench.replicas[1].handle(bench.now, message);
+    bench.wait_ms(5000);
+    bench.edges[0].is_slow = true;
+    let burst = (0..50).map(|sequence| segment(SERVICE, CLIENT, ACK, 1 + sequence, 1, b"x"));
+    assert_eq!(bench.service_cuts(burst.collect(), 10), [50, 0]);
+    // It lets out only the last.
+    bench.edges[0].admitted.insert(50);
+    bench.edges[0].is_slow = false;
+    bench.wait_ms(200);
+    assert_eq!(bench.edges[0].packets, 49);
+}
+
+#[test]
 fn a_packet_goes_on_ageing_while_the_primary_stands_still_with_it() {
     let mut bench = Bench::new(Scope::Shared);
     bench.client_sends(0, ACK, 1, 1);

@@ -5,16 +5,17 @@ use std::collections::VecDeque;
 use delivery::Way;
 use state::Moment;
 use wire::GatewayId;
-use wire::traffic::Stamp;
+use wire::traffic::{LONGEST_LEASE, Stamp};
 
 /// Stamps that wait for a majority. When there are more, the newest stand in for the others.
 const MAX_STAMPS: usize = 16;
 
 pub(super) struct Lease {
     pub gateway: GatewayId,
-    /// Each with the round that must be confirmed before it becomes the grant.
-    stamps: VecDeque<(u64, Stamp)>,
+    /// Each with the round that must be confirmed before it becomes the grant, and when it came.
+    stamps: VecDeque<(u64, Moment, Stamp)>,
     pub grant: Option<Stamp>,
+    grant_came: Moment,
     asks: Vec<(u64, Way)>,
     /// No grant of this term lasts beyond this.
     pub leased_until: Moment,
@@ -26,6 +27,7 @@ impl Lease {
             gateway,
             stamps: VecDeque::new(),
             grant: None,
+            grant_came: Moment::default(),
             asks: Vec::new(),
             leased_until: Moment::default(),
         }
@@ -36,7 +38,7 @@ impl Lease {
         if self.stamps.len() == MAX_STAMPS {
             self.stamps.pop_back();
         }
-        self.stamps.push_back((round, stamp));
+        self.stamps.push_back((round, now, stamp));
         self.leased_until = self.leased_until.max(now + stamp.lease());
     }
 
@@ -50,6 +52,11 @@ impl Lease {
         is_repeat
     }
 
+    /// If not, the gateway may refuse what a backup passes on, since nothing shows how old that is.
+    pub fn has_recent_grant(&self, now: Moment) -> bool {
+        self.grant.is_some() && now < self.grant_came + LONGEST_LEASE
+    }
+
     pub fn is_due(&self, confirmed: u64) -> bool {
         self.stamps.front().is_some_and(|(round, ..)| *round <= confirmed)
             || self.asks.iter().any(|(round, _)| *round <= confirmed)
@@ -57,8 +64,8 @@ impl Lease {
 
     /// Grants what a majority has confirmed, and returns the ways by which an answer is due.
     pub fn confirm_round(&mut self, confirmed: u64) -> Vec<Way> {
-        while let Some((_, stamp)) = self.stamps.pop_front_if(|(round, _)| *round <= confirmed) {
-            self.grant = Some(stamp);
+        while let Some((_, came, stamp)) = self.stamps.pop_front_if(|(round, ..)| *round <= confirmed) {
+            (self.grant, self.grant_came) = (Some(stamp), came);
         }
         self.asks.extract_if(.., |(round, _)| *round <= confirmed).map(|(_, way)| way).collect()
     }

@@ -133,7 +133,7 @@ impl Output {
             _ => {}
         }
         self.router.on_gateway(now, id, way, is_current, message);
-        self.follow_router(local);
+        self.follow_router(now, local);
     }
 
     pub fn tell(&self, local: &mut Local, gateway: GatewayId, body: OutboundBody) {
@@ -165,17 +165,21 @@ impl Output {
             self.router.send(now, packet);
         }
         self.router.search(now, &local.gateways, backups);
-        self.follow_router(local);
+        self.follow_router(now, local);
         self.router.next_deadline().into_iter().for_each(|deadline| local.wake_at(deadline));
     }
 
-    fn follow_router(&mut self, local: &mut Local) {
+    fn follow_router(&mut self, now: Moment, local: &mut Local) {
         while let Some(event) = self.router.poll() {
             match event {
                 Event::Send { link, way, serial, packet } => {
                     let Lease { gateway, grant, .. } = self.granted[link.0];
                     // One that has been taken off is given up like a dead one.
-                    if is_enrolled(local, gateway) {
+                    let is_enrolled = is_enrolled(local, gateway);
+                    if !is_enrolled || (way.is_some() && !self.granted[link.0].has_recent_grant(now)) {
+                        self.router.doubt(link, serial);
+                    }
+                    if is_enrolled {
                         let body = OutboundBody::Packet { serial, packet: packet.bytes().clone() };
                         send(local, [gateway], way, grant, body);
                     }
