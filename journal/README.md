@@ -69,6 +69,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Keeping a vote through a restart](keeping-the-vote.md). A marker in memory vouches for the disk; a full disk or a failed sandbox ends no replica.
 - [Fewer syncs in a row after a restart](syncs-in-a-row.md). Six became four, and the simulator counts them.
 - [Witnesses are the gateways that a group uses](witnesses-in-use.md). Dropping a silent one, and the simpler rule that the model refuted.
+- [A lease ends when its holder shows the new term](leases-that-end-early.md). Appends and votes name the holders.
 - [A model of records, founding and recovery](model-of-authority.md). What it found, and why a restored etcd can let a forgotten gateway vouch.
 - [Changed and deleted tests](changed-tests.md). An independent check by a model of whether each is as strict as before.
 - [Deleting timelines and trials](no-timelines.md). The migration, control in the simulator, and the tests that were replaced.

@@ -143,7 +143,7 @@ impl Replica {
         &mut self,
         now: Moment,
         from: Member,
-        leader_state: LeaderState,
+        leader_state: &LeaderState,
     ) -> Option<&mut Following> {
         let term = self.local.term();
         if leader_state.term < term {
@@ -161,7 +161,7 @@ impl Replica {
         }
         self.shed_old_roles();
         let local = &mut self.local;
-        local.note_leases(now, leader_state.leases);
+        local.backed.note(now, &leader_state.leases);
         // All that earlier terms have committed comes before a term's first entry.
         let committed = local.consensus.committed_position();
         local.forked |= committed.term < leader_state.term && committed.index >= leader_state.opening;
@@ -190,7 +190,7 @@ impl Replica {
     }
 
     pub(crate) fn on_probe(&mut self, now: Moment, from: Member, leader_state: LeaderState) {
-        if let Some(following) = self.on_leader_state(now, from, leader_state) {
+        if let Some(following) = self.on_leader_state(now, from, &leader_state) {
             following.ack_due = true;
             self.commit_heard();
         }
@@ -206,7 +206,7 @@ impl Replica {
         entries: Vec<Entry>,
     ) {
         let is_check = entries.is_empty();
-        if self.on_leader_state(now, from, leader_state).is_none() {
+        if self.on_leader_state(now, from, &leader_state).is_none() {
             return;
         }
         let outcome = self.offer_entries(previous, entries);

@@ -26,7 +26,7 @@ impl Replica {
         base: Position,
         source: NodeId,
     ) {
-        let Some(following) = self.on_leader_state(now, from, leader_state) else { return };
+        let Some(following) = self.on_leader_state(now, from, &leader_state) else { return };
         following.ack_due = true;
         let local = &mut self.local;
         let has_base = local.log().contains(base) || local.consensus.committed() > base.index;

@@ -11,6 +11,7 @@ use wire::Term;
 
 use crate::backup::Following;
 use crate::consensus::RaftRole;
+use crate::fence::Fence;
 use crate::local::Local;
 use crate::membership::Member;
 use crate::message::{Body, Handover, Leases};
@@ -39,7 +40,7 @@ pub(crate) struct Election {
     /// Until then a candidate keeps asking for votes in its term, and doesn't start another.
     candidacy_ends: Moment,
     /// What the last primary said about leases, and the one term that this is good for.
-    handed_over: Option<(Term, Leases)>,
+    handed_over: Option<(Term, Fence)>,
     /// The last term that this replica has voted in since it had a primary, and how many came before that.
     unfinished: Option<(Term, u32)>,
     /// When it last got a primary, and what that was then.
@@ -48,6 +49,8 @@ pub(crate) struct Election {
     answered: Vec<Member>,
     /// How often it has handed over since it last followed another.
     handovers: u32,
+    /// The last pre-vote that came while it still trusted its primary. Its own doubts are often only a moment away.
+    early: Option<(Moment, Member, Term, Position)>,
     noise: u64,
 }
 
@@ -63,6 +66,7 @@ impl Election {
             finished: None,
             answered: Vec::new(),
             handovers: 0,
+            early: None,
             noise: id.number(),
         }
     }
@@ -103,6 +107,11 @@ impl Replica {
             let just_finished = self.election.unfinished.take().map(|terms| (now, terms));
             self.election.finished = just_finished.or(self.election.finished);
             self.election.handovers *= u32::from(self.part.primary().is_some());
+        }
+        if self.trusted(now).is_none()
+            && let Some((_, from, term, last)) = self.election.early.take().filter(|(at, ..)| now < *at + LAST_RETRY)
+        {
+            self.on_request_vote(now, from, true, term, last);
         }
         let has_waited = self.local.is_due(now, self.backoff.until());
         if self.part.primary().is_some() || self.trusted(now).is_some() || !has_waited || !self.may_campaign()
@@ -173,12 +182,13 @@ impl Replica {
         last: Position,
     ) {
         if pre_vote && !self.shares_doubts(now, from, term) {
+            self.election.early = self.trusted(now).map(|_| (now, from, term, last));
             return;
         }
         let my_rank = self.rank(self.local.me());
         let (answer_term, granted) = self.local.consensus.consider(from.id, pre_vote, term, last);
         self.shed_old_roles();
-        let leases = self.local.leases_until - now;
+        let leases = self.local.backed.leases(now);
         self.local.send(from, Body::Vote { pre_vote, term: answer_term, granted, leases });
 
         let own_last = self.local.log().last();
@@ -222,7 +232,7 @@ impl Replica {
         pre_vote: bool,
         term: Term,
         granted: bool,
-        leases: Duration,
+        leases: Leases,
     ) {
         let before = self.local.consensus.role();
         // Trust may have returned, or a copy begun, since the votes were asked for.
@@ -231,7 +241,7 @@ impl Replica {
             return;
         }
         if granted && !pre_vote {
-            self.local.note_leases(now, leases);
+            self.local.backed.note(now, &leases);
         }
         if !pre_vote && term == self.local.term() && !self.election.answered.contains(&from) {
             self.election.answered.push(from);
@@ -346,7 +356,9 @@ impl Replica {
             self.commit_heard();
             self.local.consensus.campaign(false);
             self.election.note_handover(now);
-            self.election.handed_over = Some((self.local.term(), handover.leases));
+            let mut fence = Fence::default();
+            fence.note(now, &handover.leases);
+            self.election.handed_over = Some((self.local.term(), fence));
             self.stand(now);
         }
     }

@@ -23,6 +23,7 @@ mod disk;
 mod election;
 mod entry;
 mod evidence;
+mod fence;
 mod founding;
 mod gone;
 mod inquiry;

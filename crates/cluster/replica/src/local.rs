@@ -1,12 +1,10 @@
 //! What a replica has in every role: its log, its disk, what it has been told, and its way out.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use detector::settings::replica::OVERDUE;
 use sabotage::Bug;
 use state::Moment;
-use wire::traffic::LONGEST_LEASE;
 use wire::witness::Record;
 use wire::{Durability, GatewayId, NodeId, Term};
 
@@ -15,6 +13,7 @@ use crate::copy::Copying;
 use crate::disk::{Disk, HardState};
 use crate::entry::{Kind, Summary};
 use crate::evidence::Evidence;
+use crate::fence::Fence;
 use crate::log::Log;
 use crate::membership::{Member, Membership, StoreIdentity};
 use crate::message::{Body, Hello, ImageState, PeerState};
@@ -53,8 +52,8 @@ pub(crate) struct Local {
     pub electable: bool,
     /// See [`PeerState::cannot_save`].
     pub cannot_save: bool,
-    /// Every lease that this replica helped to grant has run out by then.
-    pub leases_until: Moment,
+    /// Every lease that this replica has helped to grant.
+    pub backed: Fence,
 
     pub desired: Option<Desired>,
     pub suspended: bool,
@@ -128,7 +127,7 @@ impl Local {
             handed_over: false,
             electable: false,
             cannot_save: false,
-            leases_until: Moment::default(),
+            backed: Fence::default(),
             desired: None,
             suspended: false,
             resigning: false,
@@ -273,10 +272,6 @@ impl Local {
         true
     }
 
-    pub fn note_leases(&mut self, now: Moment, remaining: Duration) {
-        self.leases_until = self.leases_until.max(now + remaining.min(LONGEST_LEASE));
-    }
-
     pub fn propose(&mut self, kind: Kind, content: Vec<u8>) -> u64 {
         let entry = self.consensus.propose(kind, content);
         self.disk.note_entry(entry);
@@ -338,7 +333,7 @@ impl Local {
                 if let Action::Send { message, .. } = &mut action
                     && let Body::Vote { leases, .. } | Body::Rallied { leases, .. } = &mut message.body
                 {
-                    *leases = self.leases_until - now;
+                    *leases = self.backed.leases(now);
                 }
                 self.actions.push_back(action);
             }

@@ -49,12 +49,12 @@ pub(crate) enum Body {
         term: Term,
         last: Position,
     },
-    /// `leases` is how long leases that the voter helped to grant may still run.
+    /// `leases` are those that the voter has helped to grant.
     Vote {
         pre_vote: bool,
         term: Term,
         granted: bool,
-        leases: Duration,
+        leases: Leases,
     },
     Handover(Box<Handover>),
 
@@ -66,7 +66,7 @@ pub(crate) enum Body {
     },
     Rallied {
         term: Term,
-        leases: Duration,
+        leases: Leases,
     },
     /// The membership at `index`, made for placement `generation`, is complete without the receiver, says the primary of `term`.
     Dismiss {
@@ -87,7 +87,7 @@ pub(crate) enum Body {
 }
 
 /// In every message by which a primary leads.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LeaderState {
     pub term: Term,
     /// The index of the term's first entry.
@@ -97,8 +97,8 @@ pub(crate) struct LeaderState {
     pub floor: u64,
     /// A majority that repeats this number confirms the leases that were asked for before it.
     pub round: u64,
-    /// How long those leases, and all earlier ones, may still run.
-    pub leases: Duration,
+    /// Those leases, and all earlier ones that may still run.
+    pub leases: Leases,
     /// The primary hears no majority, so the backups should elect another if they can.
     pub isolated: bool,
 }
@@ -145,6 +145,17 @@ pub(crate) struct Handover {
 pub(crate) struct Leases {
     pub known: Vec<(GatewayId, Duration)>,
     pub unknown: Duration,
+}
+
+impl Leases {
+    const MOST_IN_AN_APPEND: usize = 16;
+
+    /// Short enough for every append. The leases of any more holders are waited out.
+    pub fn abridged(mut self) -> Self {
+        let unnamed = self.known.drain(self.known.len().min(Self::MOST_IN_AN_APPEND)..);
+        self.unknown = unnamed.map(|(_, remaining)| remaining).fold(self.unknown, Duration::max);
+        self
+    }
 }
 
 /// Who runs on a node, and what it has.

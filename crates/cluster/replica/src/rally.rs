@@ -17,7 +17,7 @@ use crate::election::CANDIDACY;
 use crate::entry::is_valid_term;
 use crate::inquiry::Inquiry;
 use crate::membership::{Member, Membership};
-use crate::message::{Body, PeerState};
+use crate::message::{Body, Leases, PeerState};
 use crate::part::Part;
 use crate::regroup::Regroup;
 use crate::{Holding, ORDER_LASTS, Position, Refusal, Replica};
@@ -357,7 +357,7 @@ impl Replica {
         }
         if rally.proof == Proof::Gateways {
             // The missing voter may be a living primary. It has no majority now, but may still have leases.
-            if rally.inquiry.is_none() && !local.is_due(now, local.leases_until) {
+            if rally.inquiry.is_none() && !local.is_due(now, local.backed.passes_at()) {
                 return;
             }
             let (service, candidate) = (local.config.service, local.config.id.number());
@@ -382,7 +382,7 @@ impl Replica {
         self.local.consensus.pledge(term, candidate.id);
         self.shed_old_roles();
         // This replica's predecessor may have backed a lease just before it ended.
-        self.local.note_leases(now, self.regroup.started + LONGEST_LEASE - now);
+        self.local.backed.note_unknown(now, self.regroup.started + LONGEST_LEASE - now);
     }
 
     pub(crate) fn on_rally(&mut self, now: Moment, from: Member, term: Term, last: Position) {
@@ -398,15 +398,15 @@ impl Replica {
             self.part = Part::Seeking;
         }
         if (self.local.term(), self.local.consensus.vote()) == (term, Some(from.id)) {
-            self.local.send(from, Body::Rallied { term, leases: self.local.leases_until - now });
+            self.local.send(from, Body::Rallied { term, leases: self.local.backed.leases(now) });
         }
     }
 
-    pub(crate) fn on_rallied(&mut self, now: Moment, from: Member, term: Term, leases: Duration) {
+    pub(crate) fn on_rallied(&mut self, now: Moment, from: Member, term: Term, leases: Leases) {
         if let Some(rally) = self.part.rally_mut().filter(|it| it.term == term && it.awaited.contains(&from))
         {
             rally.awaited.retain(|heir| *heir != from);
-            self.local.note_leases(now, leases);
+            self.local.backed.note(now, &leases);
         }
     }
 }

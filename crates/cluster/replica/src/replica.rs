@@ -10,9 +10,10 @@ use wire::{Durability, GatewayId, NodeId, Term};
 use crate::backoff::Backoff;
 use crate::consensus::RaftRole;
 use crate::election::Election;
+use crate::fence::Fence;
 use crate::local::Local;
 use crate::membership::{Member, Membership};
-use crate::message::{Body, Leases};
+use crate::message::Body;
 use crate::part::Part;
 use crate::primary::{Primary, spare_witnesses};
 use crate::regroup::Regroup;
@@ -43,7 +44,7 @@ impl Replica {
         let mut local = Local::new(config, saved)?;
         if local.is_resumed {
             // It may have backed a lease just before it ended.
-            local.note_leases(now, LONGEST_LEASE);
+            local.backed.note_unknown(now, LONGEST_LEASE);
         }
         Ok(Self {
             election: Election::new(local.config.id),
@@ -319,7 +320,7 @@ impl Replica {
 
     fn leases_end(&self) -> Moment {
         let own = self.part.primary().into_iter().map(Primary::leases_until);
-        own.fold(self.local.leases_until.max(self.regroup.started + LONGEST_LEASE), Moment::max)
+        own.fold(self.local.backed.passes_at().max(self.regroup.started + LONGEST_LEASE), Moment::max)
     }
 
     fn on_message(&mut self, now: Moment, node: NodeId, message: Message) {
@@ -454,13 +455,13 @@ impl Replica {
     }
 
     /// Begins the term that Raft has just won or seized.
-    pub(crate) fn lead(&mut self, now: Moment, membership: &Membership, handed_over: Option<Leases>) {
+    pub(crate) fn lead(&mut self, now: Moment, membership: &Membership, handed_over: Option<Fence>) {
         let local = &mut self.local;
         (local.follows, local.reached, local.forked) = (local.log().last(), 0, false);
         let secret = membership.secret.or(Some(local.config.secret));
         local.disk.note_entry(local.consensus.open_term(&Membership { secret, ..membership.clone() }));
         (local.authored, local.handed_over) = (Some(local.term()), handed_over.is_some());
-        let leases = handed_over.unwrap_or(Leases { known: Vec::new(), unknown: local.leases_until - now });
+        let leases = handed_over.unwrap_or_else(|| local.backed.clone());
         self.part =
             Part::Leading(Primary::new(now, local, leases, self.election.slowness().unwrap_or(1)).into());
         self.backoff.note_promoted();

@@ -17,8 +17,6 @@ pub(super) struct Lease {
     pub grant: Option<Stamp>,
     grant_came: Moment,
     asks: Vec<(u64, Way)>,
-    /// No grant of this term lasts beyond this.
-    pub leased_until: Moment,
 }
 
 impl Lease {
@@ -29,17 +27,14 @@ impl Lease {
             grant: None,
             grant_came: Moment::default(),
             asks: Vec::new(),
-            leased_until: Moment::default(),
         }
     }
 
-    /// The stamp was made before `now`, so its lease ends before `now` plus its length.
     pub fn note_stamp(&mut self, now: Moment, round: u64, stamp: Stamp) {
         if self.stamps.len() == MAX_STAMPS {
             self.stamps.pop_back();
         }
         self.stamps.push_back((round, now, stamp));
-        self.leased_until = self.leased_until.max(now + stamp.lease());
     }
 
     /// Returns whether an earlier one by that way still waits.

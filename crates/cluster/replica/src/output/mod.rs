@@ -1,7 +1,6 @@
 //! The primary's side of the gateways. A packet is held until its epoch commits and the fence has passed,
 //! and then goes to the gateway that the `delivery` crate picks, along with that gateway's lease.
 
-mod fence;
 mod held;
 mod lease;
 
@@ -14,10 +13,10 @@ use state::Moment;
 use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody, Stamp};
 use wire::{GatewayId, NodeId};
 
-use self::fence::Fence;
 use self::held::{Held, Released};
 use self::lease::Lease;
 use crate::Action;
+use crate::fence::Fence;
 use crate::local::Local;
 use crate::message::{Body, Leases};
 use crate::primary::is_enrolled;
@@ -39,22 +38,22 @@ pub(crate) struct Output {
     router: Router<Released>,
     /// Grows with each stamp, so that a leader_state with this number was sent after the stamp came.
     round: u64,
-    /// No lease of this term lasts beyond this.
-    granted_until: Moment,
+    /// Every lease of this term.
+    own: Fence,
 }
 
 impl Output {
-    pub fn new(now: Moment, earlier: Leases) -> Self {
+    pub fn new(now: Moment, earlier: Fence) -> Self {
         Self {
             held: Held::default(),
-            fence: Fence::new(now, earlier),
+            fence: earlier,
             next_fence_probe: now,
             since: now,
             next_announcement: now,
             granted: Vec::new(),
             router: Router::new(now),
             round: 0,
-            granted_until: now,
+            own: Fence::default(),
         }
     }
 
@@ -68,14 +67,17 @@ impl Output {
 
     /// When the last lease ends, of this term or an earlier one.
     pub fn leases_until(&self) -> Moment {
-        self.granted_until.max(self.fence.passes_at())
+        self.own.passes_at().max(self.fence.passes_at())
     }
 
     pub fn leases(&self, now: Moment) -> Leases {
-        let mut leases = self.fence.leases(now);
-        let running = self.granted.iter().filter(|lease| now < lease.leased_until);
-        leases.known.extend(running.map(|lease| (lease.gateway, lease.leased_until - now)));
-        leases
+        let (mut leases, own) = (self.fence.leases(now), self.own.leases(now));
+        leases.known.extend(own.known);
+        Leases { unknown: leases.unknown.max(own.unknown), ..leases }
+    }
+
+    pub fn pass_on_leases(&self, backed: &mut Fence) {
+        [&self.fence, &self.own].into_iter().for_each(|it| backed.include(it));
     }
 
     pub fn hold(&mut self, index: u64, packets: Vec<Bytes>) {
@@ -116,7 +118,8 @@ impl Output {
         let lease = &mut self.granted[id.0];
         self.round += 1;
         lease.note_stamp(now, self.round, message.stamp);
-        self.granted_until = self.granted_until.max(lease.leased_until);
+        // The stamp was made before `now`, so its lease ends before `now` plus its length.
+        self.own.note_holder(now, gateway, message.stamp.lease());
         let is_current = message.term == local.term();
         if is_current {
             self.fence.note_current(gateway);

@@ -239,7 +239,7 @@ impl Feed {
     }
 
     /// Sends whatever is due. `source` is where a copy should come from.
-    pub fn send(&mut self, now: Moment, local: &mut Local, leader_state: LeaderState, source: NodeId) {
+    pub fn send(&mut self, now: Moment, local: &mut Local, leader_state: &LeaderState, source: NodeId) {
         let check = std::mem::take(&mut self.check_due) || self.next_check.is_some_and(|at| now >= at);
         let probe = std::mem::take(&mut self.probe_due);
         match self.member() {
@@ -272,7 +272,7 @@ impl Feed {
         now: Moment,
         local: &mut Local,
         to: Member,
-        leader_state: LeaderState,
+        leader_state: &LeaderState,
         source: NodeId,
         reasons: Reasons,
     ) {
@@ -286,23 +286,23 @@ impl Feed {
             // A probe overtakes entries that are still on their way, and an append can't.
             let in_transit = self.next - 1 > self.received.max(self.start);
             if reasons.probe || (reasons.check && in_transit) {
-                send(local, Body::Probe(leader_state));
+                send(local, Body::Probe(leader_state.clone()));
             }
             let mut must_append = reasons.check;
             while let Some(append) = self.next_append(local, leader_state, std::mem::take(&mut must_append)) {
                 send(local, append);
             }
         } else if reasons.check && self.image != ImageState::Copying && self.belongs(local) {
-            send(local, Body::Copy { leader_state, base, source });
+            send(local, Body::Copy { leader_state: leader_state.clone(), base, source });
         } else if reasons.check || reasons.probe {
-            send(local, Body::Probe(leader_state));
+            send(local, Body::Probe(leader_state.clone()));
         }
         if sent {
             self.owed_since.get_or_insert(now);
         }
     }
 
-    fn next_append(&mut self, local: &Local, leader_state: LeaderState, even_if_empty: bool) -> Option<Body> {
+    fn next_append(&mut self, local: &Local, leader_state: &LeaderState, even_if_empty: bool) -> Option<Body> {
         if self.spared && !even_if_empty {
             return None;
         }
@@ -322,7 +322,7 @@ impl Feed {
             self.next += 1;
         }
         (even_if_empty || !entries.is_empty()).then(|| Body::Append {
-            leader_state,
+            leader_state: leader_state.clone(),
             attempt: self.attempt,
             previous,
             evidence: std::mem::take(&mut self.evidence_due).then(|| local.evidence.clone().into()),

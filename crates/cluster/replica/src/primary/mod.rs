@@ -24,6 +24,7 @@ pub(crate) use self::roll_call::spare_witnesses;
 use self::witness::{Witnesses, fit_to_record, is_forgotten};
 pub(crate) use self::witness::is_enrolled;
 use crate::entry::{Kind, LastEpoch};
+use crate::fence::Fence;
 use crate::local::Local;
 use crate::membership::Member;
 use crate::message::{Ack, Body, LeaderState, Leases};
@@ -59,7 +60,7 @@ pub(crate) struct Primary {
 }
 
 impl Primary {
-    pub fn new(now: Moment, local: &Local, leases: Leases, slowness: u32) -> Self {
+    pub fn new(now: Moment, local: &Local, leases: Fence, slowness: u32) -> Self {
         let opening = local.log().last().index;
         let mut primary = Self {
             opening,
@@ -253,7 +254,7 @@ impl Primary {
 
     /// Output that is still held goes with `self`.
     pub fn demote(self, local: &mut Local) {
-        local.leases_until = local.leases_until.max(self.output.leases_until());
+        self.output.pass_on_leases(&mut local.backed);
         if self.running {
             local.actions.push_back(Action::Demote);
         }
@@ -404,7 +405,7 @@ impl Primary {
             committed: local.consensus.committed(),
             floor,
             round: self.output.round(),
-            leases: self.output.leases_until() - now,
+            leases: self.output.leases(now).abridged(),
             isolated: self.isolated,
         };
         // Copies come from a backup where they can, to spare the primary's link. A slow one could not spare its own.
@@ -423,7 +424,7 @@ impl Primary {
         let spared = self.hedge.spared(now, local, &self.feeds, hurry);
         for feed in &mut self.feeds {
             feed.spared = Some(feed.node) == spared;
-            feed.send(now, local, leader_state, source);
+            feed.send(now, local, &leader_state, source);
         }
     }
 

@@ -489,7 +489,7 @@ fn a_copy_that_a_rally_did_without_takes_no_increment() {
         committed: base.index,
         floor: base.index,
         round: 0,
-        leases: Duration::ZERO,
+        leases: Default::default(),
         isolated: false,
     };
     let body = Body::Copy { leader_state, base, source: node(2) };
@@ -531,7 +531,8 @@ fn two_disks_whose_syncs_take_three_seconds_seat_a_backup_that_has_rebooted() {
         serves
     };
     assert!(serves([3141, 19, 2839, 0]));
-    let verdict = serves([3972, 79, 2931, 0]).then_some(()).ok_or("it held for two minutes".into());
+    assert!(serves([3972, 79, 2931, 0]));
+    let verdict = serves([3962, 5, 2899, 0]).then_some(()).ok_or("it held for two minutes".into());
     known_bug::shows("endless-election", verdict);
 }
 
@@ -606,7 +607,7 @@ fn a_gateway_that_claims_to_have_backed_the_last_term_does_not_put_off_an_operat
 fn the_time_that_a_vote_waits_for_its_disk_counts_against_the_leases_that_it_names() {
     let mut group = Group::of_three();
     let (asked, voter) = (group.now, group.replicas[1].as_mut().unwrap());
-    voter.local.note_leases(asked, Duration::from_millis(1000));
+    voter.local.backed.note_unknown(asked, Duration::from_millis(1000));
     let body =
         Body::RequestVote { pre_vote: false, term: Term(voter.status().term.0 + 1), last: voter.last() };
     let message = Message { from: ReplicaId::new(99), to: None, committed: Position::default(), body };
@@ -623,7 +624,7 @@ fn the_time_that_a_vote_waits_for_its_disk_counts_against_the_leases_that_it_nam
         }
         _ => None,
     });
-    assert_eq!(leases, Some(Duration::from_millis(300)));
+    assert_eq!(leases.map(|it| it.unknown), Some(Duration::from_millis(300)));
 }
 
 #[test]

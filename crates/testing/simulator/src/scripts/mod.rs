@@ -1,5 +1,6 @@
 //! The rare orders of events that the witness is for, played on purpose. The oracle watches them as it does a storm.
 
+mod leases;
 mod recoveries;
 mod witnesses;
 

@@ -15,6 +15,11 @@ const GATEWAYS: usize = 2;
 enum Flaw {
     GrantWithoutMajority,
     VotesOmitLeases,
+    /// A candidate takes the longest span among its votes, but only the holders that it knows of itself.
+    VotesOmitHolders,
+    /// A gateway shows the new term while it can still let out packets of the old one.
+    TermIsShownTooSoon,
+    ResumedVoterForgetsLeases,
     HandoverOmitsLeases,
     RallyForgetsLeases,
     RestartedGatewayTakesOldGrants,
@@ -24,6 +29,8 @@ enum Flaw {
 struct Fencing {
     gateways: usize,
     lease: u8,
+    /// Whether replicas that restart keep their votes.
+    resumes: bool,
     flaw: Option<Flaw>,
 }
 
@@ -41,13 +48,18 @@ struct Replica {
     term: u8,
     leads: bool,
     has_restarted: bool,
-    /// How long any lease that it knows of may run.
-    leases: u8,
-    /// On a primary: earlier terms' leases, of unknown holders and of each gateway.
-    unknown: u8,
-    known: [u8; GATEWAYS],
+    /// Every lease that it has helped to grant.
+    backed: Leases,
+    /// On a primary: those of earlier terms.
+    fence: Leases,
     /// On a primary: the last stamp from each gateway.
     stamps: [u8; GATEWAYS],
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+struct Leases {
+    unknown: u8,
+    known: [u8; GATEWAYS],
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
@@ -89,6 +101,8 @@ enum Step {
     Release(usize),
     RestartGateway(usize),
     RestartReplica(usize),
+    /// Only its process restarts, so it keeps its vote.
+    Resume(usize),
 }
 
 impl Fencing {
@@ -97,16 +111,33 @@ impl Fencing {
     }
 }
 
+impl Leases {
+    fn and(self, other: Self) -> Self {
+        let unknown = self.unknown.max(other.unknown);
+        let known = std::array::from_fn(|gateway| self.known[gateway].max(other.known[gateway]));
+        // Fewer states tell the same story.
+        Self { unknown, known: known.map(|span| if span > unknown { span } else { 0 }) }
+    }
+
+    fn spans(&mut self) -> impl Iterator<Item = &mut u8> {
+        self.known.iter_mut().chain([&mut self.unknown])
+    }
+}
+
 impl Replica {
     fn enter(&mut self, term: u8) {
         if term > self.term {
-            *self = Self { term, leases: self.leases, has_restarted: self.has_restarted, ..Self::default() };
+            *self = Self { term, backed: self.backed.and(self.told()), has_restarted: self.has_restarted, ..Self::default() };
         }
     }
 
-    fn lead(&mut self, unknown: u8, known: [u8; GATEWAYS]) {
-        (self.leads, self.unknown, self.known) = (true, unknown, known);
-        self.leases = known.into_iter().fold(self.leases.max(unknown), u8::max);
+    /// What a primary's messages say.
+    fn told(&self) -> Leases {
+        self.fence.and(Leases { unknown: 0, known: self.stamps })
+    }
+
+    fn lead(&mut self, fence: Leases) {
+        (self.leads, self.fence) = (true, fence);
     }
 }
 
@@ -120,12 +151,7 @@ impl Gateway {
 
 impl State {
     fn tick(&mut self) {
-        let of_replicas = self.replicas.iter_mut().flat_map(|replica| {
-            [&mut replica.leases, &mut replica.unknown]
-                .into_iter()
-                .chain(&mut replica.known)
-                .chain(&mut replica.stamps)
-        });
+        let of_replicas = self.replicas.iter_mut().flat_map(|it| it.backed.spans().chain(it.fence.spans()).chain(&mut it.stamps));
         of_replicas.for_each(|span| *span = span.saturating_sub(1));
         for gateway in &mut self.gateways {
             gateway.lease = gateway.lease.saturating_sub(1);
@@ -134,12 +160,12 @@ impl State {
         }
     }
 
-    /// Moves the voters into the term after the first one's, and returns the longest lease that they know of.
-    fn ballot(&mut self, voters: &[usize]) -> Option<u8> {
+    /// Moves the voters into the term after the first one's, and returns the leases that they know of.
+    fn ballot(&mut self, voters: &[usize]) -> Option<Leases> {
         let term = self.replicas[voters[0]].term + 1;
         (term <= LAST_TERM && voters.iter().all(|voter| self.replicas[*voter].term < term)).then_some(())?;
         voters.iter().for_each(|voter| self.replicas[*voter].enter(term));
-        voters.iter().map(|voter| self.replicas[*voter].leases).max()
+        voters.iter().map(|voter| self.replicas[*voter].backed).reduce(Leases::and)
     }
 }
 
@@ -163,7 +189,7 @@ impl Model for Fencing {
         let has_vote = |index: &usize| !state.replicas[*index].has_restarted;
         for one in 0..REPLICAS {
             let others = (0..REPLICAS).filter(|other| *other != one).filter(has_vote);
-            steps.push(Step::RestartReplica(one));
+            steps.push(if self.resumes { Step::Resume(one) } else { Step::RestartReplica(one) });
             steps.extend((!has_vote(&one)).then_some(Step::Rally(one)));
             if state.replicas[one].leads {
                 let primary = one;
@@ -182,20 +208,18 @@ impl Model for Fencing {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = state.clone();
         let State { replicas, gateways, releasing, restarts } = &mut next;
-        *restarts += u8::from(matches!(step, Step::RestartGateway(_) | Step::RestartReplica(_)));
+        *restarts += u8::from(matches!(step, Step::RestartGateway(_) | Step::RestartReplica(_) | Step::Resume(_)));
         (*restarts <= MAX_RESTARTS).then_some(())?;
         match step {
             Step::Tick => next.tick(),
-            Step::Stamp { gateway, primary } => {
-                (replicas[primary].stamps[gateway], replicas[primary].leases) = (self.lease, self.lease)
-            }
+            Step::Stamp { gateway, primary } => replicas[primary].stamps[gateway] = self.lease,
             Step::Round { gateway, primary, backup } => {
-                let Replica { term, leases, stamps, .. } = replicas[primary];
+                let Replica { term, stamps, .. } = replicas[primary];
                 (stamps[gateway] > 0
                     && (replicas[backup].term <= term || self.has(Flaw::GrantWithoutMajority)))
                 .then_some(())?;
                 replicas[backup].enter(term);
-                replicas[backup].leases = replicas[backup].leases.max(leases);
+                replicas[backup].backed = replicas[backup].backed.and(replicas[primary].told());
                 gateways[gateway].coming = Some((term, stamps[gateway]));
             }
             Step::GrantArrives(gateway) => {
@@ -205,30 +229,37 @@ impl Model for Fencing {
                 gateway.lease = gateway.lease.max(span);
             }
             Step::Probe { gateway, primary } => {
-                gateways[gateway].observe(replicas[primary].term);
-                replicas[primary].known[gateway] = 0;
+                if !self.has(Flaw::TermIsShownTooSoon) {
+                    gateways[gateway].observe(replicas[primary].term);
+                }
+                replicas[primary].fence.known[gateway] = 0;
             }
             Step::Elect { candidate, voter } => {
                 let leases = next.ballot(&[candidate, voter])?;
-                next.replicas[candidate]
-                    .lead(if self.has(Flaw::VotesOmitLeases) { 0 } else { leases }, [0; GATEWAYS]);
+                let own = next.replicas[candidate].backed;
+                let longest = leases.known.into_iter().max()?;
+                next.replicas[candidate].lead(match self.flaw {
+                    Some(Flaw::VotesOmitLeases) => Leases::default(),
+                    Some(Flaw::VotesOmitHolders) if own.known != [0; GATEWAYS] => {
+                        Leases { known: own.known.map(|span| if span > 0 { longest } else { 0 }), ..leases }
+                    }
+                    _ => leases,
+                });
             }
             Step::HandOver { primary, successor } => {
-                let Replica { term, unknown, known, stamps, .. } = replicas[primary];
-                (replicas[successor].term == term).then_some(())?;
+                let old = replicas[primary];
+                (replicas[successor].term == old.term).then_some(())?;
                 next.ballot(&[successor, primary])?;
-                let own = if self.has(Flaw::HandoverOmitsLeases) { [0; GATEWAYS] } else { stamps };
-                next.replicas[successor]
-                    .lead(unknown, std::array::from_fn(|gateway| known[gateway].max(own[gateway])));
+                next.replicas[successor].lead(if self.has(Flaw::HandoverOmitsLeases) { old.fence } else { old.told() });
             }
             Step::Rally(leader) => {
                 let leases = next.ballot(&[leader, 0, 1, 2])?;
                 next.replicas.iter_mut().for_each(|replica| replica.has_restarted = false);
-                next.replicas[leader].lead(leases, [0; GATEWAYS]);
+                next.replicas[leader].lead(leases);
             }
             Step::Release(primary) => {
-                let Replica { term, unknown, known, .. } = replicas[primary];
-                (unknown == 0 && known == [0; GATEWAYS]).then_some(())?;
+                let Replica { term, fence, .. } = replicas[primary];
+                (fence == Leases::default()).then_some(())?;
                 *releasing = term.max(*releasing);
             }
             Step::RestartGateway(gateway) => {
@@ -240,10 +271,13 @@ impl Model for Fencing {
                     replica.stamps[gateway] = replica.stamps[gateway].min(coming.map_or(0, |_| self.lease))
                 });
             }
-            Step::RestartReplica(index) => {
-                let leases = if self.has(Flaw::RallyForgetsLeases) { 0 } else { self.lease };
-                replicas[index] =
-                    Replica { term: replicas[index].term, has_restarted: true, leases, ..Replica::default() };
+            Step::RestartReplica(index) | Step::Resume(index) => {
+                let Replica { term, has_restarted, .. } = replicas[index];
+                let is_resumed = matches!(step, Step::Resume(_));
+                let flaw = if is_resumed { Flaw::ResumedVoterForgetsLeases } else { Flaw::RallyForgetsLeases };
+                let backed = Leases { unknown: if self.has(flaw) { 0 } else { self.lease }, ..Leases::default() };
+                let has_restarted = has_restarted || !is_resumed;
+                replicas[index] = Replica { term, has_restarted, backed, ..Replica::default() };
             }
         }
         Some(next)
@@ -264,8 +298,9 @@ impl Model for Fencing {
 
 #[test]
 fn no_gateway_admits_an_old_term_once_a_new_one_releases() {
-    crate::assert_safe(Fencing { gateways: 1, lease: 2, flaw: None });
-    crate::assert_safe(Fencing { gateways: 2, lease: 1, flaw: None });
+    crate::assert_safe(Fencing { gateways: 1, lease: 2, resumes: false, flaw: None });
+    crate::assert_safe(Fencing { gateways: 1, lease: 1, resumes: true, flaw: None });
+    crate::assert_safe(Fencing { gateways: 2, lease: 1, resumes: false, flaw: None });
 }
 
 #[test]
@@ -274,10 +309,13 @@ fn each_rule_of_the_fence_is_needed() {
     for flaw in [
         GrantWithoutMajority,
         VotesOmitLeases,
+        TermIsShownTooSoon,
+        ResumedVoterForgetsLeases,
         HandoverOmitsLeases,
         RallyForgetsLeases,
         RestartedGatewayTakesOldGrants,
     ] {
-        crate::assert_unsafe(Fencing { gateways: 1, lease: 1, flaw: Some(flaw) });
+        crate::assert_unsafe(Fencing { gateways: 1, lease: 1, resumes: flaw == ResumedVoterForgetsLeases, flaw: Some(flaw) });
     }
+    crate::assert_unsafe(Fencing { gateways: 2, lease: 1, resumes: false, flaw: Some(VotesOmitHolders) });
 }

@@ -1,0 +1,51 @@
+//! How long a new primary waits for the leases of the last.
+
+use std::time::Duration;
+
+use wire::traffic::SHORTEST_LEASE;
+
+use super::{SECOND, prepared_worlds};
+use crate::faults::{Damage, Fault};
+use crate::machine::MACHINES;
+use crate::world::World;
+
+const STEP: Duration = Duration::from_millis(1);
+
+/// From the loss of the primary's process, which is noticed at once, to the first release of the next term.
+fn failovers_after(prepare: fn(&mut World)) -> Vec<Duration> {
+    let time = |mut world: World| {
+        world.repair(Damage::Down(2));
+        world.await_protection().unwrap();
+        world.run_for(2 * SECOND).unwrap();
+        prepare(&mut world);
+        let (began, term) = (world.now, world.oracle.releasing);
+        world.strike(world.primary().map(Fault::KillProcess));
+        while world.oracle.releasing == term {
+            assert!(world.now < began + 3 * SECOND);
+            world.run_for(STEP).unwrap();
+        }
+        world.now - began
+    };
+    prepared_worlds(|world| world.setup.think_time = 5 * STEP, Fault::PowerCut(2)).map(time).collect()
+}
+
+#[test]
+fn a_lease_ends_when_its_holder_shows_the_new_term() {
+    let times = failovers_after(|_| {});
+    assert!(times.iter().all(|it| *it < SHORTEST_LEASE / 2), "{times:?}");
+}
+
+#[test]
+fn a_holder_that_is_silent_is_waited_out() {
+    let times = failovers_after(|world| drop(world.strike([Fault::Pause(MACHINES + 1)])));
+    assert!(times.iter().all(|it| *it > SHORTEST_LEASE * 3 / 4), "{times:?}");
+}
+
+#[test]
+fn a_dead_gateway_that_holds_no_lease_is_not_waited_for() {
+    let times = failovers_after(|world| {
+        world.strike([Fault::KillGateway(1)]);
+        world.run_for(2 * SECOND).unwrap();
+    });
+    assert!(times.iter().all(|it| *it < SHORTEST_LEASE / 2), "{times:?}");
+}

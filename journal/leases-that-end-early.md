@@ -1,0 +1,25 @@
+# A lease ends when its holder shows the new term
+
+**The problem.** After an election a new primary waited out every old lease, since votes said only how long any might run. A failover so cost 0.3 s even when the loss of the primary was known at once, and quicker detection gained nothing.
+
+**What was built.** Appends and votes name the holders, and a new primary takes all that any of its votes name. It probes them, as after a handover, and each lease ends with its holder's first message in the new term (`replica/src/fence.rs`).
+A voter that has restarted names nobody, and forces the whole wait.
+
+| Option | Result |
+|---|---|
+| Take all enrolled gateways for holders | No change to messages. But one dead gateway brings the whole wait back, and a lost rack usually has one. A gateway that has just been dropped would be missed. |
+| A bit for each gateway, by its place in the membership | Eight bytes, but voters whose logs differ would read it differently. |
+| **Names, with a span each** | Chosen. About a dozen bytes for each holder in each append. Beyond 16 holders an append gives one span for the rest, which is waited out. A handover still names all. |
+
+**The gateway's part** was already there. One thread checks a service's packets and writes them before it sends anything to replicas, and a new term empties its queue. A way of writing that finishes later, such as a ring, must finish the old term's frames before the new term is shown.
+
+**The model** `fence` has the names, and voters that restart with their votes. It fails if a candidate takes only its own holders, if a gateway shows a term too soon, or if such a voter names nobody and forces no wait.
+
+**Gain by itself.** In the simulator, from the loss of a primary's process to the next term's first release: under 150 ms in every setup, where the wait for leases alone is 300 (`scripts::leases`). It is the same beside a dead gateway that holds no lease. A paused holder is waited out.
+The wait for the gateways' replay is apart from this, and is still 50 ms or more beside any listed gateway that is dead.
+
+## Early pre-votes
+
+The second backup often gets a pre-vote a moment before its own detector speaks, and dropped it, so the candidate tried again 20 to 40 ms later. It now answers once it has doubts too, within 250 ms. That gain was not measured by itself.
+
+It also ended the second case of [the endless election](bug-endless-election.md), but not the bug: of 1,500 reboots beside two disks with syncs of 2.5 to 4 s, 105 still hold. The test asserts the second case, and has a third.
