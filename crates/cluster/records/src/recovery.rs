@@ -140,7 +140,9 @@ impl Case<'_> {
     fn best_copy(&self) -> Option<(NodeId, Surviving)> {
         let has_saved = |node| self.acknowledgements.has_saved(Machine::Node(node), self.old.digest());
         let usable = self.copies.iter().filter_map(|(node, copy)| Some((*node, (*copy)?)));
-        usable.max_by_key(|(node, copy)| (copy.term, copy.index, has_saved(*node), !copy.was_set_aside, copy.keeps_failing))
+        usable.max_by_key(|(node, copy)| {
+            (copy.term, copy.index, has_saved(*node), !copy.was_set_aside, copy.keeps_failing)
+        })
     }
 
     fn require_stopped(&self, recovery: &Recovery) -> Result<(), Awaited> {

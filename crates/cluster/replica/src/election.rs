@@ -109,7 +109,8 @@ impl Replica {
             self.election.handovers *= u32::from(self.part.primary().is_some());
         }
         if self.trusted(now).is_none()
-            && let Some((_, from, term, last)) = self.election.early.take().filter(|(at, ..)| now < *at + LAST_RETRY)
+            && let Some((_, from, term, last)) =
+                self.election.early.take().filter(|(at, ..)| now < *at + LAST_RETRY)
         {
             self.on_request_vote(now, from, true, term, last);
         }

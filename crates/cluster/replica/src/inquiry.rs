@@ -47,8 +47,10 @@ impl Inquiry {
         if now >= self.next_try || (is_ripe && !was_ripe) {
             self.next_try = now + ((now - self.since) / 4).clamp(FIRST_INTERVAL, LAST_INTERVAL);
             for to in known_gateways(local) {
-                let question = Question { wants_vouching: is_ripe && witnesses.contains(&to), ..self.question };
-                let message = Outbound::plain(local.config.service, Term::default(), OutboundBody::Question(question));
+                let question =
+                    Question { wants_vouching: is_ripe && witnesses.contains(&to), ..self.question };
+                let message =
+                    Outbound::plain(local.config.service, Term::default(), OutboundBody::Question(question));
                 local.actions.push_back(Action::ToGateway { to, message });
             }
         }
@@ -95,7 +97,11 @@ impl Inquiry {
             Purpose::Look => true,
         };
         let incomplete = self.lacking(witnesses, |it| it.is_complete);
-        if incomplete.is_empty() { self.lacking(witnesses, |it| it.is_listed && backs(it)) } else { incomplete }
+        if incomplete.is_empty() {
+            self.lacking(witnesses, |it| it.is_listed && backs(it))
+        } else {
+            incomplete
+        }
     }
 
     fn lacking(&self, witnesses: &[GatewayId], will_do: impl Fn(&Record) -> bool) -> Vec<GatewayId> {

@@ -84,7 +84,8 @@ impl Replica {
     fn witnesses(&self, now: Moment) -> Vec<GatewayId> {
         // A restart forgets that the last entry is committed, and that may be the one that dropped a gateway.
         let log = self.local.log();
-        let told = log.membership().members().filter_map(|seat| Some(self.word_of(now, seat.node)?.1.committed));
+        let told =
+            log.membership().members().filter_map(|seat| Some(self.word_of(now, seat.node)?.1.committed));
         let committed = told.filter(|it| log.contains(*it)).map(|it| it.index);
         let mut witnesses = Vec::new();
         for membership in log.memberships_from(committed.fold(self.local.consensus.committed(), u64::max)) {
@@ -150,7 +151,8 @@ impl Replica {
     /// Who may rally the others. `None` if an ordinary election may yet succeed.
     fn plan(&self, now: Moment, trust: Option<Trust>) -> Result<Option<Plan>, Holding> {
         let plan = self.plan_if_vouched(now, trust)?;
-        let is_vouched = || self.regroup.inquiry.as_ref().is_some_and(|it| it.is_vouched(&self.witnesses(now)));
+        let is_vouched =
+            || self.regroup.inquiry.as_ref().is_some_and(|it| it.is_vouched(&self.witnesses(now)));
         match plan {
             Some(Plan { proof: Proof::Gateways, .. }) if !is_vouched() => Err(self.lacking_disks(now)),
             _ => Ok(plan),
@@ -160,7 +162,9 @@ impl Replica {
     fn lacking_disks(&self, now: Moment) -> Holding {
         let (absent, mut lost) = (self.absent_voters(now), Vec::new());
         let membership = self.local.membership();
-        lost.extend(membership.members().filter(|seat| self.heir_of(now, seat).is_none()).map(|seat| seat.node));
+        lost.extend(
+            membership.members().filter(|seat| self.heir_of(now, seat).is_none()).map(|seat| seat.node),
+        );
         lost.sort();
         lost.dedup();
         if absent.is_empty() { Holding::DisksLost(lost) } else { Holding::AwaitingReturn(absent) }

@@ -293,7 +293,9 @@ impl Replica {
         let leading = self.part.primary().filter(|it| it.is_established(local) && !it.is_caretaker());
         let awaited_witnesses = match (&holding, self.part.primary()) {
             (Some(Holding::NoWitness), Some(primary)) => primary.awaited_witnesses(local),
-            (Some(Holding::AwaitingReturn(_) | Holding::DisksLost(_)), _) => self.awaited_witnesses(self.latest),
+            (Some(Holding::AwaitingReturn(_) | Holding::DisksLost(_)), _) => {
+                self.awaited_witnesses(self.latest)
+            }
             _ => Vec::new(),
         };
         let in_force = local.consensus.possible_memberships().next();

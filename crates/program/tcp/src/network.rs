@@ -343,7 +343,7 @@ impl Stack {
     /// After [`abort_all`](Self::abort_all): drops what the outside has sent and the program has not read, and all
     /// datagrams that wait.
     pub fn drop_unread_input(&mut self) {
-        for id in Vec::from_iter(self.saved.sockets.iter().map(|(id, _)| *id)) {
+        for id in Vec::from_iter(self.saved.sockets.keys().copied()) {
             let socket = &self.saved.sockets[id];
             if socket.protocol == Protocol::Udp {
                 while !self.saved.buffers.incoming(id).is_empty() {

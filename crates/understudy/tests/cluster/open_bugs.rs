@@ -281,14 +281,18 @@ fn a_recovery_does_not_yield_to_a_majority_whose_program_keeps_failing() {
 fn a_recovery_drops_the_unread_input_of_a_program_that_keeps_failing() {
     let cluster = three_nodes();
     prepare(&cluster, "cc -w -o reckless $PROGRAMS/reckless.c");
-    cluster.ok("run reckless --copy reckless:/reckless -- sh -c '/reckless late; echo it read on; sleep 600'");
+    cluster
+        .ok("run reckless --copy reckless:/reckless -- sh -c '/reckless late; echo it read on; sleep 600'");
     let mut clients = [(); 2].map(|()| cluster.connect("reckless", 7000));
     let before = cluster.await_state("reckless", State::Protected).term;
     clients[0].write_all(b"f").unwrap();
     await_value(|| cluster.status("reckless").term, |term| term.0 >= before.0 + 5);
     let recover = || cluster.command("recover reckless --accept-loss").output().unwrap();
     await_value(recover, |it| String::from_utf8_lossy(&it.stdout).contains("from the copy on"));
-    await_value(|| cluster.ok("logs reckless"), |it| it.contains("dropped unread") && it.contains("it read on"));
+    await_value(
+        || cluster.ok("logs reckless"),
+        |it| it.contains("dropped unread") && it.contains("it read on"),
+    );
 }
 
 #[test]

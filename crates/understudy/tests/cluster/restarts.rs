@@ -115,7 +115,10 @@ fn a_gateway_that_is_lost_beside_a_dead_machine_is_dropped_and_may_return_in_the
     load.outage_begins();
     cluster.lab.fault(Action::Kill, &[second.into()]).unwrap();
     cluster.await_route_via(&[1]);
-    await_value(|| fs::read_to_string(cluster.lab.log(primary)).unwrap(), |log| log.contains("does without g2"));
+    await_value(
+        || fs::read_to_string(cluster.lab.log(primary)).unwrap(),
+        |log| log.contains("does without g2"),
+    );
     cluster.lab.fault(Action::Restart, &[primary.into()]).unwrap();
     load.outage_ends();
     load.wait_for_answers(200).unwrap();

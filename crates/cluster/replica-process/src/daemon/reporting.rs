@@ -62,8 +62,12 @@ impl Daemon {
         let (reported, program) = (&mut self.reported, service.program());
         reported.copied.retain(|node, _| status.members.iter().any(|it| it.node == *node && it.copying));
         if reported.dropped_witnesses != status.dropped_witnesses {
-            for gateway in status.dropped_witnesses.iter().filter(|it| !reported.dropped_witnesses.contains(it)) {
-                tracing::info!("does without {gateway} as a witness, since it is silent while a copy is missing");
+            for gateway in
+                status.dropped_witnesses.iter().filter(|it| !reported.dropped_witnesses.contains(it))
+            {
+                tracing::info!(
+                    "does without {gateway} as a witness, since it is silent while a copy is missing"
+                );
             }
             reported.dropped_witnesses.clone_from(&status.dropped_witnesses);
         }

@@ -143,7 +143,8 @@ impl Program {
                 // Any other recovery delivers it, since it was acknowledged.
                 if records::kept_failing(sandbox.image()) {
                     sandbox.drop_unread_input();
-                    ledger.remark(sandbox.image_mut(), "dropped unread input, since the program kept failing");
+                    ledger
+                        .remark(sandbox.image_mut(), "dropped unread input, since the program kept failing");
                 }
             }
             Run::Sandbox(Box::new(sandbox))

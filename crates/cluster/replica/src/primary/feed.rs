@@ -302,7 +302,12 @@ impl Feed {
         }
     }
 
-    fn next_append(&mut self, local: &Local, leader_state: &LeaderState, even_if_empty: bool) -> Option<Body> {
+    fn next_append(
+        &mut self,
+        local: &Local,
+        leader_state: &LeaderState,
+        even_if_empty: bool,
+    ) -> Option<Body> {
         if self.spared && !even_if_empty {
             return None;
         }

@@ -50,7 +50,9 @@ impl Primary {
         if self.succession.is_under_way() && !is_caretaker {
             return self.pursue_handover(now, local);
         }
-        if let Some(membership) = self.next_membership(local).or_else(|| self.roll_call.next_membership(local)) {
+        if let Some(membership) =
+            self.next_membership(local).or_else(|| self.roll_call.next_membership(local))
+        {
             let index = local.propose(Kind::Membership, membership.encode());
             self.witnesses.require_for(local, index);
             return None;

@@ -81,7 +81,10 @@ impl RollCall {
     /// The membership with the witnesses that it should have, if those are others.
     pub fn next_membership(&mut self, local: &Local) -> Option<Membership> {
         let old = local.membership();
-        if self.is_settled || !self.has_quorum(local) || (local.gateways.is_empty() && old.gateways.is_empty()) {
+        if self.is_settled
+            || !self.has_quorum(local)
+            || (local.gateways.is_empty() && old.gateways.is_empty())
+        {
             return None;
         }
         // If none answers, the fault may be this machine's, and none could witness the drop.
@@ -92,7 +95,10 @@ impl RollCall {
         let gateways = BTreeSet::from_iter(kept.filter(|it| !is_forgotten(local, it)).copied());
 
         let is_dropped = |it: &&GatewayId| !(gateways.contains(it) || is_forgotten(local, it));
-        let dropped = old.all_gateways().chain(local.spare_witnesses.iter().filter(|it| is_silent(it))).filter(is_dropped);
+        let dropped = old
+            .all_gateways()
+            .chain(local.spare_witnesses.iter().filter(|it| is_silent(it)))
+            .filter(is_dropped);
         let dropped = Vec::from_iter(BTreeSet::from_iter(dropped.copied()));
         let dropped = match dropped.is_empty() || self.absent.is_empty() {
             true => Dropped::default(),

@@ -53,7 +53,8 @@ pub(super) fn is_forgotten(local: &Local, gateway: &GatewayId) -> bool {
 pub(super) fn fit_to_record(local: &Local, has_entry: impl Fn(ReplicaId) -> bool) -> Vec<GatewayId> {
     let is_living = |it: &&Membership| !it.gateways.iter().all(|it| is_forgotten(local, it));
     let fit_in = |it: &Membership| {
-        let is_kept = it.present().all(|voter| has_entry(voter.id)) || sabotage::is(Bug::DroppedGatewayRecordsAlone);
+        let is_kept =
+            it.present().all(|voter| has_entry(voter.id)) || sabotage::is(Bug::DroppedGatewayRecordsAlone);
         Vec::from_iter(it.gateways.iter().chain(it.dropped.gateways.iter().filter(|_| is_kept)).copied())
     };
     let lists = local.consensus.possible_memberships().filter(is_living).map(fit_in);

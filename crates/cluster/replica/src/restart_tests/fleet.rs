@@ -20,14 +20,22 @@ impl Group {
     fn reboot_beside_the_dead(&mut self, index: usize) {
         self.reboot(&[index]);
         for dead in Vec::from_iter((0..self.replicas.len()).filter(|it| self.replicas[*it].is_none())) {
-            self.replicas.iter_mut().flatten().for_each(|it| it.handle(self.now, Input::Suspected(node(dead))));
+            self.replicas
+                .iter_mut()
+                .flatten()
+                .for_each(|it| it.handle(self.now, Input::Suspected(node(dead))));
         }
         self.wait(3 * SECOND);
     }
 
     fn hear_from(&mut self, from: GatewayId, body: InboundBody) {
-        let Input::Gateway { message, .. } = witness(from, Term(0), None, Record::default()) else { unreachable!() };
-        self.replicas[0].as_mut().unwrap().handle(self.now, Input::Gateway { from, message: Inbound { body, ..message } });
+        let Input::Gateway { message, .. } = witness(from, Term(0), None, Record::default()) else {
+            unreachable!()
+        };
+        self.replicas[0]
+            .as_mut()
+            .unwrap()
+            .handle(self.now, Input::Gateway { from, message: Inbound { body, ..message } });
         self.wait(SECOND / 100);
     }
 }

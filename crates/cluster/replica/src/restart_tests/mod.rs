@@ -82,7 +82,8 @@ fn witness(from: GatewayId, term: Term, question: Option<u64>, record: Record) -
 }
 
 fn vouch(gateway: GatewayId, message: &Outbound, lie: Option<Record>) -> Option<Input> {
-    let mut record = Record { committed: message.statement().0, is_complete: true, is_listed: true, ..Record::default() };
+    let mut record =
+        Record { committed: message.statement().0, is_complete: true, is_listed: true, ..Record::default() };
     let question = match message.body {
         OutboundBody::Record { .. } => None,
         OutboundBody::Question(question) => Some(question),
@@ -194,10 +195,14 @@ impl Group {
                         }
                         Action::Promote { start, .. } => self.starts_of_program.push(start),
                         Action::ToGateway { to, message } => {
-self.spoken_to.insert(to);
-let living = Some(to).filter(|it| self.fleet.contains(it) && !self.dead_gateways.contains(it));
+                            self.spoken_to.insert(to);
+                            let living = Some(to)
+                                .filter(|it| self.fleet.contains(it) && !self.dead_gateways.contains(it));
                             self.told = self.told.max(message.committed);
-                            let answer = self.gateway.or(living).and_then(|gateway| vouch(gateway, &message, self.lie));
+                            let answer = self
+                                .gateway
+                                .or(living)
+                                .and_then(|gateway| vouch(gateway, &message, self.lie));
                             inputs.extend(answer.map(|answer| (node(index), answer)));
                         }
                         Action::Append(entry) => {

@@ -127,7 +127,12 @@ impl Leases {
 impl Replica {
     fn enter(&mut self, term: u8) {
         if term > self.term {
-            *self = Self { term, backed: self.backed.and(self.told()), has_restarted: self.has_restarted, ..Self::default() };
+            *self = Self {
+                term,
+                backed: self.backed.and(self.told()),
+                has_restarted: self.has_restarted,
+                ..Self::default()
+            };
         }
     }
 
@@ -151,7 +156,10 @@ impl Gateway {
 
 impl State {
     fn tick(&mut self) {
-        let of_replicas = self.replicas.iter_mut().flat_map(|it| it.backed.spans().chain(it.fence.spans()).chain(&mut it.stamps));
+        let of_replicas = self
+            .replicas
+            .iter_mut()
+            .flat_map(|it| it.backed.spans().chain(it.fence.spans()).chain(&mut it.stamps));
         of_replicas.for_each(|span| *span = span.saturating_sub(1));
         for gateway in &mut self.gateways {
             gateway.lease = gateway.lease.saturating_sub(1);
@@ -208,7 +216,8 @@ impl Model for Fencing {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = state.clone();
         let State { replicas, gateways, releasing, restarts } = &mut next;
-        *restarts += u8::from(matches!(step, Step::RestartGateway(_) | Step::RestartReplica(_) | Step::Resume(_)));
+        *restarts +=
+            u8::from(matches!(step, Step::RestartGateway(_) | Step::RestartReplica(_) | Step::Resume(_)));
         (*restarts <= MAX_RESTARTS).then_some(())?;
         match step {
             Step::Tick => next.tick(),
@@ -250,7 +259,11 @@ impl Model for Fencing {
                 let old = replicas[primary];
                 (replicas[successor].term == old.term).then_some(())?;
                 next.ballot(&[successor, primary])?;
-                next.replicas[successor].lead(if self.has(Flaw::HandoverOmitsLeases) { old.fence } else { old.told() });
+                next.replicas[successor].lead(if self.has(Flaw::HandoverOmitsLeases) {
+                    old.fence
+                } else {
+                    old.told()
+                });
             }
             Step::Rally(leader) => {
                 let leases = next.ballot(&[leader, 0, 1, 2])?;
@@ -274,8 +287,10 @@ impl Model for Fencing {
             Step::RestartReplica(index) | Step::Resume(index) => {
                 let Replica { term, has_restarted, .. } = replicas[index];
                 let is_resumed = matches!(step, Step::Resume(_));
-                let flaw = if is_resumed { Flaw::ResumedVoterForgetsLeases } else { Flaw::RallyForgetsLeases };
-                let backed = Leases { unknown: if self.has(flaw) { 0 } else { self.lease }, ..Leases::default() };
+                let flaw =
+                    if is_resumed { Flaw::ResumedVoterForgetsLeases } else { Flaw::RallyForgetsLeases };
+                let backed =
+                    Leases { unknown: if self.has(flaw) { 0 } else { self.lease }, ..Leases::default() };
                 let has_restarted = has_restarted || !is_resumed;
                 replicas[index] = Replica { term, has_restarted, backed, ..Replica::default() };
             }
@@ -315,7 +330,12 @@ fn each_rule_of_the_fence_is_needed() {
         RallyForgetsLeases,
         RestartedGatewayTakesOldGrants,
     ] {
-        crate::assert_unsafe(Fencing { gateways: 1, lease: 1, resumes: flaw == ResumedVoterForgetsLeases, flaw: Some(flaw) });
+        crate::assert_unsafe(Fencing {
+            gateways: 1,
+            lease: 1,
+            resumes: flaw == ResumedVoterForgetsLeases,
+            flaw: Some(flaw),
+        });
     }
     crate::assert_unsafe(Fencing { gateways: 2, lease: 1, resumes: false, flaw: Some(VotesOmitHolders) });
 }

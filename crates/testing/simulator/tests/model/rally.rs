@@ -356,7 +356,8 @@ impl Rally {
                 || !it.has_witnesses()
                 || (it.dropped[gateway] && self.has(Flaw::DroppedGatewayLetsOut))
         };
-        let (term, is_enrolled) = (node.term, node.memberships().all(enrols) || self.has(Flaw::AnyGatewayLetsOut));
+        let (term, is_enrolled) =
+            (node.term, node.memberships().all(enrols) || self.has(Flaw::AnyGatewayLetsOut));
         let is_leased = state.gateways[gateway].lease == Some(term);
         let may_lease = state.has_majority(primary) && !state.is_fenced_off(term);
         (node.lead?.committed > 0 && is_enrolled && (is_leased || may_lease)).then_some(())?;
@@ -372,10 +373,14 @@ impl Rally {
         let is_living =
             |it: &Membership| (0..GATEWAYS).any(|one| it.gateways[one] && !state.gateways[one].is_forgotten);
         let has_it = |(voter, _)| {
-            voter == primary || lead.stored[voter] >= lead.reached || self.has(Flaw::DroppedGatewayRecordsAlone)
+            voter == primary
+                || lead.stored[voter] >= lead.reached
+                || self.has(Flaw::DroppedGatewayRecordsAlone)
         };
-        let counts = |it: Membership| it.gateways[gateway] || (it.dropped[gateway] && it.present().all(has_it));
-        let is_fit = node.memberships().filter(is_living).all(counts) || self.has(Flaw::NewcomerIsItsOwnWitness);
+        let counts =
+            |it: Membership| it.gateways[gateway] || (it.dropped[gateway] && it.present().all(has_it));
+        let is_fit =
+            node.memberships().filter(is_living).all(counts) || self.has(Flaw::NewcomerIsItsOwnWitness);
         (is_fit && node.memberships().any(|it| it.gateways[gateway] || it.dropped[gateway])).then_some(())?;
         let recorded = state.record(primary, gateway)?;
         if state.has_majority(primary) || self.has(Flaw::RecordWithoutARound) {
@@ -388,7 +393,8 @@ impl Rally {
     fn witnesses(&self, state: &State, best: &Node, voters: u8) -> Option<Vec<usize>> {
         // Any replica may have told it of a commit. To know of more is to ask fewer.
         let told = best.log.iter().zip(&state.seen[..state.committed]).take_while(|(a, b)| a == b).count();
-        let committed = if self.has(Flaw::DropCountsAtOnce) { best.log.len() } else { told.max(best.committed()) };
+        let committed =
+            if self.has(Flaw::DropCountsAtOnce) { best.log.len() } else { told.max(best.committed()) };
         let memberships = best.memberships_from(committed);
         let remembers = |(node, id): (usize, Id)| voters >> node & 1 == 1 && state.nodes[node].id == id;
         let is_needed = |gateway: &usize| {
@@ -411,10 +417,13 @@ impl Rally {
         let has_all_disks = old.seats().all(|(node, id)| counts(node, id) || excuses(node));
 
         // Any other gateway may be out of reach. But with all disks there, no rally may pass over one that knows better.
-        let asked = if has_all_disks { Vec::from_iter(0..GATEWAYS) } else { self.witnesses(state, best, voters)? };
+        let asked =
+            if has_all_disks { Vec::from_iter(0..GATEWAYS) } else { self.witnesses(state, best, voters)? };
         let knows_better = |gateway: &usize| state.gateways[*gateway].record > last;
-        let has_veto = |gateway: &&usize| !(old.dropped[**gateway] && self.has(Flaw::DroppedGatewayHasNoVeto));
-        (!asked.iter().filter(has_veto).any(knows_better) || self.has(Flaw::NoGatewayIsAsked)).then_some(())?;
+        let has_veto =
+            |gateway: &&usize| !(old.dropped[**gateway] && self.has(Flaw::DroppedGatewayHasNoVeto));
+        (!asked.iter().filter(has_veto).any(knows_better) || self.has(Flaw::NoGatewayIsAsked))
+            .then_some(())?;
         let knows_better = asked.iter().any(knows_better);
         let mut term = state.latest_term(voters) + 1;
         let seats = |set: Voters| (0..NODES).filter_map(move |node| Some((node, set[node]?)));
@@ -455,7 +464,8 @@ impl Rally {
         let membership = Membership { voters: rename(old.voters), outgoing: rename(old.outgoing), ..old };
         membership.seats().any(|seat| seat == (candidate, best.id)).then_some(())?;
         if !has_all_disks {
-            state.has_rallied_without_a_gateway |= (0..GATEWAYS).any(|it| old.dropped[it] && !asked.contains(&it));
+            state.has_rallied_without_a_gateway |=
+                (0..GATEWAYS).any(|it| old.dropped[it] && !asked.contains(&it));
             asked.into_iter().for_each(|gateway| state.gateways[gateway].backs = term);
             state.has_rallied_a_majority = true;
         }
@@ -476,7 +486,11 @@ impl Model for Rally {
         let mut state = State { seen: log.clone(), committed: 1, left: self.0, ..State::default() };
         state.nodes[..self.0.voters].fill(Node { term: 1, log, ..Node::default() });
         state.nodes[0].lead = Some(Lead { stored: [0; NODES], reached: 1, committed: 1 });
-        state.gateways[..self.0.witnesses].fill(Gateway { record: (1, 1), is_complete: true, ..Gateway::default() });
+        state.gateways[..self.0.witnesses].fill(Gateway {
+            record: (1, 1),
+            is_complete: true,
+            ..Gateway::default()
+        });
         vec![state]
     }
 
@@ -493,8 +507,11 @@ impl Model for Rally {
             let lengths = (1..=node.log.len()).filter(|_| state.left.roll_backs > 0);
             steps.extend(lengths.map(|entries| Step::RollBack { node: one, entries }));
             let seated: u8 = (0..NODES).map(|node| u8::from(membership.has_node(node)) << node).sum();
-            let is_electorate =
-                |voters: &u8| voters >> one & 1 == 1 && 2 * voters.count_ones() as usize > self.0.voters && voters & !seated == 0;
+            let is_electorate = |voters: &u8| {
+                voters >> one & 1 == 1
+                    && 2 * voters.count_ones() as usize > self.0.voters
+                    && voters & !seated == 0
+            };
             for voters in (0..1u8 << NODES).filter(is_electorate).filter(|_| state.left.elections > 0) {
                 steps
                     .extend([Step::Elect { candidate: one, voters }, Step::Rally { candidate: one, voters }]);
@@ -557,7 +574,8 @@ impl Model for Rally {
             }
             Step::Drop { primary, gateway, absent } => {
                 spend(&mut next.left.drops)?;
-                let mut membership = state.nodes[primary].settled().filter(|it| it.gateways == [true; GATEWAYS])?;
+                let mut membership =
+                    state.nodes[primary].settled().filter(|it| it.gateways == [true; GATEWAYS])?;
                 (membership.gateways[gateway], membership.dropped[gateway]) = (false, true);
                 next.append(primary, Some(Membership { absent, ..membership }))?;
             }
@@ -648,7 +666,8 @@ const REBOOT: Budget = Budget { elections: 2, reboots: 1, ..ONE_OLD_DISK };
 const NEW_GATEWAY: Budget = Budget { entries: 4, gateway_changes: 1, ..ONE_OLD_DISK };
 const OTHER_GATEWAY: Budget = Budget { epochs: 0, gateway_changes: 2, ..NEW_GATEWAY };
 const FORGOTTEN_GATEWAY: Budget = Budget { entries: 4, gateway_restarts: 0, replacements: 1, ..ONE_OLD_DISK };
-const FIRST_GATEWAY: Budget = Budget { witnesses: 0, gateway_restarts: 0, ends_with_elections: true, ..NEW_GATEWAY };
+const FIRST_GATEWAY: Budget =
+    Budget { witnesses: 0, gateway_restarts: 0, ends_with_elections: true, ..NEW_GATEWAY };
 const DROP: Budget = Budget { witnesses: 2, entries: 4, drops: 1, gateway_restarts: 0, ..ONE_OLD_DISK };
 const BRIEF_DROP: Budget = Budget { ends_with_elections: true, ..DROP };
 const DROP_AND_RETURN: Budget = Budget { epochs: 0, gateway_changes: 1, gateway_restarts: 1, ..BRIEF_DROP };
@@ -659,7 +678,9 @@ const DROP_AMONG_FIVE: Budget = Budget { voters: 5, ..BRIEF_DROP };
 
 #[test]
 fn a_group_does_without_the_gateways_that_it_has_dropped() {
-    for budget in [FIRST_GATEWAY, DROP, DROP_AND_RETURN, DROP_AND_FAILOVER, DROP_AND_FORGET, DROP_AND_TWO_OLD_DISKS] {
+    for budget in
+        [FIRST_GATEWAY, DROP, DROP_AND_RETURN, DROP_AND_FAILOVER, DROP_AND_FORGET, DROP_AND_TWO_OLD_DISKS]
+    {
         crate::assert_safe(Rally(budget, None));
     }
 }
