@@ -142,7 +142,8 @@ impl Replica {
     }
 
     fn lead(&mut self, fence: Leases) {
-        (self.leads, self.fence) = (true, fence);
+        // The fence has all that still matters of what it has backed.
+        (self.leads, self.fence, self.backed) = (true, fence, Leases::default());
     }
 }
 
@@ -295,6 +296,11 @@ impl Model for Fencing {
                 replicas[index] = Replica { term, has_restarted, backed, ..Replica::default() };
             }
         }
+        // Nobody will ask what a voter of the last term has backed.
+        next.replicas
+            .iter_mut()
+            .filter(|it| it.term == LAST_TERM)
+            .for_each(|it| it.backed = Leases::default());
         Some(next)
     }
 
