@@ -30,3 +30,8 @@
 - Two machines with one address, behind gateways that were told nothing, were kept apart and now need a `realm`. The changelog has that step.
 - A new primary sends an unasked datagram by address alone, as it always did without `--connect-to`. If two realms have that address it may pick the wrong one, until the subscriber writes again.
 - A connection that a gateway without `unique_clients` carried before the upgrade has saved that gateway's own realm. It takes the shared one with its next byte.
+
+## A gateway under a new name
+
+A private realm goes by its gateway's name. When the simulator replaced such a gateway, a client that only listened was never reached again: the newcomer's claim was of another realm. That was 2 to 3% of the seeds with bad disks.
+Another private gateway is now tried once the carrier's has been forgotten, as it is after any change of primary.

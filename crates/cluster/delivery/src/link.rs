@@ -46,6 +46,8 @@ struct Sent<P> {
 pub(crate) struct Link<P> {
     pub gateway: GatewayId,
     pub way: Way,
+    /// As of the last search.
+    pub is_forgotten: bool,
     pub clock: GatewayClock,
     /// Of the clients on its own machine.
     private: Realm,
@@ -62,6 +64,7 @@ impl<P: Packet> Link<P> {
         Self {
             gateway,
             way: None,
+            is_forgotten: false,
             clock: GatewayClock::default(),
             private: Realm::Private(name_hash(gateway)),
             serial: 0,

@@ -167,7 +167,8 @@ impl<P: Packet> Router<P> {
             let carrier = self.unrouted.carrier_of_reset(flow);
             if carrier.is_some_and(|it| self.links[it.0].may_lack(flow))
                 || self.routes.is_contested(now, flow, id)
-                || self.unrouted.awaits_carrier(flow) && !self.routes.may_reach(flow, via)
+                || self.unrouted.awaits_carrier(flow)
+                    && !self.routes.may_reach(flow, via, |it| self.links[it.0].is_forgotten)
             {
                 return;
             }
@@ -268,8 +269,17 @@ impl<P: Packet> Router<P> {
     }
 
     /// Asks the `listed` gateways, and any other that has spoken, about what has no route.
-    pub fn search(&mut self, now: Moment, listed: &[GatewayId], backups: impl Iterator<Item = NodeId>) {
+    pub fn search(
+        &mut self,
+        now: Moment,
+        listed: &[GatewayId],
+        forgotten: &[GatewayId],
+        backups: impl Iterator<Item = NodeId>,
+    ) {
         let Some(search) = self.unrouted.search(now) else { return };
+        for link in &mut self.links {
+            link.is_forgotten = forgotten.contains(&link.gateway) && !listed.contains(&link.gateway);
+        }
         self.events
             .extend(search.refusals.into_iter().map(|refusal| Event::Deliver(refusal, Journey::default())));
         let mut gateways = listed.to_vec();

@@ -244,8 +244,11 @@ impl Routes {
     }
 
     /// Whether the flow's client may be the one that `via` reaches. Its realm is known once it has had a carrier.
-    pub fn may_reach(&self, flow: Flow, via: Via) -> bool {
-        self.flows.get(&flow).and_then(|route| route.carrier).is_none_or(|it| it.via.meets(via))
+    /// But a private realm goes by its gateway's name, and that machine may have taken another since it was forgotten.
+    pub fn may_reach(&self, flow: Flow, via: Via, is_forgotten: impl Fn(LinkId) -> bool) -> bool {
+        let may_be_renamed = |old: Via| !old.has_others() && !via.has_others() && is_forgotten(old.link);
+        let carrier = self.flows.get(&flow).and_then(|route| route.carrier);
+        carrier.is_none_or(|it| it.via.meets(via) || may_be_renamed(it.via))
     }
 
     /// Whether a segment through `link` may have overtaken what its client has sent through another gateway.

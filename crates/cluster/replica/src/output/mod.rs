@@ -167,7 +167,7 @@ impl Output {
         while let Some(packet) = self.held.release(&local.consensus) {
             self.router.send(now, packet);
         }
-        self.router.search(now, &local.gateways, backups);
+        self.router.search(now, &local.gateways, &local.forgotten_gateways, backups);
         self.follow_router(now, local);
         self.router.next_deadline().into_iter().for_each(|deadline| local.wake_at(deadline));
     }

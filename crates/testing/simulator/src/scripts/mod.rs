@@ -156,6 +156,8 @@ fn an_old_disk_and_an_empty_one_hold_the_service_though_the_gateways_have_restar
         world.run_for(SECOND).unwrap();
         world.strike([Fault::RollBack(old), Fault::Wipe(empty)]);
         let downs = world.strike([Fault::KillGateway(0), Fault::KillGateway(1)]);
+        // A message that is still on its way would tell a new gateway how far the log had come.
+        world.run_for(SECOND / 10).unwrap();
         downs.into_iter().for_each(|down| world.repair(down));
         world.boot_and_wait(&all);
         let lost = vec![world.machines[empty].node];
