@@ -158,6 +158,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [What other people's tests found in the new sandbox](failures-conformance.md). An `epoll_wait` that reported too little, and a fault that only a release build repeated.
 - [Failures found by reading](failures-review.md). State that was missing from an epoch, and a machine's faults that passed for the program's.
 - [What an independent check of the second design found](failures-second-design.md). Three checks: the long stalls, mended and not, and answers lost to a rolled-back disk.
+- [An independent check of the third design](checks-of-the-third-design.md). The known losses, and attacks on each change to the protocol and to write tracking.
 
 ## Single bugs
 
