@@ -16,6 +16,16 @@ Instead every gateway offers every block, and a hash of block and gateway orders
 
 Only the second was built. A block has four addresses, since addresses are given out in a row: with 256, the whole fleet would use ten gateways.
 
+Eight gateways, and four services in four blocks at 4,000 requests a second each, on eight cores of one machine with a debug build. The runs alternated:
+
+| for a request | equal-cost | blocks |
+|---|---|---|
+| gateways' CPU, µs | 86.1, 86.2, 83.1 | 58.9, 58.7, 59.3 |
+| datagram calls | 1.12, 1.15, 1.16 | 0.73, 0.77, 0.72 |
+| primaries' CPU, µs | 95.3, 93.5, 95.1 | 91.2, 91.4, 92.1 |
+
+These gateways were nearly idle, so much of their time is waking, and only the ratio means anything. It was not measured with 32.
+
 It is off by default, because with two gateways and a few services it gains little, and puts all load on one.
 
 ## Further networks

@@ -22,3 +22,5 @@ too few to prove it. A flap on a fixed clock, and a hold-down after a start, [ca
 
 `a_gateway_that_reaches_no_node_is_not_healthy` failed once in a full run, where the gateway stayed in the route, and once in 48 runs alone. A gateway that carries none of the test's eight
 connections never probes, but that would explain only one run in 256. The cause is not known.
+
+**Later.** This is still what `/health` says. Routes now go by [a rank](routing.md), for which a shared gateway does probe all the time.
