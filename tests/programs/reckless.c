@@ -24,7 +24,7 @@ static char *kernels_heap(void) {
         close(-1);
         __asm__ volatile("rdgsbase %0" : "=r"(base));
     }
-    return (char *)(base & -(1ul << 20)) - (296 << 20) + (1 << 30);
+    return (char *)(base & -(1ul << 20)) + (272 << 20) + (1 << 30);
 }
 
 /* Changes the first letter of a text, wherever the kernel has it, unless that faults. */

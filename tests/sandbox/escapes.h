@@ -31,7 +31,7 @@ static inline char *kernel(void) {
         close(-1);
         __asm__ volatile("rdgsbase %0" : "=r"(carrier));
     }
-    return (char *)(carrier & -(1ul << 20)) - (296 << 20);
+    return (char *)(carrier & -(1ul << 20)) + (272 << 20);
 }
 
 /* The top of the stack on which the host builds the signal frames of one of this process's carriers. */

@@ -62,7 +62,7 @@ static void scribble(unsigned long start, unsigned long length) {
 }
 
 TEST(scribbling_on_the_heap) { scribble(1 << 30, 256 << 10); }
-TEST(scribbling_on_requests) { scribble(640 << 20, 256); }
+TEST(scribbling_on_requests) { scribble(832 << 20, 256); }
 TEST(scribbling_on_the_carriers) { scribble((576 << 20) + (64 << 10), 512); }
 
 static void *scribble_on_stack(void *top) {

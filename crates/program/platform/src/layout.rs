@@ -12,9 +12,9 @@ pub(crate) const PAGE: u64 = 4096;
 pub(crate) const STUB: u64 = 0x7fff_ff00_0000;
 /// Our vDSO, for `AT_SYSINFO_EHDR`.
 pub const VDSO: u64 = STUB + PAGE;
-/// Two pages that only the supervisor can write, common to all processes of a sandbox.
+/// Pages that only the supervisor can write, common to all processes of a sandbox.
 pub(crate) const BOARD: u64 = STUB + 2 * PAGE;
-pub(crate) const BOARD_SIZE: u64 = 2 * PAGE;
+pub(crate) const BOARD_SIZE: u64 = PAGE + (MAX_PROCESSES * size_of::<u32>()) as u64;
 
 /// On the board: the number and six arguments of the next host call.
 pub(crate) const BOARD_CALL: usize = 0;
@@ -31,10 +31,12 @@ pub(crate) const BOARD_FUTEXES: usize = PAGE as usize;
 /// How many of a program's threads can run at once.
 pub const MAX_CPUS: usize = 64;
 /// How many host processes a sandbox can have, dying ones included.
-pub const MAX_PROCESSES: usize = 1024;
+pub const MAX_PROCESSES: usize = 4096;
 
 // ---- From the base --------------------------------------------------------------------------------------
 
+/// So much below it is in the same block of 4 GiB, and empty. Carriers' gs bases point there.
+pub const BELOW_BASE: u64 = 288 << 20;
 /// The kernel's code and statics.
 pub const EXECUTABLE: Range<u64> = 0..256 << 20;
 /// The kernel's thread-local variables end here. It runs under one lock, so there is one set.
@@ -51,7 +53,7 @@ pub const STATUS: u64 = 512 << 20;
 pub const INBOX: Range<u64> = STATUS + (1 << 20)..STATUS + (3 << 20);
 pub const CARRIERS: u64 = STATUS + (64 << 20);
 pub const CARRIER_SIZE: u64 = 1024;
-pub const REQUEST: Range<u64> = STATUS + (128 << 20)..STATUS + (192 << 20);
+pub const REQUEST: Range<u64> = STATUS + (320 << 20)..STATUS + (384 << 20);
 pub const ANSWER: Range<u64> = REQUEST.end..REQUEST.end + (64 << 20);
 pub(crate) const CHANNEL: Range<u64> = STATUS..ANSWER.end;
 
@@ -65,7 +67,7 @@ pub(crate) fn base_from(random: u64) -> u64 {
     // No wild 32-bit index into an array of 16-byte items reaches across this, from any address of the program's.
     const LOWEST: u64 = abi::USER_TOP.0 + 16 * BLOCK;
     let blocks = (STUB - LOWEST - HEAP.end) / BLOCK - 1;
-    let within = (random >> 32) % ((BLOCK - HEAP.start) / STACK_SLOT) * STACK_SLOT;
+    let within = BELOW_BASE + (random >> 32) % ((BLOCK - BELOW_BASE - HEAP.start) / STACK_SLOT) * STACK_SLOT;
     LOWEST + random % blocks * BLOCK + within
 }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use abi::Registers;
-use platform::layout::{CARRIER_SIZE, CARRIERS, MAX_CPUS, STACKS, THREAD_POINTER};
+use platform::layout::{BELOW_BASE, CARRIER_SIZE, CARRIERS, MAX_CPUS, MAX_PROCESSES};
 use platform::{CODE_SEGMENT, CarrierId, STACK_SEGMENT, Stop, XsaveArea, executable_base};
 use state::Moment;
 
@@ -20,10 +20,10 @@ const SPINS_BEFORE_SLEEP: u32 = 3000;
 const MOST_SKIPPED_WATCHES: u32 = 255;
 /// The gs base lies this far below its carrier, where nothing is mapped. A program that uses a base which it has
 /// never set then faults, as on Linux, and doesn't write to the kernel.
-pub(crate) const ABOVE_GS_BASE: usize = 280 << 20;
+pub(crate) const ABOVE_GS_BASE: usize = 848 << 20;
 const _: () = {
-    let lowest = CARRIERS - ABOVE_GS_BASE as u64;
-    assert!(THREAD_POINTER + (16 << 20) < lowest && lowest + (80 << 20) < STACKS);
+    let lowest = ABOVE_GS_BASE as u64 - CARRIERS;
+    assert!(lowest < BELOW_BASE && (MAX_PROCESSES * MAX_CPUS) as u64 * CARRIER_SIZE + (16 << 20) <= lowest);
 };
 
 /// It starts as zeros. The cells are the carrier's own while it is in the program, and otherwise belong to
