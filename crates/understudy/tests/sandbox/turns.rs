@@ -34,6 +34,7 @@ pub fn all() -> Vec<Trial> {
     trials.extend(crate::trials![
         a_crowd_of_children_does_not_wait_for_a_host_process_each,
         a_crowd_that_needs_one_turn_each_passes_a_few_host_processes_on,
+        children_that_were_busy_before_a_restore_get_a_host_process_each,
         a_program_is_behind_only_while_a_crowd_or_a_close_waits_for_it,
         a_close_that_the_server_began_waits_for_a_child_too,
         a_new_primary_sees_that_a_close_waits_for_a_child,
@@ -58,10 +59,20 @@ fn a_crowd_of_children_does_not_wait_for_a_host_process_each() {
     crowd.finish().expect_success();
 }
 
-/// After a restore none has a process.
 fn a_crowd_that_needs_one_turn_each_passes_a_few_host_processes_on() {
+    let made = host_processes_for_half_a_restored_crowd(&["/crowd"]);
+    assert!(made <= 20, "{made} host processes for the first 100 of 200");
+}
+
+fn children_that_were_busy_before_a_restore_get_a_host_process_each() {
+    let made = host_processes_for_half_a_restored_crowd(&["/crowd", "6"]);
+    assert!(made >= 90, "{made} host processes for the first 100 of 200");
+}
+
+/// After a restore none has a process.
+fn host_processes_for_half_a_restored_crowd(command: &[&str]) -> usize {
     let (program, blobs) = (compile(&folder("sandbox/one_turn.c")), tempfile::tempdir().unwrap());
-    let mut setup = embedded::setup(&["/crowd"], &[(&program, "/crowd")], blobs.path());
+    let mut setup = embedded::setup(command, &[(&program, "/crowd")], blobs.path());
     setup.program.cpus = Some(2);
     let mut sandbox = embedded::start(setup);
     let mut guard = HangGuard::new();
@@ -80,8 +91,7 @@ fn a_crowd_that_needs_one_turn_each_passes_a_few_host_processes_on() {
     let before = host_processes();
     sandbox.signal(abi::Signal::SIGUSR1);
     await_line(&mut sandbox);
-    let made = host_processes().saturating_sub(before);
-    assert!(made <= 20, "{made} host processes for the first 100 of 200");
+    host_processes().saturating_sub(before)
 }
 
 /// A script that goes from each `wait()` to the next when it is told, and is busy meanwhile.

@@ -19,6 +19,8 @@ struct Sleeper {
 struct Line {
     last: Sleeper,
     earlier: VecDeque<Sleeper>,
+    /// All that any has waited for since the line began. Other news need not go through it.
+    events: u32,
 }
 
 #[derive(Default)]
@@ -29,7 +31,9 @@ impl Lines {
     pub fn join(&mut self, tid: Tid, ticket: u64, channels: &[(Channel, u32)]) {
         for &(channel, events) in channels {
             let sleeper = Sleeper { ticket, tid, events };
-            let line = self.0.entry(channel).or_insert(Line { last: sleeper, earlier: VecDeque::new() });
+            let line =
+                self.0.entry(channel).or_insert(Line { last: sleeper, earlier: VecDeque::new(), events });
+            line.events |= events;
             if line.last.ticket == ticket {
                 line.last.events |= events;
             } else {
@@ -57,7 +61,8 @@ impl Lines {
 
     /// Those that wait for any of these events, with all of theirs.
     pub fn sleepers(&self, channel: Channel, events: u32) -> impl Iterator<Item = (Tid, u32)> + '_ {
-        let line = self.0.get(&channel).into_iter().flat_map(|line| line.earlier.iter().chain([&line.last]));
+        let line = self.0.get(&channel).filter(|line| line.events & events != 0);
+        let line = line.into_iter().flat_map(|line| line.earlier.iter().chain([&line.last]));
         line.filter(move |sleeper| sleeper.events & events != 0).map(|sleeper| (sleeper.tid, sleeper.events))
     }
 }
