@@ -93,3 +93,7 @@ Listed by their author.
 | `a_leaving_replica_is_kept_until_*` | The primary has moved before the replica is replaced. | The same. |
 | `a_fleet_is_spread_evenly_*` | A node needs 12 partners, and not 40. `few_pairs_of_nodes_*` bounds them from above. | Copysets. |
 | `repairs_go_before_drains_and_are_rationed`, `even_a_new_controller_*` | Twice the services. A node may receive five repairs, where it took part in four. No drain's copy may begin beside them. | One wave. |
+
+## A larger area for carriers
+
+`escapes.h`, `wrecks.c` and `reckless.c` know where the kernel lies from the gs base, and where its requests are. Those two numbers moved with the layout. What the tests do and assert is the same.

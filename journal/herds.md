@@ -35,3 +35,14 @@ What still grows is the cold cache of a process that has slept for long. Workers
 
 Passing a host process on costs about 2 ms, and making one about 4 with its first faults. Making was held to 20 a second, so a thousand busy children paid 2 ms for each request for most of a minute: 417 answers a second.
 Now a space gets its own once it has lost two, or has used 5 ms of CPU. The second survives a failover, since run times are saved. A flood of children that need one turn each still passes a few on.
+
+| Protected, a process for each connection, one run each | |
+|---|---|
+| 500 at 2,000 a second with no lock: seconds under 90% of that after a crash | 2, where it was 22. The longest wait was 2.0 s |
+| 1,000 at 4,000 a second with a semaphore | 1,600 to 2,500 a second, and 6 s at under 600 after a crash |
+
+**The second is a miss.** Once the semaphore has a convoy, each answer waits for one process to wake the next on an idle core. On this crowded host the waker paid 48 µs for that and the woken one 36, and a whole handover took about 600.
+Keeping such a service's processes on one core should mend it, and was not tried. Nor was holding other processes back while a lock's heir wakes, which would slow pools of workers that sleep on a counting semaphore.
+After a crash, a thousand processes are made in series, with a flat profile. Its largest part is the host's mapping of the kernel's code and heap as each first touches them.
+
+The limit on host processes went from 1,024 to 4,096. Their carriers' places then need 256 MB, so the empty range that gs bases point into moved below the kernel.
