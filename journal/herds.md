@@ -46,3 +46,5 @@ Keeping such a service's processes on one core should mend it, and was not tried
 After a crash, a thousand processes are made in series, with a flat profile. Its largest part is the host's mapping of the kernel's code and heap as each first touches them.
 
 The limit on host processes went from 1,024 to 4,096. Their carriers' places then need 256 MB, so the empty range that gs bases point into moved below the kernel.
+In the sandbox alone, 2,000 new children with no lock answered about 270 a second for 20 s, until each had its process, and then 1,400 to 2,900. The longest wait was 14.7 s. 4,000 were not run: the host's limit on descriptors allowed 2,500.
+With so many in line, the scheduler's search for the briefest sleeper is the largest item in the profile, at a sixth of a core under the kernel's lock. A heap ordered by sleep would end that.
