@@ -247,6 +247,13 @@ impl Kernel {
             .map_or(Duration::ZERO, |tid| self.tasks.process_run_time(self.tasks.threads[tid].pid))
     }
 
+    /// The space that has the most threads, and how many.
+    pub fn most_threaded_space(&self) -> Option<(SpaceId, usize)> {
+        let mut counts = std::collections::BTreeMap::new();
+        self.tasks.threads.iter().for_each(|(_, thread)| *counts.entry(thread.space).or_default() += 1);
+        counts.into_iter().max_by_key(|(_, count)| *count)
+    }
+
     pub(crate) fn rebuild_schedule(&mut self) {
         self.scheduler.ready =
             self.tasks.threads.keys().copied().filter(|&tid| !self.waits.is_asleep(tid)).collect();

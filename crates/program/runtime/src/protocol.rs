@@ -14,6 +14,8 @@ use state::{Moment, ObjectId, RecordKey};
 pub const MAX_TRANSFER: usize = 256 << 10;
 /// A process whose space has ended keeps its mappings for the next, if they are no more than this.
 pub const MAX_LEFTOVERS: usize = 128;
+/// The most mappings in [`Message::OpenAll`].
+pub const MAX_OPENED: usize = 2048;
 
 /// In `attention`: there is mail, or a deadline has come. The kernel clears it.
 pub const LOOK: u32 = 1;
@@ -79,6 +81,8 @@ pub enum Message<'a> {
     // Their mappings.
     /// Answered with `false` if the page would pass the memory limit.
     PageIn(PageIn),
+    /// The space is likely to touch these private mappings soon. None of its threads is running.
+    OpenAll(SpaceId, Vec<Mapping>),
     Unmap(SpaceId, Range<u64>, Writes),
     /// Shows a page of code at an address, to this space alone. It is no part of any object.
     Overlay(SpaceId, u64, #[serde(with = "serde_bytes")] &'a [u8]),

@@ -147,7 +147,7 @@ impl Attacker {
     }
 
     fn upset(&mut self, process: ProcessId) -> Message<'static> {
-        match self.random.random_range(0..8) {
+        match self.random.random_range(0..9) {
             0 => Message::AddProcess,
             1 => Message::AddCarrier(process),
             2 => Message::RemoveProcess(process),
@@ -160,6 +160,11 @@ impl Attacker {
             }
             5 => Message::Fetch(self.key()),
             6 => Message::Boot,
+            7 => {
+                let space = self.space();
+                let own = |it| Mapping { backing: Backing::Object(space.object()), ..it };
+                Message::OpenAll(space, Vec::from_iter((0..8).map(|_| own(self.mapping(space)))))
+            }
             _ => {
                 let records = vec![(self.key(), vec![1])];
                 Message::Sample(Sample {

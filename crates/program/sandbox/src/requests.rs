@@ -131,6 +131,12 @@ impl Sandbox {
                 self.page_ins += 1;
                 self.answer = encode(&self.memory.page_in(&fault, &mut self.base)?);
             }
+            Message::OpenAll(space, mappings) => {
+                if mappings.iter().any(|mapping| mapping.backing != Backing::Object(space.object())) {
+                    return Err(Error::lie("it opened memory that is not the space's own"));
+                }
+                memory.open_all(space, mappings, &mut self.base)?
+            }
             Message::Unmap(space, range, writes) => {
                 if writes == Writes::Kept {
                     memory.save_drafts(space, &range)?;

@@ -40,13 +40,41 @@ os.read(0, 1 << 20)
 os.read(silent[0], 1)
 "#;
 
+/// Each of the threads needs its stack again once there is input.
+const MANY_THREADS: &str = r#"
+import os, threading
+gate, passed = os.pipe(), []
+threading.stack_size(256 << 10)
+threads = [threading.Thread(target=lambda: passed.append(os.read(gate[0], 1))) for _ in range(300)]
+for thread in threads:
+    thread.start()
+print("started", flush=True)
+os.read(0, 1)
+os.write(gate[1], bytes(300))
+for thread in threads:
+    thread.join()
+exit(len(passed) != 300)
+"#;
+
 pub fn all() -> Vec<Trial> {
     crate::trials![
         a_program_of_the_first_release_sees_no_device_change_until_it_starts_again,
         a_new_start_after_a_restore_is_not_given_the_old_exit,
         pages_that_only_a_copy_has_twice_do_not_count,
+        restored_threads_do_not_each_wait_for_their_stacks,
         threads_that_a_save_wakes_do_not_tear_its_cut
     ]
+}
+
+fn restored_threads_do_not_each_wait_for_their_stacks() {
+    let blobs = tempfile::tempdir().unwrap();
+    let mut sandbox = embedded::start(embedded::setup(&["python3", "-c", MANY_THREADS], &[], blobs.path()));
+    run_until(&mut sandbox, |cut| !cut.output.console.is_empty());
+
+    let mut sandbox = sandbox.replace_image(Ok).unwrap();
+    sandbox.give_input(b"x");
+    assert_eq!(exit_code(&mut sandbox), 0);
+    assert!(sandbox.page_ins() < 250, "{} waits", sandbox.page_ins());
 }
 
 /// An operator's input that has had to wait for room is put in its pipe by a save.

@@ -189,6 +189,17 @@ impl Memory {
 }
 
 impl Kernel {
+    /// The parts of a space's own object that it may write.
+    pub fn private_mappings(&self, space: SpaceId) -> impl Iterator<Item = Mapping> {
+        let all = self
+            .memory
+            .areas_from(space, GuestAddr(0))
+            .filter_map(move |it| self.mapping_at(space, it.start));
+        all.filter(move |it| {
+            it.backing == Backing::Object(space.object()) && it.protection.contains(Protection::WRITE)
+        })
+    }
+
     /// What the host may map around an address. It stops at the end of a mapped file.
     pub fn mapping_at(&self, space: SpaceId, addr: GuestAddr) -> Option<Mapping> {
         let area = self.memory.area_at(space, addr)?;

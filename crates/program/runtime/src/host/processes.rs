@@ -22,7 +22,7 @@ use crate::arrears::CROWD;
 use crate::carrier::Carrier;
 use crate::link;
 use crate::patches::Patches;
-use crate::protocol::{MAX_LEFTOVERS, Message, Writes};
+use crate::protocol::{MAX_LEFTOVERS, MAX_OPENED, Message, Writes};
 use crate::scheduler::TIME_SLICE;
 
 const MAX_SPARE: usize = 8;
@@ -42,6 +42,8 @@ const MOST_LOSSES: u32 = 2;
 /// So has one that has run for this long, here or before a restore. A child's first turn takes a fraction of it.
 const EARNS_A_PROCESS: Duration = Duration::from_millis(5);
 const MOST_HEIRS_IN_A_ROW: u32 = 16;
+/// With fewer, a restored program has few windows, and may well need only some of them.
+const MANY_THREADS: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Process {
@@ -73,6 +75,8 @@ pub(crate) struct Processes {
     is_short_until: Moment,
     /// How many have gone before the spaces that have no process, since one of those had its turn.
     heirs_in_a_row: u32,
+    /// A restored space whose windows are all opened when it first gets a process.
+    to_open: Option<SpaceId>,
     /// The spaces that have had to give up their processes, and how often.
     displaced: FxHashMap<SpaceId, u32>,
 }
@@ -90,8 +94,14 @@ impl Processes {
             paced_until: Moment(0),
             is_short_until: Moment(0),
             heirs_in_a_row: 0,
+            to_open: None,
             displaced: FxHashMap::default(),
         }
+    }
+
+    pub fn note_restored(&mut self, kernel: &Kernel) {
+        self.to_open =
+            kernel.most_threaded_space().filter(|(_, count)| *count >= MANY_THREADS).map(|it| it.0);
     }
 
     pub fn get_mut(&mut self, id: ProcessId) -> &mut Process {
@@ -286,6 +296,18 @@ impl Host {
         self.tell_before_running(&Message::Bind(process, space, mappings));
         // Carriers are announced for the space that they are in.
         self.saves += 1;
+        if self.processes.to_open.take_if(|it| *it == space).is_some() {
+            self.open_all(kernel, space);
+        }
+    }
+
+    /// No thread's turn is charged with the time.
+    fn open_all(&mut self, kernel: &Kernel, space: SpaceId) {
+        let mappings = Vec::from_iter(kernel.private_mappings(space).take(MAX_OPENED));
+        mappings.iter().for_each(|mapping| self.note_shown(mapping));
+        self.tell_before_running(&Message::OpenAll(space, mappings));
+        self.settle();
+        self.clock.forget();
     }
 
     /// No thread is running in the space.

@@ -11,6 +11,7 @@ mod hot_pages;
 mod leftovers;
 mod live;
 mod objects;
+mod opening;
 mod page_set;
 mod paging;
 mod private;
