@@ -31,3 +31,44 @@ and would have had every answer of a program with a spinning thread wait.
 
 QUIC stays, for [its reasons](quic.md). The connection itself is lent to a thread from a backlog of 384 kB, or when as much arrives in 3 ms, and comes back 30 ms after the last such rush.
 So frames can't overtake each other, turns on the machine's link are booked as before, and small epochs pay for no wake-up. The event loop still reads the socket, which the links share.
+
+## What each gained
+
+All is from an AMD Zen 5 guest whose other cores were saturated by compilers, with logs in memory. Each figure is one run, and like runs differ by a tenth in rate and by far more in p99.
+"Before" is 48fbbcd9. The writer rewrites 256 MB as fast as it may, either whole pages of noise or one word in each, with its whole cluster on twelve cores.
+
+| MB/s of pages written | whole pages | one word |
+|---|---|---|
+| 7ba0775 | 142 | |
+| Before, release build | 120 | 738 |
+| All but the links' threads, release build | 154 | 1,003 |
+| **All, test build** | 246, 240, 237, 234; 267 with the backups' batches | 1,055, 942 |
+| That without the links' threads | 160 | |
+| That without adoption, and so with scans | | 764 |
+| With eight arenas in the allocator, not one | 297, 288, 279 | |
+| With one arena that is never trimmed | 280 | |
+| With a window of 32 MB, not 8 | 210; 302 with both changes to the allocator | |
+| With the kernel waiting for the supervisor only at a full epoch | 237, 234, against 244 | |
+
+On a full machine at 4,000 requests a second, one pair of runs of 10 s without the links' threads: the primaries took 62 µs a request, against 92, and the worst p99 was 0.55 s, against 12 s.
+The older build had fallen behind, and its other parts were dearer too, so that overstates the gain. The flat tables, the vectors, the pool and the spared scan were not measured apart, nor was sparing a program.
+
+| A Java store of 300 MB at 10,000 requests a second, on eight cores | p50 | p99 |
+|---|---|---|
+| Before, release build | 15 s | 30 s |
+| All but the links' threads, release build | 6.9 s | 20 s |
+| **All, test build** | 108, 171 ms | 6.4, 6.5 s |
+| With a window that doesn't shrink while commits are in time | 1.0 s | 9.3 s |
+| That, 32 MB, epochs four times as long as input has waited, and no trimming | 0.7 s | 9.7 s |
+| That window, 32 MB, eight arenas and no trimming | 33 ms | 0.30 s |
+
+The last three ran in different minutes, and this load is on the edge of what the cores carry, so they prove little.
+
+## What is left
+
+- **The aims of 450 MB/s and of 250 ms for that server are missed.** At 240 MB/s the four links' threads take 2.0 cores, checkpoints and their sweeper 1.5, the three event loops 1.4, logs 0.5, comparing 0.5 and the program 0.3.
+  No thread is busy for more than 60% of the time. An eighth of the links' time is AES-GCM, a seventh is copying, and most of the rest is quinn's work for each packet of 1,500 bytes.
+- **The allocator's one lock** is the clearest next step: a fifth more, in every run. More arenas were not kept, because only the first can give all of its memory back, and what that costs idle replicas was not measured.
+  An allocator that has heaps for each thread and can empty them would give both.
+- A larger window, and the later wait of the kernel, gained nothing and were not kept. I had expected the window to be the limit, since no stage is saturated.
+- The interval is still counted from the cut, and still at most 6 ms.

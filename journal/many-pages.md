@@ -61,6 +61,8 @@ each stage seems to wait for the next, and a backup's one thread has 5 s of work
 
 ## Not built
 
+[The cut](cut-in-place.md) has since got comparing in place, and threads for links.
+
 - Comparing inside the program's process, which would halve the cost of a page.
 - Links and applying on threads of their own. QUIC takes about 3 s of the primary's thread in a fill, in packets of 1,500 bytes.
 - Anything for the twenty heavy writers of [fair shares](fair-shares.md).
