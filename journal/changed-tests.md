@@ -44,7 +44,7 @@ The rest only follow a renamed type, file or flag, such as `--allow-restart` and
 ## Witnesses
 
 `a_gateway_holds_a_service_only_with_what_a_primary_has_said` first lets a due announcement go out, since that now has requests to record of its own. Its assertions are the same. The imitated gateway of `restart_tests` sets the new field `is_listed`.
-`two_disks_whose_syncs_take_three_seconds_*` now asserts the case that it had marked, and marks another. The model `fence` has its old bounds and one more.
+The model `fence` has its old bounds and one more.
 `an_old_disk_and_an_empty_one_hold_*` restarts its gateways 0.1 s later. In one setup the primary's last message reached a new gateway, and the service held for that one's word, not for the disks. The assertion is the same.
 
 ## Replication and the simulator

@@ -16,7 +16,7 @@ A voter that has restarted names nobody, and forces the whole wait.
 **The model** `fence` has the names, and voters that restart with their votes. It fails if a candidate takes only its own holders, if a gateway shows a term too soon, or if such a voter names nobody and forces no wait.
 
 **Gain by itself.** In the simulator, from the loss of a primary's process to the next term's first release: under 150 ms in every setup, where the wait for leases alone is 300 (`scripts::leases`). It is the same beside a dead gateway that holds no lease. A paused holder is waited out.
-With the early pre-votes below, the stall of a lone fault in 600 seeds, as the median and the longest in ms:
+With early pre-votes kept for 250 ms, the stall of a lone fault in 600 seeds, as the median and the longest in ms:
 
 | The primary | Before | After |
 |---|---|---|
@@ -29,6 +29,7 @@ The last two are now mostly detection. The wait for the gateways' replay is apar
 
 ## Early pre-votes
 
-The second backup often gets a pre-vote a moment before its own detector speaks, and dropped it, so the candidate tried again 20 to 40 ms later. It now answers once it has doubts too, within 250 ms. That gain was not measured by itself.
+The second backup often gets a pre-vote a moment before its own detector speaks, and dropped it, so the candidate tried again 20 to 40 ms later. It now answers once it has doubts too, within 40 ms. That gain was not measured by itself.
 
-It also ended the second case of [the endless election](bug-endless-election.md), but not the bug: of 1,500 reboots beside two disks with syncs of 2.5 to 4 s, 105 still hold, and 80 without early pre-votes. So they make that rare case a little worse. The test asserts the second case, and has a third.
+We first kept them for 250 ms. That also keeps those of a backup that has been cut off for long, which then always stands first.
+Of 1,500 reboots beside two disks with syncs of 2.5 to 4 s, 105 ended in [the endless election](bug-endless-election.md), and 80 with none kept. And the campaign's test for a stale promotion no longer caught its deliberate bug in 15 rounds.

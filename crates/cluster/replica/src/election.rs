@@ -110,7 +110,7 @@ impl Replica {
         }
         if self.trusted(now).is_none()
             && let Some((_, from, term, last)) =
-                self.election.early.take().filter(|(at, ..)| now < *at + LAST_RETRY)
+                self.election.early.take().filter(|(at, ..)| now < *at + FIRST_RETRY)
         {
             self.on_request_vote(now, from, true, term, last);
         }

@@ -536,8 +536,7 @@ fn two_disks_whose_syncs_take_three_seconds_seat_a_backup_that_has_rebooted() {
         serves
     };
     assert!(serves([3141, 19, 2839, 0]));
-    assert!(serves([3972, 79, 2931, 0]));
-    let verdict = serves([3962, 5, 2899, 0]).then_some(()).ok_or("it held for two minutes".into());
+    let verdict = serves([3972, 79, 2931, 0]).then_some(()).ok_or("it held for two minutes".into());
     known_bug::shows("endless-election", verdict);
 }
 
