@@ -233,6 +233,7 @@ Many of these are mended in part, and a title tells of what first showed. The RE
 - [One full disk held a service after a power cut](bug-full-disk-in-a-rally.md).
 - [A forgotten gateway could vouch for an old disk](bug-forgotten-gateway-vouches.md).
 - [A failover waited twice for a voter's busy disk](bug-late-vote.md).
+- [Storing a large base file held up commits for seconds](bug-large-base-file-floods-the-disk.md).
 - [A node's old list of gateways lost answers, and held a failover](bug-old-list-of-gateways.md).
 - [A gateway that missed a rally of two old disks accepted a history that had outgrown its record](bug-outgrown-record.md).
 - [Two old disks could forget a result that reached no gateway](bug-result-without-a-witness.md).

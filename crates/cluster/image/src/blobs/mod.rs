@@ -9,6 +9,7 @@
 mod durability;
 mod pool;
 mod reading;
+mod steps;
 mod sums;
 mod together;
 

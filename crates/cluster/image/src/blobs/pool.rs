@@ -21,6 +21,7 @@ use std::time::{Duration, SystemTime};
 
 use state::ContentHash;
 
+use super::steps::InSteps;
 use super::sums::{SMALL, Sums};
 use super::{BlobStore, BlobWriter, boot_id, failing_blobs, stamp_of, unless_missing};
 use crate::is_unreadable;
@@ -295,8 +296,9 @@ impl Portion {
 
 impl BlobWriter for Portion {
     fn ingest(&self, from: &mut dyn Read, expected: Option<ContentHash>) -> io::Result<(ContentHash, u64)> {
-        let mut copy = tempfile::NamedTempFile::new_in(&self.pool.0.incoming)?;
-        let (blob, sums) = Sums::of_stream(from, |bytes| copy.write_all(bytes))?;
+        let copy = tempfile::NamedTempFile::new_in(&self.pool.0.incoming)?;
+        let mut steps = InSteps::new(copy.as_file());
+        let (blob, sums) = Sums::of_stream(from, |bytes| steps.write(bytes))?;
         if let Some(expected) = expected.filter(|expected| *expected != blob) {
             return Err(io::Error::new(
                 ErrorKind::InvalidData,
