@@ -22,3 +22,5 @@ Eight threaded servers of 200 MB at 4,000 a second, pinned from outside between 
 | A core each | 14 | 149 | 0.90 |
 
 In the three runs that followed, all 24 replicas wrote checkpoints to memory and no core was idle. Then p99 was 4 to 7 s, pinned or not: a home makes no room.
+
+**A run in which the host withheld a third of the CPU** had p99 of 2.8 s with homes, and a kill then cost 3.0 s. No floating run met as much, so whether homes made that worse is not known.
