@@ -46,20 +46,37 @@ Most were attacked shortly before they landed, merged with each other.
 | Leases end when their holder answers | Primaries and gateways frozen for 10 s; 20 pauses of about a lease's length; a node and a gateway failing together | One history, and waits of 1.3 s at most. |
 | The primary enforces `--connect-to` | A subscriber, through a failover with restarted gateways, a power cut, a recovery and an import | It hears the service throughout. A bystander hears nothing, and the import is silent. Resets across realms were only read. |
 | One sleeper of a herd is woken | 234 cases: 13 kinds of wait, with a sleeper killed, stopped or interrupted just before or after the event | No lost wake-up, with and without restores. |
+| A restored program's windows open in one go | The checking program with ten more threads, through 13 faults | No wrong word. It was not tried near its memory limit. |
 | `maintain` | Two at once, and one during a failover, a drain or the controllers' death. Whatever was granted was turned off | One of the two was refused. The longest wait was 0.8 s. |
+
+## The promises, after the changes
+
+| Build | Scenarios, with fresh seeds | Result |
+|---|---|---|
+| 73ef27f8, and an earlier merge | All 15 small ones: zombies, lost majorities, old and bad disks, broken drains, gateways, etcd | 14 hold, both times. With no gateway clients wait 6.7 to 6.9 s more, as before. |
+| c8dbb928 | Crashes of three servers of 200 MB at 4,000 requests a second, on eight cores | Holds. The longest wait was 1.2 s. |
+| 73ef27f8 | Drains of two such servers, on four cores | Holds. |
+| 73ef27f8 | Three such servers on four cores, which is too few: a power cut of two, and a lost rack four times | **The bound of 3 s is broken.** The forking server waited 12 s in the first, and 40 to 77 s in the others, where it was behind before any fault. The other two waited up to 11 s. |
+
+Nine full-sized scenarios were not run, for want of cores: among them heavy writers, a slow disk, a starved gateway and a power cut of all three.
+
+**A false alarm.** One run of the lost rack reported 56 forgotten writes. The checker reads all keys 30 s after the load ends, even if writes are still unanswered, and takes requests to act in the order of their sending. That server was 77 s behind.
+The record was not kept. With the wait cut to 2 s the verdict came back for 208 keys, and each was that last read, sent before its write was answered. Judged by the times of answers, none of 393,000 requests was wrong.
 
 ## Changed tests
 
-The sections *Later*, *Realms*, *Witnesses* and *Drains and placement* of [the list](changed-tests.md) were compared with their differences, but for the model `fence` and `two_disks_whose_syncs_*`. No old test was run against the new code. They are as described. Three check less:
+The sections *Witnesses*, *Later*, *Realms*, *Drains and placement* and *A larger area for carriers* of [the list](changed-tests.md) were compared with their differences, as were `await_route_via` and the gateway's new door in `security::strangers`.
+No old test was run against the new code. They are as described. Four check less:
 
 - `neighbours::a_heavy_service_keeps_to_half_*` would pass if a light service's backup were on one core, as long as another had all.
 - `*_is_cut_off_keeps_its_port` leaves one case to TCP's own tests, and the default realm no longer has that protection.
 - `a_fleet_is_spread_evenly_*` asks for 12 partners and not 40, which is the new design's aim.
+- `the_drain_of_a_node_whose_disk_hangs_ends_though_*` keeps its bounds, but no longer reaches the relief of a primary whose hang is known.
 
 `an_old_disk_and_an_empty_one_hold_*` has a new pause, which makes it harsher: the gateways know nothing, and its planted twin must still be caught.
 
 ## Findings
 
 - **A forking server can collapse on full cores.** 32 processes share one mutex, at 500 requests a second. With three clusters on four cores it fell to 15 to 20 answers a second for up to 70 s, in four runs of four, even before the first fault.
-  Its threaded twin on the same cores waited 1 to 8 s. Alone on those cores it waited 1.3 s. That was at 48fbbcd9.
+  Its threaded twin on the same cores waited 1 to 8 s. Alone on those cores it waited 1.3 s. That was at 48fbbcd9. The overloaded runs above show that it still falls much further behind than a threaded server.
 - **Misleading advice.** After etcd is restored to a recovery's commit, `status` says of the serving successor that its recovery waits for the gateways, and offers `forget gateway`. That command is refused for a running gateway, and `reclaim` ends the note.
