@@ -58,7 +58,7 @@ Most were attacked shortly before they landed, merged with each other.
 | 73ef27f8 | Drains of two such servers, on four cores | Holds. |
 | 73ef27f8 | Three such servers on four cores, which is too few: a power cut of two, and a lost rack four times | **The bound of 3 s is broken.** The forking server waited 12 s in the first, and 40 to 77 s in the others, where it was behind before any fault. The other two waited up to 11 s. |
 
-Nine full-sized scenarios were not run, for want of cores: among them heavy writers, a slow disk, a starved gateway and a power cut of all three.
+Eight full-sized scenarios were not run, for want of cores: among them heavy writers, a slow disk, a starved gateway and a power cut of all three.
 
 **A false alarm.** One run of the lost rack reported 56 forgotten writes. The checker reads all keys 30 s after the load ends, even if writes are still unanswered, and takes requests to act in the order of their sending. That server was 77 s behind.
 The record was not kept. With the wait cut to 2 s the verdict came back for 208 keys, and each was that last read, sent before its write was answered. Judged by the times of answers, none of 393,000 requests was wrong.
