@@ -13,3 +13,4 @@
 - **Then open.** A name can't tell which jars an archive is for. A third check brought an unrelated `.jsa`, and Java ran old code again; one named `app.cds` kept it from starting. `a_jar_gets_a_new_time_*` was expected to fail.
 - **Closed.** An archive is told by its first bytes, and only the jars that it names keep their times (`sandbox/src/base/class_data.rs`). A jar with the same bytes and a new time, whose new archive Java had refused, now gets that time, as other unchanged files do. The test of this now brings a file with an archive's first bytes, and no longer an empty `.jsa`.
   If a new jar has the old one's size and time, and both a brought archive and one that the program made name it, no time suits both.
+- **The other way round.** A jar that was only touched then got its new time too, which an archive that stayed would refuse. It now keeps its time unless the update brings an archive that names it.

@@ -493,6 +493,9 @@ fn a_jar_keeps_its_time_beside_its_archive_and_pythons_source_never_gets_an_earl
     prepare(&cluster, "touch -d @3000 3/a.jar; echo again >> 3/app.cds");
     cluster.ok("update app --copy 3:/app");
     assert_eq!(time("a.jar"), "3000\n");
+    prepare(&cluster, "touch -d @4000 3/a.jar; echo again >> 3/a.py");
+    cluster.ok("update app --copy 3:/app");
+    assert_eq!(time("a.jar"), "3000\n");
 }
 
 #[test]

@@ -33,6 +33,8 @@ pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Outcome, String>
     let (retimed, frozen): (Vec<_>, Vec<_>) = Files::of(cx, |files| {
         update.retimed.iter().partition(|Retimed { path, .. }| match update.overrides.of(path) {
             Some(decision) => decision == Override::Overwrite,
+            // The archive that Java has, which it may have made itself, records the old one.
+            None if path.ends_with(".jar") && !update.dated.contains(path) => false,
             None => is_named_as_library(path.as_bytes()) || written.around(files, path.as_bytes()).is_none(),
         })
     });
