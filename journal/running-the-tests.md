@@ -31,3 +31,11 @@ On 32 cores, beside builds at idle priority and with guessed times, it took 1,07
 The jobs held their cores for 950 s of the whole machine: 578 for those with four cores, 188 for the 253 with two, and 185 for eight wide ones.
 Tests that judge no wait have two cores, which saves up to 190 s. After that run, 104 tests with a light load, whose longest wait was under 1 s, went to three, which should save 55 s.
 Both are harsher than four, and these tests must pass on a machine with two cores anyway.
+
+## Whole runs with the third design
+
+| Commit | Beside | Result | Causes |
+|---|---|---|---|
+| 48fbbcd | builds | 2,732 passed, 4 failed; 1,017 s of tests | Two marks looked for a link without its `../`. A forged heartbeat lacked a new field. One test read `status` during a restore. |
+| 9daa2d0, on 20 cores | builds and other tests | 2,801 passed, 6 failed | The simulator found that a renamed private gateway's clients were never reached. The messages' fixture was stale. A huge base file's one sync held up the log for a second at a time. |
+| 0a4ae81 | a checker that filled four cores | three jobs failed | The huge file again, before its fix. Pre-votes that were kept for 250 ms hid a planted bug. `either_gateway_of_a_pair_*::full_size` was overloaded before its first fault, and took 1.9 times its usual CPU, as did the jobs before and after it. We infer that the checker had its cores. |
