@@ -97,3 +97,10 @@ Listed by their author.
 ## A larger area for carriers
 
 `escapes.h`, `wrecks.c` and `reckless.c` know where the kernel lies from the gs base, and where its requests are. Those two numbers moved with the layout. What the tests do and assert is the same.
+
+## Routing
+
+| Test | Change |
+|---|---|
+| `await_route_via`, in the harness | It compares the route with all gateways, and waits until a returning one is no longer held down. |
+| `security::strangers` | It tries one more door, UDP 7411. |
