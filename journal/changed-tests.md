@@ -104,3 +104,7 @@ Listed by their author.
 |---|---|
 | `await_route_via`, in the harness | It compares the route with all gateways, and waits until a returning one is no longer held down. |
 | `security::strangers` | It tries one more door, UDP 7411. |
+
+## A rack that flaps
+
+`scale::a_rack_that_flaps_*` now waits until the returned nodes have reported to etcd. `status` asks nodes directly, so the test had killed one again before its first report. The controller saw one absence of 8.4 s, past its grace of 8, and rightly replaced it. Faults, load and assertions are the same.

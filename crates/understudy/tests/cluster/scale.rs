@@ -64,6 +64,8 @@ fn a_rack_that_flaps_causes_no_copies() {
         cluster.ok("dev fault kill r4");
         await_value(|| cluster.fleet().reports.len(), |alive| *alive == 6);
         cluster.ok("dev fault restart r4");
+        // `status` also counts a node that has yet to report, and the controller doesn't.
+        await_value(|| cluster.fleet().reports.len(), |alive| *alive == 8);
         assert_eq!(members(await_all(&cluster, is_protected)), before);
     }
     assert_unharmed(load);
