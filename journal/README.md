@@ -182,6 +182,7 @@ Many of these are mended in part, and a title tells of what first showed. The RE
 - [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
 - [After a drain in a crowd, clients that waited to be greeted hung for good](bug-crowd-is-never-greeted.md).
 - [After `rm`, a client that had yet to read its answer waited for good](bug-reader-outlasts-removal.md).
+- [A stop overtook the replay, and a client was reset](bug-stop-before-the-replay.md).
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
 - [A gateway that was out of touch took clients to a program that had been replaced](bug-unaware-gateway.md).
 - [A gateway without etcd keeps the old `--connect-to`](bug-old-connect-to.md).

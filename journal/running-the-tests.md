@@ -39,4 +39,4 @@ Both are harsher than four, and these tests must pass on a machine with two core
 | 48fbbcd | builds | 2,732 passed, 4 failed; 1,017 s of tests | Two marks looked for a link without its `../`. A forged heartbeat lacked a new field. One test read `status` during a restore. |
 | 9daa2d0, on 20 cores | builds and other tests | 2,801 passed, 6 failed | The simulator found that a renamed private gateway's clients were never reached. The messages' fixture was stale. A huge base file's one sync held up the log for a second at a time. |
 | 0a4ae81 | a checker that filled four cores | 2,842 passed, 4 failed; 1,009 s of tests | The huge file again, before its fix. The forged heartbeat lacked another field. Pre-votes that were kept for 250 ms hid a planted bug. `either_gateway_of_a_pair_*::full_size` was overloaded before its first fault, and took 1.9 times its usual CPU, as did the jobs before and after it. We infer that the checker had its cores. |
-| 745a024 | nothing | one test failed | `a_rack_that_flaps_*` [killed a node before it had reported](changed-tests.md#a-rack-that-flaps). |
+| 745a024 | builds, in its last third | two tests failed | `a_rack_that_flaps_*` [killed a node before it had reported](changed-tests.md#a-rack-that-flaps). [A stop overtook the replay](bug-stop-before-the-replay.md). |

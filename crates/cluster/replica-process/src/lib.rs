@@ -249,9 +249,16 @@ impl Process {
         self.gateways.flush();
 
         self.launch_if_due()?;
-        self.service.serve_operators(now, &self.daemon.channel)?;
+        // The replay goes before a stop too, or the program would never see what clients had sent.
+        let awaits_replay = self.intake.is_gathering();
+        if !awaits_replay {
+            self.service.serve_operators(now, &self.daemon.channel)?;
+        }
         self.cut_if_due(now)?;
         self.take_input()?;
+        if awaits_replay && !self.intake.is_gathering() {
+            self.service.serve_operators(now, &self.daemon.channel)?;
+        }
 
         self.advance_import()?;
         self.peers.send_far_copies();

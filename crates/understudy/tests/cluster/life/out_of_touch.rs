@@ -34,6 +34,25 @@ fn a_primary_without_etcd_is_shown_as_down_and_rm_still_ends_its_program() {
     assert_eq!(uninterrupted(|| client.read(&mut [0])).map_err(|error| error.kind()), Ok(0));
 }
 
+/// No epoch has the end of the handshake, and the new primary waits for the dead gateway's replay.
+#[test]
+fn a_removal_that_comes_with_a_handover_follows_the_replay() {
+    let cluster = three_nodes();
+    cluster.ok("dev fault kill g2");
+    cluster.await_route_via(&[1]);
+    let server = "import signal, socket
+signal.pthread_sigmask(signal.SIG_BLOCK, [15])
+listener = socket.create_server(('', 6379))
+signal.sigwait([15]), listener.setblocking(False), listener.accept()";
+    fs::write(cluster.scratch("server.py"), server).unwrap();
+    cluster.ok("run kv --copy server.py:/server.py -- /usr/bin/python3 -BS /server.py");
+    let (mut client, primary) = (cluster.connect("kv", 6379), cluster.status("kv").primary.unwrap());
+    cut_from_etcd(&cluster, &[primary]);
+    await_value(|| cluster.fleet().is_alive(primary), |is_alive| !is_alive);
+    cluster.ok("rm kv");
+    assert_eq!(uninterrupted(|| client.read(&mut [0])).map_err(|error| error.kind()), Ok(0));
+}
+
 #[test]
 fn start_starts_a_program_whose_exit_has_not_reached_etcd() {
     let cluster = three_nodes();
