@@ -28,7 +28,7 @@ impl HeapTrim {
         let Self { period, turns, .. } = std::mem::replace(self, Self::new(now));
         if turns <= QUIET_TURNS * period.as_secs() {
             self.period = (2 * period).min(LONGEST_PERIOD);
-            sandbox::release_free_memory();
+            sandbox::Heap::release_free_memory();
         }
     }
 }

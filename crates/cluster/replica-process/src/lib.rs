@@ -100,6 +100,7 @@ struct Process {
 /// The body of a replica process. The daemon tells it everything through its standard input.
 pub fn run_replica(device: Option<store::Device>) -> Result<()> {
     rustix::thread::set_name(c"replica")?;
+    sandbox::Heap::refuse_huge_pages();
     let daemon = Arc::new(Channel::from_standard_input()?);
     live(daemon.clone(), device).inspect_err(|error| {
         // The daemon may be what has failed.

@@ -30,9 +30,7 @@ pub use abi::Signal;
 use image::Image;
 pub use kernel::fs::DiskUse;
 pub use kernel::{ExitStatus, LaunchError, SpaceId, Stream};
-pub use platform::{
-    CpuFeatures, FaultLog, XsaveLayout, host_wall_clock, release_free_memory, run_in_real_time,
-};
+pub use platform::{CpuFeatures, FaultLog, Heap, XsaveLayout, host_wall_clock, run_in_real_time};
 use platform::{Platform, Tracking};
 use runtime::protocol::{Boot, Mail};
 use state::Format;

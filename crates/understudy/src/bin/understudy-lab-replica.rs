@@ -1,6 +1,9 @@
 //! The replica process on a faulty disk, for local clusters. It is test equipment, and is not packaged. It is
 //! built with `understudy-replica`, so that no test runs an older replica than the one that it means to.
 
+#[global_allocator]
+static HEAP: sandbox::Heap = sandbox::Heap;
+
 fn main() -> anyhow::Result<()> {
     hosting::start_logging();
     let switch = hosting::folder::Folder::in_jail().disk_faults();

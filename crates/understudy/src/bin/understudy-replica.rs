@@ -2,6 +2,9 @@
 
 use std::process::ExitCode;
 
+#[global_allocator]
+static HEAP: sandbox::Heap = sandbox::Heap;
+
 fn main() -> ExitCode {
     hosting::start_logging();
     match replica_process::run_replica(None) {

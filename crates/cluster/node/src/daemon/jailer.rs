@@ -116,8 +116,7 @@ impl Jailer {
     /// The process reads its first order, which names its jail, from `channel`.
     pub fn spawn(&self, name: &str, channel: OwnedFd) -> Result<Child> {
         let mut command = Command::new(format!("/proc/self/fd/{}", self.executable.as_raw_fd()));
-        // Only the first arena can give back all that is free in it.
-        command.arg0(REPLICA_EXECUTABLE).arg(name).env("MALLOC_ARENA_MAX", "1").env_remove("TMPDIR");
+        command.arg0(REPLICA_EXECUTABLE).arg(name).env_remove("TMPDIR");
         let log = super::replica_log::open(name)?;
         jail::spawn(command.stdin(channel).stdout(log.try_clone()?).stderr(log))
     }
