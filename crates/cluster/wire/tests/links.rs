@@ -17,6 +17,7 @@ struct End {
     frames: Vec<Bytes>,
     /// Runs of datagrams that have come.
     wake_ups: usize,
+    largest_datagram: usize,
     /// What is on its way here, and when each arrives.
     path: VecDeque<(Instant, Datagrams)>,
     /// When the queue of that path will be empty.
@@ -27,6 +28,7 @@ struct Pair {
     now: Instant,
     ends: [End; 2],
     loss: f64,
+    path_mtu: usize,
     delay: Duration,
     /// For how long a run of datagrams occupies the path.
     time_for_each: Duration,
@@ -60,11 +62,20 @@ impl Pair {
             link: links.next().unwrap(),
             frames: Vec::new(),
             wake_ups: 0,
+            largest_datagram: 0,
             path: VecDeque::new(),
             drained_at: now,
         });
         let (delay, time_for_each) = Default::default();
-        Self { now, ends, loss: 0.0, delay, time_for_each, random: SeedableRng::seed_from_u64(1) }
+        Self {
+            now,
+            ends,
+            loss: 0.0,
+            path_mtu: usize::MAX,
+            delay,
+            time_for_each,
+            random: SeedableRng::seed_from_u64(1),
+        }
     }
 
     fn established() -> Self {
@@ -77,12 +88,13 @@ impl Pair {
     fn run(&mut self, span: Duration) -> Result<(), Error> {
         for _ in 0..span.as_millis() {
             self.now += MS;
-            for End { socket, link, frames, wake_ups, path, drained_at } in &mut self.ends {
+            for End { socket, link, frames, wake_ups, largest_datagram, path, drained_at } in &mut self.ends {
                 while socket.receive(|datagrams| {
                     *wake_ups += 1;
+                    *largest_datagram = datagrams.next_size().max(*largest_datagram);
                     *drained_at = self.now.max(*drained_at) + self.time_for_each;
                     path.extend(
-                        (!self.random.random_bool(self.loss))
+                        (!self.random.random_bool(self.loss) && datagrams.next_size() <= self.path_mtu)
                             .then_some((*drained_at + self.delay, datagrams)),
                     );
                 }) {}
@@ -221,5 +233,26 @@ fn a_long_and_lossy_path_with_room_for_one_copy_is_not_filled_by_two() {
             longest = longest.max(pair.ends[1].drained_at.saturating_duration_since(pair.now));
         }
         assert!(longest < 400 * MS, "{micros}: a queue of {longest:?}");
+    }
+}
+
+/// Sends half a megabyte, and returns the size of the largest datagram that it took.
+fn largest_datagram_of_a_frame(pair: &mut Pair) -> usize {
+    (pair.ends[1].frames, pair.ends[1].largest_datagram) = Default::default();
+    pair.ends[0].link.send(Lane::Bulk, &[vec![0; 512 << 10].into()]);
+    pair.run(1000 * MS).unwrap();
+    assert_eq!(pair.ends[1].frames.len(), 1);
+    pair.ends[1].largest_datagram
+}
+
+#[test]
+fn packets_are_large_only_while_their_fragments_get_through() {
+    for (loss, path_mtu) in [(0.3, usize::MAX), (0.0, 1250)] {
+        let mut pair = Pair::established();
+        assert_eq!(largest_datagram_of_a_frame(&mut pair), 1452);
+        (pair.loss, pair.path_mtu) = (loss, path_mtu);
+        assert_eq!([(); 3].map(|()| largest_datagram_of_a_frame(&mut pair))[2], 1200);
+        (pair.loss, pair.path_mtu) = (0.0, usize::MAX);
+        assert_eq!([(); 8].map(|()| largest_datagram_of_a_frame(&mut pair))[7], 1452);
     }
 }

@@ -13,6 +13,7 @@ use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 
 use super::doubling::Doubling;
+use super::fragments::SMALL_PACKET;
 
 const FIRST_WINDOW: u64 = 1 << 20;
 /// For a transfer that clients may be waiting for. Growing to this would take five round trips.
@@ -26,6 +27,9 @@ const CAREFUL_ROUND_TRIPS: u32 = 4;
 const STRAY_LOSS: u64 = 10;
 /// A path is lossy from one part in this many.
 const LOSSY: u64 = 200;
+/// From one part in this many, a path gets small packets, until it has lost none for this long.
+const TOO_LOSSY_FOR_FRAGMENTS: u64 = 500;
+pub(super) const SMALL_PACKETS_FOR: Duration = Duration::from_secs(3);
 /// Those parts are of about this many of the latest bytes.
 const REMEMBERED: u64 = 2 << 20;
 /// A round trip that is this many times the shortest shows a queue.
@@ -43,6 +47,10 @@ pub(super) struct State {
     /// Of the latest bytes: how many were acknowledged, and how many lost.
     fates: (u64, u64),
     has_queue: bool,
+    /// The size of packets, and that of those which were sent before the link last went back to small ones.
+    packet_size: u16,
+    earlier_size: Option<(u16, Instant)>,
+    small_packets_until: Option<Instant>,
     /// The shortest round trip of the last period and of this one, and when this one began.
     shortest: Option<([Duration; 2], Instant)>,
     pub doubling: Doubling,
@@ -75,12 +83,27 @@ impl State {
     }
 
     fn note_loss(&mut self, now: Instant, sent: Instant, lost: u64) {
+        let size = self.earlier_size.filter(|(_, until)| sent < *until).map_or(self.packet_size, |it| it.0);
+        // The path may have lost only one fragment of each.
+        let small = u64::from(SMALL_PACKET);
+        let lost = (lost * small / u64::from(size)).max(lost.min(small));
         // A path that loses one datagram in ten loses both copies of one in a hundred.
         self.count(0, if self.doubling.was_on(sent) { lost * STRAY_LOSS } else { lost });
         if self.loses_one_in(STRAY_LOSS) {
             self.doubling.give_up(now);
         }
         self.doubling.note_loss(now, self.is_lossy());
+        if self.loses_one_in(TOO_LOSSY_FOR_FRAGMENTS) {
+            self.small_packets_until = Some(now + SMALL_PACKETS_FOR);
+        }
+    }
+
+    pub fn wants_small_packets(&self, now: Instant) -> bool {
+        self.small_packets_until.is_some_and(|until| now < until)
+    }
+
+    pub fn note_small_packets(&mut self, now: Instant) {
+        self.earlier_size = Some((std::mem::replace(&mut self.packet_size, SMALL_PACKET), now));
     }
 
     /// Opens the window, unless the path has ever been found full.
@@ -112,6 +135,9 @@ impl Congestion {
             lost_at: None,
             fates: (FIRST_WINDOW, 0),
             has_queue: false,
+            packet_size: SMALL_PACKET,
+            earlier_size: None,
+            small_packets_until: None,
             shortest: None,
             doubling: Doubling::default(),
             extra: 0,
@@ -157,7 +183,9 @@ impl Controller for Congestion {
         }
     }
 
-    fn on_mtu_update(&mut self, _: u16) {}
+    fn on_mtu_update(&mut self, size: u16) {
+        self.state().packet_size = size;
+    }
 
     fn window(&self) -> u64 {
         let state = self.state();

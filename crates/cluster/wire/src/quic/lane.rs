@@ -8,6 +8,9 @@ use quinn_proto::{Connection, Dir, ReadError, StreamId, WriteError};
 use super::Error;
 use crate::frame::{MAX_FRAME, PartialFrame};
 
+/// A part of up to this many bytes is copied sooner than QUIC takes it as a chunk.
+const HEADER: usize = 256;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     /// These overtake the others, and wait for none of theirs that was lost.
@@ -31,8 +34,12 @@ impl Outgoing {
     pub fn push(&mut self, parts: &[Bytes]) {
         let length: usize = parts.iter().map(Bytes::len).sum();
         assert!(length <= MAX_FRAME, "a frame of {length} bytes is too large to send");
-        self.chunks.push_back(Bytes::copy_from_slice(&(length as u32).to_le_bytes()));
-        self.chunks.extend(parts.iter().filter(|part| !part.is_empty()).cloned());
+        let (headers, rest) = parts.split_at(parts.iter().take_while(|part| part.len() <= HEADER).count());
+        let mut first = Vec::with_capacity(size_of::<u32>() + headers.iter().map(Bytes::len).sum::<usize>());
+        first.extend((length as u32).to_le_bytes());
+        headers.iter().for_each(|header| first.extend_from_slice(header));
+        self.chunks.push_back(first.into());
+        self.chunks.extend(rest.iter().filter(|part| !part.is_empty()).cloned());
         self.bytes += size_of::<u32>() + length;
     }
 

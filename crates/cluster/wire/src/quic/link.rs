@@ -8,13 +8,14 @@ use bytes::Bytes;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
     ClientConfig, Connection, ConnectionError, ConnectionHandle, DatagramEvent, Dir, Endpoint,
-    EndpointConfig, EndpointEvent, Event, MtuDiscoveryConfig, ServerConfig, StreamId, Transmit,
-    TransportConfig,
+    EndpointConfig, EndpointEvent, Event, MtuDiscoveryConfig, ServerConfig, StreamId, TransportConfig,
 };
 use rustls::pki_types::CertificateDer;
 
-use super::congestion::Congestion;
+use super::congestion::{Congestion, SMALL_PACKETS_FOR};
+use super::fragments::{Fragmenter, LARGEST_PACKET, Reassembly, SMALL_PACKET};
 use super::lane::{Incoming, Lane, Outgoing};
+use super::socket::LONGEST_RUN;
 use super::{Datagrams, Socket};
 use crate::tls::Route;
 use crate::{Credentials, Identity, Protocol, Topic};
@@ -34,9 +35,6 @@ const LOST_AFTER_PACKETS: u32 = 128;
 const GUESSED_ROUND_TRIP: Duration = Duration::from_millis(30);
 /// Bytes that either end keeps for one lane, to send again or to put in order.
 const LANE_BUFFER: u32 = 16 << 20;
-/// Of IPv6 and UDP.
-const HEADERS: u16 = 48;
-const MTUS: std::ops::RangeInclusive<u16> = 1200..=32_000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -87,7 +85,11 @@ pub struct Link {
     outgoing: [Outgoing; 2],
     incoming: Incoming,
     /// Where they are put together.
-    datagrams: Vec<u8>,
+    packets: Vec<u8>,
+    fragmenter: Fragmenter,
+    reassembly: Reassembly,
+    /// QUIC forgets these when it goes back to small packets.
+    earlier_round_trips: Option<(Duration, Duration)>,
     has_news: bool,
     /// Whether something but an acknowledgement may be waiting to be sent.
     has_work: bool,
@@ -125,7 +127,7 @@ impl Link {
 
     fn new(introduction: Introduction) -> Result<Self, Error> {
         let mut config = EndpointConfig::default();
-        config.max_udp_payload_size(*MTUS.end()).map_err(setup)?;
+        config.grease_quic_bit(false).max_udp_payload_size(LARGEST_PACKET).map_err(setup)?;
         Ok(Self {
             introduction,
             endpoint: Endpoint::new(Arc::new(config), None, true, None),
@@ -134,7 +136,10 @@ impl Link {
             streams: None,
             outgoing: Default::default(),
             incoming: Incoming::default(),
-            datagrams: Vec::new(),
+            packets: Vec::new(),
+            fragmenter: Fragmenter::new(introduction.mtu),
+            reassembly: Reassembly::default(),
+            earlier_round_trips: None,
             has_news: false,
             has_work: true,
             unanswered: None,
@@ -145,8 +150,13 @@ impl Link {
 
     fn transport_config(&self) -> Arc<TransportConfig> {
         let (mut config, mut discovery) = (TransportConfig::default(), MtuDiscoveryConfig::default());
+        // No size between the two is tried.
+        let large = self.fragmenter.large_packet();
         discovery
-            .upper_bound(self.introduction.mtu.saturating_sub(HEADERS).clamp(*MTUS.start(), *MTUS.end()));
+            .upper_bound(large)
+            .minimum_change(large - SMALL_PACKET)
+            .interval(SMALL_PACKETS_FOR)
+            .black_hole_cooldown(SMALL_PACKETS_FOR);
         config
             .max_concurrent_bidi_streams(0u32.into())
             .max_concurrent_uni_streams((Lane::ALL.len() as u32).into())
@@ -178,7 +188,8 @@ impl Link {
     /// The usual round trip, and the shortest.
     pub fn round_trips(&self) -> Option<(Duration, Duration)> {
         let (_, connection) = self.connection.as_ref().filter(|_| self.is_established())?;
-        Some((connection.rtt(), connection.min_rtt()))
+        let earlier = self.earlier_round_trips.filter(|_| connection.rtt() == GUESSED_ROUND_TRIP);
+        earlier.or(Some((connection.rtt(), connection.min_rtt())))
     }
 
     /// Whether the path itself loses packets, though it has room for them.
@@ -205,7 +216,7 @@ impl Link {
         self.silent_since().map(|since| since.max(self.probed_at.unwrap_or(since)) + PROBE_EVERY)
     }
 
-    /// Queues one frame made of several parts, and copies none of them.
+    /// Queues one frame made of several parts, and copies no large one.
     pub fn send(&mut self, lane: Lane, parts: &[Bytes]) {
         let Introduction { route, protocol, .. } = self.introduction;
         let lane = &mut self.outgoing[lane as usize];
@@ -232,14 +243,14 @@ impl Link {
         Ok(taken)
     }
 
-    pub fn handle(&mut self, now: Instant, datagrams: Datagrams) {
+    pub fn handle(&mut self, now: Instant, mut datagrams: Datagrams) {
         // Refusals and resets are not sent: they would only tell what the next introduction does.
         let mut reply = Vec::new();
-        for datagram in datagrams {
-            self.unanswered.get_or_insert((now, 0)).1 += datagram.len();
+        while let Some(packet) = datagrams.next_packet(&mut self.reassembly) {
+            self.unanswered.get_or_insert((now, 0)).1 += packet.len();
             self.has_work |= !self.is_established();
             self.has_news = true;
-            let event = self.endpoint.handle(now, self.address(), None, None, datagram, &mut reply);
+            let event = self.endpoint.handle(now, self.address(), None, None, packet, &mut reply);
             match (event, &mut self.connection) {
                 (Some(DatagramEvent::ConnectionEvent(to, event)), Some((handle, connection)))
                     if to == *handle =>
@@ -313,35 +324,44 @@ impl Link {
         }
         if is_due || probes || (acknowledges && !only_frames) {
             self.unanswered = None;
-            send_all(now, connection, &self.congestion, socket, &mut self.datagrams);
+            self.send_all(now, socket);
         }
-        self.quic_deadline = connection.poll_timeout();
+        self.quic_deadline = self.connection.as_mut().and_then(|(_, connection)| connection.poll_timeout());
     }
 
     /// Tells the peer, if one datagram will do.
     pub fn close(mut self, now: Instant, socket: &Socket) {
         if let Some((_, connection)) = &mut self.connection {
             connection.close(now, 0u32.into(), Bytes::new());
-            send_all(now, connection, &self.congestion, socket, &mut self.datagrams);
+            self.send_all(now, socket);
         }
     }
-}
 
-fn send_all(
-    now: Instant,
-    connection: &mut Connection,
-    congestion: &Congestion,
-    socket: &Socket,
-    buffer: &mut Vec<u8>,
-) {
-    loop {
-        let run_length = socket.run_length(connection.current_mtu());
-        let Some(transmit) = connection.poll_transmit(now, run_length, buffer) else { return };
-        if congestion.state().doubling.doubles(now, transmit.size) {
-            socket.send(Transmit { ..transmit }, buffer);
+    fn send_all(&mut self, now: Instant, socket: &Socket) {
+        let round_trips = self.round_trips();
+        let Some((_, connection)) = &mut self.connection else { return };
+        let wants_small = self.congestion.state().wants_small_packets(now);
+        if wants_small && connection.current_mtu() > SMALL_PACKET {
+            self.earlier_round_trips = round_trips;
+            self.congestion.state().note_small_packets(now);
+            connection.path_changed(now);
         }
-        socket.send(transmit, buffer);
-        buffer.clear();
+        loop {
+            self.packets.clear();
+            let at_once = LONGEST_RUN / usize::from(connection.current_mtu());
+            let Some(run) = connection.poll_transmit(now, at_once, &mut self.packets) else { return };
+            let (packets, fragment) = (&self.packets[..run.size], usize::from(self.fragmenter.datagram));
+            let (datagrams, size) = match run.segment_size.unwrap_or(run.size) {
+                size if size <= fragment => (packets, size),
+                // It is the probe for large packets, and is to fail.
+                _ if wants_small => continue,
+                size => (self.fragmenter.cut(packets, size), fragment),
+            };
+            if self.congestion.state().doubling.doubles(now, run.size) {
+                socket.send(run.destination, datagrams, size);
+            }
+            socket.send(run.destination, datagrams, size);
+        }
     }
 }
 

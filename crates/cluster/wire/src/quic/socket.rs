@@ -5,17 +5,19 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use mio::net::UdpSocket;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::net::sockopt;
 
+use super::fragments::{Reassembly, is_fragment};
+
 /// Room for a full window of epochs, which may come while the process waits for its disk.
 const SOCKET_BUFFER: usize = 8 << 20;
 /// The most that Linux takes as one run.
-const LONGEST_RUN: usize = 65_000;
+pub(super) const LONGEST_RUN: usize = 65_000;
 /// With more than one, a call that fills fewer shows that the socket is empty.
 const RUNS_AT_ONCE: usize = 2;
 
@@ -37,13 +39,29 @@ impl Datagrams {
     pub fn size(&self) -> usize {
         self.bytes.len()
     }
+
+    /// The next QUIC packet that these are, or complete.
+    pub(super) fn next_packet(&mut self, reassembly: &mut Reassembly) -> Option<BytesMut> {
+        while is_fragment(&self.bytes) {
+            let packet = reassembly.add(&self.bytes[..self.next_size()]);
+            self.bytes.advance(self.next_size());
+            if packet.is_some() {
+                return packet;
+            }
+        }
+        self.next()
+    }
+
+    pub fn next_size(&self) -> usize {
+        self.size.max(1).min(self.bytes.len())
+    }
 }
 
 impl Iterator for Datagrams {
     type Item = BytesMut;
 
     fn next(&mut self) -> Option<BytesMut> {
-        (!self.bytes.is_empty()).then(|| self.bytes.split_to(self.size.clamp(1, self.bytes.len())))
+        (!self.bytes.is_empty()).then(|| self.bytes.split_to(self.next_size()))
     }
 }
 
@@ -92,15 +110,14 @@ impl Socket {
         count == RUNS_AT_ONCE
     }
 
-    /// How many datagrams of this size one call can send.
-    pub(super) fn run_length(&self, size: u16) -> usize {
-        (LONGEST_RUN / usize::from(size)).clamp(1, self.offload.max_gso_segments())
-    }
-
-    pub(super) fn send(&self, transmit: quinn_proto::Transmit, bytes: &[u8]) {
-        let quinn_proto::Transmit { destination, size, segment_size, .. } = transmit;
-        let run = Transmit { destination, ecn: None, contents: &bytes[..size], segment_size, src_ip: None };
-        // A full buffer or a missing route is packet loss.
-        let _ = self.offload.try_send((&*self.socket).into(), &run);
+    /// Sends datagrams that are all of one size but the last, in as few calls as it can.
+    pub(super) fn send(&self, destination: SocketAddr, datagrams: &[u8], size: usize) {
+        let at_once = (LONGEST_RUN / size).clamp(1, self.offload.max_gso_segments());
+        for contents in datagrams.chunks(at_once * size) {
+            let segment_size = Some(size).filter(|size| *size < contents.len());
+            let run = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+            // A full buffer or a missing route is packet loss.
+            let _ = self.offload.try_send((&*self.socket).into(), &run);
+        }
     }
 }
