@@ -21,17 +21,26 @@ SKIPS += $(shell scripts/build-last-release --is-possible || echo --features und
 
 # For some of them: make test ONLY='drains:: tcp/'
 test: packages
-	@$(MAKE) --no-print-directory --jobs --output-sync lint build prepare-tests last-release
-	@sync --file-system target # Or the first tests would share the disk with what the builds have written.
-	scripts/as-root target/debug/run-tests $(ONLY)
+	@mkdir -p target && rm -f $(OTHER_BUILDS)
+	@$(MAKE) --no-print-directory --jobs run-tests other-builds
 
-.PHONY: prepare-tests last-release check doc
+.PHONY: prepare-tests run-tests other-builds last-release check doc
+
+# Their exit status. Until it is there, only tests that judge no wait run, and these builds get what CPU those leave.
+OTHER_BUILDS = target/other-builds
+
+run-tests: prepare-tests
+	scripts/as-root target/debug/run-tests --other-builds $(OTHER_BUILDS) $(ONLY)
+
+# Without the sync, the first timed tests would share the disk with what the builds have written.
+other-builds:
+	@chrt --idle 0 $(MAKE) --no-print-directory --output-sync lint build last-release; status=$$?; \
+	sync --file-system target; echo $$status >$(OTHER_BUILDS); exit $$status
 
 last-release:
 	scripts/build-last-release
 
 prepare-tests:
-	@mkdir -p target
 	cargo build --locked --workspace --bins --tests $(SKIPS) --quiet --message-format json-render-diagnostics >target/tests.json
 	scripts/as-root target/debug/understudy-lab dev prepare
 	cargo test --locked --workspace --doc $(SKIPS) --quiet >target/doc-tests.txt || { cat target/doc-tests.txt; exit 1; }

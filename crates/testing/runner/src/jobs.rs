@@ -26,6 +26,13 @@ pub struct Job {
     pub folder: PathBuf,
 }
 
+impl Job {
+    /// A test that judges a wait insists on more cores than this has.
+    pub fn is_untimed(&self) -> bool {
+        self.needs.cores < Needs::TIMED.cores && self.needs.disk == Disk::Memory
+    }
+}
+
 /// `built` holds Cargo's messages, in JSON. With any `filters`, a test must have one in its name or its
 /// executable's.
 pub fn find(built: &Path, filters: &[String]) -> Result<Vec<Job>> {

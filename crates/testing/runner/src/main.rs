@@ -1,5 +1,6 @@
 //! `run-tests`, which `make test` calls. It runs each test once.
 
+mod builds;
 mod host;
 mod jobs;
 mod order;
@@ -10,13 +11,14 @@ mod verdicts;
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::ExitCode;
+use std::process::{ExitCode, ExitStatus};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::Parser;
 use runner::Room;
 
+use crate::builds::OtherBuilds;
 use crate::host::Times;
 use crate::jobs::Job;
 use crate::running::{End, Outcome, Running};
@@ -39,6 +41,9 @@ struct Arguments {
     /// Each run leaves a folder here, with its tests' output and its failed clusters' logs
     #[arg(long, value_name = "FOLDER", default_value = "target/test-logs")]
     logs: PathBuf,
+    /// Builds are still going on, and will leave their exit status here. Until then only untimed tests start
+    #[arg(long, value_name = "FILE")]
+    other_builds: Option<PathBuf>,
     /// Run only tests with one of these in their names, or in their executables', such as `drains::` or `tcp/`
     filters: Vec<String>,
 }
@@ -58,7 +63,7 @@ fn main() -> Result<ExitCode> {
     let room = Room::of_this_machine();
     let cores = room.free_cores().to_vec();
     let (began, before) = (Instant::now(), Times::of(&cores));
-    let outcomes = run_all(jobs, room, &logs)?;
+    let outcomes = run_all(jobs, room, &OtherBuilds(arguments.other_builds), &logs)?;
     let (seconds, times) = (began.elapsed().as_secs_f64(), Times::of(&cores).since(before));
     if arguments.record {
         let passed = outcomes.iter().filter(|it| it.verdicts.failures.is_empty() && it.verdicts.passed > 0);
@@ -69,9 +74,16 @@ fn main() -> Result<ExitCode> {
     Ok(if went_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn run_all(mut waiting: Vec<Job>, mut room: Room, logs: &Path) -> Result<Vec<Outcome>> {
-    let (all, mut running, mut outcomes) = (waiting.len(), Vec::<Running>::new(), Vec::new());
+fn run_all(jobs: Vec<Job>, mut room: Room, builds: &OtherBuilds, logs: &Path) -> Result<Vec<Outcome>> {
+    let (all, mut running, mut outcomes) = (jobs.len(), Vec::<Running>::new(), Vec::new());
+    let (mut waiting, mut after_the_builds): (Vec<_>, _) = jobs.into_iter().partition(Job::is_untimed);
     while outcomes.len() < all {
+        match builds.have_succeeded() {
+            Some(true) => waiting.append(&mut after_the_builds),
+            Some(false) if running.is_empty() => bail!("a lint or a build has failed: see above"),
+            Some(false) => waiting.clear(),
+            None => {}
+        }
         order::sort(&mut waiting);
         while let Some(next) =
             order::next(&waiting, &room, running.iter().map(|it| (it.seconds_left(), &it.share)).collect())
@@ -80,10 +92,11 @@ fn run_all(mut waiting: Vec<Job>, mut room: Room, logs: &Path) -> Result<Vec<Out
             let share = room.take(job.needs).expect("it was chosen because it has room");
             running.push(Running::start(job, share, room.machine(), logs)?);
         }
-        let (ended, status) = await_any(&mut running)?;
+        let is_news = || !after_the_builds.is_empty() && builds.have_succeeded().is_some();
+        let Some((ended, status)) = await_any(&mut running, is_news)? else { continue };
         room.give_back(&ended.share);
         match ended.end(status)? {
-            End::PutOff(job) => waiting.push(job),
+            End::PutOff(job) => after_the_builds.push(job),
             End::Judged(outcome) => {
                 summary::print_progress(&outcome, outcomes.len() + 1, all);
                 outcomes.push(outcome);
@@ -93,13 +106,17 @@ fn run_all(mut waiting: Vec<Job>, mut room: Room, logs: &Path) -> Result<Vec<Out
     Ok(outcomes)
 }
 
-fn await_any(running: &mut Vec<Running>) -> Result<(Running, std::process::ExitStatus)> {
+/// The next job to end, unless there is other news first.
+fn await_any(running: &mut Vec<Running>, is_news: impl Fn() -> bool) -> Result<Option<(Running, ExitStatus)>> {
     loop {
         for index in 0..running.len() {
             if let Some(status) = running[index].status()? {
-                return Ok((running.swap_remove(index), status));
+                return Ok(Some((running.swap_remove(index), status)));
             }
         }
         std::thread::sleep(GLANCE);
+        if is_news() {
+            return Ok(None);
+        }
     }
 }

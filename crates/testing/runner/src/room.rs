@@ -25,6 +25,8 @@ pub enum Disk {
 impl Needs {
     /// What most tests with a cluster have.
     pub const CLUSTER: Self = Self { cores: 4, memory_gib: 6, disk: Disk::Memory };
+    /// The least for one that judges a wait.
+    pub const TIMED: Self = Self { cores: 3, ..Self::CLUSTER };
 
     /// Enough for either.
     pub fn or(self, other: Self) -> Self {

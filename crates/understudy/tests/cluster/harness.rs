@@ -34,8 +34,6 @@ pub const UNDERSTUDY: &str = env!("CARGO_BIN_EXE_understudy");
 
 /// How long a condition may take to come about before it is taken never to.
 pub const PATIENCE: Duration = Duration::from_secs(90);
-/// The least that the timetable may give a test that judges a wait.
-const CORES_FOR_A_TIMED_LOAD: usize = 3;
 const GLANCE: Duration = Duration::from_millis(50);
 const LOG_LINES_SHOWN: usize = 25;
 
@@ -196,7 +194,7 @@ impl TestCluster {
         if plan.max_stall.is_none() {
             return start();
         }
-        insist_on(Needs { cores: CORES_FOR_A_TIMED_LOAD, ..Needs::CLUSTER });
+        insist_on(Needs::TIMED);
         start().witnessed_by(|report| println!("{LONGEST_WAIT}{:.0} ms", report.total.longest_wait_ms))
     }
 
