@@ -61,6 +61,7 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
         ("--no-patching", Some(program.forbids_patches.to_string())),
         ("--pid-file", program.pid_file.clone()),
         ("--refresh-system", program.tree.map(|tree| format!("{:.12}", tree.to_string()))),
+        ("--replicas", Some((spec.replicas as usize).to_string())),
         ("--reserve", size(reserve).filter(|_| reserve > 0)),
         ("--restart", Some(spec.restart.to_string())),
         ("--stop-signal", Some(program.signal_to_stop().to_string())),

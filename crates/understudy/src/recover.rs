@@ -104,7 +104,7 @@ pub fn main(
             }
         } else {
             println!("\nThe best copy is on {best}. Nothing has been changed.");
-            if sound(&copies).count() > 1 {
+            if service.placement.members.is_majority(sound(&copies).count()) {
                 println!(
                     "Unless `understudy status {name}` says that later answers were given, or were only in memory,\n\
                      `understudy recover {name} --trust-disks` goes on from the copies that answer, with all connections.\n\

@@ -15,7 +15,7 @@ use crate::operator::{cell, with_cluster};
 use crate::program::{ProgramOptions, scratch_blobs};
 use crate::publish::{self, Ports};
 
-/// Run a program as a service, and return once three replicas hold it
+/// Run a program as a service, and return once all of its replicas hold it
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -71,6 +71,11 @@ pub struct Policies {
     // only the operator knows what the program calls. Set it whenever you do. See journal/egress.md.
     #[arg(long, value_name = "NETWORK[:PORT]", value_delimiter = ',')]
     connect_to: Vec<wire::Destination>,
+    /// On how many machines to keep it: 3 survive the loss of any one, and 5 of any two [default: 3]
+    // Five cost two more copies, and twice the primary's traffic. Choose them for the few services that must
+    // outlast a second failure. See journal/five-replicas.md.
+    #[arg(long, value_name = "3|5")]
+    replicas: Option<model::Replicas>,
     /// Set this much memory aside for each replica; without it, placement goes by measured use
     // Keeps room for a program that has yet to grow; the gain was not measured. Off because room that is
     // never used is lost to other services. Set it for one that starts small and grows large. The journal has
@@ -82,6 +87,7 @@ pub struct Policies {
 impl Policies {
     pub fn apply_to(&self, spec: &mut ServiceSpec) {
         spec.restart = self.restart.unwrap_or(spec.restart);
+        spec.replicas = self.replicas.unwrap_or(spec.replicas);
         if !self.connect_to.is_empty() {
             spec.connect_to.clone_from(&self.connect_to);
         }

@@ -190,7 +190,9 @@ pub async fn update(
     blobs: &BlobStore,
 ) -> Result<()> {
     check_options(fleet, service, &cluster.spec(&service.spec).await?, &spec)?;
-    cluster.change(fleet, service, Change::Update { spec: Box::new(spec), reserve }, grace, blobs).await
+    let is_resized = spec.replicas != service.placement.members.replicas();
+    cluster.change(fleet, service, Change::Update { spec: Box::new(spec), reserve }, grace, blobs).await?;
+    if is_resized { cluster.await_members(service).await } else { Ok(()) }
 }
 
 /// Refuses what can be told to be wrong without asking a replica.

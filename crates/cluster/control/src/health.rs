@@ -10,8 +10,7 @@ use records::Digest;
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceName, Term};
 
-/// How many replicas each service has.
-pub const COPIES: usize = 3;
+use crate::members::FEWEST_COPIES;
 
 /// Which record a node keeps a replica by.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,9 +57,9 @@ impl Bounded for Report {
 #[serde(rename_all = "lowercase")]
 pub enum State {
     Starting,
-    /// Three current copies.
+    /// All of its copies are current.
     Protected,
-    /// Two.
+    /// Most are.
     Degraded,
     /// No majority, so no output.
     Holding,
@@ -74,24 +73,24 @@ impl fmt::Display for State {
 }
 
 /// The reports of one service's replicas, from nodes that are known to be alive.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Health<'a> {
     reports: Vec<(NodeId, &'a Report)>,
     /// The primary's place among those. Nearly every question begins with it.
     primary: Option<usize>,
+    /// How many copies the service is to have.
+    seats: usize,
 }
 
-impl<'a> FromIterator<(NodeId, &'a Report)> for Health<'a> {
-    fn from_iter<I: IntoIterator<Item = (NodeId, &'a Report)>>(reports: I) -> Self {
-        let health = Self { reports: reports.into_iter().collect(), primary: None };
+impl<'a> Health<'a> {
+    pub fn new(seats: usize, reports: impl IntoIterator<Item = (NodeId, &'a Report)>) -> Self {
+        let health = Self { reports: reports.into_iter().collect(), primary: None, seats };
         let term = health.term();
         let primary =
             health.replicas().position(|(_, it)| it.role == ReplicaRole::Primary && it.term == term);
         Self { primary, ..health }
     }
-}
 
-impl<'a> Health<'a> {
     /// The newest term in which a replica knows of a primary; or if none does, the newest of all.
     pub fn term(&self) -> Term {
         let led = self.replicas().filter(|(_, it)| it.primary.is_some() || it.role == ReplicaRole::Primary);
@@ -192,8 +191,14 @@ impl<'a> Health<'a> {
 
     /// Whether output is being released.
     pub fn is_serving(&self) -> bool {
+        // A group that is growing doesn't need its newcomers yet.
+        let size = self.voters().max(FEWEST_COPIES).min(self.seats);
         self.primarys_report().is_some_and(|(_, primary)| primary.holding.is_none())
-            && self.current_voters().count() > COPIES / 2
+            && self.current_voters().count() > size / 2
+    }
+
+    pub fn has_all_copies(&self) -> bool {
+        self.copies().len() >= self.seats
     }
 
     /// As the replica that is furthest on has it.
@@ -212,7 +217,7 @@ impl<'a> Health<'a> {
         let has_copy = |it: &model::Report| it.program != ProgramState::Starting || it.lacks_memory;
         let copies = self.replicas().filter(|(_, it)| has_copy(it)).count();
         let given = self.reports.iter().filter_map(|(_, report)| Some(report.held?.revision));
-        (copies > COPIES / 2).then(|| given.fold(self.revision(), u64::max))
+        (copies > self.seats / 2).then(|| given.fold(self.revision(), u64::max))
     }
 
     /// The latest placement that any of these nodes has been given.
@@ -285,7 +290,7 @@ impl<'a> Health<'a> {
         match self.program() {
             ProgramState::Exited(_) => State::Exited,
             ProgramState::Starting if !started => State::Starting,
-            _ if self.is_serving() && self.copies().len() >= COPIES => State::Protected,
+            _ if self.is_serving() && self.has_all_copies() => State::Protected,
             _ if self.is_serving() => State::Degraded,
             _ if started => State::Holding,
             _ => State::Starting,
@@ -379,7 +384,7 @@ pub(crate) mod tests {
             report(*from, *term, node(*primary), &members, &current)
         });
         let reports: Vec<_> = reports.collect();
-        let health: Health = members.into_iter().zip(&reports).collect();
+        let health = Health::new(3, members.into_iter().zip(&reports));
         (health.state(true), health.primary())
     }
 
@@ -397,7 +402,7 @@ pub(crate) mod tests {
         let members = [1, 2, 3].map(node);
         let replica = model::Report { holding: Some("no group".into()), ..model::Report::default() };
         let empty = Report { replica, ..Report::default() };
-        let with = |count| Health::from_iter(members.into_iter().take(count).map(|node| (node, &empty)));
+        let with = |count| Health::new(3, members.into_iter().take(count).map(|node| (node, &empty)));
         assert_eq!([1, 2, 3].map(|count| with(count).are_most_empty(&members)), [false, true, true]);
     }
 

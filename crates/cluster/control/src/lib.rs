@@ -28,6 +28,7 @@ pub mod health;
 pub mod home;
 pub mod https;
 pub mod kept_file;
+mod members;
 pub mod membership;
 pub mod metrics;
 mod order;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use state::StateVersion;
 use wire::{NodeId, ServiceName, Term};
 
-use crate::fleet::{COPIES, Fleet, Maintenance, NodeState, Service};
+use crate::fleet::{FEWEST_COPIES, Fleet, Maintenance, Members, NodeState, Service};
 use crate::health::State;
 use crate::order::natural_order;
 use crate::time::Time;
@@ -27,7 +27,7 @@ pub struct ServiceStatus {
     pub backups: Vec<NodeId>,
     pub term: Term,
     /// Where its replicas should be.
-    pub members: [NodeId; COPIES],
+    pub members: Members,
     /// Where it still has replicas that are on their way out.
     pub leaving: Vec<NodeId>,
     /// How many racks `members` are in.
@@ -150,8 +150,10 @@ impl ServiceStatus {
         }));
         reasons.extend(health.system_files_percent().map(|it| format!("copying system files ({it}%)")));
         reasons.extend(service.no_room.iter().map(|why| format!("no room for another replica ({why})")));
-        if racks < COPIES {
-            reasons.push(format!("in only {racks} of {COPIES} racks"));
+        if racks < FEWEST_COPIES {
+            reasons.push(format!("in only {racks} of {FEWEST_COPIES} racks"));
+        } else if let Some(rack) = fleet.rack_with_most_of(members) {
+            reasons.push(format!("most of its replicas are in rack {rack}"));
         }
         let (mut restarts, mut exit_status) = (0, None);
         match health.program() {

@@ -10,6 +10,7 @@ mod identity;
 mod names;
 mod overrides;
 pub mod path_text;
+mod replicas;
 mod report;
 mod signature;
 mod spec;
@@ -22,6 +23,7 @@ pub use destination::Destination;
 pub use identity::{MacAddress, MachineIdentity, Sysctl};
 pub use names::{BadName, GatewayId, Label, NodeId, RealmName, ServiceId, ServiceName, Term};
 pub use overrides::{Override, Overrides};
+pub use replicas::Replicas;
 pub use report::{
     Counters, CpuTime, Details, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Stopped,
     Surviving, Usage,

@@ -14,6 +14,8 @@ pub struct ServiceSpec {
     /// A fixed length for epochs. Without one, the primary chooses.
     pub epoch: Option<Duration>,
     pub durability: Durability,
+    #[serde(default, skip_serializing_if = "crate::Replicas::is_usual")]
+    pub replicas: crate::Replicas,
     pub restart: RestartPolicy,
     /// The most CPU time that the program may use, in thousandths of a core.
     pub millicores: Option<u32>,

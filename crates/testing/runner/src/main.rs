@@ -107,7 +107,10 @@ fn run_all(jobs: Vec<Job>, mut room: Room, builds: &OtherBuilds, logs: &Path) ->
 }
 
 /// The next job to end, unless there is other news first.
-fn await_any(running: &mut Vec<Running>, is_news: impl Fn() -> bool) -> Result<Option<(Running, ExitStatus)>> {
+fn await_any(
+    running: &mut Vec<Running>,
+    is_news: impl Fn() -> bool,
+) -> Result<Option<(Running, ExitStatus)>> {
     loop {
         for index in 0..running.len() {
             if let Some(status) = running[index].status()? {

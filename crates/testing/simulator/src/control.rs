@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use model::NodeAddress;
+use rand::Rng;
 use rand::seq::IteratorRandom;
 use records::RecordState;
 use replica::Input;
 use wire::{GatewayId, NodeId};
 
-use crate::Mix;
 use crate::edge::address;
 use crate::machine::{Happening, MACHINES};
 use crate::world::World;
+use crate::{Mix, Replicas};
 
 pub const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -25,7 +26,7 @@ impl World {
         let confirms =
             |it: &usize| self.is_in_touch(*it) && self.records_of(*it).get(record.id) == Some(&record);
         let holders = record.placement.nodes().filter_map(|it| self.index_of(it.node));
-        if self.etcd_has_forgotten && holders.filter(confirms).count() < 2 {
+        if self.etcd_has_forgotten && holders.filter(confirms).count() < self.majority() {
             return;
         }
         let mut next = record.next(RecordState::Live);
@@ -52,6 +53,9 @@ impl World {
     }
 
     pub fn drain(&mut self, index: usize) {
+        if self.options.replicas == Replicas::Changing && (self.size() == MACHINES || self.random.random()) {
+            return self.resize(index);
+        }
         let (source, mut members) = (self.machines[index].node, self.desired.members.clone());
         let is_free =
             |other: &usize| !members.contains(&self.machines[*other].node) && !self.gone.contains(other);

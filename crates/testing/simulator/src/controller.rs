@@ -18,14 +18,14 @@ use crate::world::World;
 const TIME_TO_FORM: Duration = Duration::from_secs(10);
 
 impl World {
-    /// On the first three of these that are in touch, or else on others.
+    /// On the first of these that are in touch, or else on others.
     pub fn pending(&mut self, wanted: impl IntoIterator<Item = usize>, standing: Standing) -> Record {
         let mut machines = Vec::new();
         for index in wanted.into_iter().chain(0..MACHINES) {
             machines.extend(Some(index).filter(|it| !machines.contains(it)));
         }
         machines.sort_by_key(|index| !self.is_in_touch(*index));
-        let members = self.addresses(machines[..3].iter().map(|index| self.machines[*index].node));
+        let members = self.addresses(machines[..self.size()].iter().map(|index| self.machines[*index].node));
         let standing = Standing { state: RecordState::Pending, ..standing };
         (self.last_id.0, self.pending_since) = (self.last_id.0 + 1, self.now);
         Record {
@@ -108,7 +108,7 @@ impl World {
             Step::DiscardSuccessor => self.discard_successor(),
             Step::Commit(record) => {
                 self.etcd.successor = None;
-                self.ruin.lacks_a_copy = self.copies(record.id, &desired_by(&record).members) < 3;
+                self.ruin.lacks_a_copy = self.copies(record.id, &desired_by(&record).members) < self.size();
                 self.remove(old);
                 self.write(record);
             }
@@ -130,9 +130,12 @@ impl World {
         let (copies, is_overdue) =
             (self.copies(record.id, &fit), self.now >= self.pending_since + TIME_TO_FORM);
         let is_successor = record.placement.standing.recovery.is_some();
-        if copies == 3 || is_successor && copies == 2 && (fit.len() == 2 || is_overdue) {
+        let size = record.placement.members.len();
+        if copies == size || is_successor && copies > size / 2 && (fit.len() == copies || is_overdue) {
             Progress::HasCopies
-        } else if is_overdue || fit.len() < (0..MACHINES).filter(|it| self.is_in_touch(*it)).take(3).count() {
+        } else if is_overdue
+            || fit.len() < (0..MACHINES).filter(|it| self.is_in_touch(*it)).take(size).count()
+        {
             Progress::Stuck
         } else {
             Progress::Forming

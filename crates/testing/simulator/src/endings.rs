@@ -12,14 +12,15 @@ use wire::Durability;
 
 use crate::Failure;
 use crate::faults::{Fault, isolation, links_around};
+use crate::machine::MACHINES;
 use crate::scenario::{LOOK, STALL_LIMIT};
 use crate::world::{Event, World};
 
 /// As long as a daemon takes to start another process.
 const RESTART: Duration = Duration::from_millis(200);
 const POISONED_FOR: Duration = Duration::from_secs(10);
-/// Each of three replicas tries after 0.25, 0.5, 1, 2 and 4 s.
-const MOST_TRIES: u64 = 3 * 6;
+/// Each replica tries after 0.25, 0.5, 1, 2 and 4 s.
+const MOST_TRIES: u64 = 6;
 
 impl World {
     pub fn ending(&mut self) -> Result<(), Failure> {
@@ -28,16 +29,17 @@ impl World {
             1..4 => self.lose_a_machine(),
             4 => self.be_slow(),
             5 => self.deafen_a_source(),
-            6 => self.lose_two_machines(),
+            6 if self.size() < MACHINES => self.lose_two_machines(),
             7 => self.recover_in_vain(),
             _ => Ok(()),
         }
     }
 
-    /// Before its replica is replaced, the other two restart.
+    /// A group of five loses two. Before they are replaced, two of the others restart.
     fn lose_a_machine(&mut self) -> Result<(), Failure> {
         let members = self.shuffled_members();
-        self.inflict(Fault::PowerCut(members[0]));
+        let lost =
+            self.strike([&members[0]].into_iter().chain(members.get(4)).map(|it| Fault::PowerCut(*it)));
         self.expect_service("a machine was lost")?;
         if self.setup.durability == Durability::Disk {
             let victims = &members[1..self.random.random_range(2..=3)];
@@ -51,6 +53,9 @@ impl World {
         let must_remember = self.primary().filter(|_| self.setup.durability == Durability::Memory);
         let victim = if must_remember == Some(members[1]) { members[2] } else { members[1] };
         self.reboot_beside_the_lost(victim)?;
+        if members.len() == MACHINES {
+            lost.into_iter().for_each(|down| self.repair(down));
+        }
         self.inflict(Fault::Drain(members[0]));
         self.await_protection()
     }
@@ -77,7 +82,8 @@ impl World {
 
     /// Two machines stay off, and the copy that is left goes on with new ones.
     fn lose_two_machines(&mut self) -> Result<(), Failure> {
-        let [survivor, lost @ ..] = self.shuffled_members();
+        let mut lost = self.shuffled_members();
+        let survivor = lost.remove(0);
         lost.iter().for_each(|index| _ = self.inflict(Fault::PowerCut(*index)));
         self.gone.extend(lost);
         self.oracle.saved_data_may_be_lost = true;
@@ -91,7 +97,7 @@ impl World {
 
     /// A recovery is ordered while one copy is only cut off from the other two, and then they meet again.
     fn recover_in_vain(&mut self) -> Result<(), Failure> {
-        let [stale, ..] = self.shuffled_members();
+        let stale = self.shuffled_members()[0];
         let cut = self.inflict(Fault::Cut(links_around(&[stale]))).expect("a cut is repaired");
         self.expect_service("a machine was cut off")?;
         let service = self.service;
@@ -106,10 +112,10 @@ impl World {
         Ok(())
     }
 
-    pub fn shuffled_members(&mut self) -> [usize; 3] {
+    pub fn shuffled_members(&mut self) -> Vec<usize> {
         let mut members = self.members();
         members.shuffle(&mut self.random);
-        members.try_into().expect("there are three members")
+        members
     }
 
     pub fn expect_service(&mut self, cause: &str) -> Result<(), Failure> {
@@ -176,7 +182,7 @@ impl World {
             has_said_why |= says_why(self);
         }
         self.is_poisoned = false;
-        if self.summary.promotions - before > MOST_TRIES || !has_said_why {
+        if self.summary.promotions - before > MOST_TRIES * self.size() as u64 || !has_said_why {
             return Err(self.failure("failovers that brought no progress did not back off"));
         }
         // The longest wait that a replica can have come to, after earlier failures.

@@ -293,21 +293,17 @@ impl World {
 
     /// Half of them concern the control plane.
     pub fn draw_fault_of_control(&mut self) -> Vec<Fault> {
-        let [_, one, other] = self.shuffled_members();
+        let most = &self.shuffled_members()[1..=self.majority()];
+        let each = |fault: fn(usize) -> Fault| Vec::from_iter(most.iter().copied().map(fault));
         let (gateway, is_etcd_frail) =
             (self.random.random_range(0..GATEWAYS), self.options.mix == Mix::LostEtcd);
         match self.random.random_range(0..20) {
-            0..3 => vec![
-                Fault::Recover,
-                Fault::Cut(links_around(&[one, other])),
-                Fault::LoseEtcd(one),
-                Fault::LoseEtcd(other),
-            ],
-            3 => vec![Fault::Recover, Fault::PowerCut(one), Fault::PowerCut(other)],
+            0..3 => [vec![Fault::Recover, Fault::Cut(links_around(most))], each(Fault::LoseEtcd)].concat(),
+            3 => [vec![Fault::Recover], each(Fault::PowerCut)].concat(),
             // Only the holders can be the fence.
             4 => vec![
                 Fault::Recover,
-                Fault::Cut([one, other].map(|it| links_around(&[it])).concat()),
+                Fault::Cut(most.iter().flat_map(|it| links_around(&[*it])).collect()),
                 Fault::LoseEtcd(MACHINES + gateway),
             ],
             5 => vec![Fault::LoseEtcd(self.random.random_range(0..HOSTS))],

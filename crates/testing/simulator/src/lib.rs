@@ -26,6 +26,7 @@ mod scenario;
 #[cfg(test)]
 mod scripts;
 mod segment;
+mod sizes;
 mod slow_syncs;
 mod world;
 
@@ -35,6 +36,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 pub use ruin::Mix;
+pub use sizes::Replicas;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
@@ -50,6 +52,7 @@ pub struct Options {
     /// Storms also bring backlogs of files, and losses of base files.
     pub troubles_files: bool,
     pub mix: Mix,
+    pub replicas: Replicas,
 }
 
 /// What a run that passed went through.

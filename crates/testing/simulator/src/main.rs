@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use clap::Parser;
-use simulator::{Mix, Options, Summary};
+use simulator::{Mix, Options, Replicas, Summary};
 
 const FAILURES_SHOWN: usize = 30;
 
@@ -37,14 +37,23 @@ struct Arguments {
     // journal/bug-gaps-in-the-simulator.md.
     #[arg(long, value_enum, default_value_t)]
     mix: Mix,
+    /// How many replicas the service has.
+    #[arg(long, value_enum, default_value_t)]
+    replicas: Replicas,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, from, replay, garble, files, mix } = Arguments::parse();
+    let Arguments { seeds, from, replay, garble, files, mix, replicas } = Arguments::parse();
     let seeds = replay.map_or(from..from + seeds, |seed| seed..seed + 1);
     let (mut passed, mut failed) = (Vec::new(), 0);
-    let options =
-        Options { trace: replay.is_some(), garble, troubles_files: files, mix, ..Options::default() };
+    let options = Options {
+        trace: replay.is_some(),
+        garble,
+        troubles_files: files,
+        mix,
+        replicas,
+        ..Options::default()
+    };
     for (seed, outcome) in simulator::run_all(seeds, options) {
         match outcome {
             Ok(summary) => passed.push(summary),

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use replica::Start;
 use wire::{Durability, ServiceId, Term};
 
+use crate::Replicas;
+
 use crate::Failure;
 use crate::program::State;
 
@@ -35,6 +37,7 @@ struct Epoch {
 }
 
 pub struct Oracle {
+    replicas: Replicas,
     durability: Durability,
     epochs: Vec<Epoch>,
     /// The latest epoch whose output a client may have seen.
@@ -60,8 +63,9 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    pub fn new(durability: Durability) -> Self {
+    pub fn new(durability: Durability, replicas: Replicas) -> Self {
         Self {
+            replicas,
             durability,
             epochs: vec![Epoch::default()],
             visible: EpochId::default(),
@@ -211,13 +215,14 @@ impl Oracle {
     /// A packet of this epoch leaves a replica.
     pub fn check_release(&mut self, id: EpochId) {
         self.releasing = self.releasing.max(self.epoch(id).term);
+        let majority = self.replicas.fewest() as u32 / 2 + 1;
         self.require(
-            self.epoch(id).memories.count_ones() >= 2,
-            "output was released before two machines had it",
+            self.epoch(id).memories.count_ones() >= majority,
+            "output was released before a majority had it",
         );
         let saved = self.must_be_on_disk(id);
-        let is_saved = saved == EpochId::default() || self.epoch(saved).disks.count_ones() >= 2;
-        self.require(is_saved, "output was released before two disks had it");
+        let is_saved = saved == EpochId::default() || self.epoch(saved).disks.count_ones() >= majority;
+        self.require(is_saved, "output was released before most disks had it");
     }
 
     /// A packet of this epoch passes a gateway.
@@ -266,7 +271,7 @@ mod tests {
     /// A replica that takes a half-made copy for whole is caught before it can be promoted, so no seed gets here.
     #[test]
     fn promotion_of_a_half_copied_replica_is_caught() {
-        let mut oracle = Oracle::new(Durability::Memory);
+        let mut oracle = Oracle::new(Durability::Memory, Replicas::Three);
         oracle.check_promotion(Reign(1, Term(1)), Start::Resume, Some(EpochId::default()));
         assert!(oracle.failure.is_none());
         oracle.check_promotion(Reign(1, Term(2)), Start::Resume, None);

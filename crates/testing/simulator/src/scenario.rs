@@ -103,13 +103,14 @@ impl World {
         self.check_stalls("repairing it").map(drop)
     }
 
-    /// After each of these, two current voters reach each other and every client's gateway.
+    /// After each of these, most voters are current, and reach each other and every client's gateway.
     fn draw_lone_fault(&mut self, primary: usize) -> (&'static str, Vec<Fault>) {
         let mut members = self.members();
         members.shuffle(&mut self.random);
         let backup = *members.iter().find(|member| **member != primary).expect("it has backups");
         let gateway = self.random.random_range(0..GATEWAYS);
-        let sound: Vec<_> = members[..2].iter().copied().chain(MACHINES..MACHINES + GATEWAYS).collect();
+        let sound: Vec<_> =
+            members[..self.majority()].iter().copied().chain(MACHINES..MACHINES + GATEWAYS).collect();
         let mut partial = self.draw_links(0.5);
         partial.retain(|(from, to)| !(sound.contains(from) && sound.contains(to)));
         let from_gateways =
@@ -148,14 +149,15 @@ impl World {
             choices.push(("gateway paused", Fault::Pause(MACHINES + gateway)));
         }
         let (name, fault) = choices.choose(&mut self.random).expect("there are choices").clone();
+        let mut faults = vec![fault];
         // A failover must not need etcd.
-        (
-            name,
-            vec![fault, Fault::EtcdOutage]
-                .into_iter()
-                .take(if name.ends_with("drained") { 1 } else { 2 })
-                .collect(),
-        )
+        faults.extend((!name.ends_with("drained")).then_some(Fault::EtcdOutage));
+        // Five must bear the loss of one more machine at the same moment.
+        if members.len() == 5 {
+            let is_spare = |member: &&usize| **member != primary && **member != backup;
+            faults.extend(members[self.majority()..].iter().find(is_spare).map(|it| Fault::PowerCut(*it)));
+        }
+        (name, faults)
     }
 
     fn storm(&mut self) -> Result<(), Failure> {
@@ -245,7 +247,7 @@ impl World {
     fn is_protected(&self) -> bool {
         let Some(primary) = self.primary().map(|index| &self.machines[index]) else { return false };
         let status = primary.status().expect("a primary runs");
-        (status.current_voters(), status.members.len(), status.holding) == (3, 3, None)
+        (status.current_voters(), status.members.len(), status.holding) == (self.size(), self.size(), None)
             && self.leaving.is_empty()
             && !status.is_changing
             && self.desired.preferred_primary.is_none_or(|node| node == primary.node)

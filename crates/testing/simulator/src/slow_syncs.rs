@@ -31,12 +31,15 @@ impl Setup {
 
 impl World {
     pub fn restart_on_slow_disks(&mut self) -> Result<(), Failure> {
-        let all @ [lost, one, other] = self.shuffled_members();
-        self.restart("power cut", &all.map(Fault::PowerCut))?;
-        self.restart("all killed", &all.map(Fault::KillProcess))?;
-        self.inflict(Fault::PowerCut(lost));
+        let all = self.shuffled_members();
+        let each =
+            |machines: &[usize], fault: fn(_) -> _| Vec::from_iter(machines.iter().copied().map(fault));
+        let (lost, left) = all.split_at(all.len() / 2);
+        self.restart("power cut", &each(&all, Fault::PowerCut))?;
+        self.restart("all killed", &each(&all, Fault::KillProcess))?;
+        self.strike(each(lost, Fault::PowerCut));
         self.expect_service("a machine was lost")?;
-        self.restart("two killed, one lost", &[one, other].map(Fault::KillProcess))?;
+        self.restart("two killed, one lost", &each(left, Fault::KillProcess))?;
         self.restart("one killed, one lost", &Vec::from_iter(self.primary().map(Fault::KillProcess)))?;
         self.restart("reboot, one lost", &Vec::from_iter(self.primary().map(Fault::PowerCut)))
     }

@@ -243,7 +243,7 @@ impl World {
             gateway_started: None,
             lost_memory: false,
             lost_a_gateway: false,
-            oracle: Oracle::new(setup.durability),
+            oracle: Oracle::new(setup.durability, options.replicas),
             heeds_oracle: !options.garble,
             sync_chain: SyncChain::default(),
             summary: Summary::default(),

@@ -1,7 +1,7 @@
 //! Some hundreds of seeds, and proof that the checks can fail.
 
 use sabotage::Bug;
-use simulator::{Mix, Options, Summary, run, run_all};
+use simulator::{Mix, Options, Replicas, Summary, run, run_all};
 
 fn passing(seeds: std::ops::Range<u64>, options: Options) -> Vec<Summary> {
     let expect = |(seed, outcome): (u64, Result<_, _>)| {
@@ -41,6 +41,15 @@ fn one_history_answers_through_recoveries_though_gateways_or_etcd_forget() {
     for mix in [Mix::Recoveries, Mix::LostEtcd] {
         let runs = passing(0..200, Options { mix, ..Options::default() });
         assert!(runs.iter().map(|run| run.recoveries).sum::<u64>() > 100, "{mix:?}");
+    }
+}
+
+#[test]
+fn every_promise_holds_for_a_group_of_five_and_while_its_size_changes() {
+    for replicas in [Replicas::Five, Replicas::Changing] {
+        for mix in [Mix::Usual, Mix::OldDisks, Mix::Recoveries] {
+            passing(0..40, Options { mix, replicas, ..Options::default() });
+        }
     }
 }
 
@@ -129,7 +138,7 @@ fn assert_caught(bug: Bug, complaint: &str) {
 
 #[test]
 fn release_before_commit_is_caught() {
-    assert_caught(Bug::ReleaseBeforeCommit, "released before two machines had it");
+    assert_caught(Bug::ReleaseBeforeCommit, "released before a majority had it");
 }
 
 #[test]
@@ -154,7 +163,7 @@ fn a_half_copied_replica_that_counts_as_whole_is_caught() {
 
 #[test]
 fn a_bare_ack_let_through_is_caught() {
-    assert_caught(Bug::EarlyAck, "released before two machines had it");
+    assert_caught(Bug::EarlyAck, "released before a majority had it");
 }
 
 #[test]

@@ -31,8 +31,24 @@ fn goes_on_without_either_backup(size: Size, cluster: &TestCluster, target: Targ
     assert_unharmed(load);
 }
 
-fn is_silent_without_both_backups(size: Size, cluster: &TestCluster, target: Target) {
+/// For a service under load whose majority has just been paused.
+pub fn assert_silent(cluster: &TestCluster, capture: &Capture, target: Target) {
     let service = endpoint(target);
+    // What was committed just before may still be on its way, but it can't know of anything later.
+    let asked = furthest(sent_to(service, &capture.take()));
+    cluster.await_state("service", State::Holding);
+    for (client, segment) in sent_by(service, &capture.take()) {
+        let limit = asked.get(&client).map(|segment| segment.end);
+        assert!(limit.is_some() && segment.ack <= limit, "{client} got {segment:?}");
+    }
+    let knock = || Ok(TcpStream::connect_timeout(&target.address, Duration::from_secs(3))?);
+    cluster.lab.network(Machine::Clients).unwrap().within(knock).unwrap_err();
+    let held = capture.take();
+    assert!(sent_to(service, &held).count() > 64, "the clients did not keep trying");
+    assert_eq!(sent_by(service, &held).count(), 0, "output was released");
+}
+
+fn is_silent_without_both_backups(size: Size, cluster: &TestCluster, target: Target) {
     for first_back in 0..2 {
         let backups = cluster.await_state("service", State::Protected).backups;
         let (one, other) = (backups[first_back], backups[1 - first_back]);
@@ -42,18 +58,7 @@ fn is_silent_without_both_backups(size: Size, cluster: &TestCluster, target: Tar
 
         load.outage_begins();
         cluster.ok(&format!("dev fault pause {one} {other}"));
-        // What was committed just before may still be on its way, but it can't know of anything later.
-        let asked = furthest(sent_to(service, &capture.take()));
-        cluster.await_state("service", State::Holding);
-        for (client, segment) in sent_by(service, &capture.take()) {
-            let limit = asked.get(&client).map(|segment| segment.end);
-            assert!(limit.is_some() && segment.ack <= limit, "{client} got {segment:?}");
-        }
-        let knock = || Ok(TcpStream::connect_timeout(&target.address, Duration::from_secs(3))?);
-        cluster.lab.network(Machine::Clients).unwrap().within(knock).unwrap_err();
-        let held = capture.take();
-        assert!(sent_to(service, &held).count() > 64, "the clients did not keep trying");
-        assert_eq!(sent_by(service, &held).count(), 0, "output was released");
+        assert_silent(cluster, &capture, target);
 
         cluster.ok(&format!("dev fault resume {one}"));
         load.outage_ends();

@@ -83,7 +83,7 @@ fn so_is_every_node_of_a_full_cluster_of_six() {
 fn all_of_a_services_nodes_are_drained_at_once() {
     let cluster = TestCluster::with(Layout { instrumented: true, ..Layout::default() });
     let load = cluster.load(&cluster.run_many(4, "--heap 4M"), Plan { rate: 50, ..light_load() });
-    let drained = cluster.services()[0].members;
+    let drained = *cluster.services()[0].members.as_array::<3>().unwrap();
 
     let began = census::now();
     drained.map(|node| start_drain(&cluster, node)).into_iter().for_each(await_success);

@@ -24,7 +24,7 @@ fn what_does_not_fit_is_refused_with_the_reason_and_changes_nothing() {
         services.values().all(|service| service.started && service.placement.hand_to.is_none())
     };
     let before = await_value(plan, |(services, _)| at_rest(services));
-    let [first, second, _] = cluster.status("kv").members;
+    let [first, second, _] = *cluster.status("kv").members.as_array::<3>().unwrap();
 
     cluster.refused("run big --reserve 2G -- sleep 600", "short of memory: 4");
     cluster.refused("run big --reserve 600M -- sleep 600", "short of memory: 3");

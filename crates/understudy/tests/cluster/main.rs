@@ -16,6 +16,7 @@ mod exits;
 mod failover;
 mod file_systems;
 mod files;
+mod five_replicas;
 mod fleet;
 mod gateways;
 mod harness;

@@ -276,7 +276,7 @@ fn one_node_of_a_removed_service_is_enough_to_keep_rm_from_its_successor() {
 
     cluster.ok("dev fault kill etcd");
     strike(&cluster, "restart", &old);
-    let [first, second, _] = new.placement.members;
+    let [first, second, _] = *new.placement.members.as_array::<3>().unwrap();
     cluster.ok(&format!("dev fault wipe {first} {second}"));
     let is_in_doubt =
         || String::from_utf8_lossy(&cluster.command(READ).output().unwrap().stderr).contains(DOUBT);

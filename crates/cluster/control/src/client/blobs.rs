@@ -12,7 +12,7 @@ use wire::NodeId;
 
 use super::replicas::from_best_replica;
 use super::{CALL_TIMEOUT, Cluster, within};
-use crate::fleet::{COPIES, Fleet, Service};
+use crate::fleet::{Fleet, Service};
 use crate::https::{Connection, Failure, body_from};
 
 /// The slowest upload that is taken for progress, in bytes a second.
@@ -40,7 +40,7 @@ impl Cluster {
         let stock = async |node| self.stock_node(fleet, service, node, needed, blobs).await.map(|()| node);
         let outcomes = join_all(service.holders().filter(|node| fleet.is_alive(*node)).map(stock)).await;
         let (stocked, failures): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(Result::is_ok);
-        if stocked.len() > COPIES / 2 {
+        if service.placement.members.is_majority(stocked.len()) {
             return Ok(Stock { needed, blobs, nodes: stocked.into_iter().flatten().collect() });
         }
         let (name, cause) = (service.name, failures.into_iter().find_map(Result::err));

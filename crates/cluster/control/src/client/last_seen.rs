@@ -10,7 +10,7 @@ use records::{Claim, Verdict, merge};
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId, ServiceName};
 
-use crate::fleet::{Bearers, COPIES, Fleet, Service};
+use crate::fleet::{Bearers, Fleet, Members, Service};
 use crate::home::replace_file;
 use crate::time::Time;
 
@@ -21,7 +21,7 @@ pub(super) struct LastSeen(BTreeMap<ServiceName, Seen>);
 struct Seen {
     id: ServiceId,
     generation: u64,
-    members: [NodeId; COPIES],
+    members: Members,
     #[serde(default)]
     address: Option<Ipv4Addr>,
     #[serde(default)]
@@ -81,7 +81,7 @@ impl LastSeen {
         }
     }
 
-    pub fn bearer_of(&self, name: ServiceName) -> Option<(ServiceId, [NodeId; COPIES])> {
+    pub fn bearer_of(&self, name: ServiceName) -> Option<(ServiceId, Members)> {
         self.0.get(&name).map(|seen| (seen.id, seen.members))
     }
 
@@ -114,8 +114,8 @@ impl LastSeen {
     pub fn check(&self, fleet: &mut Fleet, id: ServiceId, trusted: &[NodeId]) {
         let Some(service) = fleet.services.get(&id) else { return };
         let answers = |node: &NodeId| fleet.has_replica(*node, id);
-        let do_most_answer = |members: [NodeId; COPIES]| {
-            BTreeSet::from_iter(members.into_iter().filter(answers)).len() > COPIES / 2
+        let do_most_answer = |members: Members| {
+            members.is_majority(BTreeSet::from_iter(members.into_iter().filter(answers)).len())
         };
         if trusted.iter().any(|node| service.is_held_by(*node) && answers(node)) {
             return;

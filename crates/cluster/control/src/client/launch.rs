@@ -16,7 +16,7 @@ use super::blobs::upload_missing;
 use super::{CALL_TIMEOUT, Cluster, POLL, Survey, within};
 use crate::api::{Admission, Wanted};
 use crate::fleet::ahead::ADVICE;
-use crate::fleet::{COPIES, Fleet, Scope, Service, SpecDigest};
+use crate::fleet::{Fleet, Scope, Service, SpecDigest};
 use crate::health::State;
 use crate::https::{Connection, Failure};
 use crate::status::ServiceStatus;
@@ -225,11 +225,15 @@ impl Cluster {
                         Err(self
                             .abandon(
                                 service,
-                                &format!("it has no three copies after {:?} ({reason})", self.patience),
+                                &format!(
+                                    "it has no {} copies after {:?} ({reason})",
+                                    service.placement.members.replicas().in_words(),
+                                    self.patience
+                                ),
                             )
                             .await)
                     }
-                    _ if is_import && health.is_serving() && health.copies().len() >= COPIES => Ok(status),
+                    _ if is_import && health.is_serving() && health.has_all_copies() => Ok(status),
                     (ProgramState::Exited(Exit { status: 0, .. }), _) if !is_import => Ok(status),
                     (ProgramState::Exited(exit), _) if !is_import => {
                         Err(self.give_up(&fleet, service, &exit.reason).await)

@@ -15,6 +15,7 @@ mod primary;
 mod reclaiming;
 mod rehearsal;
 mod replicas;
+mod resizing;
 mod revisions;
 mod survey;
 mod trees;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use records::{Claim, Dispute};
 use wire::{NodeId, ServiceId, ServiceName};
 
-use crate::fleet::{Bearers, COPIES, Fleet};
+use crate::fleet::{Bearers, Fleet, Members};
 
 /// Finds the services that another replaces: one of the fleet's, or one that this machine has `seen`.
 pub(super) fn note_replaced<'a>(fleet: &mut Fleet, seen: impl Iterator<Item = &'a Claim>) {
@@ -30,10 +30,8 @@ pub(super) fn settle(fleet: &mut Fleet, remembered: BTreeMap<ServiceName, Bearer
         for name in ahead.values().filter(|held| !held.is_pending).map(|held| held.name) {
             let nodes = Vec::from_iter(ahead.iter().filter(|(_, it)| it.name == name).map(|(node, _)| *node));
             if nodes.len() > 1 {
-                by_name
-                    .entry(name)
-                    .or_default()
-                    .insert(*id, std::array::from_fn(|seat| nodes[seat % nodes.len()]));
+                let guess = Members::Three(std::array::from_fn(|seat| nodes[seat % nodes.len()]));
+                by_name.entry(name).or_default().insert(*id, nodes.try_into().unwrap_or(guess));
             }
         }
     }
@@ -63,7 +61,7 @@ pub(super) fn settle(fleet: &mut Fleet, remembered: BTreeMap<ServiceName, Bearer
 }
 
 pub(super) fn explain(name: ServiceName, bearers: &Bearers) -> String {
-    let place = |(id, members): (&ServiceId, &[NodeId; COPIES])| {
+    let place = |(id, members): (&ServiceId, &Members)| {
         format!("{id} on {}", members.map(|node| node.to_string()).join(", "))
     };
     if let [later] = &Vec::from_iter(bearers.iter().map(place))[..] {

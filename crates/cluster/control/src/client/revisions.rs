@@ -162,7 +162,7 @@ impl Cluster {
                 None if !now.started => return Ok((finished, finished)),
                 None => ensure!(
                     began.elapsed() < UPDATE_TIMEOUT,
-                    "nothing is changed, since no two copies of {name} answer: see `understudy status {name}`"
+                    "nothing is changed, since too few copies of {name} answer: see `understudy status {name}`"
                 ),
             }
             sleep(POLL).await;

@@ -76,8 +76,9 @@ impl Survey {
                 format!(". If {node} has its last copy, `cp`, `export`, `logs` and `reclaim` take `--trust {node}`")
             });
             let members = service.placement.members.map(|node| node.to_string()).join(", ");
+            let most = if service.placement.members.is_majority(2) { "two" } else { "three" };
             bail!(
-                "can't tell where {name} is: {UNCONFIRMED}. Bring back the control plane, or two of {members}{}",
+                "can't tell where {name} is: {UNCONFIRMED}. Bring back the control plane, or {most} of {members}{}",
                 salvage.unwrap_or_default()
             );
         }

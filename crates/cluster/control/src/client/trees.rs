@@ -16,7 +16,7 @@ use wire::NodeId;
 use super::blobs::upload_missing;
 use super::replicas::best_first;
 use super::{CALL_TIMEOUT, Cluster, POLL, within};
-use crate::fleet::{COPIES, Fleet, Service};
+use crate::fleet::{Fleet, Service};
 use crate::https::Failure;
 
 impl Cluster {
@@ -44,7 +44,7 @@ impl Cluster {
             _ if gathered.iter().flatten().any(|lacking| !lacking.is_empty()) => {
                 "no node that is up has them all".into()
             }
-            Some(failure) if gathered.len() <= COPIES / 2 => failure.to_string(),
+            Some(failure) if !service.placement.members.is_majority(gathered.len()) => failure.to_string(),
             _ => return Ok(()),
         };
         bail!(

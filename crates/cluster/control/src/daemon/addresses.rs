@@ -12,7 +12,7 @@ use super::api::Api;
 use super::mirror::Mirror;
 use super::networks;
 use crate::api::Admission;
-use crate::fleet::COPIES;
+use crate::fleet::FEWEST_COPIES;
 use crate::fleet::ahead::ADVICE;
 
 /// Those who say that one address belongs to a service which etcd lacks.
@@ -104,7 +104,7 @@ fn silent_gateway(mirror @ Mirror { fleet, heard_gateways, .. }: &Mirror) -> Opt
     fleet.unlisted_gateways().nth(1).or_else(|| {
         let silent_nodes = fleet.nodes.keys().filter(|node| !mirror.has_answered(**node)).count();
         // Otherwise one dead gateway would stop `run` after each start of a control daemon.
-        let others_would_know = silent_nodes < COPIES
+        let others_would_know = silent_nodes < FEWEST_COPIES
             && fleet.ahead.is_empty()
             && fleet.gateways.keys().any(|it| heard_gateways.contains(it));
         fleet.gateways.keys().find(|it| !heard_gateways.contains(it) && !others_would_know).copied()

@@ -67,7 +67,7 @@ fn place(
             admission.specs.get_key_value(spec).ok_or(Failure::refused("a spec is missing"))?;
         let cpu = fleet.cpu_for(contents.program.cpu_features.as_deref());
         let mut placement = planner
-            .admit(*id, *reserve, &cpu)
+            .admit(*id, contents.replicas, *reserve, &cpu)
             .map_err(|why| Failure::Refused(format!("{name} doesn't fit: {why}")))?;
         (placement.standing.state, placement.standing.is_import) =
             (RecordState::Pending, admission.is_import);

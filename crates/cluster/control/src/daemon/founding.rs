@@ -10,7 +10,7 @@ use wire::{NodeId, ServiceId, ServiceName};
 
 use super::changes::Changes;
 use super::mirror::Mirror;
-use crate::fleet::{COPIES, Fleet, Placement, Service};
+use crate::fleet::{Fleet, Placement, Service};
 use crate::placement::Planner;
 
 /// For replicas that all run to form their group.
@@ -62,11 +62,11 @@ impl Attempts {
     pub fn progress(&self, fleet: &Fleet, planner: &Planner, service: &Service) -> Progress {
         let (copies, fit) = (copies(fleet, service).len(), fit_members(fleet, service).count());
         let is_overdue = self.is_overdue(service);
+        let members = service.placement.members;
         // A recovery must do with the machines that are left.
         let are_enough =
-            service.predecessor().is_some() && copies > COPIES / 2 && (copies >= fit || is_overdue);
-        let members = service.placement.members;
-        if copies == COPIES && fleet.health(service).system_files_percent().is_none() || are_enough {
+            service.predecessor().is_some() && members.is_majority(copies) && (copies >= fit || is_overdue);
+        if copies == members.len() && fleet.health(service).system_files_percent().is_none() || are_enough {
             Progress::HasCopies
         } else if is_overdue
             || planner.place_anew(service, members, |it| !is_fit(fleet, it)).members != members
@@ -131,7 +131,11 @@ pub fn is_fit(fleet: &Fleet, node: NodeId) -> bool {
         && fleet.nodes.get(&node).is_some_and(|it| !it.disk_hangs && !it.disk_is_full && !it.is_stopping)
 }
 
-pub fn fit_members(fleet: &Fleet, service: &Service) -> impl Iterator<Item = NodeId> {
+pub fn lacks_machines(fleet: &Fleet, service: &Service) -> bool {
+    !service.placement.members.are_most(|node| is_fit(fleet, node))
+}
+
+fn fit_members(fleet: &Fleet, service: &Service) -> impl Iterator<Item = NodeId> {
     service.placement.members.into_iter().filter(|node| is_fit(fleet, *node))
 }
 
@@ -155,5 +159,5 @@ fn is_busy(fleet: &Fleet, service: &Service) -> bool {
         || seats.any(|seat| {
             seat.copied_percent.is_some() && is_fit(fleet, seat.node) && !health.has_disk_error(seat.node)
         })
-        || service.predecessor().is_some() && fit_members(fleet, service).count() <= COPIES / 2
+        || service.predecessor().is_some() && lacks_machines(fleet, service)
 }

@@ -9,7 +9,7 @@ use wire::{Credentials, Identity, Role, ServiceId, ServiceSpec};
 
 use super::api::Api;
 use super::mirror::Mirror;
-use crate::fleet::{COPIES, Service, SpecDigest};
+use crate::fleet::{Service, SpecDigest};
 use crate::https::Failure;
 use crate::reporting::machine_of;
 use crate::store::{self, Session, keys};
@@ -44,7 +44,7 @@ async fn is_spare(
     let (node, view) =
         (member.node().ok_or(Failure::refused("only a node has replicas"))?, api.view_as_it_is()?);
     let mirror @ Mirror { fleet, .. } = &*view.mirror.borrow();
-    let is_protected = |it: &Service| !it.is_held_by(node) && fleet.health(it).copies().len() >= COPIES;
+    let is_protected = |it: &Service| !it.is_held_by(node) && fleet.health(it).has_all_copies();
     let is_known = !mirror.awaits_answers_on(id) && !fleet.is_behind_on(id);
     Ok(Json(is_known && fleet.services.get(&id).map_or_else(|| mirror.is_gone(id), is_protected)))
 }

@@ -2,7 +2,7 @@
 
 use super::changes::Plan;
 use super::commands::Commands;
-use crate::fleet::{COPIES, Fleet, Service};
+use crate::fleet::{Fleet, Service};
 use crate::reporting::{self, Stored};
 use crate::store::{Change, Revision, keys};
 use anyhow::Result;
@@ -146,20 +146,22 @@ impl Mirror {
     }
 
     /// Whether a service's record must stay as it is, since a later one is known, or its holders may have moved on from
-    /// what a backup shows. Two with a copy speak for it, so that one that never answers can't pin it.
+    /// what a backup shows. A majority with copies speaks for it, so that one that never answers can't pin it.
     pub fn awaits_answers_on(&self, id: ServiceId) -> bool {
-        let holders = || self.fleet.services.get(&id).into_iter().flat_map(Service::holders);
+        let awaits = |it: &Service| {
+            it.holders().any(|node| self.unanswered.contains(&node)) && !self.have_most_answered(it)
+        };
         self.fleet.disputes.get(&id).is_some_and(|it| it.forbids_change())
-            || holders().any(|node| self.unanswered.contains(&node))
-                && !self.have_most_answered(id, holders())
+            || self.fleet.services.get(&id).is_some_and(awaits)
     }
 
-    pub fn have_most_answered(&self, id: ServiceId, holders: impl Iterator<Item = NodeId>) -> bool {
+    pub fn have_most_answered(&self, service: &Service) -> bool {
         let has_copy = |node| {
-            let report = self.fleet.reports.get(&node).and_then(|reports| reports.get(&id));
+            let report = self.fleet.reports.get(&node).and_then(|reports| reports.get(&service.id));
             report.is_some_and(|it| it.replica.generation > 0 && !it.replica.is_empty)
         };
-        holders.filter(|node| self.has_answered(*node) && has_copy(*node)).count() > COPIES / 2
+        let heard = service.holders().filter(|node| self.has_answered(*node) && has_copy(*node));
+        service.placement.members.is_majority(heard.count())
     }
 
     /// Whether a claim that etcd lacks still holds its name and address.

@@ -125,7 +125,7 @@ pub fn outbidding(mirror: &Mirror) -> impl Iterator<Item = Service> {
         outbid(mirror, &mut service);
         // One that is being recovered may have only one copy left.
         let has_spoken = |node| mirror.has_answered(node) && !mirror.fleet.lacks_copy(node, *id);
-        let is_heard = mirror.have_most_answered(*id, service.holders())
+        let is_heard = mirror.have_most_answered(&service)
             || later.state == RecordState::Suspended
                 && service.state() == later.state
                 && service.holders().any(has_spoken);

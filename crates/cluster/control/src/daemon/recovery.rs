@@ -16,9 +16,9 @@ use wire::{NodeId, ServiceId};
 
 use super::api::Api;
 use super::changes::Changes;
-use super::founding::{Attempts, fit_members, is_fit};
+use super::founding::{Attempts, is_fit, lacks_machines};
 use super::mirror::Mirror;
-use crate::fleet::{COPIES, CommandId, Fleet, Service};
+use crate::fleet::{CommandId, Fleet, Members, Service};
 use crate::home::second_port;
 use crate::https::{Connection, Failure};
 use crate::placement::Planner;
@@ -154,7 +154,9 @@ fn place_successor(fleet: &Fleet, old: &Service, recovery: Recovery, planner: &m
     let mut holders = Vec::from_iter(old.holders());
     holders.sort_by_key(|node| (Some(*node) != recovery.source, !is_fit(fleet, *node)));
     let is_unfit = |node| Some(node) != recovery.source && !is_fit(fleet, node);
-    let mut placement = planner.place_anew(old, std::array::from_fn(|seat| holders[seat]), is_unfit);
+    let mut members = old.placement.members;
+    members.copy_from_slice(&holders[..old.placement.members.len()]);
+    let mut placement = planner.place_anew(old, members, is_unfit);
     planner.expect(old, &placement);
     let standing = &mut placement.standing;
     standing.replaces.insert(old.id, old.placement.generation);
@@ -166,6 +168,10 @@ fn place_successor(fleet: &Fleet, old: &Service, recovery: Recovery, planner: &m
 /// What a suspended service waits for, and what an operator can do about it.
 pub fn explain(mirror: &Mirror, service: &Service) -> String {
     let fleet = &mirror.fleet;
+    // Machines that have gone past etcd's record would seem not to have saved it.
+    if fleet.is_behind_on(service.id) || mirror.awaits_answers_on(service.id) {
+        return "etcd shows a recovery, which may be over".to_owned();
+    }
     let awaited = match service.placement.standing.recovery {
         Some(_) => recovery::finish(&service.record(), &fleet.acknowledgements).err().map(Awaited::Machines),
         None => match next_step(mirror, service, |_| Progress::Forming) {
@@ -182,9 +188,18 @@ pub fn explain(mirror: &Mirror, service: &Service) -> String {
         (Some(Awaited::AnyCopy), _) => {
             "recovery needs a usable copy: bring back a node that has one".to_owned()
         }
-        (Some(Awaited::Successor), Some(new)) if fit_members(fleet, new).count() <= COPIES / 2 => {
-            "recovery needs a second machine, and room on both disks: bring back, add or undrain a node"
-                .to_owned()
+        (Some(Awaited::Successor), Some(new)) if lacks_machines(fleet, new) => {
+            let needs = match new.placement.members {
+                Members::Three(_) => "a second machine, and room on both disks",
+                Members::Five(_) => "three machines, and room on their disks",
+            };
+            format!("recovery needs {needs}: bring back, add or undrain a node")
+        }
+        (Some(Awaited::Successor), Some(new)) if fleet.health(new).waiting_leader().is_none() => {
+            format!(
+                "recovery is copying from {}, which first saves and loads its own copy",
+                new.placement.members[0]
+            )
         }
         (Some(Awaited::Successor), Some(new)) => {
             format!("recovery is copying from {} ({}%)", new.placement.members[0], fleet.copied_percent(new))

@@ -4,13 +4,15 @@ use std::time::{Duration, SystemTime};
 
 use axum::Json;
 use axum::extract::{Path, State};
-use model::{ServiceId, ServiceSpec};
+use model::{RecordState, Replicas, ServiceId, ServiceSpec};
 
 use super::api::Api;
 use super::changes::Changes;
+use super::mirror::Mirror;
 use crate::api::{Change, Revision, check_fixed_options};
-use crate::fleet::{Fleet, Service, SpecDigest};
+use crate::fleet::{Placement, Service, SpecDigest};
 use crate::https::Failure;
+use crate::placement::Planner;
 use crate::time::Time;
 
 /// Beyond its grace, a program that is being removed has this long to be killed, with a failover on the way.
@@ -39,7 +41,7 @@ pub async fn revise(
     let revised = view.change(None, |mirror, changes| match mirror.fleet.services.get(&id) {
         Some(service) if service.history.last_change != revision.token => {
             let current = current.as_ref().filter(|_| Some(&service.spec) == digest.as_ref());
-            apply(&mirror.fleet, service, current, &revision, changes).map(Some)
+            apply(mirror, service, current, &revision, changes).map(Some)
         }
         None => mirror.fleet.require_gone(id).map(|()| None).map_err(Failure::refused),
         done => Ok(done.cloned()),
@@ -48,7 +50,7 @@ pub async fn revise(
 }
 
 fn apply(
-    fleet: &Fleet,
+    mirror @ Mirror { fleet, .. }: &Mirror,
     before: &Service,
     current: Option<&ServiceSpec>,
     revision: &Revision,
@@ -86,7 +88,11 @@ fn apply(
             (service.spec, service.reserve) = (SpecDigest::of(spec), *reserve);
             [current, spec].into_iter().for_each(|spec| service.history.note_limits(spec));
             service.asked_cpu = spec.program.cpu_features.clone().or(service.asked_cpu);
-            if service.connect_to != spec.connect_to {
+            let is_resized = before.placement.members.replicas() != spec.replicas;
+            if is_resized {
+                service.placement = resized(mirror, before, spec.replicas)?;
+            }
+            if is_resized || service.connect_to != spec.connect_to {
                 fleet.require_undisputed(before).map_err(Failure::refused)?;
                 service.connect_to.clone_from(&spec.connect_to);
                 service.placement.generation += 1;
@@ -104,4 +110,18 @@ fn apply(
     let given_up = before.specs().filter(|old| service.specs().all(|kept| kept != *old));
     given_up.for_each(|old| changes.release_spec(fleet, before, old));
     Ok(service)
+}
+
+/// Like any other move, it needs a majority: without one, any replica may hold the last good copy.
+fn resized(mirror: &Mirror, service: &Service, replicas: Replicas) -> Result<Placement, Failure> {
+    let refusal = |why: &dyn std::fmt::Display| {
+        Failure::Refused(format!("{} can't change to {} replicas: {why}", service.name, replicas.in_words()))
+    };
+    if service.state() != RecordState::Live
+        || mirror.awaits_answers_on(service.id)
+        || !mirror.fleet.health(service).can_change()
+    {
+        return Err(refusal(&"it has no majority of current copies. See `understudy status`"));
+    }
+    Planner::new(&mirror.fleet).resize(service, replicas).map_err(|why| refusal(&why))
 }

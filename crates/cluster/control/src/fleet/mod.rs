@@ -18,8 +18,8 @@ pub use service::{CommandId, History, Placement, Service, SpecDigest};
 use state::StateVersion;
 use wire::{GatewayId, NodeId, ServiceId, ServiceName};
 
-pub use crate::health::COPIES;
 use crate::health::{Health, Report};
+pub use crate::members::{FEWEST_COPIES, Members};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Fleet {
@@ -70,7 +70,7 @@ pub struct Fleet {
 }
 
 /// The services that have one name, each with its members.
-pub type Bearers = BTreeMap<ServiceId, [NodeId; COPIES]>;
+pub type Bearers = BTreeMap<ServiceId, Members>;
 
 /// What one node says of its replicas.
 pub type Reports = BTreeMap<ServiceId, Report>;
@@ -104,8 +104,8 @@ impl Fleet {
         let (health, members) = (self.health(service), service.placement.members);
         let stays =
             |node: &&NodeId| !away.contains(*node) && self.nodes.get(*node).is_none_or(|it| !it.is_stopping);
-        health.copies().iter().filter(stays).count() > health.voters().max(COPIES) / 2
-            && members.iter().filter(stays).count() > COPIES / 2
+        health.copies().iter().filter(stays).count() > health.voters().max(members.len()) / 2
+            && members.is_majority(members.iter().filter(stays).count())
     }
 
     /// By that node's own word.
@@ -127,8 +127,8 @@ impl Fleet {
     }
 
     /// Whether most of a service's members [lack a copy](Self::lacks_copy).
-    pub fn is_disowned(&self, service: ServiceId, members: &[NodeId; COPIES]) -> bool {
-        members.iter().filter(|node| self.lacks_copy(**node, service)).count() > COPIES / 2
+    pub fn is_disowned(&self, service: ServiceId, members: &Members) -> bool {
+        members.are_most(|node| self.lacks_copy(node, service))
     }
 
     pub fn service_named(&self, name: ServiceName) -> Option<&Service> {
@@ -238,11 +238,21 @@ impl Fleet {
         racks.collect::<BTreeSet<_>>().len()
     }
 
+    /// How many pairs of `nodes` lie in different racks. It is greatest when they are dealt out evenly over all.
+    pub fn spread_of(&self, nodes: impl IntoIterator<Item = NodeId>) -> usize {
+        let racks = Vec::from_iter(nodes.into_iter().filter_map(|node| Some(&self.nodes.get(&node)?.rack)));
+        racks.iter().map(|one| racks.iter().filter(|other| one != *other).count()).sum::<usize>() / 2
+    }
+
+    /// The rack that has most of `members`, if one does.
+    pub fn rack_with_most_of(&self, members: Members) -> Option<&str> {
+        let rack_of = |node| Some(self.nodes.get(&node)?.rack.as_str());
+        members.into_iter().filter_map(rack_of).find(|rack| members.are_most(|it| rack_of(it) == Some(rack)))
+    }
+
     pub fn health(&self, service: &Service) -> Health<'_> {
-        service
-            .holders()
-            .filter_map(|node| Some((node, self.reports.get(&node)?.get(&service.id)?)))
-            .collect()
+        let report = |node| Some((node, self.reports.get(&node)?.get(&service.id)?));
+        Health::new(service.placement.members.len(), service.holders().filter_map(report))
     }
 
     /// How far the slowest of a service's living members has come towards being a current copy.

@@ -10,7 +10,7 @@ use state::StateVersion;
 use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
 
 use super::cpu::CpuFeatures;
-use crate::health::COPIES;
+use crate::members::Members;
 use crate::time::Time;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -135,7 +135,7 @@ impl Service {
 pub struct Placement {
     /// Grows with each change.
     pub generation: u64,
-    pub members: [NodeId; COPIES],
+    pub members: Members,
     /// Former members, which keep their replicas until all of `members` are current.
     pub leaving: BTreeSet<NodeId>,
     /// A member to hand over to. It is forgotten once that is done, so that a primary that fails over

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Planner;
 use super::load::Load;
-use crate::fleet::{COPIES, Fleet};
+use crate::fleet::{FEWEST_COPIES, Fleet};
 
 /// About the rack whose loss would be worst, which is usually the largest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,14 +40,9 @@ impl Headroom {
             };
             let (room, millicores) =
                 (sum(&mut rest(), |it| it.node.memory), sum(&mut rest(), |it| it.capacity()));
-            let survivors = |members: [_; COPIES]| {
-                members
-                    .iter()
-                    .filter(|node| fleet.is_alive(**node) && planner.rack_of(**node) != Some(rack))
-                    .count()
-            };
+            let survives = |node| fleet.is_alive(node) && planner.rack_of(node) != Some(rack);
             let stopped =
-                fleet.services.values().filter(|it| survivors(it.placement.members) <= COPIES / 2).count();
+                fleet.services.values().filter(|it| !it.placement.members.are_most(survives)).count();
             let shortfall = if stopped > 0 {
                 Some(format!("{stopped} of {} services would have no majority", fleet.services.len()))
             } else if cpu_used > millicores {
@@ -56,7 +51,7 @@ impl Headroom {
                     cpu_used as f64 / 1e3,
                     millicores / 1000
                 ))
-            } else if memory_used > room && rest().count() >= COPIES {
+            } else if memory_used > room && rest().count() >= FEWEST_COPIES {
                 Some(format!(
                     "three copies take {}, and {} would be left",
                     ByteSize(memory_used),

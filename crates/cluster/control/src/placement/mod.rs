@@ -9,6 +9,7 @@ mod layout;
 mod load;
 mod maintenance;
 mod reconcile;
+mod resizing;
 mod room;
 #[cfg(test)]
 mod tests;
@@ -19,10 +20,11 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use bytesize::ByteSize;
+use model::Replicas;
 use state::StateVersion;
 use wire::{NodeId, ServiceId, ServiceName};
 
-use crate::fleet::{COPIES, CpuFeatures, Fleet, Node, Placement, Service};
+use crate::fleet::{CpuFeatures, FEWEST_COPIES, Fleet, Members, Node, Placement, Service};
 use crate::health::Health;
 pub use headroom::Headroom;
 use load::{Demand, Load};
@@ -37,9 +39,9 @@ pub const MOST_REPLICAS: usize = 1000;
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
     #[error(
-        "there is no room for three replicas of {0} each ({1}): add or undrain nodes, or lower --reserve"
+        "there is no room for {count} replicas of {1} each ({2}): add or undrain nodes, or lower --reserve", count = .0.in_words()
     )]
-    NoRoom(ByteSize, Obstacles),
+    NoRoom(Replicas, ByteSize, Obstacles),
     #[error("the other racks could no longer take over if rack {0} were lost: add nodes, or lower --reserve")]
     NoSpareRack(String),
     #[error("the replica of {0} has nowhere to go ({1}): add or undrain a node first")]
@@ -141,6 +143,7 @@ impl<'a> Planner<'a> {
     pub fn admit(
         &mut self,
         service: ServiceId,
+        replicas: Replicas,
         reserve: u64,
         cpu: &CpuFeatures,
     ) -> Result<Placement, Refusal> {
@@ -148,18 +151,21 @@ impl<'a> Planner<'a> {
         let state_version = self.fleet.state_version();
         let need =
             Need { service, demand, cpu, zmm_layout: None, state_version, beside: &[], instead_of: None };
-        let no_room = || Refusal::NoRoom(ByteSize(demand.memory), self.obstacles(need));
+        let no_room = || Refusal::NoRoom(replicas, ByteSize(demand.memory), self.obstacles(need));
         let primary = self
             .candidates(need)
             .min_by_key(|load| (load.is_hot(), load.primaries, load.replicas))
             .ok_or_else(no_room)?
             .id;
-        let mut members = [primary; COPIES];
-        for chosen in 1..COPIES {
+        let mut members = match replicas {
+            Replicas::Three => Members::Three([primary; _]),
+            Replicas::Five => Members::Five([primary; _]),
+        };
+        for chosen in 1..members.len() {
             members[chosen] =
                 self.choose(Need { beside: &members[..chosen], ..need }, |_| true).ok_or_else(no_room)?;
         }
-        self.keep_room_for_a_lost_rack(demand.memory)?;
+        self.keep_room_for_a_lost_rack(demand.memory, members.len())?;
 
         let addresses = self.fleet.addresses(members.into_iter());
         let placement = Placement {
@@ -180,10 +186,10 @@ impl<'a> Planner<'a> {
     pub fn place_anew(
         &self,
         service: &Service,
-        mut members: [NodeId; COPIES],
+        mut members: Members,
         is_unfit: impl Fn(NodeId) -> bool,
     ) -> Placement {
-        for seat in 0..COPIES {
+        for seat in 0..members.len() {
             let member = members[seat];
             if is_unfit(member) {
                 let beside = Vec::from_iter(members.into_iter().filter(|other| *other != member));
@@ -283,9 +289,9 @@ impl<'a> Planner<'a> {
 
     /// Refuses a service that would leave no room to rebuild a lost rack's replicas. A fleet that could
     /// not have three copies without that rack has nothing to keep room for.
-    fn keep_room_for_a_lost_rack(&self, memory: u64) -> Result<(), Refusal> {
+    fn keep_room_for_a_lost_rack(&self, memory: u64, replicas: usize) -> Result<(), Refusal> {
         let used = self.loads.values().map(|load| load.memory).fold(0, u64::saturating_add);
-        let wanted = used.saturating_add(memory.saturating_mul(COPIES as u64));
+        let wanted = used.saturating_add(memory.saturating_mul(replicas as u64));
         let mut racks = BTreeMap::<&str, (usize, u64)>::new();
         for load in self.loads.values().filter(|load| load.is_open()) {
             let (nodes, room) = racks.entry(&load.node.rack).or_default();
@@ -293,7 +299,9 @@ impl<'a> Planner<'a> {
             *room += load.node.memory;
         }
         let (all_nodes, all_room) = racks.values().fold((0, 0), |sum, rack| (sum.0 + rack.0, sum.1 + rack.1));
-        match racks.iter().find(|(_, (nodes, room))| all_nodes - nodes >= COPIES && all_room - room < wanted)
+        match racks
+            .iter()
+            .find(|(_, (nodes, room))| all_nodes - nodes >= FEWEST_COPIES && all_room - room < wanted)
         {
             Some((rack, _)) => Err(Refusal::NoSpareRack(rack.to_string())),
             None => Ok(()),

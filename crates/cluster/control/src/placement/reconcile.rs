@@ -4,7 +4,7 @@
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use model::RecordState;
 use wire::NodeId;
@@ -12,7 +12,7 @@ use wire::NodeId;
 use super::handovers::Handovers;
 use super::load::{Demand, Load};
 use super::{Planner, Timers, others};
-use crate::fleet::{COPIES, Fleet, Placement, Service};
+use crate::fleet::{Fleet, Placement, Service};
 use crate::health::Health;
 
 /// How many copies for repairs a node receives at once. That is enough for a lost rack in one wave. The rest wait here,
@@ -105,19 +105,19 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
     let mut at_rest = Vec::from_iter(cases.iter_mut().filter(|(it, health)| is_at_rest(it, health)));
     at_rest.retain(|(it, _)| it.placement.members.iter().all(|node| !fleet.maintained.contains_key(node)));
     // Any replica evens out a count as well as another, and a small one is the cheapest to copy.
-    at_rest.sort_by_cached_key(|(it, health)| (fleet.racks_among(it.placement.members), health.memory()));
+    at_rest.sort_by_cached_key(|(it, health)| (fleet.spread_of(it.placement.members), health.memory()));
     at_rest.into_iter().for_each(|(service, health)| pass.balance(service, health, fair_share));
 
     cases.into_iter().chain(stuck).filter_map(|(service, _)| next_generation(fleet, service)).collect()
 }
 
 fn next_generation(fleet: &Fleet, service: Cow<Service>) -> Option<Service> {
-    let Placement { addresses, leaving, .. } = &service.placement;
+    let Placement { addresses, members, leaving, .. } = &service.placement;
     let is_located = |node| {
         addresses.get(&node).is_some_and(|it| fleet.nodes.get(&node).is_none_or(|own| own.address == *it))
     };
     if matches!(service, Cow::Borrowed(_))
-        && addresses.len() == COPIES + leaving.len()
+        && addresses.len() == members.len() + leaving.len()
         && service.holders().all(is_located)
     {
         return None;
@@ -138,7 +138,8 @@ fn next_generation(fleet: &Fleet, service: Cow<Service>) -> Option<Service> {
 /// then the large ones, whose copies would otherwise go on alone long after the rest are done.
 fn exposure(fleet: &Fleet, service: &Service, health: &Health) -> impl Ord + use<> {
     let copies = health.copies();
-    (copies.len(), fleet.racks_among(copies), Reverse(health.memory()), service.id)
+    let margin = copies.len().saturating_sub(service.placement.members.len() / 2);
+    (margin, fleet.racks_among(copies), Reverse(health.memory()), service.id)
 }
 
 /// Takes note of what the service's primary has finished.
@@ -232,7 +233,7 @@ impl Pass<'_> {
         let is_due = !members.contains(&primary) || health.revision() < service.intent.revision;
         // It could never take in a newcomer that is meant to succeed it.
         let has_heir = service.placement.hand_to.is_some_and(|heir| heirs.contains(&heir));
-        if is_due && heirs.len() > COPIES / 2 && !has_heir {
+        if is_due && members.is_majority(heirs.len()) && !has_heir {
             let is_fit = |it: &NodeId| members.contains(it) && self.planner.can_follow(service, *it, primary);
             service.to_mut().placement.hand_to = heirs.into_iter().find(is_fit).or(service.placement.hand_to);
         }
@@ -315,7 +316,7 @@ impl Pass<'_> {
             None if is_a_cause_of_heat && fair_share.is_some() => {
                 let (fleet, beside) = (self.planner.fleet, others(&service.placement, primary));
                 let keeps_racks = |load: &Load| {
-                    fleet.racks_among(beside.iter().copied().chain([load.id])) >= fleet.racks_among(members)
+                    fleet.spread_of(beside.iter().copied().chain([load.id])) >= fleet.spread_of(members)
                 };
                 self.try_move(service, primary, BALANCE, |load| {
                     is_fit(load) && timers.has_settled(load.id) && keeps_racks(load)
@@ -333,21 +334,21 @@ impl Pass<'_> {
         fair_share: i32,
     ) -> Outcome {
         let Some(source) = self.planner.loads.get(&member) else { return Outcome::Nowhere };
-        let (timers, fleet) = (self.timers, self.planner.fleet);
+        let (timers, members) = (self.timers, service.placement.members);
         let millicores = if health.primary() == Some(member) { health.millicores() } else { 0 };
         let (replicas, overfull) = (source.replicas, source.is_overfull());
-        let racks = fleet.racks_among(service.placement.members);
-        if racks == COPIES && !overfull && replicas <= fair_share {
+        let fellows = members.iter().filter(|it| **it != member).filter_map(|it| self.planner.loads.get(it));
+        let racks_beside = Vec::from_iter(fellows.map(|load| load.rack));
+        let rack_mates = |load: &Load| racks_beside.iter().filter(|rack| **rack == load.rack).count();
+        let mates = rack_mates(source);
+        if mates == 0 && !overfull && replicas <= fair_share {
             return Outcome::Nowhere;
         }
         let beside = others(&service.placement, member);
-        let racks_beside: BTreeSet<_> =
-            beside.iter().filter_map(|node| self.planner.rack_of(*node)).collect();
         let is_better = |target: &Load| {
             let evens_out = overfull || target.replicas + 2 <= replicas && target.stays_cool(millicores);
-            let racks_after =
-                racks_beside.len() + usize::from(!racks_beside.contains(target.node.rack.as_str()));
-            (racks_after > racks || (racks_after == racks && evens_out)) && timers.has_settled(target.id)
+            (rack_mates(target) < mates || (rack_mates(target) == mates && evens_out))
+                && timers.has_settled(target.id)
         };
         // It waits for the emptiest nodes. A replica that went to a fuller one would soon move again.
         let Some(ideal) = self.planner.choose(self.planner.need(service, &beside, member), is_better) else {
@@ -369,7 +370,7 @@ impl Pass<'_> {
         let Some(ideal) = self.planner.choose(need, &allowed) else { return Outcome::Nowhere };
 
         // A busy node is worth waiting for if the idle ones would cost the service a rack.
-        let racks_with = |node| self.planner.fleet.racks_among(beside.iter().copied().chain([node]));
+        let spread_with = |node| self.planner.fleet.spread_of(beside.iter().copied().chain([node]));
         let is_free = |node: &NodeId| self.is_free(*node, ration);
         let target = Some(ideal)
             .filter(is_free)
@@ -380,7 +381,7 @@ impl Pass<'_> {
                 || beside.iter().all(is_free)
         };
         match target {
-            Some(target) if racks_with(target) == racks_with(ideal) && may_all_send() => {
+            Some(target) if spread_with(target) == spread_with(ideal) && may_all_send() => {
                 self.planner.replace(service.to_mut(), member, target);
                 self.count_copy(&service.placement.members, |node| node == target);
                 Outcome::Moved

@@ -33,8 +33,8 @@ impl Planner<'_> {
             {
                 return None;
             }
-            let racks_with = |node| self.fleet.racks_among(beside.iter().copied().chain([node]));
-            let to = self.choose(moving, |load| racks_with(load.id) >= racks_with(from))?;
+            let spread_with = |node| self.fleet.spread_of(beside.iter().copied().chain([node]));
+            let to = self.choose(moving, |load| spread_with(load.id) >= spread_with(from))?;
             Some(EnablingMove { service: other.id, from, to })
         };
         let mut movable = movable.filter(|other| other.id != need.service);

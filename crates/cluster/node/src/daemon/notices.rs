@@ -107,7 +107,8 @@ mod tests {
             fleet.reports.insert(node(number), Reports::new());
         }
         for id in (0..SERVICES.into()).map(ServiceId) {
-            let placement = Planner::new(&fleet).admit(id, 0, &Default::default()).unwrap();
+            let placement =
+                Planner::new(&fleet).admit(id, model::Replicas::Three, 0, &Default::default()).unwrap();
             let service = serde_json::json!({
                 "id": id, "name": format!("s{}", id.0), "address": "10.200.0.1", "spec": "", "reserve": 0,
                 "cpu": "", "started": true, "placement": placement,
@@ -163,7 +164,8 @@ mod tests {
             let mut said = Vec::from_iter(tracker.observe(&fleet, Time(0)).into_iter().map(|it| it.detail));
             said.extend(Headroom::of(&fleet).map(|it| it.to_string()));
             said.extend(Planner::new(&fleet).check_drain(&[node(0)]).err().map(|it| it.to_string()));
-            let admitted = Planner::new(&fleet).admit(ServiceId(99), 0, &fleet.cpu_for(None));
+            let admitted =
+                Planner::new(&fleet).admit(ServiceId(99), model::Replicas::Three, 0, &fleet.cpu_for(None));
             said.extend(admitted.err().map(|it| it.to_string()));
             said.extend(
                 NodeStatus::all(&fleet).into_iter().flat_map(|it| [it.rack, it.versions.to_string()]),
@@ -219,6 +221,6 @@ mod tests {
         for report in fleet.reports.values_mut().flat_map(Reports::values_mut) {
             (report.memory, report.disk) = (1 << 47, 1 << 47);
         }
-        Planner::new(&fleet).admit(ServiceId(99), 0, &Default::default()).unwrap();
+        Planner::new(&fleet).admit(ServiceId(99), model::Replicas::Three, 0, &Default::default()).unwrap();
     }
 }

@@ -3,12 +3,13 @@
 //! Each step follows from the membership, the placement and the feeds as they are now, so whoever is primary
 //! carries on where the last one stopped. A newcomer is fed until it is current, takes a seat under a joint
 //! membership, and then the seat's old holder is dropped. That one is fed until every voter is current, and
-//! has stored that.
+//! has stored that. A group grows and shrinks in the same way, by one seat at a time.
 
 use std::time::Duration;
 
 use detector::settings::replica::OVERDUE;
 use state::Moment;
+use wire::NodeId;
 
 use super::Primary;
 use super::feed::Feed;
@@ -16,6 +17,7 @@ use crate::entry::Kind;
 use crate::local::Local;
 use crate::membership::{Member, Membership};
 
+const SMALLEST_GROUP: usize = 3;
 /// How long epochs may be refused while a successor takes the last of them.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(200);
 /// A primary that must leave doubles that after every second failure, so that slow successors will do too.
@@ -86,8 +88,8 @@ impl Primary {
             Membership { outgoing: Vec::new(), generation, ..membership.clone() }
         } else {
             let newcomers = self.feeds.iter().filter(|feed| feed.is_current() && !feed.is_voter(local));
-            let voters =
-                newcomers.filter_map(Feed::member).find_map(|newcomer| self.seat(local, newcomer))?;
+            let seated = newcomers.filter_map(Feed::member).find_map(|newcomer| self.seat(local, newcomer));
+            let voters = seated.or_else(|| self.one_seat_fewer(local))?;
             Membership { voters, outgoing: membership.voters.clone(), generation, ..membership.clone() }
         };
         (next.is_valid() && next.is_quorum(|voter| self.is_current(local, voter))).then_some(next)
@@ -104,10 +106,24 @@ impl Primary {
         } else if voters.len() < wanted_size {
             voters.push(newcomer);
         } else {
-            let unwanted = voters.iter_mut().filter(|voter| !local.wants(voter.node));
-            *unwanted.min_by_key(|voter| (self.is_current(local, voter), **voter == local.me()))? = newcomer;
+            voters[self.first_to_go(local)?] = newcomer;
         }
         Some(voters)
+    }
+
+    /// For a group that is to be smaller, once all that stay are current voters.
+    fn one_seat_fewer(&self, local: &Local) -> Option<Vec<Member>> {
+        let (seat, staying) = (self.first_to_go(local)?, &local.placement()?.members);
+        let mut voters = local.membership().voters.clone();
+        voters.remove(seat);
+        let is_ready = |node: &NodeId| voters.iter().any(|it| it.node == *node && self.is_current(local, it));
+        (staying.len() >= SMALLEST_GROUP && staying.iter().all(is_ready)).then_some(voters)
+    }
+
+    /// The seat of the least useful voter that the placement has no place for.
+    fn first_to_go(&self, local: &Local) -> Option<usize> {
+        let unwanted = local.membership().voters.iter().enumerate().filter(|(_, it)| !local.wants(it.node));
+        unwanted.min_by_key(|(_, it)| (self.is_current(local, it), **it == local.me())).map(|(seat, _)| seat)
     }
 
     pub(crate) fn must_leave(&self, now: Moment, local: &Local) -> bool {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use control::client::Cluster;
-use control::fleet::{COPIES, Scope};
+use control::fleet::{FEWEST_COPIES, Scope};
 use control::health::State;
 use control::status::ServiceStatus;
 use rand::prelude::*;
@@ -169,7 +169,9 @@ impl<'a> Stage<'a> {
                 }
             }
             // With no node to spare, the right answer is a refusal.
-            Fault::Drain { .. } if usize::from(lab.layout().nodes) <= COPIES + self.gone().iter().count() => {
+            Fault::Drain { .. }
+                if usize::from(lab.layout().nodes) <= FEWEST_COPIES + self.gone().iter().count() =>
+            {
                 return Ok(None);
             }
             Fault::Drain { machine } => {

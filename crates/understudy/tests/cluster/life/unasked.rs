@@ -206,7 +206,7 @@ fn cp_and_export_of_a_holding_service_have_all_that_it_confirmed() {
     let client = cluster.connect("scribe", 9);
     let status = cluster.await_state("scribe", State::Protected);
     save(&client, "old");
-    let ([stale, ..], all) = (status.members, status.members.map(|it| it.to_string()).join(" "));
+    let (stale, all) = (status.members[0], status.members.map(|it| it.to_string()).join(" "));
     cluster.ok(&format!("dev fault kill {stale}"));
     save(&client, "mid");
     save(&client, "new");

@@ -6,7 +6,8 @@ use crate::fleet::Scope;
 impl World {
     /// The share of all pairs of nodes whose loss would leave some service without a majority.
     fn fatal_pairs(&self) -> f64 {
-        let pairs_of = |[a, b, c]: [NodeId; COPIES]| [[a, b], [a, c], [b, c]].map(BTreeSet::from);
+        let pairs_of =
+            |all: Members| [[0, 1], [0, 2], [1, 2]].map(|pair| BTreeSet::from(pair.map(|seat| all[seat])));
         let pairs =
             BTreeSet::from_iter(self.fleet.services.values().flat_map(|it| pairs_of(it.placement.members)));
         let nodes = self.fleet.nodes.len();

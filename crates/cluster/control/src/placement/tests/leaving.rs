@@ -52,7 +52,7 @@ fn a_handover_that_fails_holds_up_a_drain_only_briefly() {
     let members @ [primary, ..] = world.members();
     world.fleet.draining.insert(primary);
     let first = world.pass_in_vain(Duration::ZERO);
-    assert!(first.members == members && first.hand_to.is_some());
+    assert!(*first.members == members && first.hand_to.is_some());
     assert_eq!(world.pass_in_vain(Timeouts::default().handover / 2), first);
     assert_eq!(world.pass_in_vain(Timeouts::default().handover / 2).leaving, [primary].into());
 }

@@ -1,5 +1,6 @@
 //! Placement and its upkeep, on made-up fleets.
 
+mod five;
 mod large;
 mod leaving;
 
@@ -29,6 +30,7 @@ struct World {
     memory: BTreeMap<ServiceId, u64>,
     /// What new services need.
     cpu: CpuFeatures,
+    replicas: Replicas,
     /// A node that is up, but whose primaries fail over at once.
     unfit: Option<NodeId>,
 }
@@ -67,6 +69,7 @@ impl World {
             millicores: BTreeMap::new(),
             memory: BTreeMap::new(),
             cpu: ["sse2"].into_iter().collect(),
+            replicas: Replicas::Three,
             unfit: None,
         }
     }
@@ -79,8 +82,9 @@ impl World {
     fn run(&mut self, count: usize, reserve: u64) -> Result<(), Refusal> {
         let mut planner = Planner::new(&self.fleet);
         let ids = (self.fleet.services.len() as u64..).take(count).map(ServiceId);
-        let placed: Vec<_> =
-            ids.map(|id| Ok((id, planner.admit(id, reserve, &self.cpu)?))).collect::<Result<_, _>>()?;
+        let placed: Vec<_> = ids
+            .map(|id| Ok((id, planner.admit(id, self.replicas, reserve, &self.cpu)?)))
+            .collect::<Result<_, _>>()?;
         for (id, placement) in placed {
             let cpu = self.cpu.clone();
             let (name, address) = (format!("s{}", id.0).parse().unwrap(), Ipv4Addr::UNSPECIFIED);
@@ -154,14 +158,14 @@ impl World {
         }
     }
 
-    fn members(&self) -> [NodeId; COPIES] {
-        self.fleet.services[&ServiceId(0)].placement.members
+    fn members(&self) -> [NodeId; 3] {
+        *self.fleet.services[&ServiceId(0)].placement.members.as_array().unwrap()
     }
 
     fn all_are_protected_in(&self, racks: usize) -> bool {
         self.fleet.services.values().all(|service| {
             let copies = self.fleet.health(service).copies();
-            copies.len() == COPIES && self.fleet.racks_among(copies) == racks
+            copies.len() == 3 && self.fleet.racks_among(copies) == racks
         })
     }
 
@@ -288,8 +292,8 @@ fn a_lone_copy_gets_new_machines_only_for_a_successor() {
     world.pass(20);
     assert_eq!(world.members(), members);
     let fleet = &world.fleet;
-    let successor =
-        Planner::new(fleet).place_anew(&fleet.services[&id], members, |node| !fleet.is_alive(node));
+    let successor = Planner::new(fleet)
+        .place_anew(&fleet.services[&id], Members::Three(members), |node| !fleet.is_alive(node));
     assert!(successor.members.iter().all(|member| fleet.is_alive(*member)));
     assert_eq!((successor.members[0], successor.addresses.len()), (survivor, 3));
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use control::client::Cluster;
-use control::fleet::{COPIES, Scope};
+use control::fleet::{Members, Scope};
 use control::health::State;
 use control::status::ServiceStatus;
 use control::usages::Usages;
@@ -88,7 +88,7 @@ async fn observe(
 #[derive(Default)]
 struct Tracker {
     sample: Sample,
-    members: BTreeMap<ServiceName, [NodeId; COPIES]>,
+    members: BTreeMap<ServiceName, Members>,
     primaries: BTreeMap<ServiceName, NodeId>,
     counters: BTreeMap<(NodeId, ServiceId), [u64; 2]>,
 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use control::fleet::COPIES;
+use control::fleet::FEWEST_COPIES;
 use wire::{Durability, ServiceName};
 
 use super::testimony::{Grant, Testimony};
@@ -41,7 +41,7 @@ impl<'a> Circumstances<'a> {
         let (mut seats, mut last) = (BTreeMap::new(), BTreeSet::new());
         for (at, voters) in testimony.reigns.values().flat_map(|reign| &reign.voters) {
             // A seat is given up only when there are three without it.
-            last = if voters.len() >= COPIES { voters.clone() } else { &last | voters };
+            last = if voters.len() >= FEWEST_COPIES { voters.clone() } else { &last | voters };
             seats.insert(*at, last.clone());
         }
         let mut new = Self { run, service, testimony, seats, outages: Vec::new() };

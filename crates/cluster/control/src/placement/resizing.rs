@@ -1,0 +1,53 @@
+//! Giving a service more replicas, or fewer. Its primary then seats or drops them one at a time.
+
+use bytesize::ByteSize;
+use model::Replicas;
+use wire::NodeId;
+
+use super::{Need, Planner, Refusal};
+use crate::fleet::{Placement, Service};
+
+impl Planner<'_> {
+    /// The placement with so many members, in the same generation.
+    pub fn resize(&self, service: &Service, replicas: Replicas) -> Result<Placement, Refusal> {
+        let mut members = service.placement.members.to_vec();
+        while members.len() < replicas as usize {
+            let need = Need { instead_of: None, ..self.need(service, &members, members[0]) };
+            let no_room = || Refusal::NoRoom(replicas, ByteSize(need.demand.memory), self.obstacles(need));
+            let newcomer = self.choose(need, |_| true).ok_or_else(no_room)?;
+            let added = members.len() + 1 - service.placement.members.len();
+            self.keep_room_for_a_lost_rack(need.demand.memory, added)?;
+            members.push(newcomer);
+        }
+        while members.len() > replicas as usize {
+            let leaver = self.least_needed(service, &members);
+            members.retain(|member| Some(*member) != leaver);
+        }
+        Ok(Placement {
+            leaving: service.holders().filter(|node| !members.contains(node)).collect(),
+            hand_to: service.placement.hand_to.filter(|heir| members.contains(heir)),
+            addresses: service
+                .placement
+                .addresses
+                .clone()
+                .into_iter()
+                .chain(self.fleet.addresses(members.iter().copied()))
+                .collect(),
+            members: members.try_into().expect("there are as many as were asked for"),
+            ..service.placement.clone()
+        })
+    }
+
+    fn least_needed(&self, service: &Service, members: &[NodeId]) -> Option<NodeId> {
+        let health = self.fleet.health(service);
+        members.iter().copied().max_by_key(|&member| {
+            (
+                !health.is_vouched_for(member),
+                self.fleet.is_to_lead_nothing(member),
+                self.fleet.spread_of(members.iter().copied().filter(|other| *other != member)),
+                health.primary() != Some(member),
+                self.loads.get(&member).map(|load| load.replicas),
+            )
+        })
+    }
+}

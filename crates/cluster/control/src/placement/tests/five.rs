@@ -1,0 +1,63 @@
+//! Services with five replicas.
+
+use super::*;
+
+fn of_five(nodes: usize, racks: usize) -> World {
+    World { replicas: Replicas::Five, ..World::new(nodes, racks) }
+}
+
+/// How many of `members` each of their racks has, the fullest first.
+fn by_rack(world: &World, members: Members) -> Vec<usize> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    members.iter().for_each(|node| *counts.entry(&world.fleet.nodes[node].rack).or_default() += 1);
+    let mut counts = Vec::from_iter(counts.into_values());
+    counts.sort_by(|one, other| other.cmp(one));
+    counts
+}
+
+#[track_caller]
+fn assert_all_are_dealt(world: &World, expected: &[usize]) {
+    for Service { placement, .. } in world.fleet.services.values() {
+        assert_eq!(by_rack(world, placement.members), expected);
+        assert!(placement.members.iter().all(|node| world.fleet.is_alive(*node)));
+    }
+}
+
+#[test]
+fn five_replicas_use_as_many_racks_as_there_are() {
+    for (racks, expected) in [(3, &[2, 2, 1][..]), (4, &[2, 1, 1, 1]), (8, &[1; 5])] {
+        assert_all_are_dealt(&of_five(24, racks).with_services(30), expected);
+    }
+}
+
+#[test]
+fn no_rack_keeps_a_majority_once_a_lost_one_is_back() {
+    let mut world = of_five(12, 3).with_services(6);
+    let rack = [1, 4, 7, 10].map(node);
+    world.fleet.reports.retain(|node, _| !rack.contains(node));
+    world.pass(60);
+    assert_all_are_dealt(&world, &[3, 2]);
+    world.fleet.reports.extend(rack.map(|node| (node, Reports::new())));
+    world.pass(200);
+    assert_all_are_dealt(&world, &[2, 2, 1]);
+}
+
+#[test]
+fn five_replicas_are_refused_on_four_nodes() {
+    let refusal = of_five(4, 3).run(1, GIB).unwrap_err();
+    assert!(refusal.to_string().contains("no room for five replicas"), "{refusal}");
+    let world = World::new(4, 3).with_services(1);
+    let grown = Planner::new(&world.fleet).resize(&world.fleet.services[&ServiceId(0)], Replicas::Five);
+    assert!(matches!(grown, Err(Refusal::NoRoom(Replicas::Five, ..))), "{grown:?}");
+}
+
+#[test]
+fn a_service_that_goes_back_to_three_keeps_its_primary_and_three_racks() {
+    let world = of_five(9, 3).with_services(9);
+    for service in world.fleet.services.values() {
+        let Placement { members, leaving, .. } =
+            Planner::new(&world.fleet).resize(service, Replicas::Three).unwrap();
+        assert_eq!((by_rack(&world, members), leaving.len()), (vec![1; 3], 2));
+        assert!(members.contains(&world.fleet.health(service).primary().unwrap()));
+    }
+}
