@@ -14,3 +14,5 @@
 - **Closed.** An archive is told by its first bytes, and only the jars that it names keep their times (`sandbox/src/base/class_data.rs`). A jar with the same bytes and a new time, whose new archive Java had refused, now gets that time, as other unchanged files do. The test of this now brings a file with an archive's first bytes, and no longer an empty `.jsa`.
   If a new jar has the old one's size and time, and both a brought archive and one that the program made name it, no time suits both.
 - **The other way round.** A jar that was only touched then got its new time too, which an archive that stayed would refuse. It now keeps its time unless the update brings an archive that names it.
+- **Twice more.** An independent check had Java run old code again. An archive for `tool/app.jar` also dated `server/app.jar`, and a jar whose times went 1000, 2000, 1000 matched the archive of its first version.
+  A path in an archive now means one jar: the one whose path ends most like it, followed through links. An undated jar's time never falls. Wars, ears and zips count as jars. Tests: `an_archive_dates_only_one_*` and the end of `a_jar_keeps_its_time_*`.

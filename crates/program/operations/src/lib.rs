@@ -185,6 +185,13 @@ pub struct FileUpdate {
     pub overrides: model::Overrides,
 }
 
+/// Of the files that Java loads classes from.
+pub const JAR_ENDINGS: [&str; 4] = [".jar", ".war", ".ear", ".zip"];
+
+pub fn is_jar(path: &[u8]) -> bool {
+    JAR_ENDINGS.iter().any(|ending| path.ends_with(ending.as_bytes()))
+}
+
 impl FileUpdate {
     /// The hash and size of a changed system file that becomes a blob only when it is opened. That leaves out `/etc`,
     /// which is small, and has the file to which a service's own name is added.

@@ -24,7 +24,9 @@ pub fn changes(
     let [old_links, new_links] = [old, new].map(|spec| BTreeSet::from_iter(&spec.hard_links));
     let relinked = old_links.symmetric_difference(&new_links).flat_map(|paths| paths.iter());
     let relinked = BTreeSet::from_iter(relinked.map(String::as_str));
-    let jars = Vec::from_iter(new.copies.iter().map(|it| it.path.as_str()).filter(|it| it.ends_with(".jar")));
+    let jars = Vec::from_iter(
+        new.copies.iter().map(|it| it.path.as_str()).filter(|it| operations::is_jar(it.as_bytes())),
+    );
     let [mut old, mut new] = [old, new].map(|spec| BaseFiles::new(spec, blobs.clone()).beginning_with(first));
     // Each build of an image gives all its files new times.
     fn essence(file: &CopiedFile) -> (&CopiedContent, u32, u32, u32) {

@@ -496,6 +496,11 @@ fn a_jar_keeps_its_time_beside_its_archive_and_pythons_source_never_gets_an_earl
     prepare(&cluster, "touch -d @4000 3/a.jar; echo again >> 3/a.py");
     cluster.ok("update app --copy 3:/app");
     assert_eq!(time("a.jar"), "3000\n");
+
+    // Another jar, with the time of one before the last.
+    prepare(&cluster, "echo 4 > 3/a.jar; touch -d @1000 3/a.jar");
+    cluster.ok("update app --copy 3:/app");
+    assert_ne!(time("a.jar"), "1000\n");
 }
 
 #[test]

@@ -34,7 +34,7 @@ pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Outcome, String>
         update.retimed.iter().partition(|Retimed { path, .. }| match update.overrides.of(path) {
             Some(decision) => decision == Override::Overwrite,
             // The archive that Java has, which it may have made itself, records the old one.
-            None if path.ends_with(".jar") && !update.dated.contains(path) => false,
+            None if operations::is_jar(path.as_bytes()) && !update.dated.contains(path) => false,
             None => is_named_as_library(path.as_bytes()) || written.around(files, path.as_bytes()).is_none(),
         })
     });
@@ -228,8 +228,11 @@ fn distinct_time(cx: &mut Call, id: InodeId, path: &[u8], new: i64) -> i64 {
     let seconds = |nanos| Timestamp::from_nanos(nanos).seconds;
     let shown = cx.kernel.fs.tree.inodes[id].modified.seconds;
     let in_base = cx.host.base().entry(path).ok().flatten().map(|entry| seconds(entry.modified));
-    // A `.pyc` may be that of any earlier version.
-    let looks_old = path.ends_with(b".py") || seconds(new) == shown || Some(seconds(new)) == in_base;
+    // A `.pyc` or a class-data archive may be that of any earlier version.
+    let looks_old = path.ends_with(b".py")
+        || operations::is_jar(path) && seconds(new) < shown
+        || seconds(new) == shown
+        || Some(seconds(new)) == in_base;
     if !looks_old {
         return new;
     }
