@@ -159,7 +159,9 @@ licences:
 	cargo deny --locked check licenses sources bans
 
 simulate: packages
-	for mix in usual one-disk old-and-empty old-disks slow-syncs recoveries lost-etcd; do cargo run --locked -p simulator -- --seeds 100000 --mix $$mix || exit; done
+	for mix in usual one-disk old-and-empty old-disks slow-syncs recoveries lost-etcd; do \
+	simulate="cargo run --locked -p simulator -- --mix $$mix --seeds"; \
+	$$simulate 100000 && $$simulate 15000 --replicas 5 && $$simulate 15000 --replicas changing || exit; done
 	cargo run --locked -p simulator -- --seeds 20000 --files
 	cargo test --locked -p simulator --test model -- --ignored
 

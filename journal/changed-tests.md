@@ -108,3 +108,8 @@ Listed by their author.
 ## A rack that flaps
 
 `scale::a_rack_that_flaps_*` now waits until the returned nodes have reported to etcd. `status` asks nodes directly, so the test had killed one again before its first report. The controller saw one absence of 8.4 s, past its grace of 8, and rightly replaced it. Faults, load and assertions are the same.
+
+## A successor that starts late
+
+The simulator's oracle failed a successor's first promotion if any packet had got out since its copy was taken. In seed 830007741 of `lost-etcd` those packets were its own successor's: it had been cut off before it ever ran, was replaced, and then started out of touch.
+The oracle now counts the packets of earlier services, which are the ones that the copy can lack. Any packet that a replaced service gets out still fails the run.

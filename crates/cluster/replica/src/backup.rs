@@ -153,9 +153,11 @@ impl Replica {
         if leader_state.term == term && self.part.primary().is_some() {
             return None;
         }
-        // It answers each call for pre-votes, and would end the campaign before the other backup's answer came.
-        let is_failing =
-            |it: &Following| (it.leader, it.term) == (from, leader_state.term) && it.withholds_blobs();
+        // It answers each call for pre-votes, and would end the campaign before the other backups' answers came.
+        let is_failing = |it: &Following| {
+            (it.leader, it.term) == (from, leader_state.term)
+                && (it.withholds_blobs() || it.is_isolated() && leader_state.isolated)
+        };
         if !self.part.following().is_some_and(is_failing) {
             self.local.consensus.follow(leader_state.term);
         }

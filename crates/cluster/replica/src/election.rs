@@ -47,6 +47,7 @@ pub(crate) struct Election {
     finished: Option<(Moment, (Term, u32))>,
     /// Those who have answered its latest candidacy.
     answered: Vec<Member>,
+    refused: Vec<Member>,
     /// How often it has handed over since it last followed another.
     handovers: u32,
     /// The last pre-vote that came while it still trusted its primary. Its own doubts are often only a moment away.
@@ -65,6 +66,7 @@ impl Election {
             unfinished: None,
             finished: None,
             answered: Vec::new(),
+            refused: Vec::new(),
             handovers: 0,
             early: None,
             noise: id.number(),
@@ -246,6 +248,7 @@ impl Replica {
         }
         if !pre_vote && term == self.local.term() && !self.election.answered.contains(&from) {
             self.election.answered.push(from);
+            self.election.refused.extend((!granted).then_some(from));
         }
         self.local.consensus.count(from.id, pre_vote, term, granted);
         self.shed_old_roles();
@@ -256,7 +259,7 @@ impl Replica {
                 self.lead(now, &self.local.membership().clone(), handed_over.map(|(_, leases)| leases));
             }
             (RaftRole::Candidate, RaftRole::Candidate)
-                if !granted && !pre_vote && term == self.local.term() && !self.awaits_slow_voter(now) =>
+                if !granted && !pre_vote && term == self.local.term() && self.is_split(now) =>
             {
                 // The vote is split. Both start afresh, at different times.
                 self.election.candidacy_ends = now;
@@ -264,6 +267,13 @@ impl Replica {
             }
             _ => {}
         }
+    }
+
+    /// Whether one more refusal would sink this candidacy.
+    fn is_split(&self, now: Moment) -> bool {
+        let is_lost = |it: &&Member| self.election.refused.contains(it) || self.local.suspects(it.node);
+        self.local.membership().sets().any(|set| set.iter().filter(is_lost).count() >= set.len() / 2)
+            && !self.awaits_slow_voter(now)
     }
 
     /// After terms in vain, one refusal does not end a candidacy while a third voter is saving its answer.
@@ -280,6 +290,7 @@ impl Replica {
     /// Raft has begun a term with this replica's vote for itself.
     fn stand(&mut self, now: Moment) {
         self.election.answered.clear();
+        self.election.refused.clear();
         self.part = Part::Seeking;
         self.election.candidacy_ends = now + self.election.candidacy(self.local.term());
         self.election.start_over(Some(now + 2 * FIRST_RETRY));

@@ -10,11 +10,10 @@ use rand::seq::SliceRandom;
 use replica::Holding;
 use wire::Durability;
 
-use crate::Failure;
 use crate::faults::{Fault, isolation, links_around};
-use crate::machine::MACHINES;
 use crate::scenario::{LOOK, STALL_LIMIT};
 use crate::world::{Event, World};
+use crate::{Failure, Replicas};
 
 /// As long as a daemon takes to start another process.
 const RESTART: Duration = Duration::from_millis(200);
@@ -29,7 +28,7 @@ impl World {
             1..4 => self.lose_a_machine(),
             4 => self.be_slow(),
             5 => self.deafen_a_source(),
-            6 if self.size() < MACHINES => self.lose_two_machines(),
+            6 if self.size() == 3 => self.lose_two_machines(),
             7 => self.recover_in_vain(),
             _ => Ok(()),
         }
@@ -53,7 +52,8 @@ impl World {
         let must_remember = self.primary().filter(|_| self.setup.durability == Durability::Memory);
         let victim = if must_remember == Some(members[1]) { members[2] } else { members[1] };
         self.reboot_beside_the_lost(victim)?;
-        if members.len() == MACHINES {
+        // A group of five needs all machines.
+        if self.options.replicas != Replicas::Three {
             lost.into_iter().for_each(|down| self.repair(down));
         }
         self.inflict(Fault::Drain(members[0]));

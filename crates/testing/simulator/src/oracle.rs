@@ -42,9 +42,8 @@ pub struct Oracle {
     epochs: Vec<Epoch>,
     /// The latest epoch whose output a client may have seen.
     visible: EpochId,
-    /// How many packets have passed a gateway, and how many had when each successor's copy was taken.
-    admissions: u64,
-    copied_after: BTreeMap<u64, u64>,
+    /// For each successor that has yet to start: whether an earlier service has answered since its copy was taken.
+    is_outdated: BTreeMap<u64, bool>,
     /// Epochs that an operator sees as soon as any replica takes them for committed.
     pub reported: BTreeSet<EpochId>,
     /// Each term's first index.
@@ -69,8 +68,7 @@ impl Oracle {
             durability,
             epochs: vec![Epoch::default()],
             visible: EpochId::default(),
-            admissions: 0,
-            copied_after: BTreeMap::new(),
+            is_outdated: BTreeMap::new(),
             reported: BTreeSet::new(),
             opened: BTreeMap::new(),
             opened_after_loss: BTreeSet::new(),
@@ -173,7 +171,7 @@ impl Oracle {
     }
 
     pub fn note_copy_for(&mut self, successor: ServiceId) {
-        self.copied_after.entry(successor.0).or_insert(self.admissions);
+        self.is_outdated.entry(successor.0).or_insert(false);
     }
 
     pub fn term_of(&self, id: EpochId) -> Reign {
@@ -189,7 +187,7 @@ impl Oracle {
         }
         // A deposed primary may learn late that it had been elected. Its image is that of its own time.
         let is_latest = self.promoted.last().is_none_or(|latest| term > *latest);
-        let has_gone_on = self.copied_after.remove(&term.0).is_some_and(|then| then < self.admissions);
+        let has_gone_on = self.is_outdated.remove(&term.0) == Some(true);
         self.require(!has_gone_on, "a recovery struck after the old service had gone on");
         let is_first = self.promoted.insert(term);
         self.require(is_first, "two primaries in one term");
@@ -227,7 +225,8 @@ impl Oracle {
 
     /// A packet of this epoch passes a gateway.
     pub fn check_admission(&mut self, id: EpochId) {
-        self.admissions += 1;
+        let Reign(service, _) = self.term_of(id);
+        self.is_outdated.range_mut(service..).for_each(|(_, is_outdated)| *is_outdated = true);
         self.require(self.epoch(id).term >= self.releasing, "a gateway admitted zombie output");
         self.show(id, "clients saw two histories");
     }

@@ -80,6 +80,11 @@ fn messages_between_a_gateway_and_a_replica_do_not_multiply() {
 }
 
 #[test]
+fn a_successor_that_first_starts_after_it_was_replaced_lets_nothing_out() {
+    passing(830_007_741..830_007_742, Options { mix: Mix::LostEtcd, ..Options::default() });
+}
+
+#[test]
 fn a_recovery_may_take_a_copy_from_before_the_first_epoch() {
     passing(930_003_163..930_003_164, Options { mix: Mix::OneDisk, ..Options::default() });
 }
