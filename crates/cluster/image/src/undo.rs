@@ -111,7 +111,7 @@ impl UndoLog {
                     Undo::Restore { key, record } => {
                         contents.records.put(*key, (**record).as_ref(), contents.stamp)
                     }
-                    Undo::Record { key, value: None } => _ = contents.records.remove(*key),
+                    Undo::Record { key, value: None } => contents.records.remove(*key),
                 }
             }
         }

@@ -1,9 +1,9 @@
 //! Every deadline of a thread or timer, in one table.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use state::{Key, Map, Moment};
+use serde::{Deserialize, Serialize};
+use state::{Deadlines, Key, Leaf, Map, Moment};
 
 use crate::file::Ready;
 use crate::task::{Pid, Tid};
@@ -38,32 +38,44 @@ impl Key for Alarm {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+struct Setting {
+    due: Moment,
+    #[serde(skip)]
+    leaf: Leaf,
+}
+
 state::saved! {
     #[derive(Default)]
     pub(crate) struct Alarms {
-        deadlines: Map<Alarm, Moment, 3>,
+        settings: Map<Alarm, Setting, 3>,
     }
     derived {
-        in_order: BTreeSet<(Moment, Alarm)>,
+        in_order: Deadlines<Alarm>,
     }
 }
 
 impl Alarms {
     pub fn rebuild_index(&mut self) {
-        self.in_order = self.deadlines.iter().map(|(&alarm, &due)| (due, alarm)).collect();
+        self.listed().into_iter().for_each(|(due, alarm)| self.set(alarm, Some(due)));
+    }
+
+    /// The earliest first.
+    fn listed(&self) -> Vec<(Moment, Alarm)> {
+        let mut all = Vec::from_iter(self.settings.iter().map(|(&alarm, setting)| (setting.due, alarm)));
+        all.sort_unstable();
+        all
     }
 
     pub fn get(&self, alarm: Alarm) -> Option<Moment> {
-        self.deadlines.get(&alarm).copied()
+        self.settings.get(&alarm).map(|setting| setting.due)
     }
 
     pub fn set(&mut self, alarm: Alarm, due: Option<Moment>) {
-        if let Some(old) = self.deadlines.remove(&alarm) {
-            self.in_order.remove(&(old, alarm));
-        }
+        let mut leaf = self.settings.remove(&alarm).map(|old| old.leaf).unwrap_or_default();
+        self.in_order.set(alarm, &mut leaf, due);
         if let Some(due) = due {
-            self.deadlines.insert(alarm, due);
-            self.in_order.insert((due, alarm));
+            self.settings.insert(alarm, Setting { due, leaf });
         }
     }
 
@@ -72,7 +84,7 @@ impl Alarms {
     }
 
     pub fn earliest(&self) -> Option<Moment> {
-        self.in_order.first().map(|&(due, _)| due)
+        self.in_order.earliest()
     }
 }
 
@@ -80,7 +92,7 @@ impl Kernel {
     /// [`Host::boot_time`] has grown by `step`, as if someone had set the wall clock.
     /// Deadlines that are times of day come that much sooner, and the others stay.
     pub fn step_wall_clock(&mut self, step: Duration, now: Moment) {
-        for (_, alarm) in self.alarms.in_order.clone() {
+        for (_, alarm) in self.alarms.listed() {
             match alarm {
                 // A call that is made again works out its deadline anew.
                 Alarm::Wake(tid) => drop(self.wake(tid, false)),
@@ -92,7 +104,7 @@ impl Kernel {
 
     /// A timer that sets itself again must choose a time after `now`.
     pub(crate) fn ring_alarms(&mut self, host: &mut dyn Host, now: Moment) {
-        while let Some(&(_, alarm)) = self.alarms.in_order.first().filter(|(due, _)| *due <= now) {
+        while let Some(alarm) = self.alarms.in_order.first_due(now) {
             self.alarms.set(alarm, None);
             match alarm {
                 Alarm::Wake(tid) => drop(self.wake(tid, false)),

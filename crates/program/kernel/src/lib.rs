@@ -89,6 +89,7 @@ impl Kernel {
         kernel.epolls.rebuild_index();
         kernel.net.rebuild_index(&kernel.files);
         kernel.rebuild_signal_driven();
+        kernel.wake_misnamed_futexes();
         kernel.rebuild_schedule();
         Ok(kernel)
     }

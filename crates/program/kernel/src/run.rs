@@ -160,7 +160,7 @@ impl Kernel {
     }
 
     pub(crate) fn is_stopped(&self, tid: Tid) -> bool {
-        self.tasks.processes[self.tasks.threads[tid].pid].life == Life::Stopped
+        self.tasks.may_have_stopped && self.tasks.processes[self.tasks.threads[tid].pid].life == Life::Stopped
     }
 
     /// [`poll_woken`](Self::poll_woken) and [`resume`](Self::resume), for a host that has no address spaces.

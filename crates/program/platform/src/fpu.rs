@@ -11,6 +11,9 @@ use zerocopy::IntoBytes;
 use crate::cpu::host_cpuid;
 
 pub const FPU_SIZE: usize = 2752;
+/// Every component starts at a multiple of this.
+pub const FPU_LINE: usize = 64;
+const _: () = assert!(FPU_SIZE.is_multiple_of(FPU_LINE) && FPU_SIZE / FPU_LINE <= u64::BITS as usize);
 
 const X87_AND_SSE: Range<usize> = 0..416;
 const X87_REGISTERS: Range<usize> = 32..160;
@@ -126,7 +129,14 @@ fn in_use(area: &[u8; FPU_SIZE]) -> u64 {
     u64::from_le_bytes(*area[IN_USE..].first_chunk().expect("the header is inside"))
 }
 
+/// Without a branch or a call.
+fn differ(one: &[u8; FPU_LINE], other: &[u8; FPU_LINE]) -> bool {
+    let word = |line: &[u8; FPU_LINE], index: usize| u128::from_ne_bytes(line.as_chunks().0[index]);
+    (0..FPU_LINE / size_of::<u128>()).fold(0, |bits, index| bits | word(one, index) ^ word(other, index)) != 0
+}
+
 #[derive(Clone, PartialEq, Eq)]
+#[repr(C, align(64))]
 pub struct Fpu(pub [u8; FPU_SIZE]);
 
 impl Default for Fpu {
@@ -169,7 +179,9 @@ impl Fpu {
         if holds(DESCRIPTION, OPENING_MAGIC) && holds(FPU_SIZE, CLOSING_MAGIC) {
             let layout = layouts.adopted.filter(|_| holds(ADOPTED.0, ADOPTED.1)).unwrap_or(layouts.first);
             fpu.put(IN_USE, &frame[IN_USE..HEADER_END]);
-            layout.components().for_each(|(_, place, from)| fpu.put(place.start, &frame[from]));
+            let in_use = in_use(&fpu.0);
+            let components = layout.components().filter(|(bit, ..)| in_use & bit != 0);
+            components.for_each(|(_, place, from)| fpu.put(place.start, &frame[from]));
         }
         fpu
     }
@@ -179,23 +191,57 @@ impl Fpu {
     }
 
     pub fn from_area(area: &XsaveArea, layout: XsaveLayout) -> Self {
-        let (mut fpu, on_host) = (Self([0; FPU_SIZE]), in_use(&area.0));
+        let mut fpu = Self::default();
+        fpu.update_from_area(area, layout);
+        fpu
+    }
+
+    /// Takes another's values. Gives a bit for each [line](FPU_LINE) that this has changed.
+    pub fn update(&mut self, other: &Self) -> u64 {
+        self.update_lines(0, &other.0)
+    }
+
+    /// As `update`. It looks only at the components that either has in use.
+    pub fn update_from_area(&mut self, area: &XsaveArea, layout: XsaveLayout) -> u64 {
+        let (before, on_host) = (in_use(&self.0), in_use(&area.0) & layout.mask());
+        let mut head = [0; HEADER_END];
         // What has its initial value may not have been written.
-        fpu.put(CONTROL_WORD, &0x037f_u16.to_le_bytes());
+        head[CONTROL_WORD..][..2].copy_from_slice(&0x037f_u16.to_le_bytes());
         let legacy = [(1, 0..MXCSR), (1, X87_REGISTERS), (2, X87_REGISTERS.end..X87_AND_SSE.end)];
         for (_, place) in legacy.into_iter().filter(|(bit, _)| on_host & bit != 0) {
-            fpu.put(place.start, &area.0[place]);
+            head[place.clone()].copy_from_slice(&area.0[place]);
         }
-        fpu.put(MXCSR, &area.0[MXCSR..X87_REGISTERS.start]);
-        for (_, place, from) in layout.components().filter(|(bit, ..)| on_host & bit != 0) {
-            fpu.put(place.start, &area.0[from]);
-        }
-        // The processor writes only half of this part. In a signal's frame the rest is what lay on the kernel's stack.
-        fpu.0[KEY_RIGHTS.1][size_of::<u32>()..].fill(0);
+        head[MXCSR..X87_REGISTERS.start].copy_from_slice(&area.0[MXCSR..X87_REGISTERS.start]);
         // Rights that a thread has set to zero are in use too. They are absent only after a machine without keys.
         let in_use = (on_host | 1 << KEY_RIGHTS.0) & layout.mask() | ALWAYS_IN_USE;
-        fpu.put(IN_USE, &in_use.to_le_bytes());
-        fpu
+        head[IN_USE..][..8].copy_from_slice(&in_use.to_le_bytes());
+
+        let mut changed = self.update_lines(0, &head);
+        for ((number, place), offset) in COMPONENTS.into_iter().zip(layout.0) {
+            changed |= match offset.filter(|_| on_host & 1 << number != 0) {
+                // The processor writes only half of this part. In a signal's frame the rest is what lay on the kernel's stack.
+                Some(offset) if number == KEY_RIGHTS.0 => {
+                    let mut line = [0; FPU_LINE];
+                    line[..size_of::<u32>()].copy_from_slice(&area.0[offset..][..size_of::<u32>()]);
+                    self.update_lines(place.start, &line)
+                }
+                Some(offset) => self.update_lines(place.start, &area.0[offset..][..place.len()]),
+                None if before & 1 << number == 0 => 0,
+                None => {
+                    self.update_lines(place.start, &[0; FPU_SIZE][..place.len().next_multiple_of(FPU_LINE)])
+                }
+            };
+        }
+        changed
+    }
+
+    fn update_lines(&mut self, offset: usize, bytes: &[u8]) -> u64 {
+        let pairs = self.0[offset..].as_chunks_mut().0.iter_mut().zip(bytes.as_chunks().0);
+        let differing = pairs.zip(offset / FPU_LINE..).filter(|((old, new), _)| differ(old, new));
+        differing.fold(0, |changed, ((old, new), line)| {
+            *old = *new;
+            changed | 1 << line
+        })
     }
 
     /// Gives nothing that `xrstor` would refuse.
@@ -252,12 +298,28 @@ mod tests {
     }
 
     #[test]
+    fn an_update_gives_the_same_whatever_was_there_and_names_the_lines_that_it_changes() {
+        let amd = XsaveLayout([576, 832, 896, 1408, 2432].map(Some));
+        let mut fpu = Fpu::default();
+        for (round, parts) in [0x2e7_u64, 0x2e7, 0x2a2, 0x3, 0x206, 0, 0xe5].into_iter().enumerate() {
+            let mut area = XsaveArea(std::array::from_fn(|at| (at + round * (at / 100 % 2)) as u8));
+            area.0[IN_USE..][..8].copy_from_slice(&parts.to_le_bytes());
+            let (before, changed) = (fpu.clone(), fpu.update_from_area(&area, amd));
+            assert!(fpu == Fpu::from_area(&area, amd));
+            assert_eq!(fpu.0[1664] == area.0[1408], parts & 0x80 != 0);
+            let mut lines = before.0.chunks(FPU_LINE).zip(fpu.0.chunks(FPU_LINE)).enumerate();
+            assert!(lines.all(|(line, (old, new))| (old != new) == (changed & 1 << line != 0)));
+        }
+    }
+
+    #[test]
     fn a_frame_from_before_a_layout_was_adopted_gives_back_its_registers() {
         let amd = XsaveLayout([576, 832, 896, 1408, 2432].map(Some));
         let before = FrameLayouts { first: XsaveLayout::standard(), adopted: None };
         let after = FrameLayouts { adopted: Some(amd), ..before };
         let mut fpu = Fpu::default();
         COMPONENTS.into_iter().for_each(|(bit, place)| fpu.0[place].fill(bit as u8));
+        fpu.put(IN_USE, &amd.mask().to_le_bytes());
         assert_eq!(fpu.to_signal_frame(after)[1408], 7);
         assert!(
             [before, after].iter().all(|it| Fpu::from_signal_frame(&fpu.to_signal_frame(*it), after) == fpu)

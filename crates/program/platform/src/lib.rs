@@ -45,7 +45,7 @@ pub use cpu::CpuFeatures;
 pub use error::{Error, Result};
 pub use events::{Deadline, GLANCE, MAX_GLANCES, Woken};
 pub use fault_log::{FAULTS_IN_A_TICK, FaultLog};
-pub use fpu::{FPU_SIZE, Fpu, FrameLayouts, XsaveArea, XsaveLayout};
+pub use fpu::{FPU_LINE, Fpu, FrameLayouts, XsaveArea, XsaveLayout};
 pub use frame::{CODE_SEGMENT, Context, Fault, Information, STACK_SEGMENT, Stop, may_have_lost_pages};
 pub use heap::Heap;
 pub use keys::{KERNEL_KEY_RIGHTS, has_protection_keys};

@@ -4,13 +4,11 @@
 //! parts, without their trailing zeros, and a part that has its initial value has no record.
 
 use kernel::Tid;
-use platform::{FPU_SIZE, Fpu};
+use platform::{FPU_LINE as PART, Fpu};
 use rustc_hash::FxHashMap;
 use state::{Key, Kind, LoadError, RecordKey, RecordSink, RecordSource, Sampler, Saved};
 
 const KIND: Kind = Kind(127);
-const PART: usize = 64;
-const _: () = assert!(FPU_SIZE.is_multiple_of(PART) && FPU_SIZE / PART <= u64::BITS as usize);
 
 #[derive(Default)]
 pub(crate) struct Floats {
@@ -26,12 +24,12 @@ impl Floats {
     }
 
     pub fn set(&mut self, thread: Tid, fpu: &Fpu) {
-        let (old, mut changed) = (self.threads.entry(thread).or_default(), 0);
-        for (index, (old, new)) in old.0.as_chunks_mut().0.iter_mut().zip(parts(fpu)).enumerate() {
-            if differ(old, new) {
-                (*old, changed) = (*new, changed | 1 << index);
-            }
-        }
+        self.change(thread, |old| old.update(fpu));
+    }
+
+    /// `update` gives a bit for each part that it has changed.
+    pub fn change(&mut self, thread: Tid, update: impl FnOnce(&mut Fpu) -> u64) {
+        let changed = update(self.threads.entry(thread).or_default());
         if changed != 0 {
             *self.changed.entry(thread).or_default() |= changed;
         }
@@ -43,29 +41,30 @@ impl Floats {
     }
 }
 
-/// Without a branch or a call.
-fn differ(one: &[u8; PART], other: &[u8; PART]) -> bool {
-    let word = |part: &[u8; PART], index: usize| u128::from_ne_bytes(part.as_chunks().0[index]);
-    (0..PART / size_of::<u128>()).fold(0, |bits, index| bits | word(one, index) ^ word(other, index)) != 0
-}
-
 fn parts(fpu: &Fpu) -> &[[u8; PART]] {
     fpu.0.as_chunks().0
 }
 
-fn trimmed(part: &[u8]) -> &[u8] {
-    &part[..part.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)]
+fn trimmed(part: &[u8; PART]) -> &[u8] {
+    let words = part.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
+    let last = words.enumerate().rfind(|(_, word)| *word != 0);
+    &part[..last.map_or(0, |(index, word)| 8 * index + word.ilog2() as usize / 8 + 1)]
 }
 
 impl Saved for Floats {
     fn save_changes(&mut self, sink: &mut dyn RecordSink) {
-        for (thread, changed) in std::mem::take(&mut self.changed) {
-            let pairs = parts(self.get(thread)).iter().zip(parts(&self.initial)).enumerate();
-            for (index, (part, initial)) in pairs.filter(|(index, _)| changed & 1 << index != 0) {
+        let mut all = std::mem::take(&mut self.changed);
+        for (thread, mut changed) in all.drain() {
+            let fpu = self.get(thread);
+            while changed != 0 {
+                let index = changed.trailing_zeros() as usize;
+                changed &= changed - 1;
+                let (part, initial) = (&parts(fpu)[index], &parts(&self.initial)[index]);
                 let key = RecordKey { kind: KIND, id: thread.pack().0, part: index as u64 };
                 if part == initial { sink.delete(key) } else { sink.put(key, trimmed(part)) }
             }
         }
+        self.changed = all;
     }
 
     fn sample(&self, sampler: &mut Sampler) {

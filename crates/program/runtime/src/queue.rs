@@ -49,6 +49,10 @@ impl Queue {
         }
     }
 
+    pub fn first(&self) -> Option<Tid> {
+        self.threads.front().map(|&(tid, _)| tid)
+    }
+
     /// Takes out the next of the threads that are wanted.
     pub fn take(&mut self, wanted: impl Fn(Tid) -> bool) -> Option<Tid> {
         let is_overdue = self.passed >= MOST_PASSING;

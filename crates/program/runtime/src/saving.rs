@@ -65,7 +65,7 @@ impl World {
         }
         let unsupported = kernel.unsupported_calls();
         if std::mem::replace(&mut outbox.unsupported_calls, unsupported.len()) != unsupported.len() {
-            link::tell(&Message::Unsupported(unsupported));
+            link::tell(&Message::Unsupported(unsupported.iter().cloned().collect()));
         }
         let quarantined = kernel.quarantined();
         if std::mem::replace(&mut outbox.quarantined, quarantined) != quarantined {

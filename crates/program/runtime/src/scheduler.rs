@@ -75,6 +75,10 @@ impl Thread {
         self.usual_burst.max(self.burst)
     }
 
+    fn is_brief(&self) -> bool {
+        !self.usual_burst.is_zero() && self.expected_run() < BRIEF_BURST
+    }
+
     /// How much it adds to the case for another carrier.
     fn weight(&self) -> Duration {
         let expected = self.expected_run();
@@ -105,6 +109,8 @@ struct Turn {
     is_shared: bool,
     /// How many calls it has made in this turn.
     calls: u64,
+    /// If it is expected to be [brief](Scheduler::is_in_brief_turn): when that is given up.
+    brief_until: Option<Moment>,
 }
 
 pub(crate) struct Scheduler {
@@ -232,7 +238,12 @@ impl Scheduler {
     }
 
     /// Lines up a thread that has been asleep.
-    pub fn admit(&mut self, tid: Tid, space: SpaceId, has_timed_out: bool, now: Moment) {
+    pub fn admit(&mut self, tid: Tid, space: SpaceId, has_timed_out: bool, clock: &Clock) {
+        // Between brief threads of one space there is nothing to decide, and so no need for the time.
+        let is_next_anyway = self.is_in_brief_turn(clock)
+            && self.own_space() == Some(space)
+            && self.threads.get(&tid).is_some_and(|thread| thread.is_brief() && !thread.has_lost);
+        let now = if is_next_anyway { clock.latest() } else { clock.now() };
         // A new thread hasn't slept at all, and must not wait behind a crowd that has.
         let mut new = self.line.iter().filter(|space| self.queues[space].shortest_sleep == BRIEFEST_SLEEP);
         let is_in_crowd = !self.threads.contains_key(&tid) && new.nth(MOST_NEW - 1).is_some();
@@ -324,7 +335,9 @@ impl Scheduler {
         let due = self.share.due().filter(|_| self.is_full() && self.next_computing(space).is_some());
         let is_shared = due.is_some() || self.queues.get(&space).is_none_or(Queue::is_empty);
         let tid = if is_shared { self.take_computing(space, now) } else { self.take_woken(space, now) }?;
-        let safe = due.unwrap_or(LONG_BURST.saturating_sub(self.threads[&tid].burst)).max(LONG_WAIT);
+        let thread = &self.threads[&tid];
+        let safe = due.unwrap_or(LONG_BURST.saturating_sub(thread.burst)).max(LONG_WAIT);
+        let brief_until = thread.is_brief().then(|| now + LONG_BURST);
         self.own_cpu().since.get_or_insert(now);
         self.own_cpu().turn = Some(Turn {
             tid,
@@ -334,8 +347,21 @@ impl Scheduler {
             unmeasured: Duration::ZERO,
             is_shared,
             calls: 0,
+            brief_until,
         });
         Some(tid)
+    }
+
+    /// The thread that the carrier is likely to run next.
+    pub fn next_in_line(&self) -> Option<Tid> {
+        self.queues.get(&self.own_space()?)?.first()
+    }
+
+    /// Whether the carrier's thread is expected to block in a moment. What is not urgent can then wait for that.
+    /// Should it run on, the [deadline](Self::deadline) brings it into the kernel.
+    pub fn is_in_brief_turn(&self, clock: &Clock) -> bool {
+        let turn = self.cpus[self.own.1].as_ref().and_then(|cpu| cpu.turn.as_ref());
+        turn.is_some_and(|turn| turn.brief_until > Some(clock.latest()))
     }
 
     /// Whether the carrier must make way for spaces that wait for a CPU.
@@ -387,7 +413,7 @@ impl Scheduler {
     }
 
     /// Whether to ask, before the carrier's thread goes on, if others should run. That needs the time, which costs as
-    /// much as a call, and whatever changes the queues has read it.
+    /// much as a call, and whatever could change the answer has read it.
     pub fn is_time_to_reconsider(&mut self, clock: &Clock) -> bool {
         const CALLS: u64 = 16;
         clock.last_reading().is_some()
@@ -592,8 +618,13 @@ impl Scheduler {
         }
     }
 
-    /// When a carrier must next look at the queues.
-    pub fn deadline(&self) -> Option<Moment> {
+    /// When a carrier must next come into the kernel.
+    pub fn deadline(&self, clock: &Clock) -> Option<Moment> {
+        let brief = self.awake().filter_map(|cpu| cpu.turn.as_ref()?.brief_until);
+        brief.filter(|until| *until > clock.latest()).chain(self.deadline_of_queues()).min()
+    }
+
+    fn deadline_of_queues(&self) -> Option<Moment> {
         if !self.has_ready_threads() {
             return None;
         }

@@ -30,6 +30,7 @@ pub(crate) struct World {
     steps: u32,
     /// As of the last look.
     ticks: u64,
+    fetched: Option<Tid>,
 }
 
 /// What a carrier does once it has let go of the lock.
@@ -84,7 +85,7 @@ impl World {
         };
         link::tell(&Message::Launched(Ok(())));
         let (outbox, letter, arrears) = Default::default();
-        Box::new(World { kernel, host, outbox, letter, arrears, steps: 0, ticks: 0 })
+        Box::new(World { kernel, host, outbox, letter, arrears, steps: 0, ticks: 0, fetched: None })
     }
 
     fn step(&mut self, carrier: &'static Carrier) -> Step {
@@ -94,7 +95,11 @@ impl World {
         }
         let step = self.find_work(carrier);
         self.host.settle();
-        self.publish();
+        let Host { scheduler, clock, .. } = &self.host;
+        // A turn begins with a reading of the clock, so the end of a brief one has been shown.
+        if clock.last_reading().is_some() || !scheduler.is_in_brief_turn(clock) {
+            self.publish();
+        }
         self.steps = self.steps.wrapping_add(1);
         if self.steps.is_multiple_of(STEPS_BETWEEN_SIZES) {
             self.publish_sizes();
@@ -123,8 +128,8 @@ impl World {
                     return Step::Run;
                 }
             } else if !is_held && let Some(tid) = self.host.begin_turn(&self.kernel) {
-                self.kernel.fetch_thread(tid);
-                self.host.prefetch_thread(tid, self.kernel.registers(tid));
+                self.fetch_thread(tid);
+                self.host.scheduler.next_in_line().inspect(|&next| self.fetch_thread(next));
                 if self.on_behalf_of_own_space(|kernel, host| kernel.resume(host, tid)) == Next::Leave {
                     // A long call may have had a turn. That took time, and others may be due by now.
                     self.host.clock.forget();
@@ -138,6 +143,14 @@ impl World {
             } else if let Some(step) = self.retire(is_held) {
                 return step;
             }
+        }
+    }
+
+    /// Has a thread's state brought into the caches, if possible while the thread before it runs.
+    fn fetch_thread(&mut self, tid: Tid) {
+        if self.fetched.replace(tid) != Some(tid) {
+            self.kernel.fetch_thread(tid);
+            self.host.prefetch_thread(tid, self.kernel.registers(tid));
         }
     }
 
@@ -173,12 +186,7 @@ impl World {
                 if !self.kernel.is_at_rendezvous(tid)
                     || self.kernel.resume(&mut self.host, tid) == Next::Resume
                 {
-                    self.host.scheduler.admit(
-                        tid,
-                        space,
-                        self.kernel.has_timed_out(tid),
-                        self.host.clock.now(),
-                    );
+                    self.host.scheduler.admit(tid, space, self.kernel.has_timed_out(tid), &self.host.clock);
                 }
             }
             let Some(tid) = self.kernel.poll_interrupt() else { break };
@@ -267,7 +275,7 @@ impl World {
     /// Shows the supervisor what it needs to know while we run.
     fn publish(&self) {
         let (shown, scheduler) = (&status().from_kernel, &self.host.scheduler);
-        let deadline = self.kernel.deadline().into_iter().chain(scheduler.deadline()).min();
+        let deadline = self.kernel.deadline().into_iter().chain(scheduler.deadline(&self.host.clock)).min();
         shown.deadline.store(deadline.unwrap_or(Moment(u64::MAX)).0, Relaxed);
         shown.busy_until.store(scheduler.busy_until().0, Relaxed);
         shown.has_output.store(self.has_output().into(), Relaxed);

@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod buckets;
+mod deadlines;
 mod format;
 mod journey;
 mod migration;
@@ -20,6 +21,7 @@ mod time;
 mod weighed;
 
 pub use buckets::Buckets;
+pub use deadlines::{Deadlines, Leaf};
 #[cfg(feature = "rehearsal")]
 pub use format::rehearsed;
 pub use format::{Format, StateVersion};

@@ -12,12 +12,13 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 use crate::record::{Key, Kind, LoadError, RecordKey, RecordSink, RecordSource, Saved};
-use crate::table::Changed;
 use crate::{Sampler, sum_at};
 
 const CHUNK: u64 = 2048;
 /// Limits count a queue's bytes, and not its room. A queue that has just grown has 200.
 const MOST_ROOM_PERCENT: usize = 250;
+/// Most queues empty within an epoch or two. So many of those leave their room to the next, if it is small.
+const MOST_SPARES: usize = 64;
 
 #[derive(Debug, Default)]
 pub struct ByteQueue {
@@ -28,13 +29,15 @@ pub struct ByteQueue {
     saved: Range<u64>,
     /// Of the bytes that are held, by chunk.
     sums: VecDeque<Wrapping<u64>>,
+    /// Whether it is listed for the next save.
+    is_changed: bool,
 }
 
 static EMPTY: ByteQueue = ByteQueue::starting_at(0);
 
 impl ByteQueue {
     const fn starting_at(head: u64) -> Self {
-        Self { bytes: VecDeque::new(), head, saved: head..head, sums: VecDeque::new() }
+        Self { bytes: VecDeque::new(), head, saved: head..head, sums: VecDeque::new(), is_changed: false }
     }
 
     pub fn len(&self) -> usize {
@@ -88,7 +91,8 @@ impl ByteQueue {
         let (start, end) = (bytes.start.max(chunk * CHUNK), bytes.end.min((chunk + 1) * CHUNK));
         let [front, back] =
             self.unchecked_slices((start - self.head) as usize, end.saturating_sub(start) as usize);
-        sum_at(start, front) + sum_at(start + front.len() as u64, back)
+        let sum = sum_at(start, front);
+        if back.is_empty() { sum } else { sum + sum_at(start + front.len() as u64, back) }
     }
 
     fn unchecked_slices(&self, offset: usize, count: usize) -> [&[u8]; 2] {
@@ -153,7 +157,8 @@ fn chunks(bytes: &Range<u64>) -> Range<u64> {
 #[derive(Debug)]
 pub struct Queues<K, const KIND: u8> {
     queues: FxHashMap<K, ByteQueue>,
-    changed: Changed<K>,
+    changed: Vec<K>,
+    spares: Vec<ByteQueue>,
     buffer: Vec<u8>,
     /// The queue that was last handed out for changing, and the bytes in all the others.
     lent: Option<K>,
@@ -164,7 +169,8 @@ impl<K, const KIND: u8> Default for Queues<K, KIND> {
     fn default() -> Self {
         Self {
             queues: FxHashMap::default(),
-            changed: Changed::default(),
+            changed: Vec::new(),
+            spares: Vec::new(),
             buffer: Vec::new(),
             lent: None,
             others: 0,
@@ -178,9 +184,11 @@ impl<K: Key, const KIND: u8> Queues<K, KIND> {
     }
 
     pub fn get_mut(&mut self, key: K) -> &mut ByteQueue {
-        self.changed.insert(key);
         let total = self.total();
-        let queue = self.queues.entry(key).or_default();
+        let queue = self.queues.entry(key).or_insert_with(|| self.spares.pop().unwrap_or_default());
+        if !std::mem::replace(&mut queue.is_changed, true) {
+            self.changed.push(key);
+        }
         (self.lent, self.others) = (Some(key), total - queue.len());
         queue
     }
@@ -199,11 +207,16 @@ impl<K: Key, const KIND: u8> Queues<K, KIND> {
 
 impl<K: Key, const KIND: u8> Saved for Queues<K, KIND> {
     fn save_changes(&mut self, sink: &mut dyn RecordSink) {
-        for key in self.changed.drain() {
+        for key in self.changed.drain(..) {
             let Some(queue) = self.queues.get_mut(&key) else { continue };
             queue.save(|part| RecordKey { kind: Kind(KIND), id: key.pack().0, part }, sink, &mut self.buffer);
-            if queue.is_empty() {
-                self.queues.remove(&key);
+            queue.is_changed = false;
+            if queue.is_empty()
+                && let Some(queue) = self.queues.remove(&key)
+                && queue.bytes.capacity() <= CHUNK as usize
+                && self.spares.len() < MOST_SPARES
+            {
+                self.spares.push(ByteQueue { head: 0, saved: 0..0, ..queue });
             }
         }
     }

@@ -222,6 +222,8 @@ pub(crate) fn append(value: &impl Serialize, buffer: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Appender(buffer)).expect("plain data always serializes");
 }
 
+const LONGEST_NUMBER: usize = 10;
+
 struct Appender<'a>(&'a mut Vec<u8>);
 
 impl postcard::ser_flavors::Flavor for Appender<'_> {
@@ -233,12 +235,12 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
         Ok(())
     }
 
-    /// Most are numbers of a byte or two, for which a call of `memcpy` costs more than the copy.
+    /// Most are numbers of a few bytes, for which a call of `memcpy` costs more than the copy.
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         match *bytes {
             [byte] => self.0.push(byte),
-            [first, second] => self.0.extend_from_slice(&[first, second]),
+            _ if bytes.len() <= LONGEST_NUMBER => bytes.iter().for_each(|&byte| self.0.push(byte)),
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())

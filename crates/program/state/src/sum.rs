@@ -10,9 +10,19 @@ pub fn sum_at(offset: u64, bytes: &[u8]) -> Wrapping<u64> {
     let lane = offset as usize % WORD;
     let (head, rest) = bytes.split_at(bytes.len().min((WORD - lane) % WORD));
     let (words, tail) = rest.as_chunks::<WORD>();
-    let part = |bytes: &[u8]| Wrapping(bytes.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte)));
     let whole: Wrapping<u64> = words.iter().map(|word| Wrapping(u64::from_le_bytes(*word))).sum();
-    (part(head) << (8 * lane)) + whole + part(tail)
+    let [head, tail] = match bytes.first_chunk().zip(bytes.last_chunk()) {
+        // Each end is part of a word that can be read whole.
+        Some((first, last)) => {
+            let [before, after] = [head, tail].map(|end| 8 * (WORD - end.len()) as u32);
+            [u64::from_le_bytes(*first).unbounded_shl(before), u64::from_le_bytes(*last).unbounded_shr(after)]
+        }
+        None => {
+            let part = |bytes: &[u8]| bytes.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte));
+            [part(head) << (8 * lane), part(tail)]
+        }
+    };
+    Wrapping(head) + whole + Wrapping(tail)
 }
 
 #[cfg(test)]

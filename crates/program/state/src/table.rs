@@ -122,11 +122,10 @@ impl<K: Key, V, const KIND: u8, R: Rows<K, V>> IndexMut<K> for Table<K, V, KIND,
     }
 }
 
-impl<K: Key, V: Serialize + DeserializeOwned, const KIND: u8, R: Rows<K, V>> Saved for Table<K, V, KIND, R> {
-    fn save_changes(&mut self, sink: &mut dyn RecordSink) {
-        if self.changed.len() == 0 {
-            return;
-        }
+impl<K: Key, V: Serialize, const KIND: u8, R: Rows<K, V>> Table<K, V, KIND, R> {
+    /// A save passes a hundred tables that have no changes, and should not fetch this code for them.
+    #[inline(never)]
+    fn save_changed_rows(&mut self, sink: &mut dyn RecordSink) {
         self.rows.shrink();
         for key in self.changed.drain() {
             let name = RecordKey::of(KIND, key);
@@ -134,6 +133,15 @@ impl<K: Key, V: Serialize + DeserializeOwned, const KIND: u8, R: Rows<K, V>> Sav
                 Some(row) => record::put(sink, name, row, &mut self.buffer),
                 None => sink.delete(name),
             }
+        }
+    }
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned, const KIND: u8, R: Rows<K, V>> Saved for Table<K, V, KIND, R> {
+    #[inline]
+    fn save_changes(&mut self, sink: &mut dyn RecordSink) {
+        if self.changed.len() > 0 {
+            self.save_changed_rows(sink);
         }
     }
 

@@ -18,6 +18,7 @@ impl Moment {
 impl Add<Duration> for Moment {
     type Output = Moment;
 
+    #[inline]
     fn add(self, span: Duration) -> Moment {
         Moment(self.0.saturating_add(span.as_nanos().try_into().unwrap_or(u64::MAX)))
     }
@@ -26,6 +27,7 @@ impl Add<Duration> for Moment {
 impl Sub for Moment {
     type Output = Duration;
 
+    #[inline]
     fn sub(self, earlier: Moment) -> Duration {
         Duration::from_nanos(self.0.saturating_sub(earlier.0))
     }

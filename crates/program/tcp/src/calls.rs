@@ -341,7 +341,8 @@ impl Stack {
 
     /// The next socket with news, for wake-ups and edge-triggered polling. Any call that takes `now` may
     /// make events, for any socket, closed ones too. They are not saved: take them all before saving.
+    #[inline]
     pub fn next_event(&mut self) -> Option<(SocketId, Ready)> {
-        self.events.pop_first()
+        self.events.take()
     }
 }

@@ -22,6 +22,7 @@ mod calls;
 mod connection;
 mod cookies;
 mod error;
+mod events;
 mod fragments;
 mod icmp;
 mod ip_options;

@@ -231,6 +231,7 @@ impl Stack {
             }
             let Some(id) = self.due_internally.pop_first() else { return };
             self.drive(id, now, |stream, outbox| {
+                stream.unsaved.is_due = false;
                 let route = stream.connection.route;
                 stream.output(Mark(0), &mut |segment| outbox.push_segment(route, segment));
                 stream.release(Mark(0));
@@ -257,6 +258,7 @@ impl Stack {
         std::mem::take(&mut self.outbox.packets).iter().for_each(|packet| emit(packet));
         for id in std::mem::take(&mut self.due) {
             let asked = self.drive(id, now, |stream, outbox| {
+                stream.unsaved.is_due = false;
                 let route = stream.connection.route;
                 stream.output(mark, &mut |segment| {
                     segment.write(route, &mut outbox.scratch);
@@ -282,13 +284,12 @@ impl Stack {
     /// When `advance` next has something to do.
     pub fn next_deadline(&self) -> Option<Moment> {
         let after_loading = (!self.due_internally.is_empty()).then_some(Moment(0));
-        let timer = self.timers.first().map(|(deadline, _)| *deadline);
-        after_loading.or(timer.into_iter().chain(self.saved.time_wait.repeats_due()).min())
+        after_loading.or(self.timers.earliest().into_iter().chain(self.saved.time_wait.repeats_due()).min())
     }
 
     /// Runs the timers that are due.
     pub fn advance(&mut self, now: Moment) {
-        while let Some(&(_, id)) = self.timers.first().filter(|(deadline, _)| *deadline <= now) {
+        while let Some(id) = self.timers.first_due(now) {
             self.drive(id, now, |stream, _| stream.expire());
         }
         self.repeat_some_resets(now);

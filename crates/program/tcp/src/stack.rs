@@ -1,17 +1,18 @@
 //! The stack's tables, and the one way in which anything acts on a connection: [`Stack::drive`].
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use state::{LoadError, Map, Moment, Queues, RecordSink, RecordSource, Saved, Single};
+use state::{Deadlines, LoadError, Map, Moment, Queues, RecordSink, RecordSource, Saved, Single};
 
 use crate::aborted_calls::AbortedCalls;
 use crate::buffers::Buffers;
 use crate::connection::{Connection, Ending, Histories, Stream, Unsaved};
 use crate::cookies::Cookies;
+use crate::events::Events;
 use crate::fragments::Fragments;
 use crate::network::Outbox;
 use crate::opening::Backlog;
@@ -67,8 +68,8 @@ pub struct Stack {
     pub(crate) ports: BTreeSet<(Protocol, u16, SocketId)>,
     pub(crate) backlogs: FxHashMap<SocketId, Backlog>,
     pub(crate) orphans: usize,
-    pub(crate) timers: BTreeSet<(Moment, SocketId)>,
-    pub(crate) events: BTreeMap<SocketId, Ready>,
+    pub(crate) timers: Deadlines<SocketId>,
+    pub(crate) events: Events,
 
     /// Connections with output for the next cut.
     pub(crate) due: BTreeSet<SocketId>,
@@ -142,8 +143,8 @@ impl Stack {
             ports: BTreeSet::new(),
             backlogs: FxHashMap::default(),
             orphans: 0,
-            timers: BTreeSet::new(),
-            events: BTreeMap::new(),
+            timers: Deadlines::default(),
+            events: Events::default(),
             due: BTreeSet::new(),
             due_internally: BTreeSet::new(),
             outbox: Outbox::default(),
@@ -250,7 +251,7 @@ impl Stack {
     }
 
     pub(crate) fn notify(&mut self, id: SocketId, news: Ready) {
-        *self.events.entry(id).or_default() |= news;
+        self.events.add(id, news);
     }
 
     /// Reads a connection's rows, so that they wait for memory together and not in turn.
@@ -271,7 +272,8 @@ impl Stack {
         now: Moment,
         act: impl FnOnce(&mut Stream, &mut Outbox) -> T,
     ) -> Option<T> {
-        let before = *self.saved.connections.get(&id)?;
+        let before = self.saved.connections.get(&id)?;
+        let was_opening = before.state.is_opening();
         let socket = &self.saved.sockets[id];
         let (owner, deferral) = (socket.owner, socket.options.defer_accept_seconds);
         let mut stream = Stream {
@@ -279,7 +281,7 @@ impl Stack {
             now,
             resumed: self.resumed,
             socket,
-            connection: before,
+            connection: *before,
             unsaved: self.unsaved.get_mut(&id)?,
             buffers: &mut self.saved.buffers,
             counters: &mut self.counters,
@@ -300,7 +302,8 @@ impl Stack {
             stream.output(self.last_mark, &mut |segment| self.outbox.push_segment(before.route, segment));
         }
 
-        let (after, news, ending) = (stream.connection, stream.news, stream.ending);
+        let deadline = if stream.ending.is_none() { stream.next_deadline() } else { None };
+        let (after, news, ending) = (&stream.connection, stream.news, stream.ending);
         let deferred_until = match owner {
             Owner::Listener(listener) if deferral > 0 && ending.is_none() && after.is_silent() => {
                 let until = after.last_active + Duration::from_secs(deferral.into());
@@ -309,29 +312,29 @@ impl Stack {
             }
             _ => None,
         };
-        let deadline = if ending.is_none() { stream.next_deadline() } else { None };
         let deadline = deadline.into_iter().chain(deferred_until).min();
-        let due = if after.route.is_internal() { &mut self.due_internally } else { &mut self.due };
         let is_held_back =
             after.state == State::SynSent && self.aborted_calls.holds_back(after.route.peer, id);
-        if ending.is_none() && stream.has_output() && !is_held_back {
-            due.insert(id);
-        } else {
-            due.remove(&id);
+        let is_due = ending.is_none() && stream.has_output() && !is_held_back;
+        if std::mem::replace(&mut stream.unsaved.is_due, is_due) != is_due {
+            let due = if after.route.is_internal() { &mut self.due_internally } else { &mut self.due };
+            if is_due {
+                due.insert(id)
+            } else {
+                due.remove(&id)
+            };
         }
-        let old_deadline = std::mem::replace(&mut stream.unsaved.deadline, deadline);
-        if deadline != old_deadline {
-            old_deadline.map(|deadline| self.timers.remove(&(deadline, id)));
-            self.timers.extend(deadline.map(|deadline| (deadline, id)));
+        if std::mem::replace(&mut stream.unsaved.deadline, deadline) != deadline {
+            self.timers.set(id, &mut stream.unsaved.timer, deadline);
         }
         if after != before {
-            self.saved.connections.insert(id, after);
-            stream.unsaved.history.save(id, &after, &mut self.saved.histories);
+            self.saved.connections[id] = *after;
+            stream.unsaved.history.save(id, after, &mut self.saved.histories);
         }
 
         match owner {
             Owner::Listener(_) if after.state.is_opening() || deferred_until.is_some() => {}
-            Owner::Listener(listener) if before.state.is_opening() || deferral > 0 => {
+            Owner::Listener(listener) if was_opening || deferral > 0 => {
                 if deferral > 0 {
                     self.saved.sockets[id].options.defer_accept_seconds = 0;
                 }

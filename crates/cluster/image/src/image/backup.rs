@@ -156,7 +156,7 @@ impl Image {
             Op::PatchRecord { key, len, runs } => {
                 runs.apply(contents.records.resize(key, len.into(), contents.stamp))
             }
-            Op::DeleteRecord { key } => _ = contents.records.remove(key),
+            Op::DeleteRecord { key } => contents.records.remove(key),
             Op::DeleteRecords { keys } => contents.records.delete(keys),
             Op::Check { region, checksum } => self.compare(region, checksum),
             Op::Packed { .. } => unreachable!("`check` refuses it"),

@@ -107,7 +107,7 @@ impl Image {
     }
 
     /// Makes it faster to change these records next.
-    pub fn fetch_records(&self, keys: impl Iterator<Item = RecordKey>) {
+    pub fn fetch_records(&self, keys: impl Iterator<Item = RecordKey> + Clone) {
         self.contents.records.fetch(keys);
     }
 
@@ -183,9 +183,13 @@ impl RecordSink for Image {
     }
 
     fn delete(&mut self, key: RecordKey) {
-        if let Some(before) = self.contents.records.remove(key) {
+        self.contents.records.remove_noting(key, |before| {
             self.outbox.push(Op::DeleteRecord { key });
-            self.outbox.undo.push(Undo::Restore { key, record: Box::new(before) });
-        }
+            let step = match before.is_large() {
+                true => Undo::Restore { key, record: Box::new(before.clone()) },
+                false => Undo::Record { key, value: Some(self.outbox.undo.keep(before.as_ref())) },
+            };
+            self.outbox.undo.push(step);
+        });
     }
 }

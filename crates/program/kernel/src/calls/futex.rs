@@ -1,16 +1,16 @@
 //! Futexes.
 
-use abi::{Errno, GuestAddr, TimeSpec, UserPtr};
+use abi::{Errno, GuestAddr, Registers, TimeSpec, UserPtr};
 use linux_raw_sys::general::*;
 use smallvec::smallvec;
 use state::Moment;
 
 use super::calls;
-use crate::Tid;
 use crate::call::{Call, Outcome, fail, require};
 use crate::clock::Clock;
 use crate::task::{ANY_WAITER, OWNER_DIED, OWNER_MASK, WAITERS};
-use crate::wait::{OnSignal, WAS_STOPPED, Wait};
+use crate::wait::{Channel, OnSignal, WAS_STOPPED, Wait};
+use crate::{Kernel, Tid};
 
 calls![futex: "locks inherit no priority; no requeueing onto them", set_robust_list, get_robust_list];
 
@@ -50,6 +50,33 @@ fn futex(
     }
 }
 
+fn is_private(registers: &Registers) -> bool {
+    registers.call_arguments()[1] as u32 & FUTEX_PRIVATE_FLAG != 0
+}
+
+/// As on Linux, a private futex is its space's own wherever the word is kept, and so needs no look at the memory map.
+fn channel(cx: &Call, word: GuestAddr) -> Result<Channel, Errno> {
+    match is_private(cx.kernel.registers(cx.tid)) && word.0.is_multiple_of(4) {
+        true => Ok(Channel::Futex(cx.space.object(), word.0)),
+        false => cx.futex_channel(word),
+    }
+}
+
+impl Kernel {
+    /// State version 1 names a private futex in shared memory by that memory, where no waker would now look.
+    pub(crate) fn wake_misnamed_futexes(&mut self) {
+        let is_misnamed = |&tid: &Tid| match self.waits.channels_of(tid) {
+            Some([(Channel::Futex(object, _), _)]) => {
+                *object != self.space_of(tid).object() && is_private(self.registers(tid))
+            }
+            _ => false,
+        };
+        for tid in Vec::from_iter(self.tasks.threads.keys().copied().filter(is_misnamed)) {
+            self.wake(tid, true);
+        }
+    }
+}
+
 /// The timeout is a reading of `clock` if there is one, and else a span.
 fn deadline(cx: &mut Call, timeout: UserPtr<TimeSpec>, clock: Option<Clock>) -> Outcome<Option<Moment>> {
     if !cx.progress.resumed
@@ -67,7 +94,7 @@ fn wait(cx: &mut Call, word: GuestAddr, expected: u32, bits: u32, deadline: Opti
         return Ok(0);
     }
     require(bits != 0, Errno::EINVAL)?;
-    let channel = cx.futex_channel(word)?;
+    let channel = channel(cx, word)?;
     let has_time = deadline.is_none_or(|deadline| cx.now() < deadline);
     // A sleep that nobody ended has timed out, whatever has become of the word, unless wake-ups passed it over.
     let was_stopped = std::mem::take(&mut cx.progress.note) == WAS_STOPPED;
@@ -80,13 +107,13 @@ fn wait(cx: &mut Call, word: GuestAddr, expected: u32, bits: u32, deadline: Opti
 
 fn wake(cx: &mut Call, word: GuestAddr, count: u32, bits: u32) -> Outcome {
     require(bits != 0, Errno::EINVAL)?;
-    let channel = cx.futex_channel(word)?;
+    let channel = channel(cx, word)?;
     Ok(cx.wake_futex(channel, (count as i32).max(1) as usize, bits))
 }
 
 fn requeue(cx: &mut Call, from: GuestAddr, to_wake: i32, to: GuestAddr, to_move: i32) -> Outcome {
     require(to_wake >= 0 && to_move >= 0, Errno::EINVAL)?;
-    let (from, to) = (cx.futex_channel(from)?, cx.futex_channel(to)?);
+    let (from, to) = (channel(cx, from)?, channel(cx, to)?);
     let woken = cx.wake_futex(from, to_wake as usize, ANY_WAITER);
     let moved: Vec<Tid> = cx.futex_waiters(from, ANY_WAITER).take(to_move as usize).collect();
     moved.iter().for_each(|&tid| cx.kernel.waits.requeue(tid, to));
@@ -95,7 +122,7 @@ fn requeue(cx: &mut Call, from: GuestAddr, to_wake: i32, to: GuestAddr, to_move:
 
 /// Carries out the operation that `FUTEX_WAKE_OP` encodes, and says whether its comparison held.
 fn change_and_compare(cx: &mut Call, word: GuestAddr, code: u32) -> Result<bool, Errno> {
-    cx.futex_channel(word)?;
+    channel(cx, word)?;
     let (operand, comparand) = ((code << 8) as i32 >> 20, (code << 20) as i32 >> 20);
     let operand = if code >> 28 & FUTEX_OP_OPARG_SHIFT != 0 { 1 << (operand & 31) } else { operand as u32 };
     let change: fn(u32, u32) -> u32 = match code >> 28 & 7 {
@@ -122,7 +149,7 @@ fn change_and_compare(cx: &mut Call, word: GuestAddr, code: u32) -> Result<bool,
 /// holder will come to the kernel to unlock it, and so wake the next in line.
 fn try_lock(cx: &mut Call, word: GuestAddr) -> Result<Option<Tid>, Errno> {
     let own = cx.tid.0 as u32;
-    let others_wait = cx.kernel.waits.waiters(cx.futex_channel(word)?, ANY_WAITER).next().is_some();
+    let others_wait = cx.kernel.waits.waiters(channel(cx, word)?, ANY_WAITER).next().is_some();
     let taken = own | if others_wait { WAITERS } else { 0 };
     let owner = OWNER_MASK
         & cx.update_word(word, |old| match old & OWNER_MASK {
@@ -138,11 +165,11 @@ fn lock(cx: &mut Call, word: GuestAddr, deadline: Option<Moment>) -> Outcome {
     let Some(owner) = try_lock(cx, word)? else { return Ok(0) };
     require(cx.kernel.tasks.threads.contains_key(&owner), Errno::ESRCH)?;
     require(deadline.is_none_or(|deadline| cx.now() < deadline), Errno::ETIMEDOUT)?;
-    Wait::on(cx.futex_channel(word)?).until(deadline).on_signal(OnSignal::AlwaysRestart).block()
+    Wait::on(channel(cx, word)?).until(deadline).on_signal(OnSignal::AlwaysRestart).block()
 }
 
 fn unlock(cx: &mut Call, word: GuestAddr) -> Outcome {
-    let channel = cx.futex_channel(word)?;
+    let channel = channel(cx, word)?;
     require(cx.read(word.cast::<u32>())? & OWNER_MASK == cx.tid.0 as u32, Errno::EPERM)?;
     cx.update_word(word, |_| 0)?;
     cx.wake_futex(channel, 1, ANY_WAITER);

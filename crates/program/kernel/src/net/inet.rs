@@ -195,7 +195,11 @@ impl Transport for Inet {
     fn send(&self, cx: &mut Call, buffer: &mut Buffer, envelope: &Envelope) -> Outcome<usize> {
         let is_addressed = self.protocol == Protocol::Udp && !envelope.name.is_empty();
         let to = is_addressed.then(|| inet_address::destination(self, &envelope.name)).transpose()?;
-        let now = cx.now();
+        // What goes out is timed from its release.
+        let stack = &cx.kernel.net.stack;
+        let is_timed =
+            self.protocol == Protocol::Udp || stack.is_internal(self.id) || stack.options(self.id).cork;
+        let now = if is_timed { cx.now() } else { cx.host.latest_reading() };
         self.send_step(cx, buffer, |stack, bytes| stack.send(now, self.id, bytes, to))
     }
 

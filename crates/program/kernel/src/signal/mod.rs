@@ -176,6 +176,9 @@ impl Kernel {
 
     /// Finds a thread for each of these signals that is pending for the whole process.
     pub(crate) fn offer_signals(&mut self, pid: Pid, signals: SigSet) {
+        if self.signals.pending.is_empty() {
+            return;
+        }
         let mut left = signals & self.signals.pending.signals((pid, ANY_THREAD));
         while let Some(signal) = left.lowest() {
             left = left & !SigSet::from(signal);
@@ -222,6 +225,7 @@ impl Kernel {
 
     pub(crate) fn stop_process(&mut self, pid: Pid, signal: Signal) {
         self.tasks.processes[pid].life = Life::Stopped;
+        self.tasks.may_have_stopped = true;
         self.tasks.threads_of(pid).for_each(|tid| self.scheduler.interrupt(tid));
         self.tasks.processes[pid].unreported = Some((CLD_STOPPED, signal.number()));
         self.finish_stopping(pid);
@@ -343,7 +347,7 @@ impl Call<'_> {
 
     /// Acts on pending signals up to the first that has a handler.
     pub fn take_default_actions(&mut self) -> Fate {
-        while self.process().life != Life::Stopped {
+        while !self.kernel.is_stopped(self.tid) {
             let Some(signal) = first_of(self.deliverable()) else { return Fate::Undisturbed };
             let action = self.kernel.signals.action(self.pid, signal);
             if action.handler > IGNORING_HANDLER {

@@ -161,6 +161,8 @@ state::saved! {
     derived {
         /// The sum of `run_time` for each process that has threads.
         living_run_time: FxHashMap<Pid, Duration>,
+        /// Most programs never stop a process, and then no call need look whether its own is.
+        pub may_have_stopped: bool,
     }
 }
 
@@ -226,6 +228,7 @@ impl Tasks {
     }
 
     pub fn rebuild_index(&mut self) {
+        self.may_have_stopped = self.processes.values().any(|process| process.life == Life::Stopped);
         for (tid, thread) in self.threads.iter() {
             *self.living_run_time.entry(thread.pid).or_default() += self.run_time[*tid];
         }
@@ -254,8 +257,8 @@ impl Kernel {
     }
 
     /// The calls that the program has tried and that are not supported.
-    pub fn unsupported_calls(&self) -> Vec<String> {
-        self.tasks.unsupported.iter().cloned().collect()
+    pub fn unsupported_calls(&self) -> &BTreeSet<String> {
+        &self.tasks.unsupported
     }
 }
 

@@ -26,8 +26,8 @@ use crate::link;
 use crate::protocol::{Boot, MAX_TRANSFER, Message};
 use crate::scheduler::Scheduler;
 
-/// How much randomness is asked for at least.
-const RANDOM_BATCH: usize = 1024;
+/// How much randomness is asked for at least. Making this much takes about as long as the asking.
+const RANDOM_BATCH: usize = 8 << 10;
 
 pub(crate) struct Host {
     pub clock: Clock,

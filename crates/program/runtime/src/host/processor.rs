@@ -64,7 +64,7 @@ impl Host {
         &raw mut **self.areas.entry(tid).or_insert_with(|| Box::new(self.floats.get(tid).to_area(self.xsave)))
     }
 
-    /// For a thread whose turn begins: its vector registers, the top of its stack and its thread-local variables.
+    /// For a thread whose turn is near: its vector registers, the top of its stack and its thread-local variables.
     pub fn prefetch_thread(&self, tid: Tid, registers: &Registers) {
         if let Some(area) = self.areas.get(&tid) {
             prefetch(&raw const **area as u64, self.xsave_extent);
@@ -75,12 +75,8 @@ impl Host {
 
     /// Brings `floats` up to date. No thread may be running.
     pub fn collect_floats(&mut self) {
-        let mut newer = self.newer_areas.drain().peekable();
-        while let Some(tid) = newer.next() {
-            newer
-                .peek()
-                .inspect(|&&next| prefetch(self.floats.get(next).0.as_ptr() as u64, size_of::<Fpu>()));
-            self.floats.set(tid, &Fpu::from_area(&self.areas[&tid], self.xsave));
+        for tid in self.newer_areas.drain() {
+            self.floats.change(tid, |fpu| fpu.update_from_area(&self.areas[&tid], self.xsave));
         }
     }
 }

@@ -17,7 +17,7 @@ mod timers;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use state::Moment;
+use state::{Leaf, Moment};
 
 use self::autotuning::Autotuning;
 use self::flight::Flight;
@@ -226,6 +226,9 @@ pub(crate) struct Unsaved {
     corked_until: Option<Moment>,
     /// This connection's entry in the stack's timers.
     pub deadline: Option<Moment>,
+    pub timer: Leaf,
+    /// Whether the stack has it among those with output.
+    pub is_due: bool,
     pub history: History,
 }
 
@@ -247,6 +250,8 @@ impl Unsaved {
             reset_at: None,
             corked_until: None,
             deadline: None,
+            timer: Leaf::default(),
+            is_due: false,
             history: History::presumed(connection),
         }
     }
