@@ -92,6 +92,12 @@ const CHECKS: &[Check] = &[
         remedy: "for a gateway: run as root, after `modprobe tun`",
     },
     Check {
+        name: "AF_XDP",
+        attempt: |_| gateway::check_xdp().map(|()| "can be used".into()),
+        is_vital: false,
+        remedy: "a gateway for other machines takes more CPU without it: run as root, on Linux 6.6 or later",
+    },
+    Check {
         name: "namespaces",
         attempt: |_| {
             output_of("unshare", &["--net", "ip", "link", "add", "type", "veth"])

@@ -62,6 +62,10 @@ pub struct Arguments {
     // was not measured. Turn it on only for such a capture. See journal/trains.md.
     #[arg(long)]
     no_offloads: bool,
+    /// Whether to use AF_XDP where it works. `tcpdump` on this machine misses those packets [default: on, but for --no-offloads]
+    #[arg(long, env = "UNDERSTUDY_XDP", value_name = "on|off", value_parser = clap::builder::BoolishValueParser::new())]
+    #[arg(hide_possible_values = true)]
+    xdp: Option<bool>,
 }
 
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
@@ -85,6 +89,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         blocks: arguments.blocks || machine.blocks == Some(true),
         threads: NonZeroU8::new(arguments.threads.unwrap_or(usual)).unwrap_or(NonZeroU8::MIN),
         offloads: !arguments.no_offloads,
+        xdp: arguments.xdp.unwrap_or(!arguments.no_offloads),
     })?;
     control::block_on(async {
         let (mut told_to_stop, leaver) = (signal(SignalKind::terminate())?, handle.clone());

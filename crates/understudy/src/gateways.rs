@@ -26,7 +26,8 @@ pub fn main(home: &Home, Arguments { all, json }: Arguments) -> Result<()> {
     }
     let rows = parts.into_iter().map(|it| {
         let state = if it.is_unready { "out of touch".to_owned() } else { it.state.to_string() };
-        [it.name, it.role.to_string(), state, it.address.to_string(), it.rank.unwrap_or("-".to_owned())]
+        let [rank, path] = [it.rank, it.path].map(|it| it.unwrap_or("-".to_owned()));
+        [it.name, it.role.to_string(), state, it.address.to_string(), rank, path]
     });
-    print_table(["NAME", "ROLE", "STATE", "ADDRESS", "RANK"], rows)
+    print_table(["NAME", "ROLE", "STATE", "ADDRESS", "RANK", "PATH"], rows)
 }

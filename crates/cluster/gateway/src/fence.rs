@@ -37,7 +37,11 @@ impl Fence {
     }
 
     pub fn is_open(&self, now: Moment) -> bool {
-        now < self.open_until || sabotage::is(Bug::GatewayIgnoresTerms)
+        now < self.open_until()
+    }
+
+    pub fn open_until(&self) -> Moment {
+        if sabotage::is(Bug::GatewayIgnoresTerms) { Moment(u64::MAX) } else { self.open_until }
     }
 
     /// Whether the last lease ran until lately, so that nothing shows the service to have lost its majority.

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use crate::Service;
 use crate::clients::ClientPacket;
 use crate::egress::{self, Verdict};
 use crate::fence::Fence;
-use crate::gateway::Shared;
+use crate::gateway::{Admission, Shared};
 use crate::late::LateAcks;
 use crate::replay::{KEPT_FOR, Replay, Urgency};
 use crate::reunion::Reunion;
@@ -395,8 +395,8 @@ impl Forwarder {
         }
     }
 
-    /// The [next output](Self::next_output) and its client, if it may go at `now`. Without a lease, one is asked for.
-    pub fn admit(&mut self, now: Moment, shared: &mut Shared) -> Option<(Ipv4Addr, Bytes)> {
+    /// The [next output](Self::next_output), if it may go at `now`. Without a lease, one is asked for.
+    pub fn admit(&mut self, now: Moment, shared: &mut Shared) -> Option<Admission> {
         self.held.front().filter(|held| !held.has_expired(now))?;
         if !self.fence.is_open(now) {
             self.need_at_once(now, shared);
@@ -422,7 +422,7 @@ impl Forwarder {
         if headers.tcp.is_some_and(|segment| segment.syn) {
             shared.clients.note_accepted(self.service.id, headers.outbound_flow());
         }
-        Some((*headers.destination.ip(), packet))
+        Some(Admission { packet, headers, until: self.fence.open_until() })
     }
 
     fn look_round(&mut self, now: Moment, shared: &mut Shared) {

@@ -93,6 +93,14 @@ pub struct Counters {
     pub asks: u64,
     /// Times that all of a service's nodes were asked.
     pub searches: u64,
+    /// Those of `packets_in` and `packets_out` that went through AF_XDP.
+    #[serde(default)]
+    pub xdp_in: u64,
+    #[serde(default)]
+    pub xdp_out: u64,
+    /// Packets for which the rings or the card had no room.
+    #[serde(default)]
+    pub shed: u64,
 }
 
 impl std::ops::Add for Counters {
@@ -103,8 +111,16 @@ impl std::ops::Add for Counters {
             ($($field:ident)*) => { Self { $($field: self.$field + other.$field),* } };
         }
         sum!(packets_in packets_out fenced unleased wrong_source forbidden wrong_node unknown_service rejected collisions
-            replayed new_terms asks searches)
+            replayed new_terms asks searches xdp_in xdp_out shed)
     }
+}
+
+/// A packet that has passed the fence.
+pub(crate) struct Admission {
+    pub packet: Bytes,
+    pub headers: Headers,
+    /// The end of its lease.
+    pub until: Moment,
 }
 
 pub(crate) struct Shared {
@@ -308,24 +324,30 @@ impl Gateway {
     /// A packet that has passed the fence. Read the clock just before each call, and write the packet just after.
     /// One that is for another service goes straight on to it, as a client's would.
     pub fn admit(&mut self, now: Moment) -> Option<Bytes> {
+        self.admit_for_later(now).map(|admission| admission.packet)
+    }
+
+    /// For a caller that reads the clock again before the packet leaves, and has dealt with it before it next sends
+    /// anything to a replica.
+    pub(crate) fn admit_for_later(&mut self, now: Moment) -> Option<Admission> {
         loop {
-            if let Some(refusal) = self.refusals.pop_front() {
-                return Some(refusal);
+            if let Some(packet) = self.refusals.pop_front() {
+                return Some(Admission { headers: Headers::of(&packet)?, packet, until: Moment(u64::MAX) });
             }
             let id = *self.ready.front()?;
             let next = self.with(id, |forwarder, shared| {
                 forwarder.drop_expired(now, shared);
                 forwarder.service.passes_packets().then(|| forwarder.admit(now, shared))?
             });
-            let Some((to, packet)) = next.flatten() else {
+            let Some(admission) = next.flatten() else {
                 self.ready.pop_front();
                 continue;
             };
             self.shared.counters.packets_out += 1;
-            if !self.shared.addresses.contains_key(&to) {
-                return Some(packet);
+            if !self.shared.addresses.contains_key(admission.headers.destination.ip()) {
+                return Some(admission);
             }
-            self.handle_client(now, packet);
+            self.handle_client(now, admission.packet);
         }
     }
 
@@ -337,7 +359,8 @@ impl Gateway {
             .filter(|it| it.service.passes_packets())?
             .next_output()
             .filter(|next| joins(next))?;
-        let (_, packet) = self.with(id, |forwarder, shared| forwarder.admit(now(), shared))??;
+        let Admission { packet, .. } =
+            self.with(id, |forwarder, shared| forwarder.admit(now(), shared))??;
         self.shared.counters.packets_out += 1;
         Some(packet)
     }

@@ -1,9 +1,9 @@
 //! Forwards packets between clients and primaries, and fences old primaries.
 //!
-//! [`Gateway`] is the logic, with no I/O. [`Daemon`] joins it to a TUN device and the tunnel.
+//! [`Gateway`] is the logic, with no I/O. [`Daemon`] joins it to the clients, by AF_XDP or a TUN device, and to the tunnel.
 //! All that it needs after a restart is its table. `docs/replication.md` explains the fence.
 
-#![deny(unsafe_code)]
+#![forbid(unsafe_code)]
 
 mod aborted;
 mod clients;
@@ -26,3 +26,4 @@ pub use ipnet::Ipv4Net;
 pub use reunion::TABLE_LASTS;
 pub use routing::Rank;
 pub use witness::Recovery;
+pub use xdp::check as check_xdp;

@@ -57,4 +57,5 @@ mod system_files;
 mod turns;
 mod unaware_gateways;
 mod unlike;
+mod xdp;
 mod zombies;

@@ -101,6 +101,7 @@ impl Probe {
                 alarms: Vec::new(),
                 is_unready: false,
                 rank: None,
+                path: None,
             },
             misses: 0,
             connection: None,
@@ -110,7 +111,7 @@ impl Probe {
 
     /// Says whether its state has changed.
     async fn take(&mut self, credentials: &Credentials, store: &Store) -> bool {
-        (self.part.is_unready, self.part.rank) = (false, None);
+        (self.part.is_unready, self.part.rank, self.part.path) = (false, None, None);
         let answered = matches!(timeout(PROBE_EVERY, self.ask(credentials, store)).await, Ok(Ok(())));
         self.misses = if answered { 0 } else { self.misses.saturating_add(1) };
         self.part.alarms.retain(|_| self.misses < MISSES);
@@ -143,7 +144,10 @@ impl Probe {
         };
         let answer = connection.get::<serde_json::Value>(path).await;
         self.part.is_unready = answer.is_err() && role == Role::Gateway;
-        let rank = serde_json::from_value::<gateway::Rank>(answer?["rank"].clone());
+        let answer = answer?;
+        self.part.path =
+            answer["path"].as_str().map(|it| it.chars().filter(|it| !it.is_control()).take(200).collect());
+        let rank = serde_json::from_value::<gateway::Rank>(answer["rank"].clone());
         self.part.rank = rank.ok().map(|rank| rank.to_string());
         self.connection = Some(connection).filter(|_| role != Role::Gateway);
         Ok(())

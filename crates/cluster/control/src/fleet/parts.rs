@@ -29,6 +29,9 @@ pub struct Part {
     /// What a gateway that is up tells routers, in words.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rank: Option<String>,
+    /// Whether its clients' packets go through AF_XDP, and why not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub path: Option<String>,
 }
 
 /// As one control daemon finds them. There are none if no control daemon could be asked.
@@ -54,6 +57,7 @@ impl Parts {
                 alarms: Vec::new(),
                 is_unready,
                 rank: known.get(name.as_str()).and_then(|it| it.rank.clone()),
+                path: known.get(name.as_str()).and_then(|it| it.path.clone()),
             }
         };
         let others = self.0.iter().filter(|part| part.role != Role::Gateway).cloned();

@@ -67,7 +67,10 @@ pub fn of_gateway(credentials: &Credentials, counters: &gateway::Counters, rank:
     let by = |label| move |(word, count): (&str, u64)| (vec![(label, word.to_owned())], Counter(count));
     let forwarded = [("in", counters.packets_in), ("out", counters.packets_out)];
     scrape.add("gateway_packets", "Packets forwarded.", forwarded.map(by("direction")));
+    let by_rings = [("in", counters.xdp_in), ("out", counters.xdp_out)];
+    scrape.add("gateway_xdp_packets", "Those that went through AF_XDP.", by_rings.map(by("direction")));
     let dropped = [
+        ("shed", counters.shed),
         ("fenced", counters.fenced),
         ("unleased", counters.unleased),
         ("wrong_source", counters.wrong_source),

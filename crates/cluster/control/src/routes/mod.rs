@@ -154,6 +154,7 @@ struct Health {
     #[serde(flatten)]
     counters: Counters,
     rank: gateway::Rank,
+    path: String,
 }
 
 async fn serve_counters(listener: TcpListener, credentials: &Credentials, gateway: Handle) -> Infallible {
@@ -163,12 +164,12 @@ async fn serve_counters(listener: TcpListener, credentials: &Credentials, gatewa
         Json(tokio::task::spawn_blocking(seek).await.unwrap_or(false))
     };
     let count = move || async move {
-        let (is_ready, rank) = (gateway.is_ready(), gateway.rank());
+        let (is_ready, rank, path) = (gateway.is_ready(), gateway.rank(), gateway.path());
         let answer = tokio::task::spawn_blocking(move || gateway.counters(HEALTH_TIMEOUT)).await;
         match answer {
             Ok(Some(counters)) if is_ready => {
                 let counters = Counters { rejected: counters.rejected + https::rejected(), ..counters };
-                Ok(Health { counters, rank })
+                Ok(Health { counters, rank, path })
             }
             _ => Err(StatusCode::SERVICE_UNAVAILABLE),
         }

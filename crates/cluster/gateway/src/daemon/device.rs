@@ -40,7 +40,7 @@ pub(super) fn open(
     device.enabled(true)?;
     let others = (1..threads.get()).map(|_| device.try_clone()).collect::<io::Result<Vec<_>>>()?;
     if !others.is_empty()
-        && let Err(error) = steering::steer_device(&device)
+        && let Err(error) = xdp::steer_tun(&device, steering::LANE_MASK)
     {
         tracing::warn!("threads will hand packets to each other, which is slower: allow CAP_BPF ({error})");
     }

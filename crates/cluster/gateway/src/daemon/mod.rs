@@ -1,7 +1,7 @@
 //! The gateway on real devices.
 //!
 //! Services are shared among the forwarding threads by their addresses' lanes. Each [`Shard`] has its own queue of
-//! the TUN device and its own UDP socket, and Linux steers packets to those. Handshakes have another thread.
+//! the TUN device, its own rings (`xdp`) and its own UDP socket, and Linux steers packets to those. Handshakes have another thread.
 
 mod backlog;
 mod containers;
@@ -10,6 +10,7 @@ mod handshakes;
 mod hold_down;
 mod moderation;
 mod offload;
+mod outlet;
 mod own_addresses;
 mod replicas;
 mod routers;
@@ -44,6 +45,7 @@ use wire::{Credentials, NodeId, Role, ServiceId};
 
 use self::containers::Containers;
 use self::handshakes::{Handshakes, Masters};
+use self::outlet::Outlet;
 use self::own_addresses::OwnAddresses;
 use self::routers::Standing;
 use self::served::Served;
@@ -85,6 +87,8 @@ pub struct Config {
     pub threads: NonZeroU8,
     /// Whether a connection's segments may pass the device as one large one.
     pub offloads: bool,
+    /// Whether clients on other machines are served through AF_XDP where that is possible.
+    pub xdp: bool,
 }
 
 enum Request {
@@ -135,6 +139,7 @@ struct Common {
     /// This takes messages for nodes' daemons.
     handshakes: Mailbox<(SocketAddr, Vec<u8>)>,
     masters: Masters,
+    shortcut: Option<Arc<xdp::Shortcut>>,
     reaches_nodes: AtomicBool,
     is_questioned: AtomicBool,
     hold_down: Arc<hold_down::HoldDown>,
@@ -163,6 +168,7 @@ impl Handle {
         if let Update::Replace(all) = &update {
             let served = self.0.served().with(all);
             self.0.served.write().unwrap_or_else(PoisonError::into_inner).clone_from(&served);
+            self.0.shortcut.iter().for_each(|it| it.set_services(served.addresses.clone()));
             let _ = self.0.tables.send(served);
         }
         for (index, shard) in self.0.shards.iter().enumerate() {
@@ -209,6 +215,15 @@ impl Handle {
         self.0.rank()
     }
 
+    /// How clients' packets pass its machine, in words.
+    pub fn path(&self) -> String {
+        match self.0.shortcut.as_ref().map(|it| it.standing()) {
+            Some(Ok(cards)) => format!("AF_XDP on {cards}"),
+            Some(Err(cause)) => format!("TUN ({cause})"),
+            None => "TUN".to_owned(),
+        }
+    }
+
     /// Tells routers to prefer any other gateway, and blocks while their packets still come.
     pub fn leave(&self) {
         self.0.standing.is_leaving.store(true, Ordering::Relaxed);
@@ -243,6 +258,19 @@ impl Handle {
     }
 }
 
+fn start_shortcut<T>(config: &Config, inboxes: &[Inbox<T>]) -> io::Result<Arc<xdp::Shortcut>> {
+    let threads = inboxes.iter().map(|inbox| Ok((inbox.poll.registry().try_clone()?, shard::RINGS)));
+    let (keeper, shortcut) = xdp::Keeper::new(xdp::Settings {
+        tun: config.device.clone(),
+        address: if let SocketAddr::V4(own) = config.listen { *own.ip() } else { Ipv4Addr::UNSPECIFIED },
+        longest: [wire::traffic::MTU, outlet::LONGEST_FOR_NODES],
+        lane_mask: steering::LANE_MASK,
+        threads: threads.collect::<io::Result<_>>()?,
+    })?;
+    thread::Builder::new().name("xdp".into()).spawn(|| keeper.run())?;
+    Ok(shortcut)
+}
+
 pub struct Daemon {
     shards: Vec<Shard>,
     handshakes: Handshakes,
@@ -272,6 +300,10 @@ impl Daemon {
         let ((shards, inboxes), (handshakes, inbox)): ((_, Vec<_>), _) =
             (mail.into_iter().unzip(), Mailbox::new()?);
         let (masters, reaches_nodes, rejected_handshakes) = Default::default();
+        let shortcut =
+            (is_shared && config.xdp).then(|| start_shortcut(&config, &inboxes)).and_then(|started| {
+                started.inspect_err(|error| tracing::warn!("can't use AF_XDP, which is faster: {error}")).ok()
+            });
         let hold_down = hold_down::HoldDown::start()?;
         let (table_sender, tables) = mpsc::channel();
         let common = Arc::new(Common {
@@ -280,6 +312,7 @@ impl Daemon {
             shards,
             handshakes,
             masters,
+            shortcut,
             reaches_nodes,
             is_questioned: Default::default(),
             hold_down,
@@ -315,7 +348,9 @@ impl Daemon {
                 None => of_others,
             };
             let gateway = Gateway::new(rand::random(), is_own_client).with_scopes(scope_of);
-            shards.push(Shard::new(index, gateway, queue, Port::new(socket)?, inbox, common.clone())?);
+            let rings = common.shortcut.clone().map(|shortcut| xdp::Rings::new(shortcut, index));
+            let outlet = Outlet::new(queue, (Port::new(socket)?, config.listen), rings);
+            shards.push(Shard::new(index, gateway, outlet, inbox, common.clone())?);
         }
         let handshakes = Handshakes::new(tunnel, inbox, common.clone(), is_shared)?;
         Ok((Self { shards, handshakes, checks, tables, config, common: common.clone() }, Handle(common)))

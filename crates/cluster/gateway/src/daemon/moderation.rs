@@ -25,9 +25,9 @@ pub(super) struct Moderation {
 }
 
 impl Moderation {
-    /// Something has come that could have woken the thread.
-    pub fn note_arrival(&mut self) {
-        self.arrivals = self.arrivals.saturating_add(1);
+    /// Things have come that could each have woken the thread.
+    pub fn note_arrivals(&mut self, count: usize) {
+        self.arrivals = self.arrivals.saturating_add(count as u32);
     }
 
     pub fn note_service(&mut self, address: Ipv4Addr) {

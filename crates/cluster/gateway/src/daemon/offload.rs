@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use smoltcp::wire::{IpProtocol, Ipv4Packet, TcpPacket, TcpSeqNumber, UdpPacket};
+use wire::traffic::MTU;
 
 pub(super) const NOTE: usize = 10;
 /// IP and TCP without options, as our TCP sends data.
@@ -35,14 +36,57 @@ pub(super) fn split(read: &[u8], mut deliver: impl FnMut(Bytes)) -> Option<()> {
         deliver(packet.into());
         return Some(());
     }
+    cut(whole, kind & !ECN, usize::from(u16::from_le_bytes([*size_low, *size_high])).max(1), deliver)
+}
+
+/// The same for a TCP segment from a ring, where no note comes with it.
+///
+/// Linux may have joined several, or have had it from a virtual machine or container on the same host. In place of
+/// its checksum it then has the sum of its pseudo-header.
+pub(super) fn split_unnoted(frame: &mut [u8], mut deliver: impl FnMut(Bytes)) -> Option<()> {
+    let length = match Ipv4Packet::new_unchecked(frame.get(..IP_HEADER)?).total_len() {
+        // It is too long for that field.
+        0 if frame.len() > u16::MAX.into() => {
+            Ipv4Packet::new_unchecked(&mut *frame).set_total_len(u16::MAX);
+            return cut_to_fit(frame, deliver);
+        }
+        length => length.into(),
+    };
+    let packet = frame.get_mut(..length)?;
+    let ip = Ipv4Packet::new_checked(&*packet).ok().filter(|ip| ip.verify_checksum())?;
+    let tcp = TcpPacket::new_checked(ip.payload()).ok()?;
+    let lacks_checksum = tcp.checksum() == pseudo_header_sum(packet, ip.payload().len());
+    if length > MTU.into() {
+        let is_sound = lacks_checksum || tcp.verify_checksum(&ip.src_addr().into(), &ip.dst_addr().into());
+        return is_sound.then(|| cut_to_fit(packet, deliver))?;
+    }
+    if lacks_checksum {
+        fill_checksum(packet);
+    }
+    deliver(Bytes::copy_from_slice(packet));
+    Some(())
+}
+
+fn cut_to_fit(whole: &[u8], deliver: impl FnMut(Bytes)) -> Option<()> {
+    let tcp_header = TcpPacket::new_checked(whole.get(IP_HEADER..)?).ok()?.header_len();
+    cut(whole, TCP_SEGMENTS, usize::from(MTU) - IP_HEADER - usize::from(tcp_header), deliver)
+}
+
+/// For a TCP segment of `length` bytes.
+fn pseudo_header_sum(ip: &[u8], length: usize) -> u16 {
+    let addresses = ip[12..IP_HEADER].chunks(2).map(|pair| usize::from(pair[0]) << 8 | usize::from(pair[1]));
+    let sum = addresses.sum::<usize>() + usize::from(u8::from(IpProtocol::Tcp)) + length;
+    ((sum - 1) % 0xffff + 1) as u16
+}
+
+fn cut(whole: &[u8], kind: u8, size: usize, mut deliver: impl FnMut(Bytes)) -> Option<()> {
     let ip = Ipv4Packet::new_checked(whole).ok().filter(|ip| ip.version() == 4)?;
-    let transport = match (kind & !ECN, ip.next_header()) {
+    let transport = match (kind, ip.next_header()) {
         (TCP_SEGMENTS, IpProtocol::Tcp) => TcpPacket::new_checked(ip.payload()).ok()?.header_len().into(),
         (UDP_DATAGRAMS, IpProtocol::Udp) => UDP_HEADER,
         _ => return None,
     };
     let (headers, payload) = whole.split_at_checked(usize::from(ip.header_len()) + transport)?;
-    let size = usize::from(u16::from_le_bytes([*size_low, *size_high])).max(1);
     for (index, piece) in payload.chunks(size).enumerate() {
         let mut packet = Ipv4Packet::new_unchecked([headers, piece].concat());
         packet.set_total_len(u16::try_from(headers.len() + piece.len()).ok()?);
@@ -134,11 +178,8 @@ impl Train {
         let mut headers = ip.into_inner();
         headers[TCP_FLAGS_AT] = last[TCP_FLAGS_AT];
         // Linux completes the checksum from the sum of the pseudo-header.
-        let addresses =
-            headers[12..IP_HEADER].chunks(2).map(|pair| usize::from(pair[0]) << 8 | usize::from(pair[1]));
-        let sum = addresses.sum::<usize>() + usize::from(u8::from(IpProtocol::Tcp)) + HEADERS - IP_HEADER
-            + self.payload;
-        TcpPacket::new_unchecked(&mut headers[IP_HEADER..]).set_checksum(((sum - 1) % 0xffff + 1) as u16);
+        let sum = pseudo_header_sum(&headers, HEADERS - IP_HEADER + self.payload);
+        TcpPacket::new_unchecked(&mut headers[IP_HEADER..]).set_checksum(sum);
         let fields = [HEADERS as u16, (first.len() - HEADERS) as u16, IP_HEADER as u16, TCP_CHECKSUM_AT];
         [&[NEEDS_CHECKSUM, TCP_SEGMENTS], fields.map(u16::to_le_bytes).as_flattened(), &headers].concat()
     }
@@ -183,6 +224,37 @@ mod tests {
         assert_eq!(cut, train.packets());
     }
 
+    fn from_ring(frame: &[u8]) -> Vec<Bytes> {
+        let mut packets = Vec::new();
+        split_unnoted(&mut frame.to_vec(), |packet| packets.push(packet));
+        packets
+    }
+
+    #[test]
+    fn a_segment_from_a_ring_gets_the_checksum_that_it_lacks_and_keeps_one_that_is_wrong() {
+        let is_sound = |packet: &Bytes| {
+            let mut filled = packet.to_vec();
+            fill_checksum(&mut filled).is_some() && filled == *packet
+        };
+        for (size, pieces) in [(0, 1), (1308, 1), (1309, 2), (60_000, 46)] {
+            let whole = segment(2, ACK, size);
+            let mut lacking = whole.to_vec();
+            let sum = pseudo_header_sum(&whole, whole.len() - IP_HEADER);
+            TcpPacket::new_unchecked(&mut lacking[IP_HEADER..]).set_checksum(sum);
+            for frame in [[&whole[..], b"padding"].concat(), lacking] {
+                let packets = from_ring(&frame);
+                assert!(
+                    packets.len() == pieces
+                        && packets.iter().all(|it| is_sound(it) && it.len() <= MTU.into())
+                );
+                assert_eq!(packets.iter().map(|it| it.len() - HEADERS).sum::<usize>(), size);
+            }
+            let mut damaged = whole.to_vec();
+            damaged[IP_HEADER + 4] ^= 1;
+            assert!(!from_ring(&damaged).iter().any(is_sound));
+        }
+    }
+
     #[test]
     fn damaged_packets_cause_no_panic_in_either_direction() {
         let (mut random, mut train) = (StdRng::seed_from_u64(1), Train::default());
@@ -193,8 +265,10 @@ mod tests {
             Bytes::from(bytes)
         };
         let [first, second] = [0, 1].map(|index| segment(index, ACK, 1000));
+        let long = segment(0, ACK, 3000);
         for _ in 0..50_000 {
             for (one, other) in [(damage(&first), second.clone()), (first.clone(), damage(&second))] {
+                from_ring(&damage(&long));
                 train.start(one);
                 if train.takes(&other) {
                     train.push(other);

@@ -5,7 +5,6 @@ use std::sync::{Arc, Weak};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use wire::traffic::Outbound;
-use wire::tunnel::Port;
 use wire::tunnel::ticket::{self, Holder, Master, MasterId, Session};
 use wire::{Identity, NodeId, Role, ServiceId};
 
@@ -140,11 +139,11 @@ impl Replicas {
         self.addresses.retain(|service, _| is_there(*service));
     }
 
-    pub fn flush(&mut self, port: &Port) {
+    pub fn flush(&mut self, mut send: impl FnMut(SocketAddr, &[u8])) {
         for (key, to) in self.queued.drain(..) {
-            self.sessions.get_mut(&key).into_iter().for_each(|it| port.send(to, &it.session.seal()));
+            self.sessions.get_mut(&key).into_iter().for_each(|it| send(to, &it.session.seal()));
         }
-        self.unknown.drain(..).for_each(|(master, to)| port.send(to, &ticket::unknown(master)));
+        self.unknown.drain(..).for_each(|(master, to)| send(to, &ticket::unknown(master)));
     }
 }
 

@@ -25,7 +25,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 pub(super) struct Served {
     network: Ipv4Net,
     /// Of the services that are not removed.
-    addresses: Arc<BTreeSet<Ipv4Addr>>,
+    pub addresses: Arc<BTreeSet<Ipv4Addr>>,
     has_further: bool,
 }
 

@@ -1,4 +1,4 @@
-//! One forwarding thread: its services' [`Gateway`], between a queue of the TUN device and a socket of the tunnel.
+//! One forwarding thread: its services' [`Gateway`], between its clients and a socket of the tunnel.
 
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
@@ -18,21 +18,23 @@ use rustix::time::{
 };
 use state::Moment;
 use wire::traffic::{Outbound, OutboundBody};
-use wire::tunnel::Port;
 
 use super::backlog::{Backlog, LOOK_EVERY};
-use super::device::{QUEUE_LENGTH, Queue};
+use super::device::QUEUE_LENGTH;
 use super::moderation::{Moderation, TURN};
-use super::offload::Train;
+use super::offload::{self, Train};
+use super::outlet::Outlet;
 use super::replicas::{Heard, Replicas};
 use super::served::Served;
 use super::starvation::Starvation;
 use super::{Common, Inbox, MAIL, Request};
+use crate::gateway::Admission;
 use crate::{Counters, Gateway, Update};
 
 const DEVICE: Token = Token(1);
 const TUNNEL: Token = Token(2);
 const TIMER: Token = Token(3);
+pub(super) const RINGS: Token = Token(4);
 /// How many packets are taken from one side before the other has its turn.
 const BATCH: usize = 256;
 /// Linux counts at least this for each train in a socket, beside its bytes.
@@ -41,8 +43,7 @@ const TRAIN_OVERHEAD: usize = 256;
 pub(super) struct Shard {
     index: usize,
     gateway: Gateway,
-    device: Queue,
-    port: Port,
+    outlet: Outlet,
     replicas: Replicas,
     inbox: Inbox<(Moment, Bytes)>,
     common: Arc<Common>,
@@ -54,6 +55,7 @@ pub(super) struct Shard {
     counters: Counters,
     moderation: Moderation,
     in_device: Backlog,
+    in_rings: Backlog,
     in_tunnel: Backlog,
     starvation: Starvation,
     train: Train,
@@ -64,24 +66,23 @@ impl Shard {
     pub fn new(
         index: usize,
         gateway: Gateway,
-        device: Queue,
-        port: Port,
+        outlet: Outlet,
         inbox: Inbox<(Moment, Bytes)>,
         common: Arc<Common>,
     ) -> io::Result<Self> {
         let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
+        let Outlet { device, port, .. } = &outlet;
         let sources =
             [(device.as_raw_fd(), DEVICE), (port.as_fd().as_raw_fd(), TUNNEL), (timer.as_raw_fd(), TIMER)];
         for (source, token) in sources {
             inbox.poll.registry().register(&mut SourceFd(&source), token, Interest::READABLE)?;
         }
         let (replicas, timer_fires, counters, moderation, train, buffer) = Default::default();
-        let in_tunnel = Backlog::new(now(), rustix::net::sockopt::socket_recv_buffer_size(&port)?);
+        let in_tunnel = Backlog::new(now(), rustix::net::sockopt::socket_recv_buffer_size(port)?);
         Ok(Self {
             index,
             gateway,
-            device,
-            port,
+            outlet,
             replicas,
             inbox,
             served: common.served(),
@@ -91,6 +92,7 @@ impl Shard {
             counters,
             moderation,
             in_device: Backlog::new(now(), QUEUE_LENGTH as usize),
+            in_rings: Backlog::new(now(), xdp::CAPACITY),
             in_tunnel,
             starvation: Starvation::default(),
             train,
@@ -110,7 +112,8 @@ impl Shard {
             from_replicas = (from_replicas || is_due(&self.in_tunnel)) && self.read_tunnel();
             from_clients = (from_clients || is_due(&self.in_device))
                 && self.read_device().context("can't read the TUN device")?;
-            let lag = began - self.in_device.since().min(self.in_tunnel.since());
+            let from_rings = self.read_rings();
+            let lag = began - self.in_device.since().min(self.in_rings.since()).min(self.in_tunnel.since());
             if self.starvation.is_starved(began, lag, cpu_time) {
                 self.common.hold_down.note_unfit();
             }
@@ -118,11 +121,11 @@ impl Shard {
                 self.common.hold_down.step_aside();
             }
             self.gateway.advance(now());
-            self.write_device();
+            self.write_to_clients();
             self.write_tunnel();
 
             let (has_more, is_busy) =
-                (from_clients || from_replicas || from_threads, self.moderation.is_busy(began));
+                (from_clients || from_rings || from_replicas || from_threads, self.moderation.is_busy(began));
             match (has_more, is_busy) {
                 (true, _) => {}
                 (false, true) => {
@@ -143,7 +146,9 @@ impl Shard {
                     DEVICE => from_clients = true,
                     TUNNEL => from_replicas = true,
                     MAIL => from_threads = true,
-                    _ => self.timer_fires = None,
+                    TIMER => self.timer_fires = None,
+                    // The rings are looked at in every turn.
+                    _ => {}
                 }
             }
         }
@@ -171,7 +176,9 @@ impl Shard {
                 }
                 Request::Update(update) => self.gateway.update(update),
                 // The asker may have lost patience.
-                Request::Counters(reply) => drop(reply.send(self.gateway.counters() + self.counters)),
+                Request::Counters(reply) => {
+                    _ = reply.send(self.gateway.counters() + self.counters + self.outlet.counters())
+                }
                 Request::SeekLease(service, reply) => _ = reply.send(self.gateway.seek_lease(now(), service)),
             }
         }
@@ -185,10 +192,10 @@ impl Shard {
         let (began, mut count, mut amount) = (now(), 0, 0);
         self.gateway.note_queued_since(self.in_tunnel.since());
         while count < BATCH {
-            let Some((from, datagrams)) = self.port.receive() else { break };
+            let Some((from, datagrams)) = self.outlet.port.receive() else { break };
             let now = now();
             amount += TRAIN_OVERHEAD;
-            self.moderation.note_arrival();
+            self.moderation.note_arrivals(1);
             count += 1;
             for datagram in datagrams {
                 amount += datagram.len();
@@ -222,17 +229,10 @@ impl Shard {
     /// Returns whether there may be more.
     fn read_device(&mut self) -> io::Result<bool> {
         let (now, came, mut count, mut reads) = (now(), self.in_device.since(), 0, 0);
+        let (outlet, mut take) = self.intake(now, came);
         while count < BATCH {
-            let read = self.device.read(|packet| match owner(&self.common, &self.served, &packet) {
-                Some(shard) if shard != self.index => self.common.shards[shard].pass((came, packet)),
-                _ => {
-                    destination(&packet).inspect(|service| self.moderation.note_service(*service));
-                    self.gateway.handle_queued_client(now, came, packet);
-                }
-            });
-            match read {
+            match outlet.device.read(&mut take) {
                 Ok(packets) => {
-                    self.moderation.note_arrival();
                     (count, reads) = (count + packets.max(1), reads + 1);
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
@@ -242,26 +242,66 @@ impl Shard {
                 Err(error) => return Err(error),
             }
         }
+        drop(take);
+        self.moderation.note_arrivals(reads);
         self.in_device.note_read(now, reads, count < BATCH);
         Ok(count >= BATCH)
     }
 
-    fn write_device(&mut self) {
-        while let Some(packet) = self.gateway.admit(now()) {
+    /// Returns whether there is more.
+    fn read_rings(&mut self) -> bool {
+        let (now, mut frames) = (now(), 0);
+        let (outlet, mut take) = self.intake(now, self.in_rings.since());
+        let mut packets = 0;
+        let has_more = outlet.rings.as_mut().is_some_and(|rings| {
+            rings.receive(BATCH, |frame| {
+                frames += 1;
+                offload::split_unnoted(frame, |packet| {
+                    packets += 1;
+                    take(packet)
+                });
+            })
+        });
+        drop(take);
+        self.counters.xdp_in += packets;
+        self.moderation.note_arrivals(frames);
+        self.in_rings.note_read(now, BATCH, !has_more);
+        has_more
+    }
+
+    /// Where clients' packets are read, and what takes each.
+    fn intake(&mut self, now: Moment, came: Moment) -> (&mut Outlet, impl FnMut(Bytes)) {
+        let Self { index, gateway, outlet, common, served, moderation, .. } = self;
+        let take = move |packet: Bytes| match owner(common, served, &packet) {
+            Some(shard) if shard != *index => common.shards[shard].pass((came, packet)),
+            _ => {
+                destination(&packet).inspect(|service| moderation.note_service(*service));
+                gateway.handle_queued_client(now, came, packet);
+            }
+        };
+        (outlet, take)
+    }
+
+    /// It leaves nothing in the rings, so a term that replicas are shown afterwards has no earlier one's frame behind it.
+    fn write_to_clients(&mut self) {
+        let mut now = now();
+        while let Some(Admission { packet, headers, until }) = self.gateway.admit_for_later(now) {
             match owner(&self.common, &self.served, &packet) {
-                Some(shard) if shard != self.index => self.common.shards[shard].pass((now(), packet)),
+                Some(shard) if shard != self.index => self.common.shards[shard].pass((now, packet)),
                 Some(_) => self.counters.unknown_service += 1,
                 None => {
                     self.train.start(packet);
-                    while self.device.offloads
-                        && let Some(next) = self.gateway.admit_if(now, |next| self.train.takes(next))
+                    while self.outlet.device.offloads
+                        && let Some(next) = self.gateway.admit_if(|| now, |next| self.train.takes(next))
                     {
                         self.train.push(next);
                     }
-                    self.device.write(&self.train);
+                    self.outlet.send_to_client(&self.train, &headers, now, until);
                 }
             }
+            now = self::now();
         }
+        self.outlet.flush();
     }
 
     fn write_tunnel(&mut self) {
@@ -271,7 +311,8 @@ impl Shard {
                 self.common.handshakes.pass((to, self.buffer.clone()));
             }
         }
-        self.replicas.flush(&self.port);
+        self.replicas.flush(|to, datagrams| self.outlet.send_to_replica(to, datagrams));
+        self.outlet.flush();
     }
 }
 

@@ -86,6 +86,8 @@ impl Lab {
                 daemon.args(self.layout().blocks.then_some("--blocks"));
                 // The campaign finds each captured packet in an epoch by its hash.
                 daemon.args(self.layout().instrumented.then_some("--no-offloads"));
+                // Captures are taken in the switch, where they see what the rings send too.
+                daemon.envs(self.layout().instrumented.then_some(("UNDERSTUDY_XDP", "on")));
             }
             Machine::Node(_) if self.layout().volatile_disks => {
                 faulty_disk::lose_unsynced_blobs(&node::Folder(self.disk(machine)).blobs())?;

@@ -190,7 +190,7 @@ impl Lab {
     }
 
     /// Has `dev down` end a process too.
-    fn adopt(&self, pid: u32) -> Result<()> {
+    pub fn adopt(&self, pid: u32) -> Result<()> {
         self.cgroup.child("adopted").adopt(pid)
     }
 
