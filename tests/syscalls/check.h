@@ -19,6 +19,15 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#ifdef __i386__
+#define REG_RIP REG_EIP
+#define REG_RAX REG_EAX
+#define BY_WORD_SIZE(wide, narrow) narrow
+#pragma GCC diagnostic ignored "-Wpointer-to-int-cast"
+#else
+#define BY_WORD_SIZE(wide, narrow) wide
+#endif
+
 static struct {
     const char *name;
     void (*run)(void);

@@ -75,7 +75,7 @@ TEST(timerfd_refuses_bad_arguments) {
     CHECK_ERRNO(timerfd_create(CLOCK_MONOTONIC, 1), EINVAL);
     int fd = timerfd_create(CLOCK_MONOTONIC, 0);
     CHECK_ERRNO(timerfd_settime(fd, 0, &(struct itimerspec){.it_value = {0, -1}}, NULL), EINVAL);
-    CHECK_ERRNO(timerfd_settime(fd, 0, unmapped, NULL), EFAULT);
+    CHECK_ERRNO(syscall(SYS_timerfd_settime, fd, 0, unmapped, NULL), EFAULT);
     CHECK_ERRNO(timerfd_gettime(eventfd(0, 0), &(struct itimerspec){0}), EINVAL);
     CHECK_ERRNO(write(fd, &(uint64_t){1}, 8), EINVAL);
 }

@@ -84,7 +84,7 @@ TEST(statx_agrees_with_stat) {
     CHECK_EQ(status.stx_mtime.tv_nsec, stat_of("f").st_mtim.tv_nsec);
     CHECK_ERRNO(statx(fd, "", 0, STATX_BASIC_STATS, &status), ENOENT);
     CHECK_ERRNO(statx(AT_FDCWD, "f", 1, STATX_BASIC_STATS, &status), EINVAL);
-    CHECK_ERRNO(stat("f", bad_pointer), EFAULT);
+    CHECK_ERRNO(syscall(SYS_stat, "f", bad_pointer), EFAULT);
 }
 
 TEST(extended_attributes_are_kept_by_name) {

@@ -77,7 +77,7 @@ TEST(what_was_cut_off_comes_back_as_zeros) {
 
 TEST(holes_take_no_space) {
     int fd = make_file("f", "head");
-    long far = 1L << 36;
+    off_t far = 1LL << 36;
     CHECK_EQ(pwrite(fd, "tail", 4, far), 4);
     CHECK_EQ(stat_of("f").st_size, far + 4);
     CHECK(stat_of("f").st_blocks < 1000);

@@ -225,8 +225,8 @@ static int is_listed(int fd, const char *kind, const char *access, pid_t pid, co
     char wanted[128], line[256];
     int found = 0;
     CHECK_EQ(fstat(fd, &about), 0);
-    snprintf(wanted, sizeof wanted, ": %-6s ADVISORY  %s %d %02x:%02x:%lu %s\n", kind, access, pid,
-             major(about.st_dev), minor(about.st_dev), about.st_ino, range);
+    snprintf(wanted, sizeof wanted, ": %-6s ADVISORY  %s %d %02x:%02x:%ju %s\n", kind, access, pid,
+             major(about.st_dev), minor(about.st_dev), (uintmax_t)about.st_ino, range);
     // Linux may skip a row when other programs' locks go between two reads.
     for (int round = 0; round < 10 && !found; round++) {
         FILE *locks = fopen("/proc/locks", "r");

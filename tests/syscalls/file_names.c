@@ -145,7 +145,7 @@ TEST(a_listing_shows_each_name_once_while_names_are_removed) {
     }
     CHECK_EQ(removed, 20);
     CHECK_EQ(lseek(fd, 0, SEEK_SET), 0);
-    CHECK_EQ(syscall(SYS_getdents, fd, entries, sizeof entries), 48);
+    CHECK_EQ(syscall(SYS_getdents, fd, entries, sizeof entries), BY_WORD_SIZE(48, 32));
 }
 
 TEST(nothing_leads_above_the_root) {

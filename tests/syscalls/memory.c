@@ -135,7 +135,7 @@ TEST(the_heap_shrinks_and_grows_clean) {
 }
 
 TEST(a_huge_reservation_costs_only_what_is_touched) {
-    size_t len = 64L << 30;
+    size_t len = BY_WORD_SIZE(64L << 30, 2UL << 30);
     char *memory = mmap(NULL, len, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     CHECK_EQ(mprotect(memory + len / 2, 1L << 30, RW), 0);
     memory[len / 2 + 12345] = 1;
@@ -147,7 +147,7 @@ TEST(a_huge_reservation_costs_only_what_is_touched) {
 
 TEST(a_call_faults_on_a_mapping_far_past_the_end_of_its_file) {
     int fd = file_of('a', PAGE);
-    char *far = mmap(NULL, PAGE, RW, MAP_SHARED, fd, 1L << 50);
+    char *far = mmap(NULL, PAGE, RW, MAP_SHARED, fd, BY_WORD_SIZE(1L << 50, 1LL << 43));
     CHECK(far != MAP_FAILED);
     CHECK_ERRNO(pread(fd, far, 1, 0), EFAULT);
     CHECK_ERRNO(access(far, F_OK), EFAULT);

@@ -24,12 +24,14 @@ TEST(readable_memory_can_be_made_executable_until_the_next_program) {
     CHECK_EQ(system("! grep -q rwx /proc/self/maps"), 0);
 }
 
+#ifdef __x86_64__
 TEST(the_vdso_has_its_functions_under_their_plain_names_too) {
     void *vdso = dlopen("linux-vdso.so.1", RTLD_LAZY | RTLD_NOLOAD);
     CHECK(vdso && dlsym(vdso, "__vdso_gettimeofday"));
     CHECK(dlvsym(vdso, "gettimeofday", "LINUX_2.6") == dlsym(vdso, "__vdso_gettimeofday"));
     CHECK(dlvsym(vdso, "clock_gettime", "LINUX_2.6") == dlsym(vdso, "__vdso_clock_gettime"));
 }
+#endif
 
 static void leave_with_7(int number) { (void)number, _exit(7); }
 static int sleep_for_ever(void *unused) { for ((void)unused;;) syscall(SYS_pause); return 0; }

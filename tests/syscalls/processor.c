@@ -28,10 +28,11 @@ static void in_threads(void *(*work)(void *)) {
 }
 
 /* Loads a vector register, yields, computes for a while, and stores the register again. */
-#define ROUND_TRIP(move, vector, in, out)                                                     \
-    __asm__ volatile(move " (%0), %%" vector "; mov $24, %%eax; syscall; mov $3000000, %%ecx;" \
-                          "1: dec %%ecx; jnz 1b;" move " %%" vector ", (%1)"                   \
-                     : : "r"(in), "r"(out) : "rax", "rcx", "r11", "xmm7", "memory")
+#define YIELD BY_WORD_SIZE("mov $24, %%eax; syscall;", "mov $158, %%eax; call *%%gs:0x10;")
+#define ROUND_TRIP(move, vector, in, out)                                     \
+    __asm__ volatile(move " (%0), %%" vector ";" YIELD "mov $3000000, %%ecx;" \
+                          "1: dec %%ecx; jnz 1b;" move " %%" vector ", (%1)"  \
+                     : : "r"(in), "r"(out) : "rax", "rcx", BY_WORD_SIZE("r11", "cc"), "xmm7", "memory")
 
 static void *keep_registers(void *argument) {
     own_number = (long)argument;
@@ -50,7 +51,7 @@ static void *keep_registers(void *argument) {
     if (__builtin_cpu_supports("avx512f")) {
         ROUND_TRIP("vmovdqu64", "zmm7", in, out);
         CHECK_EQ(memcmp(in, out, 64), 0);
-        ROUND_TRIP("vmovdqu64", "zmm30", in, out);
+        ROUND_TRIP("vmovdqu64", BY_WORD_SIZE("zmm30", "zmm7"), in, out);
         CHECK_EQ(memcmp(in, out, 64), 0);
     }
     CHECK_EQ(_mm_getcsr() & 0x6000, rounding);
@@ -111,6 +112,7 @@ TEST(cpuid_gives_the_same_features_each_time) {
     CHECK_EQ(again, features);
 }
 
+#ifdef __x86_64__
 TEST(the_old_vsyscall_page_tells_the_time) {
     int outcome = outcome_of(IN_CHILD({
         time_t before = time(NULL), now = ((time_t(*)(time_t *))0xffffffffff600400)(NULL);
@@ -118,6 +120,7 @@ TEST(the_old_vsyscall_page_tells_the_time) {
     }));
     CHECK(outcome == 0 || outcome == -SIGSEGV); /* A machine may have turned it off. */
 }
+#endif
 
 static sigjmp_buf escape;
 static siginfo_t caught;
@@ -153,9 +156,12 @@ TEST(exceptions_become_their_signals) {
     CHECK_RAISES((void)page[0], SIGSEGV, SEGV_MAPERR);
 }
 
+/* On i386 the older form of the x87's state comes first. */
+static char *xsave_area_of(ucontext_t *context) { return (char *)context->uc_mcontext.fpregs + BY_WORD_SIZE(0, 112); }
+
 static void change_saved_xmm7(int signal, siginfo_t *information, void *context) {
     (void)signal, (void)information;
-    ((ucontext_t *)context)->uc_mcontext.fpregs->_xmm[7].element[0] += 1;
+    *(int *)(xsave_area_of(context) + 160 + 7 * 16) += 1;
     ((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP] += 2;
 }
 
@@ -198,18 +204,19 @@ TEST(stores_that_follow_one_of_sidt_are_seen) {
 }
 
 TEST(sidt_and_its_kin_can_store_across_two_pages) {
-    enum { PAGE = 4096, APART = 4 << 20 };
+    enum { PAGE = 4096, APART = 4 << 20, STORED = 2 + sizeof(long) };
     char *memory = mmap(NULL, 5 * APART, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    char *edge = (char *)(((uintptr_t)memory + APART) & -APART), whole[10];
+    char *edge = (char *)(((uintptr_t)memory + APART) & -APART), whole[STORED];
     __asm__ volatile("sidt %0; sidt -4(%1)" : "=m"(whole) : "r"(edge) : "memory");
     CHECK_EQ(memcmp(edge - 4, whole, sizeof whole), 0);
-    __asm__ volatile("mov %0, %%r9; smsw -1(%%r9)" : : "r"(edge + APART) : "r9", "memory");
+    register char *beyond __asm__(BY_WORD_SIZE("r9", "ecx")) = edge + APART;
+    __asm__ volatile("smsw -1(%0)" : : "r"(beyond) : "memory");
 
     edge += 2 * APART;
     CHECK_EQ(mprotect(edge, PAGE, PROT_READ), 0);
-    CHECK_EQ(outcome_of(IN_CHILD(__asm__ volatile("sidt -10(%0)" : : "r"(edge) : "memory"))), 0);
+    CHECK_EQ(outcome_of(IN_CHILD(__asm__ volatile("sidt (%0)" : : "r"(edge - STORED) : "memory"))), 0);
     CHECK_EQ(outcome_of(IN_CHILD(__asm__ volatile("smsw -2(%0)" : : "r"(edge) : "memory"))), 0);
-    CHECK_EQ(outcome_of(IN_CHILD(__asm__ volatile("sidt -9(%0)" : : "r"(edge) : "memory"))), -SIGSEGV);
+    CHECK_EQ(outcome_of(IN_CHILD(__asm__ volatile("sidt 1(%0)" : : "r"(edge - STORED) : "memory"))), -SIGSEGV);
 }
 
 static void (*volatile generated)(void);
@@ -236,14 +243,15 @@ TEST(rdtsc_works_while_the_rights_to_its_page_change) { run_while_the_rights_to_
 TEST(sidt_and_its_kin_work_while_the_rights_to_their_page_change) {
     /* sidt [rsp - 16]; smsw eax; ret */
     run_while_the_rights_to_its_page_change("\x0f\x01\x4c\x24\xf0\x0f\x01\xe0\xc3");
-    CHECK_EQ(outcome_of(IN_CHILD(__asm__ volatile("sidt (%0)" : : "r"(1L << 60)))), -SIGSEGV);
+    CHECK_EQ(outcome_of(IN_CHILD(__asm__ volatile("sidt (%0)" : : "r"(BY_WORD_SIZE(1L << 60, -16L))))), -SIGSEGV);
 }
 
+#ifdef __x86_64__
 static void add_to_zmm16(int signal, siginfo_t *info, void *context) {
     unsigned size, offset, unused;
     (void)signal, (void)info;
     __cpuid_count(0xd, 7, size, offset, unused, unused);
-    *(long *)((char *)((ucontext_t *)context)->uc_mcontext.fpregs + offset) += 1;
+    *(long *)(xsave_area_of(context) + offset) += 1;
 }
 
 TEST(a_handler_finds_the_vector_registers_where_cpuid_says) {
@@ -253,3 +261,4 @@ TEST(a_handler_finds_the_vector_registers_where_cpuid_says) {
     __asm__ volatile("vpbroadcastq %0, %%zmm16; int3; vmovq %%xmm16, %0" : "+r"(value) : : "memory");
     CHECK_EQ(value, 42);
 }
+#endif

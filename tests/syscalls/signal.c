@@ -164,7 +164,7 @@ TEST(a_spinning_thread_is_interrupted_and_keeps_its_floats) {
     _MM_SET_ROUNDING_MODE(_MM_ROUND_UP);
     handle(SIGPROF, spoil_floats, SA_RESTART);
     tick(ITIMER_PROF, 10000);
-    __asm__ volatile("movq %0, %%xmm7; 1: cmpl $3, %1; jl 1b; movq %%xmm7, %0" : "+r"(kept) : "m"(count) : "xmm7");
+    __asm__ volatile("movd %0, %%xmm7; 1: cmpl $3, %1; jl 1b; movd %%xmm7, %0" : "+r"(kept) : "m"(count) : "xmm7");
     tick(ITIMER_PROF, 0);
     CHECK(kept == 0x1234 && _MM_GET_ROUNDING_MODE() == _MM_ROUND_UP);
 }

@@ -26,7 +26,7 @@ static long futex(void *word, int operation, int value, long fourth, void *other
 static int64_t nanos(clockid_t clock) {
     struct timespec now;
     CHECK_EQ(clock_gettime(clock, &now), 0);
-    return now.tv_sec * 1000000000 + now.tv_nsec;
+    return now.tv_sec * 1000000000LL + now.tv_nsec;
 }
 
 static void *add_under_lock(void *index) {
@@ -126,7 +126,7 @@ TEST(no_clock_goes_back) {
             struct timespec trapped;
             CHECK(nanos(clocks[i]) >= before[i]);
             CHECK_EQ(syscall(SYS_clock_gettime, clocks[i], &trapped), 0);
-            before[i] = trapped.tv_sec * 1000000000 + trapped.tv_nsec;
+            before[i] = trapped.tv_sec * 1000000000LL + trapped.tv_nsec;
         }
         CHECK(__rdtsc() >= cycles);
         cycles = __rdtsc();

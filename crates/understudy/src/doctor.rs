@@ -86,6 +86,17 @@ const CHECKS: &[Check] = &[
             must allow the pkey calls",
     },
     Check {
+        name: "32-bit programs",
+        attempt: |_| match node::cpu_features().contains(model::ProgramSpec::I386_FEATURE) {
+            true => Ok("can run".into()),
+            false => anyhow::bail!(
+                "this Linux takes no 32-bit calls, so no service that may make them is placed here"
+            ),
+        },
+        is_vital: false,
+        remedy: "use a Linux with CONFIG_IA32_EMULATION, and boot it with ia32_emulation=1",
+    },
+    Check {
         name: "tun device",
         attempt: |_| Ok(tun_rs::DeviceBuilder::new().build_sync().map(|_| "can be made".to_owned())?),
         is_vital: false,

@@ -94,7 +94,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let memory = arguments.memory.or(machine.memory);
     let hidden_cpu_features = arguments.hide_cpu_features;
     ensure!(
-        hidden_cpu_features.iter().all(|name| name == control::fleet::PROTECTION_KEYS)
+        hidden_cpu_features.iter().all(|name| control::fleet::HOST_FEATURES.contains(&name.as_str()))
             || node::can_hide_cpu_features(),
         "this processor can't trap cpuid, so it can hide no feature: leave out --hide-cpu-features"
     );

@@ -77,7 +77,7 @@ pub struct ProgramOptions {
     // patches out of a failure. See journal/kernel-in-place.md.
     #[arg(long)]
     no_patching: bool,
-    /// Hide every processor feature but these, named as in /proc/cpuinfo
+    /// Hide every processor feature but these, named as in /proc/cpuinfo. `ia32` alone keeps to nodes that run 32-bit programs
     // Lets the service use machines that have only these. Off because the program loses the other
     // instructions for life; what that costs was not measured. Set it in a mixed fleet whose smaller kind
     // stands idle. See journal/ordinary-programs.md.

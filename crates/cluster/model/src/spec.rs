@@ -193,6 +193,14 @@ impl ProgramSpec {
         [self.listing, self.tree]
     }
 
+    /// The feature of a node whose Linux runs 32-bit programs. No program sees it.
+    pub const I386_FEATURE: &str = "ia32";
+
+    /// Without that feature a service may move to any node, so it may run such programs on none.
+    pub fn may_be_i386(&self) -> bool {
+        self.cpu_features.as_ref().is_none_or(|names| names.iter().any(|name| name == Self::I386_FEATURE))
+    }
+
     pub fn disk_limit(&self) -> u64 {
         self.disk.unwrap_or(16 << 30)
     }

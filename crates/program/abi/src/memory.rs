@@ -7,6 +7,8 @@ use std::ops::{Add, Sub};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use crate::{Converter, Dialect, UserData};
+
 pub const PAGE_SIZE: u64 = 4096;
 /// The lowest address that a program may map.
 pub const USER_BOTTOM: GuestAddr = GuestAddr(0x1_0000);
@@ -97,8 +99,11 @@ impl<T> UserPtr<T> {
     }
 
     /// The element at `index` of an array that starts here.
-    pub fn at(self, index: usize) -> Self {
-        (self.addr + (index as u64).wrapping_mul(size_of::<T>() as u64)).cast()
+    pub fn at(self, index: usize, dialect: Dialect) -> Self
+    where
+        T: UserData,
+    {
+        (self.addr + (index as u64).wrapping_mul(dialect.size_of::<T>() as u64)).cast()
     }
 }
 
@@ -115,6 +120,16 @@ crate::user_struct! {
         pub base: GuestAddr,
         pub len: u64,
     }
+}
+
+impl UserData for GuestAddr {
+    fn convert(&mut self, with: &mut Converter) {
+        with.word(self);
+    }
+}
+
+crate::on_i386! {
+    IoVec { word(base), long(len) };
 }
 
 bitflags::bitflags! {

@@ -5,7 +5,7 @@ use std::ops::{BitAnd, BitOr, Not};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Errno, GuestAddr};
+use crate::{Converter, Dialect, Errno, GuestAddr, UserData};
 
 /// A signal's number, from 1 to 64.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -104,6 +104,45 @@ crate::user_struct! {
         /// The union. The first word is a pid and uid, a timer and its overrun, or an address; the
         /// second is a value or a child's status; the last two are a child's times.
         pub fields: [u64; 4],
+    }
+}
+
+crate::on_i386! {
+    SigStack { word(base), same(flags), word(size) };
+}
+
+impl UserData for SigSet {
+    fn convert(&mut self, with: &mut Converter) {
+        if with.has(Dialect::OLDEST) { with.word(self) } else { with.same(self) }
+    }
+}
+
+impl UserData for SigAction {
+    fn convert(&mut self, with: &mut Converter) {
+        let Self { handler, flags, restorer, mask } = self;
+        if with.has(Dialect::OLDEST) {
+            [handler, &mut mask.bits, flags, restorer].into_iter().for_each(|field| with.word(field));
+        } else {
+            [handler, flags, restorer].into_iter().for_each(|field| with.word(field));
+            with.same(mask);
+        }
+    }
+}
+
+impl UserData for SigInfo {
+    fn convert(&mut self, with: &mut Converter) {
+        [&mut self.number, &mut self.errno, &mut self.code].into_iter().for_each(|field| with.same(field));
+        let has_own_code = (1..linux_raw_sys::general::SI_KERNEL as i32).contains(&self.code);
+        let [first, rest @ ..] = &mut self.fields;
+        // The union starts with an address or a band, or else with two `int`s.
+        if has_own_code && self.number != Signal::SIGCHLD.number() {
+            with.word(first);
+            with.word(rest);
+            with.gap(4);
+        } else {
+            with.same(first);
+            with.word(rest);
+        }
     }
 }
 

@@ -16,6 +16,11 @@ crate::user_struct! {
     }
 }
 
+crate::on_i386! {
+    TimeSpec { time(seconds), nanos(nanos) };
+    TimeVal { time(seconds, micros) };
+}
+
 impl TimeSpec {
     pub fn to_duration(self) -> Result<Duration, Errno> {
         if self.seconds < 0 || !(0..1_000_000_000).contains(&self.nanos) {

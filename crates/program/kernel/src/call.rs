@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use abi::{Errno, GuestAddr, TimeSpec, UserPtr};
+use abi::{Dialect, Errno, GuestAddr, TimeSpec, UserData, UserPtr};
 use serde::{Deserialize, Serialize};
 use state::Moment;
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use zerocopy::IntoBytes;
 
 use crate::memory::{Guest, SpaceId};
 use crate::task::{Credentials, Pid, Process, Thread, Tid};
@@ -19,6 +19,8 @@ pub(crate) struct Call<'a> {
     pub tid: Tid,
     pub pid: Pid,
     pub space: SpaceId,
+    /// How [`Call::read`] and [`Call::write`] lay out structures. It is set when a call is dispatched.
+    pub dialect: Dialect,
     pub progress: Progress,
     /// What this attempt has used of its [turn](crate::turn).
     pub work: u64,
@@ -83,7 +85,16 @@ pub(crate) use guest;
 impl<'a> Call<'a> {
     pub fn new(kernel: &'a mut Kernel, host: &'a mut dyn Host, tid: Tid) -> Self {
         let Thread { pid, space, .. } = kernel.tasks.threads[tid];
-        Call { kernel, host, tid, pid, space, progress: Progress::default(), work: 0 }
+        Call {
+            kernel,
+            host,
+            tid,
+            pid,
+            space,
+            dialect: Dialect::empty(),
+            progress: Progress::default(),
+            work: 0,
+        }
     }
 
     pub fn thread(&self) -> &Thread {
@@ -130,16 +141,24 @@ impl<'a> Call<'a> {
         guest!(self)
     }
 
-    pub fn read<T: FromBytes + IntoBytes>(&mut self, from: UserPtr<T>) -> Result<T, Errno> {
+    pub fn read<T: UserData>(&mut self, from: UserPtr<T>) -> Result<T, Errno> {
+        if !self.dialect.keeps::<T>() {
+            return self.read_converted(from);
+        }
         let mut value = T::new_zeroed();
         self.guest().read(from.addr, value.as_mut_bytes())?;
         Ok(value)
     }
 
-    pub fn read_unless_null<T: FromBytes + IntoBytes>(
-        &mut self,
-        from: UserPtr<T>,
-    ) -> Result<Option<T>, Errno> {
+    #[inline(never)]
+    fn read_converted<T: UserData>(&mut self, from: UserPtr<T>) -> Result<T, Errno> {
+        let mut room = T::new_zeroed();
+        let bytes = &mut room.as_mut_bytes()[..self.dialect.size_of::<T>()];
+        self.guest().read(from.addr, bytes)?;
+        self.dialect.decode(bytes).ok_or(Errno::EFAULT)
+    }
+
+    pub fn read_unless_null<T: UserData>(&mut self, from: UserPtr<T>) -> Result<Option<T>, Errno> {
         if from.is_null() { Ok(None) } else { self.read(from).map(Some) }
     }
 
@@ -149,11 +168,13 @@ impl<'a> Call<'a> {
     }
 
     /// The caller bounds `count`.
-    pub fn read_array<T: FromBytes + IntoBytes>(
-        &mut self,
-        from: UserPtr<T>,
-        count: usize,
-    ) -> Result<Vec<T>, Errno> {
+    pub fn read_array<T: UserData>(&mut self, from: UserPtr<T>, count: usize) -> Result<Vec<T>, Errno> {
+        if !self.dialect.keeps::<T>() {
+            let size = self.dialect.size_of::<T>();
+            let mut bytes = vec![0; count * size];
+            self.guest().read(from.addr, &mut bytes)?;
+            return Ok(bytes.chunks(size).filter_map(|item| self.dialect.decode(item)).collect());
+        }
         let mut values: Vec<T> = std::iter::repeat_with(T::new_zeroed).take(count).collect();
         self.guest().read(from.addr, values.as_mut_bytes())?;
         Ok(values)
@@ -164,15 +185,19 @@ impl<'a> Call<'a> {
         self.guest().read_string(from, limit)
     }
 
-    pub fn write<T: IntoBytes + Immutable>(&mut self, to: UserPtr<T>, value: &T) -> Result<(), Errno> {
-        self.write_bytes(to.addr, value.as_bytes())
+    pub fn write<T: UserData>(&mut self, to: UserPtr<T>, value: &T) -> Result<(), Errno> {
+        match self.dialect.keeps::<T>() {
+            true => self.write_bytes(to.addr, value.as_bytes()),
+            false => self.write_converted(to, value),
+        }
     }
 
-    pub fn write_unless_null<T: IntoBytes + Immutable>(
-        &mut self,
-        to: UserPtr<T>,
-        value: &T,
-    ) -> Result<(), Errno> {
+    #[inline(never)]
+    fn write_converted<T: UserData>(&mut self, to: UserPtr<T>, value: &T) -> Result<(), Errno> {
+        self.write_bytes(to.addr, self.dialect.encode_in(*value, &mut T::new_zeroed())?)
+    }
+
+    pub fn write_unless_null<T: UserData>(&mut self, to: UserPtr<T>, value: &T) -> Result<(), Errno> {
         if to.is_null() { Ok(()) } else { self.write(to, value) }
     }
 

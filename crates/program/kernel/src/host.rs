@@ -126,6 +126,8 @@ pub struct Machine {
     pub float_state_size: usize,
     /// Where the vDSO is in every address space, above [`abi::USER_TOP`]; null if there is none.
     pub vdso: GuestAddr,
+    /// What each 32-bit program gets at [`abi::i386::TOP`]. Without it, such programs are refused.
+    pub vdso_of_i386: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

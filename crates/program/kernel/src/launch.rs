@@ -42,10 +42,13 @@ pub enum LaunchError {
     Workdir(String, Errno),
     #[error("can't run {0}: {1} (a program outside the system folders needs --copy)")]
     Program(String, Errno),
-    #[error(
-        "can't run {0}: it is neither a script nor built for x86-64, and 32-bit programs are not supported"
-    )]
+    #[error("can't run {0}: it is neither a script nor built for Linux on x86-64 or i386")]
     Format(String),
+    #[error(
+        "can't run {0}: it is neither a script nor built for x86-64, and this service can't run 32-bit programs, \
+         since not all of its nodes could. Run it anew with --cpu-features ia32, which keeps it to those that can"
+    )]
+    FormatWithoutI386(String),
 }
 
 impl Kernel {
@@ -93,7 +96,9 @@ fn run_first_program(cx: &mut Call, launch: &Launch, is_renamed: bool) -> Result
     cx.kernel.await_pid_file(cx.host, launch.pid_file.as_deref());
 
     let name = launch.command.first().map_or(&[][..], Vec::as_slice);
+    let lacks_i386 = cx.host.machine().vdso_of_i386.is_none();
     let failed = |errno| match errno {
+        Errno::ENOEXEC if lacks_i386 => LaunchError::FormatWithoutI386(text(name)),
         Errno::ENOEXEC => LaunchError::Format(text(name)),
         _ => LaunchError::Program(text(name), errno),
     };

@@ -15,15 +15,16 @@ use crate::task::Life;
 use crate::wait::{Channel, OnSignal, Wait};
 use crate::{ExitStatus, Host, Kernel, SpaceId, Tid, calls, fs};
 
-/// The length of the `syscall` instruction.
+const GENERAL_PROTECTION: u64 = 13;
+/// The length of the `syscall` instruction, and of `int 0x80`.
 const CALL_INSTRUCTION: u64 = 2;
 
 /// Why a thread stopped running.
 #[derive(Clone, Copy, Debug)]
 pub enum Trap {
-    /// A 64-bit system call: its number is in `rax`, and `rip` is past the instruction.
+    /// A system call of the thread's own size: its number is in `rax`, and `rip` is past the instruction.
     Call,
-    /// A call of the 32-bit interface, which a 64-bit program can make too.
+    /// A 64-bit thread's call of the 32-bit interface.
     Call32,
     /// A fault that is the program's own, as the host's `siginfo` and `sigcontext` gave it. For
     /// `SIGSEGV` at an address, the kernel works out the signal and code again from its memory map.
@@ -206,12 +207,19 @@ impl Kernel {
             }
             // The instruction is run again.
             Trap::Fault { signal: Signal::SIGSEGV, .. } if cx.kernel.awaits_replacement(tid) => Next::Leave,
+            Trap::Call if registers.is_i386() => match calls::translate(&mut cx, registers) {
+                Ok(()) => cx.attempt(),
+                Err(errno) => cx.finish(Err(errno)),
+            },
             Trap::Call => cx.attempt(),
             Trap::Call32 => {
-                cx.kernel.tasks.note_unsupported("a 32-bit system call".into());
+                cx.kernel.tasks.note_unsupported("a 32-bit system call from a 64-bit program".into());
                 cx.finish(Err(Errno::ENOSYS))
             }
             Trap::Interrupted => cx.return_to_program(),
+            Trap::Fault { trap_number: GENERAL_PROTECTION, .. } if cx.load_segment().is_some() => {
+                cx.return_to_program()
+            }
             Trap::Fault { signal, code, address, trap_number, error } => {
                 cx.raise_fault(signal, code, address, [trap_number, error]);
                 cx.return_to_program()
@@ -303,7 +311,7 @@ impl Call<'_> {
 
     fn finish(&mut self, result: Result<u64, Errno>) -> Next {
         self.let_go();
-        self.registers_mut().rax = result.unwrap_or_else(Errno::to_register);
+        self.registers_mut().set_result(result.unwrap_or_else(Errno::to_register));
         // The handler that interrupted a call runs under that call's mask.
         if result != Err(Errno::EINTR) {
             self.restore_mask_after_call();

@@ -77,6 +77,9 @@ impl Fault {
     pub const GENERAL_PROTECTION: Fault =
         Fault { signal: libc::SIGSEGV, code: libc::SI_KERNEL, address: 0, exception: 13, error_code: 0 };
 
+    pub const INVALID_INSTRUCTION: Fault =
+        Fault { signal: libc::SIGILL, code: libc::SI_KERNEL, address: 0, exception: 6, error_code: 0 };
+
     pub fn is_page_fault(&self) -> bool {
         self.exception == 14
     }
@@ -131,6 +134,10 @@ impl Context {
                 Stop::Fault(Fault { signal, code, address, exception, error_code })
             }
         }
+    }
+
+    pub fn is_in_64_bit_code(&self) -> bool {
+        self.segments[0] != abi::i386::CODE_SEGMENT
     }
 
     /// The frame has no fs and gs bases: they are given as zero.

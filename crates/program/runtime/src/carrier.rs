@@ -45,6 +45,8 @@ pub(crate) struct Carrier {
     pub registers: Cell<Registers>,
     pub floats: Cell<*mut XsaveArea>,
     pub gs_base_on_host: Cell<u64>,
+    /// Where a 32-bit thread goes on, as a far jump takes it.
+    pub far_pointer: Cell<u64>,
     /// How many page-ins there had been when the thread was let go.
     pub page_ins_before: Cell<u64>,
     stop: Cell<MaybeUninit<Stop>>,
@@ -106,6 +108,14 @@ impl Carrier {
     /// Call it on the carrier's own host thread.
     pub fn note_thread(&self, fs_base: u64) {
         let (ds, es) = self.selectors();
+        Self::set_ds_and_es((ds, es));
+        // A forked child has its parent's fs base.
+        let place = u64::from(ds) << 56 | u64::from(es) << 32 | u64::from(self.id().process().0);
+        self.thread_mark.store(!fs_base.wrapping_add(place), Relaxed);
+    }
+
+    /// Of the calling host thread. Each is null, or names one of the host's segments.
+    pub fn set_ds_and_es((ds, es): (u16, u16)) {
         let (old_ds, old_es): (u16, u16);
         // SAFETY: every process may load these selectors, and 64-bit code takes no notice of ds and es.
         unsafe {
@@ -114,9 +124,6 @@ impl Carrier {
                 asm!("mov ds, {:x}", "mov es, {:x}", in(reg) ds, in(reg) es, options(nomem, nostack));
             }
         }
-        // A forked child has its parent's fs base.
-        let place = u64::from(ds) << 56 | u64::from(es) << 32 | u64::from(self.id().process().0);
-        self.thread_mark.store(!fs_base.wrapping_add(place), Relaxed);
     }
 
     /// What it keeps in ds and es, which differs for each carrier of a process. A program may carry both bases from

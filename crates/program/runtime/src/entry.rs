@@ -1,4 +1,4 @@
-//! The ways into the kernel: a signal, a patched call site, and a carrier's start.
+//! The ways into the kernel: a signal, a patched call site, a 32-bit thread's far jump, and a carrier's start.
 //!
 //! On entry the stack, the fs base and the vector registers are the program's. They are saved in the
 //! [`Carrier`] before the lock is taken, so that the lock's holder can wait for a thread to stop.
@@ -16,7 +16,7 @@ use crate::carrier::{ABOVE_GS_BASE, Carrier};
 use crate::imports::{understudy_guarded_copy, understudy_guarded_end};
 use crate::protocol::Message;
 use crate::traps::{CPUID, answer_cpuid};
-use crate::{link, world};
+use crate::{i386, link, world};
 
 /// Interrupts on, and the bit that is always set.
 pub(crate) const PLAIN_FLAGS: u64 = 0x202;
@@ -35,6 +35,8 @@ std::arch::global_asm!(
     ATTENTION = const offset_of!(Carrier, attention),
     IS_KICKED = const offset_of!(Carrier, shared.is_kicked),
     GS_BASE_ON_HOST = const offset_of!(Carrier, gs_base_on_host),
+    FAR_POINTER = const offset_of!(Carrier, far_pointer),
+    CODE_SEGMENT_OF_I386 = const abi::i386::CODE_SEGMENT,
     ABOVE_STACK = const ABOVE_STACK,
     STACK_SLOT = const STACK_SLOT,
     PLACE_OF_KEY_RIGHTS = const platform::layout::PLACE_OF_KEY_RIGHTS,
@@ -48,6 +50,7 @@ std::arch::global_asm!(
     on_signal = sym on_signal,
     enter = sym enter,
     enter_by_call = sym enter_by_call,
+    enter_by_far_jump = sym enter_by_far_jump,
     enter_by_kick = sym enter_by_kick,
 );
 
@@ -94,14 +97,17 @@ extern "C" fn on_signal(carrier: &Carrier, information: &Information, context: &
         stop = Stop::Kicked;
     }
     let is_on_its_way = is_in_kernel(registers.rip) || is_in_stub(registers.rip) && stop == Stop::Kicked;
-    if is_on_its_way || !carrier.is_in(platform::Carrier::IN_PROGRAM) {
+    if is_on_its_way && context.is_in_64_bit_code() || !carrier.is_in(platform::Carrier::IN_PROGRAM) {
         redirect_kernel(carrier, stop, &mut registers);
         context.set_registers(&registers);
         return false;
     }
     // SAFETY: the platform has checked that these instructions exist.
     unsafe { asm!("rdfsbase {}", "rdgsbase {}", out(reg) registers.fs_base, out(reg) registers.gs_base) };
-    if registers.gs_base == carrier.gs_base() {
+    let departed = carrier.registers.get();
+    if departed.is_i386() {
+        stop = i386::note_signal(&departed, &mut registers, stop, context.is_in_64_bit_code());
+    } else if registers.gs_base == carrier.gs_base() {
         registers.gs_base = 0;
     }
     carrier.registers.set(registers);
@@ -160,6 +166,14 @@ fn report(stop: Stop, rip: u64) -> ! {
 extern "C" fn enter_by_call(carrier: &'static Carrier) {
     carrier.set_stop(Stop::Call);
     enter(carrier);
+}
+
+extern "C" fn enter_by_far_jump(carrier: &'static Carrier) {
+    carrier.registers.update(|mut registers| {
+        i386::note_arrival(&mut registers);
+        registers
+    });
+    enter_by_call(carrier);
 }
 
 extern "C" fn enter_by_kick(carrier: &'static Carrier) {

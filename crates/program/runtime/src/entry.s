@@ -25,6 +25,7 @@
 .set .Lrflags, {REGISTERS} + 17 * 8
 .set .Lfs_base, {REGISTERS} + 18 * 8
 .set .Lgs_base, {REGISTERS} + 19 * 8
+.set .Lsegments_of_thread, {REGISTERS} + 20 * 8
 
 .macro understudy_save register, place
     mov     [r11 + {REGISTERS} + \place * 8], \register
@@ -85,10 +86,8 @@ understudy_label understudy_signal_handler
     call    {enter}
     jmp     understudy_leave
 
-// A patched call site comes here as if by `syscall`: rcx holds where it goes on, and r11 is free.
-.balign 32
-understudy_label understudy_call_entry
-    mov     r11, gs:[{OWN_ADDRESS}]
+// Saves a thread that has jumped into the kernel, but for its bases, and goes to the kernel's stack. r11 holds the carrier.
+.macro understudy_save_thread return_address
     mov     [r11 + .Lrsp], rsp
     mov     rsp, [r11 + {STACK_TOP}]
     pushfq
@@ -98,15 +97,12 @@ understudy_label understudy_call_entry
     pop     rax
     mov     [rbx + .Lrflags], rax
     mov     [rbx + .Lr11], rax
-    mov     [rbx + .Lrip], rcx
+    mov     [rbx + .Lrip], \return_address
     test    eax, {UNUSUAL_FLAGS}
     jz      1f
     push    {PLAIN_FLAGS}
     popfq
-1:  rdfsbase rax
-    mov     [rbx + .Lfs_base], rax
-    mov     qword ptr [rbx + .Lgs_base], 0
-    understudy_open_heap
+1:  understudy_open_heap
     mov     rcx, [rbx + {FLOATS}]
     mov     eax, [rip + {XSAVE_MASK}]
     xor     edx, edx
@@ -116,7 +112,35 @@ understudy_label understudy_call_entry
     mov     [rcx + r9], r10d
 1:  ldmxcsr [rip + .Lplain_mxcsr]
     mov     rdi, rbx
+.endm
+
+// A 32-bit thread comes here from its vDSO or a patched call site: r13 holds where it goes on, and r15 the carrier.
+.balign 32
+understudy_label understudy_i386_entry
+    mov     r11, r15
+    understudy_save_thread r13
+    call    {enter_by_far_jump}
+    jmp     understudy_leave
+
+// A patched call site comes here as if by `syscall`: rcx holds where it goes on, and r11 is free.
+.balign 32
+understudy_label understudy_call_entry
+    mov     r11, gs:[{OWN_ADDRESS}]
+    understudy_save_thread rcx
+    rdfsbase rax
+    mov     [rbx + .Lfs_base], rax
+    mov     qword ptr [rbx + .Lgs_base], 0
     call    {enter_by_call}
+
+.macro understudy_return_as_from_interrupt code_segment
+    push    {STACK_SEGMENT}
+    push    qword ptr [rbx + .Lrsp]
+    push    qword ptr [rbx + .Lrflags]
+    push    \code_segment
+    push    qword ptr [rbx + .Lrip]
+    mov     rbx, [rbx + .Lrbx]
+    iretq
+.endm
 
 // Everything that is needed to run the thread is in the carrier, so a kick can start this over.
 understudy_label understudy_leave
@@ -149,6 +173,8 @@ understudy_label understudy_leave
     je      1f
     wrgsbase rcx
 1:  understudy_each_register understudy_load
+    cmp     qword ptr [rbx + .Lsegments_of_thread], 0
+    jne     5f
     mov     r11, [rbx + .Lr11]
     cmp     rcx, [rbx + .Lrip]
     jne     2f
@@ -159,13 +185,18 @@ understudy_label understudy_leave
     mov     rsp, [rbx + .Lrsp]
     mov     rbx, [rbx + .Lrbx]
     jmp     rcx
-2:  push    {STACK_SEGMENT}
-    push    qword ptr [rbx + .Lrsp]
+2:  understudy_return_as_from_interrupt {CODE_SEGMENT}
+5:  lea     r14, [rip + understudy_i386_entry]
+    mov     r15, rbx
+    test    dword ptr [rbx + .Lrflags], {UNUSUAL_FLAGS}
+    jnz     6f
     push    qword ptr [rbx + .Lrflags]
-    push    {CODE_SEGMENT}
-    push    qword ptr [rbx + .Lrip]
+    popfq
+    mov     rsp, [rbx + .Lrsp]
     mov     rbx, [rbx + .Lrbx]
-    iretq
+    .byte   0x41, 0xff, 0xaf        // a far jump through [r15 + FAR_POINTER], which has an address of 32 bits
+    .long   {FAR_POINTER}
+6:  understudy_return_as_from_interrupt {CODE_SEGMENT_OF_I386}
 
 understudy_label understudy_turn_back
     understudy_open_heap

@@ -12,13 +12,14 @@ use crate::world::World;
 const LONGEST_INSTRUCTION: usize = 15;
 /// That of `sgdt` and `sidt`. `sldt`, `str` and `smsw` store a word.
 const LONGEST_STORE: u64 = 10;
+const LONGEST_STORE_OF_I386: u64 = 6;
 
 impl World {
-    /// If the instruction at `rip` is one, and its store at `address` reaches into the next page: that page.
+    /// If the thread's next instruction is one, and its store at `address` reaches into the next page: that page.
     pub fn next_page_of_host_store(
         &mut self,
         space: SpaceId,
-        rip: u64,
+        registers: &abi::Registers,
         address: GuestAddr,
     ) -> Option<GuestAddr> {
         let reached = |length: u64| {
@@ -26,7 +27,9 @@ impl World {
             (page > address).then_some(page)
         };
         reached(LONGEST_STORE)?;
-        reached(stored_bytes(&self.code_at::<LONGEST_INSTRUCTION>(space, rip)).filter(|&bytes| bytes > 0)?)
+        let bytes = stored_bytes(&self.code_at::<LONGEST_INSTRUCTION>(space, registers.rip));
+        let most = if registers.is_i386() { LONGEST_STORE_OF_I386 } else { LONGEST_STORE };
+        reached(bytes.filter(|&bytes| bytes > 0)?.min(most))
     }
 
     /// Whether the instruction at `rip` is one, and its window may have been closed when the host came to read it.

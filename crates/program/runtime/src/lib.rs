@@ -16,6 +16,7 @@ mod entry;
 mod floats;
 mod host;
 mod host_stores;
+mod i386;
 mod imports;
 mod link;
 mod lock;

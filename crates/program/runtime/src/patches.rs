@@ -5,6 +5,8 @@
 //! *trampoline* is put there. So only the `syscall` instruction itself changes, and nothing has to be decoded:
 //! a thread may be anywhere, and code may jump anywhere.
 //!
+//! A 32-bit program's `int 0x80` is as long, and is patched in the same way.
+//!
 //! Patches are overlays in one host process. No object holds them, and no saved register points at one.
 
 use std::collections::BTreeMap;
@@ -22,11 +24,10 @@ use crate::protocol::{Message, Writes};
 use crate::world::World;
 
 const SYSCALL: [u8; 2] = [0x0f, 0x05];
+const INT_0X80: [u8; 2] = [0xcd, 0x80];
 const JUMP: u8 = 0xe9;
 const JUMP_LENGTH: u64 = 5;
 const TRAMPOLINE_LENGTH: u64 = 73;
-/// Unwinders know a signal frame by the code that makes this call.
-pub(crate) const RT_SIGRETURN: u64 = 15;
 /// By then, traps have cost as much as the patch will.
 const TRAPS_BEFORE_PATCH: u32 = 64;
 const MAX_COUNTED: usize = 4096;
@@ -61,11 +62,14 @@ impl Patches {
     }
 
     /// A page of trampolines, with `int3` between them.
-    fn trampolines_in(&self, process: ProcessId, page: u64) -> Vec<u8> {
+    fn trampolines_in(&self, process: ProcessId, page: u64, is_i386: bool) -> Vec<u8> {
         let mut bytes = vec![0xcc; PAGE_SIZE as usize];
         for (&address, &site) in self.sites.range(page..page + PAGE_SIZE) {
-            bytes[(address - page) as usize..][..TRAMPOLINE_LENGTH as usize]
-                .copy_from_slice(&trampoline(process, address, site));
+            let code = match is_i386 {
+                true => crate::i386::trampoline(address, site + INT_0X80.len() as u64),
+                false => trampoline(process, address, site),
+            };
+            bytes[(address - page) as usize..][..code.len()].copy_from_slice(&code);
         }
         bytes
     }
@@ -115,7 +119,8 @@ impl World {
     pub fn count_trap(&mut self, space: SpaceId, registers: &Registers) {
         let (site, is_wanted) = (registers.rip.wrapping_sub(SYSCALL.len() as u64), self.host.patches_calls);
         let patches = self.host.own_patches();
-        if !is_wanted || patches.is_off || registers.rax == RT_SIGRETURN || registers.gs_base != 0 {
+        // Unwinders know a signal frame by the code that returns from it.
+        if !is_wanted || patches.is_off || registers.returns_from_handler() || takes_our_gs_base(registers) {
             return;
         }
         if patches.traps.len() == MAX_COUNTED {
@@ -124,7 +129,7 @@ impl World {
         let traps = patches.traps.entry(site).or_default();
         *traps = traps.saturating_add(1);
         if *traps == TRAPS_BEFORE_PATCH && patches.sites.len() < MAX_PATCHES {
-            self.patch(space, site);
+            self.patch(space, site, registers.is_i386());
         }
     }
 
@@ -137,22 +142,24 @@ impl World {
                 .others()
                 .any(|(_, other, its)| its == space && kernel.registers(other).fs_base == fs_base)
         };
-        if !host.own_patches().is_off && has_twin(host) {
+        if !host.own_patches().is_off && has_twin(host) && !kernel.registers(tid).is_i386() {
             host.end_patching();
         }
     }
 
-    fn patch(&mut self, space: SpaceId, site: u64) -> Option<()> {
+    fn patch(&mut self, space: SpaceId, site: u64, is_i386: bool) -> Option<()> {
+        let (instruction, top, all_addresses) =
+            if is_i386 { (INT_0X80, abi::i386::TOP, u32::MAX.into()) } else { (SYSCALL, USER_TOP, u64::MAX) };
         let mapping = self.kernel.mapping_at(space, GuestAddr(site))?;
         let is_fixed =
             matches!(mapping.backing, Backing::Blob(_)) && mapping.protection.contains(Protection::EXECUTE);
         let (page, mut code) = (page_of(site), vec![0; PAGE_SIZE as usize]);
         (is_fixed && self.host.load(space, GuestAddr(page), &mut code)).then_some(())?;
         let jump: &mut [u8; JUMP_LENGTH as usize] = code[(site - page) as usize..].first_chunk_mut()?;
-        (jump[..2] == SYSCALL).then_some(())?;
+        (jump[..2] == instruction).then_some(())?;
 
         let distance = |low: u8| i32::from_le_bytes([low, jump[2], jump[3], jump[4]]);
-        let target = |low: u8| (site + JUMP_LENGTH).wrapping_add_signed(distance(low).into());
+        let target = |low: u8| (site + JUMP_LENGTH).wrapping_add_signed(distance(low).into()) & all_addresses;
         let process = self.host.scheduler.own_carrier().process();
         let patches = self.host.own_patches();
         // One jump's distance must not be made of another's bytes.
@@ -161,13 +168,13 @@ impl World {
             let address = GuestAddr(target(low));
             // The way back must fit in 32 bits too.
             distance(low).unsigned_abs() < i32::MAX as u32 - PAGE_SIZE as u32
-                && (USER_BOTTOM..USER_TOP - PAGE_SIZE).contains(&address)
+                && (USER_BOTTOM..top - PAGE_SIZE).contains(&address)
                 && !self.kernel.is_mapped(space, address)
                 && patches.has_room_at(address.0)
         })?;
         let trampoline = target(low);
         patches.sites.insert(trampoline, site);
-        let trampolines = patches.trampolines_in(process, page_of(trampoline));
+        let trampolines = patches.trampolines_in(process, page_of(trampoline), is_i386);
         jump[..2].copy_from_slice(&[JUMP, low]);
         self.host.tell_before_running(&Message::Overlay(space, page_of(trampoline), &trampolines));
         self.host.tell_before_running(&Message::Overlay(space, page, &code));
@@ -186,11 +193,11 @@ impl Host {
 
     /// Takes a thread that has stopped in a trampoline back to its site, and ends patching if the program can't have it.
     pub fn leave_trampoline(&mut self, carrier: &Carrier) {
-        let (stop, gs_base) = (carrier.stop(), carrier.registers.get().gs_base);
+        let (stop, has_gs_base) = (carrier.stop(), takes_our_gs_base(&carrier.registers.get()));
         // A thread that was running when the first patch was made has yet to get its gs base.
         let is_stuck = rewind(self.own_patches(), carrier)
             && matches!(stop, Stop::Fault(fault) if fault.signal != Signal::SIGILL.number());
-        if is_stuck || gs_base != 0 && !self.own_patches().is_off {
+        if is_stuck || has_gs_base && !self.own_patches().is_off {
             self.end_patching();
         }
     }
@@ -219,11 +226,17 @@ impl Host {
     }
 }
 
+/// Only a 64-bit thread's trampolines need it.
+fn takes_our_gs_base(registers: &Registers) -> bool {
+    registers.gs_base != 0 && !registers.is_i386()
+}
+
 /// Says whether the carrier's thread was in a trampoline.
 fn rewind(patches: &Patches, carrier: &Carrier) -> bool {
     let registers = carrier.registers.get();
     let Some(rip) = patches.site_of(registers.rip) else { return false };
-    carrier.registers.set(Registers { rip, rcx: 0, ..registers });
+    let rcx = if registers.is_i386() { registers.rcx } else { 0 };
+    carrier.registers.set(Registers { rip, rcx, ..registers });
     carrier.set_stop(Stop::Kicked);
     true
 }

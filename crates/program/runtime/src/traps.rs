@@ -9,7 +9,6 @@ use platform::{Fault, LABELS, Stop};
 use crate::carrier::Carrier;
 use crate::entry::{PLAIN_FLAGS, is_in_kernel};
 use crate::link;
-use crate::patches::RT_SIGRETURN;
 use crate::protocol::Message;
 use crate::world::World;
 
@@ -56,7 +55,7 @@ impl World {
         if stop != Stop::Call {
             self.charge(tid);
         }
-        let is_return = registers.rax == RT_SIGRETURN;
+        let is_return = registers.returns_from_handler();
         let is_step = stop == Stop::Call && self.host.scheduler.note_call(tid, is_return);
         if carrier.was_trapped.take() {
             self.count_trap(self.kernel.space_of(tid), &registers);
@@ -97,9 +96,13 @@ impl World {
             return false;
         }
         registers.rflags = registers.rflags & PROGRAMS_FLAGS | PLAIN_FLAGS;
-        let uses_patches = registers.gs_base == 0 && self.host.has_patches();
-        carrier.gs_base_on_host.set(if uses_patches { carrier.gs_base() } else { registers.gs_base });
-        carrier.note_thread(registers.fs_base);
+        if registers.is_i386() {
+            crate::i386::prepare(carrier, &mut registers);
+        } else {
+            let uses_patches = registers.gs_base == 0 && self.host.has_patches();
+            carrier.gs_base_on_host.set(if uses_patches { carrier.gs_base() } else { registers.gs_base });
+            carrier.note_thread(registers.fs_base);
+        }
         carrier.page_ins_before.set(self.host.page_ins);
         carrier.registers.set(registers);
         carrier.floats.set(self.host.floats_to_run(tid));
@@ -129,7 +132,7 @@ impl World {
             match self.page_in(space, GuestAddr(fault.address), needed) {
                 Ok(()) if !fault.is_write() => return Trap::Interrupted,
                 Ok(()) => {
-                    let next = self.next_page_of_host_store(space, registers.rip, GuestAddr(fault.address));
+                    let next = self.next_page_of_host_store(space, registers, GuestAddr(fault.address));
                     return next.map_or(Trap::Interrupted, |page| {
                         self.serve_fault(space, &Fault { address: page.0, ..*fault }, registers)
                     });

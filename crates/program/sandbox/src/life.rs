@@ -342,6 +342,7 @@ fn machine(setup: &Setup, records: &Records) -> Machine {
         capabilities: [records.processor.features.cpuid(1, 0)[3].into(), HWCAP2_FSGSBASE],
         float_state_size: Fpu::SIZE_IN_SIGNAL_FRAME,
         vdso: GuestAddr(platform::layout::VDSO),
+        vdso_of_i386: setup.program.may_be_i386().then(|| platform::VDSO_OF_I386.to_vec()),
     }
 }
 

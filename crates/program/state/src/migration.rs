@@ -8,7 +8,10 @@ type Step = fn(&[u8]) -> Vec<u8>;
 
 /// The kinds whose encoding has changed, each with its steps in order. Fields are encoded one after
 /// another, so the step for a new last field appends that field's bytes.
-const STEPS: &[(Kind, Step)] = &[];
+const STEPS: &[(Kind, Step)] = &[
+    // A thread's registers end with its segments, which are zero for a 64-bit thread.
+    (Kind(10), |registers| [registers, &[0]].concat()),
+];
 
 pub(crate) fn from_version_1(key: RecordKey, value: &[u8]) -> Vec<u8> {
     let steps = STEPS.iter().filter(|(kind, _)| *kind == key.kind);

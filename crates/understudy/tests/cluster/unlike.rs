@@ -129,8 +129,11 @@ fn what_cannot_be_replicated_is_refused_by_name_when_it_is_asked_for() {
     let why = if CpuFeatures::can_be_hidden() { "CPU features (aes, movbe)" } else { "unable to hide" };
     cluster.refused("run picky --cpu-features pni,aes,movbe -- sleep 600", why);
 
-    prepare(&cluster, "echo '.globl _start; _start: hlt' | as --32 -o old.o; ld -m elf_i386 -o old old.o");
-    cluster.refused("run old --copy old:/old -- /old", "32-bit programs are not supported");
+    prepare(
+        &cluster,
+        "echo '.globl _start; _start: hlt' | as --x32 -o odd.o; ld -m elf32_x86_64 -o odd odd.o",
+    );
+    cluster.refused("run odd --copy odd:/odd -- /odd", "nor built for Linux on x86-64 or i386");
 
     cluster.ok("run curious -- sh -c 'cat /dev/kvm; mknod /tmp/kvm c 10 232; cat /tmp/kvm; busybox mount -t tmpfs none /tmp; sleep 600'");
     await_value(

@@ -26,10 +26,19 @@ pub fn files_in(name: &str, extension: &str) -> Vec<PathBuf> {
     files
 }
 
-/// Gives the executable, which is built again only if it is older than the source or a header.
 pub fn compile(source: &Path) -> PathBuf {
+    compile_as(source, "", &[])
+}
+
+/// It is static, which spares a test that restores at every call two dozen restores.
+pub fn compile_for_i386(source: &Path) -> PathBuf {
+    compile_as(source, "32", &["-m32", "-msse2", "-static", "-D_FILE_OFFSET_BITS=64"])
+}
+
+/// Gives the executable, which is built again only if it is older than the source or a header.
+pub fn compile_as(source: &Path, suffix: &str, options: &[&str]) -> PathBuf {
     let built = Path::new(env!("CARGO_TARGET_TMPDIR"));
-    let executable = built.join(source.file_stem().unwrap());
+    let executable = built.join(format!("{}{suffix}", source.file_stem().unwrap().display()));
     let modified =
         |path: &Path| path.metadata().and_then(|about| about.modified()).unwrap_or(SystemTime::UNIX_EPOCH);
     let inputs = files_in("syscalls", "h").into_iter().chain(files_in("sandbox", "h")).chain([source.into()]);
@@ -39,6 +48,7 @@ pub fn compile(source: &Path) -> PathBuf {
         let mut cc = Command::new("cc");
         cc.args(["-O1", "-g", "-pthread", "-I"])
             .arg(folder("syscalls"))
+            .args(options)
             .arg(source)
             .arg("-o")
             .arg(&fresh)

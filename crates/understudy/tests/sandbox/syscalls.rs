@@ -1,18 +1,25 @@
 //! Every case in `tests/syscalls` runs three ways: on Linux, in the sandbox, and in the sandbox with a
-//! restore at every call. The first shows that the case is right about Linux.
+//! restore at every call. The first shows that the case is right about Linux. Each is built for x86-64 and for i386.
 
 use std::path::Path;
 use std::process::{Command, Stdio};
 
 use libtest_mimic::Trial;
 
-use crate::programs::{Running, cases_of, compile, files_in, sandbox_with};
+use crate::programs::{Running, cases_of, compile, compile_as, compile_for_i386, files_in, sandbox_with};
 
 pub fn all() -> Vec<Trial> {
-    let sources = files_in("syscalls", "c");
+    let (sources, only_for_i386) = (files_in("syscalls", "c"), files_in("syscalls/i386", "c"));
+    let builds: [(_, fn(&Path) -> _); _] = [
+        (&sources, compile),
+        (&sources, compile_for_i386),
+        (&only_for_i386, |source| compile_as(source, "32", &["-m32", "-fexceptions"])),
+    ];
+    let builds =
+        builds.iter().flat_map(|&(sources, build)| sources.iter().map(move |source| (source, build)));
     std::thread::scope(|scope| {
         let building: Vec<_> =
-            sources.iter().map(|source| scope.spawn(|| trials_of(&compile(source)))).collect();
+            builds.map(|(source, build)| scope.spawn(move || trials_of(&build(source)))).collect();
         building.into_iter().flat_map(|built| built.join().unwrap()).collect()
     })
 }

@@ -10,6 +10,9 @@ pub const ZMM_LAYOUT: &str = "zmm16_at_";
 /// The feature of a node that guards its sandboxes' kernels against stray writes. No program sees it.
 pub const PROTECTION_KEYS: &str = "ospke";
 
+/// What a host offers without any program seeing it in `cpuid`. So any node can hide these.
+pub const HOST_FEATURES: [&str; 2] = [PROTECTION_KEYS, model::ProgramSpec::I386_FEATURE];
+
 pub(super) fn is_avx512(feature: &str) -> bool {
     feature.starts_with("avx512")
 }
@@ -34,7 +37,7 @@ impl CpuFeatures {
     /// Whether a program sees the same instructions in both.
     pub(crate) fn looks_like(&self, other: &Self) -> bool {
         let [own, others] = [self, other].map(|it| it.parts().0);
-        let is_seen = |name: &&str| *name != PROTECTION_KEYS;
+        let is_seen = |name: &&str| !HOST_FEATURES.contains(name);
         own == others || own.split_whitespace().filter(is_seen).eq(others.split_whitespace().filter(is_seen))
     }
 

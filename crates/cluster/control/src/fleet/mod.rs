@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use cpu::is_avx512;
-pub use cpu::{CpuFeatures, PROTECTION_KEYS, ZMM_LAYOUT};
+pub use cpu::{CpuFeatures, HOST_FEATURES, PROTECTION_KEYS, ZMM_LAYOUT};
 pub use node::{Maintenance, Node, NodeState};
 use records::{Acknowledgements, Dispute};
 use serde::{Deserialize, Serialize};
@@ -195,9 +195,17 @@ impl Fleet {
     ///
     /// Makers save the AVX-512 registers in different layouts, which a program learns once and can't be shielded from.
     /// So those instructions come with one layout, which counts as a feature.
-    pub fn cpu_for(&self, asked: Option<&[String]>) -> CpuFeatures {
+    ///
+    /// To ask for nothing but [`HOST_FEATURES`] is to ask for the default of the nodes that have them.
+    pub fn cpu_for(&self, mut asked: Option<&[String]>) -> CpuFeatures {
+        let is_of_hosts = |name: &String| HOST_FEATURES.contains(&name.as_str());
+        let needed =
+            asked.take_if(|names| !names.is_empty() && names.iter().all(is_of_hosts)).unwrap_or_default();
+        let needed =
+            Vec::from_iter(needed.iter().filter(|name| self.nodes.values().any(|node| node.has(name))));
         let kinds = |hiding: bool| -> BTreeSet<_> {
-            self.nodes.values().filter(|node| node.hides_cpu == hiding).map(|node| &node.cpu).collect()
+            let able = self.nodes.values().filter(|node| needed.iter().all(|name| node.has(name)));
+            able.filter(|node| node.hides_cpu == hiding).map(|node| &node.cpu).collect()
         };
         let (hiding, plain) = (kinds(true), kinds(false));
         let layouts = BTreeSet::from_iter(
@@ -216,8 +224,8 @@ impl Fleet {
             let is_offered = |name: &&str| {
                 layouts.contains(name) || hiding.iter().chain(&plain).any(|kind| kind.has(name))
             };
-            let all_have_keys = hiding.iter().chain(&plain).all(|kind| kind.has(PROTECTION_KEYS));
-            let asked = asked.iter().map(String::as_str).chain(all_have_keys.then_some(PROTECTION_KEYS));
+            let all_have = |name: &&str| hiding.iter().chain(&plain).all(|kind| kind.has(name));
+            let asked = asked.iter().map(String::as_str).chain(HOST_FEATURES.into_iter().filter(all_have));
             return with_layout(asked.filter(is_offered).collect());
         }
         let names = hiding.iter().flat_map(|kind| kind.names());

@@ -15,5 +15,12 @@ pub fn can_hide_cpu_features() -> bool {
 /// The names of this machine's CPU features. A replica can go only where all of its service's are.
 pub fn cpu_features() -> BTreeSet<String> {
     let keys = platform::has_protection_keys().then_some(control::fleet::PROTECTION_KEYS);
-    platform::CpuFeatures::of_machine().names().into_iter().chain(keys).map(String::from).collect()
+    let i386 = platform::can_run_i386().then_some(model::ProgramSpec::I386_FEATURE);
+    platform::CpuFeatures::of_machine()
+        .names()
+        .into_iter()
+        .chain(keys)
+        .chain(i386)
+        .map(String::from)
+        .collect()
 }

@@ -34,6 +34,8 @@ abi::user_struct! {
     }
 }
 
+abi::on_i386! { Request; }
+
 /// A context is named by an address. libaio looks there for a ring, and makes the call when it finds zeros.
 fn io_setup(cx: &mut Call, capacity: u32, to: UserPtr<GuestAddr>) -> Outcome {
     require(cx.read(to)?.is_null() && capacity > 0, Errno::EINVAL)?;
@@ -68,7 +70,7 @@ fn io_submit(cx: &mut Call, name: GuestAddr, count: i64, requests: UserPtr<Guest
         if cx.is_turn_over() {
             return cx.pause(0);
         }
-        match submit(cx, name, requests.at(cx.progress.note as usize)) {
+        match submit(cx, name, requests.at(cx.progress.note as usize, cx.dialect)) {
             Ok(bytes) => {
                 crate::fs::release_claim(cx);
                 cx.spend(bytes + crate::turn::cost::TRANSFER);

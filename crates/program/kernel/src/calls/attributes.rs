@@ -90,8 +90,10 @@ fn change_owner(cx: &mut Call, node: Node, uid: u32, gid: u32) -> Outcome {
     })
 }
 
-fn utime(cx: &mut Call, path: GuestAddr, times: UserPtr<[i64; 2]>) -> Outcome {
-    let times = cx.read_unless_null(times)?.map(|times| times.map(|seconds| TimeSpec { seconds, nanos: 0 }));
+fn utime(cx: &mut Call, path: GuestAddr, times: UserPtr<[isize; 2]>) -> Outcome {
+    let times = cx
+        .read_unless_null(times)?
+        .map(|times| times.map(|seconds| TimeSpec { seconds: seconds as i64, nanos: 0 }));
     change_times(cx, Fd::WORKING_DIRECTORY, path, times, 0)
 }
 

@@ -27,6 +27,8 @@ abi::user_struct! {
     }
 }
 
+abi::on_i386! { Header; Words; }
+
 /// Returns the thread that a header names, and how many words its version has.
 fn read_header(cx: &mut Call, at: UserPtr<Header>) -> Outcome<(Tid, usize)> {
     const VERSIONS: [u32; 3] = [0x1998_0330, 0x2007_1026, 0x2008_0522];

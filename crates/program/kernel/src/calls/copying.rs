@@ -1,11 +1,11 @@
 //! Copying from a file to another descriptor, without a buffer of the program's.
 
-use abi::{Errno, UserPtr};
+use abi::{Errno, FileOffset, UserPtr};
 
 use super::calls;
 use crate::call::{Call, Outcome, Stop, fail, require};
 use crate::file::{Body, Buffer, Fd, FileId, OpenFile, OpenFlags, Ready, Transfer};
-use crate::fs::{CHUNK, STEP, pause_writing};
+use crate::fs::{CHUNK, LARGEST_SMALL_FILE, STEP, pause_writing};
 
 calls![sendfile, copy_file_range];
 
@@ -17,7 +17,7 @@ const CHUNK_COST: u64 = 4 * crate::turn::cost::TRANSFER;
 #[derive(Clone, Copy)]
 struct End {
     file: FileId,
-    offset: UserPtr<i64>,
+    offset: UserPtr<FileOffset>,
 }
 
 impl End {
@@ -26,11 +26,14 @@ impl End {
     }
 }
 
-pub(super) fn read_offset(cx: &mut Call, from: UserPtr<i64>) -> Result<Option<u64>, Errno> {
-    cx.read_unless_null(from)?.map(u64::try_from).transpose().map_err(|_| Errno::EINVAL)
+pub(super) fn read_offset(cx: &mut Call, from: UserPtr<FileOffset>) -> Result<Option<u64>, Errno> {
+    cx.read_unless_null(from)?
+        .map(|offset| u64::try_from(offset.bytes))
+        .transpose()
+        .map_err(|_| Errno::EINVAL)
 }
 
-fn sendfile(cx: &mut Call, to: Fd, from: Fd, offset: UserPtr<i64>, count: u64) -> Outcome {
+fn sendfile(cx: &mut Call, to: Fd, from: Fd, offset: UserPtr<FileOffset>, count: u64) -> Outcome {
     let (source, sink) = source_and_sink(cx, from, to)?;
     require(offset.is_null() || source.body.can_seek(), Errno::ESPIPE)?;
     let is_file = source.body.can_seek() && !matches!(source.body, Body::Directory(_));
@@ -41,9 +44,9 @@ fn sendfile(cx: &mut Call, to: Fd, from: Fd, offset: UserPtr<i64>, count: u64) -
 fn copy_file_range(
     cx: &mut Call,
     from: Fd,
-    from_offset: UserPtr<i64>,
+    from_offset: UserPtr<FileOffset>,
     to: Fd,
-    to_offset: UserPtr<i64>,
+    to_offset: UserPtr<FileOffset>,
     count: u64,
     flags: u32,
 ) -> Outcome {
@@ -124,6 +127,10 @@ fn copy(cx: &mut Call, from: End, to: End, count: u64) -> Outcome {
 fn copy_chunk(cx: &mut Call, from: End, start: u64, to: End, len: u64) -> Outcome {
     let (source, sink) = (cx.kernel.files.open[from.file], cx.kernel.files.open[to.file]);
     let destination = read_offset(cx, to.offset)?;
+    // Nothing may be sent that the offset can't then account for.
+    let is_short = cx.dialect.contains(abi::Dialect::SHORT_SIZES) && !from.offset.is_null();
+    let len = if is_short { len.min(LARGEST_SMALL_FILE.saturating_sub(start)) } else { len };
+    require(len > 0, Errno::EOVERFLOW)?;
     let mut chunk = Buffer::kernel(vec![0; len as usize]);
     if source.body.read(cx, &source, &mut chunk, Transfer { offset: Some(start), nonblocking: true })? == 0 {
         return Ok(0);
@@ -132,12 +139,12 @@ fn copy_chunk(cx: &mut Call, from: End, start: u64, to: End, len: u64) -> Outcom
     let moved =
         sink.body.write(cx, &sink, &mut chunk, Transfer { offset: destination, nonblocking: true })?;
     if let Some(destination) = destination {
-        cx.write(to.offset, &((destination + moved) as i64))?;
+        cx.write(to.offset, &FileOffset { bytes: (destination + moved) as i64 })?;
     }
     let end = start.saturating_add(moved).min(i64::MAX as u64);
     if from.offset.is_null() {
         cx.kernel.files.open[source.id].position = end;
     }
-    cx.write_unless_null(from.offset, &(end as i64))?;
+    cx.write_unless_null(from.offset, &FileOffset { bytes: end as i64 })?;
     Ok(moved)
 }

@@ -108,7 +108,7 @@ fn prepare(cx: &Call, fd: Fd, offset: Option<i64>, flags: u32) -> Result<(OpenFi
     Ok((file, Transfer { offset, nonblocking: file.is_nonblocking() || flags & RWF_NOWAIT != 0 }))
 }
 
-fn lseek(cx: &mut Call, fd: Fd, offset: i64, whence: u32) -> Outcome {
+pub(super) fn lseek(cx: &mut Call, fd: Fd, offset: i64, whence: u32) -> Outcome {
     let file = cx.file(fd)?;
     require(whence <= SEEK_HOLE, Errno::EINVAL)?;
     file.body.seek(cx, &file, offset, whence)
@@ -217,6 +217,8 @@ abi::user_struct! {
         id: i32,
     }
 }
+
+abi::on_i386! { TypedOwner; }
 
 impl From<Target> for TypedOwner {
     fn from(target: Target) -> Self {

@@ -21,6 +21,10 @@ abi::user_struct! {
     }
 }
 
+abi::on_i386! {
+    TimerSpec { nested(interval, value) };
+}
+
 impl From<TimerSetting> for TimerSpec {
     fn from(setting: TimerSetting) -> TimerSpec {
         TimerSpec { interval: setting.interval.into(), value: setting.value.into() }

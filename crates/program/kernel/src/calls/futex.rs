@@ -14,7 +14,7 @@ use crate::{Kernel, Tid};
 
 calls![futex: "locks inherit no priority; no requeueing onto them", set_robust_list, get_robust_list];
 
-const ROBUST_LIST_SIZE: u64 = 24;
+const WORDS_OF_ROBUST_LIST: usize = 3;
 
 /// The fourth argument is a timeout for some operations, and a count for others.
 fn futex(
@@ -176,15 +176,15 @@ fn unlock(cx: &mut Call, word: GuestAddr) -> Outcome {
     Ok(0)
 }
 
-fn set_robust_list(cx: &mut Call, head: GuestAddr, size: u64) -> Outcome {
-    require(size == ROBUST_LIST_SIZE, Errno::EINVAL)?;
+fn set_robust_list(cx: &mut Call, head: GuestAddr, size: usize) -> Outcome {
+    require(size == WORDS_OF_ROBUST_LIST * cx.dialect.word_size(), Errno::EINVAL)?;
     cx.thread_mut().robust_list = head;
     Ok(0)
 }
 
-fn get_robust_list(cx: &mut Call, tid: Tid, head: UserPtr<GuestAddr>, size: UserPtr<u64>) -> Outcome {
+fn get_robust_list(cx: &mut Call, tid: Tid, head: UserPtr<GuestAddr>, size: UserPtr<usize>) -> Outcome {
     let list = cx.kernel.tasks.threads[cx.named_thread(tid)?].robust_list;
-    cx.write(size, &ROBUST_LIST_SIZE)?;
+    cx.write(size, &(WORDS_OF_ROBUST_LIST * cx.dialect.word_size()))?;
     cx.write(head, &list)?;
     Ok(0)
 }

@@ -1,7 +1,6 @@
 //! Who a thread is: its ids, process group, session and users.
 
-use abi::{Errno, UserPtr};
-use zerocopy::IntoBytes;
+use abi::{Errno, OwnerId, UserPtr};
 
 use super::calls;
 use crate::Pid;
@@ -133,23 +132,23 @@ impl Kind for Group {
 }
 
 fn real<K: Kind>(cx: &mut Call) -> Outcome {
-    Ok(K::get(cx).real.into())
+    Ok(cx.dialect.shown_id(K::get(cx).real).into())
 }
 
 fn effective<K: Kind>(cx: &mut Call) -> Outcome {
-    Ok(K::get(cx).effective.into())
+    Ok(cx.dialect.shown_id(K::get(cx).effective).into())
 }
 
 fn get_all<K: Kind>(
     cx: &mut Call,
-    real: UserPtr<u32>,
-    effective: UserPtr<u32>,
-    saved: UserPtr<u32>,
+    real: UserPtr<OwnerId>,
+    effective: UserPtr<OwnerId>,
+    saved: UserPtr<OwnerId>,
 ) -> Outcome {
     let ids = K::get(cx);
-    cx.write(real, &ids.real)?;
-    cx.write(effective, &ids.effective)?;
-    cx.write(saved, &ids.saved)?;
+    for (to, number) in [(real, ids.real), (effective, ids.effective), (saved, ids.saved)] {
+        cx.write(to, &OwnerId { number })?;
+    }
     Ok(0)
 }
 
@@ -191,20 +190,21 @@ fn set_file_system<K: Kind>(cx: &mut Call, id: u32) -> Outcome {
     Ok(old.file_system.into())
 }
 
-fn getgroups(cx: &mut Call, room: i32, to: UserPtr<u32>) -> Outcome {
+fn getgroups(cx: &mut Call, room: i32, to: UserPtr<OwnerId>) -> Outcome {
     let groups = cx.credentials().groups.clone();
     if room != 0 {
         require(room >= groups.len() as i32, Errno::EINVAL)?;
-        cx.write_bytes(to.addr, groups.as_bytes())?;
+        let shown = Vec::from_iter(groups.iter().flat_map(|&number| cx.dialect.encode(OwnerId { number })));
+        cx.write_bytes(to.addr, &shown)?;
     }
     Ok(groups.len() as u64)
 }
 
-fn setgroups(cx: &mut Call, count: u32, from: UserPtr<u32>) -> Outcome {
+fn setgroups(cx: &mut Call, count: u32, from: UserPtr<OwnerId>) -> Outcome {
     require(Group::is_free(cx), Errno::EPERM)?;
     require(count as usize <= MAX_GROUPS, Errno::EINVAL)?;
     cx.require_memory(Errno::ENOMEM)?;
-    let mut groups = cx.read_array(from, count as usize)?;
+    let mut groups = Vec::from_iter(cx.read_array(from, count as usize)?.into_iter().map(|id| id.number));
     groups.sort_unstable();
     cx.thread_mut().credentials.groups = groups;
     Ok(0)

@@ -73,7 +73,7 @@ fn mmap(
     let placement = match flags {
         _ if flags & MAP_FIXED_NOREPLACE != 0 => Placement::Only(addr),
         _ if flags & MAP_FIXED != 0 => Placement::Over(addr),
-        _ if flags & MAP_32BIT != 0 => Placement::Low,
+        _ if flags & MAP_32BIT != 0 && !cx.dialect.is_i386() => Placement::Low,
         // Dynamic linkers give this flag, which has long meant nothing else.
         _ if flags & MAP_DENYWRITE != 0 && addr.is_null() => Placement::Apart,
         _ => Placement::Near(addr),
@@ -334,7 +334,7 @@ fn munlockall(_: &mut Call) -> Outcome {
 fn get_mempolicy(
     cx: &mut Call,
     mode: UserPtr<i32>,
-    nodes: UserPtr<u64>,
+    nodes: UserPtr<usize>,
     _bits: u64,
     _: GuestAddr,
     flags: u32,

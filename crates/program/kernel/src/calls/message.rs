@@ -1,7 +1,5 @@
 //! Sending and receiving on sockets, with names, flags and control messages.
 
-use std::mem::offset_of;
-
 use abi::{Errno, GuestAddr, IoVec, TimeSpec, UserPtr};
 
 use super::socket::{LONGEST_NAME, read_name, write_name};
@@ -46,6 +44,11 @@ abi::user_struct! {
         transferred: u32,
         padding: u32,
     }
+}
+
+abi::on_i386! {
+    Header { word(name), same(name_len), word(pieces, piece_count, control, control_len), same(flags) };
+    BatchEntry { nested(header), same(transferred) };
 }
 
 impl Argument for Flags {
@@ -126,7 +129,7 @@ fn recvmsg(cx: &mut Call, fd: Fd, message: UserPtr<Header>, flags: Flags) -> Out
     cx.write_bytes(header.control, &control.bytes)?;
     cx.write(message, &Header { control_len: control.bytes.len(), flags: report.bits(), ..header })?;
     if !header.name.is_null() {
-        write_name(cx, header.name, (message.addr + offset_of!(Header, name_len) as u64).cast(), &sender)?;
+        write_name(cx, header.name, (message.addr + cx.dialect.word_size() as u64).cast(), &sender)?;
     }
     Ok(length)
 }
@@ -174,7 +177,7 @@ fn each_message(
         if cx.is_turn_over() {
             return cx.pause(0);
         }
-        let entry = batch.at(cx.progress.note as usize).addr;
+        let entry = batch.at(cx.progress.note as usize, cx.dialect).addr;
         let (length, go_on) = match transfer(cx, entry.cast()) {
             Ok(finished) => finished,
             Err(Stop::Pause) => return Err(Stop::Pause),
@@ -183,7 +186,7 @@ fn each_message(
             Err(_) if cx.progress.note > 0 => break,
             Err(stop) => return Err(stop),
         };
-        cx.write((entry + offset_of!(BatchEntry, transferred) as u64).cast(), &(length as u32))?;
+        cx.write((entry + cx.dialect.size_of::<Header>() as u64).cast(), &(length as u32))?;
         cx.spend(length + crate::turn::cost::TRANSFER);
         cx.progress.note += 1;
         cx.progress.done = 0;

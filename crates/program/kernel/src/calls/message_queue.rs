@@ -1,6 +1,6 @@
 //! System V message queues.
 
-use abi::{Errno, GuestAddr, UserPtr};
+use abi::{Converter, Dialect, Errno, GuestAddr, UserData, UserPtr};
 use model::Sysctl;
 
 use super::calls;
@@ -31,6 +31,29 @@ abi::user_struct! {
     }
 }
 
+impl UserData for Status {
+    fn convert(&mut self, with: &mut Converter) {
+        let Self { permissions, sent, received, changed, bytes, count, capacity, sender, receiver, unused } =
+            self;
+        with.nested(permissions);
+        if !with.has(Dialect::OLDEST) {
+            [sent, received, changed].into_iter().for_each(|time| with.same(time));
+            [bytes, count, capacity].into_iter().for_each(|figure| with.word(figure));
+            [sender, receiver].into_iter().for_each(|pid| with.same(pid));
+            return with.word(unused);
+        }
+        with.word(unused);
+        let mut small = [*bytes, *count, *capacity].map(|figure| figure.try_into().unwrap_or(u16::MAX));
+        [sent, received, changed, bytes, &mut *capacity].into_iter().for_each(|figure| with.word(figure));
+        with.same(&mut small);
+        [sender, receiver].into_iter().for_each(|pid| with.short(pid));
+        // The capacity is there twice, and programs set the short one.
+        if small[2] != 0 {
+            *capacity = small[2].into();
+        }
+    }
+}
+
 fn msgget(cx: &mut Call, key: i32, flags: u32) -> Outcome {
     if let Found::Existing(id) = cx.find_resource(Family::Messages, key, flags)? {
         return Ok(id.0 as u64);
@@ -41,10 +64,10 @@ fn msgget(cx: &mut Call, key: i32, flags: u32) -> Outcome {
     Ok(id.0 as u64)
 }
 
-fn msgsnd(cx: &mut Call, id: IpcId, from: UserPtr<i64>, len: usize, flags: u32) -> Outcome {
-    let kind = cx.read(from)?;
+fn msgsnd(cx: &mut Call, id: IpcId, from: UserPtr<isize>, len: usize, flags: u32) -> Outcome {
+    let kind = cx.read(from)? as i64;
     require(len as u64 <= cx.kernel.sysctl(Sysctl::LongestMessage) && kind > 0, Errno::EINVAL)?;
-    let text = cx.read_array(from.at(1).addr.cast(), len)?;
+    let text = cx.read_array(from.at(1, cx.dialect).addr.cast(), len)?;
     let channel = cx.resource(Family::Messages, id, WRITE)?.channel;
     let queue = cx.kernel.system_v.messages.queues[id];
     let (bytes, count) = (queue.bytes + len as u64, queue.count + 1);
@@ -70,7 +93,7 @@ fn msgsnd(cx: &mut Call, id: IpcId, from: UserPtr<i64>, len: usize, flags: u32) 
     Ok(0)
 }
 
-fn msgrcv(cx: &mut Call, id: IpcId, to: UserPtr<i64>, room: i64, wanted: i64, flags: u32) -> Outcome {
+fn msgrcv(cx: &mut Call, id: IpcId, to: UserPtr<isize>, room: i64, wanted: i64, flags: u32) -> Outcome {
     const TRUNCATE: u32 = 0o10000;
     require(flags & COPY == 0 || flags & (NO_WAIT | EXCEPT) == NO_WAIT, Errno::EINVAL)?;
     let room = usize::try_from(room).map_err(|_| Errno::EINVAL)?;
@@ -82,8 +105,8 @@ fn msgrcv(cx: &mut Call, id: IpcId, to: UserPtr<i64>, room: i64, wanted: i64, fl
     };
     require(text.len() <= room || flags & TRUNCATE != 0, Errno::E2BIG)?;
     let len = text.len().min(room);
-    cx.write(to, &kind)?;
-    cx.write_bytes(to.at(1).addr, &text[..len])?;
+    cx.write(to, &(kind as isize))?;
+    cx.write_bytes(to.at(1, cx.dialect).addr, &text[..len])?;
 
     if flags & COPY != 0 {
         return Ok(len as u64);

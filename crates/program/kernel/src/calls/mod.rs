@@ -7,6 +7,7 @@ mod copying;
 mod descriptor;
 mod event;
 mod futex;
+mod i386;
 mod identity;
 mod inotify;
 mod memory;
@@ -34,7 +35,9 @@ mod trace;
 mod wait;
 mod xattr;
 
-pub(crate) use self::table::{Argument, Entry, Handler, calls, descriptor_arguments, dispatch};
+pub use self::i386::support_on_i386;
+pub(crate) use self::i386::translate;
+pub(crate) use self::table::{Argument, Entry, Handler, calls, descriptor_arguments, dispatch, entry};
 pub use self::table::{Support, support};
 
 const FAMILIES: &[&[Entry]] = &[

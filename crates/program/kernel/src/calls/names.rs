@@ -114,34 +114,47 @@ fn renameat2(
 }
 
 fn getdents(cx: &mut Call, fd: Fd, to: GuestAddr, size: u32) -> Outcome {
-    list(cx, fd, to, size, |record, name, kind| {
+    list(cx, fd, (to, size), cx.dialect.word_size(), |record, name, kind| {
         record[..name.len()].copy_from_slice(name);
         record[record.len() - 1] = kind;
     })
 }
 
 fn getdents64(cx: &mut Call, fd: Fd, to: GuestAddr, size: u32) -> Outcome {
-    list(cx, fd, to, size, |record, name, kind| {
+    list(cx, fd, (to, size), size_of::<u64>(), |record, name, kind| {
         record[0] = kind;
         record[1..][..name.len()].copy_from_slice(name);
     })
 }
 
-/// The two formats have the same header and length. `fill` lays out the name and type that follow.
-fn list(cx: &mut Call, fd: Fd, to: GuestAddr, size: u32, fill: fn(&mut [u8], &[u8], u8)) -> Outcome {
-    const HEADER: usize = 18;
+/// Each record starts with two numbers of `width` bytes, and its length. `fill` lays out the name and type that follow.
+fn list(
+    cx: &mut Call,
+    fd: Fd,
+    (to, size): (GuestAddr, u32),
+    width: usize,
+    fill: fn(&mut [u8], &[u8], u8),
+) -> Outcome {
+    let (header, dialect, mut last_start) = (2 * width + size_of::<u16>(), cx.dialect, None);
     let file = cx.file(fd)?;
     let Body::Directory(directory) = file.body else { return fail(Errno::ENOTDIR) };
-    let (mut records, mut position, mut is_full) = (Vec::new(), file.position, false);
+    let (mut records, mut position, mut is_full) = (Vec::<u8>::new(), file.position, false);
     fs::list(cx, directory.0, file.position, |Listed { name, inode, file_type, next }| {
-        let (start, len) = (records.len(), (HEADER + name.len() + 2).next_multiple_of(8));
+        let (start, len) = (records.len(), (header + name.len() + 2).next_multiple_of(width));
+        // Two names may share a short position. One who seeks there had better see the first again than miss the second.
+        if let Some(last) = last_start.replace(start).filter(|_| dialect.is_i386()) {
+            let own = fs::short_position(next) - 1;
+            records[last + width..][..width].copy_from_slice(&own.to_le_bytes()[..width]);
+        }
         is_full = start + len > LONGEST_LISTING.min(size as usize);
         if !is_full {
-            records.extend(
-                [inode, next].into_iter().flat_map(u64::to_le_bytes).chain((len as u16).to_le_bytes()),
-            );
+            let shown_next = if dialect.is_i386() { fs::short_position(next) } else { next };
+            for number in [super::status::shown_inode(dialect, inode), shown_next] {
+                records.extend(&number.to_le_bytes()[..width]);
+            }
+            records.extend((len as u16).to_le_bytes());
             records.resize(start + len, 0);
-            fill(&mut records[start + HEADER..], name, (file_type >> 12) as u8);
+            fill(&mut records[start + header..], name, (file_type >> 12) as u8);
             position = next;
         }
         !is_full

@@ -20,6 +20,8 @@ abi::user_struct! {
     }
 }
 
+abi::on_i386! { OpenHow; }
+
 fn open(cx: &mut Call, path: GuestAddr, flags: OpenFlags, mode: u32) -> Outcome {
     openat(cx, Fd::WORKING_DIRECTORY, path, flags, mode)
 }

@@ -1,6 +1,6 @@
 //! Making pipes, and moving bytes through them on the program's behalf. Where Linux lends pages, we copy.
 
-use abi::{Errno, IoVec, UserPtr};
+use abi::{Errno, FileOffset, IoVec, UserPtr};
 use linux_raw_sys::general::{SPLICE_F_GIFT, SPLICE_F_MORE, SPLICE_F_MOVE, SPLICE_F_NONBLOCK};
 
 use super::calls;
@@ -29,9 +29,9 @@ fn pipe2(cx: &mut Call, ends: UserPtr<[i32; 2]>, flags: OpenFlags) -> Outcome {
 fn splice(
     cx: &mut Call,
     from: Fd,
-    from_offset: UserPtr<i64>,
+    from_offset: UserPtr<FileOffset>,
     to: Fd,
-    to_offset: UserPtr<i64>,
+    to_offset: UserPtr<FileOffset>,
     len: usize,
     flags: u32,
 ) -> Outcome {
@@ -77,7 +77,13 @@ fn can_splice(file: &OpenFile) -> bool {
 }
 
 /// Reads or writes the side of a splice that is no pipe. It waits only if nothing could be moved.
-fn transfer(cx: &mut Call, file: &OpenFile, at: UserPtr<i64>, way: Ready, buffer: &mut Buffer) -> Outcome {
+fn transfer(
+    cx: &mut Call,
+    file: &OpenFile,
+    at: UserPtr<FileOffset>,
+    way: Ready,
+    buffer: &mut Buffer,
+) -> Outcome {
     let offset = read_offset(cx, at)?;
     require(offset.is_none() || file.body.can_seek(), Errno::EINVAL)?;
     let how = Transfer { offset, nonblocking: true };
@@ -89,7 +95,7 @@ fn transfer(cx: &mut Call, file: &OpenFile, at: UserPtr<i64>, way: Ready, buffer
         (Err(Stop::Fail(Errno::EAGAIN)), _) => file.wait_for(cx, way),
         (Ok(count), Some(offset)) => {
             // The bytes have moved, and the caller has to account for them whatever happens here.
-            let _ = cx.write(at, &((offset + count) as i64));
+            let _ = cx.write(at, &FileOffset { bytes: (offset + count) as i64 });
             Ok(count)
         }
         (outcome, _) => outcome,

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use abi::{Errno, GuestAddr, SigSet, TimeSpec, TimeVal, UserPtr};
+use abi::{Errno, GuestAddr, SigSet, TimeSpec, TimeVal, UserData, UserPtr};
 use linux_raw_sys::general::*;
 use state::Moment;
-use zerocopy::{Immutable, IntoBytes};
+use zerocopy::IntoBytes;
 
 use super::calls;
 use crate::call::Stop;
@@ -36,6 +36,12 @@ abi::user_struct! {
         mask: GuestAddr,
         size: u64,
     }
+}
+
+abi::on_i386! {
+    Polled;
+    Event;
+    MaskArgument { word(mask, size) };
 }
 
 /// One look over some descriptors, which gathers what to wait for in case none is ready.
@@ -86,11 +92,7 @@ fn from_millis(timeout: i32) -> Option<Duration> {
 }
 
 /// Tells the program how much of its timeout is left, if the call ends here. As on Linux, that may fail.
-fn leave_time<T: From<Duration> + IntoBytes + Immutable>(
-    cx: &mut Call,
-    to: UserPtr<T>,
-    outcome: Outcome,
-) -> Outcome {
+fn leave_time<T: From<Duration> + UserData>(cx: &mut Call, to: UserPtr<T>, outcome: Outcome) -> Outcome {
     let ends = outcome.is_ok() || cx.is_interrupted() && !matches!(outcome, Err(Stop::Pause));
     if let Some(deadline) = cx.progress.deadline.filter(|_| ends) {
         let _ = cx.write(to, &T::from(deadline - cx.now()));
@@ -130,7 +132,7 @@ fn poll_list(cx: &mut Call, list: UserPtr<Polled>, count: u32, timeout: Option<D
     }
     survey.may_wait = false;
     let end = count.min(start + POLLS_IN_A_TURN);
-    cx.progress.note += poll_piece(cx, &mut survey, list.at(start), end - start)? as u64;
+    cx.progress.note += poll_piece(cx, &mut survey, list.at(start, cx.dialect), end - start)? as u64;
     if end < count {
         return cx.pause(end as u64);
     }
@@ -207,9 +209,10 @@ fn select_sets(cx: &mut Call, count: i32, sets: [UserPtr<u64>; 3], timeout: Opti
     let table_size = cx.highest_descriptor().map_or(0, |fd| fd.0 as usize + 1).max(64).next_power_of_two();
     let count = usize::try_from(count).map_err(|_| Errno::EINVAL)?.min(table_size.max(1024));
     let mut survey = Survey::new(cx, timeout);
-    let mut answers = Vec::new();
+    let (mut answers, bytes) = (Vec::new(), count.div_ceil(8).next_multiple_of(cx.dialect.word_size()));
     for (set, meaning) in sets.into_iter().zip(meanings).filter(|(set, _)| !set.is_null()) {
-        let mut words = cx.read_array(set, count.div_ceil(64))?;
+        let mut words = vec![0u64; count.div_ceil(64)];
+        cx.guest().read(set.addr, &mut words.as_mut_bytes()[..bytes])?;
         for (index, word) in words.iter_mut().enumerate() {
             let asked = std::mem::take(word);
             for bit in (0..64.min(count - index * 64)).filter(|bit| asked >> bit & 1 == 1) {
@@ -221,7 +224,7 @@ fn select_sets(cx: &mut Call, count: i32, sets: [UserPtr<u64>; 3], timeout: Opti
     }
     let found = answers.iter().flat_map(|(_, words)| words).map(|word| word.count_ones() as usize).sum();
     let found = survey.conclude(cx, found)?;
-    answers.iter().try_for_each(|(set, words)| cx.write_bytes(set.addr, words.as_bytes()))?;
+    answers.iter().try_for_each(|(set, words)| cx.write_bytes(set.addr, &words.as_bytes()[..bytes]))?;
     Ok(found)
 }
 

@@ -32,6 +32,10 @@ abi::user_struct! {
     }
 }
 
+abi::on_i386! {
+    Attributes { long(flags, capacity, longest_message, count, reserved) };
+}
+
 fn read_name(cx: &mut Call, from: GuestAddr) -> Result<Vec<u8>, Errno> {
     let name = cx.read_string(from, NAME_MAX + 1)?;
     require(!name.is_empty(), Errno::ENOENT)?;

@@ -101,7 +101,10 @@ fn start(cx: &mut Call, arguments: CloneArguments) -> Outcome {
     // Whoever has killed the caller's group, or the whole program, would miss the child.
     require(!cx.kernel.pending_signals(cx.tid).contains(Signal::SIGKILL), Errno::EINTR)?;
     let signal = i32::try_from(arguments.exit_signal).map_err(|_| Errno::EINVAL)?;
+    let sets_segment = cx.dialect.is_i386() && arguments.flags & u64::from(CLONE_SETTLS) != 0;
+    let segment = || cx.read_thread_segment(GuestAddr(arguments.thread_pointer))?.for_thread();
     let how = Spawn {
+        segment: sets_segment.then(segment).transpose()?,
         flags: arguments.flags,
         exit_signal: (signal != 0).then(|| Signal::new(signal)).transpose()?,
         stack_pointer: arguments.stack + arguments.stack_size,
@@ -184,7 +187,7 @@ fn execveat(
 fn read_strings(cx: &mut Call, list: UserPtr<GuestAddr>) -> Result<Vec<Vec<u8>>, Errno> {
     let (mut strings, mut total) = (Vec::new(), 0);
     while !list.is_null() {
-        let next = cx.read(list.at(strings.len()))?;
+        let next = cx.read(list.at(strings.len(), cx.dialect))?;
         if next.is_null() {
             break;
         }

@@ -42,11 +42,12 @@ fn allowed_cpus(cx: &Call, thread: &Thread) -> u64 {
     }
 }
 
-fn sched_getaffinity(cx: &mut Call, tid: Tid, size: u32, to: UserPtr<u64>) -> Outcome {
-    require(size > 0 && size.is_multiple_of(8), Errno::EINVAL)?;
-    let allowed = allowed_cpus(cx, cx.inspected_thread(tid)?);
-    cx.write(to, &allowed)?;
-    Ok(8)
+fn sched_getaffinity(cx: &mut Call, tid: Tid, size: u32, to: GuestAddr) -> Outcome {
+    require(size > 0 && size.is_multiple_of(cx.dialect.word_size() as u32), Errno::EINVAL)?;
+    let allowed = allowed_cpus(cx, cx.inspected_thread(tid)?).to_le_bytes();
+    let allowed = &allowed[..allowed.len().min(size as usize)];
+    cx.write_bytes(to, allowed)?;
+    Ok(allowed.len() as u64)
 }
 
 fn sched_setaffinity(cx: &mut Call, tid: Tid, size: u32, from: GuestAddr) -> Outcome {
@@ -111,6 +112,8 @@ abi::user_struct! {
         deadline_parameters: [u64; 3],
     }
 }
+
+abi::on_i386! { Attributes; }
 
 fn sched_getattr(cx: &mut Call, tid: Tid, to: UserPtr<Attributes>, room: u32, flags: u32) -> Outcome {
     let size = size_of::<Attributes>() as u32;
@@ -201,7 +204,7 @@ fn getpriority(cx: &mut Call, which: u32, who: i32) -> Outcome {
     Ok((20 - nicest.unwrap_or(0)) as u64)
 }
 
-fn setpriority(cx: &mut Call, which: u32, who: i32, nice: i32) -> Outcome {
+pub(super) fn setpriority(cx: &mut Call, which: u32, who: i32, nice: i32) -> Outcome {
     for tid in chosen_threads(cx, which, who)? {
         require(
             nice >= cx.kernel.tasks.threads[tid].nice || cx.credentials().has(CapabilitySet::SYS_NICE),

@@ -1,6 +1,6 @@
 //! System V shared memory.
 
-use abi::{Errno, GuestAddr, PAGE_SIZE, Protection};
+use abi::{Converter, Dialect, Errno, GuestAddr, PAGE_SIZE, Protection, UserData};
 use model::Sysctl;
 
 use super::calls;
@@ -23,6 +23,40 @@ abi::user_struct! {
         last_user: i32,
         attachments: u64,
         unused: [u64; 2],
+    }
+
+    /// `struct shminfo`.
+    struct Limits {
+        figures: [u64; 5],
+        unused: [u64; 4],
+    }
+}
+
+impl UserData for Status {
+    fn convert(&mut self, with: &mut Converter) {
+        let Self { permissions, size, attached, detached, changed, creator, last_user, attachments, unused } =
+            self;
+        with.nested(permissions);
+        with.bound(size);
+        if with.has(Dialect::OLDEST) {
+            [attached, detached, changed].into_iter().for_each(|time| with.word(time));
+            [creator, last_user].into_iter().for_each(|pid| with.short(pid));
+        } else {
+            [attached, detached, changed].into_iter().for_each(|time| with.same(time));
+            [creator, last_user].into_iter().for_each(|pid| with.same(pid));
+        }
+        with.word(attachments);
+        with.word(unused);
+    }
+}
+
+impl UserData for Limits {
+    fn convert(&mut self, with: &mut Converter) {
+        self.figures[0] = self.figures[0].min(i32::MAX as u64);
+        with.bound(&mut self.figures);
+        if !with.has(Dialect::OLDEST) {
+            with.word(&mut self.unused);
+        }
     }
 }
 
@@ -50,7 +84,7 @@ fn shmget(cx: &mut Call, key: i32, size: u64, flags: u32) -> Outcome {
     Ok(id.0 as u64)
 }
 
-fn shmat(cx: &mut Call, id: IpcId, addr: GuestAddr, flags: u32) -> Outcome {
+pub(super) fn shmat(cx: &mut Call, id: IpcId, addr: GuestAddr, flags: u32) -> Outcome {
     const READ_ONLY: u32 = 0o10000;
     const ROUND: u32 = 0o20000;
     const REMAP: u32 = 0o40000;
@@ -74,7 +108,7 @@ fn shmat(cx: &mut Call, id: IpcId, addr: GuestAddr, flags: u32) -> Outcome {
         Segment { last_user: cx.pid, attached: cx.wall_time().as_secs(), ..segment };
     let contents = Contents::Object(segment.object);
     let view = View { file: segment.file, contents, offset: 0, sharing: Sharing::Shared { may_write } };
-    cx.map(Area { view: Some(view), ..Area::anonymous(range.clone(), protection) })?;
+    cx.map(Area { view: Some(view), ..Area::anonymous(range.clone(), cx.granted(protection)) })?;
     Ok(range.start.0)
 }
 
@@ -105,11 +139,10 @@ fn shmctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome 
     const STAT_ANY_AT: u32 = 15;
     match command {
         INFO => {
-            // `struct shminfo64`.
             let [largest, most, pages] =
                 [Sysctl::LargestSegment, Sysctl::MostSegments, Sysctl::MostSharedPages]
                     .map(|it| cx.kernel.sysctl(it));
-            cx.write(status.cast(), &[largest, 1, most, most, pages, 0, 0, 0, 0])?;
+            cx.write(status.cast(), &Limits { figures: [largest, 1, most, most, pages], unused: [0; 4] })?;
             return Ok(cx.kernel.system_v.last_position(Family::Segment));
         }
         USAGE => {
@@ -118,7 +151,10 @@ fn shmctl(cx: &mut Call, id: IpcId, command: u32, status: GuestAddr) -> Outcome 
             let resident =
                 segments.values().map(|segment| cx.host.object_bytes(segment.object) / PAGE_SIZE).sum();
             // `struct shm_info`.
-            cx.write(status.cast(), &[segments.len() as u64, pages, resident, 0, 0, 0])?;
+            cx.write(
+                status.cast(),
+                &[segments.len() as u64, pages, resident, 0, 0, 0].map(|figure| figure as usize),
+            )?;
             return Ok(cx.kernel.system_v.last_position(Family::Segment));
         }
         STAT_AT | STAT_ANY_AT => {

@@ -1,6 +1,6 @@
 //! System V semaphores.
 
-use abi::{Errno, GuestAddr, TimeSpec, UserPtr};
+use abi::{Converter, Dialect, Errno, GuestAddr, TimeSpec, UserData, UserPtr};
 use model::Sysctl;
 use zerocopy::IntoBytes;
 
@@ -21,6 +21,21 @@ abi::user_struct! {
         operated: [u64; 2],
         changed: [u64; 2],
         size: [u64; 3],
+    }
+}
+
+impl UserData for Status {
+    fn convert(&mut self, with: &mut Converter) {
+        let Self { permissions, operated: [operated, _], changed: [changed, _], size } = self;
+        with.nested(permissions);
+        if with.has(Dialect::OLDEST) {
+            [operated, changed].into_iter().for_each(|time| with.word(time));
+            with.gap(16);
+            with.word(&mut size[0]);
+        } else {
+            [operated, changed].into_iter().for_each(|time| with.same(time));
+            with.word(size);
+        }
     }
 }
 

@@ -30,6 +30,8 @@ calls![
 ];
 
 const SET_SIZE: u64 = size_of::<SigSet>() as u64;
+/// Those that the first `sigprocmask` could name.
+const OLDEST_SIGNALS: SigSet = SigSet { bits: u32::MAX as u64 };
 
 fn rt_sigaction(
     cx: &mut Call,
@@ -39,9 +41,16 @@ fn rt_sigaction(
     size: u64,
 ) -> Outcome {
     require(size == SET_SIZE, Errno::EINVAL)?;
+    let new = cx.read_unless_null(new)?;
+    let before = replace_action(cx, number, new)?;
+    cx.write_unless_null(old, &before)?;
+    Ok(0)
+}
+
+pub(super) fn replace_action(cx: &mut Call, number: i32, new: Option<SigAction>) -> Result<SigAction, Errno> {
     let signal = Signal::new(number)?;
     let before = cx.kernel.signals.action(cx.pid, signal);
-    if let Some(action) = cx.read_unless_null(new)? {
+    if let Some(action) = new {
         require(!SigSet::from(signal).blockable().is_empty(), Errno::EINVAL)?;
         let action = SigAction { mask: action.mask.blockable(), flags: action.flags & 0xffff_ffff, ..action };
         cx.kernel.signals.set_action(cx.pid, signal, action);
@@ -49,8 +58,7 @@ fn rt_sigaction(
             cx.kernel.signals.pending.discard(cx.pid, signal.into());
         }
     }
-    cx.write_unless_null(old, &before)?;
-    Ok(0)
+    Ok(before)
 }
 
 fn rt_sigprocmask(cx: &mut Call, how: u32, new: UserPtr<SigSet>, old: UserPtr<SigSet>, size: u64) -> Outcome {
@@ -60,6 +68,7 @@ fn rt_sigprocmask(cx: &mut Call, how: u32, new: UserPtr<SigSet>, old: UserPtr<Si
         cx.set_mask(match how {
             SIG_BLOCK => before | set,
             SIG_UNBLOCK => before & !set,
+            SIG_SETMASK if cx.dialect.contains(abi::Dialect::OLDEST) => set | before & !OLDEST_SIGNALS,
             SIG_SETMASK => set,
             _ => return fail(Errno::EINVAL),
         });
@@ -84,7 +93,7 @@ fn rt_sigsuspend(cx: &mut Call, mask: UserPtr<SigSet>, size: u64) -> Outcome {
     pause(cx)
 }
 
-fn pause(_: &mut Call) -> Outcome {
+pub(super) fn pause(_: &mut Call) -> Outcome {
     Wait::default().on_signal(OnSignal::Interrupt).block()
 }
 

@@ -1,6 +1,6 @@
 //! Asking about a file, or about the file system.
 
-use abi::{Errno, GuestAddr, PAGE_SIZE, TimeSpec, UserPtr};
+use abi::{Converter, Dialect, Errno, GuestAddr, PAGE_SIZE, TimeSpec, UserData, UserPtr};
 use linux_raw_sys::general::{
     AT_EACCESS, AT_EMPTY_PATH, AT_NO_AUTOMOUNT, AT_STATX_SYNC_TYPE, AT_SYMLINK_NOFOLLOW, EXT4_SUPER_MAGIC,
     PROC_SUPER_MAGIC, STATX__RESERVED, STATX_BASIC_STATS, TMPFS_MAGIC,
@@ -56,6 +56,64 @@ abi::user_struct! {
     }
 }
 
+abi::on_i386! { ExtendedStat; }
+
+impl UserData for FileSystemStat {
+    fn convert(&mut self, with: &mut Converter) {
+        let Self { magic, block_size, blocks, free_blocks, available_blocks, inodes, free_inodes, .. } = self;
+        [magic, block_size].into_iter().for_each(|field| with.word(field));
+        for count in [blocks, free_blocks, available_blocks, inodes, free_inodes] {
+            if with.has(Dialect::SHORT_SIZES) { with.bound(count) } else { with.same(count) }
+        }
+        let Self { id, longest_name, fragment_size, flags, spare, .. } = self;
+        with.same(id);
+        [longest_name, fragment_size, flags].into_iter().chain(spare).for_each(|field| with.word(field));
+    }
+}
+
+/// `struct stat`, or `struct stat64`.
+impl UserData for Stat {
+    fn convert(&mut self, with: &mut Converter) {
+        let Self { device, inode, links, mode, uid, gid, special_device, size, block_size, blocks, .. } =
+            self;
+        let is_small = with.has(Dialect::SHORT_SIZES);
+        let wide = |with: &mut Converter, field: &mut u64| {
+            if is_small { with.word(field) } else { with.same(field) }
+        };
+        let padding = if is_small { 0 } else { 4 };
+        wide(with, device);
+        with.gap(padding);
+        with.word(inode);
+        if is_small {
+            with.short(mode);
+            with.short(links);
+        } else {
+            with.same(mode);
+            with.word(links);
+        }
+        [uid, gid].into_iter().for_each(|id| with.id(id));
+        wide(with, special_device);
+        with.gap(padding);
+        with.size(size);
+        with.word(block_size);
+        wide(with, blocks);
+        [&mut self.accessed, &mut self.modified, &mut self.changed]
+            .into_iter()
+            .for_each(|time| with.nested(time));
+        if is_small { with.gap(8) } else { with.same(inode) }
+    }
+}
+
+fn shown_stat(cx: &Call, node: Node) -> Stat {
+    let status = node.shown_stat(cx.kernel);
+    Stat { inode: shown_inode(cx.dialect, status.inode), ..status }
+}
+
+/// Without large-file support, a 32-bit program's C library refuses any file whose number is larger.
+pub(super) fn shown_inode(dialect: Dialect, inode: u64) -> u64 {
+    if dialect.is_i386() { (inode as u32).into() } else { inode }
+}
+
 fn stat(cx: &mut Call, path: GuestAddr, to: UserPtr<Stat>) -> Outcome {
     newfstatat(cx, Fd::WORKING_DIRECTORY, path, to, 0)
 }
@@ -65,14 +123,14 @@ fn lstat(cx: &mut Call, path: GuestAddr, to: UserPtr<Stat>) -> Outcome {
 }
 
 fn fstat(cx: &mut Call, fd: Fd, to: UserPtr<Stat>) -> Outcome {
-    cx.write(to, &Node::of(cx.kernel, &cx.file_or_path(fd)?).shown_stat(cx.kernel))?;
+    cx.write(to, &shown_stat(cx, Node::of(cx.kernel, &cx.file_or_path(fd)?)))?;
     Ok(0)
 }
 
 fn newfstatat(cx: &mut Call, from: Fd, path: GuestAddr, to: UserPtr<Stat>, flags: u32) -> Outcome {
     require(flags & !STAT_FLAGS == 0, Errno::EINVAL)?;
-    let status = cx.find(from, path, flags)?.shown_stat(cx.kernel);
-    cx.write(to, &status)?;
+    let node = cx.find(from, path, flags)?;
+    cx.write(to, &shown_stat(cx, node))?;
     Ok(0)
 }
 
@@ -85,6 +143,7 @@ fn statx(
     to: UserPtr<ExtendedStat>,
 ) -> Outcome {
     require(flags & !STAT_FLAGS == 0 && mask & STATX__RESERVED == 0, Errno::EINVAL)?;
+    let node = cx.find(from, path, flags)?;
     let Stat {
         device,
         inode,
@@ -100,7 +159,7 @@ fn statx(
         modified,
         changed,
         ..
-    } = cx.find(from, path, flags)?.shown_stat(cx.kernel);
+    } = shown_stat(cx, node);
     let major_and_minor =
         |number: u64| [number >> 8 & 0xfff, number & 0xff | number >> 12 & 0xfff00].map(|part| part as u32);
     let extended = ExtendedStat {

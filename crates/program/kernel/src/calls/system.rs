@@ -28,6 +28,10 @@ abi::user_struct! {
     }
 }
 
+abi::on_i386! {
+    SystemInfo { word(uptime, loads, total_memory, free_memory, other_memory, threads, high_memory, unit); 8 more };
+}
+
 fn uname(cx: &mut Call, to: GuestAddr) -> Outcome {
     let system = &cx.kernel.tasks.system;
     let (hostname, domain) = (&system.hostname[..], system.domain_name.as_deref().unwrap_or(b"(none)"));
@@ -67,12 +71,13 @@ fn read_new_name(cx: &mut Call, from: UserPtr<u8>, len: usize) -> Result<Vec<u8>
 
 fn sysinfo(cx: &mut Call, to: UserPtr<SystemInfo>) -> Outcome {
     let total_memory = cx.host.machine().memory_limit;
+    let unit = if cx.dialect.is_i386() && total_memory > u32::MAX.into() { abi::PAGE_SIZE } else { 1 };
     let info = SystemInfo {
         uptime: (cx.now() - Moment(0)).as_secs() + 1,
-        total_memory,
-        free_memory: total_memory.saturating_sub(cx.memory_used()),
+        total_memory: total_memory / unit,
+        free_memory: total_memory.saturating_sub(cx.memory_used()) / unit,
         threads: cx.kernel.tasks.threads.len() as u64,
-        unit: 1,
+        unit,
         ..SystemInfo::default()
     };
     cx.write(to, &info)?;

@@ -24,17 +24,27 @@ pub(crate) struct Entry {
 /// followed by `: "what it lacks"`.
 macro_rules! calls {
     ($($name:ident $(= $handler:path)? $(: $gaps:literal)?),* $(,)?) => {
-        pub(super) const CALLS: &[$crate::calls::Entry] = &[$($crate::calls::Entry {
-            number: syscalls::x86_64::Sysno::$name,
-            run: |cx, arguments| $crate::calls::Handler::run(calls!(@handler $name $($handler)?), cx, arguments),
-            forms: || $crate::calls::Handler::forms(calls!(@handler $name $($handler)?)),
-            gaps: concat!($($gaps)?),
-        }),*];
+        pub(super) const CALLS: &[$crate::calls::Entry] = &[$($crate::calls::entry!($name $(= $handler)? $(: $gaps)?)),*];
+    };
+}
+
+macro_rules! entry {
+    ($name:ident $(= $handler:path)? $(: $gaps:literal)?) => {
+        const {
+            $crate::calls::Entry {
+                number: syscalls::x86_64::Sysno::$name,
+                run: |cx, arguments| {
+                    $crate::calls::Handler::run($crate::calls::entry!(@handler $name $($handler)?), cx, arguments)
+                },
+                forms: || $crate::calls::Handler::forms($crate::calls::entry!(@handler $name $($handler)?)),
+                gaps: concat!($($gaps)?),
+            }
+        }
     };
     (@handler $name:ident) => { $name };
     (@handler $name:ident $handler:path) => { $handler };
 }
-pub(crate) use calls;
+pub(crate) use {calls, entry};
 
 static BY_NUMBER: LazyLock<Vec<Option<&Entry>>> = LazyLock::new(|| {
     let mut table = vec![None; Sysno::last().id() as usize + 1];
@@ -48,24 +58,38 @@ static BY_NUMBER: LazyLock<Vec<Option<&Entry>>> = LazyLock::new(|| {
     table
 });
 
+pub(super) fn entry_of(number: u32) -> Option<&'static Entry> {
+    *BY_NUMBER.get(number as usize)?
+}
+
 /// Makes the call that the thread's registers describe.
 pub(crate) fn dispatch(cx: &mut Call) -> Outcome {
     let registers = &cx.kernel.tasks.registers[cx.tid];
-    let (number, arguments) = (registers.rax as u32, registers.call_arguments());
-    let Some(Some(entry)) = BY_NUMBER.get(number as usize) else {
-        cx.kernel.tasks.note_unsupported(call_name(number));
-        tracing::trace!(target: "calls", "[pid {:5}] {}(...) = -1 ENOSYS (not supported)", cx.tid.0, call_name(number));
-        return fail(Errno::ENOSYS);
+    let (number, arguments) = (registers.call_number(), registers.call_arguments());
+    cx.dialect = registers.dialect();
+    let handler = match registers.is_i386() {
+        true => super::i386::handler(registers),
+        false => entry_of(number).map(|entry| (entry, None)),
     };
+    let Some((entry, other_name)) = handler else { return fail(cx.refuse_call(call_name(number))) };
     if tracing::enabled!(target: "calls", tracing::Level::TRACE) {
-        return trace::run(cx, entry, arguments);
+        return trace::run(cx, other_name.map_or(entry.number.name(), |call| call.name()), entry, arguments);
     }
     (entry.run)(cx, arguments)
 }
 
+impl Call<'_> {
+    /// Gives the error for a call that is not supported.
+    pub fn refuse_call(&mut self, name: String) -> Errno {
+        tracing::trace!(target: "calls", "[pid {:5}] {name}(...) = -1 ENOSYS (not supported)", self.tid.0);
+        self.kernel.tasks.note_unsupported(name);
+        Errno::ENOSYS
+    }
+}
+
 /// Those arguments of the call in some registers that its handler takes as descriptors.
 pub(crate) fn descriptor_arguments(registers: &Registers) -> impl Iterator<Item = Fd> + use<> {
-    let entry = BY_NUMBER.get(registers.rax as u32 as usize).copied().flatten();
+    let entry = entry_of(registers.call_number());
     let arguments = entry.map_or(&[][..], |entry| (entry.forms)()).iter().zip(registers.call_arguments());
     arguments.filter(|(form, _)| matches!(form, Form::Descriptor)).map(|(_, value)| Fd::from_register(value))
 }
@@ -108,9 +132,9 @@ macro_rules! arguments {
 }
 
 arguments! {
-    u64 = |value| value, Form::Long;
+    u64 = |value| value, Form::Size;
     i64 = |value| value as i64, Form::Long;
-    usize = |value| value as usize, Form::Long;
+    usize = |value| value as usize, Form::Size;
     u32 = |value| value as u32, Form::Unsigned;
     i32 = |value| value as i32, Form::Int;
     GuestAddr = GuestAddr, Form::Pointer;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use abi::{Errno, TimeSpec, TimeVal, UserPtr};
+use abi::{Converter, Dialect, Errno, TimeSpec, TimeVal, UserData, UserPtr};
 use linux_raw_sys::general::{CLOCK_MONOTONIC, CLOCK_REALTIME, TIMER_ABSTIME};
 use state::Moment;
 
@@ -37,9 +37,9 @@ fn gettimeofday(cx: &mut Call, to: UserPtr<TimeVal>, zone: UserPtr<[i32; 2]>) ->
     Ok(0)
 }
 
-fn time(cx: &mut Call, to: UserPtr<u64>) -> Outcome {
+fn time(cx: &mut Call, to: UserPtr<usize>) -> Outcome {
     let seconds = cx.wall_time().as_secs();
-    cx.write_unless_null(to, &seconds)?;
+    cx.write_unless_null(to, &(seconds as usize))?;
     Ok(seconds)
 }
 
@@ -64,6 +64,17 @@ abi::user_struct! {
         time: TimeVal,
         tick_micros: u64,
         pulse_statistics: [u64; 14],
+    }
+}
+
+impl UserData for Adjustment {
+    fn convert(&mut self, with: &mut Converter) {
+        if with.has(Dialect::SHORT_TIMES) {
+            with.word(self);
+            with.gap(24);
+        } else {
+            with.same(self);
+        }
     }
 }
 

@@ -39,6 +39,10 @@ abi::user_struct! {
     }
 }
 
+abi::on_i386! {
+    Event { word(value), same(signal, notify, thread) };
+}
+
 impl Setting {
     fn new(interval: Duration, remaining: Duration) -> Setting {
         Setting { interval, remaining: (!remaining.is_zero()).then_some(remaining) }

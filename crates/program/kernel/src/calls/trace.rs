@@ -11,7 +11,7 @@ use super::Entry;
 use crate::call::{Call, Outcome, Stop};
 
 const MAX_BYTES_SHOWN: u64 = 32;
-const MAX_WORDS_SHOWN: u64 = 32;
+const MAX_WORDS_SHOWN: usize = 32;
 const LONGEST_TEXT: usize = 4096;
 
 type Names = &'static [(u32, &'static str)];
@@ -21,6 +21,8 @@ pub(crate) enum Form {
     Int,
     Unsigned,
     Long,
+    /// An `unsigned long`.
+    Size,
     Hex,
     Octal,
     Pointer,
@@ -137,7 +139,7 @@ fn forms(call: Sysno) -> &'static [Form] {
 }
 
 /// Makes a call, and prints it. One that blocks is printed when it first does, and again when it ends.
-pub(super) fn run(cx: &mut Call, entry: &Entry, arguments: [u64; 6]) -> Outcome {
+pub(super) fn run(cx: &mut Call, name: &str, entry: &Entry, arguments: [u64; 6]) -> Outcome {
     let (tid, call, known) = (cx.tid.0, entry.number, forms(entry.number));
     let forms = (entry.forms)().iter().enumerate().map(|(at, form)| (at, *known.get(at).unwrap_or(form)));
     // The call may unmap what its arguments point at.
@@ -159,7 +161,7 @@ pub(super) fn run(cx: &mut Call, entry: &Entry, arguments: [u64; 6]) -> Outcome 
         Err(Stop::Diverted) if matches!(call, Sysno::execve | Sysno::execveat) => ") = 0".into(),
         Err(Stop::Diverted) => ") = ?".into(),
     };
-    tracing::trace!(target: "calls", "[pid {tid:5}] {call}({}{ending}", shown.join(", "));
+    tracing::trace!(target: "calls", "[pid {tid:5}] {name}({}{ending}", shown.join(", "));
     outcome
 }
 
@@ -170,7 +172,7 @@ fn show(cx: &mut Call, form: Form, values: &[u64]) -> String {
         Form::Descriptor if value as i32 == AT_FDCWD => Some("AT_FDCWD".into()),
         Form::Int | Form::Descriptor => Some((value as i32).to_string()),
         Form::Unsigned => Some((value as u32).to_string()),
-        Form::Long => Some((value as i64).to_string()),
+        Form::Long | Form::Size => Some((value as i64).to_string()),
         Form::Hex => Some(hex(value)),
         Form::Octal => Some(format!("0{:02o}", value as u32)),
         Form::Pointer | Form::Filled => None,
@@ -206,7 +208,7 @@ fn quote(bytes: &[u8]) -> String {
 fn words(cx: &mut Call, list: GuestAddr) -> Option<String> {
     let mut words = Vec::new();
     for index in 0..MAX_WORDS_SHOWN {
-        match cx.read(GuestAddr(list.0.checked_add(8 * index)?).cast::<u64>()).ok()? {
+        match cx.read(list.cast::<GuestAddr>().at(index, cx.dialect)).ok()?.0 {
             0 => return Some(format!("[{}]", words.join(", "))),
             word => words.push(show(cx, Form::Text, &[word])),
         }

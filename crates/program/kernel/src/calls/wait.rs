@@ -30,6 +30,10 @@ abi::user_struct! {
     }
 }
 
+abi::on_i386! {
+    Usage { nested(user, system), long(resident_kilobytes, counters) };
+}
+
 #[derive(Clone, Copy)]
 enum Which {
     Any,
@@ -164,9 +168,9 @@ fn getrusage(cx: &mut Call, who: i32, to: UserPtr<Usage>) -> Outcome {
     Ok(0)
 }
 
-fn times(cx: &mut Call, to: UserPtr<[u64; 4]>) -> Outcome {
+fn times(cx: &mut Call, to: UserPtr<[usize; 4]>) -> Outcome {
     let ticks = |span: Duration| span.as_millis() as u64 / 10;
     let (own, children) = (cx.read_clock(Clock::Process(cx.pid)), cx.process().children_run_time);
-    cx.write_unless_null(to, &[ticks(own), 0, ticks(children), 0])?;
+    cx.write_unless_null(to, &[ticks(own), 0, ticks(children), 0].map(|count| count as usize))?;
     Ok(ticks(cx.now() - state::Moment(0)))
 }

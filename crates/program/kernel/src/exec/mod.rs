@@ -4,7 +4,7 @@
 mod elf;
 mod stack;
 
-use abi::{Errno, Registers, SigStack, Signal};
+use abi::{Errno, Registers, Segments, SigStack, Signal};
 use linux_raw_sys::general::{AT_FDCWD, S_ISGID, S_ISUID, S_IXGRP};
 
 pub(crate) use self::stack::grow_stack;
@@ -32,6 +32,13 @@ pub(crate) struct Program {
     pub environment: Vec<Vec<u8>>,
     /// Whether to fail with `EAGAIN` while a large base file is prepared, and not pin it on the spot.
     pub may_wait: bool,
+}
+
+/// How a program that has been loaded begins.
+struct Start {
+    registers: Registers,
+    credentials: Credentials,
+    personality: Personality,
 }
 
 /// An open file that is to be run.
@@ -102,7 +109,8 @@ impl Call<'_> {
         self.space = self.create_space();
         let loaded = load(self, program, &name, 0);
         let new_space = std::mem::replace(&mut self.space, old_space);
-        let (registers, credentials) = loaded.inspect_err(|_| self.leave_space(new_space))?;
+        let Start { registers, credentials, personality } =
+            loaded.inspect_err(|_| self.leave_space(new_space))?;
 
         self.end_other_threads();
         self.release_futexes();
@@ -121,9 +129,7 @@ impl Call<'_> {
         (process.has_executed, process.undumpable, process.exit_signal) =
             (true, is_borrowed, Some(Signal::SIGCHLD));
 
-        // Linux lets no 64-bit program start with readable memory executable.
-        let lost = if is_borrowed { Personality::UNSAFE } else { Personality::READ_IMPLIES_EXECUTE };
-        self.set_personality(self.personality() - lost);
+        self.set_personality(personality);
         self.unshare_table();
         self.close_range(Descriptors::ALL, true);
         self.kernel.signals.reset_handlers(self.pid);
@@ -134,24 +140,21 @@ impl Call<'_> {
 }
 
 /// Loads a program into the caller's empty space, going through the interpreters of scripts.
-fn load(
-    cx: &mut Call,
-    program: Program,
-    name: &[u8],
-    depth: usize,
-) -> Result<(Registers, Credentials), Errno> {
+fn load(cx: &mut Call, program: Program, name: &[u8], depth: usize) -> Result<Start, Errno> {
     require(depth <= DEEPEST_SCRIPT, Errno::ELOOP)?;
     Binary::with(cx, (program.directory, &program.path, program.flags), program.may_wait, |cx, binary| {
         let start = binary.read(cx, 0, FIRST_LINE)?;
         let Some(line) = start.strip_prefix(b"#!") else {
-            stack::create(cx)?;
-            let loaded = elf::load_program(cx, binary)?;
-            let credentials = binary.credentials(cx);
+            let (credentials, mut personality) = (binary.credentials(cx), cx.personality());
+            if credentials.is_borrowed() {
+                personality -= Personality::UNSAFE;
+            }
+            let loaded = elf::load_program(cx, binary, &mut personality)?;
             let rsp = stack::fill(cx, &program, name, &loaded, &credentials)?.0;
-            return Ok((
-                Registers { rip: loaded.first_instruction.0, rsp, ..Registers::default() },
-                credentials,
-            ));
+            let segments = if loaded.is_i386 { Segments::of_i386([0; 2]) } else { Segments::default() };
+            let registers =
+                Registers { rip: loaded.first_instruction.0, rsp, segments, ..Registers::default() };
+            return Ok(Start { registers, credentials, personality });
         };
         let mut arguments = interpreter_line(line)?;
         let path = arguments[0].clone();

@@ -1,6 +1,6 @@
 //! A new program's stack: its arguments, environment and auxiliary vector.
 
-use abi::{Errno, GuestAddr, PAGE_SIZE, Protection, USER_TOP};
+use abi::{Errno, GuestAddr, PAGE_SIZE, Protection, USER_TOP, i386};
 use linux_raw_sys::auxvec::*;
 use linux_raw_sys::general::RLIMIT_STACK;
 use zerocopy::IntoBytes;
@@ -17,21 +17,23 @@ const STACK_SIZES: std::ops::RangeInclusive<u64> = 256 << 10..=1 << 30;
 const LEAST_GUARD: u64 = 1 << 20;
 /// What a signal frame takes besides the floating-point state.
 const SIGNAL_FRAME: u64 = 1024;
-const PROGRAM_HEADER_SIZE: u64 = 56;
 const TICKS_PER_SECOND: u64 = 100;
+/// Where a 32-bit program is to make its system calls.
+const AT_SYSINFO: u32 = 32;
 
-/// A random multiple of 2 MiB, below 128 GiB.
-pub(super) fn random_slide(cx: &mut Call) -> u64 {
+/// A random multiple of 2 MiB: below 128 GiB, or 32 MiB if addresses end before [`USER_TOP`].
+pub(super) fn random_slide(cx: &mut Call, top: GuestAddr) -> u64 {
     let mut slide = 0u16;
     if !cx.process().has_fixed_layout {
         cx.host.fill_random(slide.as_mut_bytes());
     }
-    u64::from(slide) << 21
+    u64::from(if top < USER_TOP { slide % 16 } else { slide }) << 21
 }
 
-pub(super) fn create(cx: &mut Call) -> Result<(), Errno> {
+/// `top` is where the space's addresses are to end.
+pub(super) fn create(cx: &mut Call, top: GuestAddr) -> Result<(), Errno> {
     let size = cx.limit(RLIMIT_STACK).clamp(*STACK_SIZES.start(), *STACK_SIZES.end());
-    let top = USER_TOP - (1 << 21) - random_slide(cx);
+    let top = top - (1 << 21) - random_slide(cx, top);
     let stack = (top - size).page_floor()..top;
     cx.kernel.memory.spaces[cx.space].stack = stack.clone();
     cx.map(Area::anonymous(stack, Protection::READ | Protection::WRITE))
@@ -65,13 +67,17 @@ pub(super) fn fill(
     let name = top.push(cx, &[name, &[0]].concat())?;
     let (environment, environment_start) = top.push_strings(cx, &program.environment)?;
     let (arguments, arguments_start) = top.push_strings(cx, &program.arguments)?;
-    let platform = top.push(cx, b"x86_64\0")?;
+    let platform = top.push(cx, if loaded.is_i386 { b"i686\0" } else { b"x86_64\0" })?;
     let mut seed = [0; 16];
     cx.host.fill_random(&mut seed);
     let seed = top.push(cx, &seed)?;
 
     let machine = cx.host.machine();
-    let vdso = (!machine.vdso.is_null()).then_some((AT_SYSINFO_EHDR, machine.vdso.0));
+    let vdso = match machine.vdso {
+        _ if loaded.is_i386 => vec![(AT_SYSINFO, i386::CALL), (AT_SYSINFO_EHDR, i386::TOP.0)],
+        GuestAddr(0) => Vec::new(),
+        GuestAddr(vdso) => vec![(AT_SYSINFO_EHDR, vdso)],
+    };
     let facts = vdso.into_iter().chain([
         (AT_MINSIGSTKSZ, machine.float_state_size as u64 + SIGNAL_FRAME),
         (AT_HWCAP, machine.capabilities[0]),
@@ -79,7 +85,7 @@ pub(super) fn fill(
         (AT_PAGESZ, PAGE_SIZE),
         (AT_CLKTCK, TICKS_PER_SECOND),
         (AT_PHDR, loaded.headers.0),
-        (AT_PHENT, PROGRAM_HEADER_SIZE),
+        (AT_PHENT, loaded.header_size),
         (AT_PHNUM, loaded.header_count),
         (AT_BASE, loaded.linker_base.0),
         (AT_FLAGS, 0),
@@ -98,8 +104,9 @@ pub(super) fn fill(
 
     let words =
         [&[arguments.len() as u64][..], &arguments, &[0], &environment, &[0], facts.as_flattened()].concat();
-    top.next = GuestAddr((top.next - words.as_bytes().len() as u64).0 & !15) + words.as_bytes().len() as u64;
-    let pointer = top.push(cx, words.as_bytes())?;
+    let words = cx.kernel.memory.spaces[cx.space].words(&words);
+    top.next = GuestAddr((top.next - words.len() as u64).0 & !15) + words.len() as u64;
+    let pointer = top.push(cx, &words)?;
 
     let space = &mut cx.kernel.memory.spaces[cx.space];
     space.arguments = arguments_start..environment_start;

@@ -54,7 +54,7 @@ impl Call<'_> {
     fn kept_arguments(&self) -> SmallVec<[Fd; 2]> {
         let registers = &self.kernel.tasks.registers[self.tid];
         // One that lingers has given up its number already.
-        let is_closing = registers.rax as i32 == Sysno::close.id();
+        let is_closing = registers.call_number() as i32 == Sysno::close.id();
         descriptor_arguments(registers).filter(|_| !is_closing).collect()
     }
 

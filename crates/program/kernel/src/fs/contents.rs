@@ -17,6 +17,8 @@ use crate::memory::{Area, SpaceId, View};
 
 /// Well inside an object, even with a mapping that runs past the end.
 pub(super) const LARGEST_FILE: u64 = 1 << 46;
+/// The most for a 32-bit program that opens a file without `O_LARGEFILE`.
+pub(crate) const LARGEST_SMALL_FILE: u64 = i32::MAX as u64;
 /// How much is copied at a time.
 pub(crate) const CHUNK: usize = 64 << 10;
 /// A longer transfer pauses after each step, so that epochs and other threads go on meanwhile.

@@ -23,6 +23,18 @@ pub(crate) struct Listed<'a> {
     pub next: u64,
 }
 
+/// A 32-bit program's positions have 31 bits. Those from here on are the upper halves of names' hashes.
+const FIRST_SHORT_HASH: u64 = super::tree::COOKIE_MARK >> 32;
+
+/// The first short position that is not before this one.
+pub(crate) fn short_position(position: u64) -> u64 {
+    if position < FIRST_SHORT_HASH { position } else { position.div_ceil(1 << 32).max(FIRST_SHORT_HASH) }
+}
+
+pub(crate) fn long_position(short: i64) -> i64 {
+    if (FIRST_SHORT_HASH as i64..1 << 31).contains(&short) { short << 32 } else { short }
+}
+
 /// Shows a directory's entries from a position on, until `take` refuses one.
 pub(crate) fn list(
     cx: &mut Call,

@@ -112,6 +112,10 @@ abi::user_struct! {
     }
 }
 
+abi::on_i386! {
+    Request { same(kind, whence), size(start, len), same(pid) };
+}
+
 impl Lock {
     fn conflicts_with(&self, other: &Lock) -> bool {
         let is_flock = |lock: &Lock| matches!(lock.owner, Owner::Flock(_));

@@ -32,10 +32,10 @@ use state::{Table, Weighed};
 
 pub use self::base::{Base, BaseEntry, BaseKind, Blob};
 pub(crate) use self::claims::{await_writers, pause_writing, release_claim};
-pub(crate) use self::contents::{CHUNK, STEP, allocate, punch_hole, resize, zero_range};
+pub(crate) use self::contents::{CHUNK, LARGEST_SMALL_FILE, STEP, allocate, punch_hole, resize, zero_range};
 pub(crate) use self::context::{ContextId, first_context, inherit_context, release_context};
 pub(crate) use self::device::{Device, DeviceFile};
-pub(crate) use self::directory::{DirectoryFile, Listed, list};
+pub(crate) use self::directory::{DirectoryFile, Listed, list, long_position, short_position};
 pub(crate) use self::dnotify::watch_directory;
 pub use self::export::{ExportedFile, ExportedKind};
 pub(crate) use self::import::copy_in;

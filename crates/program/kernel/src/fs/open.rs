@@ -56,7 +56,10 @@ pub(crate) fn open(
     mode: u32,
     restrictions: Restrictions,
 ) -> Outcome<Fd> {
-    let mut flags = flags & OpenFlags::all() | OpenFlags::LARGE_FILE;
+    let mut flags = flags & OpenFlags::all();
+    if !cx.dialect.contains(abi::Dialect::SHORT_SIZES) {
+        flags |= OpenFlags::LARGE_FILE;
+    }
     if flags.contains(OpenFlags::PATH) {
         flags &= USABLE_WITH_PATH;
     }
@@ -145,6 +148,9 @@ fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
         (_, S_IFDIR) => Body::Directory(DirectoryFile(node)),
         (Node::Inode(id), S_IFREG) => {
             require(!access.contains(Access::WRITE) || !is_running(cx.kernel, id), Errno::ETXTBSY)?;
+            let is_in_reach =
+                flags.contains(OpenFlags::LARGE_FILE) || status.size <= super::LARGEST_SMALL_FILE;
+            require(is_in_reach, Errno::EOVERFLOW)?;
             if flags.contains(OpenFlags::TRUNCATE) {
                 await_writers(cx, id)?;
                 resize(cx, id, 0)?;

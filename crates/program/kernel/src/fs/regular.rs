@@ -6,7 +6,7 @@ use linux_raw_sys::ioctl::FIONREAD;
 use serde::{Deserialize, Serialize};
 
 use super::claims::{Claim, await_position, await_writers};
-use super::contents::{self, CHUNK, LARGEST_FILE, STEP};
+use super::contents::{self, CHUNK, LARGEST_FILE, LARGEST_SMALL_FILE, STEP};
 use super::inode::Data;
 use super::{InodeId, Node, report};
 use crate::Kernel;
@@ -118,10 +118,14 @@ impl FileOps for RegularFile {
             Some(offset) => offset + cx.progress.done,
             None => file.position,
         };
-        if cx.progress.done > 0 && start >= cx.limit(RLIMIT_FSIZE).min(LARGEST_FILE) {
+        let largest =
+            if file.flags.contains(OpenFlags::LARGE_FILE) { LARGEST_FILE } else { LARGEST_SMALL_FILE };
+        if cx.progress.done > 0 && start >= cx.limit(RLIMIT_FSIZE).min(largest) {
             return Ok(cx.progress.done);
         }
-        let len = contents::room_from(cx, start)?.min(buffer.remaining() as u64);
+        let room = contents::room_from(cx, start)?.min(largest.saturating_sub(start));
+        crate::call::require(room > 0, Errno::EFBIG)?;
+        let len = room.min(buffer.remaining() as u64);
         let moved = transfer(cx, start, len, |cx, offset, chunk| {
             let count = buffer.take(&mut cx.guest(), chunk)?;
             contents::write_at(cx, self.0, offset, &chunk[..count]).map(|()| count)

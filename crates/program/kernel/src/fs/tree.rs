@@ -18,7 +18,7 @@ use super::inode::Data;
 use super::{Base, Inode, InodeId, Kind, Timestamp};
 
 /// Set in every cookie, which keeps them clear of the positions of `.` and `..`.
-const COOKIE_MARK: u64 = 1 << 62;
+pub(super) const COOKIE_MARK: u64 = 1 << 62;
 /// Names with the same hash take the first free cookie among this many.
 const COOKIES_FOR_A_HASH: u64 = 256;
 

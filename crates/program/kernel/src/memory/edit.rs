@@ -89,23 +89,28 @@ impl Call<'_> {
     pub fn place(&mut self, placement: Placement, len: u64) -> Result<Range<GuestAddr>, Errno> {
         let len = page_range(GuestAddr(0), len)?.end.0;
         let memory = &mut self.kernel.memory;
-        let (stack, mapped_bytes) =
-            (memory.spaces[self.space].stack.start, memory.spaces[self.space].mapped_bytes);
+        let space = &memory.spaces[self.space];
+        let (stack, top, mapped_bytes) = (space.stack.start, space.top(), space.mapped_bytes);
         let is_free = |memory: &Memory, start| {
-            page_range(start, len).is_ok_and(|range| memory.is_free(self.space, &range))
+            page_range(start, len).is_ok_and(|range| range.end <= top && memory.is_free(self.space, &range))
         };
         let start = match placement {
             Placement::Over(start) | Placement::Only(start) => Some(start),
             Placement::Near(hint) if hint >= USER_BOTTOM && is_free(memory, hint.page_floor()) => {
                 Some(hint.page_floor())
             }
-            Placement::Apart if let Some(start) = memory.lonely_gap(self.space, len) => Some(start),
+            Placement::Apart
+                if let Some(start) = memory.lonely_gap(self.space, len).filter(|&it| it < top) =>
+            {
+                Some(start)
+            }
             Placement::Near(_) | Placement::Apart => {
                 memory.next_gap(self.space, USER_BOTTOM..stack - STACK_GUARD, len)
             }
             Placement::Low => memory.highest_gap(self.space, LOW_MEMORY, len),
         };
         let range = page_range(start.ok_or(Errno::ENOMEM)?, len)?;
+        require(range.end <= top, Errno::ENOMEM)?;
         require(range.start >= USER_BOTTOM, Errno::EPERM)?;
         require(!matches!(placement, Placement::Only(_)) || is_free(memory, range.start), Errno::EEXIST)?;
         let replaced: u64 = memory.parts(self.space, &range).iter().map(Area::len).sum();

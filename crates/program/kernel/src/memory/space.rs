@@ -1,12 +1,32 @@
 //! The life of an address space.
 
-use abi::GuestAddr;
+use abi::{GuestAddr, USER_TOP, i386};
 
 use super::{Area, Memory, OnFork, Space, SpaceId};
 use crate::call::Call;
 
 /// Bounds the areas of all spaces together, since each fork copies a map.
 const MAX_AREAS_IN_ALL: usize = 1 << 20;
+
+impl Space {
+    /// Where the addresses of a 32-bit program end that has asked for three gigabytes.
+    pub const TOP_OF_OLD_I386: GuestAddr = GuestAddr(3 << 30);
+
+    /// Where its addresses end. The stack lies just below that.
+    pub fn top(&self) -> GuestAddr {
+        [Self::TOP_OF_OLD_I386, i386::TOP].into_iter().find(|&top| self.stack.end <= top).unwrap_or(USER_TOP)
+    }
+
+    pub fn dialect(&self) -> abi::Dialect {
+        if self.top() < USER_TOP { abi::Dialect::I386 } else { abi::Dialect::empty() }
+    }
+
+    /// Numbers as its program has `long`s in memory.
+    pub fn words(&self, numbers: &[u64]) -> Vec<u8> {
+        let size = self.dialect().word_size();
+        numbers.iter().flat_map(|number| number.to_le_bytes().into_iter().take(size)).collect()
+    }
+}
 
 impl Memory {
     pub fn has_room_to_fork(&self) -> bool {
@@ -55,6 +75,7 @@ impl Call<'_> {
         }
         self.kernel.memory.aio.destroy(space, 0..=u64::MAX);
         self.kernel.memory.gaps.forget(space);
+        self.kernel.tasks.segments.forget_space(space);
         self.host.drop_space(space);
         self.host.drop_object(space.object());
         let executable = self.kernel.memory.spaces.remove(&space).and_then(|space| space.executable);

@@ -1,6 +1,6 @@
 //! Control messages: the descriptors and credentials that travel beside data. See cmsg(3).
 
-use abi::Errno;
+use abi::{Dialect, Errno};
 use linux_raw_sys::net::{SCM_CREDENTIALS, SCM_RIGHTS, SOL_SOCKET};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -13,7 +13,6 @@ use crate::task::{CapabilitySet, Pid};
 
 /// `SCM_MAX_FD`.
 const MAX_FILES: usize = 253;
-const ALIGNMENT: usize = 8;
 
 abi::user_struct! {
     /// `struct cmsghdr`.
@@ -22,6 +21,10 @@ abi::user_struct! {
         level: u32,
         kind: u32,
     }
+}
+
+abi::on_i386! {
+    Header { word(len), same(level, kind) };
 }
 
 /// What a sender's control messages say besides the envelope.
@@ -36,8 +39,8 @@ pub(crate) struct Requests {
 /// Adds what a sender's control messages say to an envelope. It takes no references to the files.
 pub(crate) fn parse(cx: &Call, mut bytes: &[u8], envelope: &mut Envelope) -> Result<Requests, Errno> {
     let mut requests = Requests::default();
-    while let Ok((header, _)) = Header::read_from_prefix(bytes) {
-        let data = bytes.get(size_of::<Header>()..header.len).ok_or(Errno::EINVAL)?;
+    while let Some(header) = cx.dialect.decode::<Header>(bytes) {
+        let data = bytes.get(cx.dialect.size_of::<Header>()..header.len).ok_or(Errno::EINVAL)?;
         match (header.level, header.kind) {
             (SOL_SOCKET, SCM_RIGHTS) => {
                 let (fds, _) = data.as_chunks();
@@ -52,7 +55,7 @@ pub(crate) fn parse(cx: &Call, mut bytes: &[u8], envelope: &mut Envelope) -> Res
             UDP_SEGMENT => requests.segment = u16::read_from_bytes(data).map_err(|_| Errno::EINVAL)?,
             _ => {}
         }
-        bytes = bytes.get(header.len.next_multiple_of(ALIGNMENT)..).unwrap_or_default();
+        bytes = bytes.get(header.len.next_multiple_of(cx.dialect.word_size())..).unwrap_or_default();
     }
     Ok(requests)
 }
@@ -71,20 +74,21 @@ pub(crate) struct Delivery {
     pub bytes: Vec<u8>,
     pub truncated: bool,
     room: usize,
+    dialect: Dialect,
 }
 
 impl Delivery {
     /// Gives descriptors to those of the envelope's files that fit, and gives up its references.
     pub fn new(cx: &mut Call, open: OpenSocket, received: Received, room: usize, flags: Flags) -> Delivery {
         let Received { envelope, arrival, .. } = received;
-        let mut delivery = Delivery { bytes: Vec::new(), truncated: false, room };
+        let mut delivery = Delivery { bytes: Vec::new(), truncated: false, room, dialect: cx.dialect };
         for (name, data) in packet_reports::for_datagram(cx, open, arrival).unwrap_or_default() {
             delivery.add(name, &data);
         }
         if let Some(credentials) = envelope.credentials {
             delivery.add((SOL_SOCKET, SCM_CREDENTIALS), credentials.as_bytes());
         }
-        let fitting = delivery.room.saturating_sub(size_of::<Header>()) / size_of::<i32>();
+        let fitting = delivery.room.saturating_sub(cx.dialect.size_of::<Header>()) / size_of::<i32>();
         let close_on_exec = flags.contains(Flags::CLOSE_ON_EXEC);
         let install =
             |&file| cx.add_descriptor(Fd(0), Descriptor { file, close_on_exec }).ok().map(|fd| fd.0);
@@ -98,11 +102,12 @@ impl Delivery {
     }
 
     fn add(&mut self, (level, kind): OptionName, data: &[u8]) {
-        let whole = size_of::<Header>() + data.len();
+        let (header, alignment) = (self.dialect.size_of::<Header>(), self.dialect.word_size());
+        let whole = header + data.len();
         self.truncated |= self.room < whole;
-        if self.room >= size_of::<Header>() {
-            let (start, taken) = (self.bytes.len(), whole.next_multiple_of(ALIGNMENT).min(self.room));
-            self.bytes.extend(Header { len: whole.min(self.room), level, kind }.as_bytes());
+        if self.room >= header {
+            let (start, taken) = (self.bytes.len(), whole.next_multiple_of(alignment).min(self.room));
+            self.bytes.extend(self.dialect.encode(Header { len: whole.min(self.room), level, kind }));
             self.bytes.extend(data);
             self.bytes.resize(start + taken, 0);
             self.room -= taken;

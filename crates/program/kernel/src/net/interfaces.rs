@@ -117,7 +117,9 @@ abi::user_struct! {
     /// `struct ifreq`.
     struct Request {
         name: [u8; 16],
-        value: [u8; 24],
+        value: [u8; 16],
+        /// Only `struct ifmap` reaches here.
+        rest: u64,
     }
 
     /// `struct ifconf`.
@@ -126,6 +128,11 @@ abi::user_struct! {
         padding: u32,
         requests: GuestAddr,
     }
+}
+
+abi::on_i386! {
+    Request { same(name, value) };
+    Listing { same(len), word(requests) };
 }
 
 impl Request {
@@ -163,9 +170,9 @@ pub(super) fn ioctl(cx: &mut Call, request: u32, argument: GuestAddr) -> Outcome
 
 fn act_on_card(cx: &mut Call, request: u32, argument: GuestAddr) -> Outcome {
     const IS_LINK_UP: u32 = 0xa;
-    let Request { name, value } = cx.read(argument.cast())?;
+    let Request { name, value, .. } = cx.read(argument.cast())?;
     let (interface, command) =
-        (named(cx.kernel, &name)?, GuestAddr(u64::from_le_bytes(value.as_chunks().0[0])));
+        (named(cx.kernel, &name)?, cx.dialect.decode::<GuestAddr>(&value).unwrap_or_default());
     if request == SIOCSIFHWADDR {
         change_hardware_address(cx, interface, &value[size_of_val(&ETHERNET)..])?;
     } else {
@@ -180,11 +187,11 @@ fn act_on_card(cx: &mut Call, request: u32, argument: GuestAddr) -> Outcome {
 fn list(cx: &mut Call, argument: GuestAddr) -> Outcome {
     let listing: Listing = cx.read(argument.cast())?;
     let mut answers: Vec<_> =
-        all(cx.kernel).map(|it| Request::answer(&it, &v4_name(it.address, 0))).collect();
+        all(cx.kernel).map(|it| cx.dialect.encode(Request::answer(&it, &v4_name(it.address, 0)))).collect();
     if !listing.requests.is_null() {
-        answers.truncate(listing.len.max(0) as usize / size_of::<Request>());
-        cx.write_bytes(listing.requests, answers.as_bytes())?;
+        answers.truncate(listing.len.max(0) as usize / cx.dialect.size_of::<Request>());
+        cx.write_bytes(listing.requests, &answers.concat())?;
     }
-    cx.write(argument.cast(), &(answers.as_bytes().len() as i32))?;
+    cx.write(argument.cast(), &(answers.concat().len() as i32))?;
     Ok(0)
 }

@@ -96,7 +96,8 @@ pub(super) fn set_membership(
         }
         (level @ (SOL_IP | SOL_IPV6), MCAST_JOIN_GROUP | MCAST_LEAVE_GROUP) => {
             let family = if level == SOL_IP { Family::V4 } else { Family::V6 };
-            let group = inet_address::from_name(family, value.get(8..).unwrap_or_default())?;
+            let group =
+                inet_address::from_name(family, value.get(cx.dialect.word_size()..).unwrap_or_default())?;
             (group.ip().to_canonical(), link_numbered(cx.kernel, integer(value)?)?)
         }
         _ => return Err(Errno::ENOPROTOOPT),

@@ -8,7 +8,7 @@ use linux_raw_sys::net::*;
 use model::Sysctl;
 use serde::{Deserialize, Serialize};
 use state::Moment;
-use zerocopy::{FromBytes, IntoBytes};
+use zerocopy::IntoBytes;
 
 use super::cork::{SOL_UDP, UDP_CORK};
 use super::numeric_options::{Values, name_if_ignored};
@@ -62,8 +62,8 @@ pub(super) fn buffer_size(kernel: &Kernel, name: u32, value: &[u8]) -> Result<u3
 }
 
 /// Zero means no limit, and less than zero means no waiting.
-fn timeout(value: &[u8]) -> Result<Option<Duration>, Errno> {
-    let (time, _) = TimeVal::read_from_prefix(value).map_err(|_| Errno::EINVAL)?;
+fn timeout(cx: &Call, value: &[u8]) -> Result<Option<Duration>, Errno> {
+    let time: TimeVal = cx.dialect.decode(value).ok_or(Errno::EINVAL)?;
     require((0..1_000_000).contains(&time.micros), Errno::EDOM)?;
     Ok(time.to_duration().map_or(Some(Duration::ZERO), |span| (!span.is_zero()).then_some(span)))
 }
@@ -108,13 +108,14 @@ pub(super) fn low_water(kernel: &Kernel, open: OpenSocket) -> usize {
 
 pub(crate) fn get(cx: &mut Call, open: OpenSocket, option: OptionName) -> Result<Vec<u8>, Errno> {
     require(has_level(open.socket, option.0), Errno::EOPNOTSUPP)?;
-    let value = open.socket.option(cx, option).map_or_else(|| get_common(cx.kernel, open, option), Ok);
+    let value = open.socket.option(cx, option).map_or_else(|| get_common(cx, open, option), Ok);
     value.inspect_err(|&errno| note_if_unknown(cx.kernel, "getsockopt", option, errno))
 }
 
-fn get_common(kernel: &Kernel, open: OpenSocket, option: OptionName) -> Result<Vec<u8>, Errno> {
+fn get_common(cx: &Call, open: OpenSocket, option: OptionName) -> Result<Vec<u8>, Errno> {
+    let kernel = &*cx.kernel;
     let settings = kernel.net.settings.get(&open.file).cloned().unwrap_or_default();
-    let time = |timeout: Option<Duration>| TimeVal::from(timeout.unwrap_or_default()).as_bytes().to_vec();
+    let time = |timeout: Option<Duration>| cx.dialect.encode(TimeVal::from(timeout.unwrap_or_default()));
     let value = match option {
         (SOL_SOCKET, SO_RCVTIMEO_OLD | SO_RCVTIMEO_NEW) => return Ok(time(settings.receive_timeout)),
         (SOL_SOCKET, SO_SNDTIMEO_OLD | SO_SNDTIMEO_NEW) => return Ok(time(settings.send_timeout)),
@@ -192,8 +193,8 @@ fn as_number(kernel: &Kernel, option: OptionName, value: &[u8]) -> Result<(Optio
 fn set_common(cx: &mut Call, open: OpenSocket, option: OptionName, value: &[u8]) -> Result<(), Errno> {
     let mut settings = cx.kernel.net.settings.get(&open.file).cloned().unwrap_or_default();
     match option {
-        (SOL_SOCKET, SO_RCVTIMEO_OLD | SO_RCVTIMEO_NEW) => settings.receive_timeout = timeout(value)?,
-        (SOL_SOCKET, SO_SNDTIMEO_OLD | SO_SNDTIMEO_NEW) => settings.send_timeout = timeout(value)?,
+        (SOL_SOCKET, SO_RCVTIMEO_OLD | SO_RCVTIMEO_NEW) => settings.receive_timeout = timeout(cx, value)?,
+        (SOL_SOCKET, SO_SNDTIMEO_OLD | SO_SNDTIMEO_NEW) => settings.send_timeout = timeout(cx, value)?,
         (SOL_SOCKET, SO_BSDCOMPAT) => return integer(value).map(drop),
         (SOL_IP, IP_OPTIONS) if value.is_empty() => return Ok(()),
         _ => {

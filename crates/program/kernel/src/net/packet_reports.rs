@@ -37,9 +37,11 @@ pub(super) fn for_datagram(
         (arrival?, cx.kernel.net.settings.get(&open.file)?);
     let interface = interfaces::all(cx.kernel).find(|it| it.link() == link)?;
     let (index, time, hop_limit) = (interface.index.as_bytes(), wall_time_of(cx, at), i32::from(hop_limit));
+    // The option decides how long these times are, and not the call.
+    let dialect = if cx.dialect.is_i386() { cx.dialect | abi::Dialect::SHORT_TIMES } else { cx.dialect };
     let mut offered = vec![
-        (SO_TIMESTAMP, (SOL_SOCKET, SCM_TIMESTAMP), TimeVal::from(time).as_bytes().to_vec()),
-        (SO_TIMESTAMPNS, (SOL_SOCKET, SCM_TIMESTAMPNS), TimeSpec::from(time).as_bytes().to_vec()),
+        (SO_TIMESTAMP, (SOL_SOCKET, SCM_TIMESTAMP), dialect.encode(TimeVal::from(time))),
+        (SO_TIMESTAMPNS, (SOL_SOCKET, SCM_TIMESTAMPNS), dialect.encode(TimeSpec::from(time))),
     ];
     let as_v6 = match to {
         IpAddr::V4(to) => {

@@ -310,8 +310,8 @@ impl FileOps for Socket {
     fn ioctl(&self, cx: &mut Call, file: &OpenFile, request: u32, argument: GuestAddr) -> Outcome {
         if let (Socket::Inet(inet), SIOCGSTAMP | SIOCGSTAMPNS | SIOCOUTQNSD) = (*self, request) {
             let answer = match request {
-                SIOCGSTAMP => TimeVal::from(last_arrival(cx, inet)).as_bytes().to_vec(),
-                SIOCGSTAMPNS => TimeSpec::from(last_arrival(cx, inet)).as_bytes().to_vec(),
+                SIOCGSTAMP => cx.dialect.encode(TimeVal::from(last_arrival(cx, inet))),
+                SIOCGSTAMPNS => cx.dialect.encode(TimeSpec::from(last_arrival(cx, inet))),
                 _ => (cx.kernel.net.stack.statistics(cx.now(), inet.id).bytes_unsent as i32)
                     .as_bytes()
                     .to_vec(),

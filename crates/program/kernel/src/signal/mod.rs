@@ -1,8 +1,10 @@
 //! Signals: sending them, keeping them pending, and their default actions.
 
 mod frame;
+mod i386_frame;
 mod pending;
 mod timers;
+mod x87;
 
 use abi::{Errno, GuestAddr, SigAction, SigInfo, SigSet, Signal, UserPtr};
 use linux_raw_sys::general::*;
@@ -316,9 +318,15 @@ impl Call<'_> {
         }
         require(size == size_of::<SigSet>() as u64, Errno::EINVAL)?;
         let mask = self.read(mask)?;
-        self.thread_mut().mask_before_call = Some(self.thread().mask);
-        self.set_mask(mask);
+        self.replace_mask_for_call(mask);
         Ok(())
+    }
+
+    pub fn replace_mask_for_call(&mut self, mask: SigSet) {
+        if !self.progress.resumed {
+            self.thread_mut().mask_before_call = Some(self.thread().mask);
+            self.set_mask(mask);
+        }
     }
 
     /// Returns whether a call had replaced the mask.

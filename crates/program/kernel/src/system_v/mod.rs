@@ -4,7 +4,7 @@ pub(crate) mod messages;
 pub(crate) mod segments;
 pub(crate) mod semaphores;
 
-use abi::{Errno, UserPtr};
+use abi::{Converter, Dialect, Errno, UserData, UserPtr};
 use model::Sysctl;
 use serde::{Deserialize, Serialize};
 use state::{Single, Table};
@@ -49,6 +49,18 @@ abi::user_struct! {
         pub creator_gid: u32,
         pub mode: u32,
         unused: [u64; 3],
+    }
+}
+
+impl UserData for Permissions {
+    fn convert(&mut self, with: &mut Converter) {
+        let Self { key, uid, gid, creator_uid, creator_gid, mode, unused } = self;
+        with.same(key);
+        [uid, gid, creator_uid, creator_gid].into_iter().for_each(|id| with.id(id));
+        with.same(mode);
+        if !with.has(Dialect::OLDEST) {
+            with.word(unused);
+        }
     }
 }
 

@@ -39,6 +39,8 @@ abi::user_struct! {
     }
 }
 
+abi::on_i386! { Operation; }
+
 /// The new values of the members that a call names.
 type Values = SmallVec<[(u16, u16); 2]>;
 

@@ -97,6 +97,7 @@ impl Kernel {
         let thread = self.tasks.threads.remove(&tid).expect("the thread exists");
         self.tasks.members.remove(&(thread.pid, tid));
         self.tasks.registers.remove(&tid);
+        self.tasks.segments.forget_thread(tid);
         self.tasks.retire_run_time(thread.pid, tid);
         thread
     }

@@ -27,6 +27,10 @@ abi::user_struct! {
     }
 }
 
+abi::on_i386! {
+    RobustList { word(first), long(offset), word(pending) };
+}
+
 impl Call<'_> {
     /// A futex is named by where its word is kept, so processes that share the word share the futex.
     pub fn futex_channel(&self, word: GuestAddr) -> Result<Channel, Errno> {
@@ -79,6 +83,8 @@ impl Call<'_> {
     }
 
     fn abandon_robust_list(&mut self, head: GuestAddr) -> Result<(), Errno> {
+        // The thread may be in no call.
+        self.dialect = self.kernel.registers(self.tid).dialect();
         // The low bit of a link marks a priority-inheriting lock.
         let target = |link: GuestAddr| GuestAddr(link.0 & !1);
         let list: RobustList = self.read(head.cast())?;

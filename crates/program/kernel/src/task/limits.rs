@@ -1,5 +1,6 @@
 //! Resource limits.
 
+use abi::{Converter, Dialect, UserData};
 use linux_raw_sys::general::*;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,16 @@ abi::user_struct! {
     pub(crate) struct Limit {
         pub soft: u64,
         pub hard: u64,
+    }
+}
+
+impl UserData for Limit {
+    fn convert(&mut self, with: &mut Converter) {
+        // The first `getrlimit` gave signed numbers.
+        if with.has(Dialect::OLDEST) {
+            [self.soft, self.hard] = [self.soft, self.hard].map(|limit| limit.min(i32::MAX as u64));
+        }
+        if with.has(Dialect::SHORT_SIZES) { with.bound(self) } else { with.same(self) }
     }
 }
 

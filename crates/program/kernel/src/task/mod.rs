@@ -8,6 +8,7 @@ mod limits;
 mod main_process;
 mod orphans;
 mod personality;
+mod segments;
 mod spawn;
 mod stop;
 mod usage;
@@ -26,6 +27,7 @@ pub(crate) use self::credentials::{Credentials, Ids};
 pub(crate) use self::futex::{ANY_WAITER, OWNER_DIED, OWNER_MASK, WAITERS};
 pub(crate) use self::limits::{Limit, Limits};
 pub(crate) use self::personality::Personality;
+pub(crate) use self::segments::SegmentDescriptor;
 pub(crate) use self::spawn::Spawn;
 pub(crate) use self::usage::{Size, Traffic};
 use crate::call::Call;
@@ -155,6 +157,7 @@ state::saved! {
         pub quarantined: Table<Pid, (), 59>,
         /// Those that an operator has started, and their descendants.
         pub outsiders: Table<Pid, (), 123>,
+        pub segments: segments::SegmentTables,
         main: main_process::Main,
         stop: stop::Stop,
     }

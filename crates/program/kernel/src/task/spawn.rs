@@ -26,6 +26,8 @@ pub(crate) struct Spawn {
     pub exit_signal: Option<Signal>,
     pub stack_pointer: GuestAddr,
     pub thread_pointer: u64,
+    /// What a 32-bit thread gets in place of that.
+    pub segment: Option<super::SegmentDescriptor>,
     pub child_tid: GuestAddr,
 }
 
@@ -136,14 +138,18 @@ impl Call<'_> {
             (false, true) => fs::share_process_locks(self),
             _ => {}
         }
-        let mut registers = Registers { rax: 0, ..*self.kernel.registers(self.tid) };
+        let mut registers = *self.kernel.registers(self.tid);
+        registers.set_result(0);
         if !how.stack_pointer.is_null() {
             registers.rsp = how.stack_pointer.0;
         }
-        if how.has(CLONE_SETTLS) {
+        if registers.is_i386() {
+            self.kernel.tasks.segments.inherit((self.tid, self.space), (tid, thread.space));
+        } else if how.has(CLONE_SETTLS) {
             registers.fs_base = how.thread_pointer;
         }
         self.kernel.add_thread(tid, thread, registers);
+        how.segment.inspect(|&segment| self.kernel.set_thread_segment(tid, segment));
         let floats = self.host.float_state(self.tid);
         self.host.set_float_state(tid, Some(&floats));
 

@@ -38,6 +38,8 @@ abi::user_struct! {
     }
 }
 
+abi::on_i386! { Settings; WideSettings; OldSettings; }
+
 impl From<Settings> for OldSettings {
     fn from(Settings { input, output, control, local, discipline, keys }: Settings) -> Self {
         let flags = [input, output, control, local].map(|flags| flags as u16);

@@ -26,9 +26,9 @@ enum Need {
 }
 
 impl Need {
-    fn of(number: u64, channel: Channel) -> Option<Need> {
+    fn of(number: u32, channel: Channel) -> Option<Need> {
         use Sysno::*;
-        match (Sysno::new(number as u32 as usize)?, channel) {
+        match (Sysno::new(number as usize)?, channel) {
             (
                 accept | accept4 | read | readv | recvfrom | recvmsg | mq_timedreceive,
                 Channel::Inet(_) | Channel::Object(_),
@@ -46,7 +46,7 @@ impl Need {
 impl Kernel {
     /// Marks the channels on which a thread that is about to sleep can wait to be picked.
     pub(super) fn mark_turns(&self, tid: Tid, wait: &mut Wait) {
-        let number = self.tasks.registers[tid].rax;
+        let number = self.tasks.registers[tid].call_number();
         for (channel, events) in &mut wait.channels {
             if Need::of(number, *channel).is_some() {
                 *events |= IN_TURN;
@@ -57,7 +57,7 @@ impl Kernel {
     /// In doubt it can.
     fn can_go_on(&self, tid: Tid, channel: Channel, events: u32) -> bool {
         let registers = &self.tasks.registers[tid];
-        match (Need::of(registers.rax, channel), channel) {
+        match (Need::of(registers.call_number(), channel), channel) {
             (Some(Need::Input), _) => self.files.kept_by(tid).is_none_or(|file| {
                 let ends_wait = Ready::READ | Ready::ERROR | Ready::HANG_UP;
                 file.body.channel(self, tid) != Some(channel)

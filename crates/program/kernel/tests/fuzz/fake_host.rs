@@ -37,6 +37,7 @@ impl FakeHost {
             capabilities: [0; 2],
             float_state_size: 832,
             vdso,
+            vdso_of_i386: Some(vec![0xcc]),
         };
         FakeHost {
             now: Moment(1),

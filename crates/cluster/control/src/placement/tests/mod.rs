@@ -503,6 +503,25 @@ fn replicas_go_only_where_the_cpu_can_run_them() {
 }
 
 #[test]
+fn a_service_that_asks_for_32_bit_programs_keeps_its_instructions_and_to_the_nodes_that_run_them() {
+    let (without, with) = (["avx", "sse2"], ["avx", "ia32", "sse2"]);
+    for hides_cpu in [true, false] {
+        let mut world = World::new(4, 4);
+        for (&id, record) in &mut world.fleet.nodes {
+            let names = if id == node(4) { &without[..] } else { &with };
+            (record.cpu, record.hides_cpu) = (names.iter().copied().collect(), hides_cpu);
+        }
+        assert_eq!(world.fleet.cpu_for(None), without.into_iter().collect());
+        world.cpu = world.fleet.cpu_for(Some(&["ia32".to_owned()]));
+        assert_eq!(world.cpu, with.into_iter().collect());
+        world.run(4, GIB).unwrap();
+        assert!(world.fleet.services.values().flat_map(Service::holders).all(|holder| holder <= node(3)));
+        let refusal = Planner::new(&world.fleet).check_drain(&[node(1)]).unwrap_err().to_string();
+        assert!(refusal.contains("ia32"), "{refusal}");
+    }
+}
+
+#[test]
 fn a_service_that_began_with_protection_keys_never_moves_to_a_node_without() {
     let (plain, keyed) = (["sse2"], ["ospke", "sse2"]);
     for hides_cpu in [true, false] {

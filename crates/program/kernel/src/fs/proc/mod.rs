@@ -275,7 +275,9 @@ impl ProcNode {
     }
 
     fn inode(self) -> u64 {
-        rustc_hash::FxBuildHasher.hash_one(self) >> 12 | 1
+        // A namespace's number is in its link's text too, where a 32-bit program must find the same.
+        let unused_bits = if matches!(self, ProcNode::Namespace(_)) { 32 } else { 12 };
+        rustc_hash::FxBuildHasher.hash_one(self) >> unused_bits | 1
     }
 }
 

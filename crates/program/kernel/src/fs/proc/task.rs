@@ -5,7 +5,6 @@ use std::ops::Range;
 use abi::{GuestAddr, PAGE_SIZE, Protection, SigSet};
 use serde::{Deserialize, Serialize};
 use state::Moment;
-use zerocopy::IntoBytes;
 
 use super::system::{MOUNT_TABLE, cpu_list, ticks};
 use crate::Kernel;
@@ -28,7 +27,7 @@ type Generator = fn(&mut Call, Task) -> Vec<u8>;
 /// Name, permissions and contents. Saved state names these by their index, so a new one goes at the end.
 pub(super) const FILES: &[(&str, u32, Generator)] = &[
     ("auxv", 0o400, |cx, task| {
-        task.space(cx.kernel).map_or(Vec::new(), |space| space.auxiliary_vector.as_bytes().to_vec())
+        task.space(cx.kernel).map_or(Vec::new(), |space| space.words(space.auxiliary_vector.as_flattened()))
     }),
     ("cgroup", 0o444, |_, _| "0::/\n".into()),
     ("cmdline", 0o444, |cx, task| match task.pid {
@@ -202,6 +201,7 @@ fn maps(kernel: &Kernel, task: Task, details: fn(&Area) -> String) -> Vec<u8> {
                 let status = crate::fs::Node::of(kernel, file).shown_stat(kernel);
                 (view.offset, status.device, status.inode, file.body.name(kernel, file))
             }
+            None if area.start >= space.top() => (0, 0, 0, "[vdso]".into()),
             None if overlaps(&space.stack) => (0, 0, 0, "[stack]".into()),
             None if overlaps(&space.heap) => (0, 0, 0, "[heap]".into()),
             None => (0, 0, 0, Vec::new()),
