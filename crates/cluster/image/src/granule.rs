@@ -107,6 +107,8 @@ pub struct Granule {
     placed: u64,
     role: Role,
     home: Option<Home>,
+    /// How many of its frames lie there, each in its page's place.
+    at_home: u16,
 }
 
 impl Granule {
@@ -114,7 +116,7 @@ impl Granule {
         if role == Role::Live {
             table.charge();
         }
-        Self { table, placed, role, home: None }
+        Self { table, placed, role, home: None, at_home: 0 }
     }
 
     pub fn share(&self, role: Role) -> Self {
@@ -127,6 +129,15 @@ impl Granule {
 
     pub fn is_at_home_in(&self, slot: usize) -> bool {
         self.home.as_ref().is_some_and(|home| home.slot() == slot)
+    }
+
+    /// The slot of its home, if all of its frames lie there.
+    pub fn only_slot(&self) -> Option<usize> {
+        self.home.as_ref().filter(|_| usize::from(self.at_home) == self.table.frame_count).map(Home::slot)
+    }
+
+    fn is_at_home(&self, page: usize, frame: Option<&Frame>) -> bool {
+        self.home.as_ref().zip(frame).is_some_and(|(home, frame)| frame.place() == home.place(page))
     }
 
     /// An image at a lower index than this may have other bytes in the page.
@@ -158,7 +169,9 @@ impl Granule {
     pub fn set(&mut self, page: usize, frame: Option<Arc<Frame>>, stamp: u64) -> Option<Arc<Frame>> {
         let live = self.role == Role::Live;
         frame.iter().filter(|_| live).for_each(|frame| frame.charge());
+        self.at_home += u16::from(self.is_at_home(page, frame.as_deref()));
         let old = self.table_mut().replace(page, Entry { frame, changed: stamp, lines: Lines::ALL });
+        self.at_home -= u16::from(self.is_at_home(page, old.as_deref()));
         old.iter().filter(|_| live).for_each(|frame| frame.discharge());
         old
     }

@@ -274,6 +274,7 @@ impl Process {
         self.peers.fetch_blobs(&mut self.replica, &self.daemon.channel)?;
         self.service.serve_files(&self.replica, &self.daemon.channel)?;
         self.service.answer_commits(&self.replica, &self.daemon.channel)?;
+        self.service.keep_warm(now);
         self.heap_trim.trim_if_quiet(now);
         self.report(now)
     }

@@ -38,6 +38,7 @@ mod template;
 mod tracking;
 mod unlogged;
 mod userfault;
+mod warming;
 
 pub use carriers::{Carrier, CarrierId};
 pub use channel::{Core, MAX_MAIL, Status};

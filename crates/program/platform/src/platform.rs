@@ -77,6 +77,8 @@ pub struct Platform {
     pub(crate) awake: VecDeque<ProcessId>,
     pub(crate) allowance: Allowance,
     pub(crate) tracking: Tracking,
+    /// What the program is told of its processor.
+    pub features: CpuFeatures,
     pub(crate) traps_cpuid: bool,
     /// The process that has exited or crashed by itself.
     pub wrecked: Option<ProcessId>,
@@ -121,6 +123,7 @@ impl Platform {
             awake: VecDeque::new(),
             allowance: make_room_for_processes(),
             tracking,
+            features,
             traps_cpuid,
             wrecked: None,
             _proof_of_logging,
@@ -216,6 +219,12 @@ impl Platform {
         let _ = rustix::process::pidfd_send_signal(&process.pidfd, Signal::KILL);
         self.awake.retain(|&awake| awake != id);
         Ok(())
+    }
+
+    /// Ends every process, and leaves the rest of the teardown to whoever drops the platform.
+    pub fn kill_all(&self) {
+        let processes = self.processes.iter().flatten();
+        processes.for_each(|process| _ = rustix::process::pidfd_send_signal(&process.pidfd, Signal::KILL));
     }
 
     fn free_place(&mut self) -> Result<ProcessId> {
@@ -327,8 +336,8 @@ const NO_SUCH_PROCESS: Error = Error::Corrupt("it named a process that doesn't e
 
 impl Drop for Platform {
     fn drop(&mut self) {
+        self.kill_all();
         let dying: Vec<_> = self.processes.drain(..).flatten().map(|process| process.pidfd).collect();
-        dying.iter().for_each(|pidfd| _ = rustix::process::pidfd_send_signal(pidfd, Signal::KILL));
         // They can reach nothing that lasts. Freeing gigabytes of page tables must not hold up a handover.
         let _ = std::thread::Builder::new().name("reaper".into()).spawn(|| dying.into_iter().for_each(reap));
     }

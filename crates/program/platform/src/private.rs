@@ -97,13 +97,7 @@ impl Platform {
     fn track_private(&mut self, id: ProcessId, mapping: &PrivateMapping) -> Result<()> {
         let PrivateMapping { range, source, copies, access, is_read_ahead } = mapping;
         if source.is_some() && access.write && *is_read_ahead {
-            let blocks = gaps(range, copies).flat_map(|gap| {
-                let later =
-                    ((gap.start + 1).next_multiple_of(FAULT_AROUND)..gap.end).step_by(FAULT_AROUND as usize);
-                [gap.start].into_iter().chain(later)
-            });
-            let bytes = Vec::from_iter(blocks.map(|address| address..address + 1));
-            self.read_memory(id, &bytes, &mut vec![0; bytes.len()])?;
+            self.read_ahead(id, gaps(range, copies))?;
         }
         if access.write {
             self.track(id, |userfault| {
@@ -111,6 +105,17 @@ impl Platform {
             })?;
         }
         Ok(())
+    }
+
+    /// Enters the pages that some ranges' files have in the process's page tables, so that reading them is no fault.
+    pub fn read_ahead(&mut self, id: ProcessId, ranges: impl IntoIterator<Item = Range<u64>>) -> Result<()> {
+        let blocks = ranges.into_iter().flat_map(|Range { start, end }| {
+            let later = ((start + 1).next_multiple_of(FAULT_AROUND)..end).step_by(FAULT_AROUND as usize);
+            [start].into_iter().chain(later)
+        });
+        let bytes = Vec::from_iter(blocks.map(|address| address..address + 1));
+        let mut batches = bytes.chunks(libc::UIO_MAXIOV as usize);
+        batches.try_for_each(|bytes| self.read_memory(id, bytes, &mut vec![0; bytes.len()]))
     }
 
     /// Turns the pages of mappings that have no source back into zeros, which are not protected.

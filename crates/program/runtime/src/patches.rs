@@ -38,6 +38,8 @@ const MAX_PATCHES: usize = 256;
 pub(crate) struct Patches {
     /// How often each site has trapped.
     traps: FxHashMap<u64, u32>,
+    /// The pages that had patches before a restore, in order. A site there is patched at its first trap.
+    expected: Vec<u64>,
     /// The site of each trampoline.
     sites: BTreeMap<u64, u64>,
     /// The program uses the gs base, takes single steps, or has threads that share an fs base.
@@ -45,6 +47,10 @@ pub(crate) struct Patches {
 }
 
 impl Patches {
+    pub fn expected_in(pages: Vec<u64>) -> Self {
+        Self { expected: pages, ..Self::default() }
+    }
+
     fn site_of(&self, address: u64) -> Option<u64> {
         let (trampoline, site) = self.sites.range(..=address).next_back()?;
         (address < trampoline + TRAMPOLINE_LENGTH).then_some(*site)
@@ -126,7 +132,9 @@ impl World {
         if patches.traps.len() == MAX_COUNTED {
             patches.traps.clear();
         }
-        let traps = patches.traps.entry(site).or_default();
+        let head_start =
+            || patches.expected.binary_search(&page_of(site)).map_or(0, |_| TRAPS_BEFORE_PATCH - 1);
+        let traps = patches.traps.entry(site).or_insert_with(head_start);
         *traps = traps.saturating_add(1);
         if *traps == TRAPS_BEFORE_PATCH && patches.sites.len() < MAX_PATCHES {
             self.patch(space, site, registers.is_i386());

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use abi::Signal;
+use abi::{GuestAddr, Signal};
 use kernel::fs::{Blob, DiskUse};
 use kernel::{Backing, ExitStatus, Launch, LaunchError, Machine, Mapping, SpaceId, Stream};
 use platform::{CarrierId, FrameLayouts, ProcessId, XsaveLayout};
@@ -183,10 +183,23 @@ pub struct Boot {
     pub xsave: XsaveLayout,
     pub signal_frames: FrameLayouts,
     pub most_processes: usize,
+    pub warm: Vec<WarmProcess>,
     pub patches_calls: bool,
     /// A deliberate bug, in test builds.
     pub patches_lose_register: bool,
     pub traces_calls: bool,
+}
+
+/// A host process that was made for a space before the kernel started.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WarmProcess {
+    pub id: ProcessId,
+    pub space: SpaceId,
+    pub carriers: Vec<CarrierId>,
+    /// Where its host mappings start. [`Message::Bind`] decides which of them stay.
+    pub mapped: Vec<GuestAddr>,
+    /// The pages in which the last primary had patched calls.
+    pub patched: Vec<u64>,
 }
 
 /// From the supervisor.

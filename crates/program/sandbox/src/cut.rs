@@ -84,6 +84,7 @@ impl Sandbox {
         self.announced = Announced::default();
         self.go_on()?;
 
+        self.memory.survey(index);
         finish(&mut self.memory.image, &cut.output);
         cut.epoch = self.memory.image.cut(index);
         // What this ships was written since the threads went on, so it must be in the next epoch.

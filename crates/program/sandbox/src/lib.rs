@@ -22,6 +22,7 @@ mod rehearsal;
 mod requests;
 mod run;
 mod scrub;
+mod warmer;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -44,12 +45,14 @@ pub use crate::cut::Cut;
 pub use crate::error::{Error, NotStarted};
 pub use crate::life::{Purpose, Setup, environment};
 use crate::mailbox::Mailbox;
+pub use crate::memory::EmptySandbox;
 use crate::memory::Memory;
 pub use crate::output::Output;
 use crate::records::Records;
 pub use crate::rehearsal::rehearse;
 pub use crate::run::Attention;
 use crate::run::{Announced, Parked, Watch};
+pub use crate::warmer::Warmer;
 
 /// A good size for [`Sandbox::give_input`].
 pub const INPUT_PIECE: usize = 16 << 10;

@@ -10,13 +10,13 @@ use abi::GuestAddr;
 use image::{BlobStore, Image};
 use kernel::{Launch, Machine};
 use model::ProgramSpec;
-use platform::{Fpu, Platform, XsaveLayout};
+use platform::{CarrierId, Fpu, XsaveLayout};
 use runtime::protocol::{Boot, HOLD, Mail, Record};
 use state::{ContentHash, Format, Kind, RecordSource, Saved};
 
 use crate::base::BaseFiles;
 use crate::clock::{Clock, wall_clock};
-use crate::memory::{LivePages, Memory};
+use crate::memory::{EmptySandbox, Memory};
 use crate::records::{KERNEL_KINDS, Records};
 use crate::{Error, NotStarted, Sandbox};
 
@@ -94,19 +94,23 @@ impl Setup {
 
 /// A sandbox that is ready to start its kernel.
 struct Parts {
-    platform: Platform,
-    live: LivePages,
+    empty: EmptySandbox,
+    first_carrier: CarrierId,
     records: Records,
     format: Format,
 }
 
 impl Parts {
-    fn new(kept: Option<(Platform, LivePages)>, records: Records, format: Format) -> Result<Self, Error> {
-        let (platform, live) = match kept {
-            Some(kept) => kept,
-            None => (Platform::new(records.processor.features, runtime::entry_points)?, LivePages::new()?),
-        };
-        Ok(Self { platform, live, records, format })
+    fn new(
+        mut kept: Option<EmptySandbox>,
+        image: &Image,
+        records: Records,
+        format: Format,
+    ) -> Result<Self, Error> {
+        let features = records.processor.features;
+        let kept = kept.take_if(|it| it.suits(features, image));
+        let mut empty = kept.map_or_else(|| EmptySandbox::new(features), Ok)?;
+        Ok(Self { first_carrier: empty.first_carrier()?, empty, records, format })
     }
 }
 
@@ -131,7 +135,7 @@ impl Sandbox {
         let mut records = Records::for_launch(&setup);
         tree.into_iter().for_each(|tree| _ = records.tree.insert(0, tree));
         tree.into_iter().chain(setup.program.tree).for_each(|tree| image.need_blob(tree));
-        let parts = Parts::new(None, records, Format::oldest_written());
+        let parts = Parts::new(None, &image, records, Format::oldest_written());
         let (launch, unsent) = (Some(setup.launch()), Vec::new());
         Self::boot(setup, image, parts.map(|parts| (parts, unsent)), launch)?.unless_failed(|sandbox| {
             sandbox.await_launch()?;
@@ -147,7 +151,7 @@ impl Sandbox {
     }
 
     pub fn restore_for(purpose: Purpose, setup: Setup, image: Image) -> Result<Self, NotStarted> {
-        Self::restore_on(None, purpose, setup, image)
+        Self::restore_in(None, purpose, setup, image)
     }
 
     /// Destroys the program's processes and kernel, and restores the image that `exchange` gives for
@@ -158,9 +162,8 @@ impl Sandbox {
         exchange: impl FnOnce(Image) -> Result<Image, image::Error>,
     ) -> Result<Self, Error> {
         let has_returned = self.memory.platform.status().from_kernel.has_stepped_at_return.load(SeqCst) != 0;
-        let (platform, live, image) = self.memory.clear()?;
-        let mut sandbox =
-            Self::restore_on(Some((platform, live)), Purpose::GoOn, self.setup, exchange(image)?)?;
+        let (empty, image) = self.memory.clear()?;
+        let mut sandbox = Self::restore_in(Some(empty), Purpose::GoOn, self.setup, exchange(image)?)?;
         sandbox.follows_return = has_returned;
         sandbox.await_launch()?;
         Ok(sandbox)
@@ -168,7 +171,7 @@ impl Sandbox {
 
     /// Ends the program's processes.
     pub fn into_image(self) -> Image {
-        self.memory.image
+        self.memory.into_image()
     }
 
     /// Limits change at once, and the command at the next `restart`. Other files need a rebase first.
@@ -221,8 +224,9 @@ impl Sandbox {
         Ok(self.launched.replace(Ok(())).ok_or(Error::lie("it didn't start the program"))??)
     }
 
-    fn restore_on(
-        kept: Option<(Platform, LivePages)>,
+    /// As `restore_for`, in a sandbox that has been made already, if that suits the image.
+    pub fn restore_in(
+        kept: Option<EmptySandbox>,
         purpose: Purpose,
         setup: Setup,
         mut image: Image,
@@ -234,7 +238,7 @@ impl Sandbox {
             if let Some(blob) = image.blobs().find(|&blob| !setup.blobs.contains(blob)) {
                 return Err(Error::Blob(blob, io::ErrorKind::NotFound.into()));
             }
-            Ok((Parts::new(kept, records?, format)?, unsent))
+            Ok((Parts::new(kept, &image, records?, format)?, unsent))
         };
         let loaded = load();
         Self::boot(setup, image, loaded, None)
@@ -247,15 +251,15 @@ impl Sandbox {
         parts: Result<(Parts, Vec<Vec<u8>>), Error>,
         launch: Option<Launch>,
     ) -> Result<Self, NotStarted> {
-        let (Parts { mut platform, live, mut records, format }, unsent_records) = match parts {
+        let (Parts { mut empty, first_carrier, mut records, format }, unsent_records) = match parts {
             Ok(parts) => parts,
             Err(error) => return Err(NotStarted { error, image: Box::new(image) }),
         };
         let (clock, machine) =
             (Clock::resume(*records.clock, setup.time_of_day()), machine(&setup, &records));
         image.use_blobs(setup.blobs.clone());
-        platform.set_clock_offsets(clock.offset, clock.boot_time.as_nanos() as u64);
-        let status = platform.status();
+        empty.platform.set_clock_offsets(clock.offset, clock.boot_time.as_nanos() as u64);
+        let status = empty.platform.status();
         status.to_kernel.attention.store(HOLD, SeqCst);
         status.from_kernel.deadline.store(u64::MAX, SeqCst);
         status.from_kernel.page_limit.store(machine.memory_limit, SeqCst);
@@ -271,13 +275,15 @@ impl Sandbox {
             clock_step: clock.step_since(*records.clock),
             xsave: XsaveLayout::of_machine(),
             signal_frames: records.signal_frames(),
-            most_processes: platform.most_processes(),
+            most_processes: empty.platform.most_processes(),
+            warm: empty.warm_processes(),
             patches_calls: !setup.program.forbids_patches,
             patches_lose_register: sabotage::is(sabotage::Bug::PatchLosesRegister),
             traces_calls: tracing::enabled!(target: "calls", tracing::Level::TRACE),
         };
-        let sandbox = Self {
-            memory: Memory::new(platform, image, live, most_memory),
+        empty.platform.summon(first_carrier);
+        Ok(Self {
+            memory: Memory::new(empty, image, most_memory),
             base: BaseFiles::new(&setup.program, setup.blobs.clone()).beginning_with(records.first_files()),
             setup,
             clock,
@@ -312,13 +318,6 @@ impl Sandbox {
             warnings: 0,
             page_ins: 0,
             scrub: Default::default(),
-        };
-        sandbox.unless_failed(|sandbox| {
-            let platform = &mut sandbox.memory.platform;
-            let process = platform.create_process()?;
-            let carrier = platform.add_carrier(process)?;
-            platform.summon(carrier);
-            Ok(())
         })
     }
 

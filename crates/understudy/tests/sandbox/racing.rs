@@ -1,13 +1,13 @@
 //! No write is lost while threads race on the same pages, or a family of processes shares them, across cuts and
 //! failovers, however writes are tracked.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use image::Image;
 use libtest_mimic::Trial;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use sandbox::{Cut, ExitStatus, Stream};
+use sandbox::{Cut, ExitStatus, Purpose, Sandbox, Stream, Warmer};
 
 use crate::embedded::{self, run_for};
 use crate::hangs::HangGuard;
@@ -33,6 +33,7 @@ pub fn further_seeds() -> impl Iterator<Item = u64> {
 pub fn all() -> Vec<Trial> {
     let mut trials = crate::trials![
         no_logged_write_is_lost,
+        nothing_stale_survives_in_a_warm_sandbox,
         each_process_of_a_family_sees_only_its_own_writes,
         a_child_sees_nothing_of_the_one_whose_host_process_it_gets,
         children_that_pass_host_processes_on_keep_their_memory,
@@ -76,11 +77,23 @@ fn no_write_is_lost_on_a_host_that_refuses_fault_logs() {
     });
 }
 
-fn race((source, steps): (&str, &str), seed: u64) {
+fn nothing_stale_survives_in_a_warm_sandbox() {
+    race_with(Some(Warmer::default()), (FAMILY.0, "100000000"), 1);
+}
+
+fn race(program: (&str, &str), seed: u64) {
+    race_with(None, program, seed);
+}
+
+/// With a warmer it ends after some failovers. Each finds the sandbox made as far as it happens to be, from
+/// footprints that grow ever older.
+fn race_with(mut warmer: Option<Warmer>, (source, steps): (&str, &str), seed: u64) {
+    const WARM_FAILOVERS: u32 = 12;
     let blobs = tempfile::tempdir().unwrap();
     let program = compile(&folder(source));
     let setup = embedded::setup(&["/race", &seed.to_string(), steps], &[(&program, "/race")], blobs.path());
-    let (mut sandbox, mut backup) = (embedded::start(setup), Image::new().unwrap());
+    let (mut sandbox, mut backup) = (embedded::start(setup.clone()), Image::new().unwrap());
+    let mut warmers_time = Instant::now();
     let (mut random, mut guard, mut failovers) = (StdRng::seed_from_u64(seed), HangGuard::new(), 0);
     loop {
         guard.check().unwrap();
@@ -98,13 +111,22 @@ fn race((source, steps): (&str, &str), seed: u64) {
         let cut = sandbox.cut(index).unwrap();
         assert_sound(&cut);
         // A fast machine may be done before chance has brought one.
-        if index > 1 && random.random_ratio(1, 60) || index >= 20 && failovers == 0 {
+        let is_due =
+            index > 1 && random.random_ratio(1, 60) || index >= 20 && failovers == 0 && warmer.is_none();
+        let warm = warmer.as_mut().filter(|_| is_due).and_then(Warmer::take);
+        if is_due && warm.is_some() == warmer.is_some() {
             // That epoch is lost, the backup becomes the primary, and the primary its backup.
-            let exchange = |mut demoted: Image| {
+            let mut exchange = |mut demoted: Image| {
                 demoted.roll_back();
                 Ok(std::mem::replace(&mut backup, demoted))
             };
-            (sandbox, failovers) = (sandbox.replace_image(exchange).unwrap(), failovers + 1);
+            sandbox = if warm.is_some() {
+                let image = exchange(sandbox.into_image()).unwrap();
+                Sandbox::restore_in(warm, Purpose::GoOn, setup.clone(), image).map_err(|it| it.error).unwrap()
+            } else {
+                sandbox.replace_image(exchange).unwrap()
+            };
+            failovers += 1;
             continue;
         }
         sandbox.image_mut().settle(index);
@@ -112,7 +134,9 @@ fn race((source, steps): (&str, &str), seed: u64) {
         if !cut.output.console.is_empty() {
             guard.note_step();
         }
-        if cut.output.exit.is_some() {
+        warmers_time += Duration::from_millis(100);
+        warmer.iter_mut().for_each(|warmer| warmer.tend(warmers_time, Some(&backup), &setup.blobs));
+        if cut.output.exit.is_some() || warmer.is_some() && failovers == WARM_FAILOVERS {
             break;
         }
     }

@@ -39,6 +39,23 @@ impl Image {
 
     /// For whole pages within one granule of an object in memory.
     pub fn lay_out(&self, object: ObjectId, bytes: Range<u64>) -> Layout {
+        match self.plain_offset(object, &bytes) {
+            Some(offset) => Layout { offset: Some(offset), to_copy: Bitmap::default(), pin: None },
+            None => self.lay_out_by_frames(object, bytes),
+        }
+    }
+
+    /// Most granules of a heap are dense, and lie in a home that holds nothing else. That takes no look at their frames.
+    fn plain_offset(&self, object: ObjectId, bytes: &Range<u64>) -> Option<u64> {
+        let granule = self.contents.granules.get(&(object, bytes.start / PAGE))?;
+        let (slot, count) = (granule.only_slot()?, granule.table().frame_count());
+        let is_plain = bytes.end - bytes.start == GRANULE
+            && count * HOLES_FOR_A_PAGE >= GRANULE_PAGES as usize - count
+            && self.contents.arena.used_pages(slot)?.count() == count;
+        is_plain.then_some(slot as u64 * GRANULE)
+    }
+
+    fn lay_out_by_frames(&self, object: ObjectId, bytes: Range<u64>) -> Layout {
         let pages = bytes.start / PAGE..bytes.end / PAGE;
         let (mut held, mut slots) = (Bitmap::default(), Vec::<(usize, Bitmap)>::new());
         for (page, frame) in self.contents.frames(object, pages.clone()) {
@@ -136,6 +153,42 @@ mod tests {
             }
             drop(exports);
         }
+    }
+
+    #[test]
+    fn the_quick_way_agrees_with_a_look_at_every_frame() {
+        let (mut random, mut image) = (StdRng::seed_from_u64(1), Image::new().unwrap());
+        let (mut pins, mut exports, mut plain) = (Vec::new(), Vec::new(), 0);
+        image.create(ObjectId(0)).unwrap();
+        image.cut(1);
+        image.settle(1);
+        for step in 2..3000 {
+            let object = image.objects().choose(&mut random).unwrap();
+            let [at, to] = [(); 2].map(|()| random.random_range(0..4) * PAGE);
+            match random.random_range(0..16) {
+                0 if image.objects().count() < 4 => image.clone_object(object, ObjectId(step)).unwrap(),
+                1 if image.objects().count() > 1 => image.drop_object(object).unwrap(),
+                2 => image.zero(object, at..at + PAGE).unwrap(),
+                3 if at != to => image.move_range(object, at..at + PAGE, to).unwrap(),
+                4 => pins.push(image.lay_out(object, 0..GRANULE)),
+                5 => exports.push(image.export(0)),
+                6 | 7 => (pins, exports) = Default::default(),
+                8 => image.roll_back(),
+                9..12 => {
+                    image.cut(step);
+                    image.settle(step);
+                }
+                12 => image.write(object, 0, &vec![step as u8 | 1; GRANULE as usize / 2]).unwrap(),
+                _ => image.write(object, at, &step.to_le_bytes()).unwrap(),
+            }
+            for object in image.objects() {
+                let Some(offset) = image.plain_offset(object, &(0..GRANULE)) else { continue };
+                let layout = image.lay_out_by_frames(object, 0..GRANULE);
+                assert!(layout.offset == Some(offset) && layout.to_copy.is_empty() && layout.pin.is_none());
+                plain += 1;
+            }
+        }
+        assert!(plain > 500, "{plain}");
     }
 
     #[test]

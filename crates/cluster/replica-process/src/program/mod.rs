@@ -17,7 +17,7 @@ use budget::{Budget, Group, Open, Plan, Reading, Standing};
 use image::{Encoding, Image};
 use model::{Counters, Exit, ProgramState};
 use replica::{Epoch, Start};
-use sandbox::{Attention, DiskUse, ExitStatus, NotStarted, Purpose, Sandbox, Setup};
+use sandbox::{Attention, DiskUse, EmptySandbox, ExitStatus, NotStarted, Purpose, Sandbox, Setup};
 use state::StateVersion;
 use wire::packet::Headers;
 use wire::{RestartPolicy, ServiceSpec};
@@ -100,7 +100,7 @@ impl Program {
         now: Instant,
         setup: Setup,
         assignment: &model::Assignment,
-        mut image: Image,
+        (mut image, warm): (Image, Option<EmptySandbox>),
         start: Start,
     ) -> Result<Self, NotStarted> {
         image.set_encoding(Encoding::PackedDeltas);
@@ -134,7 +134,7 @@ impl Program {
                 Start::Recovered => Purpose::Recover,
                 _ => Purpose::GoOn,
             };
-            let mut sandbox = Sandbox::restore_for(purpose, setup, image)?;
+            let mut sandbox = Sandbox::restore_in(warm, purpose, setup, image)?;
             if ledger.record.is_of_another(assignment.service) {
                 ledger.remark(sandbox.image_mut(), &format!("imported as {}", assignment.name));
             } else if start == Start::Recovered {
@@ -540,7 +540,7 @@ mod tests {
         let (service, name, address) = (Default::default(), "test".parse()?, setup.address);
         let (placement, intent) = Default::default();
         let assignment = model::Assignment { service, name, address, spec, placement, intent };
-        Program::promote(Instant::now(), setup, &assignment, Image::new()?, Start::Fresh)
+        Program::promote(Instant::now(), setup, &assignment, (Image::new()?, None), Start::Fresh)
             .map_err(|failed| failed.error.into())
     }
 

@@ -17,7 +17,7 @@ use image::{BlobStore, Image, Region};
 use model::{Assignment, Placement, ProgramState};
 use replica::Start;
 use sandbox::base::{LargeFile, Sources};
-use sandbox::{NotStarted, Setup};
+use sandbox::{NotStarted, Setup, Warmer};
 use state::ContentHash;
 use wire::{NodeId, Term};
 
@@ -59,6 +59,7 @@ pub(crate) struct Service {
     /// They outlast the sandbox, as the log does.
     sources: Sources,
     pub role: Role,
+    warmer: Warmer,
     /// Why the sandbox last failed here.
     pub program_error: String,
     suspect: Suspect,
@@ -81,6 +82,7 @@ impl Service {
             blobs,
             sources: Sources::default(),
             role,
+            warmer: Warmer::default(),
             program_error,
             suspect,
             files_requests,
@@ -125,6 +127,12 @@ impl Service {
         self.assignment.placement = placement;
     }
 
+    /// A backup keeps a sandbox ready for its promotion.
+    pub fn keep_warm(&mut self, now: Instant) {
+        let image = if let Role::Backup(image) = &self.role { Some(&**image) } else { None };
+        self.warmer.tend(now, image.filter(|image| !image.is_torn()), &self.blobs);
+    }
+
     /// Gives a backup's image to a program. If that fails, it stays a backup.
     pub fn promote(
         &mut self,
@@ -141,7 +149,8 @@ impl Service {
         image.roll_back();
         let service = records::identity(&*image, self.assignment.service);
         let assignment = Assignment { service, ..self.assignment.clone() };
-        let mut program = match Program::promote(now, setup, &assignment, *image, start) {
+        let mut program = match Program::promote(now, setup, &assignment, (*image, self.warmer.take()), start)
+        {
             Ok(program) => program,
             Err(NotStarted { error, mut image }) => {
                 image.roll_back();

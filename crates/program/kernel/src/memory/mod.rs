@@ -200,6 +200,10 @@ impl Kernel {
         })
     }
 
+    pub fn has_space(&self, space: SpaceId) -> bool {
+        self.memory.spaces.get(&space).is_some()
+    }
+
     /// What the host may map around an address. It stops at the end of a mapped file.
     pub fn mapping_at(&self, space: SpaceId, addr: GuestAddr) -> Option<Mapping> {
         let area = self.memory.area_at(space, addr)?;

@@ -111,7 +111,7 @@ impl Host {
             scheduler: Scheduler::new(boot.machine.cpus, first.id()),
             page_limit: boot.machine.memory_limit,
             machine: boot.machine,
-            processes: Processes::new(first.id().process(), boot.most_processes),
+            processes: Processes::new(first.id(), boot.warm, boot.most_processes),
             patches_calls: boot.patches_calls,
             patches_lose_register: boot.patches_lose_register,
             saves: 1,

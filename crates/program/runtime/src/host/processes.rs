@@ -5,7 +5,7 @@
 //!
 //! Making one holds up all threads for several times as long as passing one on does. So they are made at a bounded
 //! pace, and a crowd that comes faster shares those that there are. But a space that keeps coming back gets its own
-//! at once, and so does one that was busy before a restore.
+//! at once, and so does one that was busy before a restore. A backup has usually made that one's beforehand.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
@@ -22,7 +22,7 @@ use crate::arrears::CROWD;
 use crate::carrier::Carrier;
 use crate::link;
 use crate::patches::Patches;
-use crate::protocol::{MAX_LEFTOVERS, MAX_OPENED, Message, Writes};
+use crate::protocol::{MAX_LEFTOVERS, MAX_OPENED, Message, WarmProcess, Writes};
 use crate::scheduler::TIME_SLICE;
 
 const MAX_SPARE: usize = 8;
@@ -64,6 +64,8 @@ pub(crate) struct Processes {
     pub all: BTreeMap<ProcessId, Process>,
     pub of_space: FxHashMap<SpaceId, ProcessId>,
     spare: Vec<ProcessId>,
+    /// Those that were made for a restored space, which has yet to run.
+    warm: BTreeMap<SpaceId, ProcessId>,
     /// Those that wait to be removed.
     spent: Vec<ProcessId>,
     most: usize,
@@ -82,15 +84,31 @@ pub(crate) struct Processes {
 }
 
 impl Processes {
-    pub fn new(first: ProcessId, most: usize) -> Self {
-        let all = [(first, Process::default())].into();
+    pub fn new(first: CarrierId, made: Vec<WarmProcess>, most: usize) -> Self {
+        let (mut all, mut warm) = (BTreeMap::from([(first.process(), Process::default())]), BTreeMap::new());
+        for WarmProcess { id, space, carriers, mapped, patched } in made {
+            let asleep = Vec::from_iter(carriers.into_iter().rev().filter(|carrier| *carrier != first));
+            let (page_ins, shown) = (mapped.len() as u64, BTreeSet::from_iter(mapped));
+            all.insert(
+                id,
+                Process {
+                    asleep,
+                    page_ins,
+                    shown,
+                    patches: Patches::expected_in(patched),
+                    ..Process::default()
+                },
+            );
+            warm.insert(space, id);
+        }
         Self {
             all,
             of_space: FxHashMap::default(),
-            spare: vec![first],
+            spare: Vec::from_iter(warm.is_empty().then_some(first.process())),
+            warm,
             spent: Vec::new(),
             most,
-            last_taken: first,
+            last_taken: first.process(),
             paced_until: Moment(0),
             is_short_until: Moment(0),
             heirs_in_a_row: 0,
@@ -100,8 +118,15 @@ impl Processes {
     }
 
     pub fn note_restored(&mut self, kernel: &Kernel) {
-        self.to_open =
-            kernel.most_threaded_space().filter(|(_, count)| *count >= MANY_THREADS).map(|it| it.0);
+        let threaded = kernel.most_threaded_space().filter(|(_, count)| *count >= MANY_THREADS);
+        self.to_open = threaded.map(|(space, _)| space).filter(|space| !self.warm.contains_key(space));
+        let ended = Vec::from_iter(self.warm.keys().copied().filter(|space| !kernel.has_space(*space)));
+        ended.into_iter().for_each(|space| self.release_warm(space));
+    }
+
+    fn release_warm(&mut self, space: SpaceId) {
+        let list = if self.spare.len() < MAX_SPARE { &mut self.spare } else { &mut self.spent };
+        list.extend(self.warm.remove(&space));
     }
 
     pub fn get_mut(&mut self, id: ProcessId) -> &mut Process {
@@ -204,7 +229,8 @@ impl Host {
             return Some(process);
         }
         let began = self.clock.now();
-        let process = self.processes.spare.last().copied().unwrap_or_else(|| self.make_spare(kernel, space));
+        let ready = self.processes.warm.remove(&space).or(self.processes.spare.last().copied());
+        let process = ready.unwrap_or_else(|| self.make_spare(kernel, space));
         self.bind(kernel, process, space);
         self.settle();
         self.clock.forget();
@@ -216,6 +242,9 @@ impl Host {
         self.remove_spent();
         let now = self.clock.now();
         let is_full = self.processes.all.len() >= self.processes.most;
+        if is_full && let Some((_, unused)) = self.processes.warm.pop_last() {
+            return unused;
+        }
         let losses = self.processes.displaced.get(&taker).copied().unwrap_or(0);
         if !is_full && (losses >= MOST_LOSSES || kernel.run_time_in(taker) >= EARNS_A_PROCESS) {
             return self.add_process();
@@ -289,7 +318,10 @@ impl Host {
         let shown = &mut self.processes.get_mut(process).shown;
         let may_be_left =
             |it: &Mapping| !matches!(it.backing, Backing::Object(object) if object != space.object());
-        let mappings = shown.iter().filter_map(|&start| kernel.mapping_at(space, start));
+        let mut end = GuestAddr(0);
+        let mappings = shown.iter().filter_map(|&start| {
+            (start >= end).then(|| kernel.mapping_at(space, start))?.inspect(|it| end = it.range.end)
+        });
         let mappings = Vec::from_iter(mappings.filter(may_be_left));
         *shown = mappings.iter().map(|mapping| mapping.range.start).collect();
         mappings.iter().for_each(|mapping| self.note_shown(mapping));
@@ -313,7 +345,9 @@ impl Host {
     /// No thread is running in the space.
     pub fn unbind(&mut self, space: SpaceId, is_needed: bool) {
         let losses = self.processes.displaced.remove(&space).unwrap_or(0);
-        let Some(id) = self.processes.of_space.remove(&space) else { return };
+        let Some(id) = self.processes.of_space.remove(&space) else {
+            return self.processes.release_warm(space);
+        };
         self.processes.displaced.extend(is_needed.then_some((space, losses.saturating_add(1))));
         let Processes { all, spare, spent, .. } = &mut self.processes;
         let process = all.get_mut(&id).expect("the process exists");

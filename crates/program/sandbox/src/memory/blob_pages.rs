@@ -8,7 +8,7 @@ use std::os::fd::AsFd;
 
 use abi::Protection;
 use image::PAGE;
-use platform::{LentFile, SharedMemory};
+use platform::{LentFile, Platform, SharedMemory};
 use runtime::protocol::PageIn;
 use rustc_hash::FxHashMap;
 use state::ContentHash;
@@ -31,7 +31,7 @@ pub(super) struct BlobPages {
     pub lent: Option<LentFile>,
     copies: FxHashMap<ContentHash, BlobCopy>,
     unused: u64,
-    filled_bytes: u64,
+    pub filled_bytes: u64,
 }
 
 struct BlobCopy {
@@ -48,8 +48,15 @@ impl BlobPages {
         Ok(Self { memory, lent: None, copies: FxHashMap::default(), unused: 0, filled_bytes: 0 })
     }
 
+    pub fn lend(&mut self, platform: &mut Platform) -> Result<LentFile, Error> {
+        match self.lent {
+            Some(file) => Ok(file),
+            None => Ok(*self.lent.insert(platform.lend(self.memory.as_fd())?)),
+        }
+    }
+
     /// Has the page at `offset` filled. Returns the blob's place, and the filled offsets around that page.
-    fn fill(
+    pub fn fill(
         &mut self,
         blob: ContentHash,
         offset: u64,
@@ -103,11 +110,7 @@ impl Memory {
         let around = mapping.range.start.0.max(page.saturating_sub(offset - filled.start))
             ..mapping.range.end.0.min(page + (filled.end - offset));
         let range = self.windows.gap(fault.space, page, around);
-        let file = match self.blob_pages.lent {
-            Some(file) => file,
-            None => *self.blob_pages.lent.insert(self.platform.lend(self.blob_pages.memory.as_fd())?),
-        };
-        let part = (file, place + offset - (page - range.start));
+        let part = (self.blob_pages.lend(&mut self.platform)?, place + offset - (page - range.start));
         let origin = Some(Origin::in_blob(blob, mapping));
         let window = Window { origin, ..Window::new(range, Shows::Blob, false) };
         self.map(fault.space, window, part, mapping.protection.contains(Protection::EXECUTE), false)

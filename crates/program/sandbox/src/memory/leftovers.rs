@@ -3,6 +3,8 @@
 //! The children of one parent mostly use the same windows, and opening those is most of what a `fork` costs. So when
 //! a space ends, its process keeps them, without their drafts. The next space there takes over each that is exactly
 //! what it would have got by a fault, and the others are unmapped before it runs.
+//!
+//! What a backup has mapped [beforehand](super::warm) is taken over in the same way.
 
 use std::ops::Range;
 
@@ -10,7 +12,9 @@ use abi::{GuestAddr, Protection};
 use kernel::{Backing, Mapping, SpaceId};
 use platform::{Access, ProcessId, Tracking};
 use runtime::protocol::MAX_LEFTOVERS;
+use serde::{Deserialize, Serialize};
 
+use super::opening::MOST_COPIED;
 use super::windows::{Origin, Shows, Window};
 use super::{EVERYWHERE, Memory};
 use crate::Error;
@@ -19,10 +23,20 @@ use crate::Error;
 const MOST_COPIES: usize = 16;
 
 /// Nothing may touch it, since its pages may be anyone's by now.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Leftover {
-    range: Range<u64>,
-    origin: Origin,
-    is_writable: bool,
+    pub range: Range<u64>,
+    pub origin: Origin,
+    pub is_writable: bool,
+}
+
+/// Those of one process.
+#[derive(Default)]
+pub(super) struct Leftovers {
+    /// In the order of their addresses.
+    pub all: Vec<Leftover>,
+    /// No thread has ever run in the process. The windows were made for the space that will, and are still protected.
+    pub are_new: bool,
 }
 
 impl Memory {
@@ -46,13 +60,13 @@ impl Memory {
         let leftovers = windows.into_iter().filter_map(|Window { range, origin, is_writable, .. }| {
             Some(Leftover { range, origin: origin?, is_writable })
         });
-        self.leftovers.insert(process, leftovers.collect());
+        self.leftovers.insert(process, Leftovers { all: leftovers.collect(), are_new: false });
         self.forget_windows(space, EVERYWHERE)
     }
 
     pub(super) fn drop_leftovers(&mut self) -> Result<(), Error> {
         for (process, leftovers) in std::mem::take(&mut self.leftovers) {
-            for span in spans(&leftovers, |leftover| Some(&leftover.range)) {
+            for span in spans(&leftovers.all, |leftover| Some(&leftover.range)) {
                 self.platform.unmap(process, span)?;
             }
         }
@@ -66,12 +80,17 @@ impl Memory {
         space: SpaceId,
         mappings: &[Mapping],
     ) -> Result<(), Error> {
+        let Leftovers { all, are_new } = self.leftovers.remove(&process).unwrap_or_default();
+        if are_new && self.platform.tracking() == Tracking::Logged {
+            // Nothing has been written yet, so the first cut need not scan it all.
+            self.platform.take_unlogged_faults(process)?;
+        }
         let mut verdicts = Vec::new();
-        for leftover in self.leftovers.remove(&process).unwrap_or_default() {
+        for leftover in all {
             let (start, end) = (GuestAddr(leftover.range.start), GuestAddr(leftover.range.end));
-            let mapping = mappings.iter().take(MAX_LEFTOVERS).find(|it| it.range.contains(&start));
-            let is_taken = match mapping.filter(|it| end <= it.range.end) {
-                Some(mapping) => self.take_leftover(process, space, &leftover, mapping)?,
+            let mapping = mappings.get(mappings.partition_point(|it| it.range.end <= start));
+            let is_taken = match mapping.filter(|it| it.range.start <= start && end <= it.range.end) {
+                Some(mapping) => self.take_leftover(process, space, &leftover, mapping, are_new)?,
                 None => false,
             };
             verdicts.push((leftover.range, is_taken));
@@ -86,6 +105,7 @@ impl Memory {
         space: SpaceId,
         Leftover { range, origin, is_writable }: &Leftover,
         mapping: &Mapping,
+        is_new: bool,
     ) -> Result<bool, Error> {
         let access = Access {
             write: mapping.protection.contains(Protection::WRITE),
@@ -104,12 +124,15 @@ impl Memory {
                     return Ok(false);
                 }
                 let layout = self.image.lay_out(object, range.clone());
-                if *origin != Origin::in_image(&layout, range, access) || layout.to_copy.count() > MOST_COPIES
-                {
+                let is_worth_it = layout.to_copy.count() <= MOST_COPIES
+                    || is_new && self.spaces[&space].uncharged < MOST_COPIED;
+                if *origin != Origin::in_image(&layout, range, access) || !is_worth_it {
                     return Ok(false);
                 }
                 let (on_host, window) = self.plan_private(space, range.clone(), layout, access)?;
-                self.platform.renew_private(process, &on_host)?;
+                if !is_new || !on_host.copies.is_empty() {
+                    self.platform.renew_private(process, &on_host)?;
+                }
                 self.windows.insert(space, window);
             }
             _ => return Ok(false),

@@ -7,6 +7,7 @@
 mod adopting;
 mod blob_pages;
 mod comparing;
+mod footprints;
 mod hot_pages;
 mod leftovers;
 mod live;
@@ -18,6 +19,7 @@ mod private;
 mod runs;
 mod scrub;
 mod tracking;
+mod warm;
 mod warming;
 mod windows;
 
@@ -34,11 +36,14 @@ use state::ObjectId;
 
 use self::adopting::{Adoptions, Heat};
 use self::blob_pages::BlobPages;
+pub(crate) use self::footprints::Footprint;
+use self::footprints::Survey;
 use self::hot_pages::HotPages;
-use self::leftovers::Leftover;
+use self::leftovers::Leftovers;
 use self::live::{GranuleName, Live};
 use self::page_set::PageSet;
 use self::paging::Sweeps;
+pub use self::warm::EmptySandbox;
 use self::windows::Windows;
 use crate::Error;
 
@@ -68,8 +73,9 @@ pub(crate) struct Memory {
     windows: Windows,
     spaces: FxHashMap<SpaceId, Space>,
     space_in: FxHashMap<ProcessId, SpaceId>,
-    /// Of processes that have no space, in the order of their addresses.
-    leftovers: FxHashMap<ProcessId, Vec<Leftover>>,
+    /// Of processes that have no space.
+    leftovers: FxHashMap<ProcessId, Leftovers>,
+    survey: Survey,
 
     /// The carriers that have run since the last cut.
     stirred: FxHashSet<CarrierId>,
@@ -101,17 +107,22 @@ pub(crate) struct Memory {
 }
 
 impl Memory {
-    pub fn new(platform: Platform, image: Image, live: LivePages, page_limit: u64) -> Self {
+    pub fn new(empty: EmptySandbox, image: Image, page_limit: u64) -> Self {
+        let EmptySandbox { platform, live, blob_pages, lent_image, warm, .. } = empty;
         Self {
             platform,
             image,
             page_limit,
             most_unwatched: u64::MAX,
-            live: live.0,
+            live,
             windows: Windows::default(),
             spaces: FxHashMap::default(),
             space_in: FxHashMap::default(),
-            leftovers: FxHashMap::default(),
+            leftovers: warm
+                .into_values()
+                .map(|it| (it.id, Leftovers { all: it.mapped, are_new: true }))
+                .collect(),
+            survey: Survey::default(),
             stirred: FxHashSet::default(),
             to_glance_at: VecDeque::new(),
             dirty: BTreeSet::new(),
@@ -128,18 +139,29 @@ impl Memory {
             free_overlays: Vec::new(),
             overlays_made: 0,
             lent_live: None,
-            lent_image: None,
-            blob_pages: live.1,
+            lent_image: lent_image.map(|(file, _)| file),
+            blob_pages,
             buffer: Vec::new(),
         }
     }
 
     /// Destroys the program's processes and kernel, and leaves the platform as it was made.
     /// The checked copies of base files stay, since they never change.
-    pub fn clear(mut self) -> Result<(Platform, LivePages, Image), Error> {
+    pub fn clear(mut self) -> Result<(EmptySandbox, Image), Error> {
         self.platform.clear()?;
         self.take_back_files()?;
-        Ok((self.platform, LivePages(Live::new()?, self.blob_pages), self.image))
+        Ok((EmptySandbox::of(self.platform, self.blob_pages)?, self.image))
+    }
+
+    /// Ends the program's processes. Freeing its pages takes 100 ms for each GB, and the caller may owe a successor its vote.
+    pub fn into_image(self) -> Image {
+        let Self { platform, image, live, blob_pages, .. } = self;
+        platform.kill_all();
+        // Without a thread they are freed here.
+        let _ = std::thread::Builder::new()
+            .name("reaper".into())
+            .spawn(move || drop((platform, live, blob_pages)));
+        image
     }
 
     /// Gives a space a process that has none. What is left over there may be of use for some `mappings`.
@@ -203,14 +225,5 @@ impl Memory {
             self.platform.take_back(file)?;
         }
         Ok(())
-    }
-}
-
-/// What [`Memory::new`] needs that can fail.
-pub(crate) struct LivePages(Live, BlobPages);
-
-impl LivePages {
-    pub fn new() -> Result<Self, Error> {
-        Ok(Self(Live::new()?, BlobPages::new()?))
     }
 }

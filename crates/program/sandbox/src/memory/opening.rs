@@ -14,7 +14,7 @@ use crate::base::BaseFiles;
 /// The first answer waits for all this, at 20 to 50 µs a window. What is left is opened by its faults.
 const MOST_WINDOWS: usize = 1280;
 /// Of pages that lie too thinly to be mapped, as a stack's do.
-const MOST_COPIED: u64 = 16 << 20;
+pub(super) const MOST_COPIED: u64 = 16 << 20;
 
 impl Memory {
     /// Opens the parts of some private mappings that have pages, the small mappings first. No thread may be running.

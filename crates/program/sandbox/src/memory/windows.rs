@@ -11,6 +11,7 @@ use abi::Protection;
 use image::{GRANULE, Layout, Pin};
 use kernel::{Mapping, SpaceId};
 use platform::Access;
+use serde::{Deserialize, Serialize};
 use state::{ContentHash, ObjectId};
 
 #[derive(Clone)]
@@ -25,13 +26,13 @@ pub(super) struct Window {
 }
 
 /// What the host has mapped. Every part of a window has the same.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Origin {
     /// Without one it is the image, or zeros.
-    blob: Option<ContentHash>,
+    pub blob: Option<ContentHash>,
     /// An offset in the file less its address, wrapping. Zeros have none.
-    shift: Option<u64>,
-    is_executable: bool,
+    pub shift: Option<u64>,
+    pub is_executable: bool,
 }
 
 impl Origin {

@@ -16,11 +16,12 @@ impl Lab {
         Pid::from_raw(self.processes(machine).into_iter().find(is_wanted)? as i32)
     }
 
-    /// The processes that hold the program's address spaces, oldest first. Only a primary has any.
+    /// The processes that hold the program's address spaces, oldest first. On a backup they are only ready to.
     pub fn program_processes(&self, machine: Machine, service: ServiceName) -> Vec<Pid> {
-        let children = self.supervisor(machine, service).and_then(|supervisor| {
-            fs::read_to_string(format!("/proc/{supervisor}/task/{supervisor}/children")).ok()
-        });
+        let threads =
+            self.supervisor(machine, service).and_then(|it| fs::read_dir(format!("/proc/{it}/task")).ok());
+        let threads = threads.into_iter().flatten().flatten();
+        let children = Vec::from_iter(threads.flat_map(|it| fs::read_to_string(it.path().join("children"))));
         // The others are the template, and processes that wait for a space. They map only the kernel.
         let holds_a_space = |pid: &&str| {
             let maps = fs::read_to_string(format!("/proc/{pid}/maps")).unwrap_or_default();

@@ -1,0 +1,146 @@
+//! What each address space has mapped, for backups to map [beforehand](super::warm).
+//!
+//! The primary keeps a *footprint* of each lasting space in the image, so it reaches whoever might go on from there. It is
+//! only advice. One that is old, garbled or made up costs time, since every window is checked as it is taken over.
+
+use std::time::{Duration, Instant};
+
+use abi::USER_TOP;
+use image::{GRANULE, Image, PAGE};
+use kernel::SpaceId;
+use platform::Access;
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+use state::{Kind, RecordKey, RecordSink, RecordSource};
+
+use super::leftovers::Leftover;
+use super::live::granule_start;
+use super::windows::{Origin, Shows};
+use super::{EVERYWHERE, Memory};
+
+const KIND: Kind = Kind(135);
+/// Enough for a heap of 16 GiB.
+const MOST_WINDOWS: usize = 8192;
+const MOST_CARRIERS: usize = 8;
+const MOST_PATCHED: usize = 512;
+const BETWEEN_SURVEYS: Duration = Duration::from_millis(500);
+/// The clock is read for only one cut in so many.
+const CUTS_BETWEEN_LOOKS: u64 = 8;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Footprint {
+    pub(super) carriers: usize,
+    /// In order. As stored, private ones that meet where a granule ends are joined, and have no place in any file.
+    pub(super) windows: Vec<Leftover>,
+    /// The pages that have overlays, in order.
+    pub(super) patched: Vec<u64>,
+}
+
+/// A pass over the spaces, one at each cut.
+#[derive(Default)]
+pub(super) struct Survey {
+    began: Option<Instant>,
+    /// Those that had a process then. A space that is in two surveys is no brief child.
+    seen: FxHashSet<SpaceId>,
+    remaining: Vec<SpaceId>,
+}
+
+fn key_of(space: SpaceId) -> RecordKey {
+    RecordKey { kind: KIND, id: space.0, part: 0 }
+}
+
+impl Footprint {
+    /// Those that have one, in order.
+    pub fn spaces(image: &Image) -> impl Iterator<Item = SpaceId> {
+        image.records(KIND).map(|(key, _)| SpaceId(key.id))
+    }
+
+    /// With the windows that faults would now open there on this machine.
+    pub fn load(image: &Image, space: SpaceId) -> Option<Self> {
+        let Self { carriers, windows, mut patched } =
+            postcard::from_bytes(image.record(key_of(space))?).ok()?;
+        (image.contains(space.object()) && !image.is_file(space.object())).then_some(())?;
+        let mut end = 0;
+        let is_possible = |Leftover { range, origin, is_writable }: &Leftover| {
+            let fits = end <= range.start && range.start < range.end && range.end <= USER_TOP.0;
+            end = end.max(range.end);
+            fits && (range.start | range.end).is_multiple_of(PAGE)
+                && origin.blob.is_none_or(|blob| image.needs_blob(blob) && !is_writable)
+        };
+        let windows = windows.into_iter().filter(is_possible).flat_map(|joined| place(image, space, joined));
+        patched.truncate(MOST_PATCHED);
+        Some(Self {
+            carriers: carriers.clamp(1, MOST_CARRIERS),
+            windows: windows.take(MOST_WINDOWS).collect(),
+            patched,
+        })
+    }
+}
+
+/// Cuts private memory into its granules, and finds where this image has each.
+fn place(image: &Image, space: SpaceId, mut rest: Leftover) -> impl Iterator<Item = Leftover> {
+    std::iter::from_fn(move || {
+        let mut next = Some(rest.clone()).filter(|it| !it.range.is_empty())?;
+        if next.origin.is_private() {
+            next.range.end = next.range.end.min(granule_start(next.range.start) + GRANULE);
+            let access = Access { write: next.is_writable, execute: next.origin.is_executable };
+            next.origin =
+                Origin::in_image(&image.lay_out(space.object(), next.range.clone()), &next.range, access);
+        }
+        rest.range.start = next.range.end;
+        Some(next)
+    })
+}
+
+impl Memory {
+    /// Brings a footprint up to date in the epoch with this index, if one is due. Threads may be running.
+    pub fn survey(&mut self, index: u64) {
+        if let Some(space) = self.survey.remaining.pop() {
+            match self.footprint_of(space).map(|it| postcard::to_stdvec(&it).expect("it is plain data")) {
+                Some(bytes) if self.image.record(key_of(space)) == Some(&bytes) => {}
+                Some(bytes) => self.image.put(key_of(space), &bytes),
+                None => self.image.delete(key_of(space)),
+            }
+        } else if index.is_multiple_of(CUTS_BETWEEN_LOOKS)
+            && self.survey.began.get_or_insert_with(Instant::now).elapsed() >= BETWEEN_SURVEYS
+        {
+            let seen = FxHashSet::from_iter(self.spaces.keys().copied());
+            let unused = Footprint::spaces(&self.image).filter(|space| !seen.contains(space));
+            let remaining = unused.chain(seen.intersection(&self.survey.seen).copied()).collect();
+            self.survey = Survey { began: Some(Instant::now()), seen, remaining };
+        }
+    }
+
+    fn footprint_of(&self, space: SpaceId) -> Option<Footprint> {
+        let carriers = self.platform.carriers_of(self.spaces.get(&space)?.process).count();
+        let (mut footprint, mut code_end) = (Footprint { carriers, ..Footprint::default() }, 0);
+        for window in self.windows.overlapping(space, &EVERYWHERE).take(MOST_WINDOWS) {
+            let (range, is_writable) = (window.range.clone(), window.is_writable);
+            let origin = match (window.shows, window.origin.unwrap_or_default()) {
+                (Shows::Overlay(_), _) => {
+                    footprint.patched.push(range.start);
+                    code_end = if code_end == range.start { range.end } else { 0 };
+                    continue;
+                }
+                (Shows::Shared(object, _), _) if object != space.object() => continue,
+                (Shows::Blob, origin) => origin,
+                (_, origin) => Origin { shift: None, ..origin },
+            };
+            // Code goes on beneath its overlays.
+            let meets = |end| match origin.is_private() {
+                true => end == range.start && range.start.is_multiple_of(GRANULE),
+                false => end < code_end && code_end == range.start,
+            };
+            match footprint.windows.last_mut() {
+                Some(last)
+                    if (last.origin, last.is_writable) == (origin, is_writable) && meets(last.range.end) =>
+                {
+                    last.range.end = range.end
+                }
+                _ => footprint.windows.push(Leftover { range, origin, is_writable }),
+            }
+            code_end = window.range.end;
+        }
+        Some(footprint)
+    }
+}
