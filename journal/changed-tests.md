@@ -113,3 +113,10 @@ Listed by their author.
 
 The simulator's oracle failed a successor's first promotion if any packet had got out since its copy was taken. In seed 830007741 of `lost-etcd` those packets were its own successor's: it had been cut off before it ever ran, was replaced, and then started out of touch.
 The oracle now counts the packets of earlier services, which are the ones that the copy can lack. Any packet that a replaced service gets out still fails the run.
+
+## Rounds
+
+| Test | Change | Why |
+|---|---|---|
+| `neighbours::a_busy_primary_has_a_core_of_its_own_*` | No crowd is needed for a home, and the program's processes must keep all cores. | [The rule changed](rounds.md). |
+| The budget's `service.rs` | Those that cut one epoch give the program a request first. The test of an interval that follows the commit's time is replaced by one that it doesn't. | A cut now follows an intake, and the period follows the machine's load. |

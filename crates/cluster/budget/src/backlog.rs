@@ -44,6 +44,11 @@ impl Backlog {
         self.ends
     }
 
+    /// Whether the last cut left input that the program has yet to read, and seems to want.
+    pub fn is_there(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
     pub fn note_cut(&mut self, cut: &Cut) {
         self.unread.push_back((cut.began, cut.reading.received));
         self.spared_until(cut.reading);

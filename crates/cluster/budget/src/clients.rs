@@ -1,85 +1,90 @@
-//! Whether waiting would bring more requests.
+//! What waiting would bring.
 //!
-//! Clients that wait for each answer send nothing more until it comes, so holding their epoch open gains
-//! nothing, and costs them throughput. They show themselves in that one epoch has requests from most of the
-//! clients that have lately been active.
+//! Clients that wait for their answers send nothing more until those come. So a round must not wait for more than a part
+//! of the requests that can be outstanding, or it would cost them throughput and gain nothing. Each client that has
+//! lately been active counts for the most that it has sent within one epoch.
 
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use state::Moment;
 
-use crate::settings::clients::{ACTIVE_FOR, PROMPT_EPOCHS};
+use crate::settings::clients::{ACTIVE_FOR, AWAITED_SHARE};
 
-/// One bit for each client, by hash. A crowd that fills half of it is worth an epoch whatever it is doing.
-#[derive(Clone, Copy, Default)]
-struct Set([u64; 4]);
+/// A number for each client, by hash. A crowd that fills it is worth a round whatever it is doing.
+struct Tally([u8; 256]);
 
-impl Set {
-    fn put(&mut self, client: SocketAddrV4, is_member: bool) {
-        let key = u64::from(client.ip().to_bits()) << 16 | u64::from(client.port());
-        let hash = (key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as usize;
-        let (word, bit) = (&mut self.0[hash / 64], 1 << (hash % 64));
-        *word = if is_member { *word | bit } else { *word & !bit };
-    }
-
-    fn count_with(self, other: Self) -> u32 {
-        self.0.iter().zip(other.0).map(|(own, other)| (own | other).count_ones()).sum()
+impl Default for Tally {
+    fn default() -> Self {
+        Self([0; _])
     }
 }
 
+impl Tally {
+    fn of(&mut self, client: SocketAddrV4) -> &mut u8 {
+        let key = u64::from(client.ip().to_bits()) << 16 | u64::from(client.port());
+        &mut self.0[(key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as usize]
+    }
+}
+
+#[derive(Default)]
+struct Traffic {
+    most_at_once: Tally,
+    requests: u32,
+    packets_out: u32,
+}
+
+#[derive(Default)]
 pub(crate) struct Clients {
-    /// Those with a request in the open epoch.
-    waiting: Set,
-    /// Those with one in this period, and in the one before.
-    active: [Set; 2],
-    period_ends: Moment,
-    prompt_epochs: u8,
+    in_epoch: Tally,
+    counted: Traffic,
+    counts_until: Moment,
+    /// These two are from the last whole count, unless a silence has followed it.
+    packets: u32,
+    can_be_outstanding: u32,
 }
 
 impl Clients {
-    pub fn new(now: Moment) -> Self {
-        let (waiting, active) = Default::default();
-        Self { waiting, active, period_ends: now, prompt_epochs: PROMPT_EPOCHS }
-    }
-
     pub fn note_request(&mut self, now: Moment, client: SocketAddrV4) {
         self.age(now);
-        self.waiting.put(client, true);
-        self.active[0].put(client, true);
+        let (in_epoch, most) = (self.in_epoch.of(client), self.counted.most_at_once.of(client));
+        *in_epoch = in_epoch.saturating_add(1);
+        *most = (*most).max(*in_epoch);
+        self.counted.requests = self.counted.requests.saturating_add(1);
     }
 
     pub fn note_closed(&mut self, client: SocketAddrV4) {
-        self.active.iter_mut().for_each(|active| active.put(client, false));
+        *self.counted.most_at_once.of(client) = 0;
     }
 
-    pub fn note_cut(&mut self, now: Moment) {
+    pub fn note_cut(&mut self, now: Moment, packets: usize) {
         self.age(now);
-        self.prompt_epochs =
-            if self.are_mostly_waiting() { PROMPT_EPOCHS } else { self.prompt_epochs.saturating_sub(1) };
-        self.waiting = Set::default();
+        self.in_epoch = Tally::default();
+        self.counted.packets_out = self.counted.packets_out.saturating_add(packets as u32);
     }
 
-    /// Half is enough: the program then serves the one half while the other's epoch commits.
-    pub fn are_mostly_waiting(&self) -> bool {
-        2 * self.waiting.count_with(Set::default()) >= self.active[0].count_with(self.active[1])
+    /// The mean time between packets, in the busier direction.
+    pub fn gap(&self) -> Duration {
+        ACTIVE_FOR / self.packets.max(1)
     }
 
-    /// Whether they have lately sent requests regardless of the answers.
-    pub fn keep_coming(&self) -> bool {
-        self.prompt_epochs == 0
+    /// How long a round may wait, should the clients all be waiting for their answers. Two had better not share one.
+    pub fn worth_waiting(&self) -> Duration {
+        self.gap().mul_f64(AWAITED_SHARE * f64::from(self.can_be_outstanding.saturating_sub(2)))
     }
 
-    /// As `keep_coming`, and they have not stopped.
+    /// Whether requests keep coming while others wait.
     pub fn are_streaming(&self, now: Moment) -> bool {
-        self.keep_coming()
-            && now < self.period_ends + ACTIVE_FOR
-            && self.active[0].count_with(self.active[1]) > 0
+        now < self.counts_until + ACTIVE_FOR && !self.worth_waiting().is_zero()
     }
 
     fn age(&mut self, now: Moment) {
-        if now >= self.period_ends {
-            let last = if now < self.period_ends + ACTIVE_FOR { self.active[0] } else { Set::default() };
-            (self.active, self.period_ends) = ([Set::default(), last], now + ACTIVE_FOR);
+        if now >= self.counts_until {
+            let counted = std::mem::take(&mut self.counted);
+            let last = if now < self.counts_until + ACTIVE_FOR { counted } else { Traffic::default() };
+            self.packets = last.requests.max(last.packets_out);
+            self.can_be_outstanding = last.most_at_once.0.into_iter().map(u32::from).sum();
+            self.counts_until = now + ACTIVE_FOR;
         }
     }
 }

@@ -5,7 +5,7 @@
 //!
 //! | the budget of | is in | and follows |
 //! |---|---|---|
-//! | epochs a second | `interval`, `clients`, `backlog`, `lag` | what an epoch costs, the program's unread input, and the slowest backup |
+//! | epochs a second | `rounds`, `clients`, `backlog`, `lag` | how busy the machine is, the program's unread input, and the slowest backup |
 //! | bytes in flight | `window` | what is committed in a given time |
 //! | the machine | `usage` | whether the service is heavy |
 //!
@@ -15,8 +15,8 @@
 
 mod backlog;
 mod clients;
-mod interval;
 mod lag;
+mod rounds;
 pub mod settings;
 mod usage;
 mod window;
@@ -29,8 +29,8 @@ use state::Moment;
 use self::backlog::Backlog;
 pub use self::backlog::Reading;
 use self::clients::Clients;
-use self::interval::Interval;
 pub use self::lag::Lag;
+use self::rounds::{Rounds, Steps};
 use self::usage::Usage;
 pub use self::usage::{Bottleneck, Standing};
 use self::window::Window;
@@ -41,7 +41,7 @@ pub struct Open {
     /// Whether anything waits to be released: packets, log lines or an exit.
     pub has_output: bool,
     pub dirty_bytes: u64,
-    /// Whether a thread of the program runs, or is ready to.
+    /// Whether a thread of the program runs or is ready to, other than to compute.
     pub is_busy: bool,
     /// Whether clients wait for long work that it is doing, such as starting a process for each of a crowd.
     pub is_behind: bool,
@@ -84,7 +84,8 @@ pub struct Cut {
     pub began: Moment,
     /// How long the program was stopped.
     pub pause: Duration,
-    pub was_busy: bool,
+    /// See [`Open::is_busy`].
+    pub was_serving: bool,
     pub reading: Reading,
     pub dirty_bytes: u64,
     pub shipped_bytes: u64,
@@ -99,6 +100,8 @@ pub struct Plan {
     pub cuts: bool,
     /// If not, clients' packets are left where they are, and wake nobody.
     pub takes_input: bool,
+    /// More input is to be taken before the cut, so the program need not save its state when it has finished.
+    pub expects_more_input: bool,
     pub pauses: bool,
     /// Ask again when the open epoch has this many dirty bytes.
     pub dirty_mark: u64,
@@ -112,7 +115,7 @@ pub struct Budget {
     pub path: Path,
     backlog: Backlog,
     clients: Clients,
-    interval: Interval,
+    rounds: Rounds,
     window: Window,
     usage: Usage,
 }
@@ -123,8 +126,8 @@ impl Budget {
         Self {
             path: Path::default(),
             backlog: Backlog::default(),
-            clients: Clients::new(now),
-            interval: Interval::new(now, fixed_length),
+            clients: Clients::default(),
+            rounds: Rounds::new(now, fixed_length),
             window: Window::new(now),
             usage: Usage::default(),
         }
@@ -132,23 +135,25 @@ impl Budget {
 
     pub fn plan(&mut self, now: Moment, open: Open, group: Group) -> Plan {
         self.window.note_path(self.path);
-        let spared_until = self.backlog.spared_until(open.reading).filter(|_| !self.interval.is_fixed());
+        let spared_until = self.backlog.spared_until(open.reading).filter(|_| !self.rounds.is_fixed());
         let full_epoch = if spared_until.is_some() { self.window.full_epoch() } else { self.full_epoch(now) };
         let is_full = open.dirty_bytes >= full_epoch;
-        let wanted = self.interval.cut_at(now, open, &self.clients, self.window.epochs_in_flight());
+        let period =
+            rounds::period(1.0 - self.path.idle_share, &self.clients, self.window.epochs_in_flight());
+        let Steps { input_at, cut_at: wanted, expects_more_input } = self.rounds.steps(now, open, period);
         let wanted = wanted.map(|at| at.max(spared_until.unwrap_or(at)));
         let cut_at = is_full.then_some(now).or(wanted);
-        let cut_at = cut_at.map(|at| at.max(self.interval.last_cut + group.interval));
+        let cut_at = cut_at.map(|at| at.max(self.rounds.last_cut + group.interval));
         let is_due = cut_at.is_some_and(|at| at <= now);
         let cuts = is_due && group.takes_epochs && self.window.has_room();
         let pauses = !cuts && (is_due || is_full);
         self.usage.note_waiting(now, pauses.then_some(self.path.bottleneck));
-        let input_at = self.interval.input_at(open, &self.clients);
         Plan {
             cuts,
-            takes_input: input_at <= now,
+            takes_input: input_at <= now || pauses,
+            expects_more_input,
             pauses,
-            dirty_mark: full_epoch.min(self.interval.dirty_mark()),
+            dirty_mark: full_epoch.min(self.rounds.dirty_mark()),
             most_unwatched: full_epoch / 2,
             review_at: cut_at.into_iter().chain([input_at]).filter(|at| now < *at).min(),
         }
@@ -162,12 +167,12 @@ impl Budget {
 
     /// All the input that there was has been taken, as the plan allowed.
     pub fn note_intake(&mut self, now: Moment) {
-        self.interval.note_intake(now);
+        self.rounds.note_intake(now);
     }
 
     /// A packet that its sender expects an answer to.
     pub fn note_request(&mut self, now: Moment, client: SocketAddrV4) {
-        self.interval.note_intake(now);
+        self.rounds.note_request(now);
         self.clients.note_request(now, client);
     }
 
@@ -181,18 +186,21 @@ impl Budget {
         let is_bulk = newly_dirty >= settings::usage::BULK || cut.dirty_bytes >= self.window.full_epoch();
         // Behind a slow disk any server's epochs are full, and its packets few.
         let is_bulk = is_bulk && (!self.path.has_slow_disk() || self.usage.standing.is_heavy);
-        self.usage.note_cut(if is_bulk { newly_dirty } else { 0 }, cut.packets, cut.was_busy);
+        self.usage.note_cut(if is_bulk { newly_dirty } else { 0 }, cut.packets, cut.reading.is_awake);
         self.backlog.note_cut(&cut);
-        self.clients.note_cut(cut.began);
-        self.interval.note_cut(cut.began, cut.pause, cut.packets);
+        self.clients.note_cut(cut.began, cut.packets);
+        self.rounds.note_cut(&cut, self.backlog.is_there());
         self.window.note_cut(&cut);
     }
 
     /// Every epoch up to `index` is committed.
     pub fn note_commit(&mut self, now: Moment, index: u64) {
-        while let Some(took) = self.window.commit_next(now, index, self.path) {
-            self.interval.note_cost(took.saturating_sub(self.path.round_trip), self.path.idle_share);
-        }
+        while self.window.commit_next(now, index, self.path).is_some() {}
+    }
+
+    /// How long the program has had requests in hand, so far.
+    pub fn serving_time(&self) -> Duration {
+        self.rounds.serving_time
     }
 
     /// While a service lacks its majority, what its program waits for says nothing.

@@ -6,29 +6,23 @@ const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-/// The time between epochs.
-pub mod interval {
+/// Taking input, and cutting.
+pub mod rounds {
     use super::*;
 
-    /// Epochs are this many times as far apart as one takes to cut, store and acknowledge.
-    pub const COST_FACTOR: u32 = 3;
-    /// Cores that would be idle may as well make latency shorter. So as their share goes through this range, that
-    /// factor falls to this one.
-    pub const IDLE_SHARES: std::ops::Range<f64> = 0.5..0.75;
-    pub const IDLE_COST_FACTOR: f64 = 1.5;
+    /// The period is this, times the share of the machine that is busy.
+    pub const LONGEST: Duration = ms(7);
+    pub const SHORTEST: Duration = Duration::from_micros(750);
     pub const IDLE_MEASURED_OVER: Duration = ms(500);
-    /// An epoch with fewer packets than this is mostly overhead, and may gather for this long whatever it costs.
-    pub const FEW_PACKETS: usize = 4;
-    pub const LONGEST_FOR_FEW: Duration = ms(6);
-    pub const SHORTEST: Duration = Duration::from_micros(1500);
-    /// Waiting longer would add more to a request's latency than it saves the machine.
-    pub const LONGEST: Duration = ms(6);
-    /// As the idle share goes through this range, it is the disk that makes epochs dear, and that limit falls to this one.
-    pub const ROOMY_SHARES: std::ops::Range<f64> = 0.3..0.45;
-    pub const ROOMY_LONGEST: Duration = Duration::from_micros(4500);
-    /// Each commit moves the estimate of their median by this fraction of itself.
-    pub const ESTIMATE_STEP: u32 = 16;
-    /// Each time that this many more epochs are in flight, the shortest interval doubles. So a long path
+    /// Where this many packets take longer than `LONGEST` to come, the share is of their time. A round for fewer is mostly overhead.
+    pub const WORTH_A_ROUND: u32 = 20;
+    /// A further intake costs about 0.1 ms, and is worth that after a run of this length, for so many requests.
+    pub const LONG_RUN: Duration = Duration::from_micros(700);
+    pub const SEVERAL_REQUESTS: u32 = 4;
+    /// How long a round waits for a program that is still serving requests.
+    pub const MOST_PATIENCE: Duration = ms(10);
+    pub const LEAST_PATIENCE: Duration = Duration::from_micros(750);
+    /// Each time that this many more epochs are in flight, the shortest period doubles. So a long path
     /// doesn't use up [`MAX_IN_FLIGHT`](super::window::MAX_IN_FLIGHT).
     pub const DOUBLES_EVERY: usize = 8;
     /// With no output waiting, less than this is not worth an epoch: nobody can tell if it is lost.
@@ -37,8 +31,9 @@ pub mod interval {
     pub const SILENT: Duration = ms(25);
     /// A program that is behind is cut only this often, unless its epoch is full.
     pub const WHILE_BEHIND: Duration = ms(60);
-    /// After a cut, a busy program runs for `COST_FACTOR` times as long as it was stopped, up to this.
-    pub const LONGEST_RUN: Duration = ms(100);
+    /// After a cut, a busy program runs for this many times as long as it was stopped, up to a limit.
+    pub const RESPITE_FACTOR: u32 = 3;
+    pub const LONGEST_RESPITE: Duration = ms(100);
 }
 
 /// Sparing a program that leaves its input unread.
@@ -54,10 +49,10 @@ pub mod backlog {
 pub mod clients {
     use super::*;
 
-    /// A client is active for between one and two of these after a request.
+    /// Clients and their packets are counted for this long.
     pub const ACTIVE_FOR: Duration = ms(100);
-    /// After an epoch with requests from half of the active clients, this many take their input as it comes.
-    pub const PROMPT_EPOCHS: u8 = 2;
+    /// A round waits no longer than this share of them takes to ask. Under a half, one round is served while another commits.
+    pub const AWAITED_SHARE: f64 = 0.3;
     /// While requests keep coming, an epoch is full with this much in written pages, which takes a few ms to compare.
     pub const LARGEST_EPOCH: u64 = 16 << 20;
 }
@@ -184,21 +179,17 @@ pub mod sharing {
     pub const LONGEST_DISK_WAIT: Duration = ms(50);
 }
 
-/// A core of its own for a primary and its program.
+/// A core of its own for a primary.
 pub mod home {
     use super::*;
 
     pub const PERIOD: Duration = ms(500);
-    /// With a larger share of the machine idle, Linux finds a warm and free core by itself.
-    pub const BUSY_MACHINE: f64 = 0.5;
-    /// What the service must take. With less it would only keep a core from a busier one.
-    pub const CORES: std::ops::Range<f64> = 0.15..0.9;
-    /// An overloaded service leaves its home if this share of the machine is idle.
+    /// The share of a core that the primary's thread must take. With less it would only keep a core from a busier one.
+    pub const LEAST_WORK: f64 = 0.07;
+    /// With this share of the machine idle, an overloaded service leaves its home, and one that has outgrown it gets more.
     pub const BETTER_ELSEWHERE: f64 = 0.15;
-    /// More take too long to look at in each period.
-    pub const MOST_PROCESSES: usize = 16;
-    /// It leaves at once when several threads have been computing at so many cuts in a row.
-    pub const PARALLEL_CUTS: u32 = 3;
+    /// The share of the time that a program has requests in hand. Above this it has outgrown one carrier, until it is below.
+    pub const SERVING: std::ops::Range<f64> = 0.35..0.6;
 }
 
 /// Turns on the machine's link.

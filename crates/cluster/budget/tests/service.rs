@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use budget::settings::interval::{LONGEST, SHORTEST, SILENT, WORTH_SHIPPING};
-use budget::{Budget, Cut, Group, Open, Reading};
+use budget::settings::rounds::{LEAST_PATIENCE, LONGEST, MOST_PATIENCE, SHORTEST, SILENT, WORTH_SHIPPING};
+use budget::{Budget, Cut, Group, Open, Plan, Reading};
 use state::Moment;
 
 const US: Duration = Duration::from_micros(1);
@@ -29,6 +29,8 @@ struct Second {
     epochs: u64,
     /// The times that input was found.
     batches: u32,
+    /// Cuts that left requests in hand.
+    unfinished: u32,
     answers: u32,
     slowest: Duration,
 }
@@ -71,13 +73,14 @@ fn serve_with_idle_share(idle_share: f64, clients: Clients, commit_time: Duratio
         let plan = budget.plan(now, open, WILLING);
         if plan.cuts {
             (index, second.epochs) = (index + 1, second.epochs + 1);
-            budget.note_cut(Cut { index, began: now, ..Cut::default() });
+            second.unfinished += u32::from(open.is_busy);
+            budget.note_cut(Cut { index, began: now, was_serving: open.is_busy, ..Cut::default() });
             in_flight.push_back((now + commit_time, index, std::mem::take(&mut answered)));
         } else if plan.takes_input {
             second.batches += u32::from(!arrived.is_empty());
+            budget.note_intake(now);
             arrived.iter().for_each(|(number, _)| budget.note_request(now, client(*number)));
             unanswered.extend(arrived.drain(..));
-            budget.note_intake(now);
         }
         now = now + STEP;
     }
@@ -86,33 +89,60 @@ fn serve_with_idle_share(idle_share: f64, clients: Clients, commit_time: Duratio
 
 #[test]
 fn requests_that_keep_coming_share_an_epoch_and_a_wake_up() {
-    let second = serve(Clients::Open(250 * US), 400 * US);
-    assert!(second.epochs < 700 && second.batches < 1100, "{second:?}");
-    assert!(second.slowest < SHORTEST + MS, "{second:?}");
+    let second = serve_with_idle_share(0.75, Clients::Open(250 * US), 400 * US);
+    assert!(second.epochs < 700 && second.batches < 700, "{second:?}");
+    assert!(second.slowest < 2500 * US, "{second:?}");
 }
 
 #[test]
-fn the_dearer_an_epoch_the_fewer_there_are_up_to_a_limit() {
-    let [quick, slow, crawling] = [500, 1500, 20_000].map(|us| serve(Clients::Open(250 * US), us * US));
-    assert!(slow.epochs < quick.epochs / 2, "{quick:?} {slow:?}");
+fn a_slow_commit_adds_nothing_to_the_gathering() {
+    let crawling = serve(Clients::Open(250 * US), 20 * MS);
     assert!(crawling.slowest < 20 * MS + LONGEST + MS, "{crawling:?}");
 }
 
 #[test]
 fn idle_cores_are_spent_on_shorter_waits() {
     let [full, half_full, empty] =
-        [0.0, 0.5, 0.9].map(|idle| serve_with_idle_share(idle, Clients::Open(250 * US), 1200 * US));
-    assert_eq!(full.epochs, half_full.epochs);
-    assert!(empty.slowest + MS < full.slowest, "{empty:?} {full:?}");
+        [0.0, 0.5, 0.95].map(|idle| serve_with_idle_share(idle, Clients::Open(250 * US), 1200 * US));
+    assert!(full.epochs < half_full.epochs && half_full.epochs < empty.epochs / 3);
+    assert!(empty.slowest < SHORTEST + 1300 * US, "{empty:?}");
 }
 
 #[test]
-fn clients_that_wait_for_each_answer_do_not_wait_for_the_interval() {
+fn a_trickle_gathers_for_longer_than_a_stream() {
+    let [trickle, stream] = [2000, 250].map(|gap| serve_with_idle_share(0.8, Clients::Open(gap * US), MS));
+    assert!(trickle.epochs < 170 && stream.epochs > 600, "{trickle:?} {stream:?}");
+}
+
+#[test]
+fn what_comes_during_a_long_run_is_in_its_epoch_and_nothing_is_left_unfinished() {
+    let second = serve_with_idle_share(0.5, Clients::Open(20 * US), MS);
+    let (period, run) = (LONGEST / 2, LONGEST / 4);
+    assert!(second.unfinished == 0 && second.slowest < period + run / 2 + MS, "{second:?}");
+}
+
+#[test]
+fn clients_that_wait_for_each_answer_do_not_wait_for_the_period() {
     for count in [1, 2, 8, 64] {
         let second = serve(Clients::Closed(count), 400 * US);
         let round = 400 * US + STEP * (u32::from(count) + 3);
         assert!(second.slowest <= round, "{count}: {second:?}");
     }
+}
+
+#[test]
+fn a_program_that_never_finishes_is_soon_not_waited_for() {
+    let (mut budget, busy) = (Budget::new(Moment(0), None), Open { is_busy: true, ..ANSWERED });
+    let mut now = Moment(0);
+    let waits = Vec::from_iter((0..12).map(|index| {
+        budget.note_request(now, client(0));
+        let wait = budget.plan(now, busy, WILLING).review_at.unwrap() - now;
+        now = now + wait;
+        assert!(budget.plan(now, busy, WILLING).cuts);
+        budget.note_cut(Cut { index, began: now, was_serving: true, ..Cut::default() });
+        wait
+    }));
+    assert_eq!([waits[0], waits[11]], [MOST_PATIENCE, LEAST_PATIENCE]);
 }
 
 #[test]
@@ -131,14 +161,20 @@ fn fixed_epochs_end_on_a_grid_however_late_the_last_was_cut() {
     assert_eq!(budget.plan(at(13), ANSWERED, WILLING).review_at, Some(at(20)));
 }
 
+/// The plan for a program that was given a request as soon as it could be.
+fn plan_after_request(budget: &mut Budget, now: Moment, open: Open) -> Plan {
+    budget.note_request(Moment(0), client(0));
+    budget.plan(now, open, WILLING)
+}
+
 #[test]
 fn slow_cuts_take_at_most_a_quarter_of_a_busy_programs_time_but_one_alone_delays_nothing() {
     let at = |ms: u32| Moment(0) + ms * MS;
     let (mut budget, busy) = (Budget::new(at(0), None), Open { is_busy: true, ..ANSWERED });
     budget.note_cut(Cut { began: at(0), pause: 10 * MS, ..Cut::default() });
-    assert!(budget.plan(at(10), busy, WILLING).review_at < Some(at(11)));
+    assert!(plan_after_request(&mut budget, at(10), busy).cuts);
     budget.note_cut(Cut { began: at(11), pause: 10 * MS, ..Cut::default() });
-    assert_eq!(budget.plan(at(21), busy, WILLING).review_at, Some(at(51)));
+    assert_eq!(plan_after_request(&mut budget, at(21), busy).review_at, Some(at(51)));
     assert!(budget.plan(at(22), ANSWERED, WILLING).cuts);
 }
 
@@ -146,7 +182,7 @@ fn slow_cuts_take_at_most_a_quarter_of_a_busy_programs_time_but_one_alone_delays
 fn a_program_that_is_behind_is_cut_seldom_unless_its_epoch_is_full() {
     let at = |ms: u32| Moment(0) + ms * MS;
     let (mut budget, behind) = (Budget::new(at(0), None), Open { is_behind: true, ..ANSWERED });
-    assert!(budget.plan(at(10), ANSWERED, WILLING).cuts);
+    assert!(plan_after_request(&mut budget, at(10), ANSWERED).cuts);
     let plan = budget.plan(at(10), behind, WILLING);
     assert!(!plan.cuts && !plan.pauses && plan.takes_input && plan.review_at == Some(at(60)), "{plan:?}");
     assert!(budget.plan(at(10), Open { dirty_bytes: 1 << 30, ..behind }, WILLING).cuts);
@@ -158,7 +194,7 @@ fn cuts_of(reading_at: impl Fn(u64) -> Reading) -> Vec<u64> {
     let (mut budget, mut cuts) = (Budget::new(Moment(0), None), Vec::new());
     for ms in (0..400).step_by(5) {
         let (now, reading) = (Moment(0) + Duration::from_millis(ms), reading_at(ms));
-        if budget.plan(now, Open { reading, ..ANSWERED }, WILLING).cuts {
+        if plan_after_request(&mut budget, now, Open { reading, ..ANSWERED }).cuts {
             budget.note_cut(Cut { index: ms, began: now, pause: 3 * MS, reading, ..Cut::default() });
             budget.note_commit(now, ms);
             cuts.push(ms);
@@ -186,7 +222,7 @@ fn neither_a_spinning_thread_nor_input_that_a_program_does_not_want_makes_epochs
 
 #[test]
 fn a_silent_program_gets_an_epoch_only_when_it_has_dirtied_much() {
-    let (now, mut budget) = (Moment(0), Budget::new(Moment(0), None));
+    let (now, mut budget) = (Moment(0) + LONGEST, Budget::new(Moment(0), None));
     let silent = |dirty_bytes| Open { dirty_bytes, ..Open::default() };
     // An epoch is full sooner while nothing is known of how little of a page changes.
     (0..9).for_each(|_| budget.note_cut(Cut { dirty_bytes: 4096, ..Cut::default() }));
@@ -196,7 +232,7 @@ fn a_silent_program_gets_an_epoch_only_when_it_has_dirtied_much() {
 }
 
 #[test]
-fn input_is_taken_though_full_epochs_come_faster_than_the_interval() {
+fn input_is_taken_though_full_epochs_come_faster_than_the_period() {
     let (mut budget, full) = (Budget::new(Moment(0), None), Open { dirty_bytes: 1 << 30, ..ANSWERED });
     (0..64).for_each(|number| budget.note_request(Moment(0), client(number)));
     let intakes = (1..100).filter(|&index| {
@@ -212,14 +248,16 @@ fn input_is_taken_though_full_epochs_come_faster_than_the_interval() {
 #[test]
 fn a_program_waits_while_its_group_takes_no_epochs_and_its_gateways_are_still_heard() {
     let (now, mut budget) = (Moment(0), Budget::new(Moment(0), None));
+    budget.note_request(now, client(0));
     let plan = budget.plan(now, ANSWERED, Group::default());
     assert!(plan.pauses && plan.takes_input && !plan.cuts);
 }
 
 #[test]
 fn output_is_cut_even_if_the_host_misses_the_moment_to_take_input() {
-    let (late, mut budget) = (Moment(0) + 2 * SHORTEST, Budget::new(Moment(0), None));
+    let (late, mut budget) = (Moment(0) + 2 * LONGEST, Budget::new(Moment(0), None));
     (0..64).for_each(|number| budget.note_request(Moment(0), client(number)));
     (0..4).for_each(|_| budget.note_cut(Cut::default()));
-    assert!(budget.plan(late, ANSWERED, WILLING).cuts);
+    let later = budget.plan(late, ANSWERED, WILLING).review_at.unwrap();
+    assert!(later <= late + SHORTEST && budget.plan(later, ANSWERED, WILLING).cuts);
 }

@@ -83,6 +83,8 @@ struct Process {
     daemon: Daemon,
     gateways: Gateways,
     intake: Intake,
+    /// Whether the gateways had sent more than one turn takes.
+    has_input_left: bool,
     receipts: Receipts,
     replica: TimedReplica,
     service: Service,
@@ -209,6 +211,7 @@ impl Process {
             daemon: Daemon::new(daemon),
             gateways,
             intake: Intake::new(origin),
+            has_input_left: false,
             receipts: Receipts::default(),
             replica: TimedReplica::new(replica, Clock { zero: origin }),
             peers: Peers::new(
@@ -391,7 +394,8 @@ impl Process {
         program.budget.path = path;
         let plan = program.plan(Instant::now(), group);
         let is_gathering = self.intake.is_gathering();
-        let takes_input = plan.takes_input || is_gathering || self.replica.awaits_gateways();
+        let takes_input =
+            plan.takes_input || self.has_input_left || is_gathering || self.replica.awaits_gateways();
         Some(Plan { takes_input, cuts: plan.cuts && !is_gathering, ..plan })
     }
 
@@ -411,6 +415,7 @@ impl Process {
             return Ok(());
         }
         let messages = self.gateways.receive();
+        self.has_input_left = self.gateways.readable;
         for master in self.gateways.stale.drain(..) {
             // If the daemon is gone, this process is about to be.
             let _ = self.daemon.send(&Notice::Stale(master));
@@ -449,13 +454,12 @@ impl Process {
         let (Some(index), Role::Primary(program, term)) = (index, &mut self.service.role) else {
             return Ok(());
         };
-        let is_parallel = program.sandbox().is_some_and(|it| it.computes_in_parallel());
         if !program.prepare_cut() {
             return Ok(());
         }
         let mut epoch = program.cut(index, &mut self.counters)?;
         epoch.is_reported |= is_awaited;
-        self.sharing.note_cut(now, !epoch.output.is_empty(), is_parallel);
+        self.sharing.note_cut(now, !epoch.output.is_empty());
         self.trace.write(|| {
             let packets = epoch.output.iter().map(|packet| packet_hash(packet)).collect();
             Event::Cut { term: *term, index, synced: epoch.synced, packets }
@@ -481,7 +485,8 @@ impl Process {
     fn review_sharing(&mut self, now: Instant) -> Result<()> {
         let standing =
             self.service.program_mut().map(|program| program.review(now, || self.sharing.take_queued()));
-        if self.sharing.review(now, standing.unwrap_or_default())? {
+        let serving = self.service.program().map(|program| program.budget.serving_time());
+        if self.sharing.review(now, standing.unwrap_or_default(), serving.unwrap_or_default())? {
             self.peers.links.send_to_all(Header::Heavy);
         }
         self.peers.links.heavy = self.sharing.gets_fewer_turns();

@@ -62,6 +62,8 @@ pub struct FromKernel {
     /// The address space for whose thread it is at work, if any, and else zero.
     pub served_space: AtomicU64,
     pub has_output: AtomicU32,
+    /// Woken threads wait for a carrier.
+    pub has_woken_threads: AtomicU32,
     /// Clients wait in a crowd, or for the end of a connection that another process still holds.
     pub has_arrears: AtomicU32,
     pub has_stepped: AtomicU32,

@@ -278,6 +278,7 @@ impl World {
         let deadline = self.kernel.deadline().into_iter().chain(scheduler.deadline(&self.host.clock)).min();
         shown.deadline.store(deadline.unwrap_or(Moment(u64::MAX)).0, Relaxed);
         shown.busy_until.store(scheduler.busy_until().0, Relaxed);
+        shown.has_woken_threads.store((scheduler.ready_count() > 0).into(), Relaxed);
         shown.has_output.store(self.has_output().into(), Relaxed);
         shown.room_for_input.store(self.kernel.room_for_input() as u32, Relaxed);
         shown.has_no_last_readers.store((!self.kernel.has_last_readers()).into(), Relaxed);

@@ -50,8 +50,8 @@ use crate::memory::Memory;
 pub use crate::output::Output;
 use crate::records::Records;
 pub use crate::rehearsal::rehearse;
-pub use crate::run::Attention;
 use crate::run::{Announced, Parked, Watch};
+pub use crate::run::{Attention, Round};
 pub use crate::warmer::Warmer;
 
 /// A good size for [`Sandbox::give_input`].
@@ -100,6 +100,7 @@ pub struct Sandbox {
     /// would have every life end so, and the next return is therefore no step.
     follows_return: bool,
     is_paused: bool,
+    round: Round,
     is_stopping: bool,
     /// Whether the kernel has saved its state since it was last woken.
     is_saved: bool,

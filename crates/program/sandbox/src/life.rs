@@ -304,6 +304,7 @@ impl Sandbox {
             has_begun: false,
             follows_return: false,
             is_paused: false,
+            round: Default::default(),
             is_stopping: false,
             is_saved: false,
             has_gone_idle: false,

@@ -31,12 +31,21 @@ pub enum Attention {
     /// Output has begun to wait. Once in an epoch.
     Output,
     /// Output waits, and the last running thread has just blocked: the best moment for a cut. Or the threads
-    /// have stopped, as [`Sandbox::prepare_cut`] asked.
+    /// have stopped, as [`Sandbox::prepare_cut`] asked. Or they have finished, and the [`Round`] awaits that.
     Idle,
     /// The epoch has grown past [`Sandbox::set_dirty_mark`], or perhaps past the memory limit. Once in an epoch.
     Dirty,
     /// There is room for another [`INPUT_PIECE`](crate::INPUT_PIECE), since the last [`Sandbox::give_input`].
     Input,
+}
+
+/// What a caller that hands over input in batches is about.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Round {
+    /// It keeps input back until the program has finished, so it must hear of that even if there is no output.
+    pub awaits_end: bool,
+    /// It has more to deliver before it cuts, so a save would be in vain.
+    pub has_more_input: bool,
 }
 
 /// What the caller has been told about the open epoch.
@@ -135,13 +144,20 @@ impl Sandbox {
         self.is_idle_at(self.clock.now())
     }
 
-    fn is_idle_at(&self, now: Moment) -> bool {
-        self.is_asleep() || now.0 >= self.memory.platform.status().from_kernel.busy_until.load(Relaxed)
+    /// Whether it has requests in hand. Unlike `is_idle`, this is not deceived by a carrier that has to wait for a core.
+    pub fn is_serving(&self) -> bool {
+        let has_woken_threads =
+            self.memory.platform.status().from_kernel.has_woken_threads.load(Relaxed) != 0;
+        let has_mail = self.mailbox.deadline(&self.memory.platform) == Some(Moment(0));
+        has_mail || !self.is_asleep() && (has_woken_threads || !self.is_idle())
     }
 
-    /// Whether several carriers are awake, and none of them for a request.
-    pub fn computes_in_parallel(&self) -> bool {
-        self.memory.platform.awake_carriers(platform::layout::MAX_CPUS).nth(1).is_some() && self.is_idle()
+    pub fn set_round(&mut self, round: Round) {
+        self.round = round;
+    }
+
+    fn is_idle_at(&self, now: Moment) -> bool {
+        self.is_asleep() || now.0 >= self.memory.platform.status().from_kernel.busy_until.load(Relaxed)
     }
 
     /// While the machine is, woken threads wait for the carrier that serves their process, and get no other.
@@ -188,7 +204,11 @@ impl Sandbox {
         let is_due = deadline.is_some_and(|deadline| deadline <= self.clock.now());
         let outside = [(woken.interrupted, Attention::Interrupt), (is_due, Attention::Deadline)];
         let outside = outside.into_iter().find(|(happened, _)| *happened).map(|(_, attention)| attention);
-        Ok(outside.or_else(|| self.news()))
+        let end = |sandbox: &Self| {
+            (sandbox.round.awaits_end && !sandbox.is_stopping && !sandbox.is_serving())
+                .then_some(Attention::Idle)
+        };
+        Ok(outside.or_else(|| self.news()).or_else(|| end(self)))
     }
 
     /// Serves the kernel until a condition holds.
@@ -251,7 +271,7 @@ impl Sandbox {
         let is_wanted = self.kernel_deadline().is_some_and(|at| at <= now);
         let saving = match () {
             () if self.is_stopping => Saving::Always,
-            () if is_held || self.output.bytes > MUCH_OUTPUT => Saving::Never,
+            () if is_held || self.round.has_more_input || self.output.bytes > MUCH_OUTPUT => Saving::Never,
             () => Saving::IfOutput,
         };
         let Status { to_kernel: orders, from_kernel: shown } = self.memory.platform.status();

@@ -1,8 +1,6 @@
 //! Programs that dirty far more than the link can carry are slowed, and harm nobody.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::thread;
 
 use control::health::State;
 use lab::dev::{Action, Layout, Machine};
@@ -75,7 +73,7 @@ fn a_heavy_service_keeps_to_half_of_the_cores_only_while_a_light_one_has_clients
 }
 
 #[test]
-fn a_busy_primary_has_a_core_of_its_own_only_while_its_machine_is_busy() {
+fn a_busy_primary_has_a_core_of_its_own_only_while_it_is_busy_and_its_program_may_have_any() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     let (target, name) = (cluster.run_dispatch("jobs", "", "--heap 1M"), "jobs".parse().unwrap());
     let cores = || -> BTreeSet<_> {
@@ -88,13 +86,7 @@ fn a_busy_primary_has_a_core_of_its_own_only_while_its_machine_is_busy() {
 
     let load = cluster.load(&[target], Plan { rate: 4000, ..light_load() });
     await_flow(&load, 1);
-    let crowd = Arc::new(());
-    for _ in 0..all - 1 {
-        let crowd = Arc::downgrade(&crowd);
-        thread::spawn(move || while crowd.strong_count() > 0 {});
-    }
-    await_value(cores, |cores| *cores == [1].into());
-    drop(crowd);
+    await_value(cores, |cores| *cores == [1, all].into());
     assert_unharmed(load);
     await_value(cores, |cores| *cores == [all].into());
 }

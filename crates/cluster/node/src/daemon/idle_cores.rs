@@ -2,7 +2,7 @@
 
 use std::{fs, io, thread};
 
-use budget::settings::interval::IDLE_MEASURED_OVER;
+use budget::settings::rounds::IDLE_MEASURED_OVER;
 use hosting::shared_times::SharedTimes;
 use rustix::thread::{CpuSet, sched_getaffinity};
 

@@ -83,6 +83,8 @@ pub(super) struct Program {
     pub budget: Budget,
     /// Whether packets have been delivered since the program last ran.
     has_input: bool,
+    /// As of the last plan.
+    was_busy: bool,
     /// Whether it was kept from running when it last had its turn.
     is_paused: bool,
     scrub: ScrubPace,
@@ -161,6 +163,7 @@ impl Program {
             clock,
             budget: Budget::new(clock.moment(now), spec.epoch),
             has_input: false,
+            was_busy: false,
             is_paused: false,
             scrub: ScrubPace::new(now),
             stopped_at: None,
@@ -231,6 +234,7 @@ impl Program {
         counters: &mut Counters,
     ) -> Result<Option<Attention>> {
         self.stopped_at.take().into_iter().for_each(|at| counters.pause.add(at.elapsed()));
+        let awaits_end = !plan.takes_input && self.was_busy;
         self.has_input = false;
         let deadline = deadline.into_iter().chain(self.update_deadline()).min();
         let Run::Sandbox(sandbox) = &mut self.run else { return Ok(None) };
@@ -245,6 +249,7 @@ impl Program {
             return Ok(Some(Attention::Output));
         }
         sandbox.set_dirty_mark(plan.dirty_mark);
+        sandbox.set_round(sandbox::Round { awaits_end, has_more_input: plan.expects_more_input });
         sandbox.set_most_unwatched(plan.most_unwatched);
         self.is_paused = plan.pauses || sandbox.image().is_backlogged();
         sandbox.set_paused(self.is_paused);
@@ -279,6 +284,7 @@ impl Program {
     pub fn plan(&mut self, now: Instant, group: Group) -> Plan {
         self.ledger.changed |= self.scrub_at().is_some_and(|at| at <= now);
         let open = self.open();
+        self.was_busy = open.is_busy;
         self.budget.plan(self.clock.moment(now), open, group)
     }
 
@@ -306,7 +312,7 @@ impl Program {
         Open {
             has_output: self.ledger.changed || sandbox.has_output(),
             dirty_bytes: sandbox.dirty_bytes(),
-            is_busy: self.has_input || !sandbox.is_idle(),
+            is_busy: self.has_input || sandbox.is_serving(),
             is_behind: sandbox.is_behind(),
             reading: Reading { is_awake: !sandbox.is_asleep(), read: input.start, received: input.end },
         }
@@ -334,7 +340,7 @@ impl Program {
     }
 
     pub fn cut(&mut self, index: u64, counters: &mut Counters) -> Result<Epoch> {
-        let (open, was_busy) = (self.open(), self.sandbox().is_some_and(|it| !it.is_asleep()));
+        let open = self.open();
         let (began, ledger) = (Instant::now(), &mut self.ledger);
         let mut disk = DiskUse::default();
         let mut is_reported = ledger.changed;
@@ -381,7 +387,7 @@ impl Program {
             index,
             began: self.clock.moment(began),
             pause: began.elapsed(),
-            was_busy,
+            was_serving: open.is_busy,
             reading: open.reading,
             dirty_bytes: open.dirty_bytes,
             shipped_bytes: epoch.payload.len() as u64,

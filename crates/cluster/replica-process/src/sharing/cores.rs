@@ -20,7 +20,7 @@ pub(super) enum Place {
     #[default]
     Anywhere,
     Half,
-    /// Only for the threads that serve requests, and only if a core is free.
+    /// Only for the replica's own thread, and only if a core is free.
     Home,
 }
 
@@ -35,6 +35,7 @@ pub(super) struct Cores {
 impl Cores {
     pub fn move_to(&mut self, place: Place) -> io::Result<()> {
         let usual = self.usual.take().map_or_else(|| sched_getaffinity(None), Ok)?;
+        let moves_program = [self.place, place].contains(&Place::Half);
         (self.place, self.usual) = (place, (place != Place::Anywhere).then_some(usual));
         if let Some((_, lock)) = self.home.take_if(|_| place != Place::Home) {
             // A child that has just been forked may have it open too.
@@ -43,13 +44,13 @@ impl Cores {
             self.home = take_free_core(&usual);
         }
         let others = if place == Place::Half { last_half(&usual, first_sibling) } else { usual };
-        let serving = self.home.as_ref().map_or(others, |(core, _)| set_of(&[*core]));
+        let home = self.home.as_ref().map_or(others, |(core, _)| set_of(&[*core]));
         image::set_spare_cores(others);
         let own = rustix::process::getpid();
         // Threads and processes that start later inherit these.
-        for member in family::members(own) {
+        for member in family::members(own).take(if moves_program { usize::MAX } else { 1 }) {
             for thread in member.threads {
-                let cores = if member.pid != own || thread == own { &serving } else { &others };
+                let cores = if thread == own { &home } else { &others };
                 // It may have ended.
                 let _ = sched_setaffinity(Some(thread), cores);
             }

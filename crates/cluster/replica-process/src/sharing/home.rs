@@ -1,29 +1,33 @@
-//! When a primary and its program should keep to one core of their own.
+//! When a primary should keep to one core of its own.
 //!
-//! They run in turn, and on a busy machine Linux moves them about: each start is then cold, and two services wait
-//! for one core while another is idle. A *home* ends both. It suits only a service that is busy and yet fits one core.
+//! It and its program run in turn, and Linux moves them about: each start is then cold, and two services wait for one
+//! core while another is idle. A *home* ends both. Only the primary's own thread is bound to it. The program is woken
+//! there, but what it runs side by side, as in a garbage collection, may have any core.
 
 use std::time::{Duration, Instant};
 
-use budget::settings::home::{BETTER_ELSEWHERE, BUSY_MACHINE, CORES, MOST_PROCESSES, PARALLEL_CUTS, PERIOD};
-use hosting::family;
+use budget::settings::home::{BETTER_ELSEWHERE, LEAST_WORK, PERIOD, SERVING};
+
+/// How long the primary's thread has run so far, and how long its program has had requests in hand.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Spent {
+    pub running: Duration,
+    pub serving: Duration,
+}
 
 #[derive(Default)]
 pub(super) struct Home {
-    /// The last review, and the service's CPU time then, if that was of interest.
-    last: Option<(Instant, Option<Duration>)>,
-    /// Cuts in a row at which several of the program's threads were computing.
-    parallel_cuts: u32,
+    /// The last review, and what had been spent then, if that was of interest.
+    last: Option<(Instant, Option<Spent>)>,
     has_output: bool,
     pub is_wanted: bool,
+    /// Whether one carrier is too few for the program's requests, and there are cores for more.
+    pub is_outgrown: bool,
 }
 
 impl Home {
-    /// A collection can't wait for the next review.
-    pub fn note_cut(&mut self, has_output: bool, is_parallel: bool) {
-        self.has_output |= has_output;
-        self.parallel_cuts = if is_parallel { self.parallel_cuts.saturating_add(1) } else { 0 };
-        self.is_wanted &= self.parallel_cuts < PARALLEL_CUTS;
+    pub fn note_output(&mut self) {
+        self.has_output = true;
     }
 
     /// Returns whether a period has ended.
@@ -32,20 +36,24 @@ impl Home {
         now: Instant,
         idle_share: f64,
         is_overloaded: bool,
-        cpu_time: impl FnOnce() -> Option<Duration>,
+        spent: impl FnOnce() -> Spent,
     ) -> bool {
         if self.last.is_some_and(|(at, _)| now < at + PERIOD) {
             return false;
         }
-        let is_of_interest = std::mem::take(&mut self.has_output) && idle_share < BUSY_MACHINE;
-        let spent = is_of_interest.then(cpu_time).flatten();
-        let cores = self
-            .last
-            .replace((now, spent))
-            .and_then(|(at, before)| Some(spent?.saturating_sub(before?).div_duration_f64(now - at)));
-        let is_crowded = self.is_wanted && is_overloaded && idle_share > BETTER_ELSEWHERE;
-        self.is_wanted =
-            cores.is_some_and(|it| CORES.contains(&it)) && !is_crowded && self.parallel_cuts < PARALLEL_CUTS;
+        let spent = std::mem::take(&mut self.has_output).then(spent);
+        let last = self.last.replace((now, spent));
+        let share = |part: fn(Spent) -> Duration| {
+            let since = |(at, before): (Instant, Option<Spent>)| {
+                Some(part(spent?).saturating_sub(part(before?)).div_duration_f64(now - at))
+            };
+            last.and_then(since).unwrap_or(0.0)
+        };
+        let has_room = idle_share > BETTER_ELSEWHERE;
+        let is_crowded = self.is_wanted && is_overloaded && has_room;
+        self.is_wanted = share(|it| it.running) >= LEAST_WORK && !is_crowded;
+        let enough = if self.is_outgrown { SERVING.start } else { SERVING.end };
+        self.is_outgrown = has_room && share(|it| it.serving) >= enough;
         true
     }
 
@@ -55,12 +63,6 @@ impl Home {
     }
 }
 
-/// Of this replica and its program, unless that has too many processes for a home.
-pub(super) fn own_cpu_time() -> Option<Duration> {
-    let members = Vec::from_iter(family::members(rustix::process::getpid()).take(MOST_PROCESSES + 1));
-    (members.len() <= MOST_PROCESSES).then(|| members.iter().map(family::Member::cpu_time).sum())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -68,49 +70,50 @@ mod tests {
     struct Bench {
         home: Home,
         now: Instant,
-        spent: Duration,
+        spent: Spent,
     }
 
     impl Bench {
         fn settled() -> Self {
-            let mut bench = Self { home: Home::default(), now: Instant::now(), spent: Duration::ZERO };
-            assert!(!bench.serve(0.5, 0.1, false) && bench.serve(0.5, 0.1, false));
+            let mut bench = Self { home: Home::default(), now: Instant::now(), spent: Spent::default() };
+            assert!(!bench.serve(0.2, 0.1, false).is_wanted && bench.serve(0.2, 0.1, false).is_wanted);
             bench
         }
 
-        fn serve(&mut self, cores: f64, idle_share: f64, is_overloaded: bool) -> bool {
-            (self.now, self.spent) = (self.now + PERIOD, self.spent + PERIOD.mul_f64(cores));
-            self.home.note_cut(true, false);
-            assert!(self.home.review(self.now, idle_share, is_overloaded, || Some(self.spent)));
-            self.home.is_wanted
+        /// The primary and its program each take this share of a period.
+        fn serve(&mut self, share: f64, idle_share: f64, is_overloaded: bool) -> &Home {
+            let spent = self.spent.running + PERIOD.mul_f64(share);
+            (self.now, self.spent) = (self.now + PERIOD, Spent { running: spent, serving: spent });
+            self.home.note_output();
+            assert!(self.home.review(self.now, idle_share, is_overloaded, || self.spent));
+            &self.home
         }
     }
 
     #[test]
-    fn a_home_is_for_a_busy_service_that_fits_one_core_of_a_busy_machine() {
-        for (cores, idle_share, stays) in
-            [(0.6, 0.1, true), (0.05, 0.1, false), (0.99, 0.1, false), (0.6, 0.8, false)]
-        {
-            assert_eq!(Bench::settled().serve(cores, idle_share, false), stays, "{cores} {idle_share}");
+    fn a_home_is_for_a_busy_service_on_any_machine() {
+        for (share, idle_share, stays) in [(0.3, 0.1, true), (0.02, 0.1, false), (0.5, 0.8, true)] {
+            assert_eq!(
+                Bench::settled().serve(share, idle_share, false).is_wanted,
+                stays,
+                "{share} {idle_share}"
+            );
         }
     }
 
     #[test]
     fn a_crowded_home_is_left_only_if_other_cores_have_time_and_another_is_then_tried() {
         let mut bench = Bench::settled();
-        assert_eq!(
-            [0.02, 0.3, 0.3].map(|idle_share| bench.serve(0.5, idle_share, true)),
-            [true, false, true]
-        );
+        let stays = [0.02, 0.3, 0.3].map(|idle_share| bench.serve(0.3, idle_share, true).is_wanted);
+        assert_eq!(stays, [true, false, true]);
     }
 
     #[test]
-    fn threads_that_compute_side_by_side_leave_at_once() {
+    fn a_program_that_is_mostly_serving_gets_more_carriers_while_cores_are_idle() {
         let mut bench = Bench::settled();
-        bench.home.note_cut(false, true);
-        assert!(bench.home.is_wanted);
-        (1..PARALLEL_CUTS).for_each(|_| bench.home.note_cut(false, true));
-        assert!(!bench.home.is_wanted);
+        let periods = [(0.4, 0.5), (0.8, 0.5), (0.4, 0.5), (0.1, 0.5), (0.8, 0.02)];
+        let outgrown = periods.map(|(share, idle_share)| bench.serve(share, idle_share, false).is_outgrown);
+        assert_eq!(outgrown, [false, true, true, false, false]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! How a replica shares its machine. A heavy service's three replicas get fewer turns on the link. While a
 //! light replica on the same machine has clients they also *give way*: they keep to half of the [`cores`],
-//! and to a share of the [`disk`]'s time. On a busy machine a light primary has a [`home`].
+//! and to a share of the [`disk`]'s time. A busy, light primary has a [`home`].
 
 mod cores;
 mod disk;
@@ -18,7 +18,7 @@ use image::store;
 
 use self::cores::{Cores, Place};
 use self::disk::DiskTurns;
-use self::home::Home;
+use self::home::{Home, Spent};
 pub(super) use self::run_queue::RunQueue;
 
 pub(super) struct Sharing {
@@ -66,16 +66,16 @@ impl Sharing {
         }
     }
 
-    pub fn note_cut(&mut self, now: Instant, has_output: bool, is_parallel: bool) {
-        self.home.note_cut(has_output, is_parallel);
+    pub fn note_cut(&mut self, now: Instant, has_output: bool) {
         if has_output {
+            self.home.note_output();
             self.note_work(now);
         }
     }
 
     /// Whether another carrier would only take a core from somebody else, or wait for this one.
     pub fn is_short_of_cores(&self) -> bool {
-        self.cores.place == Place::Home
+        self.cores.place == Place::Home && !self.home.is_outgrown
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -88,11 +88,11 @@ impl Sharing {
     }
 
     /// Acts on the program's standing. Returns whether the backups are due to hear that the service is heavy.
-    pub fn review(&mut self, now: Instant, standing: Standing) -> Result<bool> {
+    pub fn review(&mut self, now: Instant, standing: Standing, serving: Duration) -> Result<bool> {
         self.standing = standing;
         self.heard_at.take_if(|at| now >= *at + BELIEVED_FOR);
-        let is_new_period =
-            self.home.review(now, self.machine.idle_share(), standing.is_overloaded, home::own_cpu_time);
+        let spent = || Spent { running: self.run_queue.run_time(), serving };
+        let is_new_period = self.home.review(now, self.machine.idle_share(), standing.is_overloaded, spent);
         self.give_way(self.is_heavy() && now < self.machine.light_busy_until().get(), is_new_period)?;
         let is_due = standing.is_heavy && self.told_at.is_none_or(|at| now >= at + REMINDER);
         self.told_at = is_due.then_some(now).or(self.told_at);

@@ -1,4 +1,4 @@
-//! How long a thread has waited for a core, as the host's scheduler counts.
+//! How long a thread has run and has waited for a core, as the host's scheduler counts.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -18,13 +18,19 @@ impl RunQueue {
     /// Since the last call.
     pub fn take_waited(&mut self) -> Duration {
         let before = self.waited;
-        self.waited = self.read().unwrap_or(before);
+        self.waited = self.read(1).unwrap_or(before);
         self.waited.saturating_sub(before)
     }
 
-    fn read(&self) -> Option<Duration> {
+    pub fn run_time(&self) -> Duration {
+        self.read(0).unwrap_or_default()
+    }
+
+    fn read(&self, column: usize) -> Option<Duration> {
         let mut text = [0; 64];
         let length = self.statistics.as_ref()?.read_at(&mut text, 0).ok()?;
-        Some(Duration::from_nanos(str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?))
+        Some(Duration::from_nanos(
+            str::from_utf8(&text[..length]).ok()?.split(' ').nth(column)?.parse().ok()?,
+        ))
     }
 }
