@@ -6,7 +6,6 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use std::ops::Range;
 use std::sync::Arc;
 
-use smallvec::SmallVec;
 use state::ObjectId;
 
 use crate::arena::{Arena, Frame};
@@ -44,7 +43,7 @@ pub struct Contents {
 }
 
 /// The first page of a page's granule, and the page's position in it.
-fn locate(page: u64) -> (u64, usize) {
+pub fn locate(page: u64) -> (u64, usize) {
     (page - page % GRANULE_PAGES, (page % GRANULE_PAGES) as usize)
 }
 
@@ -102,24 +101,6 @@ impl Contents {
                 into.copy_from_slice(&bytes[0][at..][..into.len()]);
             }
         }
-    }
-
-    /// Starts fetching one byte of each of some pages. Finding a cold page takes several misses of the cache, one
-    /// after another, which overlap if each step is taken for many pages at once.
-    pub fn prefetch(&self, bytes: impl Iterator<Item = (ObjectId, u64, usize)>) {
-        let mut last = None;
-        let find = |(object, page, at)| {
-            let (first, page) = locate(page);
-            let (_, granule) = match last {
-                Some(known @ (key, _)) if key == (object, first) => known,
-                _ => *last.insert(((object, first), self.granules.get(&(object, first))?)),
-            };
-            Some((granule, page, at))
-        };
-        let granules = SmallVec::<[_; 32]>::from_iter(bytes.filter_map(find));
-        let frames =
-            granules.iter().filter_map(|&(granule, page, at)| Some((granule.table().frame(page)?, at)));
-        SmallVec::<[_; 32]>::from_iter(frames).into_iter().for_each(|(frame, at)| frame.prefetch(at));
     }
 
     /// The pages in a range that have frames, in order.

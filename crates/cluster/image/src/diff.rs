@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 /// Runs can't reach past this.
 pub const LONGEST: usize = u16::MAX as usize;
-const WORD: usize = 8;
-const BLOCK: usize = 64 * WORD;
+pub const RUN_HEADER: usize = 4;
+pub const WORD: usize = 8;
+pub const BLOCK: usize = 64 * WORD;
 
 /// For each run: its offset and length, in two bytes each, and then its bytes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -41,9 +42,13 @@ impl<'a> Runs<'a> {
     }
 }
 
+pub fn run_header(range: &Range<usize>) -> [u8; RUN_HEADER] {
+    (range.start as u32 | (range.len() as u32) << 16).to_le_bytes()
+}
+
 /// Appends the run that holds `from[range]`.
 pub fn push_run(runs: &mut Vec<u8>, from: &[u8], range: Range<usize>) {
-    runs.extend_from_slice([range.start, range.len()].map(|it| (it as u16).to_le_bytes()).as_flattened());
+    runs.extend_from_slice(&run_header(&range));
     runs.extend_from_slice(&from[range]);
 }
 
@@ -72,7 +77,8 @@ pub fn changes(old: &[u8], new: &[u8], mut report: impl FnMut(Range<usize>)) {
     let (old_blocks, old_rest) = old[..common].as_chunks();
     let (new_blocks, new_rest) = new[..common].as_chunks();
     for (block, (old, new)) in old_blocks.iter().zip(new_blocks).enumerate() {
-        report_words(block * BLOCK, differing_in_block(old, new));
+        // SAFETY: they are references.
+        report_words(block * BLOCK, unsafe { differing_in_block(old, new) });
     }
     report_words(old_blocks.len() * BLOCK, differing_words(old_rest, new_rest));
 
@@ -90,24 +96,27 @@ fn differing_words(old: &[u8], new: &[u8]) -> u64 {
     words.fold(0, |bits, (word, (old, new))| bits | u64::from(old != new) << word)
 }
 
-fn differing_in_block(old: &[u8; BLOCK], new: &[u8; BLOCK]) -> u64 {
-    if is_x86_feature_detected!("avx2") {
-        // SAFETY: the processor has it.
-        unsafe { differing_by_vectors(old, new) }
-    } else if old == new {
-        0
-    } else {
-        differing_words(old, new)
+/// # Safety
+/// Both must be readable. Another process may be writing them.
+pub unsafe fn differing_in_block(old: *const [u8; BLOCK], new: *const [u8; BLOCK]) -> u64 {
+    // SAFETY: they are readable, and the processor has what is used.
+    unsafe {
+        if is_x86_feature_detected!("avx2") {
+            differing_by_vectors(old, new)
+        } else {
+            differing_words(&old.read(), &new.read())
+        }
     }
 }
 
 #[target_feature(enable = "avx2")]
-fn differing_by_vectors(old: &[u8; BLOCK], new: &[u8; BLOCK]) -> u64 {
+unsafe fn differing_by_vectors(old: *const [u8; BLOCK], new: *const [u8; BLOCK]) -> u64 {
     use std::arch::x86_64::*;
-    // SAFETY: it reads just those 32 bytes, and needs no alignment.
-    let load = |bytes: &[u8; 32]| unsafe { _mm256_loadu_si256(bytes.as_ptr().cast()) };
     let mut equal = 0;
-    for (vector, (old, new)) in old.as_chunks().0.iter().zip(new.as_chunks().0).enumerate() {
+    for vector in 0..BLOCK / size_of::<__m256i>() {
+        // SAFETY: it reads 32 bytes of the block, and needs no alignment.
+        let load =
+            |block: *const [u8; BLOCK]| unsafe { _mm256_loadu_si256(block.cast::<__m256i>().add(vector)) };
         let words = _mm256_movemask_pd(_mm256_castsi256_pd(_mm256_cmpeq_epi64(load(old), load(new))));
         equal |= (words as u64) << (4 * vector);
     }
@@ -127,7 +136,8 @@ mod tests {
             let old: [u8; BLOCK] = std::array::from_fn(|_| random.random());
             let mut new = old;
             (0..changes).for_each(|_| new[random.random_range(0..BLOCK)] ^= 1 << random.random_range(0..8));
-            assert_eq!(differing_in_block(&old, &new), differing_words(&old, &new));
+            // SAFETY: they are references.
+            assert_eq!(unsafe { differing_in_block(&old, &new) }, differing_words(&old, &new));
         }
     }
 }

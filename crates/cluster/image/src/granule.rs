@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use crate::arena::{Arena, Frame, Home, Writers};
 use crate::diff::Runs;
-use crate::lines::Lines;
+use crate::lines::{Lines, prefetch};
 use crate::{Page, ZERO_PAGE};
 
 #[derive(Clone, Default)]
@@ -140,6 +140,12 @@ impl Granule {
         self.home.as_ref().zip(frame).is_some_and(|(home, frame)| frame.place() == home.place(page))
     }
 
+    /// Starts to fetch what the table says of a page, and a byte of it if it is at home. Neither waits for the other.
+    pub fn prefetch(&self, page: usize, offset: usize) {
+        prefetch(self.table.entries.as_ptr().wrapping_add(page));
+        self.home.iter().for_each(|home| home.prefetch(page, offset));
+    }
+
     /// An image at a lower index than this may have other bytes in the page.
     pub fn changed(&self, page: usize) -> u64 {
         self.table.entries.get(page).map_or(0, |entry| entry.changed).max(self.placed)
@@ -183,12 +189,20 @@ impl Granule {
 
     /// Cheaper for the next checkpoint than a write to the page's [`own`](Self::own) frame.
     pub fn patch(&mut self, arena: &Arc<Arena>, page: usize, stamp: u64, runs: Runs) {
-        let earlier = match self.table.entries.get(page).filter(|entry| entry.frame.is_some()) {
+        let at_home = self.home.as_ref().map(|home| home.place(page));
+        let entry = self.table_mut().entry(page);
+        let lines = match entry.frame {
             None => Lines::ALL,
-            Some(entry) if entry.changed > arena.horizon() => entry.lines,
-            Some(_) => Lines::default(),
+            Some(_) if entry.changed > arena.horizon() => entry.lines | Lines::of(runs),
+            Some(_) => Lines::of(runs),
         };
-        self.own_for(arena, page, stamp, earlier | Lines::of(runs)).patch(runs);
+        match entry.frame.as_mut().and_then(Arc::get_mut).filter(|frame| Some(frame.place()) == at_home) {
+            Some(frame) => {
+                frame.patch(runs);
+                (entry.changed, entry.lines) = (stamp, lines);
+            }
+            None => self.own_for(arena, page, stamp, lines).patch(runs),
+        }
     }
 
     fn own_for(&mut self, arena: &Arc<Arena>, page: usize, stamp: u64, lines: Lines) -> &mut Frame {
@@ -213,10 +227,6 @@ impl Granule {
     }
 
     /// Writes whole pages in a row, in the live image.
-    pub fn write_pages(&mut self, arena: &Arc<Arena>, first: usize, pages: &[&Page], stamp: u64) {
-        self.write_pages_among(Writers::One, arena, first, pages, stamp);
-    }
-
     pub fn write_pages_among(
         &mut self,
         writers: Writers,
@@ -225,19 +235,28 @@ impl Granule {
         pages: &[&Page],
         stamp: u64,
     ) {
-        if self.home.is_none() {
-            self.home = Home::new(arena);
-        }
-        // For one page, a fault is cheaper than two calls.
-        let are_new = pages.len() > 1 && self.table.frames_in(first..first + pages.len()).next().is_none();
-        match self.home.as_mut().filter(|_| are_new).and_then(|home| home.fill(first, pages, writers)) {
-            Some(frames) => {
-                (first..).zip(frames).for_each(|(page, it)| _ = self.set(page, Some(Arc::new(it)), stamp))
+        match self.claim(arena, first..first + pages.len()) {
+            Some(mut frames) => {
+                Frame::fill_run(&mut frames, pages, writers);
+                self.set_run(first, frames, stamp);
             }
             None => {
                 (first..).zip(pages).for_each(|(page, bytes)| self.own(arena, page, stamp).write(0, *bytes))
             }
         }
+    }
+
+    /// In the live image: frames at home for some pages in a row, if all are new. See [`Home::claim`].
+    pub fn claim(&mut self, arena: &Arc<Arena>, pages: Range<usize>) -> Option<Vec<Frame>> {
+        if self.home.is_none() {
+            self.home = Home::new(arena);
+        }
+        let are_new = !pages.is_empty() && self.table.frames_in(pages.clone()).next().is_none();
+        self.home.as_mut().filter(|_| are_new)?.claim(pages)
+    }
+
+    pub fn set_run(&mut self, first: usize, frames: Vec<Frame>, stamp: u64) {
+        (first..).zip(frames).for_each(|(page, frame)| _ = self.set(page, Some(Arc::new(frame)), stamp));
     }
 
     /// Zeroes pages.

@@ -10,7 +10,8 @@
 //! - `arena`: the memfd, and the *frames* in it that hold one page's bytes each.
 //! - `granule`, `contents`: which frame each page has. Frames are shared copy-on-write, and that one
 //!   mechanism serves `fork`, `mremap`, undo and exports.
-//! - `open`, `diff`, `epoch`, `packing`, `undo`: what changed, how it travels, and how it is taken back.
+//! - `open`, `diff`, `page_diff`, `epoch`, `packing`, `patching`, `undo`: what changed, how it travels and is applied,
+//!   and how it is taken back.
 //! - `files`: the second kind of object, whose pages live on disk.
 //! - `image`: the operations of a primary, a backup and an importer, and the scrub that compares them.
 
@@ -34,6 +35,8 @@ pub mod listing;
 mod mending;
 mod open;
 mod packing;
+mod page_diff;
+mod patching;
 mod records;
 mod resume;
 pub mod snapshot;
@@ -49,6 +52,7 @@ pub use error::{Error, is_unreadable};
 pub use export::Export;
 pub use image::{Image, Layout, Region};
 pub use mending::{create_private, mend_folder};
+pub use page_diff::SharedPage;
 pub use resume::ResumePoint;
 
 pub const PAGE: u64 = 4096;

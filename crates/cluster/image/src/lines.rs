@@ -6,6 +6,13 @@ use crate::diff::Runs;
 
 pub const LINE: usize = 64;
 
+/// Starts to bring a line into the processor's cache.
+pub fn prefetch<T>(address: *const T) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: a prefetch has no effect that a program can see.
+    unsafe { _mm_prefetch(address.cast(), _MM_HINT_T0) }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Lines(u64);
 

@@ -59,4 +59,4 @@ pub use priority::run_in_real_time;
 pub use private::{PrivateMapping, Reader};
 pub use shared::SharedMemory;
 pub use stub::{LABELS, is_in_stub};
-pub use tracking::{Protector, Tracking};
+pub use tracking::{CROWD, GAP_IN_A_CROWD, Protector, Tracking};

@@ -27,6 +27,8 @@ pub struct SharedMemory {
 pub unsafe trait Atomics {}
 // SAFETY: it is one.
 unsafe impl Atomics for std::sync::atomic::AtomicU32 {}
+// SAFETY: they are.
+unsafe impl<const N: usize> Atomics for [std::sync::atomic::AtomicU64; N] {}
 
 // SAFETY: the mapping belongs to no thread, and every access allows for others at the same time.
 unsafe impl Sync for SharedMemory {}
@@ -79,24 +81,6 @@ impl SharedMemory {
         assert!(place.is_aligned());
         // SAFETY: bounds and alignment were checked, and atomics may be changed by anyone at any time.
         unsafe { &*place }
-    }
-
-    /// Starts to bring some bytes into the processor's cache.
-    pub fn prefetch(&self, offset: u64) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: a prefetch has no effect that a program can see.
-        unsafe { _mm_prefetch(self.span(offset, 1).cast(), _MM_HINT_T0) }
-    }
-
-    /// As `prefetch`, for every line of a range. The processor's own guesses begin anew, and late, in each page.
-    pub fn prefetch_all(&self, range: Range<u64>) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        let length = (range.end - range.start) as usize;
-        let start = self.span(range.start, length);
-        for offset in (0..length).step_by(64) {
-            // SAFETY: a prefetch has no effect that a program can see.
-            unsafe { _mm_prefetch(start.wrapping_add(offset).cast(), _MM_HINT_T0) }
-        }
     }
 
     /// Reads through the host, which leaves holes as they are.

@@ -12,7 +12,9 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
 use abi::USER_TOP;
-use linux_raw_sys::general::{PAGE_IS_WRITTEN, PM_SCAN_WP_MATCHING, page_region, pm_scan_arg};
+use linux_raw_sys::general::{
+    PAGE_IS_PRESENT, PAGE_IS_WRITTEN, PM_SCAN_WP_MATCHING, page_region, pm_scan_arg,
+};
 use rustix::process::Pid;
 use zerocopy::IntoBytes;
 
@@ -25,6 +27,9 @@ use crate::unlogged::FaultCount;
 use crate::userfault::Userfault;
 
 const PAGEMAP_SCAN: libc::Ioctl = 0xc060_6610;
+/// From this many pages, which lie no further apart than this, two scans cost less than protecting each.
+pub const CROWD: usize = 16;
+pub const GAP_IN_A_CROWD: u64 = 64 * PAGE;
 
 /// How we learn of writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +43,8 @@ pub enum Tracking {
 impl Tracking {
     /// The best that this host allows for a process.
     pub(crate) fn best_for(process: Pid) -> (Self, Option<FaultLog>) {
-        let scans = open_pagemap(process).and_then(|pagemap| scan(&pagemap, 0..PAGE, &mut Vec::new()));
+        let scans = open_pagemap(process)
+            .and_then(|pagemap| scan(&pagemap, Sought::Written, 0..PAGE, &mut Vec::new()));
         match scans.and_then(|()| FaultLog::open(process, SMALL_RING)) {
             Ok(log) => (Self::Logged, Some(log)),
             Err(_) => (Self::Trapped, None),
@@ -60,30 +66,51 @@ impl Tracker {
 
     fn take_written(&self, range: Range<u64>, into: &mut Vec<Range<u64>>) -> io::Result<()> {
         let earlier = into.len();
-        scan(&self.pagemap, range, into)?;
+        scan(&self.pagemap, Sought::Written, range, into)?;
         // A page that the host was moving as the scan protected it comes back writable, and would never fault again.
         // This protection holds whenever it is given. The pages that the scan did not find have it already.
-        into[earlier..].iter().try_for_each(|run| self.userfault.set_protected(run, true))
+        self.doubtful(&into[earlier..])?.iter().try_for_each(|run| self.userfault.set_protected(run, true))
+    }
+
+    /// Those of the runs that a scan has just found in which a page may have been moving. Such a page is either
+    /// still absent, or is back and counts as written.
+    fn doubtful(&self, runs: &[Range<u64>]) -> io::Result<Vec<Range<u64>>> {
+        let pages = runs.iter().map(|run| (run.end - run.start) / PAGE).sum::<u64>();
+        let span = runs.first().zip(runs.last()).map_or(0..0, |(first, last)| first.start..last.end);
+        let mut safe = Vec::new();
+        if pages >= CROWD as u64 && span.end - span.start <= pages * GAP_IN_A_CROWD {
+            scan(&self.pagemap, Sought::PresentAndProtected, span, &mut safe)?;
+        }
+        let is_safe = |run: &Range<u64>| {
+            safe.get(safe.partition_point(|it| it.end < run.end)).is_some_and(|it| it.start <= run.start)
+        };
+        Ok(runs.iter().filter(|run| !is_safe(run)).cloned().collect())
     }
 }
 
-/// Protects pages of a host process, from any thread.
-pub struct Protector<'a>(&'a Userfault);
+/// Protects pages of a host process, from any thread. That holds even for a page that the host is moving.
+pub struct Protector<'a>(&'a Tracker);
 
 impl Protector<'_> {
-    /// All of the range must be in mappings that are writable. It holds even for a page that the host is moving.
+    /// All of the range must be in mappings that are writable.
     pub fn protect(&self, range: &Range<u64>) -> io::Result<()> {
-        self.0.set_protected(range, true)
+        self.0.userfault.set_protected(range, true)
+    }
+
+    /// Appends the pages in a range that are not protected, and protects them. No thread may be running there.
+    pub fn take_written(&self, range: Range<u64>, into: &mut Vec<Range<u64>>) -> io::Result<()> {
+        self.0.take_written(range, into)
     }
 }
 
 impl Platform {
-    pub fn with_protector(
+    pub fn with_protector<T>(
         &mut self,
         id: ProcessId,
-        work: impl Fn(&Protector) -> io::Result<()>,
-    ) -> Result<()> {
-        self.track(id, |userfault| work(&Protector(userfault)))
+        work: impl FnOnce(&Protector) -> io::Result<T>,
+    ) -> Result<T> {
+        let outcome = work(&Protector(self.tracker(id)?));
+        self.unless_dead(id, "track writes", outcome)
     }
 
     pub fn tracking(&self) -> Tracking {
@@ -104,17 +131,6 @@ impl Platform {
 
     pub fn carriers_of(&self, id: ProcessId) -> impl Iterator<Item = CarrierId> + use<> {
         (0..self.process(id).map_or(0, |it| it.carriers.len())).map(move |index| CarrierId::new(id, index))
-    }
-
-    /// Appends the pages in a range that are not protected, and protects them. No thread may be running there.
-    pub fn take_written(
-        &mut self,
-        id: ProcessId,
-        range: Range<u64>,
-        into: &mut Vec<Range<u64>>,
-    ) -> Result<()> {
-        let scanned = self.tracker(id)?.take_written(range, into);
-        self.unless_dead(id, "scan for written pages", scanned)
     }
 
     /// A process that has died scans as clean, so call this after scans that matter.
@@ -140,32 +156,43 @@ fn open_pagemap(process: Pid) -> io::Result<File> {
     File::open(format!("/proc/{}/pagemap", process.as_raw_pid()))
 }
 
-/// Appends the written pages in a range, and protects all but those that the host is moving.
-fn scan(pagemap: &File, mut range: Range<u64>, written: &mut Vec<Range<u64>>) -> io::Result<()> {
+#[derive(Clone, Copy)]
+enum Sought {
+    /// They are protected too, but for those that the host is moving.
+    Written,
+    PresentAndProtected,
+}
+
+/// Appends the runs of such pages in a range.
+fn scan(pagemap: &File, sought: Sought, mut range: Range<u64>, runs: &mut Vec<Range<u64>>) -> io::Result<()> {
+    let (flags, wanted, unwanted) = match sought {
+        // The host has a much faster way for exactly this request. It finds a page that was written and then
+        // reclaimed too.
+        Sought::Written => (PM_SCAN_WP_MATCHING, PAGE_IS_WRITTEN, 0),
+        Sought::PresentAndProtected => (0, PAGE_IS_PRESENT, PAGE_IS_WRITTEN),
+    };
     // Each request ends with a flush of the TLB, on every core that runs the process.
     let most = ((range.end - range.start) / PAGE).div_ceil(2).clamp(2, 512) as usize;
     let mut regions = vec![page_region { start: 0, end: 0, categories: 0 }; most];
     while !range.is_empty() {
-        // The host has a much faster way for exactly this request. It finds a page that was written and then
-        // reclaimed too.
         let mut request = pm_scan_arg {
             size: size_of::<pm_scan_arg>() as u64,
-            flags: PM_SCAN_WP_MATCHING.into(),
+            flags: flags.into(),
             start: range.start,
             end: range.end,
             walk_end: 0,
             vec: regions.as_mut_ptr() as u64,
             vec_len: regions.len() as u64,
             max_pages: 0,
-            category_inverted: 0,
-            category_mask: PAGE_IS_WRITTEN.into(),
+            category_inverted: unwanted.into(),
+            category_mask: (wanted | unwanted).into(),
             category_anyof_mask: 0,
-            return_mask: PAGE_IS_WRITTEN.into(),
+            return_mask: wanted.into(),
         };
         // SAFETY: this request takes a `pm_scan_arg`, and fills at most `vec_len` regions.
         let found = unsafe { libc::ioctl(pagemap.as_raw_fd(), PAGEMAP_SCAN, &mut request) };
         let found = usize::try_from(found).map_err(|_| io::Error::last_os_error())?;
-        written.extend(regions[..found].iter().map(|region| region.start..region.end));
+        runs.extend(regions[..found].iter().map(|region| region.start..region.end));
         range.start = if found < regions.len() { range.end } else { request.walk_end };
     }
     Ok(())
@@ -214,7 +241,16 @@ mod tests {
 
     #[test]
     fn a_private_page_that_was_moved_during_its_scan_faults_at_its_next_write() {
-        let (tracker, range) = tracked_pages(512);
+        scan_moving_pages(512, 1);
+    }
+
+    #[test]
+    fn so_does_each_of_a_crowd_of_them() {
+        (0..8).for_each(|_| scan_moving_pages(64, 2 * CROWD));
+    }
+
+    fn scan_moving_pages(scans: usize, at_once: usize) {
+        let (tracker, range) = tracked_pages((scans * at_once) as u64);
         let pages = Vec::from_iter(range.clone().step_by(PAGE as usize));
         // SAFETY: each page is in this test's mapping.
         let write = |page: &u64| unsafe { (*page as *mut u8).write_volatile(1) };
@@ -225,15 +261,15 @@ mod tests {
             }
         });
         let mut written = Vec::new();
-        for page in &pages {
-            write(page);
+        for pages in pages.chunks(at_once) {
+            pages.iter().for_each(write);
             // On one core, this is the mover's turn.
             thread::sleep(Duration::from_millis(1));
-            tracker.take_written(*page..page + PAGE, &mut written).unwrap();
+            tracker.take_written(pages[0]..pages[at_once - 1] + PAGE, &mut written).unwrap();
         }
         drop(going);
         mover.join().unwrap();
-        assert_eq!(written.len(), pages.len());
+        assert_eq!(written.len(), scans);
 
         let (mut log, mut silent) =
             (FaultLog::open(rustix::thread::gettid(), LARGE_RING).unwrap(), pages.clone());

@@ -7,9 +7,9 @@ use state::ObjectId;
 use super::Image;
 use crate::epoch::{EPOCH, Op, is_valid};
 use crate::files::Base;
-use crate::{ALL_PAGES, Error, GRANULE_PAGES, PAGE, ZERO_PAGE, envelope, packing};
+use crate::{ALL_PAGES, Error, PAGE, envelope, packing};
 
-/// As many operations as have their pages fetched into the processor's cache at once.
+/// As many operations as have their records fetched into the processor's cache at once.
 const AHEAD: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,19 +37,17 @@ impl Image {
 
         let mut ops = ops.into_iter();
         while ops.len() > 0 {
-            self.contents.prefetch(ops.as_slice().iter().take(AHEAD).filter_map(|op| match op {
-                Op::Patch { object, page, runs } => Some((*object, *page, runs.iter().next()?.0)),
-                _ => None,
-            }));
-            self.contents.records.fetch(ops.as_slice().iter().take(AHEAD).filter_map(|op| match op {
+            if let patched @ 1.. = self.patch_pages(ops.as_slice()) {
+                ops.nth(patched - 1);
+                continue;
+            }
+            let is_other = |op: &&Op| !matches!(op, Op::Patch { .. });
+            let others = ops.as_slice().iter().take(AHEAD).take_while(is_other).count().max(1);
+            self.contents.records.fetch(ops.as_slice()[..others].iter().filter_map(|op| match op {
                 Op::PutRecord { key, .. } | Op::PatchRecord { key, .. } => Some(*key),
                 _ => None,
             }));
-            let added = self.add_new_pages(ops.as_slice());
-            match added {
-                0 => ops.by_ref().take(AHEAD).try_for_each(|op| self.perform(op))?,
-                _ => ops.by_ref().take(added).for_each(drop),
-            }
+            ops.by_ref().take(others).try_for_each(|op| self.perform(op))?;
         }
         self.files.settle_live();
         self.reach_by_epoch(index);
@@ -57,26 +55,19 @@ impl Image {
         Ok(())
     }
 
-    /// Performs the first few operations at once, if they fill pages in a row that were zeros. Says how many.
-    fn add_new_pages(&mut self, ops: &[Op]) -> usize {
-        let Some(&Op::Patch { object, page: first, .. }) = ops.first() else { return 0 };
-        let in_a_row = (first..(first + 1).next_multiple_of(GRANULE_PAGES)).zip(ops).take(AHEAD);
-        let pages = Vec::from_iter(in_a_row.map_while(|(next, op)| match *op {
-            Op::Patch { object: other, page, runs } if (other, page) == (object, next) => {
-                (!self.is_file(object) && !self.holds_page(object, page * PAGE)).then(|| {
-                    let mut bytes = ZERO_PAGE;
-                    runs.apply(&mut bytes);
-                    bytes
-                })
-            }
+    /// Performs the first operations at once, as far as they patch one object in memory. Says how many.
+    fn patch_pages(&mut self, ops: &[Op]) -> usize {
+        let object = match ops[0] {
+            Op::Patch { object, .. } if !self.is_file(object) => object,
+            _ => return 0,
+        };
+        let patches = Vec::from_iter(ops.iter().map_while(|op| match *op {
+            Op::Patch { object: other, page, runs } if other == object => Some((page, runs)),
             _ => None,
         }));
-        if !pages.is_empty() {
-            let stamp = self.contents.stamp;
-            let (granule, page, arena) = self.contents.granule(object, first);
-            granule.write_pages(arena, page, &Vec::from_iter(&pages), stamp);
-        }
-        pages.len()
+        let count = patches.len();
+        self.contents.patch_all(object, patches);
+        count
     }
 
     /// Finds any operation that could not be performed in its turn.

@@ -54,6 +54,10 @@ impl Outbox {
         envelope::push(&mut self.bytes, &op);
     }
 
+    pub fn ops(&self) -> &[u8] {
+        &self.bytes[EPOCH.header_len()..]
+    }
+
     /// For operations that are already encoded.
     pub fn append(&mut self, ops: &[u8]) {
         // Large epochs come in runs, and room for the whole of one spares moving it as it grows.

@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use sabotage::Bug;
@@ -13,15 +14,15 @@ use state::ObjectId;
 
 use super::Image;
 use super::outbox::Outbox;
-use crate::arena::{Arena, Frame};
-use crate::diff::{self, Runs};
-use crate::epoch::{Encoding, Op};
-use crate::granule::Granule;
+use crate::arena::Arena;
+use crate::contents::locate;
+use crate::diff::Runs;
+use crate::epoch::Encoding;
+use crate::page_diff::Version;
+use crate::patching::{BATCH, Granules, first_pages};
 use crate::undo::Undo;
-use crate::{Error, GRANULE, OBJECT_LIMIT, PAGE, Page, ZERO_PAGE, envelope, on_cores};
+use crate::{Bitmap, Error, OBJECT_LIMIT, PAGE, Page, SharedPage, ZERO_PAGE, on_cores};
 
-/// As many pages as are read at once, and are still in the processor's cache when they are compared.
-const BATCH: usize = 16;
 /// Shipping this many takes several times as long as waking a thread.
 const WORTH_A_THREAD: usize = 192;
 /// A thread hands in its operations when it has this many bytes of them, which are then still in its cache.
@@ -34,27 +35,28 @@ thread_local! {
 /// A thread keeps these, so that it neither asks the allocator nor faults on them.
 #[derive(Default)]
 struct Scratch {
-    /// Pages as they were read. All else is made from these, so it agrees whatever is written meanwhile.
+    /// Those of a batch's pages that had to be read.
     copies: Vec<Page>,
     encoded: Encoded,
 }
 
 #[derive(Default)]
 struct Encoded {
+    /// The image is patched from these, so it agrees with the epoch whatever is written meanwhile.
     ops: Vec<u8>,
-    /// The way back: patches, and the pages that were zeros.
     undo: Vec<u8>,
-    new_pages: Vec<u64>,
-    /// Of one page.
-    runs: Vec<u8>,
-    old_runs: Vec<u8>,
+    new_pages: Vec<NewPage>,
 }
 
-/// Some pages, by their offsets, and the granules that they are in, by their first pages.
+/// A page that was zeros, and where its runs are among some operations.
+type NewPage = (u64, Range<usize>);
+
+/// Some pages, by their offsets, and the granules that they are in.
 struct Task<'a, 'image> {
     offsets: &'a [u64],
+    shown: &'a [Option<&'a SharedPage>],
     have_changed: &'a mut [bool],
-    granules: &'a mut [(u64, &'image mut Granule)],
+    granules: Granules<'a, 'image>,
 }
 
 /// One thread's part of the work.
@@ -63,7 +65,7 @@ struct Shipper<'a, 'outbox> {
     arena: &'a Arc<Arena>,
     stamp: u64,
     encoding: Encoding,
-    outbox: &'a Mutex<&'outbox mut Outbox>,
+    handed_in: &'a Mutex<(&'outbox mut Outbox, Vec<NewPage>)>,
     encoded: &'a mut Encoded,
 }
 
@@ -89,6 +91,18 @@ impl Image {
         offsets: &[u64],
         read: impl Fn(&[u64], &mut [Page]) -> io::Result<()> + Sync,
     ) -> Result<io::Result<Vec<bool>>, Error> {
+        self.ship_in_place(object, offsets, &vec![None; offsets.len()], read)
+    }
+
+    /// As `ship_pages`, but those that are `shown` are compared where they lie, and only the others are read.
+    pub fn ship_in_place(
+        &mut self,
+        object: ObjectId,
+        offsets: &[u64],
+        shown: &[Option<&SharedPage>],
+        read: impl Fn(&[u64], &mut [Page]) -> io::Result<()> + Sync,
+    ) -> Result<io::Result<Vec<bool>>, Error> {
+        assert_eq!(offsets.len(), shown.len());
         self.require(object)?;
         let (Some(first), Some(last)) = (offsets.first(), offsets.last()) else { return Ok(Ok(Vec::new())) };
         if *last >= OBJECT_LIMIT || !offsets.is_sorted_by(|offset, next| offset / PAGE < next / PAGE) {
@@ -99,103 +113,78 @@ impl Image {
         let (arena, stamp, encoding) =
             (Arc::clone(&self.contents.arena), self.contents.stamp, self.outbox.encoding);
         let mut have_changed = vec![false; offsets.len()];
-        let firsts = Vec::from_iter(by_granule(offsets).map(|offsets| first_page(offsets[0])));
-        let outbox = Mutex::new(&mut self.outbox);
+        let firsts = first_pages(offsets.iter().map(|offset| offset / PAGE));
+        let handed_in = Mutex::new((&mut self.outbox, Vec::new()));
         let outcomes = self.contents.with_granules(object, &firsts, |granules| {
             let threads = (offsets.len() / WORTH_A_THREAD).min(granules.len());
-            on_cores(threads, tasks(offsets, &mut have_changed, granules), |mut tasks| {
+            let (mut shown, mut have_changed) = (shown, &mut have_changed[..]);
+            let tasks =
+                Granules(granules).deal(offsets, |offset| offset / PAGE).map_while(|(offsets, granules)| {
+                    let part = ..offsets.len();
+                    Some(Task {
+                        offsets,
+                        shown: shown.split_off(part)?,
+                        have_changed: have_changed.split_off_mut(part)?,
+                        granules,
+                    })
+                });
+            on_cores(threads, tasks, |mut tasks| {
                 SCRATCH.with_borrow_mut(|Scratch { copies, encoded }| {
-                    copies.resize(copies.len().max(offsets.len().min(BATCH)), ZERO_PAGE);
                     let mut shipper =
-                        Shipper { object, arena: &arena, stamp, encoding, outbox: &outbox, encoded };
+                        Shipper { object, arena: &arena, stamp, encoding, handed_in: &handed_in, encoded };
                     let outcome = (&mut tasks).try_for_each(|task| shipper.work(task, &read, copies));
                     shipper.hand_in();
                     outcome
                 })
             })
         });
+        let (outbox, new_pages) = handed_in.into_inner().expect(NO_PANIC);
+        for run in new_pages.chunk_by(|(page, _), (next, _)| page + 1 == *next) {
+            outbox.undo.push(Undo::Zero { object, pages: run[0].0..run[0].0 + run.len() as u64 });
+        }
+        let patches = new_pages.into_iter().map(|(page, runs)| (page, Runs(&outbox.ops()[runs])));
+        self.contents.add_pages(object, patches.collect());
         Ok(outcomes.into_iter().collect::<io::Result<()>>().map(|()| have_changed))
     }
 }
 
-fn first_page(offset: u64) -> u64 {
-    (offset - offset % GRANULE) / PAGE
-}
-
-fn position(offset: u64) -> usize {
-    (offset % GRANULE / PAGE) as usize
-}
-
-fn by_granule(offsets: &[u64]) -> impl Iterator<Item = &[u64]> {
-    offsets.chunk_by(|offset, next| offset / GRANULE == next / GRANULE)
-}
-
-/// Each has whole granules, and as many as fill a few batches.
-fn tasks<'a, 'image>(
-    mut offsets: &'a [u64],
-    mut have_changed: &'a mut [bool],
-    mut granules: &'a mut [(u64, &'image mut Granule)],
-) -> impl Iterator<Item = Task<'a, 'image>> {
-    std::iter::from_fn(move || {
-        let (mut pages, mut count) = (0, 0);
-        for granule in by_granule(offsets) {
-            (pages, count) = (pages + granule.len(), count + 1);
-            if pages >= 3 * BATCH {
-                break;
-            }
-        }
-        Some(Task {
-            offsets: offsets.split_off(..pages).filter(|_| pages > 0)?,
-            have_changed: have_changed.split_off_mut(..pages)?,
-            granules: granules.split_off_mut(..count)?,
-        })
-    })
-}
+const NO_PANIC: &str = "nothing panics with the outbox locked";
 
 impl Shipper<'_, '_> {
     fn hand_in(&mut self) {
-        let (object, Encoded { ops, undo, new_pages, .. }) = (self.object, &mut *self.encoded);
+        let Encoded { ops, undo, new_pages } = &mut *self.encoded;
         let patches = undo.clone();
-        let mut outbox = self.outbox.lock().expect("nothing panics with the outbox locked");
+        let (outbox, all_new_pages) = &mut *self.handed_in.lock().expect(NO_PANIC);
+        let before = outbox.len();
+        all_new_pages
+            .extend(new_pages.drain(..).map(|(page, runs)| (page, before + runs.start..before + runs.end)));
         outbox.append(ops);
-        for run in new_pages.chunk_by(|page, next| page + 1 == *next) {
-            outbox.undo.push(Undo::Zero { object, pages: run[0]..run[run.len() - 1] + 1 });
-        }
         outbox.undo.push_patches(patches);
         ops.clear();
         undo.clear();
-        new_pages.clear();
     }
 
     fn work(
         &mut self,
-        Task { offsets, have_changed, granules }: Task,
+        Task { offsets, shown, have_changed, mut granules }: Task,
         read: impl Fn(&[u64], &mut [Page]) -> io::Result<()>,
-        copies: &mut [Page],
+        copies: &mut Vec<Page>,
     ) -> io::Result<()> {
-        for (batch, have_changed) in offsets.chunks(BATCH).zip(have_changed.chunks_mut(BATCH)) {
-            let place = |offset: &u64| granules.partition_point(|(first, _)| *first < first_page(*offset));
-            let places = SmallVec::<[_; BATCH]>::from_iter(batch.iter().map(place));
-            // Finding a cold page takes several misses of the cache, which overlap if all are found at once.
-            let frames = batch
-                .iter()
-                .zip(&places)
-                .filter_map(|(at, &place)| granules[place].1.table().frame(position(*at)));
-            SmallVec::<[_; BATCH]>::from_iter(frames).into_iter().for_each(|frame| frame.prefetch(0));
-            read(batch, &mut copies[..batch.len()])?;
-            let known = self.encoded.new_pages.len();
+        let batches = offsets.chunks(BATCH).zip(shown.chunks(BATCH));
+        for ((batch, shown), have_changed) in batches.zip(have_changed.chunks_mut(BATCH)) {
+            // Each page is a miss of the TLB too, and these overlap.
+            shown.iter().flatten().for_each(|&page| Version::from(page).prefetch(0));
+            granules.fetch(batch.iter().map(|offset| (offset / PAGE, 0)));
+            let new = new_versions(batch, shown, &read, copies)?;
             for (index, has_changed) in have_changed.iter_mut().enumerate() {
-                for ahead in index + usize::from(index > 0)..batch.len().min(index + 2) {
-                    let frame = granules[places[ahead]].1.table().frame(position(batch[ahead]));
-                    frame.inspect(|frame| frame.prefetch_all());
+                let (page, next) = (batch[index] / PAGE, (index + 1).min(batch.len() - 1));
+                let [old, next_old] =
+                    [page, batch[next] / PAGE].map(|it| granules.bytes(it).unwrap_or(&ZERO_PAGE));
+                let words = new[index].differing_words(old.into(), [new[next], next_old.into()]);
+                *has_changed = !words.is_empty();
+                if *has_changed {
+                    self.ship(&mut granules, page, new[index], words);
                 }
-                *has_changed = self.ship(granules[places[index]].1, batch[index], &copies[index]);
-            }
-            let new_pages = &self.encoded.new_pages[known..];
-            for run in new_pages.chunk_by(|page, next| page + 1 == *next && position(next * PAGE) > 0) {
-                let index = batch.partition_point(|offset| offset / PAGE < run[0]);
-                let pages = SmallVec::<[_; BATCH]>::from_iter(&copies[index..index + run.len()]);
-                granules[places[index]].1.write_pages(self.arena, position(batch[index]), &pages, self.stamp);
             }
             if self.encoded.ops.len() >= HANDED_IN_AT {
                 self.hand_in();
@@ -204,33 +193,33 @@ impl Shipper<'_, '_> {
         Ok(())
     }
 
-    /// A new page is left for the caller to write, together with its neighbours.
-    fn ship(&mut self, granule: &mut Granule, offset: u64, bytes: &Page) -> bool {
-        let (object, page) = (self.object, offset / PAGE);
-        let Encoded { ops, undo, new_pages, runs, old_runs } = &mut *self.encoded;
-        let before = granule.table().frame(position(offset)).map(|frame| Frame::bytes(frame));
-        runs.clear();
-        old_runs.clear();
-        diff::changes(before.unwrap_or(&ZERO_PAGE), bytes, |range| {
-            before.inspect(|before| diff::push_run(old_runs, *before, range.clone()));
-            diff::push_run(runs, bytes, range);
-        });
-        if runs.is_empty() {
-            return false;
+    /// A new page is left for the caller to add, together with all the others.
+    fn ship(&mut self, granules: &mut Granules, page: u64, new: Version, words: Bitmap) {
+        let (name, Encoded { ops, undo, new_pages }) = ((self.object, page), &mut *self.encoded);
+        let words = if self.encoding == Encoding::WholePages { Bitmap::FULL } else { words };
+        let (before, runs) = (ops.len(), new.push_patch(ops, name, &words));
+        let Some(old) = granules.bytes(page) else { return new_pages.push((page, runs)) };
+        Version::from(old).push_patch(undo, name, &words);
+        granules.of(page).patch(self.arena, locate(page).1, self.stamp, Runs(&ops[runs]));
+        if sabotage::strikes_now_and_then(Bug::SkipDirtyPage) {
+            ops.truncate(before);
         }
-        if before.is_some() {
-            envelope::push(undo, &Op::Patch { object, page, runs: Runs(old_runs) });
-            granule.patch(self.arena, position(offset), self.stamp, Runs(runs));
-        } else {
-            new_pages.push(page);
-        }
-        if self.encoding == Encoding::WholePages {
-            runs.clear();
-            diff::push_run(runs, bytes, 0..bytes.len());
-        }
-        if !sabotage::strikes_now_and_then(Bug::SkipDirtyPage) {
-            envelope::push(ops, &Op::Patch { object, page, runs: Runs(runs) });
-        }
-        true
     }
+}
+
+/// Reads those of a batch's pages that are not shown.
+fn new_versions<'a>(
+    batch: &[u64],
+    shown: &[Option<&'a SharedPage>],
+    read: impl Fn(&[u64], &mut [Page]) -> io::Result<()>,
+    copies: &'a mut Vec<Page>,
+) -> io::Result<SmallVec<[Version<'a>; BATCH]>> {
+    let unseen: SmallVec<[u64; BATCH]> =
+        batch.iter().zip(shown).filter(|(_, shown)| shown.is_none()).map(|(offset, _)| *offset).collect();
+    if !unseen.is_empty() {
+        copies.resize(copies.len().max(unseen.len()), ZERO_PAGE);
+        read(&unseen, &mut copies[..unseen.len()])?;
+    }
+    let mut copies = copies.iter().map(Version::from);
+    Ok(shown.iter().map_while(|shown| shown.map(Version::from).or_else(|| copies.next())).collect())
 }

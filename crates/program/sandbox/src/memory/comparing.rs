@@ -42,10 +42,14 @@ impl Memory {
         let process = owner.map(|space| self.process_of(space)).transpose()?;
 
         let (charged, image, live) = (self.image.touched_bytes(), &mut self.image, &*self.live.memory);
+        let show = |source: &Source| {
+            if let Source::Filled(place) = *source { Some(live.atomics(place)) } else { None }
+        };
+        let shown = Vec::from_iter(sources.iter().map(show));
+        let source_of = |page: &u64| sources[offsets.partition_point(|offset| offset < page)];
         let mut ship = |reader: Option<&Reader>| {
-            let shipped = image.ship_pages(object, &offsets, |batch, into| {
-                let first = offsets.partition_point(|offset| *offset < batch[0]);
-                read_batch((live, reader), batch, &sources[first..][..batch.len()], into)
+            let shipped = image.ship_in_place(object, &offsets, &shown, |batch, into| {
+                read_batch((live, reader), batch, &Vec::from_iter(batch.iter().map(source_of)), into)
             });
             shipped.map_or_else(|refusal| Ok(Err(refusal)), |read| read.map(Ok))
         };
@@ -90,12 +94,6 @@ fn read_batch(
     sources: &[Source],
     mut into: &mut [[u8; PAGE as usize]],
 ) -> io::Result<()> {
-    let filled =
-        sources.iter().filter_map(|it| if let Source::Filled(place) = it { Some(*place) } else { None });
-    // Each page is a miss of the TLB too, and these overlap.
-    filled.clone().for_each(|place| live.prefetch(place));
-    let mut ahead = filled.map(|place| live.prefetch_all(place..place + PAGE));
-    ahead.next();
     let is_one_read = |source: &Source, next: &Source| match (*source, *next) {
         (Source::Sparse(place), Source::Sparse(next)) => place + PAGE == next,
         both => both == (Source::Draft, Source::Draft),
@@ -105,12 +103,8 @@ fn read_batch(
             pages.split_off(..run.len()).zip(into.split_off_mut(..run.len())).expect("all are as long");
         match run[0] {
             Source::Draft => read_pages(reader.expect("drafts come with a reader"), pages, into)?,
-            Source::Sparse(place) => {
+            Source::Sparse(place) | Source::Filled(place) => {
                 live.read_sparse(place, into.as_flattened_mut()).map_err(io::Error::other)?
-            }
-            Source::Filled(place) => {
-                ahead.next();
-                live.read_into(place, &mut into[0]);
             }
         }
     }

@@ -16,6 +16,7 @@ mod opening;
 mod page_set;
 mod paging;
 mod private;
+mod protecting;
 mod runs;
 mod scrub;
 mod tracking;

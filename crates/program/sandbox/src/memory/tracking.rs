@@ -2,22 +2,18 @@
 
 use std::ops::Range;
 
-use image::{PAGE, on_cores};
+use image::PAGE;
 use kernel::SpaceId;
-use platform::{CarrierId, ProcessId, Tracking};
+use platform::{CarrierId, Tracking};
 use state::ObjectId;
 
 use super::comparing::is_missed;
 use super::hot_pages::HotPages;
-use super::live::{Granule, position};
+use super::live::position;
 use super::windows::Window;
 use super::{EVERYWHERE, Memory};
 use crate::Error;
 
-/// Scanning across a gap of this size costs about as much as starting another scan.
-const WIDEST_GAP: u64 = 256 * PAGE;
-/// Protecting this many runs of pages takes several times as long as waking a thread.
-const WORTH_A_THREAD: usize = 256;
 /// How many logs of carriers that have stopped are read at a glance.
 const GLANCED: usize = 16;
 
@@ -164,73 +160,13 @@ impl Memory {
             Tracking::Logged if self.platform.take_unlogged_faults(process)? || lost > 0 => {
                 self.scan(process, [EVERYWHERE].into_iter())?
             }
-            Tracking::Logged => {
-                let mut written = self.take_surely_written(id, &mut suspects);
-                self.protect(process, &written)?;
-                written.extend(self.scan_around(process, &suspects, &hot)?);
-                written
-            }
+            Tracking::Logged => self.watch_again(id, &suspects, &hot)?,
         };
-        self.platform.require_alive(process)?;
 
         let verdicts = self.ship_written(id, hot.with_written(written.into_iter()), &hot)?;
         let cooled = hot.cool(&verdicts);
         self.spaces.get_mut(&id).expect("it has a process").hot = hot;
         self.protect(process, &cooled)
-    }
-
-    /// Takes the suspects that a scan would only confirm. A page of the space's own that is live and has memory
-    /// faults for a read just once in each window's life, and comparing it in vain costs no more than the scan.
-    fn take_surely_written(&self, id: SpaceId, suspects: &mut Vec<u64>) -> Vec<u64> {
-        let mut last: Option<(&Window, Option<&Granule>)> = None;
-        let is_written = |&mut page: &mut u64| {
-            if last.is_none_or(|(window, _)| !window.range.contains(&page)) {
-                last = self.windows.at(id, page).map(|window| {
-                    let is_own = window.writable_page(page) == Some((id.object(), page));
-                    (window, is_own.then(|| self.live.get(id.object(), page)).flatten())
-                });
-            }
-            last.and_then(|(_, granule)| granule).is_some_and(|granule| granule.filled.get(position(page)))
-        };
-        suspects.extract_if(.., is_written).collect()
-    }
-
-    /// For rising pages in windows that can be written.
-    fn protect(&mut self, process: ProcessId, pages: &[u64]) -> Result<(), Error> {
-        let runs =
-            pages.chunk_by(|page, next| page + PAGE == *next).map(|run| run[0]..run[run.len() - 1] + PAGE);
-        let runs = Vec::from_iter(runs);
-        Ok(self.platform.with_protector(process, |protector| {
-            let protect = |tasks: &mut dyn Iterator<Item = &[Range<u64>]>| {
-                tasks.flatten().try_for_each(|run| protector.protect(run))
-            };
-            on_cores(runs.len() / WORTH_A_THREAD, runs.chunks(WORTH_A_THREAD / 4), protect)
-                .into_iter()
-                .collect()
-        })?)
-    }
-
-    /// As `scan`, around suspects that are in order. Open pages stay so.
-    fn scan_around(
-        &mut self,
-        process: ProcessId,
-        suspects: &[u64],
-        hot: &HotPages,
-    ) -> Result<Vec<u64>, Error> {
-        let near =
-            suspects.chunk_by(|page, next| next - page <= WIDEST_GAP && !hot.has_open_between(*page, *next));
-        self.scan(process, near.map(|near| near[0]..near[near.len() - 1] + PAGE))
-    }
-
-    /// Gives the pages that have been written in some ranges, and protects them again.
-    fn scan(
-        &mut self,
-        process: ProcessId,
-        mut ranges: impl Iterator<Item = Range<u64>>,
-    ) -> Result<Vec<u64>, Error> {
-        let mut written = Vec::new();
-        ranges.try_for_each(|range| self.platform.take_written(process, range, &mut written))?;
-        Ok(written.into_iter().flat_map(|range| range.step_by(PAGE as usize)).collect())
     }
 
     /// Ships the pages at some rising addresses, as far as they can be written, and says which have changed.

@@ -1,12 +1,14 @@
 //! The memfd, and the frames in it.
 //!
 //! The memfd is cut into granule-sized *slots*. A slot is *attached* while it is a granule's home, or
-//! takes the frames that have no home (the *spill* slot). Frames may outlive that: they stay where
+//! takes the frames that have no home (a *spill* slot). Frames may outlive that: they stay where
 //! they are, and a background thread gives the rest of the slot's memory back to the host.
 //!
 //! Touching a hole through the mapping would fill it, and take memory that nothing accounts for. So the
 //! mapping is reached only through a [`Frame`], whose page is always there. A sandbox may map a slot too,
 //! privately, so that the host copies what it writes: see [`Pin`].
+
+mod spilling;
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -22,9 +24,10 @@ use std::time::Duration;
 use rustix::fs::{FallocateFlags, MemfdFlags};
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
+use self::spilling::Spills;
 use crate::bitmap::Bitmap;
 use crate::diff::Runs;
-use crate::lines::{LINE, Lines};
+use crate::lines::{LINE, Lines, prefetch};
 use crate::{GRANULE, GRANULE_PAGES, PAGE, Page, ZERO_PAGE};
 
 const SIZE: u64 = 1 << 40;
@@ -76,7 +79,7 @@ struct Ledger {
     used_pages: usize,
     /// Slots that are all hole. The lowest goes first, which keeps our page tables small.
     free: BTreeSet<usize>,
-    spill: Option<usize>,
+    spills: Spills,
     unswept: BTreeSet<usize>,
     garbage: Vec<Box<dyn Send>>,
     sweeper_runs: bool,
@@ -88,6 +91,7 @@ struct Slot {
     /// Pages that have held a frame since they were last punched. All others are zeros.
     used: Bitmap,
     attached: bool,
+    takes_spills: bool,
     pins: u32,
 }
 
@@ -193,6 +197,10 @@ impl Arena {
         self.base.wrapping_add(place.file_offset() as usize)
     }
 
+    fn prefetch(&self, place: Place, offset: usize) {
+        prefetch(self.address(place).wrapping_add(offset));
+    }
+
     fn punch(&self, slot: usize, pages: Range<usize>) {
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         let (offset, len) = (Place::new(slot, pages.start).file_offset(), pages.len() as u64 * PAGE);
@@ -200,29 +208,16 @@ impl Arena {
             .expect("a memfd can always be punched");
     }
 
-    /// The pages of a slot that may not be zeros. Nothing for the spill slot, any page of which may be taken next.
+    /// The pages of a slot that may not be zeros. Nothing for a spill slot, any page of which may be taken next.
     pub fn used_pages(&self, slot: usize) -> Option<Bitmap> {
         let ledger = self.ledger();
-        (ledger.spill != Some(slot)).then(|| ledger.slots[slot].used)
+        (!ledger.slots[slot].takes_spills).then(|| ledger.slots[slot].used)
     }
 
-    /// Claims a place in the spill slot, and fills it.
-    fn spill(self: &Arc<Self>, bytes: &Page) -> Place {
-        let mut ledger = self.ledger();
-        let room =
-            ledger.spill.and_then(|slot| Some(Place::new(slot, ledger.slots[slot].frames.first_clear()?)));
-        let place = room.unwrap_or_else(|| {
-            let slot = ledger.attach_slot();
-            if let Some(full) = ledger.spill.replace(slot) {
-                ledger.slots[full].attached = false;
-            }
-            Place::new(slot, 0)
-        });
-        ledger.claim(place);
-        drop(ledger);
-        // SAFETY: the page is inside the mapping, and was claimed just now.
-        unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), self.address(place), bytes.len()) };
-        place
+    /// Spares some pages in a row their faults.
+    fn populate(&self, first: Place, pages: usize, advice: Advice) {
+        // SAFETY: the pages are inside the mapping, and this advice changes no contents.
+        let _ = unsafe { rustix::mm::madvise(self.address(first).cast(), pages * PAGE as usize, advice) };
     }
 
     fn vacate(self: &Arc<Self>, place: Place) {
@@ -232,6 +227,11 @@ impl Arena {
         if !slot.attached {
             ledger.unswept.insert(place.slot());
             self.wake_sweeper(&mut ledger);
+        } else if slot.takes_spills {
+            ledger.spills.vacant.push(place);
+            if ledger.spills.has_surplus() {
+                self.wake_sweeper(&mut ledger);
+            }
         }
     }
 
@@ -244,11 +244,12 @@ impl Arena {
         }
     }
 
-    /// Frees what has gathered, and says whether there was anything.
-    fn sweep(&self) -> bool {
+    /// Frees what has gathered, and says whether there may be more.
+    fn sweep(self: &Arc<Self>) -> bool {
         std::thread::sleep(SWEEP_DELAY);
         let mut ledger = self.ledger();
-        if ledger.garbage.is_empty() && ledger.unswept.is_empty() {
+        ledger.review_spills(Arc::strong_count(self) == 1);
+        if ledger.garbage.is_empty() && ledger.unswept.is_empty() && !ledger.spills.has_surplus() {
             ledger.sweeper_runs = false;
             return false;
         }
@@ -310,6 +311,11 @@ impl Home {
         self.slot
     }
 
+    /// As [`Frame::prefetch`], for a page that is probably here.
+    pub fn prefetch(&self, page: usize, offset: usize) {
+        self.arena.prefetch(self.place(page), offset);
+    }
+
     /// Whether a page whose frame is `old` can get a new one here. A frame that was pinned may have kept its
     /// place, though it is no longer the page's.
     pub fn has_room(&self, page: usize, old: Option<&Frame>) -> bool {
@@ -321,6 +327,13 @@ impl Home {
     pub fn take_in(&mut self, page: usize, old: Option<Arc<Frame>>) -> Frame {
         let (place, to) = (self.place(page), self.arena.address(self.place(page)));
         match old.as_deref() {
+            Some(frame)
+                if frame.place() == place && old.as_ref().is_some_and(|it| Arc::strong_count(it) > 1) =>
+            {
+                // The place passes straight to the new frame.
+                frame.move_out();
+                return Frame::at(&self.arena, place);
+            }
             Some(old) if old.place() == place => {}
             old => {
                 let from = old.map_or(&ZERO_PAGE, Frame::bytes);
@@ -333,33 +346,15 @@ impl Home {
         Frame::at(&self.arena, place)
     }
 
-    /// Gives frames with these bytes to pages in a row that have none, if they have room.
-    pub fn fill(&mut self, first: usize, pages: &[&Page], writers: Writers) -> Option<Vec<Frame>> {
-        let (numbers, len) = (first..first + pages.len(), pages.len() * PAGE as usize);
-        assert!(numbers.end <= GRANULE_PAGES as usize);
+    /// Frames for pages in a row that have none, if they have room. They must be [filled](Frame::fill_run) next.
+    pub fn claim(&mut self, pages: Range<usize>) -> Option<Vec<Frame>> {
+        assert!(pages.end <= GRANULE_PAGES as usize);
         let mut ledger = self.arena.ledger();
         let Slot { frames, pins, .. } = &ledger.slots[self.slot];
-        (*pins == 0 && !numbers.clone().any(|page| frames.get(page))).then_some(())?;
-        numbers.clone().for_each(|page| ledger.claim(self.place(page)));
+        (*pins == 0 && !pages.clone().any(|page| frames.get(page))).then_some(())?;
+        pages.clone().for_each(|page| ledger.claim(self.place(page)));
         drop(ledger);
-        let mut frames = Vec::from_iter(numbers.map(|page| Frame::at(&self.arena, self.place(page))));
-        let populate = |advice| {
-            // SAFETY: the pages are inside the mapping and have just been claimed, and this advice changes no contents.
-            let _ = unsafe { rustix::mm::madvise(self.arena.address(self.place(first)).cast(), len, advice) };
-        };
-        match writers {
-            Writers::One => {
-                let slices = Vec::from_iter(pages.iter().map(|page| IoSlice::new(*page)));
-                let written = rustix::io::pwritev(&self.arena.file, &slices, self.place(first).file_offset());
-                (written == Ok(len)).then_some(())?;
-                populate(Advice::LinuxPopulateRead);
-            }
-            Writers::Several => {
-                populate(Advice::LinuxPopulateWrite);
-                frames.iter_mut().zip(pages).for_each(|(frame, bytes)| frame.write(0, *bytes));
-            }
-        }
-        Some(frames)
+        Some(pages.map(|page| Frame::at(&self.arena, self.place(page))).collect())
     }
 
     /// Lets go of a page's frame. If others still need it, it moves out, unless it is pinned.
@@ -368,7 +363,8 @@ impl Home {
             && shared.place() == self.place(page)
             && self.arena.ledger().slots[self.slot].pins == 0
         {
-            shared.evict();
+            shared.move_out();
+            self.arena.vacate(self.place(page));
         }
     }
 
@@ -446,9 +442,26 @@ impl Frame {
     }
 
     /// Moves out of a home whose granule wants the place for other bytes.
-    fn evict(&self) {
-        let old = self.place.swap(self.arena.spill(self.bytes()).0, Ordering::SeqCst);
-        self.arena.vacate(Place(old));
+    fn move_out(&self) {
+        self.place.store(self.arena.spill(self.bytes()).0, Ordering::SeqCst);
+    }
+
+    /// Gives the frames of one [claim](Home::claim) their bytes.
+    pub fn fill_run(frames: &mut [Frame], pages: &[&Page], writers: Writers) {
+        assert_eq!(frames.len(), pages.len());
+        let (arena, first) = (&frames[0].arena, frames[0].place());
+        // For one page, a fault is cheaper than any call.
+        if pages.len() > 1 && writers == Writers::One {
+            let slices = Vec::from_iter(pages.iter().map(|page| IoSlice::new(*page)));
+            if rustix::io::pwritev(&arena.file, &slices, first.file_offset())
+                == Ok(pages.len() * PAGE as usize)
+            {
+                return arena.populate(first, pages.len(), Advice::LinuxPopulateRead);
+            }
+        } else if pages.len() > 1 {
+            arena.populate(first, pages.len(), Advice::LinuxPopulateWrite);
+        }
+        frames.iter_mut().zip(pages).for_each(|(frame, bytes)| frame.write(0, *bytes));
     }
 
     /// Only for the thread that has the image, which must be done with them before it evicts the frame.
@@ -460,19 +473,7 @@ impl Frame {
 
     /// Starts to bring a byte into the processor's cache.
     pub fn prefetch(&self, offset: usize) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: a prefetch has no effect that a program can see.
-        unsafe { _mm_prefetch(self.arena.address(self.place()).wrapping_add(offset).cast(), _MM_HINT_T0) }
-    }
-
-    /// As `prefetch`, for every line. The processor's own guesses begin anew, and late, in each page.
-    pub fn prefetch_all(&self) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        let start = self.arena.address(self.place());
-        for offset in (0..PAGE as usize).step_by(64) {
-            // SAFETY: a prefetch has no effect that a program can see.
-            unsafe { _mm_prefetch(start.wrapping_add(offset).cast(), _MM_HINT_T0) }
-        }
+        self.arena.prefetch(self.place(), offset);
     }
 
     pub fn write(&mut self, offset: usize, bytes: &[u8]) {

@@ -1,0 +1,143 @@
+//! Patching many pages at once. Granules share nothing, so threads can share them out, and so can runs of new pages.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use state::ObjectId;
+
+use crate::arena::{Frame, Writers};
+use crate::contents::{Contents, locate};
+use crate::diff::Runs;
+use crate::granule::Granule;
+use crate::lines::prefetch;
+use crate::{PAGE, Page, on_cores};
+
+/// Patching this many pages, or adding this many, takes several times as long as waking a thread.
+const PATCHES_FOR_A_THREAD: usize = 320;
+const NEW_PAGES_FOR_A_THREAD: usize = 96;
+/// As many pages as are found at once. Each takes several misses of the cache, which then overlap.
+pub const BATCH: usize = 32;
+
+/// A page, and what is to change in it.
+pub type Patch<'a> = (u64, Runs<'a>);
+
+/// Granules by their first pages, which rise.
+pub struct Granules<'a, 'image>(pub &'a mut [(u64, &'image mut Granule)]);
+
+impl Granules<'_, '_> {
+    fn index(&self, page: u64) -> usize {
+        self.0.partition_point(|(first, _)| *first < locate(page).0)
+    }
+
+    pub fn of(&mut self, page: u64) -> &mut Granule {
+        self.0[self.index(page)].1
+    }
+
+    pub fn bytes(&self, page: u64) -> Option<&Page> {
+        self.0[self.index(page)].1.table().frame(locate(page).1).map(|frame| frame.bytes())
+    }
+
+    /// Starts to fetch the frames of a batch of pages, and one byte of each.
+    pub fn fetch(&self, bytes: impl Iterator<Item = (u64, usize)>) {
+        let pages: SmallVec<[_; BATCH]> =
+            bytes.map(|(page, at)| (&*self.0[self.index(page)].1, locate(page).1, at)).collect();
+        pages.iter().for_each(|&(granule, page, at)| granule.prefetch(page, at));
+        let frames = pages.iter().filter_map(|&(granule, page, _)| granule.table().frame(page));
+        frames.for_each(|frame| prefetch(Arc::as_ptr(frame)));
+    }
+
+    /// Deals out some items in these granules, by their rising pages. Each share has whole granules.
+    pub fn deal<T>(
+        mut self,
+        mut items: &[T],
+        page: impl Fn(&T) -> u64,
+    ) -> impl Iterator<Item = (&[T], Self)> {
+        std::iter::from_fn(move || {
+            let last = page(items.get(2 * BATCH).or(items.last())?);
+            let count = items.partition_point(|item| locate(page(item)).0 <= last);
+            let granules = ..=self.index(last);
+            Some((items.split_off(..count)?, Self(self.0.split_off_mut(granules)?)))
+        })
+    }
+}
+
+/// The first pages of the granules that some rising pages are in.
+pub fn first_pages(pages: impl Iterator<Item = u64>) -> Vec<u64> {
+    let mut firsts = Vec::from_iter(pages.map(|page| locate(page).0));
+    firsts.dedup();
+    firsts
+}
+
+impl Contents {
+    /// As `patch`, for each in turn.
+    pub fn patch_all(&mut self, object: ObjectId, mut patches: Vec<Patch>) {
+        patches.sort_by_key(|(page, _)| *page);
+        let (arena, stamp) = (Arc::clone(&self.arena), self.stamp);
+        let left = self.with_granules(object, &first_pages(patches.iter().map(|it| it.0)), |granules| {
+            let threads = (patches.len() / PATCHES_FOR_A_THREAD).min(granules.len());
+            on_cores(threads, Granules(granules).deal(&patches, |it| it.0), |shares| {
+                let mut left = Vec::new();
+                for (patches, mut granules) in shares {
+                    for batch in patches.chunks(BATCH) {
+                        let start = |runs: Runs| runs.iter().next().map_or(0, |(offset, _)| offset);
+                        granules.fetch(batch.iter().map(|&(page, runs)| (page, start(runs))));
+                        for &(page, runs) in batch {
+                            let (granule, position) = (granules.of(page), locate(page).1);
+                            match granule.table().frame(position) {
+                                Some(_) => granule.patch(&arena, position, stamp, runs),
+                                None => left.push((page, runs)),
+                            }
+                        }
+                    }
+                }
+                left
+            })
+        });
+        self.add_pages(object, left.concat());
+    }
+
+    /// As `patch_all`, for pages that have no frames. Most of the time goes to the host's finding memory.
+    pub fn add_pages(&mut self, object: ObjectId, mut patches: Vec<Patch>) {
+        patches.sort_by_key(|(page, _)| *page);
+        let (stamp, mut claimed, mut singly, mut again) = (self.stamp, Vec::new(), Vec::new(), Vec::new());
+        patches.dedup_by(|later, first| {
+            again.extend((later.0 == first.0).then_some(*later));
+            later.0 == first.0
+        });
+        let runs = patches.chunk_by(|(page, _), (next, _)| page + 1 == *next && next % BATCH as u64 > 0);
+        for run in runs {
+            let (granule, first, arena) = self.granule(object, run[0].0);
+            match granule.claim(arena, first..first + run.len()) {
+                Some(frames) => claimed.push((run, frames)),
+                None => singly.extend_from_slice(run),
+            }
+        }
+        let threads = patches.len() / NEW_PAGES_FOR_A_THREAD;
+        let writers = if threads > 1 { Writers::Several } else { Writers::One };
+        on_cores(threads, claimed.iter_mut(), |runs| {
+            for (run, frames) in runs {
+                let pages = Vec::from_iter(run.iter().map(|(_, runs)| onto_zeros(*runs)));
+                let pages = pages.iter().map(|bytes| <&Page>::try_from(&**bytes).expect("it is a page"));
+                Frame::fill_run(frames, &Vec::from_iter(pages), writers);
+            }
+        });
+        for (run, frames) in claimed {
+            let (granule, first, _) = self.granule(object, run[0].0);
+            granule.set_run(first, frames, stamp);
+        }
+        singly.into_iter().chain(again).for_each(|(page, runs)| self.patch(object, page, runs));
+    }
+}
+
+fn onto_zeros(runs: Runs<'_>) -> Cow<'_, [u8]> {
+    let mut each = runs.iter();
+    if let (Some((0, whole)), None) = (each.next(), each.next())
+        && whole.len() == PAGE as usize
+    {
+        return whole.into();
+    }
+    let mut bytes = vec![0; PAGE as usize];
+    runs.apply(&mut bytes);
+    bytes.into()
+}

@@ -1,0 +1,105 @@
+//! Watching written pages again, with the fewest calls to the host. A scan also says which suspects were written.
+
+use std::io;
+use std::ops::Range;
+
+use image::{GRANULE, PAGE, on_cores};
+use kernel::SpaceId;
+use platform::{CROWD, GAP_IN_A_CROWD, ProcessId};
+
+use super::Memory;
+use super::hot_pages::HotPages;
+use super::live::{Granule, position};
+use super::windows::Window;
+use crate::Error;
+
+/// Scanning across a gap of this size costs about as much as starting another scan.
+const WIDEST_GAP: u64 = 256 * PAGE;
+/// So that threads can share out a large crowd.
+const LONGEST_SCAN: u64 = 4 * GRANULE;
+/// This many calls take several times as long as waking a thread.
+const WORTH_A_THREAD: usize = 256;
+
+impl Memory {
+    /// Protects some rising suspects, and gives those that may have been written. Open pages stay so.
+    pub(super) fn watch_again(
+        &mut self,
+        id: SpaceId,
+        suspects: &[u64],
+        hot: &HotPages,
+    ) -> Result<Vec<u64>, Error> {
+        let within = |gap: u64| {
+            move |page: &u64, next: &u64| {
+                next - page <= gap
+                    && page / LONGEST_SCAN == next / LONGEST_SCAN
+                    && !hot.has_open_between(*page, *next)
+            }
+        };
+        let (mut to_scan, mut scattered) = (Vec::new(), Vec::with_capacity(suspects.len()));
+        for near in suspects.chunk_by(within(GAP_IN_A_CROWD)) {
+            if near.len() >= CROWD { to_scan.push(span(near)) } else { scattered.extend_from_slice(near) }
+        }
+        let (process, mut written) = (self.process_of(id)?, self.take_surely_written(id, &mut scattered));
+        self.protect(process, &written)?;
+        to_scan.extend(scattered.chunk_by(within(WIDEST_GAP)).map(span));
+        written.extend(self.scan(process, to_scan.into_iter())?);
+        Ok(written)
+    }
+
+    /// Takes the suspects that a scan would only confirm. A page of the space's own that is live and has memory
+    /// faults for a read just once in each window's life, and comparing it in vain costs no more than the scan.
+    fn take_surely_written(&self, id: SpaceId, suspects: &mut Vec<u64>) -> Vec<u64> {
+        let mut last: Option<(&Window, Option<&Granule>)> = None;
+        let is_written = |&mut page: &mut u64| {
+            if last.is_none_or(|(window, _)| !window.range.contains(&page)) {
+                last = self.windows.at(id, page).map(|window| {
+                    let is_own = window.writable_page(page) == Some((id.object(), page));
+                    (window, is_own.then(|| self.live.get(id.object(), page)).flatten())
+                });
+            }
+            last.and_then(|(_, granule)| granule).is_some_and(|granule| granule.filled.get(position(page)))
+        };
+        suspects.extract_if(.., is_written).collect()
+    }
+
+    /// For rising pages in windows that can be written.
+    pub(super) fn protect(&mut self, process: ProcessId, pages: &[u64]) -> Result<(), Error> {
+        let runs = Vec::from_iter(pages.chunk_by(|page, next| page + PAGE == *next).map(span));
+        Ok(self.platform.with_protector(process, |protector| {
+            let protect = |tasks: &mut dyn Iterator<Item = &[Range<u64>]>| {
+                tasks.flatten().try_for_each(|run| protector.protect(run))
+            };
+            on_cores(runs.len() / WORTH_A_THREAD, runs.chunks(WORTH_A_THREAD / 4), protect)
+                .into_iter()
+                .collect()
+        })?)
+    }
+
+    /// Gives the pages that have been written in some ranges, and protects them again.
+    pub(super) fn scan(
+        &mut self,
+        process: ProcessId,
+        ranges: impl Iterator<Item = Range<u64>>,
+    ) -> Result<Vec<u64>, Error> {
+        let ranges = Vec::from_iter(ranges);
+        if ranges.is_empty() {
+            return Ok(Vec::new());
+        }
+        let calls: u64 = ranges.iter().map(|range| 2 + (range.end - range.start) / GAP_IN_A_CROWD).sum();
+        let threads = (calls as usize / WORTH_A_THREAD).min(ranges.len());
+        let written: Vec<_> = self.platform.with_protector(process, |protector| {
+            let scan = |mut ranges: &mut dyn Iterator<Item = Range<u64>>| -> io::Result<_> {
+                let mut written = Vec::new();
+                (&mut ranges).try_for_each(|range| protector.take_written(range, &mut written))?;
+                Ok(written)
+            };
+            on_cores(threads, ranges.into_iter(), scan).into_iter().collect()
+        })?;
+        self.platform.require_alive(process)?;
+        Ok(written.into_iter().flatten().flat_map(|range| range.step_by(PAGE as usize)).collect())
+    }
+}
+
+fn span(pages: &[u64]) -> Range<u64> {
+    pages[0]..pages[pages.len() - 1] + PAGE
+}
