@@ -245,16 +245,16 @@ impl Stack {
     }
 
     /// The same, or input has come that no ACK will commit and no peer will repeat: a reset, the bytes before one,
-    /// or a datagram.
+    /// a datagram, or the end of a handshake whose connection the program has accepted.
     pub fn wants_cut(&self) -> bool {
-        self.wants_to_transmit() || self.has_last_input
+        self.wants_to_transmit() || self.has_silent_change
     }
 
     /// Makes every IP packet that is due. Call it at a cut, just before saving, and hold the packets.
     pub fn transmit(&mut self, now: Moment, emit: &mut dyn FnMut(&[u8])) -> Mark {
         self.last_mark.0 += 1;
         let mark = self.last_mark;
-        (self.outbox.bytes, self.has_last_input) = (0, false);
+        (self.outbox.bytes, self.has_silent_change) = (0, false);
         std::mem::take(&mut self.outbox.packets).iter().for_each(|packet| emit(packet));
         for id in std::mem::take(&mut self.due) {
             let asked = self.drive(id, now, |stream, outbox| {

@@ -174,7 +174,7 @@ impl Stack {
         let child = self.backlogs.get_mut(&id).and_then(|backlog| backlog.ready.pop_first());
         let child = child.ok_or(Error::WouldBlock)?;
         let socket = &mut self.saved.sockets[child];
-        socket.owner = Owner::Program;
+        (socket.owner, self.has_silent_change) = (Owner::Program, true);
         Ok((child, socket.shown(socket.peer.ok_or(Error::ConnectionAborted)?)))
     }
 

@@ -77,7 +77,7 @@ pub struct Stack {
     pub(crate) due_internally: BTreeSet<SocketId>,
     pub(crate) outbox: Outbox,
     /// See [`Stack::wants_cut`].
-    pub(crate) has_last_input: bool,
+    pub(crate) has_silent_change: bool,
     pub(crate) last_mark: Mark,
     /// Connections whose timers wait for a release.
     pub(crate) held: VecDeque<(Mark, SocketId)>,
@@ -151,7 +151,7 @@ impl Stack {
             last_mark: Mark(0),
             held: VecDeque::new(),
             fragments: Fragments::default(),
-            has_last_input: false,
+            has_silent_change: false,
             aborted_calls: AbortedCalls::default(),
             resumed: Moment(0),
             counters: Counters::default(),
@@ -372,7 +372,7 @@ impl Stack {
             Ending::ResetByPeer(error) => {
                 if !connection.state.is_opening() {
                     self.saved.time_wait.insert(route, ended(None), self.resumed);
-                    self.has_last_input |= !route.is_internal();
+                    self.has_silent_change |= !route.is_internal();
                 }
                 Some(error)
             }

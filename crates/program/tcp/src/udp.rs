@@ -107,7 +107,7 @@ impl Stack {
     fn deliver_datagram(&mut self, route: Route, arrival: Arrival, bytes: &[u8]) -> bool {
         let Some(id) = self.receiver(Protocol::Udp, route) else { return false };
         self.queue_datagram(id, route.peer, arrival, bytes);
-        self.has_last_input |= !route.is_internal();
+        self.has_silent_change |= !route.is_internal();
         true
     }
 

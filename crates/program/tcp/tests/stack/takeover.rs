@@ -265,8 +265,17 @@ fn a_stream_that_the_peer_has_finished_ends_cleanly_whatever_follows() {
 }
 
 #[test]
+fn an_accept_is_committed_though_its_connection_has_carried_nothing() {
+    let (mut script, _) = Script::connected();
+    assert!(script.stack.wants_cut());
+    script.expect(&[]);
+    assert!(!script.stack.wants_cut());
+}
+
+#[test]
 fn what_a_peer_sent_before_its_reset_is_committed_though_nothing_answers_it() {
     let (mut script, _) = Script::connected();
+    script.expect(&[]);
     script.inject(". 1:4 ack 1");
     script.inject("R. 4 ack 1");
     assert!(script.stack.wants_cut());
@@ -277,6 +286,7 @@ fn what_a_peer_sent_before_its_reset_is_committed_though_nothing_answers_it() {
 #[test]
 fn a_peers_reset_is_committed_once_and_no_other_reset_asks_for_a_cut() {
     let (mut script, id) = Script::connected();
+    script.expect(&[]);
     script.inject("R 1");
     assert!(script.stack.wants_cut());
     script.expect(&[]);

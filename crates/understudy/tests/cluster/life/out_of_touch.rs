@@ -54,6 +54,25 @@ signal.sigwait([15]), listener.setblocking(False), listener.accept()";
 }
 
 #[test]
+fn an_accepted_client_that_has_sent_nothing_gets_an_end_from_a_stop_after_a_crash_without_a_replay() {
+    let cluster = three_nodes();
+    let server = "import signal, socket
+listener = socket.create_server(('', 6379))
+listener.accept(), signal.pause()";
+    fs::write(cluster.scratch("server.py"), server).unwrap();
+    cluster.ok("run kv --copy server.py:/server.py -- /usr/bin/python3 -BS /server.py");
+    let (mut client, primary) = (cluster.connect("kv", 6379), cluster.status("kv").primary.unwrap());
+    cluster.ok("dev fault kill g1 g2");
+    await_value(|| cluster.status("kv"), |it| !it.reachable);
+    cluster.ok(&format!("dev fault kill {primary}"));
+    let mut stop = cluster.command("stop kv").spawn().unwrap();
+    await_value(|| cluster.fleet(), |fleet| fleet.services.values().all(|it| it.intent.stopped));
+    cluster.ok("dev fault restart g1 g2");
+    assert_eq!(uninterrupted(|| client.read(&mut [0])).map_err(|error| error.kind()), Ok(0));
+    assert!(stop.wait().unwrap().success());
+}
+
+#[test]
 fn start_starts_a_program_whose_exit_has_not_reached_etcd() {
     let cluster = three_nodes();
     cluster.ok("run app -- sleep 600");
