@@ -10,6 +10,7 @@ on all machines at once, as root: each knows its part by its address. At last ga
     python3 scripts/fleet up plan --link 300
     python3 scripts/fleet start plan
     python3 scripts/fleet load plan calm
+    python3 scripts/fleet load plan drain --drain n7 --seconds 60
     python3 scripts/fleet load plan loss --lose r1 --seconds 120
     python3 scripts/fleet down plan
     python3 scripts/fleet report gathered/*
@@ -64,7 +65,8 @@ def main():
         option("--rate", type=int, default=2000)
         option("--seconds", type=int, default=20)
     option("--lose", metavar="RACK")
-    option("--after", type=int, default=25, help="the second of the load in which the rack is lost")
+    option("--drain", type=addresses, metavar="NODE,...")
+    option("--after", type=int, default=25, help="the second of the load in which either of those begins")
     step(report.report, has_plan=False)("logs", type=Path, nargs="+", help="every machine's folder of logs")
 
     arguments = vars(parser.parse_args())

@@ -7,6 +7,7 @@ import os
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import daemons
 from usage import Meter
@@ -33,14 +34,26 @@ def native(plan, name, rate, seconds):
     measure(plan, name, rate, seconds, [], targets)
 
 
-def load(plan, name, rate, seconds, lose, after):
-    """Load the services, and perhaps lose a rack meanwhile."""
+def load(plan, name, rate, seconds, lose, drain, after):
+    """Load the services, and perhaps lose a rack or drain nodes meanwhile."""
     targets = []
     if not plan.is_server:
         addresses = {it["name"]: it["address"] for it in daemons.ask(plan, "status")}
         targets = [f"{addresses[it['name']]}:7000" for it in plan.services_of_this_client()]
     loss = time.time() + WARM_UP + after if lose and plan.me.get("rack") == lose else None
-    measure(plan, name, rate, seconds, daemons.IN_NAMESPACE, targets, loss, watches=plan.is_operator)
+    with ThreadPoolExecutor() as thread:
+        drained = drain and plan.is_operator and thread.submit(time_drain, plan, drain, WARM_UP + after)
+        measure(plan, name, rate, seconds, daemons.IN_NAMESPACE, targets, loss, watches=plan.is_operator)
+    if drained:
+        print(f"the drain took {drained.result():.0f} s")
+        plan.order("undrain", *drain)
+
+
+def time_drain(plan, nodes, delay):
+    time.sleep(delay)
+    began = time.time()
+    plan.order("drain", *nodes)
+    return time.time() - began
 
 
 def start_natively(plan, service, port):

@@ -35,17 +35,16 @@ class Meter:
                 name, rest = (folder / "stat").read_text().split("(", 1)[1].rsplit(")", 1)
                 fields = rest.split()
                 processes[folder.name] = (name, fields[1], (int(fields[11]) + int(fields[12])) / TICK)
-        # A replica is a child of its node's daemon, and only a primary has children of its own.
+        # A replica is a child of its node's daemon, and a sandbox is a replica's.
         daemons = {pid for pid, (name, _, _) in processes.items() if name == "understudy"}
-        parents = {parent for _, parent, _ in processes.values()}
 
         def kind(pid):
             name, parent, _ = processes[pid]
             if pid in daemons and parent not in daemons:
                 return "daemons"
             if parent in daemons and name != "etcd":
-                return "primaries" if pid in parents else "backups"
-            if parent in processes and kind(parent) in ("primaries", "programs"):
+                return "replicas"
+            if parent in processes and kind(parent) in ("replicas", "programs"):
                 return "programs"
             return {"understudy-lab": "load", "dispatch": "programs", "etcd": "etcd"}.get(name, "others")
 
