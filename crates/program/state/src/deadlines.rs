@@ -79,6 +79,7 @@ impl<K: Copy> Deadlines<K> {
         for width in (0..=self.leaves().ilog2()).map(|level| 1 << level) {
             nodes[2 * width..][..width].copy_from_slice(&self.nodes[width..][..width]);
         }
+        nodes[1] = nodes[2];
         self.nodes = nodes;
     }
 
@@ -95,6 +96,15 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn deadlines_that_never_come_hide_no_other() {
+        let mut deadlines = Deadlines::default();
+        for (owner, due) in [Moment(5)].into_iter().chain([NEVER; 20]).enumerate() {
+            deadlines.set(owner, &mut Leaf::default(), Some(due));
+            assert_eq!(deadlines.first_due(Moment(5)), Some(0));
+        }
+    }
 
     #[test]
     fn deadlines_come_in_order_however_they_were_moved() {
