@@ -1,8 +1,7 @@
 //! Compression of an epoch's operations.
 //!
 //! A request's bytes are in an epoch several times: in the program's buffers, its heap, its registers and
-//! the socket's queue. Packing halves some servers' epochs, once for both backups and all three disks. It takes
-//! longer than sending and storing the bytes does, so an epoch that shrinks by less than a third is not worth it.
+//! the socket's queue. Packing halves a server's epochs, once for both backups and all three disks.
 
 use std::borrow::Cow;
 use std::ops::RangeInclusive;
@@ -12,12 +11,11 @@ use crate::{Error, envelope};
 
 /// Smaller epochs gain little. Larger ones would hold up the program, and are packed only by a full link.
 const SIZES: RangeInclusive<usize> = 512..=128 << 10;
-/// With each epoch in a row that was not worth it, up to this many, twice as many are left as they are.
-const MOST_MISSES: u32 = 6;
+/// After an epoch that would not shrink, this many are left as they are.
+const SKIPS: u32 = 16;
 
 #[derive(Default)]
 pub struct Packer {
-    misses: u32,
     skips_left: u32,
     packed: Vec<u8>,
 }
@@ -34,9 +32,11 @@ impl Packer {
         }
         self.packed.resize(self.packed.len().max(lz4_flex::block::get_maximum_output_size(ops.len())), 0);
         let size = lz4_flex::compress_into(ops, &mut self.packed).expect("there is room for the worst case");
-        self.misses = if size > ops.len() / 3 * 2 { self.misses + 1 } else { 0 }.min(MOST_MISSES);
-        self.skips_left = (1 << self.misses) - 1;
-        (size <= ops.len() / 8 * 7).then(|| Op::Packed { len: ops.len(), ops: &self.packed[..size] })
+        if size > ops.len() / 8 * 7 {
+            self.skips_left = SKIPS;
+            return None;
+        }
+        Some(Op::Packed { len: ops.len(), ops: &self.packed[..size] })
     }
 }
 
