@@ -11,6 +11,7 @@ use state::ObjectId;
 use crate::arena::{Arena, Frame};
 use crate::diff::Runs;
 use crate::granule::{Granule, Role, Table};
+use crate::lines::Lines;
 use crate::records::Records;
 use crate::{ALL_PAGES, GRANULE_PAGES, Page, Pages, ZERO_PAGE};
 
@@ -96,9 +97,9 @@ impl Contents {
             (Some(frame), Role::Live) => into.copy_from_slice(&frame.bytes()[at..][..into.len()]),
             // Any thread may have a view, while the image moves the frames that it shares.
             (Some(frame), Role::View) => {
-                let mut bytes = [ZERO_PAGE];
-                Frame::read_from_afar(&[frame], &mut bytes);
-                into.copy_from_slice(&bytes[0][at..][..into.len()]);
+                let mut bytes = ZERO_PAGE;
+                frame.read_from_afar(Lines::ALL, &mut bytes);
+                into.copy_from_slice(&bytes[at..][..into.len()]);
             }
         }
     }

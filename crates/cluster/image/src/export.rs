@@ -18,7 +18,7 @@ use crate::files::{FileItem, Files, FilesExport, PageFile};
 use crate::granule::{Granule, Table};
 use crate::lines::Lines;
 use crate::resume::{Basis, Reach, ResumePoint};
-use crate::{ALL_PAGES, Error, GRANULE_PAGES, Image, PAGE, Page, Pages, ZERO_PAGE};
+use crate::{ALL_PAGES, Error, GRANULE_PAGES, Image, PAGE, Pages, ZERO_PAGE};
 
 /// The header is `since`, the index reached, the checksum of the chunk before (0 for the first), and flags.
 pub const CHUNK: Envelope<4> = Envelope(b'X');
@@ -373,7 +373,7 @@ impl Chunk {
         (since, in_lines): (u64, bool),
         relatives: Option<&Holders>,
     ) {
-        let (mut numbers, mut frames, mut parts) = (Vec::new(), Vec::<&Frame>::new(), Vec::new());
+        let (mut wholes, mut parts) = (Vec::new(), Vec::new());
         for page in pages {
             let at = (page % GRANULE_PAGES) as usize;
             let Some(frame) = granule.table().frame(at) else {
@@ -387,22 +387,19 @@ impl Chunk {
             match relatives.and_then(|relatives| relatives.of(at, frame)) {
                 Some(object) => self.extend_run(page..page + 1, Some(object)),
                 None if lines != Lines::ALL => parts.push((page, &**frame, lines)),
-                None => {
-                    numbers.push(page);
-                    frames.push(frame);
-                }
+                None => wholes.push((page, frame)),
             }
         }
 
         self.patches(&parts);
 
-        let mut copies: Vec<Page> = vec![ZERO_PAGE; frames.len()];
-        Frame::read_from_afar(&frames, &mut copies);
-        for (page, bytes) in numbers.into_iter().zip(&copies) {
-            if *bytes == ZERO_PAGE {
+        let mut bytes = ZERO_PAGE;
+        for (page, frame) in wholes {
+            frame.read_from_afar(Lines::ALL, &mut bytes);
+            if bytes == ZERO_PAGE {
                 self.zero(page..page + 1);
             } else {
-                self.push(Item::Page { page, bytes });
+                self.push(Item::Page { page, bytes: &bytes });
             }
         }
     }
@@ -416,7 +413,7 @@ impl Chunk {
         }
         let (mut bytes, mut runs) = (ZERO_PAGE, Vec::new());
         for &(page, frame, lines) in parts {
-            frame.read_lines_from_afar(lines, &mut bytes);
+            frame.read_from_afar(lines, &mut bytes);
             runs.clear();
             lines.ranges().for_each(|range| diff::push_run(&mut runs, &bytes, range));
             self.push(Item::Patch { page, runs: Runs(&runs) });

@@ -487,34 +487,9 @@ impl Frame {
         runs.iter().for_each(|(offset, bytes)| self.write(offset, bytes));
     }
 
-    /// Copies frames out, on a thread that doesn't have the image, which may be evicting them meanwhile.
-    pub fn read_from_afar(frames: &[&Frame], into: &mut [Page]) {
-        let Some(arena) = frames.first().map(|frame| &frame.arena) else { return };
-        // Not through the mapping: a place that its frame has left may be a hole by now.
-        let read = |place: Place, pages: &mut [Page]| {
-            arena
-                .file
-                .read_exact_at(pages.as_flattened_mut(), place.file_offset())
-                .expect("a memfd is readable");
-        };
-        let places: Vec<Place> = frames.iter().map(|frame| frame.place()).collect();
-        let mut done = 0;
-        for run in places.chunk_by(|place, next| place.0 + 1 == next.0) {
-            read(run[0], &mut into[done..done + run.len()]);
-            done += run.len();
-        }
-        fence(Ordering::SeqCst);
-        // A shared frame moves at most once, from its home to the spill slot.
-        for ((frame, was), page) in frames.iter().zip(places).zip(into) {
-            if frame.place() != was {
-                read(frame.place(), std::slice::from_mut(page));
-            }
-        }
-    }
-
-    /// As `read_from_afar`, for a few lines, which are not worth a system call. If the frame moves at that very
-    /// moment a hole may be filled, with zeros, until its slot is next swept.
-    pub fn read_lines_from_afar(&self, lines: Lines, into: &mut Page) {
+    /// Copies lines out, on a thread that doesn't have the image, which may be evicting the frame meanwhile. If it
+    /// moves at that very moment a hole may be filled, with zeros, until its slot is next swept.
+    pub fn read_from_afar(&self, lines: Lines, into: &mut Page) {
         loop {
             let place = self.place();
             for at in lines.ranges().flat_map(|range| range.step_by(LINE)) {
