@@ -31,7 +31,14 @@ impl<const FIELDS: usize> Envelope<FIELDS> {
         bytes
     }
 
+    /// As far as its first byte says.
+    pub fn is_kind_of(&self, bytes: &[u8]) -> bool {
+        bytes.first() == Some(&self.0)
+    }
+
+    /// The buffer may have been begun for another kind with as many fields.
     pub fn seal(&self, mut bytes: Vec<u8>, header: [u64; FIELDS]) -> Vec<u8> {
+        bytes[0] = self.0;
         bytes[2..Self::HEADER].copy_from_slice(header.map(u64::to_le_bytes).as_flattened());
         bytes.extend(checksum::of(&bytes).to_le_bytes());
         bytes

@@ -12,6 +12,8 @@ use crate::{ALL_PAGES, Error, Pages, Region, records};
 
 /// The header is the index before the epoch, and its own.
 pub const EPOCH: Envelope<2> = Envelope(b'E');
+/// Nearly all epochs name no blob. They say so, which spares each replica a search before it may store them.
+pub const WITHOUT_BLOBS: Envelope<2> = Envelope(b'e');
 
 /// How a primary describes what changed. A backup applies either.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -105,8 +107,21 @@ pub fn is_valid(pages: &Pages) -> bool {
     pages.start < pages.end && pages.end <= ALL_PAGES.end
 }
 
-/// The blobs that an epoch adds to the image's needs. Checks the epoch's checksum and form.
+/// The header and the body of an epoch of either kind.
+pub fn unseal(epoch: &[u8]) -> Result<([u64; 2], &[u8]), Error> {
+    if WITHOUT_BLOBS.is_kind_of(epoch) { WITHOUT_BLOBS.unseal(epoch) } else { EPOCH.unseal(epoch) }
+}
+
+/// Fails if an epoch is not as it was cut.
+pub fn check_epoch(epoch: &[u8]) -> Result<(), Error> {
+    unseal(epoch).map(drop)
+}
+
+/// The blobs that a sound epoch adds to the image's needs.
 pub fn blobs_needed(epoch: &[u8]) -> Result<Vec<ContentHash>, Error> {
+    if WITHOUT_BLOBS.is_kind_of(epoch) {
+        return Ok(Vec::new());
+    }
     let (_, body) = EPOCH.unseal(epoch)?;
     let mut blobs = Vec::new();
     for op in envelope::items(body) {

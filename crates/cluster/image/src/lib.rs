@@ -47,7 +47,7 @@ pub use arena::Pin;
 pub use bitmap::Bitmap;
 pub use blobs::{Blob, BlobStore, BlobWriter, OpenBlobs, Pool, Portion, failing_blobs, parse_hash};
 pub use cores::{move_to_spare_cores, on_cores, set_spare_cores, spare_cores};
-pub use epoch::{Encoding, blobs_needed};
+pub use epoch::{Encoding, blobs_needed, check_epoch};
 pub use error::{Error, is_unreadable};
 pub use export::Export;
 pub use image::{Image, Layout, Region};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use state::ObjectId;
 
 use super::Image;
-use crate::epoch::{EPOCH, Op, is_valid};
+use crate::epoch::{self, Op, is_valid};
 use crate::files::Base;
 use crate::{ALL_PAGES, Error, PAGE, envelope, packing};
 
@@ -23,7 +23,7 @@ impl Image {
     /// After an [`Error::Disk`], though, the image is of no more use. It takes files whatever its
     /// [backlog](Self::is_backlogged), so the caller must mind that.
     pub fn apply(&mut self, index: u64, epoch: &[u8]) -> Result<(), Error> {
-        let ([from, to], body) = EPOCH.unseal(epoch)?;
+        let ([from, to], body) = epoch::unseal(epoch)?;
         if from != self.index || to != index || !(from < to && to < u64::MAX) {
             return Err(Error::OutOfOrder { from, to, at: self.index });
         }

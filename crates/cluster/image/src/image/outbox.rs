@@ -6,7 +6,7 @@ use state::{ObjectId, RecordKey};
 use crate::contents::Contents;
 use crate::diff::{self, Runs};
 use crate::envelope;
-use crate::epoch::{EPOCH, Encoding, Op};
+use crate::epoch::{EPOCH, Encoding, Op, WITHOUT_BLOBS};
 use crate::open::{PageName, Twin};
 use crate::packing::Packer;
 use crate::undo::{Undo, UndoLog};
@@ -138,14 +138,16 @@ impl Outbox {
     pub fn cut(&mut self, previous: u64, index: u64) -> Vec<u8> {
         self.undo.cut(index);
         self.last_size = self.bytes.len();
-        if !std::mem::take(&mut self.names_blob)
+        let names_blob = std::mem::take(&mut self.names_blob);
+        if !names_blob
             && self.encoding == Encoding::PackedDeltas
             && let Some(packed) = self.packer.pack(&self.bytes[EPOCH.header_len()..])
         {
             self.bytes.truncate(EPOCH.header_len());
             envelope::push(&mut self.bytes, &packed);
         }
-        let mut sealed = EPOCH.seal(std::mem::take(&mut self.bytes), [previous, index]);
+        let kind = if names_blob { EPOCH } else { WITHOUT_BLOBS };
+        let mut sealed = kind.seal(std::mem::take(&mut self.bytes), [previous, index]);
         // The log keeps many epochs, and counts only their lengths.
         if sealed.capacity() > LARGE {
             self.bytes = EPOCH.begin(0);

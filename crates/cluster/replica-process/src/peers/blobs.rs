@@ -42,6 +42,7 @@ impl BlobGate {
         }
         let mut needed = Vec::new();
         for epoch in message.epochs() {
+            image::check_epoch(&epoch)?;
             needed.extend(image::blobs_needed(&epoch)?);
         }
         let queue = self.waiting.entry(from).or_default();
