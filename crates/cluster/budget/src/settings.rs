@@ -120,7 +120,7 @@ pub mod batches {
 
     /// A batch gathers for between these times, and the next epoch takes it along.
     pub const SHORTEST: Duration = ms(8);
-    pub const LONGEST: Duration = ms(40);
+    pub const LONGEST: Duration = ms(64);
     /// If none has come this much later, it goes alone.
     pub const GRACE: Duration = ms(8);
     /// A larger batch would save nothing more.
@@ -141,6 +141,8 @@ pub mod applying {
     /// By then it begins though a commit may have to wait for it.
     pub const LATEST: Duration = ms(250);
     pub const OVERFULL: u64 = 2 << 20;
+    /// Until then it goes in slices of about this many bytes, and a new epoch waits for only one.
+    pub const SLICE: u64 = 32 << 10;
 }
 
 /// Judging what a program asks of its machine.

@@ -332,9 +332,12 @@ impl Replica {
             local.send(following.leader, Body::Ack(ack));
         }
         let Following { matched, acknowledged, unapplied, .. } = following;
-        if local.is_whole() && unapplied.is_due(now, local, *matched, acknowledged < matched) {
-            self.commit_heard();
-            self.local.settle(false);
+        let (owes_ack, matched) = (acknowledged < matched, local.log().last().index.min(*matched));
+        if local.is_whole()
+            && let Some(end) = unapplied.take_due(now, local, matched, owes_ack)
+        {
+            local.consensus.commit_to(end);
+            local.settle(false);
         }
     }
 
