@@ -60,30 +60,42 @@ impl Outgoing {
     }
 }
 
-/// The peer's streams, with the frame that each is in the middle of.
 #[derive(Default)]
-pub(super) struct Incoming(Vec<(StreamId, PartialFrame)>);
+pub(super) struct Incoming {
+    /// The peer's, with the frame that each is in the middle of.
+    streams: Vec<(StreamId, PartialFrame)>,
+    frames: Vec<Bytes>,
+    is_garbled: bool,
+}
 
 impl Incoming {
-    pub fn read(&mut self, connection: &mut Connection, mut deliver: impl FnMut(Bytes)) -> Result<(), Error> {
+    pub fn read(&mut self, connection: &mut Connection) {
+        self.is_garbled = self.is_garbled || self.read_streams(connection).is_none();
+    }
+
+    pub fn deliver(&mut self, deliver: impl FnMut(Bytes)) -> Result<(), Error> {
+        self.frames.drain(..).for_each(deliver);
+        if self.is_garbled { Err(Error::Garbled) } else { Ok(()) }
+    }
+
+    fn read_streams(&mut self, connection: &mut Connection) -> Option<()> {
         while let Some(id) = connection.streams().accept(Dir::Uni) {
-            self.0.push((id, PartialFrame::default()));
+            self.streams.push((id, PartialFrame::default()));
         }
-        for (id, frame) in &mut self.0 {
+        for (id, frame) in &mut self.streams {
             let mut stream = connection.recv_stream(*id);
-            let mut chunks = stream.read(true).map_err(|_| Error::Garbled)?;
+            let mut chunks = stream.read(true).ok()?;
             loop {
                 let chunk = match chunks.next(usize::MAX) {
-                    Ok(Some(chunk)) => chunk.bytes,
                     Err(ReadError::Blocked) => break,
-                    Ok(None) | Err(ReadError::Reset(_)) => return Err(Error::Garbled),
+                    chunk => chunk.ok()??.bytes,
                 };
                 let mut rest = &chunk[..];
-                while let Some(whole) = frame.feed(&mut rest, MAX_FRAME).map_err(|_| Error::Garbled)? {
-                    deliver(whole);
+                while let Some(whole) = frame.feed(&mut rest, MAX_FRAME).ok()? {
+                    self.frames.push(whole);
                 }
             }
         }
-        Ok(())
+        Some(())
     }
 }

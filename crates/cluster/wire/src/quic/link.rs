@@ -25,6 +25,8 @@ use crate::{Credentials, Identity, Protocol, Topic};
 const ACK_DELAY: Duration = Duration::from_millis(20);
 /// It doesn't wait once this much has come.
 const ACK_BYTES: usize = 48 << 10;
+/// No packet counts for more. Large ones come only over a path that loses little, where the window is large too.
+const ACK_BYTES_A_PACKET: usize = 3 << 10;
 /// A silent peer is probed this often, however long it has been silent. QUIC alone would back off, and so
 /// find the end of an outage only after as long again.
 const PROBE_EVERY: Duration = Duration::from_millis(100);
@@ -247,7 +249,7 @@ impl Link {
         // Refusals and resets are not sent: they would only tell what the next introduction does.
         let mut reply = Vec::new();
         while let Some(packet) = datagrams.next_packet(&mut self.reassembly) {
-            self.unanswered.get_or_insert((now, 0)).1 += packet.len();
+            self.unanswered.get_or_insert((now, 0)).1 += packet.len().min(ACK_BYTES_A_PACKET);
             self.has_work |= !self.is_established();
             self.has_news = true;
             let event = self.endpoint.handle(now, self.address(), None, None, packet, &mut reply);
@@ -272,6 +274,10 @@ impl Link {
             }
             reply.clear();
         }
+        // While the bytes are in the cache.
+        if let (Some((_, connection)), Some(_)) = (&mut self.connection, self.streams) {
+            self.incoming.read(connection);
+        }
     }
 
     /// Delivers the frames that have become whole.
@@ -294,7 +300,8 @@ impl Link {
             return Ok(());
         }
         let Introduction { route, protocol, .. } = self.introduction;
-        self.incoming.read(connection, |frame| match protocol.translation {
+        self.incoming.read(connection);
+        self.incoming.deliver(|frame| match protocol.translation {
             None => deliver(frame),
             Some(_) => {
                 protocol.read(Topic::Frame(route), &frame).into_iter().for_each(|it| deliver(it.into()))
