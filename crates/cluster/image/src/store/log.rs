@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::disk::{BLOCK, Disk, DiskFile, gently};
+use super::disk::{BLOCK, Disk, DiskFile, blocks_for, gently};
 use super::{Entry, Mark};
 use crate::checksum;
 use crate::envelope;
@@ -30,7 +30,8 @@ pub const SEGMENT_PREFIX: &str = "segment-";
 /// Segments grow with the log, so that a quiet service takes little room.
 const SMALLEST_SEGMENT: u64 = 64 << 10;
 const LARGEST_SEGMENT: u64 = 16 << 20;
-const ZEROS_AT_ONCE: u64 = 256 << 10;
+const ZEROS_AT_ONCE: usize = 256 << 10;
+const WRITES_TO_A_FLUSH: usize = 4;
 /// Writing this much again costs about as much as another flush.
 const LARGEST_DOUBLED: usize = 256 << 10;
 /// A disk that takes this long over a small batch is slow for its flushes, and not for their bytes.
@@ -382,10 +383,10 @@ impl Drop for Log {
 /// In small, synced steps, so that the log's own flush never has much of this to wait for.
 fn fill_with_zeros(disk: &Arc<Disk>, segment: &Segment) -> io::Result<()> {
     let mut file = disk.retries.until_done(|| disk.create(&segment_name(segment.file)))?;
-    let zeros = vec![0; ZEROS_AT_ONCE.min(segment.size) as usize];
-    for offset in (0..segment.size).step_by(zeros.len()) {
-        let zeros = &zeros[..zeros.len().min((segment.size - offset) as usize)];
-        gently(|| disk.retries.until_done(|| file.save(offset, zeros)))?;
-    }
-    Ok(())
+    let mut buffer = Vec::new();
+    let zeros = &*blocks_for(&mut buffer, ZEROS_AT_ONCE.min(segment.size as usize));
+    let run = |offset| (offset, &zeros[..zeros.len().min((segment.size - offset) as usize)]);
+    let runs = Vec::from_iter((0..segment.size).step_by(zeros.len()).map(run));
+    runs.chunks(WRITES_TO_A_FLUSH)
+        .try_for_each(|runs| gently(|| disk.retries.until_done(|| file.save_runs(runs))))
 }
