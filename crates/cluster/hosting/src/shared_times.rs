@@ -17,6 +17,7 @@ struct Times {
     link_booked_until: AtomicU64,
     disk_booked_until: AtomicU64,
     checkpoints_booked_until: AtomicU64,
+    loads_booked_until: AtomicU64,
     light_busy_until: AtomicU64,
     copies_booked_until: [AtomicU64; 2],
     idle_percent: AtomicU64,
@@ -73,6 +74,11 @@ impl SharedTimes {
 
     pub fn checkpoints_booked_until(self) -> SharedInstant {
         SharedInstant { nanos: &self.times.checkpoints_booked_until, boot: self.boot }
+    }
+
+    /// By replicas that are loading, and that clients wait for.
+    pub fn loads_booked_until(self) -> SharedInstant {
+        SharedInstant { nanos: &self.times.loads_booked_until, boot: self.boot }
     }
 
     /// Of the budget for rebuilds: for sending, and for receiving.

@@ -22,6 +22,7 @@ mod gateways;
 mod heap_trim;
 mod holds;
 mod intake;
+mod load_turns;
 mod peers;
 mod ports;
 mod program;
@@ -33,7 +34,7 @@ mod timekeeping;
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -65,6 +66,7 @@ use self::disk::Disk;
 use self::gateways::Gateways;
 use self::heap_trim::HeapTrim;
 use self::intake::Intake;
+use self::load_turns::LoadTurns;
 use self::peers::{Arrived, Own, Peers, Sockets};
 pub use self::peers::{Header, Offer};
 use self::receipts::Receipts;
@@ -188,8 +190,14 @@ impl Process {
         let folder = Folder::in_jail();
         let blobs = BlobStore::written_by(&folder.blobs(), Arc::new(ThroughDaemon(daemon.clone())))?;
         let sharing = Sharing::new(shared_times);
-        let options =
-            store::Options { blobs: Some(blobs.clone()), next_turn: Some(sharing.disk_turns()), device };
+        let members = assignment.placement.members.len();
+        let load = Arc::new(Mutex::new(LoadTurns::new(shared_times.loads_booked_until(), origin, members)));
+        let options = store::Options {
+            blobs: Some(blobs.clone()),
+            next_turn: Some(sharing.disk_turns()),
+            before_read: Some(Arc::new(load_turns::gate(load.clone(), daemon.clone()))),
+            device,
+        };
         let turns = CheckpointTurns::new(shared_times.checkpoints_booked_until());
         let (disk, image, saved) =
             Disk::open(&folder.store(service), marker, (options, turns), &blobs, waker.clone())?;
@@ -208,7 +216,7 @@ impl Process {
         replica.handle(Moment(0), Input::Suspended(true));
         let own = Own { node: name, incarnation, service, credentials: credentials.clone(), uplink };
         Ok(Self {
-            daemon: Daemon::new(daemon),
+            daemon: Daemon::new(daemon, load_turns::take_orders(&load)),
             gateways,
             intake: Intake::new(origin),
             has_input_left: false,

@@ -16,7 +16,7 @@ use rustix::io::Errno;
 
 use super::deleting::shorten;
 use super::retry::Retries;
-use super::{NextTurn, StoreError};
+use super::{Options, StoreError};
 use crate::files::{Files, PageFile};
 
 pub const BLOCK: usize = 4096;
@@ -77,8 +77,7 @@ pub struct Disk {
     path: PathBuf,
     /// Locked for as long as the store is open.
     folder: File,
-    device: Option<Device>,
-    next_turn: Option<NextTurn>,
+    pub options: Options,
     pub retries: Retries,
     pub pages: Arc<PageFile>,
     /// The files of each checkpoint that a restart might find. They keep their places in `pages`.
@@ -86,12 +85,7 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn open(
-        path: &Path,
-        device: Option<Device>,
-        next_turn: Option<NextTurn>,
-        retries: Retries,
-    ) -> Result<Arc<Self>, StoreError> {
+    pub fn open(path: &Path, options: Options, retries: Retries) -> Result<Arc<Self>, StoreError> {
         let path = std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
         DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
@@ -101,17 +95,9 @@ impl Disk {
         loop {
             match folder.try_lock() {
                 Ok(()) => {
-                    let pages = super::pages::load(&path, &mut *writes_of(&device))?;
+                    let pages = super::pages::load(&path, &mut *writes_of(&options.device))?;
                     let checkpointed = Mutex::default();
-                    return Ok(Arc::new(Self {
-                        path,
-                        folder,
-                        device,
-                        next_turn,
-                        retries,
-                        pages,
-                        checkpointed,
-                    }));
+                    return Ok(Arc::new(Self { path, folder, options, retries, pages, checkpointed }));
                 }
                 Err(TryLockError::Error(error)) => return Err(error.into()),
                 Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_TIMEOUT => {
@@ -162,7 +148,7 @@ impl Disk {
     }
 
     pub fn writes(&self) -> Box<dyn Writes> {
-        writes_of(&self.device)
+        writes_of(&self.options.device)
     }
 
     /// Gives a file that is saved another name for good. A file with that name gets the old one.
@@ -268,7 +254,7 @@ impl DiskFile {
     }
 
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        if bytes.len() >= LARGE_WRITE {
+        if bytes.len() >= LARGE_WRITE && !matches!(self.turn, Turn::Began(_)) {
             if let Turn::Comes(at) = self.turn {
                 std::thread::sleep(at.saturating_duration_since(Instant::now()));
             }
@@ -279,7 +265,7 @@ impl DiskFile {
 
     pub fn sync(&mut self) -> io::Result<()> {
         self.writes.sync(&self.file)?;
-        if let (Turn::Began(at), Some(next_turn)) = (self.turn, &self.disk.next_turn) {
+        if let (Turn::Began(at), Some(next_turn)) = (self.turn, &self.disk.options.next_turn) {
             self.turn = Turn::Comes(next_turn(at.elapsed()));
         }
         Ok(())

@@ -93,6 +93,8 @@ pub struct Options {
     pub device: Option<Device>,
     /// For a disk that is shared.
     pub next_turn: Option<NextTurn>,
+    /// Is called before each read while the store is opened, and may hold that up.
+    pub before_read: Option<Arc<dyn Fn() + Send + Sync>>,
 }
 
 /// What a folder held. An old copy of the folder can't be told from a current one: only the other replicas know
@@ -243,7 +245,7 @@ impl Store {
             let wake = Arc::clone(&wake);
             move || wake()
         });
-        let disk = Disk::open(folder, options.device, options.next_turn, retries)?;
+        let disk = Disk::open(folder, options.clone(), retries)?;
         options.blobs.iter().for_each(|blobs| disk.pages.use_blobs(blobs.clone()));
         let progress = Arc::new(Progress::default());
         let wake_for_pages = Arc::clone(&wake);

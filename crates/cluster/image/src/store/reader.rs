@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::disk::{BLOCK, Disk, Writes, blocks_for, bypass_cache, forget_cached};
 use crate::error::is_unreadable;
@@ -15,6 +16,7 @@ const LARGEST_READ: u64 = 4 << 20;
 pub struct Reader {
     file: File,
     device: Box<dyn Writes>,
+    before_read: Option<Arc<dyn Fn() + Send + Sync>>,
     size: u64,
     /// What is left on the disk.
     left: u64,
@@ -29,7 +31,8 @@ impl Reader {
         forget_cached(&file)?;
         bypass_cache(&file)?;
         let size = file.metadata()?.len();
-        Ok(Self { file, device, size, left: size, aligned: Vec::new(), unread: 0..0 })
+        let before_read = disk.options.before_read.clone();
+        Ok(Self { file, device, before_read, size, left: size, aligned: Vec::new(), unread: 0..0 })
     }
 
     pub fn size(&self) -> u64 {
@@ -73,6 +76,7 @@ impl Read for Reader {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let blocks = blocks_for(&mut self.aligned, (self.size.min(LARGEST_READ) as usize).max(BLOCK));
         if self.unread.is_empty() && self.left > 0 {
+            self.before_read.iter().for_each(|wait| wait());
             self.unread = 0..self.device.read(&self.file, blocks)?;
             self.left = self.left.saturating_sub(self.unread.len() as u64);
         }

@@ -51,7 +51,7 @@ pub fn recover(
 /// What is left of a damaged folder: its checkpoint and its files' pages, which must be sound, and its log as far as
 /// the damage. Nothing is written to it.
 pub fn salvage(folder: &Path, epoch_in: EpochIn) -> Result<Recovered, StoreError> {
-    let disk = Disk::open(folder, None, None, Retries::new(|| {}))?;
+    let disk = Disk::open(folder, Default::default(), Retries::new(|| {}))?;
     let Found { recovered, .. } = read(&disk, epoch_in, || {})?;
     // A start checks only the first pages of files, and one of the others may be why the folder was given up.
     let checked = recovered.image.settled_files().check_first(usize::MAX);

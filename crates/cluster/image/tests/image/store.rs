@@ -45,7 +45,7 @@ impl Machine {
         let options = Options {
             blobs,
             device: Some(faulty_disk::device(self.0.path().join("fault"))),
-            next_turn: None,
+            ..Options::default()
         };
         let epoch_in = |entry: Entry| Some(entry.bytes).filter(|bytes| !bytes.is_empty());
         let (store, recovered) = Store::open(&self.folder(), options, epoch_in, move || _ = wake.send(()))?;

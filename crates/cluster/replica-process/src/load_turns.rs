@@ -1,0 +1,137 @@
+//! Which of a machine's replicas read their disks first, when it has restarted.
+//!
+//! Together they may take twenty seconds. Most services go on meanwhile without this machine, so their replicas
+//! pause while one is loading that clients wait for.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use hosting::channel::{Channel, Order};
+use hosting::shared_times::SharedInstant;
+use wire::NodeId;
+use wire::traffic::{Inbound, InboundBody};
+
+/// By then heartbeats have told of peers that kept running. Later ones have restarted too, and may need this disk.
+const HEAD_START: Duration = Duration::from_secs(1);
+/// A gateway that has clients and no primary asks every node several times in this.
+const ASKED_WITHIN: Duration = Duration::from_secs(1);
+/// An awaited replica books the disk for this long with each read.
+const BOOKING: Duration = Duration::from_millis(200);
+const PAUSE: Duration = Duration::from_millis(20);
+/// Any replica can write that booking, so none pauses after this.
+const LATEST_PAUSE: Duration = Duration::from_secs(15);
+/// Beyond this many orders, those that a full channel would lose are dropped.
+const MOST_KEPT: usize = 64;
+
+pub(super) type Orders = VecDeque<(Order, Option<OwnedFd>)>;
+
+pub(super) struct LoadTurns {
+    machine_booked_until: SharedInstant,
+    began: Instant,
+    members: usize,
+    /// Peers that have been alive all along.
+    running: BTreeSet<NodeId>,
+    asked_at: Option<Instant>,
+    orders: Orders,
+}
+
+const NO_PANIC: &str = "nothing panics with the turns locked";
+
+/// Returns what the threads that load call before each read.
+pub(super) fn gate(turns: Arc<Mutex<LoadTurns>>, daemon: Arc<Channel>) -> impl Fn() {
+    move || {
+        let mut turns = turns.lock().expect(NO_PANIC);
+        loop {
+            // If the daemon is gone, the event loop will find that.
+            while let Ok(Some((order, file))) = daemon.next_order() {
+                turns.hear(Instant::now(), order, file);
+            }
+            if turns.has_come(Instant::now()) {
+                return;
+            }
+            std::thread::sleep(PAUSE);
+        }
+    }
+}
+
+/// Those that came meanwhile, and have yet to be obeyed.
+pub(super) fn take_orders(turns: &Mutex<LoadTurns>) -> Orders {
+    std::mem::take(&mut turns.lock().expect(NO_PANIC).orders)
+}
+
+impl LoadTurns {
+    pub fn new(machine_booked_until: SharedInstant, began: Instant, members: usize) -> Self {
+        let (running, asked_at, orders) = Default::default();
+        Self { machine_booked_until, began, members, running, asked_at, orders }
+    }
+
+    fn hear(&mut self, now: Instant, order: Order, file: Option<OwnedFd>) {
+        match &order {
+            Order::Peer { node, verdict } if verdict.incarnation().is_none() => _ = self.running.remove(node),
+            Order::Peer { node, .. } if now < self.began + HEAD_START => _ = self.running.insert(*node),
+            Order::FromGateway(_, bytes)
+                if Inbound::decode(bytes).is_some_and(|it| it.body == InboundBody::Ask) =>
+            {
+                self.asked_at = Some(now)
+            }
+            _ => {}
+        }
+        if self.orders.len() < MOST_KEPT || !matches!(order, Order::FromGateway(..) | Order::Accept) {
+            self.orders.push_back((order, file));
+        }
+    }
+
+    fn has_come(&self, now: Instant) -> bool {
+        let is_awaited =
+            2 * self.running.len() <= self.members || self.asked_at.is_some_and(|at| now < at + ASKED_WITHIN);
+        if is_awaited {
+            self.machine_booked_until.update(|_| now + BOOKING);
+        }
+        is_awaited
+            || now >= self.machine_booked_until.get()
+            || !(HEAD_START..LATEST_PAUSE).contains(&(now - self.began))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsFd;
+
+    use hosting::channel::{Incarnation, Verdict};
+    use hosting::shared_times::SharedTimes;
+
+    use super::*;
+
+    const ALIVE: Verdict = Verdict::Alive(Incarnation(1));
+
+    /// Whether a replica that has heard this reads on, at a time, beside one that has heard of no peer.
+    fn reads(heard: &[(u64, &str, Verdict)], millis: u64, neighbour_read_at: u64) -> bool {
+        let machine = SharedTimes::open(SharedTimes::create().unwrap().as_fd()).unwrap().loads_booked_until();
+        let began = Instant::now();
+        let at = |millis| began + Duration::from_millis(millis);
+        let [mut turns, neighbour] = [(); 2].map(|()| LoadTurns::new(machine, began, 3));
+        for &(millis, node, verdict) in heard {
+            turns.hear(at(millis), Order::Peer { node: node.parse().unwrap(), verdict }, None);
+        }
+        assert!(neighbour.has_come(at(neighbour_read_at)) && turns.orders.len() == heard.len());
+        turns.has_come(at(millis))
+    }
+
+    #[test]
+    fn a_replica_that_is_not_needed_pauses_while_one_that_is_reads_but_not_for_ever() {
+        let both = [(10, "n2", ALIVE), (300, "n3", ALIVE)];
+        let reads = [(500, 500), (2000, 1900), (2200, 1900), (16_000, 16_000)]
+            .map(|(at, other)| reads(&both, at, other));
+        assert_eq!(reads, [true, false, true, true]);
+    }
+
+    #[test]
+    fn a_replica_is_needed_if_a_peer_is_missing_or_has_restarted_too() {
+        for later in [&[][..], &[(20, "n3", ALIVE), (1500, "n3", Verdict::Suspected)], &[(1500, "n3", ALIVE)]]
+        {
+            assert!(reads(&[&[(10, "n2", ALIVE)], later].concat(), 2000, 2000));
+        }
+    }
+}
