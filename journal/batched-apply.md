@@ -26,4 +26,8 @@ A first single run had seemed to gain 5 µs on the backups, before records were 
 
 **Left:** unpacking an epoch is now the largest part of applying it, at 5% of a backup's time.
 
+**Slices, later.** A trace showed a batch holding its event loop for 3.5 ms, five times a second, which is in the p99 of epochs that are 1.5 ms apart.
+So a batch now goes 32 kB at a time, and stands still while an acknowledgement is owed. One that is late or overfull still goes whole.
+Having the primary turn to the other backup meanwhile was not built: that one applies just after its own batches, so the two would fall into step.
+
 **The simulator found** that a batch which began at the end of a turn left a deadline in the past. It now begins in that turn.
