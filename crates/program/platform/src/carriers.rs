@@ -12,6 +12,7 @@ use crate::cpu::ARCH_SET_CPUID;
 use crate::error::{Doing, Error, Result};
 use crate::fault_log::{FaultLog, LARGE_RING, SMALL_RING, tick_on_faults};
 use crate::frame::{Context, KICK};
+use crate::gathering::Pin;
 use crate::layout::{self, ABOVE_STACK, CARRIER_SIZE, CARRIERS, MAX_CPUS, STACK_SIZE, STACK_SLOT, STACKS};
 use crate::platform::{Platform, ProcessId};
 use crate::shared::Atomics;
@@ -66,6 +67,7 @@ unsafe impl Atomics for Carrier {}
 pub(crate) struct HostThread {
     pub id: Pid,
     pub fault_log: Option<FaultLog>,
+    pub pin: Option<Pin>,
     _ticks: Option<OwnedFd>,
 }
 
@@ -97,7 +99,7 @@ impl Platform {
         let watch = || Ok((FaultLog::open(thread, ring)?, tick_on_faults(thread)?));
         let watched: std::io::Result<_> = (self.tracking == Tracking::Logged).then(watch).transpose();
         let (fault_log, _ticks) = watched.doing("log page faults")?.unzip();
-        self.process_mut(process)?.carriers.push(HostThread { id: thread, fault_log, _ticks });
+        self.process_mut(process)?.carriers.push(HostThread { id: thread, fault_log, pin: None, _ticks });
         Ok(id)
     }
 

@@ -21,6 +21,7 @@ mod fault_log;
 mod filter;
 mod fpu;
 mod frame;
+mod gathering;
 mod heap;
 mod i386;
 mod keys;

@@ -17,6 +17,7 @@ use crate::cpu::CpuFeatures;
 use crate::error::{Doing, Error, Result};
 use crate::events::Watcher;
 use crate::fault_log::{Allowance, FaultLog};
+use crate::gathering::Gathering;
 use crate::layout::{self, BOARD_SIZE, CHANNEL, HEAP, MAX_CPUS, MAX_PROCESSES};
 use crate::listener::{HostCall, Listener, Notification, Ticket};
 use crate::loader::{EntryPoints, Executable};
@@ -75,6 +76,7 @@ pub struct Platform {
     pub(crate) early: Option<Notification>,
     /// The processes whose control threads are not parked, least recently used first.
     pub(crate) awake: VecDeque<ProcessId>,
+    pub(crate) gathering: Gathering,
     pub(crate) allowance: Allowance,
     pub(crate) tracking: Tracking,
     /// What the program is told of its processor.
@@ -121,6 +123,7 @@ impl Platform {
             controls: FxHashMap::default(),
             early: None,
             awake: VecDeque::new(),
+            gathering: Gathering::default(),
             allowance: make_room_for_processes(),
             tracking,
             features,

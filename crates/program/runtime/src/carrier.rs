@@ -54,6 +54,8 @@ pub(crate) struct Carrier {
     pub was_trapped: Cell<bool>,
     /// How many saves there had been when the supervisor was last told that it runs.
     pub announced_at: Cell<u64>,
+    /// As the supervisor was last told.
+    pub is_in_relay: Cell<bool>,
     /// How many more times it goes straight to sleep, and how many that was when it last watched in vain.
     skipped_watches: Cell<(u32, u32)>,
     meter: Cell<Meter>,

@@ -77,6 +77,9 @@ pub enum Message<'a> {
     /// The carrier is about to run the program, for the first time since the last save.
     Runs(CarrierId),
     Kick(CarrierId),
+    /// The carrier is to keep to the supervisor's core, until it is released.
+    Gather(CarrierId),
+    Release(CarrierId),
 
     // Their mappings.
     /// Answered with `false` if the page would pass the memory limit.

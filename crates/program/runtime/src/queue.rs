@@ -31,8 +31,6 @@ pub(crate) struct Queue {
     backlog: Duration,
     /// When it last moved.
     pub since: Moment,
-    /// Of the threads that have joined since it was last empty.
-    pub shortest_sleep: Duration,
 }
 
 impl Queue {

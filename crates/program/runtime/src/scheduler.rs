@@ -25,8 +25,10 @@ use state::Moment;
 use crate::carrier::Carrier;
 use crate::contention::Contention;
 use crate::host::Clock;
+use crate::line::{AWAITED, BRIEFEST_SLEEP, Line};
 use crate::link::status;
 use crate::queue::{Place, Queue};
+use crate::relay::Relay;
 use crate::share::Share;
 
 /// How long a thread keeps its CPU while others of its kind wait for one.
@@ -42,15 +44,12 @@ const LONG_BURST: Duration = Duration::from_millis(1);
 /// A thread that unlocks goes on with its turn, and may have the lock again before the thread that it woke gets
 /// to run. One that has contended for this long takes the CPU from its waker, as on Linux.
 const LONG_CONTENTION: Duration = Duration::from_millis(10);
-/// What a thread counts as having slept if others may be waiting for it, and the least for any other.
-const AWAITED: Duration = Duration::ZERO;
-const BRIEFEST_SLEEP: Duration = Duration::from_nanos(1);
 /// How many spaces may be in line as awaited. More are no lock's heirs, but a crowd that a futex has woken.
 const MOST_AWAITED: usize = 8;
 /// And how many as new, which haven't slept at all. More are a crowd that is being forked.
 const MOST_NEW: usize = 8;
-/// Waiting in line makes up for having slept longer, at this rate. Else the briefest sleepers could take all such turns.
-const WAIT_FOR_SLEEP: u32 = 4;
+/// So many heirs may go in a row. Any other process may join their lock's queue, which must get shorter to end.
+const HEIRS_IN_A_ROW: u32 = 4;
 
 #[derive(Default)]
 struct Thread {
@@ -116,13 +115,16 @@ struct Turn {
 pub(crate) struct Scheduler {
     threads: FxHashMap<Tid, Thread>,
     queues: FxHashMap<SpaceId, Queue>,
-    /// The spaces that have woken threads, in the order in which they get CPUs.
-    line: VecDeque<SpaceId>,
+    line: Line,
     computing: VecDeque<(Tid, SpaceId)>,
     share: Share,
     /// Whether the next space, and the next computing thread, are chosen by how they slept.
     is_space_by_sleep: bool,
     is_computing_by_sleep: bool,
+    heirs_in_a_row: u32,
+    /// The space that was last given a carrier.
+    last_served: SpaceId,
+    relay: Relay,
     cpus: Vec<Option<Cpu>>,
     /// How many of those may be in use.
     most: usize,
@@ -142,11 +144,14 @@ impl Scheduler {
         let mut scheduler = Self {
             threads: FxHashMap::default(),
             queues: FxHashMap::default(),
-            line: VecDeque::new(),
+            line: Line::default(),
             computing: VecDeque::new(),
             share: Share::default(),
             is_space_by_sleep: false,
             is_computing_by_sleep: false,
+            heirs_in_a_row: 0,
+            last_served: SpaceId::default(),
+            relay: Relay::default(),
             cpus: (0..cpus).map(|_| None).collect(),
             most: cpus as usize,
             own: (first, 0),
@@ -245,16 +250,15 @@ impl Scheduler {
             && self.threads.get(&tid).is_some_and(|thread| thread.is_brief() && !thread.has_lost);
         let now = if is_next_anyway { clock.latest() } else { clock.now() };
         // A new thread hasn't slept at all, and must not wait behind a crowd that has.
-        let mut new = self.line.iter().filter(|space| self.queues[space].shortest_sleep == BRIEFEST_SLEEP);
-        let is_in_crowd = !self.threads.contains_key(&tid) && new.nth(MOST_NEW - 1).is_some();
+        let are_enough = |sleep, most: usize| self.line.having_slept(sleep).nth(most - 1).is_some();
+        let is_in_crowd = !self.threads.contains_key(&tid) && are_enough(BRIEFEST_SLEEP, MOST_NEW);
         let thread =
             self.threads.entry(tid).or_insert_with(|| Thread { blocked_at: now, ..Thread::default() });
         thread.space = space;
         // A lock's other sleepers are woken only after this one has had the lock.
-        let mut awaited = self.line.iter().filter(|space| self.queues[space].shortest_sleep == AWAITED);
         let is_awaited = std::mem::take(&mut thread.sleeps_on_futex)
             && !has_timed_out
-            && awaited.nth(MOST_AWAITED - 1).is_none();
+            && !are_enough(AWAITED, MOST_AWAITED);
         let slept = if is_awaited { AWAITED } else { (now - thread.blocked_at).max(BRIEFEST_SLEEP) };
         thread.last_sleep = (!thread.has_yielded && !is_in_crowd).then_some(slept);
         thread.contends_since.take_if(|_| has_timed_out);
@@ -285,11 +289,13 @@ impl Scheduler {
             return self.computing.push_back((tid, thread.space));
         }
         let (queue, expected) = (self.queues.entry(thread.space).or_default(), thread.weight());
+        let sleep = thread.last_sleep.unwrap_or(Duration::MAX);
         if queue.is_empty() {
-            self.line.push_back(thread.space);
-            (queue.since, queue.shortest_sleep) = (now, Duration::MAX);
+            self.line.join(thread.space, sleep, now);
+            queue.since = now;
+        } else {
+            self.line.note_sleep(thread.space, sleep, queue.since);
         }
-        queue.shortest_sleep = queue.shortest_sleep.min(thread.last_sleep.unwrap_or(Duration::MAX));
         queue.push(tid, expected, place);
     }
 
@@ -297,41 +303,44 @@ impl Scheduler {
         let queue = self.queues.get_mut(&space)?;
         let tid = queue.take(wanted)?;
         if queue.is_empty() {
-            self.line.remove(self.line.iter().position(|&other| other == space)?);
+            self.line.leave(space);
         }
         Some(tid)
     }
 
     /// The first space that has threads ready, and no carrier to run them.
     pub fn unserved(&self) -> Option<SpaceId> {
-        let mut spaces = self.line.iter().copied().chain(self.computing.front().map(|&(_, space)| space));
+        let mut spaces = self.line.spaces().chain(self.computing.front().map(|&(_, space)| space));
         spaces.find(|&space| self.awake().all(|cpu| cpu.space != Some(space)))
     }
 
     /// The first such space that others may be waiting for.
     pub fn unserved_heir(&self) -> Option<SpaceId> {
-        let mut heirs =
-            self.line.iter().copied().filter(|space| self.queues[space].shortest_sleep == AWAITED);
+        let mut heirs = self.line.having_slept(AWAITED);
         heirs.find(|&space| self.awake().all(|cpu| cpu.space != Some(space)))
     }
 
     /// The spaces whose threads wait for a CPU, some of them more than once.
     pub fn ready_spaces(&self) -> impl Iterator<Item = SpaceId> {
-        self.line.iter().copied().chain(self.computing.iter().map(|&(_, space)| space))
+        self.line.spaces().chain(self.computing.iter().map(|&(_, space)| space))
     }
 
     pub fn ready_count(&self) -> usize {
         self.line.len()
     }
 
+    /// In a relay the woken threads of all processes share one CPU.
     fn is_full(&self) -> bool {
+        let serves = |cpu: &Cpu| cpu.turn.as_ref().is_none_or(|turn| !turn.is_shared);
         self.awake().count() >= self.most
+            || self.relay.is_on && self.computing.is_empty() && self.awake().any(serves)
     }
 
     /// Gives the carrier its space's next thread, unless it is another space's turn for the CPU.
     pub fn begin_turn(&mut self, clock: &Clock) -> Option<Tid> {
         let space = self.own_space().filter(|_| self.has_ready_threads())?;
         let now = clock.now();
+        self.relay.note_turn(now);
         let due = self.share.due().filter(|_| self.is_full() && self.next_computing(space).is_some());
         let is_shared = due.is_some() || self.queues.get(&space).is_none_or(Queue::is_empty);
         let tid = if is_shared { self.take_computing(space, now) } else { self.take_woken(space, now) }?;
@@ -350,6 +359,12 @@ impl Scheduler {
             brief_until,
         });
         Some(tid)
+    }
+
+    /// Whether the carrier is one of a [`Relay`], as those that compute are not.
+    pub fn is_in_relay(&self) -> bool {
+        let turn = self.cpus[self.own.1].as_ref().and_then(|cpu| cpu.turn.as_ref());
+        self.relay.is_on && turn.is_none_or(|turn| !turn.is_shared)
     }
 
     /// The thread that the carrier is likely to run next.
@@ -376,8 +391,7 @@ impl Scheduler {
             return None;
         }
         if self.has_had_its_slice(now) && self.kept_waiting(now).is_some() {
-            self.line.retain(|&other| other != space);
-            self.line.push_back(space);
+            self.line.send_back(space, now);
             return None;
         }
         self.queues.entry(space).and_modify(|queue| queue.since = now);
@@ -486,6 +500,7 @@ impl Scheduler {
         let turn = self.cpus[place].as_mut()?.turn.as_mut()?;
         let ran = now - std::mem::replace(&mut turn.charged_until, now);
         turn.unmeasured += ran;
+        self.relay.note_run(ran);
         self.threads.get_mut(&turn.tid)?.burst += ran;
         if turn.is_shared {
             self.share.repay(ran);
@@ -540,7 +555,7 @@ impl Scheduler {
 
     pub fn forget_space(&mut self, space: SpaceId) {
         self.queues.remove(&space);
-        self.line.retain(|&other| other != space);
+        self.line.leave(space);
         self.computing.retain(|&(_, other)| other != space);
     }
 
@@ -560,7 +575,7 @@ impl Scheduler {
         let mut computing = self.computing.iter().map(|&(_, space)| space);
         let mut computing = || computing.find(|&space| !self.has_free_carrier(space));
         let woken = || match self.is_space_by_sleep {
-            true => self.briefest_sleeper(clock.now()),
+            true => self.line.briefest_sleeper(|space| self.is_kept_waiting(space, clock.now())),
             false => self.kept_waiting(clock.now()),
         };
         if self.share.due().is_some() { computing().or_else(woken) } else { woken().or_else(computing) }
@@ -573,21 +588,7 @@ impl Scheduler {
 
     /// The first space whose woken threads would wait long for the carriers that it has.
     fn kept_waiting(&self, now: Moment) -> Option<SpaceId> {
-        self.line.iter().copied().find(|&space| self.is_kept_waiting(space, now))
-    }
-
-    /// Of all such spaces, the one that slept most briefly, for how long it has waited.
-    fn briefest_sleeper(&self, now: Moment) -> Option<SpaceId> {
-        let mut best = None;
-        for &space in &self.line {
-            let Queue { since, shortest_sleep: slept, .. } = self.queues[&space];
-            let since = if slept == AWAITED { Duration::ZERO } else { since - Moment(0) };
-            let due = since.saturating_add(slept.saturating_mul(WAIT_FOR_SLEEP));
-            if best.is_none_or(|(earliest, _)| due < earliest) && self.is_kept_waiting(space, now) {
-                best = Some((due, space));
-            }
-        }
-        best.map(|(_, space)| space)
+        self.line.spaces().find(|&space| self.is_kept_waiting(space, now))
     }
 
     fn is_kept_waiting(&self, space: SpaceId, now: Moment) -> bool {
@@ -630,7 +631,7 @@ impl Scheduler {
         }
         let turns = || self.awake().filter_map(|cpu| cpu.turn);
         let woken =
-            self.line.iter().take(self.cpus.len() + 1).map(|space| self.queues[space].since + LONG_WAIT);
+            self.line.spaces().take(self.cpus.len() + 1).map(|space| self.queues[&space].since + LONG_WAIT);
         match woken.min() {
             Some(due) if self.is_full() => {
                 turns().map(|turn| turn.is_safe_until.max(due)).min().or(Some(due))
@@ -647,10 +648,17 @@ impl Scheduler {
         place
     }
 
-    pub fn summon(&mut self, carrier: CarrierId, space: SpaceId) {
+    pub fn summon(&mut self, carrier: CarrierId, space: SpaceId, now: Moment) {
         self.give_cpu(carrier, Some(space));
+        let queue = self.queues.get(&space).filter(|queue| !queue.is_empty());
+        let next = queue.and_then(|queue| self.threads.get(&queue.first()?));
+        let is_heir = next.is_some_and(|it| it.last_sleep == Some(AWAITED) && it.contends_since.is_some());
+        self.heirs_in_a_row = if is_heir { (self.heirs_in_a_row + 1) % HEIRS_IN_A_ROW } else { 0 };
         // A CPU that goes to a computing thread must not use up either kind of turn.
-        self.is_space_by_sleep ^= self.queues.get(&space).is_some_and(|queue| !queue.is_empty());
+        self.is_space_by_sleep = self.is_space_by_sleep != queue.is_some() || self.heirs_in_a_row > 0;
+        if std::mem::replace(&mut self.last_served, space) != space {
+            self.relay.note_handover(next.map_or(LONG_BURST, |thread| thread.usual_burst), is_heir, now);
+        }
         self.summoned.replace(carrier).inspect(|&earlier| Carrier::of(earlier).summon());
     }
 

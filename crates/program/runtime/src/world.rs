@@ -230,7 +230,9 @@ impl World {
             if !is_held {
                 self.announce_lull();
             }
-            let watches = !is_held && !self.host.scheduler.all_compute(self.host.clock.now());
+            let watches = !is_held
+                && !self.host.scheduler.is_in_relay()
+                && !self.host.scheduler.all_compute(self.host.clock.now());
             return Some(Step::Sleep { watches });
         }
         self.save_if_wanted();

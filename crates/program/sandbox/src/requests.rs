@@ -123,7 +123,12 @@ impl Sandbox {
             Message::RemoveProcess(process) => memory.remove_process(process)?,
             Message::Bind(process, space, mappings) => memory.bind(process, space, &mappings)?,
             Message::Unbind { space, is_spent, writes } => memory.unbind(space, is_spent, writes)?,
-            Message::Runs(carrier) => memory.note_running(carrier),
+            Message::Runs(carrier) => {
+                memory.platform.keep_gathered(carrier);
+                memory.note_running(carrier);
+            }
+            Message::Gather(carrier) => memory.platform.gather(carrier),
+            Message::Release(carrier) => memory.platform.release(carrier),
             Message::Kick(carrier) => _ = memory.platform.kick(carrier),
 
             Message::PageIn(fault) => {

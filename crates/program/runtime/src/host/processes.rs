@@ -153,6 +153,12 @@ impl Host {
         if process.turns == 1 && self.clock.now() < self.processes.is_short_until {
             self.scheduler.prolong_turn(self.clock.now() + FIRST_TURN);
         }
+        let (carrier, is_in_relay) = (self.scheduler.own_carrier(), self.scheduler.is_in_relay());
+        match (Carrier::of(carrier).is_in_relay.replace(is_in_relay), is_in_relay) {
+            (false, true) => link::tell(&Message::Gather(carrier)),
+            (true, false) => self.tell_before_running(&Message::Release(carrier)),
+            _ => {}
+        }
         self.announce_running();
         Some(tid)
     }
@@ -192,7 +198,7 @@ impl Host {
             if let Some(process) = self.process_for(kernel, space) {
                 let asleep = self.processes.get_mut(process).asleep.pop();
                 let carrier = asleep.unwrap_or_else(|| link::ask(&Message::AddCarrier(process)));
-                self.scheduler.summon(carrier, space);
+                self.scheduler.summon(carrier, space, self.clock.now());
             }
         }
     }
