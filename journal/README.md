@@ -40,6 +40,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Finding writes](drafts.md). Let the host mark written pages in a private mapping, and scan only around the addresses in a log of faults.
 - [Live pages, with the image as their twin](live-pages.md). The program maps a cache of the image, a cut compares the pages that faulted, and a large heap is warmed in bulk.
 - [Spending idle cores on latency](idle-cores.md). The emptier a machine, the shorter its epochs; and what else was tried for the full one.
+- [Processes that hand over to each other](relays.md). A forking server's brief turns share one CPU, on the supervisor's core.
 - [A home core for each primary](home-core.md). On a busy machine a primary and its program keep to one core, which a lock makes theirs.
 - [A promoted program's first requests](cold-start.md). Map a heap in runs of up to 32 MB.
 - [Private pages over the image](private-pages.md). Map the image privately, keep the host's copies of written pages, and compare them on several cores.

@@ -32,3 +32,28 @@ The changes went in together, so what each gained comes from profiles of those r
 
 **One connection** carried 94 MB/s down and 97 up with these changes, before links had threads of their own. The primary's thread was the limit, at 78% of a core beside the program's 23%:
 a seventh of that was `memmove`, a twelfth the allocator, and a quarter the host. Nothing was changed for it.
+
+## A second round: trees, allocations and the clock
+
+We counted about 130 cache lines that a request touches of its own thread and connection, ten records, and nine readings of the clock. The guess was that these misses were most of the kernel's time.
+
+| Change | In a profile of the program's process, of 39.8 before and 35.3 after |
+|---|---|
+| TCP's timers and the threads' alarms are leaves of a tournament tree in one array. A connection knows whether it is listed as due, and one event needs no tree | B-trees and TCP: 4.1 to 3.1 |
+| An emptied byte queue leaves its room to the next | the allocator: 0.6 to 0.2 |
+| A brief turn doesn't read the clock to wake a brief thread or to send, and shows its deadline only when it ends. The next thread is fetched meanwhile | the runtime: 5.2 to 4.5; the host: 11.5 to 10.4 |
+| Vector registers are compared in place, and only the parts in use | no clear change |
+| A private futex needs no look at the memory map, and no call looks whether its process is stopped until one has been | the kernel: 4.9 to 4.4 |
+| In the image, a deleted record keeps its slot, and slots are two aligned lines | the replicas' code for records: 2.1 to 1.4 |
+
+The program's own code, which did not change, was 3.3 and 3.1 in those profiles. Side by side on the same cores at 3,000 a second, the process took **79.2 µs a request before and 75.6 after**.
+
+So the guess was wrong. By instruction, no load of data had more than 0.25 of those 35.3. The rest lies evenly over all of the code, which is what fetching instructions looks like.
+
+**Broken once.** When the tree of deadlines doubled, its new root was left to the next update, and that does nothing for a sleep that never ends. All other timers then stopped. An independent check found it.
+Test: `deadlines_that_never_come_hide_no_other`.
+
+**Not built.**
+- *Restoring only the SSE registers after a call that doesn't switch.* `xrstor` is 1.2 of the 35.3. It would be right only while no library that the kernel links uses AVX, and nothing can check that.
+- *One record for a thread* in place of four. A record costs the three replicas about 0.35 µs, so that is 1 µs a request for a migration across kinds.
+- *Not trapping `rdtsc`* where no mapped code has its bytes. Switches and clock calls would lose about a sixth of the process's time, but those two bytes occur by chance in a few percent of all pages of code.

@@ -249,10 +249,9 @@ impl Kernel {
         self.tasks.threads.iter().find(|(_, thread)| thread.space == space).map(|(&tid, _)| tid)
     }
 
-    /// The CPU time that the space's process has used.
-    pub fn run_time_in(&self, space: SpaceId) -> Duration {
-        self.user_of(space)
-            .map_or(Duration::ZERO, |tid| self.tasks.process_run_time(self.tasks.threads[tid].pid))
+    /// The CPU time that the thread's process has used.
+    pub fn process_run_time(&self, tid: Tid) -> Duration {
+        self.tasks.process_run_time(self.tasks.threads[tid].pid)
     }
 
     /// The space that has the most threads, and how many.

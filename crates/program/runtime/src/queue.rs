@@ -48,7 +48,7 @@ impl Queue {
     }
 
     pub fn first(&self) -> Option<Tid> {
-        self.threads.front().map(|&(tid, _)| tid)
+        self.threads.front().or(self.timed_out.front()).map(|&(tid, _)| tid)
     }
 
     /// Takes out the next of the threads that are wanted.

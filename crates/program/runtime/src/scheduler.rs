@@ -320,9 +320,10 @@ impl Scheduler {
         heirs.find(|&space| self.awake().all(|cpu| cpu.space != Some(space)))
     }
 
-    /// The spaces whose threads wait for a CPU, some of them more than once.
-    pub fn ready_spaces(&self) -> impl Iterator<Item = SpaceId> {
-        self.line.spaces().chain(self.computing.iter().map(|&(_, space)| space))
+    /// A thread of the space that waits for a CPU.
+    pub fn first_ready_in(&self, space: SpaceId) -> Option<Tid> {
+        let computing = || self.computing.iter().find(|(_, other)| *other == space).map(|(tid, _)| *tid);
+        self.queues.get(&space).and_then(Queue::first).or_else(computing)
     }
 
     pub fn ready_count(&self) -> usize {
@@ -649,7 +650,6 @@ impl Scheduler {
     }
 
     pub fn summon(&mut self, carrier: CarrierId, space: SpaceId, now: Moment) {
-        self.give_cpu(carrier, Some(space));
         let queue = self.queues.get(&space).filter(|queue| !queue.is_empty());
         let next = queue.and_then(|queue| self.threads.get(&queue.first()?));
         let is_heir = next.is_some_and(|it| it.last_sleep == Some(AWAITED) && it.contends_since.is_some());
@@ -659,6 +659,12 @@ impl Scheduler {
         if std::mem::replace(&mut self.last_served, space) != space {
             self.relay.note_handover(next.map_or(LONG_BURST, |thread| thread.usual_burst), is_heir, now);
         }
+        self.wake(carrier, Some(space));
+    }
+
+    /// As `summon`, where no thread need be waiting.
+    pub fn wake(&mut self, carrier: CarrierId, space: Option<SpaceId>) {
+        self.give_cpu(carrier, space);
         self.summoned.replace(carrier).inspect(|&earlier| Carrier::of(earlier).summon());
     }
 

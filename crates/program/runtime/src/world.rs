@@ -235,6 +235,9 @@ impl World {
                 && !self.host.scheduler.all_compute(self.host.clock.now());
             return Some(Step::Sleep { watches });
         }
+        if self.host.leave_parking_to_another() {
+            return Some(Step::Sleep { watches: false });
+        }
         self.save_if_wanted();
         self.publish_sizes();
         self.publish();

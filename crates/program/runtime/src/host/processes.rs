@@ -7,14 +7,14 @@
 //! pace, and a crowd that comes faster shares those that there are. But a space that keeps coming back gets its own
 //! at once, and so does one that was busy before a restore. A backup has usually made that one's beforehand.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use abi::GuestAddr;
 use kernel::{Backing, Kernel, Mapping, Sleep, SpaceId, Tid};
 use platform::{CarrierId, ProcessId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use state::Moment;
 
 use super::Host;
@@ -41,6 +41,11 @@ const FIRST_TURN: Duration = Duration::from_millis(10);
 const MOST_LOSSES: u32 = 2;
 /// So has one that has run for this long, here or before a restore. A child's first turn takes a fraction of it.
 const EARNS_A_PROCESS: Duration = Duration::from_millis(5);
+/// A process to share is the best of so many, and one to pass on is among so many that ran last.
+const CANDIDATES: usize = 64;
+/// With more, one of them does all the parking. Saving and mail go all over the kernel's heap, which the host would
+/// otherwise have to map in each of them.
+const MANY_PROCESSES: usize = 100;
 const MOST_HEIRS_IN_A_ROW: u32 = 16;
 /// With fewer, a restored program has few windows, and may well need only some of them.
 const MANY_THREADS: usize = 8;
@@ -71,6 +76,9 @@ pub(crate) struct Processes {
     most: usize,
     /// Idle spaces give way in turn.
     last_taken: ProcessId,
+    /// Those that have had the last turns, the latest first.
+    recent: VecDeque<ProcessId>,
+    last_parked: ProcessId,
     /// When those that there are would have been made, at an even pace.
     paced_until: Moment,
     /// More have just been wanted than that pace allows.
@@ -109,6 +117,8 @@ impl Processes {
             spent: Vec::new(),
             most,
             last_taken: first.process(),
+            recent: VecDeque::new(),
+            last_parked: first.process(),
             paced_until: Moment(0),
             is_short_until: Moment(0),
             heirs_in_a_row: 0,
@@ -167,6 +177,11 @@ impl Host {
     pub fn end_turn(&mut self, sleep: Option<Sleep>) {
         let process = self.processes.get_mut(self.scheduler.own_carrier().process());
         process.awaits_lock = sleep == Some(Sleep::OnFutex);
+        let (id, recent) = (self.scheduler.own_carrier().process(), &mut self.processes.recent);
+        if recent.front() != Some(&id) {
+            recent.truncate(CANDIDATES - 1);
+            recent.push_front(id);
+        }
         self.scheduler.end_turn(sleep, self.clock.now());
     }
 
@@ -221,6 +236,22 @@ impl Host {
         self.processes.get_mut(carrier.process()).asleep.push(carrier);
     }
 
+    /// For the last carrier that was awake. Says whether it has summoned another to save and park.
+    pub fn leave_parking_to_another(&mut self) -> bool {
+        let (own, Processes { all, last_parked, .. }) =
+            (self.scheduler.own_carrier().process(), &mut self.processes);
+        if all.len() > MANY_PROCESSES
+            && own != *last_parked
+            && let Some(process) = all.get_mut(last_parked)
+            && let Some(other) = process.asleep.pop()
+        {
+            self.scheduler.wake(other, process.space);
+            return true;
+        }
+        *last_parked = own;
+        false
+    }
+
     /// For a carrier that has not been summoned since it gave up its CPU.
     pub fn take_cpu_back(&mut self) {
         let carrier = self.scheduler.own_carrier();
@@ -252,7 +283,9 @@ impl Host {
             return unused;
         }
         let losses = self.processes.displaced.get(&taker).copied().unwrap_or(0);
-        if !is_full && (losses >= MOST_LOSSES || kernel.run_time_in(taker) >= EARNS_A_PROCESS) {
+        let first = || self.scheduler.first_ready_in(taker);
+        let has_earned = || first().is_some_and(|tid| kernel.process_run_time(tid) >= EARNS_A_PROCESS);
+        if !is_full && (losses >= MOST_LOSSES || has_earned()) {
             return self.add_process();
         }
         let is_early = self.processes.paced_until > now + BETWEEN_NEW_PROCESSES * NEW_AT_ONCE;
@@ -282,26 +315,26 @@ impl Host {
         first.process()
     }
 
-    /// The processes of the idle spaces that lose little with them.
-    fn light_and_idle(&self) -> impl Iterator<Item = (&Process, (ProcessId, SpaceId))> {
-        let ready = FxHashSet::from_iter(self.scheduler.ready_spaces());
-        let light = self.processes.all.iter().filter(|(_, process)| process.page_ins <= FEW_PAGE_INS);
-        light.filter_map(move |(&id, process)| {
-            let space = process.space.filter(|it| !ready.contains(it) && !self.scheduler.is_awake_in(id))?;
-            Some((process, (id, space)))
-        })
+    /// A process with its space, if that is idle and would lose little with it.
+    fn if_light_and_idle(&self, id: ProcessId) -> Option<(&Process, (ProcessId, SpaceId))> {
+        let process = self.processes.all.get(&id).filter(|process| process.page_ins <= FEW_PAGE_INS)?;
+        let space = process.space.filter(|&space| self.scheduler.first_ready_in(space).is_none())?;
+        (!self.scheduler.is_awake_in(id)).then_some((process, (id, space)))
     }
 
-    /// Of those, the one that is least likely to be needed soon.
+    /// Of the next few such, the one that is least likely to be needed soon.
     fn process_to_share(&self) -> Option<(ProcessId, SpaceId)> {
+        let Processes { all, last_taken, .. } = &self.processes;
+        let in_turn = all.range(last_taken..).chain(all.range(..last_taken));
+        let candidates = in_turn.filter_map(|(&id, _)| self.if_light_and_idle(id)).take(CANDIDATES);
         let need = |process: &Process| (process.turns > FEW_TURNS, process.last_turn);
-        self.light_and_idle().min_by_key(|(process, _)| need(process)).map(|(_, choice)| choice)
+        candidates.min_by_key(|(process, _)| need(process)).map(|(_, choice)| choice)
     }
 
     /// Or the one whose space has just done its work, since the host still has it in its caches.
     fn process_to_pass_on(&self) -> Option<(ProcessId, SpaceId)> {
-        let done = self.light_and_idle().filter(|(it, _)| it.turns <= FEW_TURNS && !it.awaits_lock);
-        done.max_by_key(|(process, _)| process.last_turn).map(|(_, choice)| choice)
+        let mut candidates = self.processes.recent.iter().filter_map(|&id| self.if_light_and_idle(id));
+        candidates.find(|(it, _)| it.turns <= FEW_TURNS && !it.awaits_lock).map(|(_, choice)| choice)
     }
 
     /// Spaces that are ready run in turn. If they gave way in turn too, each would spend all of its turns on
@@ -311,9 +344,10 @@ impl Host {
         let asleep = |(&id, process): (&ProcessId, &Process)| {
             Some((id, process.space.filter(|_| !self.scheduler.is_awake_in(id))?))
         };
-        let ready = FxHashSet::from_iter(self.scheduler.ready_spaces());
         let mut in_turn = all.range(last_taken..).skip(1).chain(all).filter_map(asleep);
-        in_turn.find(|(_, space)| !ready.contains(space)).or_else(|| all.iter().find_map(asleep))
+        in_turn
+            .find(|&(_, space)| self.scheduler.first_ready_in(space).is_none())
+            .or_else(|| all.iter().find_map(asleep))
     }
 
     fn bind(&mut self, kernel: &Kernel, process: ProcessId, space: SpaceId) {
