@@ -86,7 +86,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         services: cluster.service_network,
         clients: clients.unwrap_or_else(|| vec![Ipv4Net::default()]),
         realm: realm.as_deref().map_or(Scope::Shared, Scope::named),
-        blocks: arguments.blocks || machine.blocks == Some(true),
+        blocks: std::env::var_os("X_BLOCKS").is_some() || arguments.blocks || machine.blocks == Some(true),
         threads: NonZeroU8::new(arguments.threads.unwrap_or(usual)).unwrap_or(NonZeroU8::MIN),
         offloads: !arguments.no_offloads,
         xdp: arguments.xdp.unwrap_or(!arguments.no_offloads),

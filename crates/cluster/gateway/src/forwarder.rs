@@ -417,12 +417,12 @@ impl Forwarder {
         self.held_resets -= usize::from(held.is_bare_reset());
         let Held { serial, headers, packet, .. } = held;
         self.admitted.insert(serial);
-        self.replay.note_outbound(&headers);
+        let asked = self.replay.note_outbound(&headers);
         shared.clients.note_answer(self.service.id, &headers);
         if headers.tcp.is_some_and(|segment| segment.syn) {
             shared.clients.note_accepted(self.service.id, headers.outbound_flow());
         }
-        Some(Admission { packet, headers, until: self.fence.open_until() })
+        Some(Admission { packet, headers, asked, until: self.fence.open_until() })
     }
 
     fn look_round(&mut self, now: Moment, shared: &mut Shared) {

@@ -119,6 +119,8 @@ impl std::ops::Add for Counters {
 pub(crate) struct Admission {
     pub packet: Bytes,
     pub headers: Headers,
+    /// When the request came that it is the first to acknowledge.
+    pub asked: Option<Moment>,
     /// The end of its lease.
     pub until: Moment,
 }
@@ -332,7 +334,7 @@ impl Gateway {
     pub(crate) fn admit_for_later(&mut self, now: Moment) -> Option<Admission> {
         loop {
             if let Some(packet) = self.refusals.pop_front() {
-                return Some(Admission { headers: Headers::of(&packet)?, packet, until: Moment(u64::MAX) });
+                return Some(Admission { headers: Headers::of(&packet)?, packet, asked: None, until: Moment(u64::MAX) });
             }
             let id = *self.ready.front()?;
             let next = self.with(id, |forwarder, shared| {

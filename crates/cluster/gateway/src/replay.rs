@@ -332,14 +332,15 @@ impl Replay {
         self.next_review.get_or_insert(now + OVERDUE.start);
     }
 
-    pub fn note_outbound(&mut self, headers: &Headers) {
+    /// Returns when the first of the segments came that it acknowledges.
+    pub fn note_outbound(&mut self, headers: &Headers) -> Option<Moment> {
         if headers.tcp.is_some_and(|segment| !segment.syn) {
             self.unanswered.forget(headers.outbound_flow());
         }
         match headers.tcp {
             Some(Segment { reset: true, .. }) => self.forget(headers.outbound_flow(), None),
             Some(Segment { ack: ack @ Some(_), .. }) => self.forget(headers.outbound_flow(), ack),
-            _ => {}
+            _ => None,
         }
     }
 
@@ -395,13 +396,14 @@ impl Replay {
         }
     }
 
-    /// Drops what `ack` covers, or all of the flow.
-    fn forget(&mut self, flow: Flow, ack: Option<TcpSeqNumber>) {
-        let Some(segments) = self.flows.get_mut(&flow) else { return };
+    /// Drops what `ack` covers, or all of the flow. Returns when the first of that came.
+    fn forget(&mut self, flow: Flow, ack: Option<TcpSeqNumber>) -> Option<Moment> {
+        let (segments, mut first) = (self.flows.get_mut(&flow)?, None);
         let end = ack.map_or(i64::MAX, |ack| segments.position(ack));
         segments.anchor = ack.map_or(segments.anchor, |ack| (ack, end));
         while let Some(span) = segments.list.pop_front_if(|span| span.end <= end) {
             segments.cost -= self.kept.remove(span.arrival);
+            first.get_or_insert(span.arrival.0);
             self.has_progress |= span.arrival.0 <= self.started_over;
         }
         if segments.list.is_empty() {
@@ -409,6 +411,7 @@ impl Replay {
         } else if segments.list.capacity() > 8 * segments.list.len() {
             segments.list.shrink_to(2 * segments.list.len());
         }
+        first
     }
 
     fn remove_flow(&mut self, flow: Flow) {

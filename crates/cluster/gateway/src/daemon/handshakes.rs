@@ -1,7 +1,7 @@
 //! The gateway's sessions with the nodes' daemons: one for each node, on a thread that forwards nothing.
 //!
 //! When a primary is sought, this also probes a few nodes, and a gateway that none answers fails its health check. One
-//! that routers may choose also keeps a [`Survey`], by which they compare it with the others.
+//! that routers may choose also keeps a [`Survey`] and its [`Hearing`], by which they compare it with the others.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
@@ -19,6 +19,7 @@ use wire::Identity;
 use wire::tunnel::ticket::{Master, MasterId};
 use wire::tunnel::{self, KEY_LIFETIME, SESSIONS_PER_PEER};
 
+use super::hearing::{self, Hearing};
 use super::survey::{self, Survey};
 use super::{Common, Inbox, Request};
 use crate::Update;
@@ -87,8 +88,9 @@ pub(super) struct Handshakes {
     /// While it probes: in how many rounds no node has answered.
     silent_rounds: Option<u32>,
     garbled: u64,
-    /// With its next round. A gateway that serves only its own machine has none.
+    /// Each with its next round. A gateway that serves only its own machine has no survey, and needs neither.
     survey: Option<(Survey, Instant)>,
+    hearing: (Hearing, Instant),
 }
 
 impl Handshakes {
@@ -112,6 +114,7 @@ impl Handshakes {
             silent_rounds: Some(SILENT_ROUNDS),
             garbled: 0,
             survey: is_shared.then(|| (Survey::default(), now)),
+            hearing: (Hearing::default(), now),
         })
     }
 
@@ -143,7 +146,7 @@ impl Handshakes {
             }
             self.keep_survey(now);
             self.tunnel.flush();
-            let next = self.survey.iter().fold(self.next_round, |next, (_, round)| next.min(*round));
+            let next = self.survey.iter().fold(self.next_round, |next, (_, round)| next.min(*round).min(self.hearing.1));
             let timeout = if has_more { Duration::ZERO } else { next.saturating_duration_since(now) };
             match self.inbox.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
@@ -175,12 +178,21 @@ impl Handshakes {
     fn keep_survey(&mut self, now: Instant) {
         let mut reach = [Reach::All; 2];
         if let Some((survey, next_round)) = &mut self.survey {
-            std::iter::from_fn(|| self.tunnel.poll_full_answer()).for_each(|node| survey.note_answer(node));
+            let (hearing, next_listening) = &mut self.hearing;
+            while let Some(node) = self.tunnel.poll_full_answer() {
+                survey.note_answer(node);
+                hearing.note_answer(node);
+            }
+            if now >= *next_listening {
+                *next_listening = now + hearing::ROUND;
+                hearing.next_round(survey.nodes()).into_iter().for_each(|node| self.tunnel.probe_in_full(node));
+            }
             if now >= *next_round {
                 *next_round = now + survey::ROUND;
                 survey.next_round().into_iter().for_each(|node| self.tunnel.probe_in_full(node));
             }
-            reach = survey.reach();
+            let (surveyed, heard) = (survey.reach(), hearing.reach());
+            reach = [0, 1].map(|it| surveyed[it].max(heard[it]));
         }
         self.common.standing.set_reach(if self.has_met_nodes { reach } else { [Reach::NoNode; 2] });
     }

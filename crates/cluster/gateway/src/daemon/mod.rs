@@ -7,6 +7,7 @@ mod backlog;
 mod containers;
 mod device;
 mod handshakes;
+mod hearing;
 mod hold_down;
 mod moderation;
 mod offload;

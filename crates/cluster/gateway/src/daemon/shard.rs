@@ -12,6 +12,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Token};
+use rustix::event::{self, PollFd, PollFlags};
 use rustix::time::{
     ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
     timerfd_create, timerfd_settime,
@@ -21,7 +22,7 @@ use wire::traffic::{Outbound, OutboundBody};
 
 use super::backlog::{Backlog, LOOK_EVERY};
 use super::device::QUEUE_LENGTH;
-use super::moderation::{Moderation, TURN};
+use super::moderation::{Gathering, Moderation};
 use super::offload::{self, Train};
 use super::outlet::Outlet;
 use super::replicas::{Heard, Replicas};
@@ -40,6 +41,20 @@ const BATCH: usize = 256;
 /// Linux counts at least this for each train in a socket, beside its bytes.
 const TRAIN_OVERHEAD: usize = 256;
 
+/// Where there may be something to read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Sources {
+    device: bool,
+    rings: bool,
+    tunnel: bool,
+    mail: bool,
+}
+
+impl Sources {
+    const NONE: Self = Self { device: false, rings: false, tunnel: false, mail: false };
+    const ALL: Self = Self { device: true, rings: true, tunnel: true, mail: true };
+}
+
 pub(super) struct Shard {
     index: usize,
     gateway: Gateway,
@@ -54,6 +69,8 @@ pub(super) struct Shard {
     /// What never got as far as the gateway's own counters.
     counters: Counters,
     moderation: Moderation,
+    /// When clients' packets were last read.
+    last_intake: Moment,
     in_device: Backlog,
     in_rings: Backlog,
     in_tunnel: Backlog,
@@ -91,6 +108,7 @@ impl Shard {
             timer_fires,
             counters,
             moderation,
+            last_intake: now(),
             in_device: Backlog::new(now(), QUEUE_LENGTH as usize),
             in_rings: Backlog::new(now(), xdp::CAPACITY),
             in_tunnel,
@@ -102,56 +120,78 @@ impl Shard {
 
     /// Forwards until the device fails.
     pub fn run(mut self) -> anyhow::Result<Infallible> {
-        let mut events = Events::with_capacity(4);
-        let (mut from_clients, mut from_replicas, mut from_threads) = (true, true, true);
+        let (mut events, mut sources) = (Events::with_capacity(8), Sources::ALL);
         loop {
             let began = now();
-            self.common.standing.pulses[self.index].note(began);
-            from_threads = from_threads && self.read_mail();
-            let is_due = |backlog: &Backlog| began >= backlog.since() + LOOK_EVERY / 2;
-            from_replicas = (from_replicas || is_due(&self.in_tunnel)) && self.read_tunnel();
-            from_clients = (from_clients || is_due(&self.in_device))
-                && self.read_device().context("can't read the TUN device")?;
-            let from_rings = self.read_rings();
-            let lag = began - self.in_device.since().min(self.in_rings.since()).min(self.in_tunnel.since());
-            if self.starvation.is_starved(began, lag, cpu_time) {
-                self.common.hold_down.note_unfit();
-            }
-            if self.gateway.take_missed_client(began) {
-                self.common.hold_down.step_aside();
-            }
-            self.gateway.advance(now());
-            self.write_to_clients();
-            self.write_tunnel();
+            sources = self.turn(began, sources)?;
+            let gathering = self.moderation.gathering(began);
+            sources = match sources == Sources::NONE && !gathering.requests.is_zero() {
+                true => self.let_gather(began, gathering),
+                false => self.await_any(began, sources, &mut events)?,
+            };
+        }
+    }
 
-            let (has_more, is_busy) =
-                (from_clients || from_rings || from_replicas || from_threads, self.moderation.is_busy(began));
-            match (has_more, is_busy) {
-                (true, _) => {}
-                (false, true) => {
-                    thread::sleep(began + TURN - now());
-                    // Looking costs less than asking first.
-                    (from_clients, from_replicas, from_threads) = (true, true, true);
-                    continue;
-                }
-                (false, false) => self.set_timer(began + LOOK_EVERY)?,
-            }
-            let timeout = has_more.then_some(Duration::ZERO);
-            match self.inbox.poll.poll(&mut events, timeout) {
-                Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
+    /// Returns the sources that have more.
+    fn turn(&mut self, began: Moment, sources: Sources) -> anyhow::Result<Sources> {
+        self.common.standing.pulses[self.index].note(began);
+        let is_due = |backlog: &Backlog| began >= backlog.since() + LOOK_EVERY / 2;
+        let left = Sources {
+            mail: sources.mail && self.read_mail(),
+            tunnel: (sources.tunnel || is_due(&self.in_tunnel)) && self.read_tunnel(),
+            // A client's first packets take the device, and later ones the rings.
+            device: (sources.device || is_due(&self.in_device)) && self.read_device().context("can't read the TUN device")?,
+            rings: sources.rings && self.read_rings(),
+        };
+        let lag = began - self.in_device.since().min(self.in_rings.since()).min(self.in_tunnel.since());
+        if self.starvation.is_starved(began, lag, cpu_time) {
+            self.common.hold_down.note_unfit();
+        }
+        if self.gateway.take_missed_client(began) {
+            self.common.hold_down.step_aside();
+        }
+        self.gateway.advance(now());
+        self.write_to_clients();
+        self.write_tunnel();
+        Ok(left)
+    }
+
+    /// Sleeps where no client can wake it. Afterwards, looking costs less than asking first.
+    fn let_gather(&mut self, began: Moment, Gathering { requests, answers }: Gathering) -> Sources {
+        let intake = self.last_intake + requests;
+        let tunnel = if answers.is_zero() {
+            let (port, timeout) = (PollFd::new(&self.outlet.port, PollFlags::IN), intake - now());
+            event::poll(&mut [port], Some(&Timespec::try_from(timeout).unwrap_or_default())) != Ok(0)
+        } else {
+            thread::sleep(intake.min(began + answers) - now());
+            true
+        };
+        // What is nearly due saves the next waking.
+        let is_due = now() + requests / 4 >= intake;
+        Sources { tunnel, ..if is_due { Sources::ALL } else { Sources::NONE } }
+    }
+
+    /// Adds the sources that have become readable. It sleeps only while there are none.
+    fn await_any(&mut self, began: Moment, mut sources: Sources, events: &mut Events) -> io::Result<Sources> {
+        let has_more = sources != Sources::NONE;
+        if !has_more {
+            self.set_timer(began + LOOK_EVERY)?;
+        }
+        match self.inbox.poll.poll(events, has_more.then_some(Duration::ZERO)) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        for event in &*events {
+            match event.token() {
+                DEVICE => sources.device = true,
+                TUNNEL => sources.tunnel = true,
+                MAIL => sources.mail = true,
+                TIMER => self.timer_fires = None,
                 _ => {}
             }
-            for event in &events {
-                match event.token() {
-                    DEVICE => from_clients = true,
-                    TUNNEL => from_replicas = true,
-                    MAIL => from_threads = true,
-                    TIMER => self.timer_fires = None,
-                    // The rings are looked at in every turn.
-                    _ => {}
-                }
-            }
         }
+        // A look at the rings takes no call, and shows which cards there are.
+        Ok(Sources { rings: true, ..sources })
     }
 
     fn set_timer(&mut self, latest: Moment) -> io::Result<()> {
@@ -195,7 +235,7 @@ impl Shard {
             let Some((from, datagrams)) = self.outlet.port.receive() else { break };
             let now = now();
             amount += TRAIN_OVERHEAD;
-            self.moderation.note_arrivals(1);
+            self.moderation.note_train();
             count += 1;
             for datagram in datagrams {
                 amount += datagram.len();
@@ -243,19 +283,18 @@ impl Shard {
             }
         }
         drop(take);
-        self.moderation.note_arrivals(reads);
         self.in_device.note_read(now, reads, count < BATCH);
         Ok(count >= BATCH)
     }
 
     /// Returns whether there is more.
     fn read_rings(&mut self) -> bool {
-        let (now, mut frames) = (now(), 0);
+        let now = now();
+        self.last_intake = now;
         let (outlet, mut take) = self.intake(now, self.in_rings.since());
         let mut packets = 0;
         let has_more = outlet.rings.as_mut().is_some_and(|rings| {
             rings.receive(BATCH, |frame| {
-                frames += 1;
                 offload::split_unnoted(frame, |packet| {
                     packets += 1;
                     take(packet)
@@ -264,7 +303,6 @@ impl Shard {
         });
         drop(take);
         self.counters.xdp_in += packets;
-        self.moderation.note_arrivals(frames);
         self.in_rings.note_read(now, BATCH, !has_more);
         has_more
     }
@@ -275,7 +313,7 @@ impl Shard {
         let take = move |packet: Bytes| match owner(common, served, &packet) {
             Some(shard) if shard != *index => common.shards[shard].pass((came, packet)),
             _ => {
-                destination(&packet).inspect(|service| moderation.note_service(*service));
+                destination(&packet).inspect(|service| moderation.note_request(*service));
                 gateway.handle_queued_client(now, came, packet);
             }
         };
@@ -285,7 +323,8 @@ impl Shard {
     /// It leaves nothing in the rings, so a term that replicas are shown afterwards has no earlier one's frame behind it.
     fn write_to_clients(&mut self) {
         let mut now = now();
-        while let Some(Admission { packet, headers, until }) = self.gateway.admit_for_later(now) {
+        while let Some(Admission { packet, headers, asked, until }) = self.gateway.admit_for_later(now) {
+            asked.into_iter().for_each(|asked| self.moderation.note_answer(*headers.source.ip(), now - asked));
             match owner(&self.common, &self.served, &packet) {
                 Some(shard) if shard != self.index => self.common.shards[shard].pass((now, packet)),
                 Some(_) => self.counters.unknown_service += 1,

@@ -57,6 +57,10 @@ impl Survey {
         (self.groups, self.reach) = (groups, None);
     }
 
+    pub fn nodes(&self) -> impl ExactSizeIterator<Item = SocketAddr> {
+        self.nodes.keys().copied()
+    }
+
     /// Clients are waiting for one of its services.
     pub fn doubt(&mut self, address: SocketAddr) {
         self.nodes.entry(address).and_modify(|node| node.is_wanted = true);

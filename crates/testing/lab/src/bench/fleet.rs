@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 use std::ops::Deref;
+use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -24,7 +25,11 @@ pub struct Fleet(TemporaryLab);
 
 impl Fleet {
     pub fn up(layout: Layout) -> Result<Self> {
-        Ok(Self(TemporaryLab::up(layout, &crate::executable("understudy")?)?))
+        Self::of(&crate::executable("understudy")?, layout)
+    }
+
+    pub fn of(understudy: &Path, layout: Layout) -> Result<Self> {
+        Ok(Self(TemporaryLab::up(layout, understudy)?))
     }
 
     /// Starts `s1`, `s2` and so on from one file, which grows and is applied again.
@@ -48,8 +53,13 @@ impl Fleet {
 
     /// The Nth service gets an Nth of the `busiest` rate.
     pub fn load(&self, busiest: u32, plan: &Plan) -> Result<Load> {
+        self.load_at(|rank| (busiest / rank).max(1), plan)
+    }
+
+    /// Services are counted from 1.
+    pub fn load_at(&self, rate: impl Fn(u32) -> u32, plan: &Plan) -> Result<Load> {
         let target = |(service, rank): (&ServiceStatus, u32)| Target {
-            rate: Some((busiest / rank).max(1)),
+            rate: Some(rate(rank)),
             ..Program::Dispatch.target(service.address)
         };
         let targets: Vec<_> = self.services()?.iter().zip(1..).map(target).collect();

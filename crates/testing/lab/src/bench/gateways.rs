@@ -4,11 +4,12 @@
 //! way, through an epoch and the fence, but the sandbox's kernel answers them with no call of the program's.
 
 use std::net::{Ipv4Addr, UdpSocket};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::fleet::Fleet;
@@ -25,67 +26,67 @@ const PING_BYTES: usize = 300;
 const PINGS_IN_FLIGHT: usize = 64;
 const PING_PATIENCE: Duration = Duration::from_millis(100);
 
-/// Packets a second through each number of gateways, and for each core that they use
+/// Answers a second through each number of gateways, and for each core that they use
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     #[arg(long, default_value = "1,2,4", value_delimiter = ',')]
     gateways: Vec<u16>,
     #[arg(long, default_value_t = 24)]
     services: u32,
+    /// Requests a second for each service [default: each connection's next follows its last answer]
+    #[arg(long)]
+    rate: Option<u32>,
     /// How long each measurement takes
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// The executable to measure [default: the one beside this]
+    #[arg(long, value_name = "FILE")]
+    understudy: Option<PathBuf>,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
+    let understudy = arguments.understudy.as_ref().map(std::path::absolute).transpose()?;
+    let understudy = understudy.map_or_else(|| crate::executable("understudy"), Ok)?;
     for &gateways in &arguments.gateways {
-        let fleet = Fleet::up(Layout { gateways, volatile_disks: false, ..Layout::default() })?;
+        let fleet = Fleet::of(&understudy, Layout { gateways, volatile_disks: false, ..Layout::default() })?;
         fleet.apply(arguments.services, HEAP)?;
 
-        let load = fleet.load(1, &Plan { closed_loop: Some(1), ..Plan::default() })?;
-        let throughput = measure(&fleet, arguments.duration)?;
+        let plan = Plan { closed_loop: arguments.rate.is_none().then_some(1), ..Plan::default() };
+        let load = fleet.load_at(|_| arguments.rate.unwrap_or(1), &plan)?;
+        let throughput = measure(&fleet, arguments.duration, || load.answers().iter().sum())?;
         checked(load)?;
         println!("gateways: {gateways}, requests: {throughput}");
 
-        let throughput = while_pinging(&fleet, || measure(&fleet, arguments.duration))?;
-        println!("gateways: {gateways}, pings:    {throughput}");
+        let pings = AtomicU64::new(0);
+        let count = || measure(&fleet, arguments.duration, || pings.load(Ordering::Relaxed));
+        println!("gateways: {gateways}, pings:    {}", while_pinging(&fleet, &pings, count)?);
     }
     Ok(())
 }
 
-/// Both directions count. A gateway's time includes the kernel's, up to the receiver's socket.
-fn measure(fleet: &Fleet, span: Duration) -> Result<String> {
+/// A gateway's time includes the kernel's, up to the receiver's socket.
+fn measure(fleet: &Fleet, span: Duration, answers: impl Fn() -> u64) -> Result<String> {
     let totals = || {
-        let (mut packets, mut time) = (0, Duration::ZERO);
-        for gateway in fleet.layout().resolve(Target::Gateways)? {
-            packets += forwarded_packets(fleet, gateway)?;
-            time += fleet.cpu_time(gateway)?;
-        }
-        anyhow::Ok((packets, time, Instant::now()))
+        let times = fleet.layout().resolve(Target::Gateways)?.into_iter().map(|gateway| fleet.cpu_time(gateway));
+        anyhow::Ok((times.sum::<Result<Duration>>()?, answers(), Instant::now()))
     };
     thread::sleep(WARM_UP);
-    let (packets_before, time_before, start) = totals()?;
+    let (time_before, answers_before, start) = totals()?;
     thread::sleep(span);
-    let (packets, time, end) = totals()?;
-    let rate = (packets - packets_before) as f64 / (end - start).as_secs_f64();
+    let (time, answers, end) = totals()?;
+    let rate = (answers - answers_before) as f64 / (end - start).as_secs_f64();
     let cores = (time - time_before).div_duration_f64(end - start);
-    Ok(format!("{rate:.0} packets a second on {cores:.2} cores, {:.0} for each core", rate / cores))
+    Ok(format!("{rate:.0} answers a second on {cores:.2} cores, {:.0} for each core", rate / cores))
 }
 
-/// What the gateway has read from its TUN device and written to it, as the host's kernel counts.
-fn forwarded_packets(fleet: &Fleet, gateway: Machine) -> Result<u64> {
-    let device = fleet.network(gateway)?.devices()?.remove("understudy0").context("no TUN device")?;
-    Ok(device.received_packets + device.sent_packets)
-}
-
-fn while_pinging<T: Send>(fleet: &Fleet, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+fn while_pinging<T: Send>(fleet: &Fleet, answers: &AtomicU64, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
     let (services, stop) = (fleet.services()?, AtomicBool::new(false));
     fleet.network(Machine::Clients)?.within(|| {
         fs::write("/proc/sys/net/ipv4/ping_group_range", "0 0")?;
         thread::scope(|scope| {
             let start = |address| {
                 let stop = &stop;
-                scope.spawn(move || ping(address, stop))
+                scope.spawn(move || ping(address, stop, answers))
             };
             let pingers: Vec<_> = services.iter().map(|service| start(service.address)).collect();
             let outcome = work();
@@ -97,7 +98,7 @@ fn while_pinging<T: Send>(fleet: &Fleet, work: impl FnOnce() -> Result<T> + Send
 }
 
 /// Sends a ping for each answer, and a new lot if they stop.
-fn ping(address: Ipv4Addr, stop: &AtomicBool) -> Result<()> {
+fn ping(address: Ipv4Addr, stop: &AtomicBool, answers: &AtomicU64) -> Result<()> {
     let socket = UdpSocket::from(Socket::new(Domain::IPV4, Type::DGRAM, Some(Protocol::ICMPV4))?);
     socket.connect((address, 0))?;
     socket.set_read_timeout(Some(PING_PATIENCE))?;
@@ -112,6 +113,7 @@ fn ping(address: Ipv4Addr, stop: &AtomicBool) -> Result<()> {
                 answer.get(ICMP_HEADER..length) == request.get(ICMP_HEADER..),
                 "{address} garbled a ping"
             );
+            answers.fetch_add(1, Ordering::Relaxed);
             socket.send(&request)?;
         }
     }
