@@ -5,6 +5,9 @@
 //! gateways are asked for their replay, and input waits until that is here. Then it goes in as it came to the gateways.
 //! A gateway that is too late for this has the whole hold counted against its packets.
 //!
+//! A service that was at work until a moment ago has no packet that could be stale. So its new primary lets input go on
+//! once the gateways that it used have answered, and only operators wait for any that may be dead.
+//!
 //! The same is done when a gateway finds another way to a primary that has had no input from anyone meanwhile. That
 //! is no hold, so it excuses no age, and brings back only what has come since the last input.
 
@@ -25,6 +28,10 @@ const ASK_EVERY: Duration = Duration::from_millis(20);
 /// A packet that seems this much older than one which has gone in may have come with it: gateways date them roughly, and
 /// input gathers before the program gets it.
 const IN_FLIGHT: Duration = Duration::from_millis(200);
+/// Well within the age at which a packet is stale.
+const A_MOMENT: Duration = Duration::from_secs(1);
+/// After such a hold, a gateway that has said nothing has this much longer than those that have answered.
+const STRAGGLING: Duration = Duration::from_millis(3);
 /// The wait ends once this much has gathered.
 const MAX_BYTES: usize = 64 << 20;
 /// What this module's clock reads at first, so that it can name the time before this process.
@@ -41,6 +48,11 @@ struct Gathering {
     awaited: BTreeSet<GatewayId>,
     /// If it follows no hold: when the last input before it came.
     deaf_since: Option<Moment>,
+    /// If the hold was only a moment: the gateways that have spoken since.
+    heard: Option<BTreeSet<GatewayId>>,
+    /// When input is to go on, though some are still awaited.
+    opens: Option<Moment>,
+    is_open: bool,
     has_asked: bool,
     next_ask: Moment,
     until: Moment,
@@ -106,6 +118,8 @@ impl Intake {
         self.holds.forget_before(now.earlier_by(epoch_age));
         (self.is_primary, self.is_restored, self.newest) = (true, true, now.earlier_by(epoch_age));
         self.gather(now);
+        let is_brief = !epoch_age.is_zero() && epoch_age.max(self.holds.within(A_MOMENT, now)) < A_MOMENT;
+        self.gathering.iter_mut().for_each(|it| it.heard = is_brief.then(BTreeSet::new));
     }
 
     /// The gateways keep what has gathered, for the next primary.
@@ -141,6 +155,9 @@ impl Intake {
             self.gathering = Some(Gathering {
                 awaited: self.gateways.clone(),
                 deaf_since,
+                heard: None,
+                opens: None,
+                is_open: false,
                 has_asked: false,
                 next_ask: now,
                 until,
@@ -152,11 +169,16 @@ impl Intake {
 
     /// No epoch may be cut meanwhile: a successor would take it for the end of the hold.
     pub fn is_gathering(&self) -> bool {
+        self.gathering.as_ref().is_some_and(|it| !it.is_open)
+    }
+
+    pub fn awaits_replay(&self) -> bool {
         self.gathering.is_some()
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.gathering.as_ref().map(|it| self.started + (it.next_ask.min(it.until) - AT_START))
+        let Gathering { next_ask, until, opens, .. } = *self.gathering.as_ref()?;
+        Some(self.started + (next_ask.min(opens.unwrap_or(until)).min(until) - AT_START))
     }
 
     /// The gateways that are now to be asked for their replay, each with the number of the request.
@@ -171,6 +193,19 @@ impl Intake {
         }
         gathering.next_ask = now + ASK_EVERY;
         gathering.awaited.iter().map(|gateway| (*gateway, self.round)).collect()
+    }
+
+    pub fn note_heard(&mut self, gateway: GatewayId) {
+        self.gathering.iter_mut().flat_map(|it| &mut it.heard).for_each(|heard| _ = heard.insert(gateway));
+    }
+
+    /// Each gateway that had a lease from an earlier primary has spoken, or has let that run out.
+    pub fn note_fence_passed(&mut self, now: Instant) {
+        let now = self.moment(now);
+        if let Some(Gathering { heard: Some(heard), awaited, opens, is_open: false, .. }) = &mut self.gathering {
+            let have_answered = !heard.is_empty() && heard.is_disjoint(awaited);
+            *opens = have_answered.then_some(opens.unwrap_or(now + STRAGGLING));
+        }
     }
 
     pub fn note_replayed(&mut self, gateway: GatewayId, round: u64) {
@@ -188,7 +223,7 @@ impl Intake {
             self.gather(now);
         }
         journey.is_stale = journey.elapsed.saturating_sub(self.excused(now, journey)) > Journey::STALE_AFTER;
-        let Some(gathering) = &mut self.gathering else {
+        let Some(gathering) = self.gathering.as_mut().filter(|it| !it.is_open) else {
             self.newest = self.newest.max(now.earlier_by(journey.elapsed));
             return Some((packet, journey));
         };
@@ -212,10 +247,17 @@ impl Intake {
     pub fn take_gathered(&mut self, now: Instant) -> Vec<(Bytes, Journey)> {
         let now = self.moment(now);
         let is_over = |it: &mut Gathering| it.awaited.is_empty() || now >= it.until || it.bytes > MAX_BYTES;
-        let Some(gathering) = self.gathering.take_if(is_over) else { return Vec::new() };
+        let arrivals = match (self.gathering.take_if(is_over), &mut self.gathering) {
+            (Some(over), _) if !over.is_open => over.arrivals,
+            (_, Some(gathering)) if gathering.opens.is_some_and(|at| now >= at) => {
+                (gathering.opens, gathering.is_open, gathering.bytes) = (None, true, 0);
+                std::mem::take(&mut gathering.arrivals)
+            }
+            _ => return Vec::new(),
+        };
         self.holds.forget_before(now);
         (self.newest, self.is_restored) = (now, false);
-        as_they_came(gathering.arrivals).map(|it| (it.packet, it.journey.after(now - it.at))).collect()
+        as_they_came(arrivals).map(|it| (it.packet, it.journey.after(now - it.at))).collect()
     }
 }
 
@@ -406,6 +448,28 @@ mod tests {
             assert!(bench.bring(request(port, name), seconds_old).is_none());
         }
         assert_eq!(Vec::from_iter(bench.replay().iter().map(|(packet, _)| packet[40])), b"abcd");
+    }
+
+    #[test]
+    fn after_a_moments_hold_only_operators_wait_for_a_gateway_that_has_said_nothing() {
+        for (epoch_age, is_second_heard, opens) in [(SECOND / 10, false, true), (SECOND / 10, true, false), (2 * SECOND, false, false)] {
+            let mut bench = Bench::backup();
+            bench.intake.promote(bench.now, bench.now, epoch_age);
+            assert!(bench.bring(request(1, 0), 0).is_none());
+            let asked = bench.intake.take_requests(bench.now);
+            asked[..1 + usize::from(is_second_heard)].iter().for_each(|(gateway, _)| bench.intake.note_heard(*gateway));
+            bench.intake.note_replayed(asked[0].0, asked[0].1);
+            bench.now += STRAGGLING;
+            assert!(bench.intake.take_gathered(bench.now).is_empty(), "it may have had a lease");
+
+            bench.intake.note_fence_passed(bench.now);
+            bench.now += STRAGGLING;
+            assert_eq!(bench.intake.take_gathered(bench.now).len(), usize::from(opens));
+            assert_eq!(bench.bring(request(1, 0), 0).is_some(), opens);
+            assert!(bench.intake.awaits_replay());
+            assert_eq!(bench.intake.take_gathered(bench.now + SHORTEST_WAIT).len(), if opens { 0 } else { 2 });
+            assert!(!bench.intake.awaits_replay());
+        }
     }
 
     #[test]

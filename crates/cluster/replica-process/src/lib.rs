@@ -262,13 +262,13 @@ impl Process {
 
         self.launch_if_due()?;
         // The replay goes before a stop too, or the program would never see what clients had sent.
-        let awaits_replay = self.intake.is_gathering();
+        let awaits_replay = self.intake.awaits_replay();
         if !awaits_replay {
             self.service.serve_operators(now, &self.daemon.channel)?;
         }
         self.cut_if_due(now)?;
         self.take_input()?;
-        if awaits_replay && !self.intake.is_gathering() {
+        if awaits_replay && !self.intake.awaits_replay() {
             self.service.serve_operators(now, &self.daemon.channel)?;
         }
 
@@ -420,7 +420,7 @@ impl Process {
     /// Hands the replica all that the gateways have sent, unless that is to gather for longer.
     fn take_input(&mut self) -> Result<()> {
         if self.plan().is_some_and(|plan| !plan.takes_input) {
-            return Ok(());
+            return self.gather_replay();
         }
         let messages = self.gateways.receive();
         self.has_input_left = self.gateways.readable;
@@ -433,6 +433,7 @@ impl Process {
             if let InboundBody::Packet(_) = message.body {
                 self.receipts.note_packet(from, message.stamp);
             }
+            self.intake.note_heard(from);
             self.replica.tell_at(arrived, Input::Gateway { from, message });
         }
         self.service.program_mut().into_iter().for_each(|program| program.note_intake(arrived));
@@ -442,11 +443,14 @@ impl Process {
 
     /// After a hold: asks the gateways for their replay, and gives the program its input once that is here.
     fn gather_replay(&mut self) -> Result<()> {
-        if let (true, Role::Primary(program, _)) = (self.intake.is_gathering(), &mut self.service.role) {
+        if let (true, Role::Primary(program, _)) = (self.intake.awaits_replay(), &mut self.service.role) {
             let now = Instant::now();
             for (gateway, number) in self.intake.take_requests(now) {
                 let body = OutboundBody::Replay { number, within: self.intake.deaf_for(now) };
                 self.replica.tell_at(now, Input::Tell { gateway, body });
+            }
+            if self.replica.has_passed_fence(self.replica.clock.moment(now)) {
+                self.intake.note_fence_passed(now);
             }
             for (packet, journey) in self.intake.take_gathered(now) {
                 program.deliver(now, &packet, journey);

@@ -164,6 +164,11 @@ impl Replica {
         !self.part.primary().is_some_and(|primary| primary.awaits_backups(&self.local))
     }
 
+    /// Whether this is a primary, and no earlier one's lease can still be in use.
+    pub fn has_passed_fence(&self, now: Moment) -> bool {
+        self.part.primary().is_some_and(|primary| primary.has_passed_fence(now))
+    }
+
     /// If so, what gateways send must not wait for the program to want input.
     pub fn awaits_gateways(&self) -> bool {
         self.regroup.inquiry.is_some() || self.part.primary().is_some_and(Primary::awaits_witness)

@@ -65,6 +65,10 @@ impl Output {
         self.held.bytes()
     }
 
+    pub fn fence_passes_at(&self) -> Moment {
+        self.fence.passes_at()
+    }
+
     /// When the last lease ends, of this term or an earlier one.
     pub fn leases_until(&self) -> Moment {
         self.own.passes_at().max(self.fence.passes_at())

@@ -248,6 +248,10 @@ impl Primary {
         self.output.leases(now)
     }
 
+    pub fn has_passed_fence(&self, now: Moment) -> bool {
+        now >= self.output.fence_passes_at()
+    }
+
     pub fn leases_until(&self) -> Moment {
         self.output.leases_until()
     }
