@@ -7,6 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use clap::builder::BoolishValueParser;
 use control::home::{Home, second_port};
 use control::routes;
 use ipnet::Ipv4Net;
@@ -45,11 +46,10 @@ pub struct Arguments {
     /// Put its clients in the shared realm, which is the default
     #[arg(long, hide = true, conflicts_with = "realm")]
     unique_clients: bool,
-    /// Have routers send each block of four addresses through one gateway, with the others standing by
-    // A service's packets then share datagrams: see journal/blocks.md for the gain. Off because one service can then use
-    // only one gateway, and routers need a route for every four services. Turn it on at all gateways, if you have many.
-    #[arg(long, conflicts_with = "local")]
-    blocks: bool,
+    /// Whether routers send each block of four addresses through one gateway, with the others standing by [default: on]
+    #[arg(long, env = "UNDERSTUDY_BLOCKS", value_name = "on|off", value_parser = BoolishValueParser::new())]
+    #[arg(hide_possible_values = true)]
+    blocks: Option<bool>,
     /// The name of the TUN device to make
     #[arg(long, default_value = "understudy0")]
     device: String,
@@ -63,7 +63,7 @@ pub struct Arguments {
     #[arg(long)]
     no_offloads: bool,
     /// Whether to use AF_XDP where it works. `tcpdump` on this machine misses those packets [default: on, but for --no-offloads]
-    #[arg(long, env = "UNDERSTUDY_XDP", value_name = "on|off", value_parser = clap::builder::BoolishValueParser::new())]
+    #[arg(long, env = "UNDERSTUDY_XDP", value_name = "on|off", value_parser = BoolishValueParser::new())]
     #[arg(hide_possible_values = true)]
     xdp: Option<bool>,
 }
@@ -86,7 +86,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         services: cluster.service_network,
         clients: clients.unwrap_or_else(|| vec![Ipv4Net::default()]),
         realm: realm.as_deref().map_or(Scope::Shared, Scope::named),
-        blocks: std::env::var_os("X_BLOCKS").is_some() || arguments.blocks || machine.blocks == Some(true),
+        blocks: arguments.blocks.or(machine.blocks).unwrap_or(true),
         threads: NonZeroU8::new(arguments.threads.unwrap_or(usual)).unwrap_or(NonZeroU8::MIN),
         offloads: !arguments.no_offloads,
         xdp: arguments.xdp.unwrap_or(!arguments.no_offloads),

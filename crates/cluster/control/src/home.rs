@@ -77,9 +77,7 @@ pub struct MachineConfig {
     pub realm: Option<model::RealmName>,
     /// `false` makes the gateway's name its realm, unless that is named.
     pub unique_clients: Option<bool>,
-    /// Whether a gateway has routers send each block of addresses through one gateway.
-    // A service's packets then share datagrams: see journal/blocks.md for the gain. Off because one service can then use
-    // only one gateway, and routers need a route for every four services. Turn it on at all gateways, if you have many.
+    /// Whether a gateway has routers send each block of addresses through one gateway. By default it does.
     pub blocks: Option<bool>,
 }
 

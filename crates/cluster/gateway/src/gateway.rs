@@ -334,7 +334,12 @@ impl Gateway {
     pub(crate) fn admit_for_later(&mut self, now: Moment) -> Option<Admission> {
         loop {
             if let Some(packet) = self.refusals.pop_front() {
-                return Some(Admission { headers: Headers::of(&packet)?, packet, asked: None, until: Moment(u64::MAX) });
+                return Some(Admission {
+                    headers: Headers::of(&packet)?,
+                    packet,
+                    asked: None,
+                    until: Moment(u64::MAX),
+                });
             }
             let id = *self.ready.front()?;
             let next = self.with(id, |forwarder, shared| {

@@ -202,7 +202,9 @@ impl Intake {
     /// Each gateway that had a lease from an earlier primary has spoken, or has let that run out.
     pub fn note_fence_passed(&mut self, now: Instant) {
         let now = self.moment(now);
-        if let Some(Gathering { heard: Some(heard), awaited, opens, is_open: false, .. }) = &mut self.gathering {
+        if let Some(Gathering { heard: Some(heard), awaited, opens, is_open: false, .. }) =
+            &mut self.gathering
+        {
             let have_answered = !heard.is_empty() && heard.is_disjoint(awaited);
             *opens = have_answered.then_some(opens.unwrap_or(now + STRAGGLING));
         }
@@ -452,12 +454,16 @@ mod tests {
 
     #[test]
     fn after_a_moments_hold_only_operators_wait_for_a_gateway_that_has_said_nothing() {
-        for (epoch_age, is_second_heard, opens) in [(SECOND / 10, false, true), (SECOND / 10, true, false), (2 * SECOND, false, false)] {
+        for (epoch_age, is_second_heard, opens) in
+            [(SECOND / 10, false, true), (SECOND / 10, true, false), (2 * SECOND, false, false)]
+        {
             let mut bench = Bench::backup();
             bench.intake.promote(bench.now, bench.now, epoch_age);
             assert!(bench.bring(request(1, 0), 0).is_none());
             let asked = bench.intake.take_requests(bench.now);
-            asked[..1 + usize::from(is_second_heard)].iter().for_each(|(gateway, _)| bench.intake.note_heard(*gateway));
+            asked[..1 + usize::from(is_second_heard)]
+                .iter()
+                .for_each(|(gateway, _)| bench.intake.note_heard(*gateway));
             bench.intake.note_replayed(asked[0].0, asked[0].1);
             bench.now += STRAGGLING;
             assert!(bench.intake.take_gathered(bench.now).is_empty(), "it may have had a lease");
@@ -467,7 +473,10 @@ mod tests {
             assert_eq!(bench.intake.take_gathered(bench.now).len(), usize::from(opens));
             assert_eq!(bench.bring(request(1, 0), 0).is_some(), opens);
             assert!(bench.intake.awaits_replay());
-            assert_eq!(bench.intake.take_gathered(bench.now + SHORTEST_WAIT).len(), if opens { 0 } else { 2 });
+            assert_eq!(
+                bench.intake.take_gathered(bench.now + SHORTEST_WAIT).len(),
+                if opens { 0 } else { 2 }
+            );
             assert!(!bench.intake.awaits_replay());
         }
     }

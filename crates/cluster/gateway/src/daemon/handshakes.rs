@@ -146,7 +146,10 @@ impl Handshakes {
             }
             self.keep_survey(now);
             self.tunnel.flush();
-            let next = self.survey.iter().fold(self.next_round, |next, (_, round)| next.min(*round).min(self.hearing.1));
+            let next = self
+                .survey
+                .iter()
+                .fold(self.next_round, |next, (_, round)| next.min(*round).min(self.hearing.1));
             let timeout = if has_more { Duration::ZERO } else { next.saturating_duration_since(now) };
             match self.inbox.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
@@ -185,7 +188,10 @@ impl Handshakes {
             }
             if now >= *next_listening {
                 *next_listening = now + hearing::ROUND;
-                hearing.next_round(survey.nodes()).into_iter().for_each(|node| self.tunnel.probe_in_full(node));
+                hearing
+                    .next_round(survey.nodes())
+                    .into_iter()
+                    .for_each(|node| self.tunnel.probe_in_full(node));
             }
             if now >= *next_round {
                 *next_round = now + survey::ROUND;

@@ -41,7 +41,8 @@ impl Hearing {
             return Vec::new();
         };
         self.rounds_unanswered = self.rounds_unanswered.saturating_add(1);
-        self.probation = if self.rounds_unanswered > DEAF { PROBATION } else { self.probation.saturating_sub(1) };
+        self.probation =
+            if self.rounds_unanswered > DEAF { PROBATION } else { self.probation.saturating_sub(1) };
         match self.rounds_unanswered {
             1 => vec![heard],
             _ => nodes.choose_multiple(&mut rand::rng(), PROBES_IN_SILENCE),

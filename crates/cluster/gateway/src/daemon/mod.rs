@@ -81,8 +81,6 @@ pub struct Config {
     /// Their realm.
     pub realm: Scope,
     /// Whether routers are offered blocks of addresses too, each of which they send through one gateway.
-    /// That took eight gateways from 85 to 59 µs a request. It is off because with two gateways and a few services it
-    /// gains little, and puts all load on one. Turn it on for a fleet with many of both (`journal/blocks.md`).
     pub blocks: bool,
     /// How many threads forward.
     pub threads: NonZeroU8,

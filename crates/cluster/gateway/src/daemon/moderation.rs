@@ -17,8 +17,8 @@ const LONGEST: Duration = Duration::from_millis(2);
 const UNTIMED: Duration = Duration::from_micros(500);
 /// With this many packets for each service, more would save nothing, and a transfer would wait for its ACKs.
 const ENOUGH: u32 = 32;
-/// Arrivals are counted for this long.
-const WINDOW: Duration = Duration::from_millis(20);
+/// Arrivals are counted for this long, which spans several epochs' bursts.
+const WINDOW: Duration = Duration::from_millis(100);
 
 /// Where it is zero, each arrival wakes the thread.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -68,24 +68,19 @@ impl Moderation {
     }
 
     fn judge(&self, window: Duration) -> Gathering {
-        let x = |name: &str, usual: u32| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
         let services = self.lanes.count_ones();
-        if x("X_OLD", 0) == 1 {
-            let turn = UNTIMED * u32::from(services > 2 && UNTIMED * (self.requests + self.trains) > window * 3 / 2);
-            return Gathering { requests: turn, answers: turn };
-        }
         let quickest = self.answers.iter().filter_map(|(count, sum)| sum.checked_div(*count)).min();
         let allowed = match quickest {
-            Some(micros) => LONGEST.min(Duration::from_micros(micros.into()) / x("X_SHARE", SHARE)),
+            Some(micros) => LONGEST.min(Duration::from_micros(micros.into()) / SHARE),
             None if services > 2 => UNTIMED,
             None => Duration::ZERO,
         };
         let time = allowed.min(window * ENOUGH * services / self.requests.max(1));
         // Otherwise the clock would wake the thread more often than they do.
-        let if_it_gathers = |time: Duration, arrivals| if time * arrivals > window { time } else { Duration::ZERO };
+        let if_it_gathers =
+            |time: Duration, arrivals| if time * arrivals > window { time } else { Duration::ZERO };
         let requests = if_it_gathers(time, self.requests);
-        let answers = match x("X_ANS", 0) { 0 => if_it_gathers(requests / 2, self.trains), 1 => requests, _ => Duration::ZERO };
-        Gathering { requests, answers }
+        Gathering { requests, answers: if_it_gathers(requests / 2, self.trains) }
     }
 }
 
@@ -107,14 +102,14 @@ mod tests {
 
     #[test]
     fn packets_gather_for_a_share_of_the_quickest_services_time() {
-        assert_eq!(micros_for(&[(100, 4000)], 7), [500, 0]);
-        assert_eq!(micros_for(&[(100, 900_000); 8], 50), [2000, 1000]);
-        assert_eq!(micros_for(&[(400, 900_000), (1, 800)], 50), [100, 0]);
+        assert_eq!(micros_for(&[(500, 4000)], 35), [500, 0]);
+        assert_eq!(micros_for(&[(500, 900_000); 8], 250), [2000, 1000]);
+        assert_eq!(micros_for(&[(2000, 900_000), (1, 800)], 250), [100, 0]);
     }
 
     #[test]
     fn nothing_gathers_for_a_client_that_awaits_each_answer_and_little_for_a_transfer() {
-        assert_eq!(micros_for(&[(50, 400)], 50), [0, 0]);
-        assert_eq!(micros_for(&[(4000, 20_000)], 10), [160, 0]);
+        assert_eq!(micros_for(&[(250, 400)], 250), [0, 0]);
+        assert_eq!(micros_for(&[(20_000, 20_000)], 50), [160, 0]);
     }
 }

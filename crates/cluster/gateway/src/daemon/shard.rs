@@ -140,7 +140,8 @@ impl Shard {
             mail: sources.mail && self.read_mail(),
             tunnel: (sources.tunnel || is_due(&self.in_tunnel)) && self.read_tunnel(),
             // A client's first packets take the device, and later ones the rings.
-            device: (sources.device || is_due(&self.in_device)) && self.read_device().context("can't read the TUN device")?,
+            device: (sources.device || is_due(&self.in_device))
+                && self.read_device().context("can't read the TUN device")?,
             rings: sources.rings && self.read_rings(),
         };
         let lag = began - self.in_device.since().min(self.in_rings.since()).min(self.in_tunnel.since());
@@ -324,7 +325,9 @@ impl Shard {
     fn write_to_clients(&mut self) {
         let mut now = now();
         while let Some(Admission { packet, headers, asked, until }) = self.gateway.admit_for_later(now) {
-            asked.into_iter().for_each(|asked| self.moderation.note_answer(*headers.source.ip(), now - asked));
+            asked
+                .into_iter()
+                .for_each(|asked| self.moderation.note_answer(*headers.source.ip(), now - asked));
             match owner(&self.common, &self.served, &packet) {
                 Some(shard) if shard != self.index => self.common.shards[shard].pass((now, packet)),
                 Some(_) => self.counters.unknown_service += 1,

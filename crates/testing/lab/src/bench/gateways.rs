@@ -39,6 +39,9 @@ pub struct Arguments {
     /// How long each measurement takes
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// Spread each service's connections over all gateways, as `dev up --no-blocks` does
+    #[arg(long)]
+    no_blocks: bool,
     /// The executable to measure [default: the one beside this]
     #[arg(long, value_name = "FILE")]
     understudy: Option<PathBuf>,
@@ -48,7 +51,10 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let understudy = arguments.understudy.as_ref().map(std::path::absolute).transpose()?;
     let understudy = understudy.map_or_else(|| crate::executable("understudy"), Ok)?;
     for &gateways in &arguments.gateways {
-        let fleet = Fleet::of(&understudy, Layout { gateways, volatile_disks: false, ..Layout::default() })?;
+        let fleet = Fleet::of(
+            &understudy,
+            Layout { gateways, blocks: !arguments.no_blocks, volatile_disks: false, ..Layout::default() },
+        )?;
         fleet.apply(arguments.services, HEAP)?;
 
         let plan = Plan { closed_loop: arguments.rate.is_none().then_some(1), ..Plan::default() };
@@ -67,7 +73,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 /// A gateway's time includes the kernel's, up to the receiver's socket.
 fn measure(fleet: &Fleet, span: Duration, answers: impl Fn() -> u64) -> Result<String> {
     let totals = || {
-        let times = fleet.layout().resolve(Target::Gateways)?.into_iter().map(|gateway| fleet.cpu_time(gateway));
+        let times =
+            fleet.layout().resolve(Target::Gateways)?.into_iter().map(|gateway| fleet.cpu_time(gateway));
         anyhow::Ok((times.sum::<Result<Duration>>()?, answers(), Instant::now()))
     };
     thread::sleep(WARM_UP);
@@ -79,7 +86,11 @@ fn measure(fleet: &Fleet, span: Duration, answers: impl Fn() -> u64) -> Result<S
     Ok(format!("{rate:.0} answers a second on {cores:.2} cores, {:.0} for each core", rate / cores))
 }
 
-fn while_pinging<T: Send>(fleet: &Fleet, answers: &AtomicU64, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+fn while_pinging<T: Send>(
+    fleet: &Fleet,
+    answers: &AtomicU64,
+    work: impl FnOnce() -> Result<T> + Send,
+) -> Result<T> {
     let (services, stop) = (fleet.services()?, AtomicBool::new(false));
     fleet.network(Machine::Clients)?.within(|| {
         fs::write("/proc/sys/net/ipv4/ping_group_range", "0 0")?;

@@ -83,7 +83,8 @@ impl Lab {
                 let (clients, hardware) = (Machine::Clients.address(), Machine::Clients.hardware_address());
                 network.run(Tool::Ip, &format!("neighbour replace {clients} lladdr {hardware} dev eth0"))?;
                 daemon.args(["--threads", &self.layout().gateway_threads.to_string()]);
-                daemon.args(self.layout().blocks.then_some("--blocks"));
+                // The last release would refuse an option.
+                daemon.env("UNDERSTUDY_BLOCKS", self.layout().blocks.to_string());
                 // The campaign finds each captured packet in an epoch by its hash.
                 daemon.args(self.layout().instrumented.then_some("--no-offloads"));
                 // Captures are taken in the switch, where they see what the rings send too.

@@ -40,11 +40,11 @@ enum Command {
         // return. Turn it on to try `announce`. See journal/routing.md.
         #[arg(long)]
         bgp: bool,
-        /// Send each block of four addresses through one gateway
-        // A service's packets then share datagrams: see journal/blocks.md for the gain. Off because one service can then use
-        // only one gateway, and routers need a route for every four services. Turn it on at all gateways, if you have many.
+        /// Spread each service's connections over all gateways, and send no block of addresses through just one
+        // Every gateway's fault then strikes every service. Off because gateways take more CPU. Turn it on to try routers
+        // that have only the one route. See journal/blocks.md.
         #[arg(long)]
-        blocks: bool,
+        no_blocks: bool,
         /// Cap the link of each node and gateway
         #[arg(long, value_name = "N")]
         link_mbit: Option<u32>,
@@ -88,7 +88,7 @@ pub fn command(home: &Home, arguments: Arguments) -> Result<()> {
             gateways,
             gateway_threads,
             bgp,
-            blocks,
+            no_blocks,
             link_mbit,
             node_memory,
             plain_disks,
@@ -99,7 +99,7 @@ pub fn command(home: &Home, arguments: Arguments) -> Result<()> {
                 gateways,
                 gateway_threads,
                 bgp,
-                blocks,
+                blocks: !no_blocks,
                 link_mbit,
                 node_memory,
                 volatile_disks: !plain_disks,

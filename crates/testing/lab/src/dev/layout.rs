@@ -30,8 +30,8 @@ pub struct Layout {
     #[serde(default)]
     pub bgp: bool,
     /// Whether gateways have the router send each block of addresses through one of them.
-    // A service's packets then share datagrams: see journal/blocks.md for the gain. Off because one service can then use
-    // only one gateway, and routers need a route for every four services. Turn it on at all gateways, if you have many.
+    // They take less CPU that way, and `dev up` has it, as real gateways do: see journal/blocks.md. It is off here because
+    // a test of faults is harder with each service's connections on all gateways. Turn it on to measure.
     #[serde(default)]
     pub blocks: bool,
     /// Caps the link of each node and gateway, in each direction.
