@@ -120,3 +120,9 @@ The oracle now counts the packets of earlier services, which are the ones that t
 |---|---|---|
 | `neighbours::a_busy_primary_has_a_core_of_its_own_*` | No crowd is needed for a home, and the program's processes must keep all cores. | [The rule changed](rounds.md). |
 | The budget's `service.rs` | Those that cut one epoch give the program a request first. The test of an interval that follows the commit's time is replaced by one that it doesn't. | A cut now follows an intake, and the period follows the machine's load. |
+
+## A process that gets no core
+
+The watchdog no longer suspects such a process after 10 s: its backups do, if their machines have cores. So `a_process_that_is_short_of_a_core_*` now expects it to stay busy, and
+`a_process_that_gets_no_core_is_given_up_within_the_promised_stall`, which was marked as failing, runs the watchdog with three detectors and demands both backups' suspicion within 2.5 s.
+`detector`'s `nodes` now steps by 10 ms, and the simulator's odd seeds have pulses. Their assertions are the same.

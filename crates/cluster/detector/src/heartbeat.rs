@@ -1,6 +1,6 @@
 //! What nodes tell each other of the replicas that they share, and how often.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use model::{NodeId, ServiceId};
 use serde::{Deserialize, Serialize};
@@ -9,8 +9,11 @@ use state::Moment;
 use crate::echo::Stamp;
 use crate::link::{Arrival, Quality};
 use crate::peers::{Cause, Peer, Peers};
+use crate::settings::cores::TRIAL_COUNTS_FOR;
 use crate::settings::heartbeats::{FEW_REPLICAS, QUIET_EPOCHS, SLOW_EVERY};
 use crate::settings::link::PRESSURE_COUNTS_FOR;
+use crate::settings::pulses::BRISK_EPOCHS;
+use crate::slowness::{Shortage, Slowdown};
 
 /// One run of one replica process. Chosen at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,13 +28,15 @@ pub enum Verdict {
     Gone(Incarnation),
     /// Alive, and late with its answers because it is working or waiting for a core.
     Busy(Incarnation),
+    /// Its machine's pulses have stopped. A backup that hears nothing from the primary itself either suspects it.
+    Late(Incarnation),
 }
 
 impl Verdict {
     /// Of a process that is alive, busy or not.
     pub fn incarnation(self) -> Option<Incarnation> {
         match self {
-            Self::Alive(incarnation) | Self::Busy(incarnation) => Some(incarnation),
+            Self::Alive(incarnation) | Self::Busy(incarnation) | Self::Late(incarnation) => Some(incarnation),
             Self::Suspected | Self::Gone(_) => None,
         }
     }
@@ -42,16 +47,40 @@ impl Verdict {
 pub struct Health {
     pub verdict: Verdict,
     pub primary: bool,
-    pub quiet: bool,
+    pub activity: Activity,
+    pub shortage: Shortage,
+}
+
+/// Decides how closely a primary is watched.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Activity {
+    Quiet,
+    #[default]
+    Usual,
+    Brisk,
+}
+
+impl Activity {
+    pub fn of(replicas_on_node: usize, epochs_a_second: f64) -> Self {
+        match epochs_a_second {
+            BRISK_EPOCHS.. => Self::Brisk,
+            ..QUIET_EPOCHS if replicas_on_node > FEW_REPLICAS => Self::Quiet,
+            _ => Self::Usual,
+        }
+    }
 }
 
 impl Health {
-    pub fn is_quiet(replicas_on_node: usize, epochs_a_second: f64) -> bool {
-        replicas_on_node > FEW_REPLICAS && epochs_a_second < QUIET_EPOCHS
+    pub const fn new(verdict: Verdict, primary: bool) -> Self {
+        Self { verdict, primary, activity: Activity::Usual, shortage: Shortage::None }
     }
 
     pub(crate) fn is_urgent(self) -> bool {
-        self.primary && !self.quiet
+        self.primary && self.activity != Activity::Quiet
+    }
+
+    pub(crate) fn has_pulses(self) -> bool {
+        self.primary && self.activity == Activity::Brisk
     }
 }
 
@@ -64,7 +93,12 @@ pub struct Heartbeat {
     reception: Quality,
     link_is_full: bool,
     is_pressed: bool,
+    cores: Option<Slowdown>,
     replicas: Vec<(ServiceId, Health)>,
+    /// Whether to pad it to [`LARGE`](crate::settings::heartbeats::LARGE), so that a link which loses only large packets
+    /// shows as lossy.
+    #[serde(skip)]
+    pub is_large: bool,
 }
 
 /// Which replicas a heartbeat speaks of. Each includes those before it.
@@ -82,11 +116,14 @@ struct Hosted {
     health: Option<Health>,
     /// Whether its peers have yet to be told of that.
     is_news: bool,
+    /// For how many more ticks they get pulses. Those outlast the need, since the word of its end may be lost.
+    pulsed_for: u32,
     peers: Vec<NodeId>,
 }
 
 /// One node's. At each [`INTERVAL`](crate::settings::heartbeats::INTERVAL), hand in all that has arrived, and
-/// then `tick`.
+/// then `tick`. While it [has pulses](Self::has_pulses), do the same with `pulse` at each
+/// [`PULSE`](crate::settings::pulses::PULSE) in between.
 pub struct Detector {
     replicas_per_heartbeat: usize,
     hosted: BTreeMap<ServiceId, Hosted>,
@@ -94,20 +131,23 @@ pub struct Detector {
     serials: BTreeMap<NodeId, u8>,
     ticks: u32,
     pressed_until: Option<Moment>,
+    /// The last trial of this machine's cores, and until when it counts.
+    cores: Option<(Slowdown, Moment)>,
     peers: Peers,
 }
 
 impl Detector {
     pub fn new(largest_message: usize) -> Self {
         let (hosted, placements_changed, serials, ticks, peers) = Default::default();
-        // A service's id and its health take at most 18 bytes, and the rest twice that.
+        // A service's id and its health take at most 20 bytes, and the rest twice that.
         Self {
-            replicas_per_heartbeat: largest_message / 18 - 2,
+            replicas_per_heartbeat: largest_message / 20 - 2,
             hosted,
             placements_changed,
             serials,
             ticks,
             pressed_until: None,
+            cores: None,
             peers,
         }
     }
@@ -137,9 +177,36 @@ impl Detector {
         self.pressed_until = Some(now + PRESSURE_COUNTS_FOR);
     }
 
+    /// Whether a primary here, or one that could come here, is short of cores.
+    pub fn wants_trial(&self) -> bool {
+        let mut own = self.hosted.values().filter_map(|hosted| hosted.health);
+        own.any(|it| it.primary && it.shortage == Shortage::Partial) || self.peers.has_starved_primary()
+    }
+
+    pub fn note_trial(&mut self, now: Moment, slowdown: Slowdown) {
+        self.cores = Some((slowdown, now + TRIAL_COUNTS_FOR));
+    }
+
+    /// Whether it sends or expects any.
+    pub fn has_pulses(&self) -> bool {
+        self.hosted.values().any(|hosted| hosted.pulsed_for > 0) || self.peers.pulsing().next().is_some()
+    }
+
+    pub fn hear_pulse(&mut self, from: NodeId) {
+        self.peers.hear_pulse(from);
+    }
+
+    /// Returns the nodes to send one to.
+    pub fn pulse(&mut self) -> BTreeSet<NodeId> {
+        self.peers.count_pulses();
+        self.hosted.values().filter(|it| it.pulsed_for > 0).flat_map(|it| &it.peers).copied().collect()
+    }
+
     /// `arrived` is when it reached this machine, if that is known.
     pub fn hear(&mut self, from: NodeId, arrived: Option<Moment>, heartbeat: Heartbeat) {
         self.watch_peers();
+        self.hear_pulse(from);
+        self.peers.note_cores(from, heartbeat.cores);
         if heartbeat.link_is_full {
             self.peers.note_full_link();
         }
@@ -157,6 +224,10 @@ impl Detector {
         self.watch_peers();
         self.peers.tick(now);
         self.pressed_until.take_if(|until| now >= *until);
+        self.cores.take_if(|(_, until)| now >= *until);
+        for hosted in self.hosted.values_mut() {
+            hosted.pulsed_for = hosted.pulsed_for.saturating_sub(1);
+        }
         self.ticks = (self.ticks + 1) % SLOW_EVERY;
         self.heartbeats(now, if self.ticks == 1 { Scope::All } else { Scope::Urgent }, link_is_full)
     }
@@ -191,6 +262,9 @@ impl Detector {
         let mut shared = BTreeMap::<NodeId, Vec<_>>::new();
         for (service, hosted) in &mut self.hosted {
             let is_news = std::mem::take(&mut hosted.is_news);
+            if hosted.health.is_some_and(Health::has_pulses) {
+                hosted.pulsed_for = SLOW_EVERY;
+            }
             for peer in &hosted.peers {
                 let due = hosted.health.filter(|health| {
                     let is_urgent = health.is_urgent() || self.peers.has_doubts_about(*peer);
@@ -206,9 +280,22 @@ impl Detector {
             for replicas in replicas.chunks(self.replicas_per_heartbeat).map(<[_]>::to_vec) {
                 *serial = serial.wrapping_add(1);
                 let stamp = self.peers.stamp(now, node);
+                let has_clients =
+                    || replicas.iter().any(|(_, it)| it.is_urgent()) || self.peers.has_urgent_primary(node);
+                let (cores, is_large) =
+                    (self.cores.map(|(it, _)| it), serial.is_multiple_of(2) && has_clients());
                 heartbeats.push((
                     node,
-                    Heartbeat { serial: *serial, stamp, reception, link_is_full, is_pressed, replicas },
+                    Heartbeat {
+                        serial: *serial,
+                        stamp,
+                        reception,
+                        link_is_full,
+                        is_pressed,
+                        cores,
+                        replicas,
+                        is_large,
+                    },
                 ));
             }
         }

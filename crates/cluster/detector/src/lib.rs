@@ -2,7 +2,7 @@
 //!
 //! Each node judges its own replicas' processes, each with a [`Watchdog`], since only there can a process
 //! that is working or waiting for a core be told from one that is stuck. Its [`Detector`] sends those verdicts
-//! to the nodes that share a service, in heartbeats, and suspects the nodes whose heartbeats stop or suffer.
+//! to the nodes that share a service, in heartbeats, and suspects the nodes whose heartbeats stop, and the primaries whose machines are slow.
 //! A replica gives up on a peer only by a [`Verdict`], or when one that is neither suspected nor busy leaves
 //! it without an answer. A wrong verdict costs time, never safety.
 //!
@@ -16,10 +16,13 @@ mod heartbeat;
 mod link;
 mod loss;
 mod peers;
+mod pulses;
 pub mod settings;
+mod slowness;
 mod timeout;
 mod watchdog;
 
-pub use heartbeat::{Detector, Health, Heartbeat, Incarnation, Verdict};
+pub use heartbeat::{Activity, Detector, Health, Heartbeat, Incarnation, Verdict};
 pub use peers::{Cause, Peer};
-pub use watchdog::{Duty, Sample, ThreadState, Watchdog};
+pub use slowness::{Shortage, Slowdown};
+pub use watchdog::{Duty, Sample, ThreadState, Usage, Watchdog};

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::delay::{Delay, Transit};
 use crate::echo::Echoes;
 use crate::loss::Loss;
+use crate::slowness::Slowdown;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Grade {
@@ -43,6 +44,8 @@ pub(crate) struct Link {
     delay: Delay,
     outward: Quality,
     pub echoes: Echoes,
+    /// Of the machine at the other end.
+    pub cores: Option<Slowdown>,
 }
 
 impl Link {

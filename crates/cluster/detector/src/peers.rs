@@ -3,13 +3,12 @@
 //! Silence counts only while the observer is awake, and each tick first reads all that has arrived. So an
 //! observer that was paused or starved suspects nobody for it.
 //!
-//! A primary whose machine loses or delays many packets, coming or going, is never silent for long, and yet its
-//! clients stall. It is suspected too, if the link to the service's other replica is good: else the fault may be
-//! here, or everywhere. Nor does a slight delay count while either machine is pressed by its own work.
+//! A primary on a machine that is [slow](crate::slowness) is never silent for long, and yet its clients stall. It is
+//! suspected too.
 //!
 //! A machine that is heard but doesn't hear is of no more use than a silent one, as a primary or to copy from.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
@@ -18,9 +17,11 @@ use state::Moment;
 
 use crate::delay::Transit;
 use crate::echo::Stamp;
-use crate::link::{Arrival, Grade, Link, Quality};
+use crate::link::{Arrival, Link, Quality};
+use crate::pulses::Pulses;
 use crate::settings::heartbeats::INTERVAL;
-use crate::settings::link::SETTLING_IN;
+use crate::settings::timeout::{LONGEST, SHORTEST};
+use crate::slowness::{Evacuations, Machine, Slowdown};
 use crate::timeout::Timeouts;
 use crate::{Health, Verdict};
 
@@ -34,6 +35,7 @@ pub enum Cause {
     Deaf,
     Lossy,
     Slow,
+    Starved,
     /// By its own node.
     Reported,
 }
@@ -45,6 +47,7 @@ impl fmt::Display for Cause {
             Self::Deaf => write!(out, "its node is heard, but hears nothing from this one"),
             Self::Lossy => write!(out, "its link loses heartbeats, and the other replica's doesn't"),
             Self::Slow => write!(out, "its link delays heartbeats, and the other replica's doesn't"),
+            Self::Starved => write!(out, "its machine is short of cores, and the other replica's isn't"),
             Self::Reported => write!(out, "its node says that its process is stopped, stuck or ending"),
         }
     }
@@ -60,12 +63,6 @@ struct Watch {
     heard: Moment,
 }
 
-/// A service that is leaving a slow machine, or has just left it.
-struct Evacuation {
-    from: NodeId,
-    seen: Moment,
-}
-
 #[derive(Default)]
 pub(crate) struct Peers {
     watches: BTreeMap<Peer, Watch>,
@@ -74,7 +71,10 @@ pub(crate) struct Peers {
     last_tick: Option<Moment>,
     /// A clock that runs only while ticks come.
     awake: Moment,
-    evacuations: BTreeMap<ServiceId, Evacuation>,
+    evacuations: Evacuations,
+    pulses: Pulses,
+    /// The nodes whose primaries are not all quiet, as of the last tick.
+    urgent: BTreeSet<NodeId>,
     /// Verdicts that have changed, for the caller to take.
     pub changes: Vec<(Peer, Verdict)>,
 }
@@ -127,7 +127,7 @@ impl Peers {
         let trouble = match self.links.get(&peer.1) {
             _ if health.verdict.incarnation().is_none() => None,
             Some(link) if link.echoes.is_deaf(self.timeouts.after(peer.1, Some(health))) => Some(Cause::Deaf),
-            _ if health.primary => self.lone_trouble(peer),
+            _ if health.primary => self.why_leave(peer, health),
             _ => None,
         };
         if trouble.is_some() {
@@ -150,36 +150,72 @@ impl Peers {
         self.watches.get(&peer)?.cause
     }
 
-    fn lone_trouble(&mut self, (service, node): Peer) -> Option<Cause> {
-        let link = self.links.get(&node)?.quality();
-        let mut others = self
-            .watches
+    /// Those that are alive, with what they last said.
+    fn living(&self) -> impl Iterator<Item = (Peer, Health)> {
+        self.watches
             .iter()
-            .filter(|((of, _), watch)| {
-                *of == service && watch.verdict.and_then(Verdict::incarnation).is_some()
-            })
-            .filter_map(|((_, other), _)| self.links.get(other).map(Link::quality));
-        if link.loss == Grade::Bad {
-            return others.any(|other| other.loss == Grade::Good).then_some(Cause::Lossy);
-        }
-        (link.delay == Grade::Bad && others.any(Quality::is_good) && self.may_flee((service, node)))
-            .then_some(Cause::Slow)
+            .filter_map(|(peer, watch)| watch.verdict?.incarnation().and(Some((*peer, watch.last?))))
     }
 
-    /// A service that fills its primary's link will fill the next one's too, and must not be chased around.
-    /// So one that has brought its slowness along stays, for as long as that lasts.
-    fn may_flee(&mut self, (service, node): Peer) -> bool {
-        let evacuation =
-            self.evacuations.entry(service).or_insert(Evacuation { from: node, seen: self.awake });
-        evacuation.seen = self.awake;
-        evacuation.from == node
+    fn machine(&self, node: NodeId, Health { shortage, .. }: Health) -> Option<Machine> {
+        self.links.get(&node).map(|link| Machine { link: link.quality(), cores: link.cores, shortage })
+    }
+
+    fn why_leave(&mut self, peer: Peer, health: Health) -> Option<Cause> {
+        let machine = self.machine(peer.1, health)?;
+        let cause = self
+            .living()
+            .filter(|((service, node), _)| *service == peer.0 && *node != peer.1)
+            .find_map(|((_, node), health)| machine.is_worse_than(self.machine(node, health)?));
+        self.evacuations.review(self.awake, peer, cause)
+    }
+
+    pub fn note_cores(&mut self, node: NodeId, cores: Option<Slowdown>) {
+        self.links.entry(node).or_default().cores = cores;
+    }
+
+    pub fn has_starved_primary(&self) -> bool {
+        let is_recent = |watch: &Watch| self.awake < watch.heard + LONGEST;
+        let primary = |((_, node), watch): (&Peer, &Watch)| {
+            self.machine(*node, watch.last.filter(|it| it.primary && is_recent(watch))?)
+        };
+        self.watches.iter().filter_map(primary).any(Machine::lacks_cores)
+    }
+
+    pub fn has_urgent_primary(&self, node: NodeId) -> bool {
+        self.urgent.contains(&node)
+    }
+
+    /// The nodes from which pulses are expected, some of them more than once.
+    pub fn pulsing(&self) -> impl Iterator<Item = NodeId> {
+        self.living().filter(|(_, health)| health.has_pulses()).map(|((_, node), _)| node)
+    }
+
+    pub fn hear_pulse(&mut self, node: NodeId) {
+        self.pulses.hear(self.awake, node);
+    }
+
+    pub fn count_pulses(&mut self) {
+        self.pulses.tick(&Vec::from_iter(self.pulsing()));
+        for (peer, watch) in &mut self.watches {
+            if let Some(Verdict::Alive(incarnation) | Verdict::Busy(incarnation)) = watch.verdict
+                && watch.last.is_some_and(Health::has_pulses)
+                && self.pulses.is_late(peer.1)
+                && self.timeouts.after(peer.1, watch.last) == SHORTEST
+            {
+                self.changes.push((*peer, *watch.verdict.insert(Verdict::Late(incarnation))));
+            }
+        }
     }
 
     pub fn tick(&mut self, now: Moment) {
         let elapsed = self.last_tick.replace(now).map_or(INTERVAL, |last| now - last);
         self.awake = self.awake + elapsed.min(INTERVAL);
         self.timeouts.forget_old_lapses(self.awake);
-        self.evacuations.retain(|_, evacuation| self.awake < evacuation.seen + SETTLING_IN);
+        self.evacuations.forget_old(self.awake);
+        let urgent = self.watches.iter().filter(|(_, watch)| watch.last.is_some_and(Health::is_urgent));
+        self.urgent = urgent.map(|((_, node), _)| *node).collect();
+        self.count_pulses();
         for (peer, watch) in &mut self.watches {
             if self.awake >= watch.heard + self.timeouts.after(peer.1, watch.last)
                 && watch.verdict.replace(Verdict::Suspected) != Some(Verdict::Suspected)
@@ -194,9 +230,11 @@ impl Peers {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Incarnation;
+    use crate::link::Grade;
+    use crate::settings::link::SETTLING_IN;
+    use crate::{Activity, Incarnation};
 
-    const PRIMARY: Health = Health { verdict: Verdict::Alive(Incarnation(1)), primary: true, quiet: false };
+    const PRIMARY: Health = Health::new(Verdict::Alive(Incarnation(1)), true);
     const BACKUP: Health = Health { primary: false, ..PRIMARY };
 
     fn peer() -> Peer {
@@ -233,7 +271,10 @@ mod tests {
     #[test]
     fn a_silent_primary_is_suspected_sooner_than_a_silent_backup() {
         assert_eq!(time_to_suspect(&mut after_hearing(Some(PRIMARY))), 200);
-        assert_eq!(time_to_suspect(&mut after_hearing(Some(Health { quiet: true, ..PRIMARY }))), 680);
+        assert_eq!(
+            time_to_suspect(&mut after_hearing(Some(Health { activity: Activity::Quiet, ..PRIMARY }))),
+            680
+        );
         assert_eq!(time_to_suspect(&mut after_hearing(Some(BACKUP))), 1000);
     }
 

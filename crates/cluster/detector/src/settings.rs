@@ -18,6 +18,39 @@ pub mod heartbeats {
     /// counts among the others. Watching it closely would cost more than its requests do.
     pub const QUIET_EPOCHS: f64 = 5.0;
     pub const FEW_REPLICAS: usize = 12;
+    /// Every other one is padded to about what a link between replicas needs at least.
+    pub const LARGE: usize = 1150;
+}
+
+/// Between the heartbeats of a primary on which many clients wait.
+pub mod pulses {
+    use super::*;
+
+    pub const PULSE: Duration = ms(10);
+    pub const IN_AN_INTERVAL: u32 = (heartbeats::INTERVAL.as_millis() / PULSE.as_millis()) as u32;
+    /// Such a primary cuts this many epochs a second.
+    pub const BRISK_EPOCHS: f64 = 50.0;
+    /// Its machine is *late* after this long, or after this many times the longest that its pulses were lately delayed.
+    pub const SOONEST: Duration = ms(50);
+    pub const MARGIN: u32 = 4;
+    pub const DELAY_COUNTS_FOR: Duration = ms(300_000);
+    /// Until it has been watched for this long, it has no record.
+    pub const PROBATION: Duration = ms(2000);
+}
+
+/// When a machine has too few cores for a primary.
+pub mod cores {
+    use super::*;
+
+    /// A replica and its program are short of them if their threads have waited for this share of the time, and
+    /// for this many times as long as they ran.
+    pub const WAITED: (f64, u32) = (0.5, 2);
+    /// A *trial* times this much work, so many times.
+    pub const TRIAL: (Duration, u32) = (ms(8), 3);
+    pub const TRIAL_EVERY: Duration = ms(1000);
+    pub const TRIAL_COUNTS_FOR: Duration = ms(2500);
+    /// Another machine would do better if it is this many times as fast, for longer than a shortage takes to be over.
+    pub const BETTER: (u16, Duration) = (3, ms(400));
 }
 
 /// How long a replica's node may be silent.
@@ -69,8 +102,8 @@ pub mod process {
     pub const LOOK: Duration = ms(100);
     /// It is suspected when that thread has slept this long at a stretch.
     pub const BLOCKED: Duration = ms(1500);
-    /// Or has waited this long for a core and got none at all, which is more than overload.
-    pub const STARVED: Duration = ms(10_000);
+    /// If it has waited this long for a core and got none at all, no trial of its machine is needed.
+    pub const STARVED: Duration = ms(1000);
     /// It may hold the only other current copy in its memory, so it gets long to come back before it is killed.
     pub const KILLED: Duration = ms(30_000);
     /// So much work without an answer is taken for an endless loop. Each process that is killed for that

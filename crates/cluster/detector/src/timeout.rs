@@ -57,7 +57,7 @@ mod tests {
     use super::*;
     use crate::{Incarnation, Verdict};
 
-    const PRIMARY: Health = Health { verdict: Verdict::Alive(Incarnation(1)), primary: true, quiet: false };
+    const PRIMARY: Health = Health::new(Verdict::Alive(Incarnation(1)), true);
 
     fn nodes() -> [NodeId; 3] {
         ["n1", "n2", "n3"].map(|name| name.parse().unwrap())

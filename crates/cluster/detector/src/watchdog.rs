@@ -2,14 +2,16 @@
 //!
 //! A process that is late with an answer is judged by what its main thread does. One that is working, as on
 //! a large restore, or waiting for a core, is busy: another would have the same work, and a failover adds to it.
+//! Whether another machine has the cores that this one [lacks](crate::slowness) is for the backups to say.
 //! Time counts look by look, so a pause of the whole machine, or of the watchdog, is no evidence.
 
 use std::time::Duration;
 
 use state::Moment;
 
+use crate::settings::cores::WAITED;
 use crate::settings::process::{BLOCKED, ENDLESS, KILLED, LOOK, PING, STARVED};
-use crate::{Incarnation, Verdict};
+use crate::{Incarnation, Shortage, Verdict};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ThreadState {
@@ -24,6 +26,14 @@ pub struct Sample {
     pub state: ThreadState,
     /// Its processor time so far.
     pub has_run: Duration,
+}
+
+/// How long the threads of a replica and its program have run in some span of time, and waited for cores.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub span: Duration,
+    pub ran: Duration,
+    pub waited: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +76,7 @@ pub struct Watchdog {
     /// When an answer is, or was, expected.
     expected: Moment,
     endless_loops: u32,
+    pub usage: Usage,
 }
 
 impl Watchdog {
@@ -122,15 +133,22 @@ impl Watchdog {
         (is_endless || late.asleep >= KILLED).then_some(Duty::Kill(late.total))
     }
 
+    pub fn shortage(&self) -> Shortage {
+        let Usage { span, ran, waited } = self.usage;
+        match self.phase {
+            Phase::Asked(_, late) if late.starved >= STARVED => Shortage::Total,
+            _ if waited > span.mul_f64(WAITED.0).max(ran * WAITED.1) => Shortage::Partial,
+            _ => Shortage::None,
+        }
+    }
+
     /// `None` while the first process is starting. It takes evidence to be suspected, and none to be busy, so
     /// this is right even if whoever calls `advance` is short of a core too.
     pub fn verdict(&self, now: Moment) -> Option<Verdict> {
         Some(match self.phase {
             Phase::Absent => Verdict::Gone(self.last_incarnation?),
             Phase::Ending => Verdict::Suspected,
-            Phase::Asked(_, late) if late.is_stopped || late.asleep >= BLOCKED || late.starved >= STARVED => {
-                Verdict::Suspected
-            }
+            Phase::Asked(_, late) if late.is_stopped || late.asleep >= BLOCKED => Verdict::Suspected,
             Phase::Answered(incarnation) | Phase::Asked(incarnation, _)
                 if now >= self.expected + 2 * LOOK =>
             {
@@ -180,17 +198,10 @@ mod tests {
     }
 
     #[test]
-    fn a_process_that_is_short_of_a_core_is_only_busy_unless_it_gets_none() {
-        let fate = |runs| fate(&mut Watchdog::default(), ThreadState::Runnable, runs);
-        assert_eq!(fate(LOOK / 100), [Some(200), None, None]);
-        assert_eq!(fate(Duration::ZERO), [Some(200), Some(10_000), None]);
-    }
-
-    #[test]
-    fn a_process_that_gets_no_core_is_given_up_within_the_promised_stall() {
-        let [_, suspected, _] = fate(&mut Watchdog::default(), ThreadState::Runnable, Duration::ZERO);
-        let late = suspected.filter(|millis| *millis > 3000);
-        known_bug::shows("busy-replica-is-kept", late.map_or(Ok(()), |it| Err(format!("after {it} ms"))));
+    fn a_process_that_is_short_of_a_core_is_only_busy() {
+        for runs in [LOOK / 100, Duration::ZERO] {
+            assert_eq!(fate(&mut Watchdog::default(), ThreadState::Runnable, runs), [Some(200), None, None]);
+        }
     }
 
     #[test]

@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
-use detector::settings::heartbeats::INTERVAL;
-use detector::{Cause, Detector, Health, Heartbeat, Incarnation, Verdict};
+use detector::settings::pulses::{IN_AN_INTERVAL, PULSE};
+use detector::{
+    Activity, Cause, Detector, Health, Heartbeat, Incarnation, Sample, Shortage, Slowdown, ThreadState,
+    Verdict, Watchdog,
+};
 use model::{NodeId, ServiceId};
 use state::Moment;
 
 const SERVICE: ServiceId = ServiceId(1);
+const ALIVE: Verdict = Verdict::Alive(Incarnation(1));
 
 struct Nodes {
     now: Moment,
@@ -16,8 +20,16 @@ struct Nodes {
     clocks: [(Duration, f64); 3],
     /// By sender and receiver. `None` is a cut.
     delays: [[Option<Duration>; 3]; 3],
-    on_the_way: Vec<(Moment, usize, usize, Heartbeat)>,
+    /// Without a heartbeat it is a pulse.
+    on_the_way: Vec<(Moment, usize, usize, Option<Heartbeat>)>,
     pressed: Option<usize>,
+    loses_large_packets: fn(usize, usize) -> bool,
+    /// How many times as long as it should work takes on each.
+    slowdowns: [u32; 3],
+    primary: Health,
+    /// How often the primary has been found late.
+    late: usize,
+    steps: u32,
 }
 
 fn node(index: usize) -> NodeId {
@@ -33,6 +45,11 @@ impl Nodes {
             delays: [[Some(Duration::from_micros(100)); 3]; 3],
             on_the_way: Vec::new(),
             pressed: None,
+            loses_large_packets: |_, _| false,
+            slowdowns: [1; 3],
+            primary: Health::new(ALIVE, true),
+            late: 0,
+            steps: 0,
         };
         assert_eq!(nodes.suspicions_within(5000), []);
         nodes
@@ -46,11 +63,14 @@ impl Nodes {
     fn suspicions_within(&mut self, milliseconds: u64) -> Vec<(usize, NodeId, Cause)> {
         let (end, mut suspicions) = (self.now + Duration::from_millis(milliseconds), Vec::new());
         while self.now < end {
-            self.now = self.now + INTERVAL;
+            (self.now, self.steps) = (self.now + PULSE, self.steps + 1);
             let arrived = Vec::from_iter(self.on_the_way.extract_if(.., |(at, ..)| *at <= self.now));
             for (at, from, to, heartbeat) in arrived {
                 let at = self.read(to, at);
-                self.detectors[to].hear(node(from), Some(at), heartbeat);
+                match heartbeat {
+                    Some(heartbeat) => self.detectors[to].hear(node(from), Some(at), heartbeat),
+                    None => self.detectors[to].hear_pulse(node(from)),
+                }
             }
             (0..3).for_each(|index| suspicions.extend(self.tick(index)));
         }
@@ -60,16 +80,28 @@ impl Nodes {
 
     fn tick(&mut self, index: usize) -> Vec<(usize, NodeId, Cause)> {
         let (now, detector) = (self.read(index, self.now), &mut self.detectors[index]);
-        let health = Health { verdict: Verdict::Alive(Incarnation(1)), primary: index == 0, quiet: false };
+        let health = if index == 0 { self.primary } else { Health::new(ALIVE, false) };
         detector.host(SERVICE, Some(health), (0..3).filter(|other| *other != index).map(node));
         if self.pressed == Some(index) {
             detector.note_pressure(now);
         }
-        for (to, heartbeat) in detector.tick(now, false) {
-            let to = (0..3).find(|other| node(*other) == to).unwrap();
-            self.on_the_way.extend(self.delays[index][to].map(|it| (self.now + it, index, to, heartbeat)));
+        if detector.wants_trial() {
+            detector.note_trial(now, Slowdown::of([(PULSE, PULSE * self.slowdowns[index])]));
         }
-        let suspected = detector.changes().into_iter().filter(|(_, verdict)| *verdict == Verdict::Suspected);
+        let sent = match self.steps % IN_AN_INTERVAL {
+            0 => Vec::from_iter(detector.tick(now, false).into_iter().map(|(to, it)| (to, Some(it)))),
+            _ => Vec::from_iter(detector.pulse().into_iter().map(|to| (to, None))),
+        };
+        for (to, heartbeat) in sent {
+            let to = (0..3).find(|other| node(*other) == to).unwrap();
+            if !heartbeat.as_ref().is_some_and(|it| it.is_large && (self.loses_large_packets)(index, to)) {
+                self.on_the_way
+                    .extend(self.delays[index][to].map(|it| (self.now + it, index, to, heartbeat)));
+            }
+        }
+        let changes = detector.changes();
+        self.late += changes.iter().filter(|(_, verdict)| matches!(verdict, Verdict::Late(_))).count();
+        let suspected = changes.into_iter().filter(|(_, verdict)| *verdict == Verdict::Suspected);
         suspected.map(|(peer, _)| (index, peer.1, detector.cause(peer).unwrap())).collect()
     }
 }
@@ -163,4 +195,89 @@ fn the_first_heartbeat_after_a_partition_ends_the_suspicion() {
     nodes.delays = whole;
     nodes.suspicions_within(80);
     assert!(matches!(nodes.detectors[1].cause((SERVICE, node(0))), Some(Cause::Silent(_))));
+}
+
+impl Nodes {
+    fn with_a_brisk_primary_for(milliseconds: u64) -> Self {
+        let mut nodes = Self::new([1.0; 3]);
+        nodes.primary.activity = Activity::Brisk;
+        assert_eq!((nodes.suspicions_within(milliseconds), nodes.late), (vec![], 0));
+        nodes
+    }
+
+    /// Whether both backups find the primary late when it falls silent for so long.
+    fn is_late_after(&mut self, milliseconds: u64) -> bool {
+        let whole = std::mem::take(&mut self.delays[0]);
+        self.suspicions_within(milliseconds);
+        self.delays[0] = whole;
+        self.suspicions_within(3000);
+        std::mem::take(&mut self.late) == 2
+    }
+}
+
+#[test]
+fn a_brisk_primary_is_late_after_50_ms_once_it_has_a_record() {
+    assert!(Nodes::with_a_brisk_primary_for(2200).is_late_after(50));
+    assert!(!Nodes::with_a_brisk_primary_for(2200).is_late_after(40));
+    assert!(!Nodes::with_a_brisk_primary_for(1000).is_late_after(150));
+    assert!(!Nodes::new([1.0; 3]).is_late_after(150));
+}
+
+#[test]
+fn a_machine_that_has_paused_gets_longer_for_minutes_and_one_that_has_failed_does_not() {
+    for (silence, calm, is_late) in
+        [(30, 0, false), (30, 200_000, false), (30, 300_000, true), (5000, 0, true)]
+    {
+        let mut nodes = Nodes::with_a_brisk_primary_for(3000);
+        nodes.is_late_after(silence);
+        nodes.suspicions_within(calm);
+        assert_eq!(nodes.is_late_after(100), is_late, "{silence} {calm}");
+    }
+}
+
+#[test]
+fn pulses_end_with_the_load_and_nobody_is_late() {
+    let mut nodes = Nodes::with_a_brisk_primary_for(3000);
+    nodes.primary.activity = Activity::Usual;
+    assert_eq!((nodes.suspicions_within(1000), nodes.late), (vec![], 0));
+    assert!(!nodes.detectors.iter().any(Detector::has_pulses));
+}
+
+#[test]
+fn a_primary_whose_large_packets_are_lost_either_way_is_suspected() {
+    let ways: [fn(usize, usize) -> bool; 2] = [|from, _| from == 0, |_, to| to == 0];
+    for loses_large_packets in ways {
+        let mut nodes = Nodes { loses_large_packets, ..Nodes::new([1.0; 3]) };
+        assert_eq!(nodes.suspicions_within(1200), [1, 2].map(|observer| (observer, node(0), Cause::Lossy)));
+    }
+}
+
+#[test]
+fn a_primary_that_is_short_of_cores_is_suspected_only_if_other_machines_would_do_much_better() {
+    let cases = [
+        (Shortage::Partial, [9, 1, 2], 2),
+        (Shortage::Partial, [9, 4, 4], 0),
+        (Shortage::Partial, [1, 1, 1], 0),
+        (Shortage::None, [9, 1, 1], 0),
+        (Shortage::Total, [40, 40, 40], 0),
+    ];
+    for (shortage, slowdowns, observers) in cases {
+        let mut nodes = Nodes { slowdowns, ..Nodes::new([1.0; 3]) };
+        nodes.primary.shortage = shortage;
+        assert_eq!(nodes.suspicions_within(300), []);
+        assert_eq!(nodes.suspicions_within(700).len(), observers, "{shortage:?} {slowdowns:?}");
+        assert_eq!(nodes.suspicions_within(20_000), []);
+    }
+}
+
+#[test]
+fn a_process_that_gets_no_core_is_given_up_within_the_promised_stall() {
+    let (mut nodes, mut watchdog) = (Nodes::new([1.0; 3]), Watchdog::default());
+    watchdog.note_answer(nodes.now, Incarnation(1), true);
+    let suspicions = (0..25).flat_map(|_| {
+        watchdog.advance(nodes.now, Some(Sample { state: ThreadState::Runnable, has_run: Duration::ZERO }));
+        nodes.primary.shortage = watchdog.shortage();
+        nodes.suspicions_within(100)
+    });
+    assert_eq!(Vec::from_iter(suspicions), [1, 2].map(|observer| (observer, node(0), Cause::Starved)));
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use detector::settings::pulses::{PULSE, SOONEST};
 use detector::settings::replica::{ISOLATED, UNANSWERED};
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody};
@@ -26,6 +27,7 @@ pub(crate) struct Following {
     pub confirmed: bool,
     /// When it was first heard as the leader, or is due to be.
     leads_from: Moment,
+    last_heard: Moment,
     pub gone: Gone,
     /// Set while someone else has doubts about the leader, and it hasn't spoken since.
     pub expected_by: Option<Moment>,
@@ -52,6 +54,7 @@ impl Following {
             term,
             confirmed: false,
             leads_from: by,
+            last_heard: by,
             gone: Gone::default(),
             expected_by: Some(by),
             isolated: None,
@@ -182,6 +185,7 @@ impl Replica {
         }
         let following = self.part.following_mut()?;
         following.gone.note_heard(now);
+        following.last_heard = now;
         following.expected_by = leader_state.isolated.then(|| now + UNANSWERED);
         following.isolated =
             leader_state.isolated.then(|| (following.isolated.map_or(now, |(first, _)| first), now));
@@ -291,6 +295,11 @@ impl Replica {
     }
 
     pub(crate) fn advance_backup(&mut self, now: Moment) {
+        if let Some(Following { leader, last_heard, .. }) = self.part.following()
+            && self.local.late == Some((leader.node, false))
+        {
+            self.local.late = Some((leader.node, self.local.is_due(now, *last_heard + (SOONEST - PULSE))));
+        }
         // Its image may be about to run.
         if self.trusted(now).is_none() {
             self.commit_heard();

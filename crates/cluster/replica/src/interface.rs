@@ -121,6 +121,8 @@ pub enum Input {
     Linked(NodeId),
     /// The machine has fallen silent.
     Suspected(NodeId),
+    /// Its pulses have stopped. A primary there is suspected once it is as silent itself, and only until it speaks.
+    Late(NodeId),
     /// It is heard again. Machines count as alive until they are suspected.
     Alive(NodeId),
     /// It is alive, and its replica is working or waiting for a core. Until `Alive`, no answer from it is overdue.

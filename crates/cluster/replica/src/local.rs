@@ -64,6 +64,8 @@ pub(crate) struct Local {
     pub lacks_files: bool,
     pub busy: Vec<NodeId>,
     pub suspected: Vec<NodeId>,
+    /// The node of the primary that this replica follows or last followed, if it is late, and whether that counts yet.
+    pub late: Option<(NodeId, bool)>,
     pub gateways: Vec<GatewayId>,
     /// Those of them that the group enrols though it doesn't use them.
     pub spare_witnesses: Vec<GatewayId>,
@@ -137,6 +139,7 @@ impl Local {
             lacks_files: false,
             busy: Vec::new(),
             suspected: Vec::new(),
+            late: None,
             gateways: Vec::new(),
             spare_witnesses: Vec::new(),
             forgotten_gateways: Vec::new(),
@@ -170,7 +173,7 @@ impl Local {
     }
 
     pub fn suspects(&self, node: NodeId) -> bool {
-        self.suspected.contains(&node)
+        self.suspected.contains(&node) || self.late == Some((node, true))
     }
 
     /// The desired placement, unless the membership was made for a later one.

@@ -81,13 +81,19 @@ impl Replica {
             }
             Input::Linked(node) => self.repeat_hello(now, node),
             Input::Suspected(node) => {
-                if !self.local.suspects(node) {
+                if !self.local.suspected.contains(&node) {
                     self.local.suspected.push(node);
                 }
                 self.regroup.forget(node);
                 self.abort_copy_from(node);
             }
+            Input::Late(node) => {
+                if self.part.following().is_some_and(|it| it.confirmed && it.leader.node == node) {
+                    self.local.late = Some((node, false));
+                }
+            }
             Input::Alive(node) | Input::Busy(node) => {
+                self.local.late.take_if(|(late, _)| *late == node);
                 self.local.busy.extend(matches!(input, Input::Busy(_)).then_some(node));
                 self.local.suspected.retain(|suspect| *suspect != node);
                 self.check_on(node);
@@ -335,6 +341,7 @@ impl Replica {
         if node == self.local.config.node || from.id == self.local.config.id {
             return;
         }
+        self.local.late.iter_mut().for_each(|(late, counts)| *counts &= *late != node);
         if message.to.is_some_and(|to| to != self.local.config.id) {
             return self.answer_for_predecessor(now, node);
         }

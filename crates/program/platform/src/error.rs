@@ -14,6 +14,8 @@ pub enum Error {
     Killed,
     #[error("one of the sandbox's host processes has stopped answering")]
     Unresponsive,
+    #[error("the sandbox's host processes stand still")]
+    Frozen,
     #[error("the program has damaged its sandbox: {0}")]
     Corrupt(&'static str),
 }

@@ -111,6 +111,7 @@ impl Platform {
             let now = host_clock();
             if now >= *next_glance.get_or_insert(now + GLANCE.as_nanos() as u64) {
                 (glances, next_glance) = (glances + 1, None);
+                self.require_motion()?;
                 if glances == MAX_GLANCES {
                     return Err(Error::Unresponsive);
                 }
@@ -172,6 +173,7 @@ impl Platform {
     }
 
     pub(crate) fn hear(&mut self, heard: Notification) -> Result<()> {
+        self.stillness.glances = 0;
         match self.controls.get(&heard.thread) {
             Some(&id) => self.hear_control(id, &heard),
             None if heard.address == LABELS.asked => self.hear_request(&heard),

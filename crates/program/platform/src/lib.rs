@@ -34,6 +34,7 @@ mod platform;
 mod priority;
 mod private;
 mod shared;
+mod stillness;
 mod stub;
 mod template;
 mod tracking;

@@ -23,6 +23,7 @@ use crate::listener::{HostCall, Listener, Notification, Ticket};
 use crate::loader::{EntryPoints, Executable};
 use crate::memory::LentFile;
 use crate::shared::SharedMemory;
+use crate::stillness::Stillness;
 use crate::template::{self, Plan};
 use crate::tracking::{Tracker, Tracking};
 use crate::userfault::{self, Userfault};
@@ -79,6 +80,7 @@ pub struct Platform {
     pub(crate) gathering: Gathering,
     pub(crate) allowance: Allowance,
     pub(crate) tracking: Tracking,
+    pub(crate) stillness: Stillness,
     /// What the program is told of its processor.
     pub features: CpuFeatures,
     pub(crate) traps_cpuid: bool,
@@ -128,6 +130,7 @@ impl Platform {
             tracking,
             features,
             traps_cpuid,
+            stillness: Stillness::default(),
             wrecked: None,
             _proof_of_logging,
         };

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
 use image::PAGE;
-use platform::{Core, Deadline, FAULTS_IN_A_TICK, GLANCE, MAX_GLANCES, Status, Woken};
+use platform::{Core, Deadline, FAULTS_IN_A_TICK, GLANCE, MAX_GLANCES, Platform, Status, Woken};
 use runtime::protocol::{HOLD, LOOK, Mail, Saving};
 use state::Moment;
 
@@ -87,11 +87,12 @@ impl Watch {
     }
 
     /// Fails once the kernel has been seen for too long to owe us something.
-    fn look(&mut self, now: Moment, owes: bool) -> Result<(), Error> {
+    fn look(&mut self, now: Moment, owes: bool, platform: &mut Platform) -> Result<(), Error> {
         if !owes {
             self.note_progress();
         } else if now >= self.next_glance {
             (self.glances, self.next_glance) = (self.glances + 1, now + GLANCE);
+            platform.require_motion()?;
         }
         if self.glances >= MAX_GLANCES { Err(platform::Error::Unresponsive.into()) } else { Ok(()) }
     }
@@ -163,6 +164,11 @@ impl Sandbox {
     /// While the machine is, woken threads wait for the carrier that serves their process, and get no other.
     pub fn set_short_of_cores(&mut self, is_short: bool) {
         self.memory.platform.status().to_kernel.is_short_of_cores.store(is_short.into(), Relaxed);
+    }
+
+    /// See [`Platform::fail_if_frozen`].
+    pub fn fail_if_frozen(&mut self) {
+        self.memory.platform.fail_if_frozen();
     }
 
     /// Whether every thread is waiting for something.
@@ -290,7 +296,7 @@ impl Sandbox {
         (self.watch.next_kick, self.watch.has_kicked_for_hold) = (now + TICK, false);
         let owes =
             self.is_stopping && !self.is_ready_for_cut() || self.mailbox.holds_up_cut(&self.memory.platform);
-        self.watch.look(now, owes)?;
+        self.watch.look(now, owes, &mut self.memory.platform)?;
         if if self.is_stopping {
             !self.is_ready_for_cut()
         } else {
@@ -332,7 +338,7 @@ impl Sandbox {
             watch.next_repeat = now + TICK;
         }
 
-        watch.look(now, is_held || was_told || holds_up_cut)
+        watch.look(now, is_held || was_told || holds_up_cut, &mut self.memory.platform)
     }
 
     fn news(&mut self) -> Option<Attention> {

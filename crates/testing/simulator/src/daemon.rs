@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use detector::settings::heartbeats::INTERVAL;
-use detector::{Detector, Duty, Health, Heartbeat, Incarnation, Sample, ThreadState, Verdict, Watchdog};
+use detector::settings::pulses::{IN_AN_INTERVAL, PULSE};
+use detector::{
+    Activity, Detector, Duty, Health, Heartbeat, Incarnation, Sample, Slowdown, ThreadState, Verdict,
+    Watchdog,
+};
 use rand::Rng;
 use replica::Input;
 use state::Moment;
@@ -18,21 +22,32 @@ pub const TICK: Duration = INTERVAL.saturating_add(Duration::from_micros(300));
 pub struct Daemon {
     detector: Detector,
     watchdog: Watchdog,
-    /// With their true times of arrival, and their senders.
-    inbox: Vec<(Moment, usize, Heartbeat)>,
+    /// With their true times of arrival, and their senders. Without a heartbeat it is a pulse.
+    inbox: Vec<(Moment, usize, Option<Heartbeat>)>,
     pub verdicts: [Option<Verdict>; MACHINES],
     /// As the process last reported.
     pub has_primary: bool,
     /// What the process's main thread does while it answers nobody.
     pub hang: Option<ThreadState>,
+    /// Whether it gets no core when it is runnable.
+    pub is_starved: bool,
     /// A verdict that is to be given again, after a false alarm.
     pub is_misinformed: [bool; MACHINES],
 }
 
 impl Default for Daemon {
     fn default() -> Self {
-        let (watchdog, inbox, verdicts, has_primary, hang, is_misinformed) = Default::default();
-        Self { detector: Detector::new(1200), watchdog, inbox, verdicts, has_primary, hang, is_misinformed }
+        let (watchdog, inbox, verdicts, has_primary, hang, is_starved, is_misinformed) = Default::default();
+        Self {
+            detector: Detector::new(1200),
+            watchdog,
+            inbox,
+            verdicts,
+            has_primary,
+            hang,
+            is_starved,
+            is_misinformed,
+        }
     }
 }
 
@@ -40,6 +55,7 @@ pub fn input(node: NodeId, verdict: Verdict) -> Input {
     match verdict {
         Verdict::Alive(_) => Input::Alive(node),
         Verdict::Busy(_) => Input::Busy(node),
+        Verdict::Late(_) => Input::Late(node),
         Verdict::Suspected => Input::Suspected(node),
         Verdict::Gone(_) => Input::Gone(node),
     }
@@ -52,11 +68,27 @@ impl World {
         machine.is_on && (self.backlogs[index].is_none() || machine.daemon.hang.is_some())
     }
 
+    /// Counts a turn of the daemons, and gives the time until their next.
+    pub fn count_daemons_turn(&mut self) -> Duration {
+        let pulses = if self.setup.activity == Activity::Brisk { 1 } else { IN_AN_INTERVAL };
+        self.pulses_since_tick = (self.pulses_since_tick + pulses) % IN_AN_INTERVAL;
+        TICK * pulses / IN_AN_INTERVAL
+    }
+
     pub fn tick_daemons(&mut self) {
         for index in (0..MACHINES).filter(|index| self.is_awake(*index)).collect::<Vec<_>>() {
             self.watch_process(index);
             self.hear_heartbeats(index);
-            self.beat(index, Detector::tick);
+            if self.pulses_since_tick == 0 {
+                self.beat(index, Detector::tick);
+            } else {
+                self.machines[index]
+                    .daemon
+                    .detector
+                    .pulse()
+                    .into_iter()
+                    .for_each(|to| self.send_beat(index, to, None));
+            }
             self.pass_verdicts(index);
         }
     }
@@ -79,7 +111,13 @@ impl World {
     fn watch_process(&mut self, index: usize) {
         let machine = &mut self.machines[index];
         let (now, daemon) = (machine.clock.read(self.now), &mut machine.daemon);
-        let has_run = |state| if state == ThreadState::Runnable { now - Moment(0) } else { Duration::ZERO };
+        let has_run = |state| {
+            if state == ThreadState::Runnable && !daemon.is_starved {
+                now - Moment(0)
+            } else {
+                Duration::ZERO
+            }
+        };
         let duty =
             daemon.watchdog.advance(now, daemon.hang.map(|state| Sample { state, has_run: has_run(state) }));
         if daemon.hang.is_none() && daemon.watchdog.owes_answer() {
@@ -93,7 +131,10 @@ impl World {
         let machine = &mut self.machines[index];
         machine.daemon.inbox.sort_by_key(|(arrival, ..)| *arrival);
         for (arrival, from, heartbeat) in machine.daemon.inbox.extract_if(.., |(at, ..)| *at <= self.now) {
-            machine.daemon.detector.hear(nodes[from], Some(machine.clock.read(arrival)), heartbeat);
+            match heartbeat {
+                Some(it) => machine.daemon.detector.hear(nodes[from], Some(machine.clock.read(arrival)), it),
+                None => machine.daemon.detector.hear_pulse(nodes[from]),
+            }
         }
     }
 
@@ -101,19 +142,24 @@ impl World {
         let nodes = self.machines.each_ref().map(|machine| machine.node);
         let machine = &mut self.machines[index];
         let (now, daemon) = (machine.clock.read(self.now), &mut machine.daemon);
-        let health = |verdict| Health { verdict, primary: daemon.has_primary, quiet: false };
+        let (activity, shortage) = (self.setup.activity, daemon.watchdog.shortage());
+        let health = |verdict| Health { verdict, primary: daemon.has_primary, activity, shortage };
         let others = nodes.iter().copied().filter(|node| *node != machine.node);
         daemon.detector.host(self.service, daemon.watchdog.verdict(now).map(health), others);
+        if daemon.detector.wants_trial() && !daemon.is_starved {
+            daemon.detector.note_trial(now, Slowdown::of([(PULSE, PULSE)]));
+        }
         for (node, heartbeat) in make(&mut daemon.detector, now, false) {
-            let (to, weather) = (self.index_of(node).expect("it is a machine"), self.network.weather);
-            if self.machines[to].is_on
-                && !self.network.cut[index][to]
-                && !self.random.random_bool(weather.loss)
-            {
-                let is_late = self.random.random_bool(weather.lateness);
-                let arrival = self.now + self.setup.latency + self.up_to(weather.delay * u32::from(is_late));
-                self.machines[to].daemon.inbox.push((arrival, index, heartbeat));
-            }
+            self.send_beat(index, node, Some(heartbeat));
+        }
+    }
+
+    fn send_beat(&mut self, from: usize, node: NodeId, heartbeat: Option<Heartbeat>) {
+        let (to, weather) = (self.index_of(node).expect("it is a machine"), self.network.weather);
+        if self.machines[to].is_on && !self.network.cut[from][to] && !self.random.random_bool(weather.loss) {
+            let is_late = self.random.random_bool(weather.lateness);
+            let arrival = self.now + self.setup.latency + self.up_to(weather.delay * u32::from(is_late));
+            self.machines[to].daemon.inbox.push((arrival, from, heartbeat));
         }
     }
 

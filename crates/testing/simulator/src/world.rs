@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Arguments, Debug};
 use std::time::Duration;
 
+use detector::Activity;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -51,10 +52,12 @@ pub struct Setup {
     pub sync_time: Duration,
     pub copy_time: Duration,
     pub think_time: Duration,
+    /// What the daemons make of their primaries.
+    pub activity: Activity,
 }
 
 impl Setup {
-    fn draw(random: &mut StdRng) -> Self {
+    fn draw(seed: u64, random: &mut StdRng) -> Self {
         let mut pick = |choices: &[u64]| *choices.choose(random).expect("there are choices");
         Self {
             durability: if pick(&[0, 1]) == 0 { Durability::Disk } else { Durability::Memory },
@@ -73,6 +76,7 @@ impl Setup {
             sync_time: Duration::from_micros(pick(&[500, 5_000])),
             copy_time: Duration::from_millis(pick(&[20, 600])),
             think_time: Duration::from_millis(pick(&[40, 100, 300])),
+            activity: if seed.is_multiple_of(2) { Activity::Usual } else { Activity::Brisk },
         }
     }
 }
@@ -194,6 +198,7 @@ pub struct World {
     /// When a gateway last started or took up a new service, unless all have since had time to become witnesses.
     pub gateway_started: Option<Moment>,
     pub lost_memory: bool,
+    pub pulses_since_tick: u32,
     pub lost_a_gateway: bool,
 
     pub oracle: Oracle,
@@ -205,7 +210,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let setup = Setup::draw(&mut random);
+        let setup = Setup::draw(seed, &mut random);
         let setup = if options.mix == Mix::SlowSyncs { setup.with_slow_syncs(&mut random) } else { setup };
         let mut world = Self {
             options,
@@ -242,6 +247,7 @@ impl World {
             calm_at: Moment::default(),
             gateway_started: None,
             lost_memory: false,
+            pulses_since_tick: 0,
             lost_a_gateway: false,
             oracle: Oracle::new(setup.durability, options.replicas),
             heeds_oracle: !options.garble,
@@ -322,7 +328,8 @@ impl World {
             Event::ClientTurn(client) => self.client_turn(client),
             Event::Heartbeats => {
                 self.tick_groups();
-                self.after(daemon::TICK, Event::Heartbeats);
+                let pause = self.count_daemons_turn();
+                self.after(pause, Event::Heartbeats);
             }
             Event::Placement(host) => self.learn_placement(host),
             Event::Review => {

@@ -170,7 +170,7 @@ fn deafen_connections(cluster: &TestCluster, machine: Machine, peer: Machine) {
     nft(cluster, machine, &format!("add table ip deaf; {set}; {chain}"));
 }
 
-fn nft(cluster: &TestCluster, machine: Machine, script: &str) -> String {
+pub fn nft(cluster: &TestCluster, machine: Machine, script: &str) -> String {
     let run = || Ok(Command::new("nft").arg(script).output()?);
     let output = cluster.lab.network(machine).unwrap().within(run).unwrap();
     assert!(output.status.success(), "{output:?}");

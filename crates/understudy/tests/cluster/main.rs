@@ -51,6 +51,7 @@ mod security;
 mod shipped;
 mod shortages;
 mod sizes;
+mod slow_machines;
 mod strays;
 mod subscribers;
 mod system_files;

@@ -1,5 +1,6 @@
 //! The node's UDP port. Nodes that share a service send each other heartbeats here: one datagram says how
-//! all their shared replicas are. Gateways write here until they have learned a replica's own port.
+//! all their shared replicas are, and a single byte is a pulse.
+//! Gateways write here until they have learned a replica's own port.
 //!
 //! It has its own thread, which runs in real time, so that a machine that is only busy never falls silent.
 //! That thread waits for no lock and writes no log: whoever it waited for might itself be waiting for a core.
@@ -11,7 +12,8 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use detector::settings::heartbeats::INTERVAL;
+use detector::settings::heartbeats::{INTERVAL, LARGE};
+use detector::settings::pulses::{IN_AN_INTERVAL, PULSE};
 use detector::{Cause, Detector, Health, Heartbeat, Peer, Verdict};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
 use rustix::time::{ClockId, clock_gettime};
@@ -20,8 +22,12 @@ use wire::traffic::Inbound;
 use wire::{NodeId, Role, tunnel};
 
 use super::Daemon;
+use super::core_trials::CoreTrials;
 use super::hosted::{Hosted, Status};
 use crate::ReplicaRole;
+
+/// An empty one would be the tunnel's own probe.
+const PULSE_MESSAGE: &[u8] = &[0];
 
 /// Lets other threads have news sent before the next tick.
 pub(super) struct EarlyTick(OwnedFd);
@@ -48,6 +54,7 @@ struct HeartbeatLoop {
     daemon: Arc<Daemon>,
     socket: tunnel::Socket,
     detector: Detector,
+    trials: CoreTrials,
     /// Of the nodes that have shared a service with this one. Where services differ, each has its way, so that an
     /// old placement of one can't cut off the heartbeats of another.
     addresses: BTreeMap<NodeId, BTreeSet<SocketAddr>>,
@@ -73,6 +80,7 @@ pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
         daemon: daemon.clone(),
         socket,
         detector: Detector::new(tunnel::MAX_MESSAGE),
+        trials: CoreTrials::start()?,
         addresses: BTreeMap::new(),
         listened: uptime(),
     };
@@ -112,21 +120,42 @@ impl HeartbeatLoop {
         come_first();
         self.beat(Detector::tick);
         loop {
-            let next_tick = Instant::now() + INTERVAL;
-            // Datagrams gather until then: waking for one costs far more than reading it.
-            while Instant::now() < next_tick {
-                if self.daemon.early_tick.wait(next_tick) {
-                    self.beat(Detector::news);
-                }
-            }
-            let woken = Instant::now();
-            self.listen();
-            self.beat(Detector::tick);
-            self.pass_verdicts();
-            if next_tick.elapsed() > INTERVAL {
-                let _ = self.findings.send(Finding::LateTick(woken - next_tick, woken.elapsed()));
+            let pulses = if self.detector.has_pulses() { IN_AN_INTERVAL - 1 } else { 0 };
+            (0..pulses).for_each(|_| self.after(PULSE, Self::pulse));
+            self.after(INTERVAL - PULSE * pulses, Self::tick);
+        }
+    }
+
+    fn after(&mut self, span: Duration, send: fn(&mut Self)) {
+        let due = Instant::now() + span;
+        // Datagrams gather until then: waking for one costs far more than reading it.
+        while Instant::now() < due {
+            if self.daemon.early_tick.wait(due) {
+                self.beat(Detector::news);
             }
         }
+        let woken = Instant::now();
+        self.listen();
+        send(self);
+        self.pass_verdicts();
+        if due.elapsed() > INTERVAL {
+            let _ = self.findings.send(Finding::LateTick(woken - due, woken.elapsed()));
+        }
+    }
+
+    fn tick(&mut self) {
+        if let Some(slowdown) = self.trials.poll(Instant::now(), || self.detector.wants_trial()) {
+            self.detector.note_trial(uptime(), slowdown);
+        }
+        self.beat(Detector::tick);
+    }
+
+    fn pulse(&mut self) {
+        let now = Instant::now();
+        for node in self.detector.pulse() {
+            self.addresses[&node].iter().for_each(|address| self.socket.send(now, *address, PULSE_MESSAGE));
+        }
+        self.socket.flush();
     }
 
     /// For what is locked, the next beat is soon enough.
@@ -162,7 +191,8 @@ impl HeartbeatLoop {
         self.look_at_replicas();
         let now = Instant::now();
         for (node, heartbeat) in make(&mut self.detector, uptime(), self.daemon.uplink.is_full(now)) {
-            let message = postcard::to_stdvec(&heartbeat).expect("plain data serializes");
+            let mut message = postcard::to_stdvec(&heartbeat).expect("plain data serializes");
+            message.resize(message.len().max(if heartbeat.is_large { LARGE } else { 0 }), 0);
             self.addresses[&node].iter().for_each(|address| self.socket.send(now, *address, &message));
         }
         self.socket.flush();
@@ -210,7 +240,10 @@ fn dispatch(
     message: &[u8],
 ) -> Option<()> {
     if let Some(node) = sender.identity.node() {
-        detector.hear(node, arrived, postcard::from_bytes(message).ok()?);
+        match message {
+            PULSE_MESSAGE => detector.hear_pulse(node),
+            _ => detector.hear(node, arrived, postcard::from_bytes(message).ok()?),
+        }
     } else {
         let (gateway, service) = (sender.identity.gateway()?, Inbound::decode(message)?.service);
         // If a lock is taken, this is a lost datagram, which the gateway sends again.
@@ -231,5 +264,5 @@ fn dispatch(
 
 fn health(now: Moment, status: &Status) -> Option<Health> {
     let (verdict, primary) = (status.watchdog.verdict(now)?, status.report.role == ReplicaRole::Primary);
-    Some(Health { verdict, primary, quiet: status.is_quiet })
+    Some(Health { verdict, primary, activity: status.activity, shortage: status.watchdog.shortage() })
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use detector::Watchdog;
+use detector::{Activity, Watchdog};
 use hosting::channel::{Answer, Channel, Incarnation, Order, Question, Verdict};
 use hosting::folder::{self, Folder};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -39,8 +39,9 @@ pub(super) struct Status {
     pub report: Report,
     pub salvage: Option<super::recovery::Appraisal>,
     pub counters: Counters,
-    /// Whether it is a primary that can be watched less closely.
-    pub is_quiet: bool,
+    pub activity: Activity,
+    /// Whether it had cut an epoch between its last two answers.
+    pub is_in_use: bool,
     /// The latest verdict on each peer, for a process that starts later.
     pub peers: BTreeMap<NodeId, Verdict>,
     pub watchdog: Watchdog,
@@ -93,7 +94,8 @@ impl Hosted {
             report: Report { service: assignment.service, ..Report::default() },
             salvage: None,
             counters: Counters::default(),
-            is_quiet: false,
+            activity: Activity::default(),
+            is_in_use: false,
             peers: BTreeMap::new(),
             watchdog: Watchdog::default(),
             ended: false,

@@ -12,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use detector::{Duty, Health};
+use detector::{Activity, Duty, Usage};
 use hosting::blob_requests;
 use hosting::channel::{Channel, Copying, Incarnation, Notice, Order};
 use hosting::marker::Lent;
@@ -22,6 +22,7 @@ use model::bounds::Bounded;
 use rustix::process::{Pid, PidfdFlags};
 
 use super::Daemon;
+use super::core_usage::CoreUsage;
 use super::heartbeat::uptime;
 use super::hosted::{Hosted, Line, Process};
 use super::jailer::Cell;
@@ -126,6 +127,7 @@ impl Keeper {
             return Ok(());
         }
         let (channel, mut allowance, mut cuts) = (&line.channel, COSTLY_NOTICES, 0u64);
+        let mut cores = CoreUsage::default();
         // It reads an older one from the disk, if that has refused the latest.
         self.hosted.reload();
         loop {
@@ -133,6 +135,7 @@ impl Keeper {
             if !channel.wait(deadline.map_or(Duration::MAX, |deadline| deadline - uptime())) {
                 let (intent, spec) = self.hosted.status().wanted.clone();
                 self.daemon.jailer.follow_spec(cell, &intent, &spec)?;
+                self.count_waits(child, &mut cores, spec.millicores);
                 self.check_on(child)?;
                 continue;
             }
@@ -164,10 +167,27 @@ impl Keeper {
     fn note_answer(&self, notice: &Notice) {
         let status = &mut *self.hosted.status();
         let report = if let Notice::Report(report) = notice { report } else { &status.report };
-        let is_urgent = report.role == ReplicaRole::Primary && !status.is_quiet;
+        let is_urgent = report.role == ReplicaRole::Primary && status.activity != Activity::Quiet;
         if let Some(process) = &status.process {
             status.watchdog.note_answer(uptime(), process.incarnation, is_urgent);
         }
+    }
+
+    fn count_waits(&self, child: &Child, cores: &mut CoreUsage, millicores: Option<u32>) {
+        let status = self.hosted.status();
+        let has_clients =
+            status.report.role == ReplicaRole::Primary && (status.is_in_use || status.watchdog.owes_answer());
+        // One that is short of cores may cut no epoch for a while.
+        let was_short = status.watchdog.shortage() != detector::Shortage::None;
+        drop(status);
+        let usage = match has_clients || was_short {
+            true => cores.take(Pid::from_child(child), millicores),
+            false => {
+                *cores = CoreUsage::default();
+                Some(Usage::default())
+            }
+        };
+        usage.into_iter().for_each(|usage| self.hosted.status().watchdog.usage = usage);
     }
 
     fn check_on(&self, child: &Child) -> Result<()> {
@@ -292,8 +312,9 @@ impl Keeper {
         let mut status = self.hosted.status();
         let epochs = counters.epochs.saturating_sub(status.counters.epochs) as f64;
         let seconds = counters.age.saturating_sub(status.counters.age).as_secs_f64();
-        status.is_quiet =
-            status.report.role == ReplicaRole::Primary && Health::is_quiet(replicas, epochs / seconds);
+        let is_primary = status.report.role == ReplicaRole::Primary;
+        status.activity = if is_primary { Activity::of(replicas, epochs / seconds) } else { Activity::Usual };
+        status.is_in_use = epochs > 0.0;
         status.counters = counters;
     }
 

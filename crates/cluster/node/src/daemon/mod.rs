@@ -3,6 +3,8 @@
 
 mod blobs;
 mod changing;
+mod core_trials;
+mod core_usage;
 mod heartbeat;
 mod hosted;
 mod idle_cores;

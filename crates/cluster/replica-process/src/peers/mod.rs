@@ -99,6 +99,7 @@ impl Peers {
         match verdict {
             Verdict::Alive(_) => replica.tell(Input::Alive(node)),
             Verdict::Busy(_) => replica.tell(Input::Busy(node)),
+            Verdict::Late(_) => replica.tell(Input::Late(node)),
             Verdict::Suspected => replica.tell(Input::Suspected(node)),
             // Its successor has been quicker than the news.
             Verdict::Gone(incarnation)

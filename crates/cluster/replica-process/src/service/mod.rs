@@ -160,6 +160,7 @@ impl Service {
         };
         if let Some(sandbox) = program.sandbox() {
             sandbox.prepare_large_files(prepare_large_file);
+            sandbox.fail_if_frozen();
             self.suspect.take_culprit(now).into_iter().for_each(|space| sandbox.quarantine(space));
         }
         program.arrive_on(self.node);

@@ -148,6 +148,9 @@ impl Primary {
     pub fn propose(&mut self, local: &mut Local, epoch: Epoch) {
         assert!(self.running, "only a promoted replica has epochs");
         self.has_epochs = true;
+        if self.succession.is_near() {
+            self.feeds.iter_mut().for_each(Feed::probe_soon);
+        }
         let kind = match epoch {
             // With durability `memory`, only an epoch's author goes on from it.
             Epoch { is_reported: true, .. } if local.config.durability == Durability::Disk => {
@@ -417,7 +420,7 @@ impl Primary {
         let can_give = |feed: &&Feed| feed.is_current() && feed.is_prompt && feed.committed >= base.index;
         let source = self.feeds.iter().find(can_give).map_or(local.config.node, |feed| feed.node);
         let hurry = !self.running
-            || self.succession.is_under_way()
+            || self.succession.is_near()
             || local.membership().is_joint()
             || self.witnesses.is_needed();
         if now >= self.next_evidence {

@@ -13,12 +13,15 @@ use wire::NodeId;
 
 use super::Primary;
 use super::feed::Feed;
+use crate::APPLIED_AT_ONCE;
 use crate::entry::Kind;
 use crate::local::Local;
 use crate::membership::{Member, Membership};
 
 const SMALLEST_GROUP: usize = 3;
-/// How long epochs may be refused while a successor takes the last of them.
+/// How long a successor may take to bring its image up to date, while clients are still served.
+const LONGEST_NOTICE: Duration = Duration::from_millis(50);
+/// How long epochs may then be refused while a successor takes the last of them.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(200);
 /// A primary that must leave doubles that after every second failure, so that slow successors will do too.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 2;
@@ -31,6 +34,8 @@ const TO_TRY_DISKS: Duration = OVERDUE.saturating_mul(2);
 
 #[derive(Default)]
 pub(super) struct Succession {
+    /// Before a handover: the entry that the successor should have applied by then, and when it begins anyway.
+    notice: Option<(u64, Moment)>,
     under_way: Option<(Member, Moment)>,
     not_before: Moment,
     failures: u32,
@@ -40,12 +45,17 @@ impl Succession {
     pub fn is_under_way(&self) -> bool {
         self.under_way.is_some()
     }
+
+    /// If so, no backup should put anything off.
+    pub fn is_near(&self) -> bool {
+        self.notice.is_some() || self.is_under_way()
+    }
 }
 
 impl Primary {
     /// Takes the next step. Returns a successor that has every entry, once all are committed.
     pub(super) fn reconcile(&mut self, now: Moment, local: &mut Local) -> Option<Member> {
-        let is_caretaker = self.is_caretaker();
+        let (is_caretaker, notice) = (self.is_caretaker(), self.succession.notice.take());
         if !self.is_established(local) || local.log().membership_index() > local.consensus.committed() {
             return None;
         }
@@ -71,6 +81,13 @@ impl Primary {
 
         let (successor, not_before) = self.choose_successor(now, local)?;
         if local.is_due(now, not_before.max(self.succession.not_before)) {
+            let applied = self.feed(successor.id).map_or(0, |feed| feed.committed);
+            let (goal, ends) = notice.unwrap_or((local.log().last().index + 1, now + LONGEST_NOTICE));
+            let has_batch = notice.is_some() || applied + APPLIED_AT_ONCE < local.consensus.committed();
+            if has_batch && applied < goal && !local.is_due(now, ends) {
+                self.succession.notice = Some((goal, ends));
+                return None;
+            }
             let doublings = if self.must_leave(now, local) { self.succession.failures / 2 } else { 0 };
             let timeout = HANDOVER_TIMEOUT * (1 << doublings.min(MAX_TIMEOUT_DOUBLINGS));
             self.succession.under_way = Some((successor, now + timeout));
@@ -179,7 +196,7 @@ impl Primary {
             let failures = self.succession.failures;
             let doublings = if self.must_leave(now, local) { 0 } else { failures.min(MAX_DOUBLINGS) };
             let not_before = now + STEADY * (1 << doublings);
-            self.succession = Succession { under_way: None, not_before, failures: failures + 1 };
+            self.succession = Succession { not_before, failures: failures + 1, ..Succession::default() };
             local.wake_at(self.succession.not_before);
             return None;
         }

@@ -4,12 +4,10 @@ use std::time::Duration;
 
 use wire::traffic::SHORTEST_LEASE;
 
-use super::{SECOND, prepared_worlds};
+use super::{SECOND, STEP, prepared_worlds};
 use crate::faults::{Damage, Fault};
 use crate::machine::MACHINES;
 use crate::world::World;
-
-const STEP: Duration = Duration::from_millis(1);
 
 /// From the loss of the primary's process, which is noticed at once, to the first release of the next term.
 fn failovers_after(prepare: fn(&mut World)) -> Vec<Duration> {
@@ -18,13 +16,7 @@ fn failovers_after(prepare: fn(&mut World)) -> Vec<Duration> {
         world.await_protection().unwrap();
         world.run_for(2 * SECOND).unwrap();
         prepare(&mut world);
-        let (began, term) = (world.now, world.oracle.releasing);
-        world.strike(world.primary().map(Fault::KillProcess));
-        while world.oracle.releasing == term {
-            assert!(world.now < began + 3 * SECOND);
-            world.run_for(STEP).unwrap();
-        }
-        world.now - began
+        world.time_failover(Fault::KillProcess(world.primary().unwrap()))
     };
     prepared_worlds(|world| world.setup.think_time = 5 * STEP, Fault::PowerCut(2)).map(time).collect()
 }

@@ -1,5 +1,6 @@
 //! The rare orders of events that the witness is for, played on purpose. The oracle watches them as it does a storm.
 
+mod detection;
 mod leases;
 mod recoveries;
 mod witnesses;
@@ -22,6 +23,7 @@ use crate::world::{Event, FIRST_ID, World};
 use crate::{Failure, Mix, Options};
 
 const SECOND: Duration = Duration::from_secs(1);
+const STEP: Duration = Duration::from_millis(1);
 
 /// Plays it in several setups, with the primary, a backup, and another backup that has been off for a moment.
 /// The disks were backed up after it went off.
@@ -61,6 +63,17 @@ fn leave_one_gateway_out(world: &mut World) {
 }
 
 impl World {
+    /// Until the first release of the next term.
+    fn time_failover(&mut self, fault: Fault) -> Duration {
+        let (began, term) = (self.now, self.oracle.releasing);
+        self.strike([fault]);
+        while self.oracle.releasing == term {
+            assert!(self.now < began + 3 * SECOND);
+            self.run_for(STEP).unwrap();
+        }
+        self.now - began
+    }
+
     pub fn boot_and_wait(&mut self, machines: &[usize]) {
         machines.iter().for_each(|index| self.repair(Damage::Down(*index)));
         self.run_for(5 * SECOND).unwrap();

@@ -1,0 +1,62 @@
+//! How soon a primary that is silent or starved is replaced, and that one which only seems so is not.
+
+use std::time::Duration;
+
+use detector::{Activity, ThreadState};
+
+use super::{SECOND, STEP, prepared_worlds};
+use crate::faults::{Damage, Fault};
+use crate::world::World;
+
+/// Each with its primary.
+fn brisk_worlds() -> impl Iterator<Item = (World, usize)> {
+    let prepare =
+        |world: &mut World| (world.setup.think_time, world.setup.activity) = (5 * STEP, Activity::Brisk);
+    prepared_worlds(prepare, Fault::PowerCut(2)).map(|mut world| {
+        world.repair(Damage::Down(2));
+        world.await_protection().unwrap();
+        world.run_for(3 * SECOND).unwrap();
+        let primary = world.primary().unwrap();
+        (world, primary)
+    })
+}
+
+#[test]
+fn a_brisk_primary_that_loses_power_or_is_paused_is_replaced_within_120_ms() {
+    for fault in [Fault::PowerCut, Fault::Pause] {
+        let times =
+            Vec::from_iter(brisk_worlds().map(|(mut world, primary)| world.time_failover(fault(primary))));
+        assert!(times.iter().all(|it| *it < 120 * STEP), "{times:?}");
+    }
+}
+
+#[test]
+fn a_primary_that_is_late_with_its_pulses_and_not_with_its_epochs_stays() {
+    for (mut world, primary) in brisk_worlds() {
+        let (term, node) = (world.oracle.releasing, world.machines[primary].node);
+        for backup in (0..3).filter(|it| *it != primary) {
+            let late = crate::machine::Happening::Input(replica::Input::Late(node));
+            world.happen_after(Duration::ZERO, backup, late);
+        }
+        world.run_for(2 * SECOND).unwrap();
+        assert_eq!(world.oracle.releasing, term);
+    }
+}
+
+#[test]
+fn a_primary_that_gets_no_core_is_replaced_unless_no_machine_has_any() {
+    for (mut world, primary) in brisk_worlds() {
+        world.machines.iter_mut().for_each(|machine| machine.daemon.is_starved = true);
+        let term = world.oracle.releasing;
+        let hang = world.strike([Fault::Hang(primary, ThreadState::Runnable)]);
+        world.run_for(5 * SECOND).unwrap();
+        hang.into_iter().for_each(|it| world.repair(it));
+        world.run_for(2 * SECOND).unwrap();
+        assert_eq!(world.oracle.releasing, term);
+
+        (0..)
+            .zip(&mut world.machines)
+            .for_each(|(index, machine)| machine.daemon.is_starved = index == primary);
+        assert!(world.time_failover(Fault::Hang(primary, ThreadState::Runnable)) < 5 * SECOND / 2);
+    }
+}

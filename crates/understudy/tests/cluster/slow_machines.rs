@@ -1,0 +1,81 @@
+//! A primary's machine stays alive, and keeps its clients waiting.
+
+use std::process::{Child, Command};
+
+use control::health::State;
+use hosting::family;
+use lab::dev::{Layout, Machine};
+use lab::load::Plan;
+use rustix::process::{Signal, kill_process};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use wire::NodeId;
+
+use crate::harness::{TestCluster, assert_unharmed, await_flow, await_value, light_load, machine};
+use crate::lagging::nft;
+
+/// The fault lasts for as long as what `strike` returns.
+fn is_left_in_time<T>(rate: u32, strike: impl FnOnce(&TestCluster, NodeId) -> T) {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let target = cluster.run_dispatch("jobs", "", "--heap 4M --mode workers");
+    let load = cluster.load(&[target], Plan { rate, ..light_load() });
+    await_flow(&load, 1);
+    let before = cluster.await_state("jobs", State::Protected).primary;
+    let _fault = strike(&cluster, before.unwrap());
+    await_value(|| cluster.status("jobs").primary, |now| now.is_some() && *now != before);
+    await_flow(&load, 1);
+    assert_unharmed(load);
+}
+
+#[test]
+fn a_primary_whose_programs_processes_are_stopped_is_replaced() {
+    is_left_in_time(200, |cluster, node| {
+        let processes = cluster.program_processes("jobs", node);
+        processes.into_iter().for_each(|process| kill_process(process, Signal::STOP).unwrap());
+    });
+}
+
+#[test]
+fn a_primary_whose_large_packets_are_lost_is_replaced() {
+    is_left_in_time(200, |cluster, node| {
+        let rule = format!(
+            "type filter hook input priority 0;\nip saddr {} meta length > 1000 drop",
+            machine(node).address()
+        );
+        for other in (1..=3).map(Machine::Node).filter(|other| *other != machine(node)) {
+            nft(cluster, other, &format!("table ip large {{\nchain input {{\n{rule}\n}}\n}}"));
+        }
+    });
+}
+
+#[test]
+fn a_primary_that_shares_its_only_core_with_twenty_busy_loops_is_replaced() {
+    is_left_in_time(1000, |cluster, node| {
+        let (core, mut crowded, mut rest) = (sched_getcpu(), CpuSet::new(), sched_getaffinity(None).unwrap());
+        crowded.set(core);
+        rest.unset(core);
+        for each in (1..=3).map(Machine::Node) {
+            let members = cluster.processes(each, "understudy").into_iter().flat_map(family::members);
+            for thread in members.flat_map(|member| member.threads) {
+                // It may have ended.
+                let _ = sched_setaffinity(Some(thread), if each == machine(node) { &crowded } else { &rest });
+            }
+        }
+        [(); 20].map(|()| BusyLoop::on(core))
+    });
+}
+
+struct BusyLoop(Child);
+
+impl BusyLoop {
+    /// In a session of its own, since Linux may share out time by session first.
+    fn on(core: usize) -> Self {
+        let words = ["taskset", "-c", &core.to_string(), "sh", "-c", "while kill -0 $PPID; do :; done"];
+        Self(Command::new("setsid").args(words).spawn().unwrap())
+    }
+}
+
+impl Drop for BusyLoop {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
