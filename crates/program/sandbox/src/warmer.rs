@@ -12,6 +12,7 @@ use image::{BlobStore, Image};
 use kernel::SpaceId;
 use parking_lot::{Mutex, MutexGuard};
 use platform::CpuFeatures;
+use platform::layout::MAX_PROCESSES;
 use state::Format;
 
 use crate::base::BaseFiles;
@@ -19,10 +20,11 @@ use crate::memory::{EmptySandbox, Footprint};
 use crate::records::Records;
 use crate::{Error, Purpose};
 
-const MOST_PROCESSES: usize = 2048;
+/// A turn stops at the space that takes it past this many.
+const WINDOWS_IN_A_TURN: usize = 256;
 const BETWEEN_PASSES: Duration = Duration::from_millis(500);
 /// A pass over many spaces is that much rarer.
-const FOR_EACH_SPACE: Duration = Duration::from_millis(5);
+const FOR_EACH_SPACE: Duration = Duration::from_millis(2);
 /// A service with fewer epochs in each pass has few clients who would notice a cold start, and soon has no warm sandbox.
 const FEW_EPOCHS: u64 = 3;
 const KEPT_WHILE_QUIET: Duration = Duration::from_secs(60);
@@ -54,7 +56,7 @@ struct Work {
 enum Task {
     Make(CpuFeatures, File),
     KeepOnly(Vec<SpaceId>),
-    Approach(SpaceId, Footprint),
+    Approach(Vec<(SpaceId, Footprint)>),
     End,
 }
 
@@ -69,9 +71,7 @@ impl Warmer {
         let Some(mut idle) = work.try_lock().filter(|it| it.task.is_none()) else { return };
         let spaces = image.map(|image| self.begin_pass(now, image)).unwrap_or(Some(Vec::new()));
         idle.task = match (image, spaces) {
-            (Some(image), None) => {
-                self.remaining.pop().and_then(|it| Some(Task::Approach(it, Footprint::load(image, it)?)))
-            }
+            (Some(image), None) => Some(Task::Approach(self.next_footprints(image))),
             (Some(image), Some(spaces))
                 if !spaces.is_empty() && idle.failed_at.is_none_or(|at| now >= at + AFTER_A_FAILURE) =>
             {
@@ -94,13 +94,25 @@ impl Warmer {
         }
     }
 
+    fn next_footprints(&mut self, image: &Image) -> Vec<(SpaceId, Footprint)> {
+        let (mut batch, mut windows) = (Vec::new(), 0);
+        while windows < WINDOWS_IN_A_TURN
+            && let Some(space) = self.remaining.pop()
+        {
+            let footprint = Footprint::load(image, space);
+            windows += 1 + footprint.as_ref().map_or(0, Footprint::window_count);
+            batch.extend(footprint.map(|it| (space, it)));
+        }
+        batch
+    }
+
     /// Unless a pass is under way: the spaces that should have warm processes.
     fn begin_pass(&mut self, now: Instant, image: &Image) -> Option<Vec<SpaceId>> {
         self.remaining.is_empty().then_some(())?;
         if self.next_pass.is_some_and(|(_, index)| image.index() >= index + FEW_EPOCHS) {
             self.wanted_until = Some(now + KEPT_WHILE_QUIET);
         }
-        let most = if self.wanted_until.is_some_and(|until| now < until) { MOST_PROCESSES } else { 0 };
+        let most = if self.wanted_until.is_some_and(|until| now < until) { MAX_PROCESSES } else { 0 };
         let spaces = Vec::from_iter(Footprint::spaces(image).take(most));
         self.next_pass = Some((now + BETWEEN_PASSES + FOR_EACH_SPACE * spaces.len() as u32, image.index()));
         Some(spaces)
@@ -142,13 +154,18 @@ fn serve(work: &Mutex<Work>, blobs: BlobStore) -> ! {
 impl Work {
     /// Says whether the task is done.
     fn step(&mut self, base: &mut BaseFiles) -> Result<bool, Error> {
-        match (&self.task, &mut self.sandbox) {
+        match (&mut self.task, &mut self.sandbox) {
             (Some(Task::Make(features, pages)), none) => {
                 *none = Some(EmptySandbox::for_image(*features, pages)?)
             }
             (Some(Task::KeepOnly(spaces)), Some(sandbox)) => sandbox.keep_only(spaces)?,
-            (Some(Task::Approach(space, wanted)), Some(sandbox)) => {
-                return sandbox.approach(*space, wanted, base);
+            (Some(Task::Approach(all)), Some(sandbox)) => {
+                if let Some((space, wanted)) = all.last()
+                    && sandbox.approach(*space, wanted, base)?
+                {
+                    all.pop();
+                }
+                return Ok(all.is_empty());
             }
             (_, sandbox) => *sandbox = None,
         }

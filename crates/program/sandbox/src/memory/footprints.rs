@@ -24,6 +24,10 @@ const MOST_WINDOWS: usize = 8192;
 const MOST_CARRIERS: usize = 8;
 const MOST_PATCHED: usize = 512;
 const BETWEEN_SURVEYS: Duration = Duration::from_millis(500);
+/// A survey of many spaces is that much rarer.
+const FOR_EACH_SPACE: Duration = Duration::from_millis(1);
+/// A cut stops at the space that takes it past this many.
+const WINDOWS_AT_A_CUT: usize = 512;
 /// The clock is read for only one cut in so many.
 const CUTS_BETWEEN_LOOKS: u64 = 8;
 
@@ -36,7 +40,7 @@ pub(crate) struct Footprint {
     pub(super) patched: Vec<u64>,
 }
 
-/// A pass over the spaces, one at each cut.
+/// A pass over the spaces, a few at each cut.
 #[derive(Default)]
 pub(super) struct Survey {
     began: Option<Instant>,
@@ -53,6 +57,10 @@ impl Footprint {
     /// Those that have one, in order.
     pub fn spaces(image: &Image) -> impl Iterator<Item = SpaceId> {
         image.records(KIND).map(|(key, _)| SpaceId(key.id))
+    }
+
+    pub fn window_count(&self) -> usize {
+        self.windows.len()
     }
 
     /// With the windows that faults would now open there on this machine.
@@ -93,16 +101,23 @@ fn place(image: &Image, space: SpaceId, mut rest: Leftover) -> impl Iterator<Ite
 }
 
 impl Memory {
-    /// Brings a footprint up to date in the epoch with this index, if one is due. Threads may be running.
+    /// Brings the footprints that are due up to date, in the epoch with this index. Threads may be running.
     pub fn survey(&mut self, index: u64) {
-        if let Some(space) = self.survey.remaining.pop() {
+        let mut windows = 0;
+        while windows < WINDOWS_AT_A_CUT
+            && let Some(space) = self.survey.remaining.pop()
+        {
             match self.footprint_of(space).map(|it| postcard::to_stdvec(&it).expect("it is plain data")) {
                 Some(bytes) if self.image.record(key_of(space)) == Some(&bytes) => {}
                 Some(bytes) => self.image.put(key_of(space), &bytes),
                 None => self.image.delete(key_of(space)),
             }
-        } else if index.is_multiple_of(CUTS_BETWEEN_LOOKS)
-            && self.survey.began.get_or_insert_with(Instant::now).elapsed() >= BETWEEN_SURVEYS
+            windows += 1 + self.windows.count(space);
+        }
+        let pause = BETWEEN_SURVEYS + FOR_EACH_SPACE * self.survey.seen.len() as u32;
+        if index.is_multiple_of(CUTS_BETWEEN_LOOKS)
+            && self.survey.remaining.is_empty()
+            && self.survey.began.get_or_insert_with(Instant::now).elapsed() >= pause
         {
             let seen = FxHashSet::from_iter(self.spaces.keys().copied());
             let unused = Footprint::spaces(&self.image).filter(|space| !seen.contains(space));

@@ -25,7 +25,7 @@ use crate::Error;
 use crate::base::BaseFiles;
 
 /// Each takes up to a page of the host's page tables.
-const MOST_WINDOWS: usize = 64_000;
+const MOST_WINDOWS: usize = 128_000;
 const MOST_CODE: u64 = 64 << 20;
 /// A promotion waits for the step under way.
 const WINDOWS_IN_A_STEP: usize = 16;
