@@ -27,6 +27,8 @@ const HELD_NETWORK: u8 = 9;
 /// As many as the router's settings merge.
 const BGP_PATHS: usize = 64;
 const NICENESS: i32 = -15;
+/// So many can't crowd etcd and control out. Those would only hold up a new primary, with each report of it.
+const FEW_NODES: u16 = 12;
 const READY_TIMEOUT: Duration = Duration::from_secs(180);
 
 impl Lab {
@@ -120,7 +122,8 @@ impl Lab {
         if matches!(machine, Machine::Gateway(_)) && self.layout().bgp {
             self.announce(machine)?;
         }
-        if !matches!(machine, Machine::Node(_)) {
+        let is_control_plane = matches!(machine, Machine::Etcd(_) | Machine::Control(_));
+        if !matches!(machine, Machine::Node(_)) && (!is_control_plane || self.layout().nodes > FEW_NODES) {
             self.processes(machine).into_iter().for_each(put_before_nodes);
         }
         if machine == Machine::Clients {
