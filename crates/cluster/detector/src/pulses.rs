@@ -40,7 +40,8 @@ impl Pulses {
     pub fn tick(&mut self, expected: &[NodeId]) {
         expected.iter().for_each(|node| _ = self.records.entry(*node).or_default());
         for (node, record) in &mut self.records {
-            record.expected_for = if expected.contains(node) { record.expected_for + PULSE } else { Duration::ZERO };
+            record.expected_for =
+                if expected.contains(node) { record.expected_for + PULSE } else { Duration::ZERO };
             match record.expected_for > 2 * INTERVAL {
                 true => (record.watched, record.silence) = (record.watched + PULSE, record.silence + PULSE),
                 false => record.silence = Duration::ZERO,

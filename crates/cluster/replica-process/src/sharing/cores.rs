@@ -11,6 +11,7 @@ use std::fs::{self, File};
 use std::io;
 
 use hosting::family;
+use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 const TOPOLOGY: &str = "/sys/devices/system/cpu";
@@ -27,20 +28,22 @@ pub(super) enum Place {
 #[derive(Default)]
 pub(super) struct Cores {
     pub place: Place,
-    /// Unless it may be anywhere: the cores that it had before.
-    usual: Option<CpuSet>,
+    /// A thread that we never move. Its cores are those that the operator allows, also after a `taskset -a`.
+    bystander: Option<Pid>,
     home: Option<(usize, File)>,
 }
 
 impl Cores {
     pub fn move_to(&mut self, place: Place) -> io::Result<()> {
-        let usual = self.usual.take().map_or_else(|| sched_getaffinity(None), Ok)?;
+        let bystander = *self.bystander.insert(self.bystander.map_or_else(start_bystander, Ok)?);
+        let usual = sched_getaffinity(Some(bystander))?;
         let moves_program = [self.place, place].contains(&Place::Half);
-        (self.place, self.usual) = (place, (place != Place::Anywhere).then_some(usual));
-        if let Some((_, lock)) = self.home.take_if(|_| place != Place::Home) {
+        self.place = place;
+        if let Some((_, lock)) = self.home.take_if(|(core, _)| place != Place::Home || !usual.is_set(*core)) {
             // A child that has just been forked may have it open too.
             lock.unlock()?;
-        } else if place == Place::Home && self.home.is_none() {
+        }
+        if place == Place::Home && self.home.is_none() {
             self.home = take_free_core(&usual);
         }
         let others = if place == Place::Half { last_half(&usual, first_sibling) } else { usual };
@@ -49,7 +52,7 @@ impl Cores {
         let own = rustix::process::getpid();
         // Threads and processes that start later inherit these.
         for member in family::members(own).take(if moves_program { usize::MAX } else { 1 }) {
-            for thread in member.threads {
+            for thread in member.threads.into_iter().filter(|it| *it != bystander) {
                 let cores = if thread == own { &home } else { &others };
                 // It may have ended.
                 let _ = sched_setaffinity(Some(thread), cores);
@@ -57,6 +60,18 @@ impl Cores {
         }
         Ok(())
     }
+}
+
+fn start_bystander() -> io::Result<Pid> {
+    let (tell, told) = std::sync::mpsc::channel();
+    std::thread::Builder::new().name("bystander".into()).spawn(move || {
+        // The receiver is waiting.
+        let _ = tell.send(rustix::thread::gettid());
+        loop {
+            std::thread::park();
+        }
+    })?;
+    told.recv().map_err(io::Error::other)
 }
 
 /// Where Linux has put this thread, or else the next one. Whole physical cores go first.
