@@ -122,10 +122,12 @@ impl Hedge {
         needless.min_by_key(|feed| (feed.stored, Some(feed.node) != self.loser))
     }
 
-    /// Such a backup gets no batches. Its progress would come in lumps, and it would be taken for stopped.
+    /// Such a backup gets no batches. Its progress would come in lumps, and it would be taken for stopped. Nor does one
+    /// whose last batch has yet to leave: it would stay behind, and a failover would wait for it.
     fn is_crawling(&self, local: &Local, feed: &Feed) -> bool {
         let made = local.consensus.committed() - self.spared_since.committed;
         let taken = feed.stored.saturating_sub(self.spared_since.stored);
-        feed.reachable && feed.stored < self.spared_since.committed && 2 * taken < made
+        let is_slow = feed.stored < self.spared_since.committed && 2 * taken < made;
+        feed.reachable && (is_slow || feed.sent() < local.consensus.committed())
     }
 }
