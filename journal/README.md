@@ -110,6 +110,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 ## Operating, and security
 
 - [The control plane](control-plane.md). Guard every change with one key in etcd, let the controller only state wishes, and never delete because a record is missing.
+- [Leaving a machine that is slow](slow-machines.md). Backups compare machines, and try their cores.
 - [A drain hands over first, and a reboot keeps its seats](hand-over-first.md). Hand primaries to their backups one at a time, copy afterwards, and for `maintain` copy nothing.
 - [Five replicas](five-replicas.md). The number is in the spec, and a group changes by one seat at a time.
 - [Copysets, one wave of repairs, and a bounded pass](copysets.md). Keep a node to 16 partners, ration repairs by their receivers, and bound the controller's searches.
