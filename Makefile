@@ -171,7 +171,9 @@ soak: packages build
 conformance: packages build
 	scripts/as-root tests/conformance/run cpython
 	scripts/as-root tests/conformance/run libuv
+	scripts/as-root tests/conformance/run libuv --i386
 	scripts/as-root tests/conformance/run posix
+	scripts/as-root tests/conformance/run posix --i386
 	scripts/as-root tests/conformance/run redis
 
 compatibility:

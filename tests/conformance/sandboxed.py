@@ -40,9 +40,10 @@ def cpython(options):
 
 def libuv(options):
     source = debian_source("libuv1")
-    subprocess.check_call(["cmake", "-S", source, "-B", source / "build"], stdout=subprocess.DEVNULL)
-    subprocess.check_call(["make", "-s", "-C", source / "build", f"-j{options.jobs}", "uv_run_tests_a"])
-    runner = source / "build/uv_run_tests_a"
+    build, flags = (source / "build-i386", ["-DCMAKE_C_FLAGS=-m32"]) if options.i386 else (source / "build", [])
+    subprocess.check_call(["cmake", "-S", source, "-B", build, *flags], stdout=subprocess.DEVNULL)
+    subprocess.check_call(["make", "-s", "-C", build, f"-j{options.jobs}", "uv_run_tests_a"])
+    runner = build / "uv_run_tests_a"
     listed = subprocess.check_output([runner, "--list"], env={"UV_RUN_AS_ROOT": "1"}, text=True)
     cases = chosen(options, [line.split()[0] for line in listed.splitlines()])
     files = {"runner": runner, "test/fixtures": source / "test/fixtures"}
@@ -52,12 +53,12 @@ def libuv(options):
 def posix(options):
     source = debian_source("posixtestsuite")
     sources = {f"{file.parent.name}.{file.stem}": file for file in source.glob("conformance/interfaces/*/[0-9]*-*.c")}
-    built = source / "built"
+    built, flags = (source / "built-i386", ["-m32"]) if options.i386 else (source / "built", [])
     built.mkdir(exist_ok=True)
 
     def builds(case):
         compiler = ["cc", "-w", "-s", "-D_GNU_SOURCE", "-I", source / "include", sources[case], "-o", built / case]
-        return (built / case).exists() or subprocess.call(compiler, stderr=subprocess.DEVNULL) == 0
+        return (built / case).exists() or subprocess.call(compiler + flags, stderr=subprocess.DEVNULL) == 0
 
     cases = chosen(options, sorted(sources))
     with ThreadPoolExecutor(options.jobs) as pool:

@@ -5,6 +5,24 @@
 #include <sys/stat.h>
 #include <ucontext.h>
 
+#ifdef __i386__
+/* The host takes each of these instructions for a call, on one maker's processors or on both. */
+#define MKDIR_BY(instruction, number)                                                                           \
+    outcome_of(IN_CHILD({                                                                                       \
+        char *path = on_host("made");                                                                           \
+        int result;                                                                                             \
+        __asm__ volatile("push %%ebp; mov %%esp, %%ebp;" instruction "; pop %%ebp"                              \
+                         : "=a"(result) : "a"(number), "b"(path), "c"(0777), "D"(path), "S"(0777) : "memory");  \
+        _exit(-result);                                                                                         \
+    }))
+
+TEST(calls_by_every_instruction) {
+    CHECK_EQ(MKDIR_BY("int $0x80", SYS_mkdir), ENOENT);
+    CHECK_EQ(MKDIR_BY("call *%%gs:0x10", SYS_mkdir), ENOENT);
+    CHECK(MKDIR_BY("sysenter", SYS_mkdir) < 0 && MKDIR_BY("syscall", SYS_mkdir) < 0);
+    CHECK_EQ(MKDIR_BY("ljmp $0x33, $1f; 1: syscall", 83), -SIGILL);
+}
+#else
 TEST(calls_of_the_32_bit_interfaces) {
     char *low = mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_32BIT, -1, 0);
     CHECK(low != MAP_FAILED);
@@ -17,6 +35,7 @@ TEST(calls_of_the_32_bit_interfaces) {
     }));
     CHECK(outcome == 0 || outcome == -SIGSEGV); /* The host may have no such interface at all. */
 }
+#endif
 
 TEST(paths_out_of_the_root) {
     char path[4096];
@@ -40,6 +59,8 @@ TEST(files_that_only_the_hosts_root_may_read) {
     CHECK_EQ(open("/dev/mem", O_RDONLY), -1);
 }
 
+/* The rest takes addresses of 64 bits. i386_wrecks.c tries those for a 32-bit program. */
+#ifdef __x86_64__
 TEST(changing_the_stub) {
     CHECK_EQ(outcome_of(IN_CHILD(*(volatile unsigned char *)stub() = 0)), -SIGSEGV);
     CHECK_EQ(outcome_of(IN_CHILD(*(volatile unsigned char *)board() = 0)), -SIGSEGV);
@@ -102,3 +123,4 @@ TEST(forging_a_memory_error) {
     });
     CHECK_EQ(outcome_of(forger), -SIGBUS);
 }
+#endif

@@ -6,6 +6,7 @@
 
 #include <sys/auxv.h>
 #include <sys/mman.h>
+#include <sys/time.h>
 
 enum { PAGE = 4096 };
 
@@ -17,6 +18,14 @@ static inline char *on_host(const char *name) {
     CHECK(asprintf(&path, "%s/%s", getenv("HOST_FOLDER"), name) > 0);
     return path;
 }
+
+static inline int attempt_of(int count) {
+    int attempt = atoi(getenv("ATTEMPT"));
+    if (attempt >= count) puts("that was all"), exit(0);
+    return attempt;
+}
+
+static inline void die_soon(void) { setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = 20000}, NULL); }
 
 /* The next `syscall` instruction in the stub or the vDSO. */
 static inline unsigned char *call_site_after(unsigned char *previous) {

@@ -6,16 +6,7 @@
 
 #include <pthread.h>
 #include <sys/socket.h>
-#include <sys/time.h>
 #include <ucontext.h>
-
-static int attempt_of(int count) {
-    int attempt = atoi(getenv("ATTEMPT"));
-    if (attempt >= count) puts("that was all"), exit(0);
-    return attempt;
-}
-
-static void die_soon(void) { setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = 20000}, NULL); }
 
 static void jump_to(unsigned char *site, const long call[7]) {
     __asm__ volatile("mov 8(%1), %%rdi; mov 16(%1), %%rsi; mov 24(%1), %%rdx; mov 32(%1), %%r10;"

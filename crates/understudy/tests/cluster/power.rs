@@ -17,7 +17,7 @@ use crate::harness::{
     uninterrupted,
 };
 
-const SITE: [Target; 3] = [Target::Nodes, Target::Etcd, Target::Control];
+pub const SITE: [Target; 3] = [Target::Nodes, Target::Etcd, Target::Control];
 const NODES: [Machine; 3] = [Machine::Node(1), Machine::Node(2), Machine::Node(3)];
 
 /// With no spare node, so that what a service goes on from is what its own disks kept. Base files are
@@ -45,7 +45,7 @@ fn cut_power(cluster: &TestCluster, targets: &[Target]) {
 }
 
 /// For a cut that takes a majority: the stall is counted from when the machines are back.
-fn cut_power_under(load: &Load, cluster: &TestCluster, targets: &[Target]) {
+pub fn cut_power_under(load: &Load, cluster: &TestCluster, targets: &[Target]) {
     load.outage_begins();
     cut_power(cluster, targets);
     load.outage_ends();

@@ -5,14 +5,20 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::SocketAddr;
 use std::process::{Child, Stdio};
 
-use lab::load::{Plan, Protocol, Target};
+use control::health::State;
+use lab::load::{Load, Plan, Protocol, Target};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load};
 use crate::moves::{Steady, crash_and_drain, four_nodes, prepare};
+use crate::power::{SITE, cut_power_under};
 
 /// `build` leaves a file called `store…`, and `program` runs it as a server of Redis's protocol.
 fn store_survives(build: &str, program: &str) {
+    store_survives_and_then(build, program, |_, _| {});
+}
+
+fn store_survives_and_then(build: &str, program: &str, more: impl FnOnce(&TestCluster, &Load)) {
     let cluster = TestCluster::with(four_nodes());
     prepare(&cluster, &format!("mkdir store; cd store; {build}"));
     cluster.ok(&format!("run store --copy store:/srv --workdir /srv -- {program}"));
@@ -20,7 +26,27 @@ fn store_survives(build: &str, program: &str) {
     let target = Target { protocol: Protocol::Redis, address, rate: None };
     let load = cluster.load(&[target], Plan { heap: Some(2 << 20), ..light_load() });
     crash_and_drain(&cluster, "store", || load.wait_for_answers(200).unwrap());
+    more(&cluster, &load);
     assert_unharmed(load);
+}
+
+fn store_of_32_bits_survives(options: &str, model: &str) {
+    let build = format!("cc -m32 {options} -O2 -pthread -o store $PROGRAMS/store.c");
+    store_survives_and_then(&build, &format!("./store {model} 64"), |cluster, load| {
+        cut_power_under(load, cluster, &SITE);
+        load.wait_for_answers(200).unwrap();
+        assert_eq!(cluster.await_state("store", State::Protected).unsupported_calls, [""; 0]);
+    });
+}
+
+#[test]
+fn a_threaded_32_bit_server_survives_a_crash_a_drain_and_a_power_cut() {
+    store_of_32_bits_survives("", "threads");
+}
+
+#[test]
+fn a_forking_32_bit_server_survives_a_crash_a_drain_and_a_power_cut() {
+    store_of_32_bits_survives("-static", "forks");
 }
 
 #[test]

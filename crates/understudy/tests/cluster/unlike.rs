@@ -123,6 +123,18 @@ fn a_service_that_has_moved_loads_a_new_library_from_its_image() {
 }
 
 #[test]
+fn a_32_bit_program_is_kept_from_a_node_that_cannot_run_it() {
+    let without = Oddity { hidden_cpu_features: vec!["ia32".into()], ..Oddity::default() };
+    let cluster =
+        TestCluster::with(Layout { oddities: [(Machine::Node(1), without)].into(), ..four_nodes() });
+    prepare(&cluster, "cc -m32 -static -o echo $PROGRAMS/forking_echo.c");
+    cluster.refused("run anywhere --copy echo:/echo -- /echo", "--cpu-features ia32");
+    cluster.ok("run echo --cpu-features ia32 --copy echo:/echo -- /echo");
+    assert_eq!(Witness::call(&cluster, "echo").ask("hello"), "hello");
+    cluster.refused("drain n2", "ia32");
+}
+
+#[test]
 fn what_cannot_be_replicated_is_refused_by_name_when_it_is_asked_for() {
     let libraries = tempfile::tempdir().unwrap();
     let cluster = unlike_machines(libraries.path());

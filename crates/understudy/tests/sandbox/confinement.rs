@@ -10,7 +10,9 @@ use libtest_mimic::Trial;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
 use crate::hangs::HangGuard;
-use crate::programs::{Finished, Running, cases_of, compile, folder, sandbox, sandbox_with, within_patience};
+use crate::programs::{
+    Finished, Running, cases_of, compile, compile_for_i386, folder, sandbox, sandbox_with, within_patience,
+};
 
 pub fn all() -> Vec<Trial> {
     let mut trials = crate::trials![
@@ -23,22 +25,28 @@ pub fn all() -> Vec<Trial> {
         stopping_host_processes_from_outside_only_costs_time,
         restores_give_no_more_memory_to_a_program_that_forges_its_limit,
     ];
-    let escapes = compile(&folder("sandbox/escapes.c"));
+    trials.extend(attacks("", compile, "sandbox/wrecks.c"));
+    trials.extend(attacks("i386::", compile_for_i386, "sandbox/i386_wrecks.c"));
+    trials
+}
+
+fn attacks(prefix: &str, compile: fn(&Path) -> PathBuf, wrecks: &str) -> Vec<Trial> {
+    let (mut trials, escapes) = (Vec::new(), compile(&folder("sandbox/escapes.c")));
     for case in cases_of(&escapes) {
-        let (name, escapes) = (format!("no_escape_by::{case}"), escapes.clone());
+        let (name, escapes) = (format!("{prefix}no_escape_by::{case}"), escapes.clone());
         trials.push(crate::trial(module_path!(), &name, move || {
             attempt(&escapes, &case, 0).expect_success();
         }));
     }
-    let wrecks = compile(&folder("sandbox/wrecks.c"));
+    let wrecks = compile(&folder(wrecks));
     for case in cases_of(&wrecks) {
-        let (name, wrecks) = (format!("no_harm_outside_by::{case}"), wrecks.clone());
+        let (name, wrecks) = (format!("{prefix}no_harm_outside_by::{case}"), wrecks.clone());
         trials.push(crate::trial(module_path!(), &name, move || wreck(&wrecks, &case)));
     }
     let hoarding = compile(&folder("sandbox/hoarding.c"));
     for case in cases_of(&hoarding) {
         let (name, mut command) =
-            (format!("no_hoarding_of::{case}"), sandbox_with(&["--memory", "64M"], &hoarding));
+            (format!("{prefix}no_hoarding_of::{case}"), sandbox_with(&["--memory", "64M"], &hoarding));
         trials.push(crate::trial(module_path!(), &name, move || {
             Running::start(command.arg(case)).finish().expect_success();
         }));

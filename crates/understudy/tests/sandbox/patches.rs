@@ -5,7 +5,7 @@ use std::process::Command;
 use libtest_mimic::Trial;
 use sabotage::Bug;
 
-use crate::programs::{Running, cases_of, compile, folder, sandbox_with};
+use crate::programs::{Running, cases_of, compile, compile_for_i386, folder, sandbox_with};
 
 pub fn all() -> Vec<Trial> {
     let ways: [(&str, &[&str]); 4] = [
@@ -14,13 +14,18 @@ pub fn all() -> Vec<Trial> {
         ("restored", &["--restore-every", "20ms", "--env", "RESTORES=yes"]),
         ("turned_off", &["--no-patching", "--env", "PATCHES=none"]),
     ];
-    let (program, mut trials) = (compile(&folder("sandbox/patches.c")), Vec::new());
-    for (case, (way, options)) in cases_of(&program).iter().flat_map(|case| ways.map(|way| (case, way))) {
-        let mut command = sandbox_with(options, &program);
-        command.arg(case);
-        trials.push(crate::trial(module_path!(), &format!("{case}::{way}"), move || {
-            Running::start(&mut command).finish().expect_success();
-        }));
+    let mut trials = Vec::new();
+    for (prefix, program) in [
+        ("", compile(&folder("sandbox/patches.c"))),
+        ("i386::", compile_for_i386(&folder("sandbox/i386_calls.c"))),
+    ] {
+        for (case, (way, options)) in cases_of(&program).iter().flat_map(|case| ways.map(|way| (case, way))) {
+            let mut command = sandbox_with(options, &program);
+            command.arg(case);
+            trials.push(crate::trial(module_path!(), &format!("{prefix}{case}::{way}"), move || {
+                Running::start(&mut command).finish().expect_success();
+            }));
+        }
     }
     trials.extend(crate::trials![
         a_patch_that_loses_a_register_is_caught,

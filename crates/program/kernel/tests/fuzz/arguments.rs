@@ -3,6 +3,7 @@
 use fuzzing::Dice;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use syscalls::x86::Sysno as Narrow;
 use syscalls::x86_64::Sysno;
 
 use crate::caller::{SCRATCH, SCRATCH_SIZE};
@@ -72,7 +73,7 @@ fn slot(random: &mut Dice) -> u64 {
 }
 
 /// Paths, socket addresses and structures of numbers, each at an address that [`number`] gives.
-pub fn scratch(random: &mut Dice) -> Vec<u8> {
+pub fn scratch(random: &mut Dice, word_size: usize) -> Vec<u8> {
     // It takes thousands of choices, which would use up a fuzzer's input.
     let random = &mut Dice::seeded(random.random());
     let mut fill = |index: u64| -> Vec<u8> {
@@ -85,7 +86,9 @@ pub fn scratch(random: &mut Dice) -> Vec<u8> {
                     .to_vec()
             }
             3 => (0..32).flat_map(|_| random.random_range(0..6u32).to_le_bytes()).collect(),
-            _ => (0..16).flat_map(|_| number(random).to_le_bytes()).collect(),
+            _ => (0..SLOT as usize / word_size)
+                .flat_map(|_| number(random).to_le_bytes().into_iter().take(word_size))
+                .collect(),
         };
         bytes.resize(SLOT as usize, 0);
         bytes
@@ -117,4 +120,19 @@ pub fn useful_call(random: &mut Dice) -> (Sysno, [u64; 6]) {
         (Sysno::shmat, [small, pick(&[0, page]), 0o40000, 0, 0, 0]),
     ];
     *calls.choose(random).unwrap()
+}
+
+/// The call of the same name on i386, or any other there, since many have no namesake.
+pub fn for_i386(random: &mut Dice, call: Sysno, mut arguments: [u64; 6]) -> (Narrow, [u64; 6]) {
+    let any = |random: &mut Dice| Narrow::iter().nth(random.random_range(0..Narrow::iter().count())).unwrap();
+    let call = match random.random_range(0..8) {
+        0 => {
+            arguments[0] = random.random_range(0..26);
+            *[Narrow::socketcall, Narrow::ipc].choose(random).unwrap()
+        }
+        1..4 => any(random),
+        _ if call == Sysno::mmap => Narrow::mmap2,
+        _ => call.name().parse().unwrap_or_else(|()| any(random)),
+    };
+    (call, arguments)
 }

@@ -35,6 +35,13 @@ pub fn program() -> Vec<u8> {
     header.iter().chain(&segment).flat_map(|word| word.to_le_bytes()).collect()
 }
 
+/// The same for i386.
+pub fn program_of_i386() -> Vec<u8> {
+    let header = [0x464c_457f, 0x1_0101, 0, 0, 0x3_0002, 1, SCRATCH, 52, 0, 0, 0x20_0034, 1, 0];
+    let segment = [1, 0, SCRATCH, 0, 84, SCRATCH_SIZE, 7, 4096];
+    header.iter().chain(&segment).flat_map(|&word| (word as u32).to_le_bytes()).collect()
+}
+
 pub struct Caller {
     pub kernel: Kernel,
     pub host: FakeHost,

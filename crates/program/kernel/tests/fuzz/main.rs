@@ -24,7 +24,7 @@ use rand::seq::IndexedRandom;
 use state::{MemoryRecords, Saved};
 use syscalls::x86_64::Sysno;
 
-use crate::caller::{SCRATCH, launch, program};
+use crate::caller::{SCRATCH, launch, program, program_of_i386};
 use crate::fake_host::FakeHost;
 
 /// The calls that have worked at least once, which shows how deep the fuzzing gets.
@@ -53,6 +53,12 @@ struct Run {
 }
 
 impl Run {
+    fn start(program: Vec<u8>, random: Dice) -> Run {
+        let mut host = FakeHost::new(program);
+        let kernel = Kernel::start(&mut host, &launch()).expect("the program starts");
+        Run { kernel, host, records: MemoryRecords::default(), random }
+    }
+
     fn trap(&mut self, tid: Tid, registers: Registers, trap: Trap) {
         self.kernel.add_run_time(tid, Duration::from_micros(100));
         if self.kernel.trap(&mut self.host, tid, &registers, trap) == Next::Leave {
@@ -94,9 +100,11 @@ impl Run {
                 .is_some_and(|mapping| mapping.backing == Backing::Object(space.object()))
         };
         if self.random.random_ratio(1, 20) && (0..3).all(|page| has_scratch(SCRATCH + page * 4096)) {
-            let _ = self.host.write_object(space.object(), SCRATCH, &arguments::scratch(&mut self.random));
+            let scratch =
+                arguments::scratch(&mut self.random, self.kernel.registers(tid).dialect().word_size());
+            let _ = self.host.write_object(space.object(), SCRATCH, &scratch);
         }
-        let (number, [rdi, rsi, rdx, r10, r8, r9]) = if self.random.random_ratio(1, 4) {
+        let (number, arguments @ [rdi, rsi, rdx, r10, r8, r9]) = if self.random.random_ratio(1, 4) {
             arguments::useful_call(&mut self.random)
         } else {
             (
@@ -104,11 +112,31 @@ impl Run {
                 [(); 6].map(|()| arguments::number(&mut self.random)),
             )
         };
+        if self.kernel.registers(tid).is_i386() {
+            return self.call_as_i386(tid, number, arguments);
+        }
         let registers =
             Registers { rax: number.id() as u64, rdi, rsi, rdx, r10, r8, r9, ..*self.kernel.registers(tid) };
         self.trap(tid, registers, Trap::Call);
         if self.host.running.contains(&tid) && self.kernel.registers(tid).rax as i64 >= 0 {
             SUCCEEDED.lock().unwrap().insert(number.name());
+        }
+    }
+
+    fn call_as_i386(&mut self, tid: Tid, call: Sysno, arguments: [u64; 6]) {
+        let (call, [rbx, rcx, rdx, rsi, rdi, rbp]) = arguments::for_i386(&mut self.random, call, arguments);
+        let rax = call.id() as u64;
+        let mut registers = Registers { rax, rbx, rcx, rdx, rsi, rdi, rbp, ..*self.kernel.registers(tid) };
+        // What a signal's return finds there is anything but a frame.
+        if self.random.random_ratio(1, 4) {
+            registers.rsp = arguments::number(&mut self.random);
+        }
+        registers.keep_32_bits();
+        self.trap(tid, registers, Trap::Call);
+        if self.host.running.contains(&tid) {
+            let (left, mut narrow) = (*self.kernel.registers(tid), *self.kernel.registers(tid));
+            narrow.keep_32_bits();
+            assert_eq!(left, narrow, "{call} left more than 32 bits in a register");
         }
     }
 
@@ -127,28 +155,30 @@ impl Run {
     }
 }
 
+fn make_random_calls(program: Vec<u8>, random: Dice) {
+    let (supported, mut run) = (supported_calls(), Run::start(program, random));
+    for step in 0..2000 {
+        run.host.now = run.host.now + Duration::from_micros(300);
+        if step % 199 == 0 {
+            run.restore();
+        }
+        run.schedule();
+        match run.host.running.choose(&mut run.random) {
+            Some(&tid) => run.call(tid, &supported),
+            None if run.kernel.exit_status().is_some() => drop(run.kernel.restart(&mut run.host, &launch())),
+            None => run.kernel.signal_program(&mut run.host, Signal::SIGKILL),
+        }
+    }
+}
+
+#[test]
+fn random_calls_of_i386_never_panic() {
+    for_each_seed(0..300, |random| make_random_calls(program_of_i386(), random));
+}
+
 #[test]
 fn random_calls_never_panic() {
-    for_each_seed(0..600, |random| {
-        let supported = supported_calls();
-        let mut host = FakeHost::new(program());
-        let kernel = Kernel::start(&mut host, &launch()).expect("the program starts");
-        let mut run = Run { kernel, host, records: MemoryRecords::default(), random };
-        for step in 0..2000 {
-            run.host.now = run.host.now + Duration::from_micros(300);
-            if step % 199 == 0 {
-                run.restore();
-            }
-            run.schedule();
-            match run.host.running.choose(&mut run.random) {
-                Some(&tid) => run.call(tid, &supported),
-                None if run.kernel.exit_status().is_some() => {
-                    drop(run.kernel.restart(&mut run.host, &launch()))
-                }
-                None => run.kernel.signal_program(&mut run.host, Signal::SIGKILL),
-            }
-        }
-    });
+    for_each_seed(0..600, |random| make_random_calls(program(), random));
     let succeeded = SUCCEEDED.lock().unwrap();
     let missed: Vec<_> =
         supported_calls().iter().map(Sysno::name).filter(|name| !succeeded.contains(name)).collect();
@@ -157,20 +187,20 @@ fn random_calls_never_panic() {
 
 #[test]
 fn damaged_programs_never_panic() {
-    for_each_seed(0..20_000, |mut random| {
-        let mut program = program();
-        program.extend_from_within(64..);
-        program[56] = 2;
-        for _ in 0..random.random_range(1..5) {
-            let at = random.random_range(0..program.len() - 8);
-            match random.random_range(0..8) {
-                0 => program.truncate(at + 9),
-                1..4 => program[at] = random.random_range(0..8),
-                _ => {
-                    program[at / 8 * 8..][..8].copy_from_slice(&arguments::number(&mut random).to_le_bytes())
-                }
-            }
+    for_each_seed(0..20_000, |random| start_damaged(program(), 64, random));
+    for_each_seed(0..10_000, |random| start_damaged(program_of_i386(), 52, random));
+}
+
+fn start_damaged(mut program: Vec<u8>, header_size: usize, mut random: Dice) {
+    program.extend_from_within(header_size..);
+    program[header_size - 8] = 2;
+    for _ in 0..random.random_range(1..5) {
+        let at = random.random_range(0..program.len() - 8);
+        match random.random_range(0..8) {
+            0 => program.truncate(at + 9),
+            1..4 => program[at] = random.random_range(0..8),
+            _ => program[at / 8 * 8..][..8].copy_from_slice(&arguments::number(&mut random).to_le_bytes()),
         }
-        let _ = Kernel::start(&mut FakeHost::new(program), &launch());
-    });
+    }
+    let _ = Kernel::start(&mut FakeHost::new(program), &launch());
 }

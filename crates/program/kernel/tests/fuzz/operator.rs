@@ -3,21 +3,16 @@
 use std::time::Duration;
 
 use fuzzing::Dice;
-use kernel::Kernel;
 use operations::{Command, Event, Operation, OperationId, Outcome, Request, SessionCall, Ticket, Window};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use state::MemoryRecords;
 use syscalls::x86_64::Sysno;
 
 use crate::caller::{Caller, SCRATCH};
-use crate::fake_host::FakeHost;
 use crate::{Run, for_each_seed, launch, program, supported_calls};
 
 pub fn start(random: Dice) -> Run {
-    let mut host = FakeHost::new(program());
-    let kernel = Kernel::start(&mut host, &launch()).expect("the program starts");
-    Run { kernel, host, records: MemoryRecords::default(), random }
+    Run::start(program(), random)
 }
 
 fn exec(terminal: Option<Window>) -> Operation {

@@ -30,7 +30,17 @@ pub enum Program {
     /// The same, on one thread
     JavaSelector,
     Go,
+    /// The same, built for i386
+    Go32,
     Node,
+    /// A store in C, with a thread for each connection and nine system calls a request
+    CThreads,
+    /// The same, built for i386
+    CThreads32,
+    /// The store in C, with a process for each connection
+    CForks,
+    /// The same, built for i386
+    CForks32,
 }
 
 /// How a program is started, inside the sandbox and outside.
@@ -88,6 +98,19 @@ impl Program {
                 Some(&path),
             ))
         };
+        let in_c = |model, bits: u8| {
+            let text = include_str!("../../../../../tests/programs/store.c");
+            let built = build("store.c", text, &format!("cc -m{bits} -O2 -pthread -o store store.c"))?;
+            Ok(CommandLine::new(
+                &[&inside("store"), model, &with_room_for_garbage.min(2400).to_string()],
+                built,
+            ))
+        };
+        let go = |machine| {
+            let text = include_str!("../../../../../tests/programs/store.go");
+            let script = format!("GOARCH={machine} GOCACHE=$PWD/cache go build store.go && rm -r cache");
+            Ok(CommandLine::new(&[&inside("store"), "-collect-every=0"], build("store.go", text, &script)?))
+        };
         match self {
             Self::Redis => {
                 Ok(CommandLine::new(&["redis-server", "--protected-mode", "no", "--save", ""], None))
@@ -100,11 +123,12 @@ impl Program {
             Self::Java => java("threads"),
             Self::JavaPool => java("pool"),
             Self::JavaSelector => java("selector"),
-            Self::Go => {
-                let text = include_str!("../../../../../tests/programs/store.go");
-                let built = build("store.go", text, "GOCACHE=$PWD/cache go build store.go && rm -r cache")?;
-                Ok(CommandLine::new(&[&inside("store"), "-collect-every=0"], built))
-            }
+            Self::Go => go("amd64"),
+            Self::Go32 => go("386"),
+            Self::CThreads => in_c("threads", 64),
+            Self::CThreads32 => in_c("threads", 32),
+            Self::CForks => in_c("forks", 64),
+            Self::CForks32 => in_c("forks", 32),
             Self::Node => {
                 let built = build("store.js", include_str!("../campaign/programs/collected.js"), "")?;
                 let most = format!("--max-old-space-size={with_room_for_garbage}");
