@@ -98,7 +98,7 @@ fn addition(CopiedFile { path, mode, uid, gid, modified, content, .. }: CopiedFi
     Change { path, existed: false, file: Some(File { mode, uid, gid, modified, content }) }
 }
 
-async fn copy_out(
+pub async fn copy_out(
     cluster: &Cluster,
     name: ServiceName,
     path: &str,

@@ -9,6 +9,7 @@ mod daemon;
 mod differences;
 mod doctor;
 mod drain;
+mod dump;
 mod etcd;
 mod events;
 mod exec;
@@ -85,6 +86,7 @@ enum Command {
     Web(web::Arguments),
     Logs(logs::Arguments),
     Cp(cp::Arguments),
+    Dump(dump::Arguments),
     Exec(exec::Arguments),
     Kill(kill::Arguments),
     /// End services' programs, with SIGTERM and then SIGKILL; their addresses and files are kept
@@ -187,6 +189,7 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Web(arguments) => web::main(&home()?, arguments),
         Command::Logs(arguments) => logs::main(&home()?, arguments),
         Command::Cp(arguments) => cp::main(&home()?, arguments),
+        Command::Dump(arguments) => dump::main(&home()?, arguments),
         Command::Kill(arguments) => kill::main(&home()?, arguments),
         Command::Stop(arguments) => lifecycle::main(&home()?, Change::Stop, arguments),
         Command::Start(arguments) => lifecycle::main(&home()?, Change::Start, arguments),

@@ -2,6 +2,7 @@
 //!
 //! `cargo bench -p kernel -- WORD` runs the cases whose names have that word.
 
+#[allow(dead_code)]
 #[path = "../tests/fuzz/caller.rs"]
 mod caller;
 #[allow(dead_code)]

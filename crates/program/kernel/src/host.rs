@@ -56,6 +56,9 @@ pub trait Objects {
         expected: u32,
         new: u32,
     ) -> Result<u32, OutOfMemory>;
+    /// Where an object in memory has pages that were written, in order. Only those up to the last `clone_object`
+    /// of the writer's space are sure to be among them.
+    fn written_ranges(&mut self, object: ObjectId) -> Vec<Range<u64>>;
     /// The bytes of one object that are in pages that were written.
     fn object_bytes(&self, object: ObjectId) -> u64;
     /// As `object_bytes`, or what that was before pages were last freed. It may be much cheaper.
@@ -98,6 +101,10 @@ pub trait Processor {
     }
     /// No thread is left in the space.
     fn drop_space(&mut self, space: SpaceId);
+    /// Stops a thread that is about to be dropped. If it was running, this gives its registers.
+    fn halt_thread(&mut self, _thread: Tid) -> Option<abi::Registers> {
+        None
+    }
     /// Stops the thread if it runs, and forgets it. It traps no more.
     fn drop_thread(&mut self, thread: Tid);
     /// The CPU time that these threads have used, if they are running, and that the kernel has not been told of.

@@ -13,6 +13,7 @@ mod alarm;
 mod call;
 pub mod calls;
 mod clock;
+mod dump;
 mod epoll;
 mod event;
 mod exec;
@@ -39,6 +40,7 @@ mod wait;
 use state::{LoadError, Moment, RecordSource, Saved, Single};
 pub use tcp::Mark;
 
+pub use crate::dump::{Core, CorePiece, CoreSource, LAST_CORE};
 pub use crate::host::{Host, Machine, Objects, OutOfMemory, Processor, Stream};
 pub use crate::launch::{Launch, LaunchError};
 pub use crate::memory::{Backing, Mapping, SpaceId};
@@ -57,6 +59,7 @@ state::saved! {
         sysctls: state::Table<u8, u64, 90>,
         tasks: task::Tasks,
         signals: signal::Signals,
+        crashes: dump::crash::Crashes,
         waits: wait::Waits,
         alarms: alarm::Alarms,
         memory: memory::Memory,

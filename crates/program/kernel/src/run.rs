@@ -135,6 +135,10 @@ impl Kernel {
         } else {
             let mut cx = Call::new(self, host, tid);
             match cx.kernel.waits.take_unfinished(tid) {
+                _ if cx.kernel.crashes.has(tid) => {
+                    cx.go_on_dumping();
+                    Next::Leave
+                }
                 Some(progress) => Call { progress, ..cx }.attempt(),
                 None => cx.return_to_program(),
             }

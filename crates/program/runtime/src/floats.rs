@@ -11,7 +11,7 @@ use state::{Key, Kind, LoadError, RecordKey, RecordSink, RecordSource, Sampler, 
 const KIND: Kind = Kind(127);
 
 #[derive(Default)]
-pub(crate) struct Floats {
+pub struct Floats {
     initial: Box<Fpu>,
     threads: FxHashMap<Tid, Box<Fpu>>,
     /// A bit for each part that has changed since the last save.

@@ -2,7 +2,7 @@
 //!
 //! This code runs only in a sandbox, in the copy of the executable that the `platform` maps there. Its statics
 //! and its heap are common to all of the sandbox's processes, and are used under one lock. The supervisor
-//! uses nothing of it but [`entry_points`] and the [`protocol`].
+//! uses nothing of it but [`entry_points`], the [`protocol`] and the saved [`Floats`].
 //!
 //! A system call's way: `entry` saves the thread's registers, after a trap or from a call site that `patches`
 //! has made into a jump. `world` takes the lock and has the kernel answer, which reaches memory through `host`.
@@ -34,6 +34,8 @@ mod scheduler;
 mod share;
 mod traps;
 mod world;
+
+pub use floats::Floats;
 
 pub fn entry_points() -> platform::EntryPoints {
     platform::EntryPoints {

@@ -59,6 +59,8 @@ pub enum Message<'a> {
     Fits(ObjectId, Range<u64>),
     /// Answered with a `u64`.
     Measure(ObjectId),
+    /// Answered with a `Vec` of ranges.
+    Written(ObjectId),
 
     // Host processes.
     /// Answered with the [`CarrierId`] of its first carrier.

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use image::Image;
 use kernel::fs::{ExportedFile, ExportedKind};
-use kernel::{Backing, Kernel};
+use kernel::{Backing, Core, CorePiece, Kernel, LAST_CORE};
 use state::{Format, ObjectId, Saved};
 use tar::{EntryType, Header};
 
@@ -36,6 +36,8 @@ pub(crate) fn load_files(setup: &Setup, image: &Image) -> io::Result<(Kernel, Ba
 pub struct Archive {
     top: PathBuf,
     files: Vec<ExportedFile>,
+    /// In place of any files.
+    core: Option<Core>,
     base: BaseFiles,
 }
 
@@ -44,28 +46,39 @@ impl Archive {
         let (mut kernel, mut base) = load_files(setup, image)?;
         let top = Path::new(top_of_archive(path).unwrap_or(".".as_ref()));
         let path = Path::new(setup.program.workdir.as_deref().unwrap_or("/")).join(path);
+        if let core @ Some(_) = crate::dump::core_at(&path, &kernel, image)? {
+            return Ok(Self { top: top.to_owned(), files: Vec::new(), core, base });
+        }
         let files = kernel.export_files(&mut base, path.as_os_str().as_bytes());
+        if files.is_err() && path == Path::new(LAST_CORE) {
+            return Err(io::Error::other("it has kept no core of a crash"));
+        }
         let files = files.map_err(|errno| io::Error::other(format!("{}: {errno}", path.display())))?;
         let is_folder = files.first().is_none_or(|it| matches!(it.kind, ExportedKind::Directory));
         if top == Path::new(".") && !is_folder {
             return Err(io::Error::other(format!("{}: it is not a folder", path.display())));
         }
-        Ok(Self { top: top.to_owned(), files, base })
+        Ok(Self { top: top.to_owned(), files, core: None, base })
     }
 
     /// All that `write` needs of the image.
     pub fn objects(&self) -> BTreeSet<ObjectId> {
-        let object = |file: &ExportedFile| match file.kind {
-            ExportedKind::File { backing: Some(Backing::Object(object)), .. } => Some(object),
+        let of_files = self.files.iter().filter_map(|file| match file.kind {
+            ExportedKind::File { backing, .. } => backing,
             _ => None,
-        };
-        self.files.iter().filter_map(object).collect()
+        });
+        let of_core = self.core.iter().flat_map(|core| &core.pieces).map(|piece| piece.backing);
+        let object = |backing| if let Backing::Object(object) = backing { Some(object) } else { None };
+        of_files.chain(of_core).filter_map(object).collect()
     }
 
     /// Writes it as a tar archive.
     pub fn write(self, image: &Image, into: &mut dyn Write) -> io::Result<()> {
-        let Self { top, files, mut base } = self;
+        let Self { top, files, core, mut base } = self;
         let mut archive = tar::Builder::new(into);
+        if let Some(core) = core {
+            append_core(&mut archive, &top, core, image, &mut base)?;
+        }
         for ExportedFile { path, permissions, uid, gid, modified, kind } in files {
             let name = if path.is_empty() { top.to_owned() } else { top.join(OsStr::from_bytes(&path)) };
             let mut header = Header::new_gnu();
@@ -93,6 +106,27 @@ impl Archive {
         }
         archive.finish()
     }
+}
+
+fn append_core(
+    archive: &mut tar::Builder<impl Write>,
+    name: &Path,
+    Core { head, pieces }: Core,
+    image: &Image,
+    base: &mut BaseFiles,
+) -> io::Result<()> {
+    let mut header = Header::new_gnu();
+    header.set_mode(0o600);
+    header.set_mtime(std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs()));
+    header.set_uid(0);
+    header.set_gid(0);
+    header.set_size(head.len() as u64 + pieces.iter().map(|piece| piece.len).sum::<u64>());
+    // Every part is whole pages, so the archive pads none.
+    archive.append_data(&mut header, name, &head[..])?;
+    pieces.into_iter().try_for_each(|CorePiece { len, backing, offset, .. }| {
+        io::copy(&mut Contents { image, base, backing: Some(backing), offset }.take(len), archive.get_mut())
+            .map(drop)
+    })
 }
 
 /// The library's own way would tidy it, as if it were a path. One that is too long goes in an entry before `header`.

@@ -134,6 +134,7 @@ impl Attacker {
             34 => Message::BasePin(path),
             35 => Message::Console(Stream::Output, bytes),
             36 => Message::MemoryError(self.offset()),
+            37 => Message::Written(self.object()),
             _ if !self.is_wild() => Message::Measure(self.object()),
             _ => self.upset(process),
         };

@@ -113,6 +113,7 @@ impl Sandbox {
             Message::Write(object, offset, bytes) => memory.write(object, offset, bytes)?,
             Message::Read { from, offset, length } => self.read(from, offset, length)?,
             Message::Fits(object, bytes) => self.answer = encode(&memory.fits(object, bytes)?),
+            Message::Written(object) => self.answer = encode(&memory.written_ranges(object)?),
             Message::Measure(object) => self.answer = encode(&memory.object_bytes(object)),
 
             Message::AddProcess => {

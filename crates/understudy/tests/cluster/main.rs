@@ -11,6 +11,7 @@ mod clocks;
 mod commands;
 mod disks;
 mod drains;
+mod dumps;
 mod excuses;
 mod exits;
 mod failover;

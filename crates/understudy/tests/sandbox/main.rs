@@ -5,7 +5,9 @@ mod charges;
 mod command;
 mod compatibility;
 mod confinement;
+mod cores;
 mod counter;
+mod debugger;
 mod embedded;
 mod epoch_size;
 mod files;
@@ -55,6 +57,7 @@ fn main() {
         command::all(),
         compatibility::all(),
         confinement::all(),
+        cores::all(),
         epoch_size::all(),
         files::all(),
         hangs::all(),

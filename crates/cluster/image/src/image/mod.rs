@@ -127,6 +127,18 @@ impl Image {
         self.contents.frame(object, offset / PAGE).is_some()
     }
 
+    /// Where a memory object has pages, in order.
+    pub fn written_ranges(&self, object: ObjectId) -> Vec<std::ops::Range<u64>> {
+        let mut ranges: Vec<std::ops::Range<u64>> = Vec::new();
+        for (page, _) in self.contents.frames(object, 0..crate::OBJECT_LIMIT / PAGE) {
+            match ranges.last_mut() {
+                Some(last) if last.end == page * PAGE => last.end += PAGE,
+                _ => ranges.push(page * PAGE..(page + 1) * PAGE),
+            }
+        }
+        ranges
+    }
+
     /// Where the granules of a memory object start that have pages.
     pub fn granules(&self, object: ObjectId) -> impl Iterator<Item = u64> + '_ {
         self.contents.granules.range((object, 0)..=(object, u64::MAX)).map(|(&(_, page), _)| page * PAGE)

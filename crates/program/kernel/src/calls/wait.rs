@@ -55,6 +55,7 @@ fn wait4(cx: &mut Call, pid: i32, status: UserPtr<i32>, options: u32, usage: Use
         CLD_EXITED => detail << 8,
         CLD_STOPPED => detail << 8 | 0x7f,
         CLD_CONTINUED => 0xffff,
+        CLD_DUMPED => detail | 0x80,
         _ => detail,
     };
     cx.write_unless_null(status, &encoded)?;

@@ -33,11 +33,21 @@ pub(super) fn put_new(
     kind: Kind,
     permissions: u32,
 ) -> Result<InodeId, Errno> {
+    put(cx, directory, name, |cx| new_inode(cx, directory, kind, permissions))
+}
+
+/// As [`put_new`], with an inode that has no name yet.
+pub(super) fn put(
+    cx: &mut Call,
+    directory: InodeId,
+    name: &[u8],
+    inode: impl FnOnce(&mut Call) -> InodeId,
+) -> Result<InodeId, Errno> {
     if let Some(old) = cx.kernel.fs.tree.known_child(directory, name) {
         let is_directory = cx.kernel.fs.tree.inodes[old].is_directory();
         unname(cx, directory, name, old, is_directory)?;
     }
-    let id = new_inode(cx, directory, kind, permissions);
+    let id = inode(cx);
     attach(cx, directory, name, id);
     report_entry(cx, directory, name, id, IN_CREATE, 0);
     Ok(id)

@@ -40,7 +40,7 @@ abi::user_struct! {
         mask: SigSet,
     }
 
-    pub(super) struct WholeInfo {
+    pub(crate) struct WholeInfo {
         info: SigInfo,
         zeros: [u64; 10],
     }

@@ -11,12 +11,13 @@ use linux_raw_sys::general::*;
 use smallvec::SmallVec;
 use state::Table;
 
+pub(crate) use self::frame::WholeInfo;
 pub(crate) use self::timers::{Expiry, Setting, Timer};
 use crate::call::{Call, require};
 use crate::file::Ready;
 use crate::task::Life;
 use crate::wait::Channel;
-use crate::{ExitStatus, Kernel, Pid, Tid};
+use crate::{Kernel, Pid, Tid};
 
 pub(crate) const DEFAULT_HANDLER: u64 = 0;
 pub(crate) const IGNORING_HANDLER: u64 = 1;
@@ -60,6 +61,7 @@ pub(crate) enum Fate {
     /// This signal is next, and is still pending.
     Handle(Signal, SigAction),
     Stopped,
+    /// Or it will, once its core is written.
     Ended,
 }
 
@@ -361,12 +363,12 @@ impl Call<'_> {
             if action.handler > IGNORING_HANDLER {
                 return Fate::Handle(signal, action);
             }
-            self.kernel.take_signal(self.tid, signal.into());
+            let info = self.kernel.take_signal(self.tid, signal.into());
             if self.kernel.signals.is_ignored(self.pid, signal) {
                 continue;
             }
             if !STOPPING.contains(signal) {
-                self.end_process(ExitStatus::Killed(signal));
+                self.die_of(info.unwrap_or(SigInfo::from_kernel(signal)));
                 return Fate::Ended;
             }
             // No shell would continue an orphaned group.
@@ -378,6 +380,6 @@ impl Call<'_> {
     }
 
     pub fn write_signal_info(&mut self, to: GuestAddr, info: &SigInfo) -> Result<(), Errno> {
-        self.write(to.cast(), &frame::WholeInfo::from(*info))
+        self.write(to.cast(), &WholeInfo::from(*info))
     }
 }

@@ -75,6 +75,7 @@ impl Call<'_> {
     fn dismantle_thread(&mut self) {
         self.kernel.update_clock(self.host, Clock::Thread(self.tid));
         self.host.drop_thread(self.tid);
+        self.close_cores();
         self.release_futexes();
         self.let_go();
         self.leave_table();
@@ -164,6 +165,8 @@ impl Kernel {
     }
 
     pub(crate) fn child_info(&self, pid: Pid, signal: Signal, code: u32, status: i32) -> SigInfo {
+        let code =
+            if code == CLD_KILLED && self.crashes.dumped.contains_key(&pid) { CLD_DUMPED } else { code };
         SigInfo::from_process(signal, code as i32, pid.0, self.tasks.processes[pid].uid, status as u64)
     }
 
@@ -173,6 +176,7 @@ impl Kernel {
         self.tasks.children.remove(&(child.parent, pid));
         self.tasks.traffic.remove(&pid);
         self.tasks.outsiders.remove(&pid);
+        self.crashes.dumped.remove(&pid);
         if let Some(parent) = self.tasks.processes.get_mut(&child.parent) {
             parent.children_run_time += child.past_run_time + child.children_run_time;
             parent.children_peak = parent.children_peak.max(child.peak.resident).max(child.children_peak);

@@ -82,7 +82,7 @@ impl Main {
 
 impl ExitStatus {
     /// Not the signals by which one process ends another that it needs no more.
-    fn is_crash(self) -> bool {
+    pub(crate) fn is_crash(self) -> bool {
         use Signal as S;
         let crashes =
             [S::SIGILL, S::SIGTRAP, S::SIGABRT, S::SIGBUS, S::SIGFPE, S::SIGSEGV, S::SIGSYS, S::SIGXCPU];
@@ -102,6 +102,11 @@ impl Kernel {
 
     pub(super) fn main_processes(&mut self, host: &mut dyn Host) -> Vec<Pid> {
         self.read_pid_file(host);
+        self.known_main_processes()
+    }
+
+    /// As far as the pid file has been read.
+    pub(crate) fn known_main_processes(&self) -> Vec<Pid> {
         match (self.tasks.main.named(), self.tasks.system.first_exit) {
             (Some(named), _) => vec![named],
             (None, None) => vec![Pid::FIRST],

@@ -80,6 +80,10 @@ impl SegmentTables {
         self.of_threads.get(&(tid, entry as i32)).copied().unwrap_or(unused).for_thread()
     }
 
+    pub fn all_of_thread(&self, tid: Tid) -> Vec<SegmentDescriptor> {
+        THREADS_ENTRIES.filter_map(|entry| self.of_thread(tid, entry).ok()).collect()
+    }
+
     /// Gives a new thread its parent's segments, and its space too, if that is new.
     pub(super) fn inherit(&mut self, (parent, old): (Tid, SpaceId), (child, new): (Tid, SpaceId)) {
         for entry in THREADS_ENTRIES {

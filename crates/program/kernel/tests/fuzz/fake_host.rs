@@ -143,6 +143,10 @@ impl Objects for FakeHost {
         Ok(u32::from_le_bytes(old))
     }
 
+    fn written_ranges(&mut self, object: ObjectId) -> Vec<Range<u64>> {
+        self.pages(object).keys().map(|page| page * PAGE..(page + 1) * PAGE).collect()
+    }
+
     fn object_bytes(&self, object: ObjectId) -> u64 {
         self.objects[&object].len() as u64 * PAGE
     }

@@ -139,6 +139,10 @@ impl Objects for Host {
         Ok(u32::from_le_bytes(word))
     }
 
+    fn written_ranges(&mut self, object: ObjectId) -> Vec<Range<u64>> {
+        link::ask(&Message::Written(object))
+    }
+
     fn object_bytes(&self, object: ObjectId) -> u64 {
         self.measure.set(self.measure.get().filter(|it| !it.has_shrunk));
         self.recent_object_bytes(object)

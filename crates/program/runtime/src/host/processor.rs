@@ -125,6 +125,12 @@ impl Processor for Host {
         self.unbind(space, false);
     }
 
+    fn halt_thread(&mut self, tid: Tid) -> Option<Registers> {
+        self.halt(|other, _| other == tid);
+        let (carrier, ..) = self.scheduler.others().find(|&(_, other, _)| other == tid)?;
+        Some(Carrier::of(carrier).registers.get())
+    }
+
     fn drop_thread(&mut self, tid: Tid) {
         self.halt(|other, _| other == tid);
         self.scheduler.forget_thread(tid);

@@ -38,6 +38,13 @@ impl Memory {
         Ok(self.image.clone_object(original, copy)?)
     }
 
+    /// As of its space's last `clone_object` or cut, if not later.
+    pub fn written_ranges(&mut self, object: ObjectId) -> Result<Vec<Range<u64>>, Error> {
+        const MOST_IN_AN_ANSWER: usize = 1 << 20;
+        self.collect_dirty(object, ALL)?;
+        Ok(self.image.written_ranges(object).into_iter().take(MOST_IN_AN_ANSWER).collect())
+    }
+
     pub fn drop_object(&mut self, object: ObjectId) -> Result<(), Error> {
         self.discard_live(object, ALL)?;
         self.over_limit.remove(&SpaceId::owning(object));

@@ -1,0 +1,34 @@
+//! `understudy dump`.
+
+#[path = "../sandbox/debugger.rs"]
+mod debugger;
+
+use control::health::State;
+
+use crate::harness::{TestCluster, await_value};
+use crate::moves::{four_nodes, prepare};
+
+#[test]
+fn a_living_process_is_dumped_and_a_crashs_core_outlasts_a_restart_and_its_machine() {
+    let cluster = TestCluster::with(four_nodes());
+    prepare(&cluster, "cc -g -pthread -o doomed $PROGRAMS/doomed.c");
+    cluster.ok("run doomed --restart on-failure --copy doomed:/doomed -- /doomed 8 later");
+    let await_starts =
+        |count| await_value(|| cluster.ok("logs doomed"), |log| log.matches("ready").count() == count);
+    let dump = |options: &str| {
+        cluster.ok(&format!("dump doomed core {options}"));
+        let shown = debugger::assert_core_shows_doomed(&cluster.scratch("doomed"), &cluster.scratch("core"));
+        assert!(shown.contains("marks 11 22 33 0"), "{shown}");
+        shown
+    };
+    await_starts(1);
+    assert!(!dump("").contains("write_astray"));
+    cluster.refused("dump doomed core --crashed", "no core");
+    cluster.refused("dump doomed core --pid 99", "no process 99");
+
+    cluster.ok("kill doomed --signal USR1");
+    await_starts(2);
+    let primary = cluster.await_state("doomed", State::Protected).primary.unwrap();
+    cluster.ok(&format!("dev fault kill {primary}"));
+    assert!(dump("--crashed").contains("write_astray"));
+}

@@ -1,0 +1,50 @@
+//! A crash leaves cores that gdb reads, whenever the program is restored.
+
+use std::fs;
+
+use libtest_mimic::Trial;
+
+use crate::debugger::assert_core_shows_doomed;
+use crate::programs::{Running, compile_as, folder, sandbox};
+
+pub fn all() -> Vec<Trial> {
+    crate::trials![
+        a_core_has_every_thread_and_kind_of_memory,
+        that_of_a_32_bit_program_has_too,
+        the_kept_core_leaves_the_program_its_disk_and_still_has_the_stacks,
+    ]
+}
+
+/// Runs `doomed.c` with 8 MB and then a script, which ends by printing a core. Gives that, and what gdb says of it.
+fn crash(bits: &str, options: &[&str], script: &str) -> (u64, String) {
+    let program = compile_as(&folder("programs/doomed.c"), bits, &[&format!("-m{bits}"), "-O0"]);
+    let (inside, script) = (format!("{0}:{0}", program.display()), format!("{script} | base64"));
+    let mut command = sandbox(options);
+    command.args(["--copy", &inside, "--workdir", "/tmp", "--", "sh", "-c", &script]).arg(&program);
+    let encoded = Running::start(&mut command).finish().expect_success().replace('\n', "");
+    let core = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&core, base64::Engine::decode(&base64::prelude::BASE64_STANDARD, encoded).unwrap()).unwrap();
+    let shown = assert_core_shows_doomed(&program, core.path());
+    assert!(shown.contains("SIGSEGV") && shown.contains("write_astray"), "{shown}");
+    (core.path().metadata().unwrap().len(), shown)
+}
+
+fn assert_whole(bits: &str) {
+    let script = "ulimit -c unlimited; $0 8 >&2; cmp core /dev/last-core >&2 && cat core";
+    let (size, shown) = crash(bits, &["--restore-every", "10ms"], script);
+    assert!(shown.contains("marks 11 22 33 0") && shown.contains("address 24"), "{shown}");
+    assert!(size < 10 << 20, "it has {size} bytes, so pages that were never written");
+}
+
+fn a_core_has_every_thread_and_kind_of_memory() {
+    assert_whole("64");
+}
+
+fn that_of_a_32_bit_program_has_too() {
+    assert_whole("32");
+}
+
+fn the_kept_core_leaves_the_program_its_disk_and_still_has_the_stacks() {
+    let (size, _) = crash("64", &["--disk", "16M"], "$0 8 >&2; ! test -e core && cat /dev/last-core");
+    assert!(size <= 4 << 20, "it has {size} bytes");
+}
