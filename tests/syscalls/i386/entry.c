@@ -107,6 +107,9 @@ TEST(segments_of_both_tables_can_be_loaded_in_every_way) {
     CHECK_EQ(READ_BY_FS("mov -8(%1, %2, 4), %%fs", "r"(selectors), "r"(2)), 10);
     CHECK_EQ(READ_BY_FS("push %1; pop %%fs", "r"(selectors[1])), 11);
     CHECK_EQ(READ_BY_FS("push %%fs; pop %%fs", "i"(0)), 11);
+    CHECK_EQ(READ_BY_FS("push %%fs; mov %1, %%fs; pop %%fs", "r"(selectors[0])), 11);
+    CHECK_EQ(READ_BY_FS("push %%gs; push %%fs; pop %%gs; mov %%gs:-4, %0; pop %%gs", "i"(0)) + own, 18);
+    CHECK_EQ(READ_BY_FS("push %%fs; push $0; pop %%fs; push %1; int $0x80; pop %1; pop %%fs", "a"(SYS_getpid)), 11);
 
     signal(SIGUSR1, count_signal), raise(SIGUSR1);
     CHECK(count == 1 && READ_BY_FS("", "i"(0)) == 11);

@@ -16,7 +16,7 @@ mod time;
 pub use dialect::{Converter, Dialect, FileOffset, OwnerId, UserData};
 pub use errno::Errno;
 pub use memory::{GuestAddr, IoVec, PAGE_SIZE, Protection, USER_BOTTOM, USER_TOP, UserPtr};
-pub use registers::{Registers, Segments};
+pub use registers::Registers;
 pub use signal::{SigAction, SigInfo, SigSet, SigStack, Signal};
 pub use time::{TimeSpec, TimeVal};
 

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Dialect;
+use crate::i386::Segments;
 
 crate::user_struct! {
     /// The fields up to `rflags` are in the order of Linux's `sigcontext`.
@@ -32,30 +33,12 @@ crate::user_struct! {
         pub gs_base: u64,
         pub segments: Segments,
     }
-
-    /// A 32-bit thread's selectors of cs, fs and gs, from the lowest bits up. A 64-bit thread has zeros.
-    #[derive(PartialEq, Eq, Serialize, Deserialize)]
-    pub struct Segments {
-        pub bits: u64,
-    }
-}
-
-impl Segments {
-    #[inline]
-    pub fn of_i386([fs, gs]: [u16; 2]) -> Self {
-        Self { bits: u64::from(crate::i386::CODE_SEGMENT) | u64::from(fs) << 16 | u64::from(gs) << 32 }
-    }
-
-    #[inline]
-    pub fn fs_and_gs(self) -> [u16; 2] {
-        [(self.bits >> 16) as u16, (self.bits >> 32) as u16]
-    }
 }
 
 impl Registers {
     #[inline]
     pub fn is_i386(&self) -> bool {
-        self.segments.bits != 0
+        self.segments != Segments::default()
     }
 
     /// The number that x86-64 has for the call which the thread is in.

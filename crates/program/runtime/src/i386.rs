@@ -5,8 +5,8 @@
 
 use std::arch::asm;
 
-use abi::i386::{CALL_BY_TRAP, CODE_SEGMENT, DATA_SEGMENT, GATE, STAND_IN, is_flat};
-use abi::{Registers, Segments};
+use abi::Registers;
+use abi::i386::{CALL_BY_TRAP, CODE_SEGMENT, DATA_SEGMENT, GATE};
 use platform::{Fault, Stop};
 
 use crate::carrier::Carrier;
@@ -17,8 +17,7 @@ pub(crate) fn prepare(carrier: &Carrier, registers: &mut Registers) {
     carrier.far_pointer.set(registers.rip | u64::from(CODE_SEGMENT) << 32);
     carrier.gs_base_on_host.set(registers.gs_base);
     Carrier::set_ds_and_es((DATA_SEGMENT, DATA_SEGMENT));
-    let wanted =
-        registers.segments.fs_and_gs().map(|selector| if is_flat(selector) { selector } else { STAND_IN });
+    let wanted = registers.segments.on_host();
     if fs_and_gs() != wanted {
         // SAFETY: every process may load these selectors. That clears the fs base, which is the kernel's, and is put back.
         unsafe {
@@ -35,18 +34,10 @@ fn fs_and_gs() -> [u16; 2] {
     [fs, gs]
 }
 
-/// For a thread that has just stopped. Its segments and their bases are still those that it left with.
+/// For a thread that has just stopped. It keeps the bases that it left with: if its selectors have changed, the kernel finds new ones.
 pub(crate) fn note_arrival(registers: &mut Registers) {
     registers.keep_32_bits();
-    let mut selectors = registers.segments.fs_and_gs();
-    let bases = [&mut registers.fs_base, &mut registers.gs_base];
-    // The program can load the host's own segments without a fault.
-    for ((selector, base), loaded) in selectors.iter_mut().zip(bases).zip(fs_and_gs()) {
-        if loaded != STAND_IN {
-            (*selector, *base) = (loaded, 0);
-        }
-    }
-    registers.segments = Segments::of_i386(selectors);
+    registers.segments = registers.segments.with_on_host(fs_and_gs());
 }
 
 /// Makes what a signal's frame and the processor show into the thread's registers, and gives the reason for its stop.
@@ -61,6 +52,7 @@ pub(crate) fn note_signal(
     let &Registers { fs_base, gs_base, segments, .. } = departed;
     *registers = Registers { fs_base, gs_base, segments, ..*registers };
     note_arrival(registers);
+    let has_loaded_segment = registers.segments != segments || bases_on_host != (fs_base, gs_base);
     match stop {
         // Going back to the far jump would get no further if the thread is taking single steps.
         Stop::Kicked | Stop::Fault(_) if is_in_gate => {
@@ -70,12 +62,8 @@ pub(crate) fn note_signal(
         // No 64-bit code of its own can be saved. In a trampoline, this fault takes it back to the call site.
         _ if was_in_64_bits => Stop::Fault(Fault { address: registers.rip, ..Fault::INVALID_INSTRUCTION }),
         Stop::Call32 => Stop::Call,
-        // It has saved and loaded the stand-in again, which cleared the base. It gets that back, and tries again.
-        Stop::Fault(fault)
-            if fault.is_page_fault() && bases_on_host != (registers.fs_base, registers.gs_base) =>
-        {
-            Stop::Kicked
-        }
+        // Loading a stand-in has cleared its base. The thread gets that back, and tries again.
+        Stop::Fault(fault) if fault.is_page_fault() && has_loaded_segment => Stop::Kicked,
         _ => stop,
     }
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use kernel::calls::{Support, support};
+use kernel::calls::{Support, support, support_on_i386};
 use libtest_mimic::Trial;
 
 use crate::programs::{Running, folder, sandbox};
@@ -23,9 +23,10 @@ pub fn all() -> Vec<Trial> {
 }
 
 fn call_table() -> String {
-    let paragraph = |title: &str, wanted| {
-        let names: Vec<_> =
-            support().filter(|call| call.1 == wanted).map(|(name, _)| format!("`{name}`")).collect();
+    let with = |wanted| support().filter(|call| call.1 == wanted).map(|call| call.0).collect();
+    let of_i386 = |wanted| support_on_i386().filter(|call| call.1 == wanted).map(|call| call.0).collect();
+    let paragraph = |title: &str, names: Vec<&str>| {
+        let names: Vec<_> = names.iter().map(|name| format!("`{}`", name.trim_start_matches("r#"))).collect();
         let lines: Vec<_> = names.chunks(8).map(|line| line.join(", ")).collect();
         format!("### {title} ({})\n\n{}\n", names.len(), lines.join(",\n"))
     };
@@ -36,11 +37,13 @@ fn call_table() -> String {
     let rows: Vec<_> = support().filter_map(row).collect();
     format!(
         "The rest of this page is made from the kernel's call table, by `make compatibility`.\n\n\
-         ### Partial ({})\n\n| Call | How it differs |\n|---|---|\n{}\n{}\n{}",
+         ### Partial ({})\n\n| Call | How it differs |\n|---|---|\n{}\n{}\n{}\n{}\n{}",
         rows.len(),
         rows.concat(),
-        paragraph("Refused with `ENOSYS`", Support::Refused),
-        paragraph("Complete", Support::Complete),
+        paragraph("Refused with `ENOSYS`", with(Support::Refused)),
+        paragraph("Complete", with(Support::Complete)),
+        paragraph("Only on i386", of_i386(true)),
+        paragraph("Only on i386, and refused with `ENOSYS`", of_i386(false)),
     )
 }
 

@@ -4,7 +4,8 @@
 mod elf;
 mod stack;
 
-use abi::{Errno, Registers, Segments, SigStack, Signal};
+use abi::i386::Segments;
+use abi::{Errno, Registers, SigStack, Signal};
 use linux_raw_sys::general::{AT_FDCWD, S_ISGID, S_ISUID, S_IXGRP};
 
 pub(crate) use self::stack::grow_stack;
@@ -151,7 +152,7 @@ fn load(cx: &mut Call, program: Program, name: &[u8], depth: usize) -> Result<St
             }
             let loaded = elf::load_program(cx, binary, &mut personality)?;
             let rsp = stack::fill(cx, &program, name, &loaded, &credentials)?.0;
-            let segments = if loaded.is_i386 { Segments::of_i386([0; 2]) } else { Segments::default() };
+            let segments = if loaded.is_i386 { Segments::INITIAL } else { Segments::default() };
             let registers =
                 Registers { rip: loaded.first_instruction.0, rsp, segments, ..Registers::default() };
             return Ok(Start { registers, credentials, personality });

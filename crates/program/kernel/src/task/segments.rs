@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use abi::{Errno, GuestAddr, Registers, Segments, i386};
+use abi::{Errno, GuestAddr, Registers, i386};
 use serde::{Deserialize, Serialize};
 use state::Table;
 
@@ -121,10 +121,11 @@ impl Kernel {
 
     /// Loads a thread's fs and gs. A selector that names nothing becomes null.
     pub(crate) fn set_selectors(&mut self, tid: Tid, fs_and_gs: [u16; 2]) {
+        let fs_and_gs = fs_and_gs.map(|selector| self.registers(tid).segments.meaning(selector));
         let [fs, gs] =
             fs_and_gs.map(|selector| self.base_of(tid, selector).map_or((0, 0), |base| (selector, base)));
         let registers = &mut self.tasks.registers[tid];
-        registers.segments = Segments::of_i386([fs.0, gs.0]);
+        registers.segments = registers.segments.with([fs.0, gs.0]);
         (registers.fs_base, registers.gs_base) = (fs.1.into(), gs.1.into());
     }
 
@@ -139,10 +140,10 @@ impl Kernel {
 }
 
 impl Call<'_> {
-    /// C libraries read the entry's number from gs, and so name that of the stand-in.
+    /// C libraries read the entry's number from gs, and so name that of the stand-ins.
     pub fn read_thread_segment(&mut self, from: GuestAddr) -> Result<SegmentDescriptor, Errno> {
         let mut descriptor: SegmentDescriptor = self.read(from.cast())?;
-        if descriptor.entry == u32::from(i386::STAND_IN >> 3) {
+        if descriptor.entry == u32::from(i386::STAND_INS[0] >> 3) {
             let [fs, gs] = self.kernel.registers(self.tid).segments.fs_and_gs();
             descriptor.entry = u32::from(if i386::is_flat(gs) { fs } else { gs }) >> 3;
         }

@@ -86,7 +86,8 @@ pub(super) fn handler(registers: &Registers) -> Option<(&'static Entry, Option<N
 pub(crate) fn translate(cx: &mut Call, registers: &Registers) -> Result<(), Errno> {
     let &Registers { rax, rbx, rcx, rdx, rsi, rdi, rbp, .. } = registers;
     let Some(&Some(Meaning { call, mut entry, mut dialect })) = BY_NUMBER.get(rax as usize) else {
-        let name = Narrow::new(rax as usize).map_or(format!("32-bit call {rax}"), |call| call.name().into());
+        let name = Narrow::new(rax as usize)
+            .map_or(format!("32-bit call {rax}"), |call| call.name().replace("r#", ""));
         return Err(cx.refuse_call(name));
     };
     let mut arguments = [rbx, rcx, rdx, rsi, rdi, rbp];
