@@ -18,7 +18,7 @@ For the same reason a value that can't be had is refused, and not cut down. Sema
 The larger table of symbols would have moved the code after it, to which every saved program holds pointers. So the table went behind the code, and a test pins the four addresses.
 Its `time` always calls the vsyscall page, and still takes 3.7 to 4.9 µs.
 
-**Left out.** `setarch -L` is only remembered. `bind` to the old machine's address needs `IP_FREEBIND`. `ss` still complains that it has no socket diagnostics, and reads `/proc`.
+**Left out.** `setarch -L` is only remembered. `bind` to the old machine's address needs `IP_FREEBIND`. `ss` gets TCP and UDP sockets by netlink, whose filters are ignored since it applies them again itself. For unix sockets it reads `/proc`.
 
 **Tests.** `identity::*` in the sandbox's and the cluster's tests, and `old_habits.c` and `socket_options.c` in `tests/syscalls`.
 

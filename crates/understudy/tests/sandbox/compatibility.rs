@@ -16,6 +16,7 @@ pub fn all() -> Vec<Trial> {
         a_packages_directories_are_there_without_their_files,
         privileges_can_be_dropped_with_the_usual_tools,
         the_usual_tools_list_processes_and_system_v_resources,
+        ss_lists_sockets_without_a_complaint,
         what_is_sent_to_syslog_is_in_the_log,
         what_cannot_be_had_is_named,
         a_private_mapping_of_a_large_file_can_be_written,
@@ -109,6 +110,17 @@ fn the_usual_tools_list_processes_and_system_v_resources() {
         "ps -o user=,s=,args= -p 1; { ipcmk -M 5000; ipcmk -S 3; ipcmk -Q; } >/dev/null; ipcs | grep -c ^0x";
     let output = Running::start(&mut sandbox(&["--", "sh", "-c", script])).finish().expect_success();
     assert_eq!(Vec::from_iter(output.split_whitespace()), ["root", "S", "init", "3"]);
+}
+
+fn ss_lists_sockets_without_a_complaint() {
+    let script = "import os, socket
+server = socket.create_server(('127.0.0.1', 70), backlog=50)
+clients = [socket.create_connection(('127.0.0.1', 70)) for _ in range(20)]
+other = socket.socket(socket.AF_INET6, socket.SOCK_DGRAM); other.bind(('::1', 80))
+os.system('exec 2>&1; ss -Hltn; ss -Hlun; ss -Htni dport = :70 | grep -c cwnd:; ss -a > /dev/null')";
+    let output = Running::start(&mut sandbox(&["--", "python3", "-c", script])).finish().expect_success();
+    let expected = "LISTEN 20 50 127.0.0.1:70 0.0.0.0:* UNCONN 0 0 [::1]:80 *:* 20";
+    assert_eq!(Vec::from_iter(output.split_whitespace()).join(" "), expected);
 }
 
 fn a_private_mapping_of_a_large_file_can_be_written() {

@@ -21,7 +21,20 @@ fn endpoint(address: SocketAddr) -> String {
     format!("{words}:{:04X}", address.port())
 }
 
-pub(crate) fn sockets(kernel: &Kernel, protocol: Protocol, family: Family) -> String {
+pub(super) struct Listed {
+    pub id: tcp::SocketId,
+    pub info: tcp::Info,
+    /// Its own address, and its peer's or none.
+    pub ends: [SocketAddr; 2],
+    pub inode: u64,
+}
+
+/// Those that have a port.
+pub(super) fn inet_sockets(
+    kernel: &Kernel,
+    protocol: Protocol,
+    family: Family,
+) -> impl Iterator<Item = Listed> {
     let inodes: BTreeMap<_, _> = (kernel.files.open.values())
         .filter_map(|file| {
             if let Body::Socket(Socket::Inet(inet)) = file.body { Some((inet.id, file.id.0)) } else { None }
@@ -33,11 +46,19 @@ pub(crate) fn sockets(kernel: &Kernel, protocol: Protocol, family: Family) -> St
         .net
         .stack
         .sockets()
-        .filter(|(_, it)| (it.protocol, it.family) == (protocol, family) && it.local.port() != 0);
-    let rows = listed.enumerate().map(|(row, (id, it))| {
-        let (local, peer) = (endpoint(it.local), endpoint(it.peer.unwrap_or((nowhere, 0).into())));
-        let queues = format!("{:08X}:{:08X}", it.unacknowledged, it.unread);
-        let (state, inode) = (it.state as u8, inodes.get(&id).unwrap_or(&0));
+        .filter(move |(_, it)| (it.protocol, it.family) == (protocol, family) && it.local.port() != 0);
+    listed.map(move |(id, info)| Listed {
+        id,
+        ends: [info.local, info.peer.unwrap_or((nowhere, 0).into())],
+        inode: inodes.get(&id).copied().unwrap_or(0),
+        info,
+    })
+}
+
+pub(crate) fn sockets(kernel: &Kernel, protocol: Protocol, family: Family) -> String {
+    let rows = inet_sockets(kernel, protocol, family).enumerate().map(|(row, Listed { info, ends, inode, .. })| {
+        let ([local, peer], state) = (ends.map(endpoint), info.state as u8);
+        let queues = format!("{:08X}:{:08X}", info.unacknowledged, info.unread);
         format!(
             "{row:4}: {local} {peer} {state:02X} {queues} 00:00000000 00000000     0        0 {inode} 1 0\n"
         )

@@ -5,6 +5,7 @@
 
 pub(crate) mod control;
 mod cork;
+mod diagnostics;
 mod garbage;
 mod held_closes;
 mod inbox;
@@ -48,6 +49,8 @@ state::saved! {
         unix: unix::Endpoints,
         /// The netlink sockets that chose their own port.
         netlink_ports: Table<u64, u32, 73>,
+        /// Those of `NETLINK_SOCK_DIAG`.
+        diagnosing: Table<u64, (), 114>,
         /// By interface, those that have been chosen.
         hardware_addresses: Table<u32, [u8; 6], 91>,
     }
@@ -69,6 +72,7 @@ impl Network {
             inboxes: inbox::Inboxes::default(),
             unix: unix::Endpoints::default(),
             netlink_ports: Table::default(),
+            diagnosing: Table::default(),
             hardware_addresses: Table::default(),
             scratch: Vec::new(),
             open_sockets: 0,

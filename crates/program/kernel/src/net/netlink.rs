@@ -1,17 +1,19 @@
 //! `NETLINK_ROUTE` sockets, which describe interfaces, addresses and routes. Only a MAC address can be changed.
+//! Those of `NETLINK_SOCK_DIAG` give [lists of sockets](diagnostics) in the same way.
 
 use std::net::{Ipv4Addr, Ipv6Addr};
 
 use abi::Errno;
-use linux_raw_sys::net::{AF_INET, AF_INET6, AF_NETLINK, AF_UNSPEC};
+use linux_raw_sys::net::{AF_INET, AF_INET6, AF_NETLINK, AF_UNSPEC, SO_PROTOCOL, SOL_SOCKET};
 use linux_raw_sys::netlink::*;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use super::diagnostics;
 use super::inbox::Inbox;
 use super::interfaces::{self, Interface};
 use super::options::DEFAULT_BUFFER;
-use super::transport::{Envelope, Flags, Kind, Name, Received, Transport};
+use super::transport::{Envelope, Flags, Kind, Name, OptionName, Received, Transport};
 use crate::Kernel;
 use crate::call::{Call, Outcome, require};
 use crate::file::{Buffer, Ready};
@@ -19,6 +21,8 @@ use crate::wait::Channel;
 
 const ALIGNMENT: usize = 4;
 const OPERATIONAL: u8 = 6;
+/// So many of a list's messages fit the smallest buffer that programs read into, which is a page.
+const MESSAGES_AT_ONCE: usize = 16;
 
 abi::user_struct! {
     /// `struct sockaddr_nl`.
@@ -84,7 +88,7 @@ fn port_of(name: &[u8]) -> Result<u32, Errno> {
     Ok(address.port)
 }
 
-fn with_attributes(message: impl IntoBytes + Immutable, attributes: &[(u16, &[u8])]) -> Vec<u8> {
+pub(super) fn with_attributes(message: impl IntoBytes + Immutable, attributes: &[(u16, &[u8])]) -> Vec<u8> {
     let mut bytes = message.as_bytes().to_vec();
     for &(kind, value) in attributes {
         bytes.extend([(size_of::<[u16; 2]>() + value.len()) as u16, kind].as_bytes());
@@ -214,8 +218,16 @@ fn serve(cx: &mut Call, kind: u16, request: &[u8]) -> Result<Option<(u16, Vec<u8
 impl Netlink {
     pub fn create(kernel: &mut Kernel, kind: Kind, protocol: u32) -> Result<Netlink, Errno> {
         require(matches!(kind, Kind::Raw | Kind::Datagram), Errno::ESOCKTNOSUPPORT)?;
-        require(protocol == NETLINK_ROUTE, Errno::EPROTONOSUPPORT)?;
-        Ok(Netlink { inbox: Inbox(kernel.fresh_id()), kind })
+        require(matches!(protocol, NETLINK_ROUTE | NETLINK_SOCK_DIAG), Errno::EPROTONOSUPPORT)?;
+        let inbox = Inbox(kernel.fresh_id());
+        if protocol == NETLINK_SOCK_DIAG {
+            kernel.net.diagnosing.insert(inbox.0, ());
+        }
+        Ok(Netlink { inbox, kind })
+    }
+
+    fn diagnoses(&self, kernel: &Kernel) -> bool {
+        kernel.net.diagnosing.contains_key(&self.inbox.0)
     }
 
     fn port(&self, kernel: &Kernel) -> u32 {
@@ -230,12 +242,23 @@ impl Netlink {
                 .concat()
         };
         let has = |flags: u32| u32::from(request.flags) & flags != 0;
-        if let Some((kind, bodies)) = list(cx.kernel, request.kind, family).filter(|_| has(NLM_F_DUMP)) {
+        let listed = match request.kind {
+            kind if !self.diagnoses(cx.kernel) => {
+                Ok(list(cx.kernel, kind, family).filter(|_| has(NLM_F_DUMP)))
+            }
+            kind @ diagnostics::BY_FAMILY if has(NLM_F_DUMP) => {
+                diagnostics::list(cx, body).map(|it| Some((kind, it)))
+            }
+            _ => Err(Errno::EOPNOTSUPP),
+        };
+        if let Ok(Some((kind, bodies))) = listed {
             let done = frame(NLMSG_DONE as u16, NLM_F_MULTI, 0i32.as_bytes());
-            let parts = bodies.iter().flat_map(|body| frame(kind, NLM_F_MULTI, body));
-            return self.deliver(cx, &Vec::from_iter(parts.chain(done)));
+            let messages =
+                Vec::from_iter(bodies.iter().map(|body| frame(kind, NLM_F_MULTI, body)).chain([done]));
+            self.require_room(cx.kernel)?;
+            return messages.chunks(MESSAGES_AT_ONCE).try_for_each(|some| self.queue(cx, &some.concat()));
         }
-        let outcome = serve(cx, request.kind, body);
+        let outcome = listed.and_then(|_| serve(cx, request.kind, body));
         if let Ok(Some((kind, body))) = &outcome {
             self.deliver(cx, &frame(*kind, 0, body))?;
         }
@@ -251,7 +274,14 @@ impl Netlink {
 
     /// Queues a message from the kernel.
     pub fn deliver(&self, cx: &mut Call, message: &[u8]) -> Result<(), Errno> {
-        require(self.inbox.load(cx.kernel) < DEFAULT_BUFFER as usize, Errno::ENOBUFS)?;
+        self.require_room(cx.kernel).and_then(|()| self.queue(cx, message))
+    }
+
+    fn require_room(&self, kernel: &Kernel) -> Result<(), Errno> {
+        require(self.inbox.load(kernel) < DEFAULT_BUFFER as usize, Errno::ENOBUFS)
+    }
+
+    fn queue(&self, cx: &mut Call, message: &[u8]) -> Result<(), Errno> {
         self.inbox.push(cx, message, Envelope { name: name(0), ..Envelope::default() }, false)?;
         cx.kernel.notify(self.changes(), Ready::READ);
         Ok(())
@@ -265,6 +295,11 @@ impl Transport for Netlink {
 
     fn family_and_protocol(&self) -> (u32, u32) {
         (AF_NETLINK, NETLINK_ROUTE)
+    }
+
+    fn option(&self, cx: &mut Call, option: OptionName) -> Option<Vec<u8>> {
+        let differs = option == (SOL_SOCKET, SO_PROTOCOL) && self.diagnoses(cx.kernel);
+        differs.then(|| NETLINK_SOCK_DIAG.as_bytes().to_vec())
     }
 
     fn changes(&self) -> Channel {
