@@ -46,11 +46,16 @@ impl<const FIELDS: usize> Envelope<FIELDS> {
 
     /// Returns the header and the body.
     pub fn unseal<'a>(&self, bytes: &'a [u8]) -> Result<([u64; FIELDS], &'a [u8]), Error> {
-        let sealed = &bytes[..bytes.len().saturating_sub(CHECKSUM)];
-        if sealed.len() < Self::HEADER || checksum::of(sealed) != checksum(bytes) {
+        if checksum::of(summed(bytes)) != checksum(bytes) {
             return Err(Error::Damaged("wrong checksum"));
         }
-        if sealed[0] != self.0 {
+        self.open(bytes)
+    }
+
+    /// As `unseal`, but takes the checksum to be right.
+    pub fn open<'a>(&self, bytes: &'a [u8]) -> Result<([u64; FIELDS], &'a [u8]), Error> {
+        let sealed = summed(bytes);
+        if sealed.len() < Self::HEADER || sealed[0] != self.0 {
             return Err(Error::Damaged("wrong kind of data"));
         }
         if sealed[1] != VERSION {
@@ -64,6 +69,10 @@ impl<const FIELDS: usize> Envelope<FIELDS> {
         let (fields, _) = bytes.get(2..Self::HEADER)?.as_chunks();
         Some(std::array::from_fn(|field| u64::from_le_bytes(fields[field])))
     }
+}
+
+fn summed(bytes: &[u8]) -> &[u8] {
+    &bytes[..bytes.len().saturating_sub(CHECKSUM)]
 }
 
 /// The checksum that a sealed envelope claims.

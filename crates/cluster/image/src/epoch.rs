@@ -107,14 +107,13 @@ pub fn is_valid(pages: &Pages) -> bool {
     pages.start < pages.end && pages.end <= ALL_PAGES.end
 }
 
-/// The header and the body of an epoch of either kind.
-pub fn unseal(epoch: &[u8]) -> Result<([u64; 2], &[u8]), Error> {
-    if WITHOUT_BLOBS.is_kind_of(epoch) { WITHOUT_BLOBS.unseal(epoch) } else { EPOCH.unseal(epoch) }
+pub fn envelope_of(epoch: &[u8]) -> Envelope<2> {
+    if WITHOUT_BLOBS.is_kind_of(epoch) { WITHOUT_BLOBS } else { EPOCH }
 }
 
 /// Fails if an epoch is not as it was cut.
 pub fn check_epoch(epoch: &[u8]) -> Result<(), Error> {
-    unseal(epoch).map(drop)
+    envelope_of(epoch).unseal(epoch).map(drop)
 }
 
 /// The blobs that a sound epoch adds to the image's needs.

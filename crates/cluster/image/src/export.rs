@@ -16,7 +16,7 @@ use crate::diff::{self, Runs};
 use crate::envelope::{self, Envelope};
 use crate::files::{FileItem, Files, FilesExport, PageFile};
 use crate::granule::{Granule, Table};
-use crate::lines::Lines;
+use crate::lines::{LINE, Lines};
 use crate::resume::{Basis, Reach, ResumePoint};
 use crate::{ALL_PAGES, Error, GRANULE_PAGES, Image, PAGE, Pages, ZERO_PAGE};
 
@@ -394,7 +394,11 @@ impl Chunk {
         self.patches(&parts);
 
         let mut bytes = ZERO_PAGE;
-        for (page, frame) in wholes {
+        wholes.iter().for_each(|(_, frame)| frame.prefetch(0));
+        for (at, &(page, frame)) in wholes.iter().enumerate() {
+            if let Some((_, next)) = wholes.get(at + 1) {
+                (0..bytes.len()).step_by(LINE).for_each(|offset| next.prefetch(offset));
+            }
             frame.read_from_afar(Lines::ALL, &mut bytes);
             if bytes == ZERO_PAGE {
                 self.zero(page..page + 1);

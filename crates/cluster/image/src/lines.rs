@@ -13,6 +13,11 @@ pub fn prefetch<T>(address: *const T) {
     unsafe { _mm_prefetch(address.cast(), _MM_HINT_T0) }
 }
 
+/// As `prefetch`, for about a page. The processor's own guesses begin anew, and late, in each.
+pub fn prefetch_all(bytes: &[u8]) {
+    bytes.chunks(LINE).for_each(|line| prefetch(line.as_ptr()));
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Lines(u64);
 

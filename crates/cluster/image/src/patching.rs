@@ -10,7 +10,7 @@ use crate::arena::{Frame, Writers};
 use crate::contents::{Contents, locate};
 use crate::diff::Runs;
 use crate::granule::Granule;
-use crate::lines::prefetch;
+use crate::lines::{prefetch, prefetch_all};
 use crate::{PAGE, Page, on_cores};
 
 /// Patching this many pages, or adding this many, takes several times as long as waking a thread.
@@ -82,7 +82,8 @@ impl Contents {
                     for batch in patches.chunks(BATCH) {
                         let start = |runs: Runs| runs.iter().next().map_or(0, |(offset, _)| offset);
                         granules.fetch(batch.iter().map(|&(page, runs)| (page, start(runs))));
-                        for &(page, runs) in batch {
+                        for (at, &(page, runs)) in batch.iter().enumerate() {
+                            batch.get(at + 1).into_iter().for_each(|(_, next)| prefetch_all(next.0));
                             let (granule, position) = (granules.of(page), locate(page).1);
                             match granule.table().frame(position) {
                                 Some(_) => granule.patch(&arena, position, stamp, runs),

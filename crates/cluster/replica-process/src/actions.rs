@@ -91,7 +91,7 @@ impl Process {
         if let (Some(image), false) = (self.service.image_mut(), epochs.is_empty()) {
             self.peers.links.flush(now);
             self.sharing.note_work(now);
-            epochs.drain(..).try_for_each(|(index, epoch)| image.apply(index, &epoch))?;
+            epochs.drain(..).try_for_each(|(index, epoch)| image.apply_checked(index, &epoch))?;
             self.disk.tell_backlog(image, &mut self.replica);
             let asked = self.replica.clock.moment(now);
             if self.timekeeper.is_time_to_ask(asked) {

@@ -23,7 +23,12 @@ impl Image {
     /// After an [`Error::Disk`], though, the image is of no more use. It takes files whatever its
     /// [backlog](Self::is_backlogged), so the caller must mind that.
     pub fn apply(&mut self, index: u64, epoch: &[u8]) -> Result<(), Error> {
-        let ([from, to], body) = epoch::unseal(epoch)?;
+        epoch::check_epoch(epoch).and_then(|()| self.apply_checked(index, epoch))
+    }
+
+    /// As `apply`, for one whose checksum was found right when it came.
+    pub fn apply_checked(&mut self, index: u64, epoch: &[u8]) -> Result<(), Error> {
+        let ([from, to], body) = epoch::envelope_of(epoch).open(epoch)?;
         if from != self.index || to != index || !(from < to && to < u64::MAX) {
             return Err(Error::OutOfOrder { from, to, at: self.index });
         }

@@ -18,13 +18,8 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-
-use super::disk::{BLOCK, Disk, DiskFile, blocks_for, gently};
-use super::{Entry, Mark};
-use crate::checksum;
-use crate::envelope;
+use super::batch::{Record, Salt};
+use super::disk::{Disk, DiskFile, blocks_for, gently};
 
 pub const SEGMENT_PREFIX: &str = "segment-";
 /// Segments grow with the log, so that a quiet service takes little room.
@@ -43,80 +38,6 @@ const MODEST_RATE: f64 = 100e6;
 const SLACK: usize = 2;
 /// A log with fewer batches a second than this gains too little from spare segments to pay for their room.
 const QUIET_RATE: f64 = 5.0;
-
-/// Stored logs depend on the order of these.
-#[derive(Serialize, Deserialize)]
-pub enum Record {
-    Entry(Entry),
-    Meta(Vec<u8>),
-    /// Begins an export of what changed after this index. One that is not followed by `Installed` is void.
-    Increment(u64),
-    Chunk(Bytes),
-    /// The increment is whole. It takes the place of all the entries before it.
-    Installed(Mark),
-}
-
-impl Record {
-    /// Roughly.
-    pub fn size(&self) -> u64 {
-        16 + match self {
-            Record::Entry(entry) => entry.bytes.len() as u64,
-            Record::Meta(bytes) | Record::Installed(Mark { note: bytes, .. }) => bytes.len() as u64,
-            Record::Chunk(chunk) => chunk.len() as u64,
-            Record::Increment(_) => 0,
-        }
-    }
-
-    fn index(&self) -> Option<u64> {
-        match self {
-            Record::Entry(entry) => Some(entry.index),
-            _ => None,
-        }
-    }
-}
-
-/// A secret of the folder that goes into its checksums, so that no program's data can pass for a batch.
-#[derive(Clone, Copy)]
-pub struct Salt(pub u64);
-
-impl Salt {
-    /// The batch's number, the body's length and checksum, and a checksum of those three.
-    const HEADER: usize = 32;
-
-    /// The batch is the end of the buffer, from the start of a block in memory. The disk can take it from there.
-    /// There is capacity for its double, up to `largest_doubled`.
-    fn seal(self, number: u64, records: &[Record], largest_doubled: usize) -> (Vec<u8>, usize) {
-        let size = records.iter().map(Record::size).sum::<u64>() as usize;
-        let mut buffer = Vec::<u8>::with_capacity(4 * BLOCK + size + size.min(largest_doubled));
-        let start = buffer.as_ptr().align_offset(BLOCK);
-        buffer.resize(start + Self::HEADER, 0);
-        records.iter().for_each(|record| envelope::push(&mut buffer, record));
-        let (header, body) = buffer[start..].split_at_mut(Self::HEADER);
-        let fields = [number, body.len() as u64, self.checksum(body)].map(u64::to_le_bytes);
-        let checksum = self.checksum(fields.as_flattened()).to_le_bytes();
-        header.copy_from_slice([fields[0], fields[1], fields[2], checksum].as_flattened());
-        (buffer, start)
-    }
-
-    /// The number of the batch that starts here, if one does, and its body, if that is whole.
-    pub fn unseal(self, bytes: &[u8]) -> Option<(u64, Option<&[u8]>)> {
-        let (header, rest) = bytes.split_at_checked(Self::HEADER)?;
-        let (fields, _) = header.as_chunks();
-        let [number, len, of_body, of_header] =
-            std::array::from_fn(|field| u64::from_le_bytes(fields[field]));
-        let body = || rest.get(..len as usize).filter(|body| self.checksum(body) == of_body);
-        (self.checksum(fields[..3].as_flattened()) == of_header).then(|| (number, body()))
-    }
-
-    /// The room that a batch with such a body takes.
-    pub fn room(body: usize) -> usize {
-        (Self::HEADER + body).next_multiple_of(BLOCK)
-    }
-
-    fn checksum(self, bytes: &[u8]) -> u64 {
-        checksum::seeded(bytes, self.0)
-    }
-}
 
 #[derive(Default)]
 pub struct Segment {
@@ -247,16 +168,14 @@ impl Log {
     /// Makes the records durable, and returns the room that they took. After an error, the same records
     /// must be written next: the batch may have landed, and must not also turn up in another place.
     pub fn write(&mut self, records: &[Record]) -> io::Result<u64> {
-        let (mut buffer, start) = self.salt.seal(self.next_batch, records, self.largest_doubled());
-        let room = (buffer.len() - start).next_multiple_of(BLOCK);
+        let mut batch = self.salt.seal(self.next_batch, records, self.largest_doubled());
+        let room = batch.room();
         let is_small = room <= LARGEST_DOUBLED;
         let is_doubled = room <= self.largest_doubled();
         if is_doubled {
-            buffer.resize(start + room, 0);
-            buffer.extend_from_within(start..);
+            batch.double();
         }
-        let (batch, room) = (&buffer[start..], room as u64);
-        let needed = batch.len().next_multiple_of(BLOCK) as u64;
+        let (room, needed) = (room as u64, batch.room() as u64);
         // An empty segment was started for this very batch, and grows to fit it.
         if !self.fits(needed) && self.live.back().is_none_or(|segment| segment.used > 0) {
             self.start_segment()?;
@@ -267,7 +186,8 @@ impl Log {
             segment.gap = 0..segment.size;
         }
         let (began, is_in_front) = (Instant::now(), !self.last_was_in_front);
-        file.save(if is_in_front { segment.gap.start } else { segment.gap.end - needed }, batch)?;
+        let offset = if is_in_front { segment.gap.start } else { segment.gap.end - needed };
+        file.save_runs(&batch.runs_from(offset))?;
         let (took, [before, last]) = (began.elapsed(), self.least_flushes);
         self.least_flushes = if is_small { [last, took] } else { [before, last.min(took)] };
         self.latency = match took {

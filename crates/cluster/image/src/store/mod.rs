@@ -10,6 +10,7 @@
 //! The folder levels off at two whole images, a chain and a log of about half that size each, and the files.
 
 mod arriving;
+mod batch;
 mod chain;
 mod checkpoint;
 mod deleting;
@@ -35,12 +36,12 @@ use serde::{Deserialize, Serialize};
 use state::ContentHash;
 
 use self::arriving::Inlet;
+use self::batch::Record;
 use self::chain::Chain;
 pub use self::deleting::{delete_at_once, delete_gently};
 use self::disk::Disk;
 pub use self::disk::{BLOCK, Device, DirectWrites, Writes};
 pub(crate) use self::disk::{blocks_for, bypass_cache};
-use self::log::Record;
 pub use self::recovery::salvage;
 use self::retry::Retries;
 use self::writer::{Job, Writer};

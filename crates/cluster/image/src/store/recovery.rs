@@ -10,9 +10,10 @@ use std::thread;
 
 use bytes::Bytes;
 
+use super::batch::{Record, Salt};
 use super::chain::{self, Chain};
 use super::disk::{BLOCK, Disk};
-use super::log::{End, Log, Record, SEGMENT_PREFIX, Salt, Segment, segment_name};
+use super::log::{End, Log, SEGMENT_PREFIX, Segment, segment_name};
 use super::reader::Reader;
 use super::retry::Retries;
 use super::{EpochIn, Mark, Progress, Recovered, StoreError};
@@ -153,6 +154,7 @@ impl Replay<'_> {
             // The checkpoint was made later, and the increment's beginning may be gone.
             Record::Installed(installed) if installed.index <= mark.index => entries.clear(),
             Record::Installed(installed) => self.install(installed)?,
+            Record::Padding(_) => {}
         }
         Ok(())
     }

@@ -12,10 +12,11 @@ use std::time::{Duration, Instant};
 use state::ContentHash;
 
 use super::arriving::{Outlet, Saver};
+use super::batch::Record;
 use super::chain::{Chain, Header};
 use super::checkpoint::{self, Basis, Pace};
 use super::disk::Disk;
-use super::log::{Log, Record};
+use super::log::Log;
 use super::{LONG_LOG, Mark, Progress, Ticket};
 use crate::BlobStore;
 use crate::image::Unsaved;
