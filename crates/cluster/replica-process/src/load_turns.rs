@@ -22,7 +22,7 @@ const BOOKING: Duration = Duration::from_millis(200);
 const PAUSE: Duration = Duration::from_millis(20);
 /// Any replica can write that booking, so none pauses after this.
 const LATEST_PAUSE: Duration = Duration::from_secs(15);
-/// Beyond this many orders, those that a full channel would lose are dropped.
+/// Of what gateways and dialling peers repeat anyway, only this many of the latest are kept.
 const MOST_KEPT: usize = 64;
 
 pub(super) type Orders = VecDeque<(Order, Option<OwnedFd>)>;
@@ -78,8 +78,10 @@ impl LoadTurns {
             }
             _ => {}
         }
-        if self.orders.len() < MOST_KEPT || !matches!(order, Order::FromGateway(..) | Order::Accept) {
-            self.orders.push_back((order, file));
+        self.orders.push_back((order, file));
+        let is_repeated = |(order, _): &(Order, _)| matches!(order, Order::FromGateway(..) | Order::Accept);
+        if self.orders.iter().filter(|it| is_repeated(it)).count() > MOST_KEPT {
+            self.orders.remove(self.orders.iter().position(is_repeated).expect("there are many"));
         }
     }
 
