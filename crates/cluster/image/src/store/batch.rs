@@ -5,10 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::BLOCK;
 use super::{Entry, Mark};
-use crate::{checksum, envelope};
+use crate::{Error, checksum, envelope};
 
-/// Copying an entry of this size takes longer than another write does.
-const WORTH_LENDING: usize = 1 << 20;
+/// Copying an entry of this size takes longer than the two more writes for its ends do.
+const WORTH_LENDING: usize = 1536 << 10;
 /// With at least this many zeros, a padding's kind and length always take three bytes.
 const LEAST_PADDING: usize = 128;
 const PADDING_HEADER: usize = 3;
@@ -16,18 +16,33 @@ static ZEROS: [u8; LEAST_PADDING + BLOCK] = [0; _];
 
 /// Stored logs depend on the order of these.
 #[derive(Serialize, Deserialize)]
-pub enum Record {
-    Entry(Entry),
+pub enum Record<Payload = Bytes> {
+    Entry(Entry<Payload>),
     Meta(Vec<u8>),
     /// Begins an export of what changed after this index. One that is not followed by `Installed` is void.
     Increment(u64),
-    Chunk(Bytes),
+    Chunk(Payload),
     /// The increment is whole. It takes the place of all the entries before it.
     Installed(Mark),
-    Padding(Bytes),
+    Padding(Payload),
 }
 
 impl Record {
+    /// Those of a body that lies in `segment`, whose memory they share.
+    pub fn all_in(body: &[u8], segment: &Bytes) -> Result<Vec<Self>, Error> {
+        let share = |record: Record<&[u8]>| match record {
+            Record::Entry(Entry { index, term, bytes }) => {
+                Self::Entry(Entry { index, term, bytes: segment.slice_ref(bytes) })
+            }
+            Record::Meta(meta) => Self::Meta(meta),
+            Record::Increment(since) => Self::Increment(since),
+            Record::Chunk(chunk) => Self::Chunk(segment.slice_ref(chunk)),
+            Record::Installed(mark) => Self::Installed(mark),
+            Record::Padding(zeros) => Self::Padding(segment.slice_ref(zeros)),
+        };
+        envelope::items(body).map(|record| record.map(share)).collect()
+    }
+
     /// Roughly.
     pub fn size(&self) -> u64 {
         16 + match self {
@@ -183,7 +198,9 @@ mod tests {
             }
             let Some((5, Some(body))) = salt.unseal(&written) else { panic!("it is not whole") };
             assert_eq!(Salt::room(body.len()), batch.room());
-            let entry = |record| if let Ok(Record::Entry(entry)) = record { Some(entry) } else { None };
+            let entry = |record: Result<Record, _>| {
+                if let Ok(Record::Entry(entry)) = record { Some(entry) } else { None }
+            };
             assert!(envelope::items(body).filter_map(entry).eq(entries));
         }
     }

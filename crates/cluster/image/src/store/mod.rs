@@ -66,10 +66,10 @@ const LARGE_COPY: u64 = 32 << 20;
 type Wake = Arc<dyn Fn() + Send + Sync>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
+pub struct Entry<Payload = Bytes> {
     pub index: u64,
     pub term: u64,
-    pub bytes: Bytes,
+    pub bytes: Payload,
 }
 
 /// Finds the epoch in an entry, if it has one.

@@ -8,6 +8,8 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use super::disk::{BLOCK, Disk, Writes, blocks_for, bypass_cache, forget_cached};
 use crate::error::is_unreadable;
 
@@ -39,36 +41,39 @@ impl Reader {
         self.size
     }
 
-    /// Reads the whole file, with zeros for blocks that can't be read. Says whether all could.
-    pub fn read_all(mut self, bytes: &mut Vec<u8>) -> io::Result<bool> {
-        bytes.resize(self.size as usize, 0);
-        match self.read_exact(bytes) {
-            Err(error) if is_unreadable(&error) => {}
-            read => return read.map(|()| true),
+    /// Reads the whole file, with zeros for blocks that can't be read, and says whether all could. It then lies in
+    /// `buffer`, whose memory is used again if nothing else still shares it.
+    pub fn read_all(mut self, buffer: &mut Bytes) -> io::Result<(Bytes, bool)> {
+        let (size, unshared) = (self.size as usize, std::mem::take(buffer).try_into_mut().map(Vec::from));
+        let needed = size + 2 * BLOCK;
+        let mut memory = unshared.ok().filter(|it| it.len() == needed).unwrap_or_else(|| vec![0; needed]);
+        let (start, mut is_whole) = (memory.as_ptr().align_offset(BLOCK), true);
+        let pieces = blocks_for(&mut memory, size).chunks_mut(LARGEST_READ as usize);
+        for (offset, blocks) in (0..).step_by(LARGEST_READ as usize).zip(pieces) {
+            self.before_read.iter().for_each(|wait| wait());
+            is_whole &= self.read_or_salvage(offset, blocks)?;
         }
-        let piece = LARGEST_READ as usize;
-        (0..)
-            .step_by(piece)
-            .zip(bytes.chunks_mut(piece))
-            .try_for_each(|(at, into)| self.salvage(at, into))?;
-        Ok(false)
+        *buffer = memory.into();
+        Ok((buffer.slice(start..start + size), is_whole))
     }
 
     /// Halves what can't be read. Clients may be waiting, and to read each block by itself would take seconds.
-    fn salvage(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+    fn read_or_salvage(&mut self, offset: u64, blocks: &mut [u8]) -> io::Result<bool> {
         self.file.seek(SeekFrom::Start(offset))?;
-        let blocks = blocks_for(&mut self.aligned, into.len());
         match self.device.read(&self.file, blocks) {
-            Ok(count) if count >= into.len() => into.copy_from_slice(&blocks[..into.len()]),
-            Err(error) if !is_unreadable(&error) => return Err(error),
-            _ if into.len() <= BLOCK => into.fill(0),
+            Ok(count) if count >= blocks.len().min((self.size - offset) as usize) => Ok(true),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => self.read_or_salvage(offset, blocks),
+            Err(error) if !is_unreadable(&error) => Err(error),
+            _ if blocks.len() == BLOCK => {
+                blocks.fill(0);
+                Ok(false)
+            }
             _ => {
-                let (first, second) = into.split_at_mut(into.len().div_ceil(BLOCK) / 2 * BLOCK);
-                self.salvage(offset, first)?;
-                self.salvage(offset + first.len() as u64, second)?;
+                let (first, second) = blocks.split_at_mut(blocks.len() / BLOCK / 2 * BLOCK);
+                Ok(self.read_or_salvage(offset, first)?
+                    & self.read_or_salvage(offset + first.len() as u64, second)?)
             }
         }
-        Ok(())
     }
 }
 

@@ -19,7 +19,7 @@ use super::retry::Retries;
 use super::{EpochIn, Mark, Progress, Recovered, StoreError};
 use crate::envelope::{self, Envelope};
 use crate::files::PageFile;
-use crate::{Error, Image, checksum};
+use crate::{Error, Image};
 
 /// This file holds the folder's version and salt, and never changes.
 const FORMAT_NAME: &str = "format";
@@ -180,7 +180,7 @@ impl Replay<'_> {
 
 struct Batch {
     records: Vec<Record>,
-    checksum: u64,
+    body: Bytes,
     /// Whether it was found twice.
     is_doubled: bool,
 }
@@ -205,8 +205,8 @@ impl<'a> Scan<'a> {
     }
 
     fn through(mut self, files: &[u64]) -> Result<Self, StoreError> {
-        let mut bytes = Vec::new();
-        files.iter().try_for_each(|file| self.segment(*file, &mut bytes)).map(|()| self)
+        let mut buffer = Bytes::new();
+        files.iter().try_for_each(|file| self.segment(*file, &mut buffer)).map(|()| self)
     }
 
     fn merge(&mut self, part: Self) -> Result<(), StoreError> {
@@ -219,7 +219,7 @@ impl<'a> Scan<'a> {
     fn add(&mut self, number: u64, batch: Batch) -> Result<(), StoreError> {
         match self.batches.get_mut(&number) {
             None => drop(self.batches.insert(number, batch)),
-            Some(first) if first.checksum == batch.checksum => first.is_doubled = true,
+            Some(first) if first.body == batch.body => first.is_doubled = true,
             Some(_) => {
                 return Err(corrupt(self.disk, "", &format!("the log has two batches numbered {number}")));
             }
@@ -227,10 +227,12 @@ impl<'a> Scan<'a> {
         Ok(())
     }
 
-    fn segment(&mut self, file: u64, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
+    fn segment(&mut self, file: u64, buffer: &mut Bytes) -> Result<(), StoreError> {
         let name = segment_name(file);
-        let read = Reader::open(self.disk, &name).and_then(|reader| reader.read_all(bytes));
-        if !read.map_err(|error| StoreError::of_reading(&self.disk.path(&name), error))? {
+        let read = Reader::open(self.disk, &name).and_then(|reader| reader.read_all(buffer));
+        let (bytes, is_whole) =
+            read.map_err(|error| StoreError::of_reading(&self.disk.path(&name), error))?;
+        if !is_whole {
             self.unreadable = Some(corrupt(self.disk, &name, "part of it can't be read"));
         }
 
@@ -243,14 +245,14 @@ impl<'a> Scan<'a> {
             self.begun = self.begun.max(number);
             let Some(body) = body else { continue };
 
-            let records: Result<Vec<Record>, _> = envelope::items(body).collect();
+            let records = Record::all_in(body, &bytes);
             let records = records.map_err(|error| corrupt(self.disk, &name, &error.to_string()))?;
             let (offset, room) = (offset as u64, Salt::room(body.len()) as u64);
             segment.note_gap(std::mem::replace(&mut end, offset + room)..offset);
             segment.used += room;
             segment.first_batch = segment.first_batch.min(number);
             segment.note_entries(&records);
-            self.add(number, Batch { records, checksum: checksum::of(body), is_doubled: false })?;
+            self.add(number, Batch { records, body: bytes.slice_ref(body), is_doubled: false })?;
         }
         segment.note_gap(end..size);
         self.segments.push(segment);

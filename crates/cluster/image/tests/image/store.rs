@@ -472,6 +472,20 @@ fn a_folder_of_an_unknown_format_is_not_taken_for_damaged() {
     assert!(matches!(machine.start_with(None), Err(StoreError::Version(0xff))));
 }
 
+#[test]
+fn entries_of_megabytes_come_back_wherever_they_lay_in_memory() {
+    let folder = TempDir::new().unwrap();
+    let open = || Store::open(folder.path(), Options::default(), |_| None, || {}).unwrap();
+    let all = bytes::Bytes::from_iter((0..4u32 << 20).map(|number| (number % 251) as u8));
+    let entry =
+        |index: usize| Entry { index: index as u64, term: 1, bytes: all.slice(index * 333..index << 19) };
+    let (mut store, entries) = (open().0, Vec::from_iter((1..=8).map(entry)));
+    entries.iter().for_each(|entry| store.append(entry.clone()));
+    store.sync();
+    drop(store);
+    assert!(open().1.entries == entries);
+}
+
 /// A disk that says when a flush has begun, and ends it when it is told to.
 struct Gated(mpsc::Sender<()>, Arc<Mutex<mpsc::Receiver<()>>>, DirectWrites);
 
