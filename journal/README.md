@@ -83,6 +83,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Replica links that reorder or lose packets](reordering.md). Also send epochs as datagrams while a link is late and reorders.
 - [Transport](transport.md). Use mutual TLS between replicas, and Noise over UDP to gateways and for heartbeats.
 - [One transport between replicas](quic.md). `quinn-proto`, with our own congestion window and timers. TLS over TCP is left to introduce two processes, and to carry whole copies.
+- [What a commit costs, small or large](cost-of-a-commit.md). A small one is two flushes and their wake-ups. Large epochs make fewer passes over cold memory.
 - [QUIC packets of 16 kB](large-packets.md). A link cuts them into datagrams itself, and goes back to small ones on a path that loses them.
 - [Clients on two machines with one address](one-address.md). Route output by who has seen the connection, and not by the client's address.
 - [Declared realms](realms.md). Gateways share one unless they name another, and the primary enforces `--connect-to` with the writers in its image.
