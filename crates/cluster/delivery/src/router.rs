@@ -97,13 +97,13 @@ impl<P: Packet> Router<P> {
 
         let (via, waited) =
             (Via { link: id, realm: link.realm(message.source.scope) }, message.source.waited());
+        let age = age.saturating_add(age::at_most(waited));
+        let (elapsed, was_delivered) = (waited.saturating_add(delay), message.source.was_delivered());
+        let journey = Journey { waited, age, elapsed, was_delivered, realm: via.realm, is_stale: false };
         match message.body {
-            InboundBody::Packet(packet) => {
-                let age = age.saturating_add(age::at_most(waited));
-                let (elapsed, was_delivered) = (waited.saturating_add(delay), message.source.was_delivered());
-                let journey =
-                    Journey { waited, age, elapsed, was_delivered, realm: via.realm, is_stale: false };
-                self.on_packet(now, via, packet, journey);
+            InboundBody::Packet(packet) => self.on_packet(now, via, packet, journey),
+            InboundBody::Packets(packets) => {
+                packets.for_each(|packet| self.on_packet(now, via, packet, journey))
             }
             InboundBody::Claim(claimed) => {
                 // It is there, and yet lacks these: they were lost on the way.

@@ -1,5 +1,6 @@
 //! One service at one gateway: where its packets go, and the search for its primary when nothing comes back.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -77,6 +78,8 @@ pub(crate) struct Forwarder {
     /// How many of its packets were for where it may not connect.
     forbidden: u64,
     next_ask_to_show: Moment,
+    /// Its place in the outbox.
+    last_message: Cell<usize>,
     /// When the gateway will next call `advance`.
     pub timer: Option<Moment>,
 }
@@ -150,6 +153,7 @@ impl Forwarder {
             wait: None,
             forbidden: 0,
             next_ask_to_show: Moment::default(),
+            last_message: Cell::default(),
             timer: None,
         }
     }
@@ -266,10 +270,16 @@ impl Forwarder {
 
         match message.body {
             // Its grant is all that shows for how long a backup has had it. The next copy brings a fresh one.
-            OutboundBody::Packet { .. } if message.relayed && !self.fence.is_recent(now, message.grant) => {
+            OutboundBody::Packet { .. } | OutboundBody::Packets { .. }
+                if message.relayed && !self.fence.is_recent(now, message.grant) =>
+            {
                 self.need_at_once(now, shared)
             }
             OutboundBody::Packet { serial, packet } => self.hold(now, shared, serial, packet),
+            OutboundBody::Packets { first: mut serial, packets } => packets.for_each(|packet| {
+                self.hold(now, shared, serial, packet);
+                serial = serial.saturating_add(1);
+            }),
             // A gateway that can't get a lease is no way to a client.
             OutboundBody::Locate(_) | OutboundBody::Probe
                 if self.has_output() && !self.fence.is_open(now) => {}
@@ -675,9 +685,8 @@ impl Forwarder {
         body: InboundBody,
     ) {
         let (term, stamp) = (self.fence.term(), self.fence.stamp(now));
-        shared.outbox.push_back((
-            to,
-            Inbound { service: self.service.id, term, stamp, admitted: self.admitted, source, body },
-        ));
+        let message =
+            Inbound { service: self.service.id, term, stamp, admitted: self.admitted, source, body };
+        self.last_message.update(|last| shared.outbox.push_after(last, to, message));
     }
 }

@@ -16,6 +16,7 @@ use wire::{Destination, NodeId, RecordState, ServiceId};
 use crate::clients::Clients;
 use crate::egress::Daemons;
 use crate::forwarder::Forwarder;
+use crate::outbox::Outbox;
 use crate::reunion::lacks_etcd;
 use crate::witness::Recovery;
 
@@ -126,7 +127,7 @@ pub(crate) struct Admission {
 }
 
 pub(crate) struct Shared {
-    pub outbox: VecDeque<(SocketAddr, Inbound)>,
+    pub outbox: Outbox,
     pub counters: Counters,
     pub clients: Clients,
     pub daemons: Daemons,
@@ -153,7 +154,7 @@ impl Shared {
     }
 
     pub fn ask_to_show(&mut self, service: ServiceId, to: SocketAddr) {
-        self.outbox.push_back((to, Inbound::stranger(service)));
+        self.outbox.push(to, Inbound::stranger(service));
     }
 
     pub fn replay_room(&self) -> usize {
@@ -185,7 +186,7 @@ impl Gateway {
     /// `session` must be random. `is_own_client` says whom this gateway reaches, beyond those it has heard from.
     pub fn new(session: u64, is_own_client: impl Fn(Ipv4Addr) -> bool + Send + 'static) -> Self {
         let shared = Shared {
-            outbox: VecDeque::new(),
+            outbox: Outbox::default(),
             counters: Counters::default(),
             clients: Clients::new(Box::new(is_own_client)),
             daemons: Daemons::default(),
@@ -377,7 +378,7 @@ impl Gateway {
     }
 
     pub fn poll_tunnel(&mut self) -> Option<(SocketAddr, Inbound)> {
-        self.shared.outbox.pop_front()
+        self.shared.outbox.pop()
     }
 
     pub fn deadline(&self) -> Option<Moment> {

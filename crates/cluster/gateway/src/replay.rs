@@ -35,6 +35,8 @@ const ACK_BY_TIMER: Duration = Duration::from_millis(20);
 const MAX_ACKS: usize = 4096;
 /// More than the full-sized segments of a usual window.
 const MAX_IN_A_FLOW: usize = 4096;
+const SHORT_LIST: usize = 8;
+const SPARE_LISTS: usize = 64;
 const OVERHEAD: usize = 200;
 /// A small packet takes less memory than this, but as long to send again.
 const LEAST_COST: usize = 1024;
@@ -132,6 +134,8 @@ impl Store {
 pub(crate) struct Replay {
     kept: Store,
     flows: HashMap<Flow, Segments>,
+    /// Of flows that have nothing kept. Most have for each request, and only until its answer.
+    spare_lists: Vec<VecDeque<Span>>,
     strangers_flows: usize,
     /// Flows in which the client has sent a kept segment again, since their last output.
     repeating: FxHashSet<Flow>,
@@ -293,7 +297,7 @@ impl Replay {
     fn keep(&mut self, now: Moment, flow: Flow, segment: Segment, packet: &ClientPacket, room: usize) {
         let segments = self.flows.entry(flow).or_insert_with(|| {
             self.strangers_flows += usize::from(packet.is_stranger);
-            let (list, cost, retried) = Default::default();
+            let (list, (cost, retried)) = (self.spare_lists.pop().unwrap_or_default(), Default::default());
             Segments { anchor: (segment.start, 0), list, cost, is_stranger: packet.is_stranger, retried }
         });
         if segments.is_stranger && !packet.is_stranger {
@@ -414,8 +418,14 @@ impl Replay {
         first
     }
 
+    /// Its list is empty.
     fn remove_flow(&mut self, flow: Flow) {
-        self.strangers_flows -= usize::from(self.flows.remove(&flow).is_some_and(|it| it.is_stranger));
+        if let Some(Segments { list, is_stranger, .. }) = self.flows.remove(&flow) {
+            self.strangers_flows -= usize::from(is_stranger);
+            if list.capacity() <= SHORT_LIST && self.spare_lists.len() < SPARE_LISTS {
+                self.spare_lists.push(list);
+            }
+        }
         self.repeating.remove(&flow);
     }
 }

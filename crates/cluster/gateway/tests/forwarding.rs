@@ -67,8 +67,18 @@ impl Bench {
         self.gateway.admit(self.now).is_some()
     }
 
+    /// With a message for each packet.
     fn sent(&mut self) -> Vec<(SocketAddr, Inbound)> {
-        std::iter::from_fn(|| self.gateway.poll_tunnel()).collect()
+        let mut sent = Vec::new();
+        while let Some((to, message)) = self.gateway.poll_tunnel() {
+            match message.body.clone() {
+                InboundBody::Packets(all) => {
+                    all.for_each(|it| sent.push((to, Inbound { body: InboundBody::Packet(it), ..message })))
+                }
+                _ => sent.push((to, message)),
+            }
+        }
+        sent
     }
 
     fn sent_packets(&mut self, to: SocketAddr) -> Vec<Bytes> {

@@ -107,7 +107,7 @@ impl Process {
     }
 
     fn send_to_gateway(&mut self, to: GatewayId, message: Outbound) -> Result<()> {
-        if let OutboundBody::Packet { packet, .. } = &message.body {
+        for packet in message.body.packets() {
             self.counters.packets_out += 1;
             self.trace.write(|| Event::Released { term: message.term, packet: packet_hash(packet) })?;
         }

@@ -7,7 +7,6 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use bytes::BytesMut;
 use hosting::Config;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -15,7 +14,7 @@ use model::{Assignment, GatewayAddress};
 use wire::showing::Shown;
 use wire::traffic::{Inbound, InboundBody, Outbound, OutboundBody};
 use wire::tunnel::ticket::{self, MasterId, Session, Ticket};
-use wire::tunnel::{KEY_LIFETIME, MAX_DATAGRAM, Port, SESSIONS_PER_PEER};
+use wire::tunnel::{KEY_LIFETIME, Port, SESSIONS_PER_PEER};
 use wire::{GatewayId, Placement, Role, Term};
 
 /// Datagrams read before the program and the links get their turn.
@@ -150,7 +149,7 @@ impl Gateways {
         session.queue(&self.buffer);
         // It is still in the processor's cache, and the gateway can start on it.
         if session.has_full_train() {
-            self.port.send(address, &session.seal());
+            session.seal(|train| self.port.send(address, train));
         }
     }
 
@@ -166,7 +165,8 @@ impl Gateways {
     pub fn flush(&mut self) {
         for master in self.queued.drain(..) {
             if let Some(key) = self.keys.get_mut(&master) {
-                self.port.send(key.gateway.address, &key.session().seal());
+                let address = key.gateway.address;
+                key.session().seal(|train| self.port.send(address, train));
             }
         }
     }
@@ -177,9 +177,6 @@ impl Gateways {
             let train = self.port.receive();
             self.readable = train.is_some();
             let Some((_, datagrams)) = train else { break };
-            // A train's packets share one allocation.
-            let mut room =
-                BytesMut::with_capacity(if datagrams.len() > 1 { datagrams.len() * MAX_DATAGRAM } else { 0 });
             for datagram in datagrams {
                 count += 1;
                 if let Some(key) = ticket::read_unknown(datagram).and_then(|id| self.keys.get_mut(&id)) {
@@ -190,7 +187,7 @@ impl Gateways {
                 let opened = ticket::named_by(datagram).and_then(|(master, _)| {
                     let key = self.keys.get_mut(&master)?;
                     let gateway = key.gateway.gateway;
-                    key.session().open(datagram, |bytes| match Inbound::decode_within(bytes, &mut room) {
+                    key.session().open(datagram, |bytes| match Inbound::decode(bytes) {
                         Some(message) => messages.push((gateway, message)),
                         None => self.rejected += 1,
                     })

@@ -430,7 +430,7 @@ impl Process {
         }
         let arrived = Instant::now();
         for (from, message) in messages {
-            if let InboundBody::Packet(_) = message.body {
+            if message.body.has_packets() {
                 self.receipts.note_packet(from, message.stamp);
             }
             self.intake.note_heard(from);

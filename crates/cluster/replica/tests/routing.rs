@@ -140,6 +140,11 @@ impl Bench {
         let edge = &mut self.edges[index];
         match body {
             _ if edge.is_dead => {}
+            OutboundBody::Packets { first, packets } => {
+                for (serial, packet) in (first..).zip(packets.packets()) {
+                    self.edge_hears(index, OutboundBody::Packet { serial, packet: packet.to_vec().into() });
+                }
+            }
             OutboundBody::Packet { .. } if edge.is_slow => edge.packets += 1,
             OutboundBody::Packet { serial, packet } => {
                 *(if packet[9] == ICMP { &mut edge.pings } else { &mut edge.packets }) += 1;

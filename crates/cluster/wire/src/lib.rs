@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 mod authority;
+pub mod bundle;
 mod credentials;
 mod delegation;
 mod frame;

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::bundle::Bundle;
 use crate::packet::{Flow, Headers, TcpSeqNumber};
 use crate::witness::{self, Gap, Proof, Question, Record, Seal};
 use crate::{ServiceId, Term};
@@ -193,6 +194,8 @@ pub enum InboundBody {
     SeekPrimary,
     /// Precedes what goes again after the way to this primary has failed. The source dates the newest of that.
     Missed,
+    /// Stands for as many of `Packet`.
+    Packets(Bundle),
 }
 
 /// From a primary to a gateway.
@@ -261,6 +264,8 @@ pub enum OutboundBody {
     Receipt(Stamp),
     /// From any replica whose primary has a majority. It opens no fence.
     HasPrimary,
+    /// Stands for as many of `Packet`, whose serials count up from `first`.
+    Packets { first: u64, packets: Bundle },
 }
 
 macro_rules! encodings {
@@ -289,27 +294,42 @@ impl Inbound {
         Self { service, term, stamp, admitted, source, body: InboundBody::Stranger }
     }
 
-    /// As `decode`, but a packet takes its memory from what is left of `room`, and keeps all of that allocation.
-    pub fn decode_within(bytes: &[u8], room: &mut BytesMut) -> Option<Self> {
-        /// The first of [`InboundBody`]'s kinds.
-        #[derive(Deserialize)]
-        enum Borrowed<'a> {
-            Packet(&'a [u8]),
+    /// Takes the packet of a message that would follow it, if that says nothing else that is new, and there is room.
+    pub fn take_along(&mut self, next: &Self) -> bool {
+        let head = |it: &Self| (it.service, it.term, it.stamp, it.admitted, it.source);
+        let is_alike = head(self) == head(next);
+        match (&mut self.body, &next.body) {
+            (InboundBody::Packet(first), InboundBody::Packet(packet)) if is_alike => {
+                Bundle::of(first, packet).map(|both| self.body = InboundBody::Packets(both)).is_some()
+            }
+            (InboundBody::Packets(packets), InboundBody::Packet(packet)) => is_alike && packets.add(packet),
+            _ => false,
         }
-        let Ok((service, term, stamp, admitted, source, Borrowed::Packet(packet))) =
-            postcard::from_bytes(bytes)
-        else {
-            return Self::decode(bytes);
-        };
-        room.extend_from_slice(packet);
-        Some(Self {
-            service,
-            term,
-            stamp,
-            admitted,
-            source,
-            body: InboundBody::Packet(room.split().freeze()),
-        })
+    }
+}
+
+impl InboundBody {
+    pub fn has_packets(&self) -> bool {
+        matches!(self, Self::Packet(_) | Self::Packets(_))
+    }
+}
+
+impl OutboundBody {
+    pub fn packets(&self) -> impl Iterator<Item = &[u8]> {
+        let one = if let Self::Packet { packet, .. } = self { Some(&packet[..]) } else { None };
+        let several = if let Self::Packets { packets, .. } = self { Some(packets) } else { None };
+        one.into_iter().chain(several.into_iter().flat_map(Bundle::packets))
+    }
+
+    /// Takes the packet with the next serial too, if there is room.
+    pub fn take_along(&mut self, next: &[u8]) -> bool {
+        match self {
+            &mut Self::Packet { serial: first, ref packet } => {
+                Bundle::of(packet, next).map(|packets| *self = Self::Packets { first, packets }).is_some()
+            }
+            Self::Packets { packets, .. } => packets.add(next),
+            _ => false,
+        }
     }
 }
 
@@ -317,6 +337,19 @@ impl Inbound {
 mod tests {
     use super::*;
     use crate::tunnel::ticket::MAX_MESSAGE;
+
+    #[test]
+    fn a_message_takes_packets_along_until_it_is_as_long_as_one_with_the_largest() {
+        let encoded = |body: &OutboundBody| postcard::to_stdvec(body).unwrap();
+        let largest = encoded(&OutboundBody::Packet { serial: 7, packet: vec![0; MTU.into()].into() }).len();
+        for (size, count) in [(40, 32), (335, 4), (336, 3), (672, 2), (673, 1)] {
+            let mut body = OutboundBody::Packet { serial: 7, packet: vec![0; size].into() };
+            assert_eq!((1..).find(|name| !body.take_along(&vec![*name; size])), Some(count));
+            assert!(encoded(&body).len() <= largest);
+            let body: OutboundBody = postcard::from_bytes(&encoded(&body)).unwrap();
+            assert!(body.packets().eq((0..count).map(|name| vec![name; size])));
+        }
+    }
 
     #[test]
     fn the_largest_messages_fit_the_tunnel() {
@@ -335,7 +368,6 @@ mod tests {
             let message = Inbound { service, term, stamp, admitted, source, body };
             message.encode(&mut buffer);
             assert!(buffer.len() <= MAX_MESSAGE);
-            assert_eq!(Inbound::decode_within(&buffer, &mut BytesMut::new()).as_ref(), Some(&message));
             assert_eq!(Inbound::decode(&buffer), Some(message));
         }
         // A thousand epochs a second take a century to get there.

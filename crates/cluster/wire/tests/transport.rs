@@ -303,7 +303,8 @@ fn a_ticket_carries_trains_once_and_for_its_holder_only() {
 
     let messages = Vec::from_iter((1..=ticket::MAX_MESSAGE).map(|length| vec![length as u8; length]));
     messages.iter().for_each(|message| replica.queue(message));
-    let (train, mut heard) = (replica.seal(), Vec::new());
+    let (mut train, mut heard) = (Vec::new(), Vec::new());
+    replica.seal(|sealed| train = sealed.to_vec());
     for datagram in train.chunks(MAX_DATAGRAM).chain(train.chunks(MAX_DATAGRAM)) {
         assert_eq!(ticket::named_by(datagram), Some((at_gateway.id, holder)));
         gateway.open(&mut datagram.to_vec(), |message| heard.push(message.to_vec()));

@@ -162,7 +162,7 @@ impl World {
     pub fn gateway_receives(&mut self, index: usize, datagram: Datagram) {
         if let Some(message) = Outbound::decode(&datagram.bytes) {
             self.trace_traffic(datagram.from, datagram.to, &message);
-            if matches!(message.body, OutboundBody::Packet { .. }) {
+            if message.body.packets().next().is_some() {
                 self.edges[index].last_output = Some(datagram.clone());
             }
             let edge = &mut self.edges[index];

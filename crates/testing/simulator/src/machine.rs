@@ -430,7 +430,7 @@ impl World {
                 }
             }
             Action::ToGateway { to, message } => {
-                if let OutboundBody::Packet { packet, .. } = &message.body {
+                for packet in message.body.packets() {
                     let before = self.oracle.releasing;
                     self.oracle
                         .check_release(EpochId(Segment::decode(packet).map_or(0, |segment| segment.epoch)));

@@ -141,7 +141,7 @@ impl Replicas {
 
     pub fn flush(&mut self, mut send: impl FnMut(SocketAddr, &[u8])) {
         for (key, to) in self.queued.drain(..) {
-            self.sessions.get_mut(&key).into_iter().for_each(|it| send(to, &it.session.seal()));
+            self.sessions.get_mut(&key).into_iter().for_each(|it| it.session.seal(|train| send(to, train)));
         }
         self.unknown.drain(..).for_each(|(master, to)| send(to, &ticket::unknown(master)));
     }

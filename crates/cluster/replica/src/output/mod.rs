@@ -177,6 +177,8 @@ impl Output {
     }
 
     fn follow_router(&mut self, now: Moment, local: &mut Local) {
+        // For each link: the place among the actions of the last message, if a packet may join that.
+        let mut open = Vec::<Option<usize>>::new();
         while let Some(event) = self.router.poll() {
             match event {
                 Event::Send { link, way, serial, packet } => {
@@ -186,12 +188,23 @@ impl Output {
                     if !is_enrolled || (way.is_some() && !self.granted[link.0].has_recent_grant(now)) {
                         self.router.doubt(link, serial);
                     }
-                    if is_enrolled {
+                    open.resize(self.granted.len(), None);
+                    let last = open[link.0].take().filter(|_| way.is_none());
+                    if let Some(Action::ToGateway { message, .. }) =
+                        last.map(|place| &mut local.actions[place])
+                        && message.body.take_along(packet.bytes())
+                    {
+                        open[link.0] = last;
+                    } else if is_enrolled {
+                        open[link.0] = way.is_none().then_some(local.actions.len());
                         let body = OutboundBody::Packet { serial, packet: packet.bytes().clone() };
                         send(local, [gateway], way, grant, body);
                     }
                 }
-                Event::Tell { gateways, way, body } => send(local, gateways, way, None, body),
+                Event::Tell { gateways, way, body } => {
+                    open.clear();
+                    send(local, gateways, way, None, body)
+                }
                 Event::Deliver(packet, journey) => local.actions.push_back(Action::Deliver(packet, journey)),
             }
         }

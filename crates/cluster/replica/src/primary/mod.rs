@@ -213,7 +213,7 @@ impl Primary {
         }
         let is_in_use = match &message.body {
             InboundBody::Claim(claimed) => !claimed.is_empty(),
-            body => matches!(body, InboundBody::Ask | InboundBody::Packet(_)),
+            body => *body == InboundBody::Ask || body.has_packets(),
         };
         self.roll_call.note_heard(local, gateway, is_in_use);
         // Until then the gateway keeps what it sent, and will replay it when it learns of this term.

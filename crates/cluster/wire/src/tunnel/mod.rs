@@ -493,7 +493,7 @@ fn pack(batches: &mut VecDeque<Vec<u8>>, message: &[u8]) {
 }
 
 /// The messages of a batch. A last one that is cut short is `None`.
-fn unpack(mut batch: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
+pub(crate) fn unpack(mut batch: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
     std::iter::from_fn(move || {
         let (length, rest) = batch.split_first_chunk()?;
         let split = rest.split_at_checked(u16::from_le_bytes(*length).into());

@@ -30,6 +30,8 @@ use crate::{Protocol, Role, ServiceId, Topic};
 /// A first byte from this on marks a datagram of such a session.
 pub const FIRST_LANE: u8 = 128;
 pub const MAX_MESSAGE: usize = MAX_DATAGRAM - HEADER - TAG - size_of::<u16>();
+/// A session keeps this much memory for its next train.
+const SHORT_TRAIN: usize = 8 * MAX_DATAGRAM;
 const NAME: usize = 21;
 const HEADER: usize = NAME + size_of::<u32>();
 
@@ -160,7 +162,8 @@ impl Session {
         if used == 0 || used + size_of::<u16>() + message.len() + TAG > MAX_DATAGRAM {
             // Datagrams of one length can pass through Linux as one.
             let start = self.queued.len().next_multiple_of(MAX_DATAGRAM);
-            let room = if start == 0 { MAX_DATAGRAM } else { (start + 1).next_multiple_of(LONGEST_TRAIN) };
+            let room =
+                (start + 1).next_multiple_of(if start < SHORT_TRAIN { MAX_DATAGRAM } else { LONGEST_TRAIN });
             self.queued.reserve(room - self.queued.len());
             self.queued.resize(start + HEADER, 0);
         }
@@ -168,12 +171,12 @@ impl Session {
         self.queued.extend_from_slice(message);
     }
 
-    /// What is queued, as datagrams end to end. All but the last are [`MAX_DATAGRAM`] long.
-    pub fn seal(&mut self) -> Vec<u8> {
-        let mut datagrams = std::mem::take(&mut self.queued);
+    /// Hands over what is queued, as datagrams end to end. All but the last are [`MAX_DATAGRAM`] long.
+    pub fn seal(&mut self, send: impl FnOnce(&[u8])) {
+        let datagrams = &mut self.queued;
         // No link could send that many in a master's life.
         if datagrams.is_empty() || self.sent.checked_add(datagrams.len() as u32).is_none() {
-            return Vec::new();
+            return datagrams.clear();
         }
         datagrams.extend([0; TAG]);
         for datagram in datagrams.chunks_mut(MAX_DATAGRAM) {
@@ -185,7 +188,11 @@ impl Session {
             tag.copy_from_slice(sealed.expect("a batch is short").as_ref());
             self.sent += 1;
         }
-        datagrams
+        send(datagrams);
+        datagrams.clear();
+        if datagrams.capacity() > SHORT_TRAIN {
+            *datagrams = Vec::new();
+        }
     }
 
     /// Hands over a datagram's messages, if it is genuine and new. It is decrypted in place.

@@ -174,7 +174,8 @@ impl Tunneller {
     }
 
     fn flush(&mut self) {
-        let under_ticket = self.session.as_mut().map(ticket::Session::seal);
+        let mut under_ticket = None;
+        self.session.iter_mut().for_each(|it| it.seal(|sealed| under_ticket = Some(sealed.to_vec())));
         for datagram in std::iter::from_fn(|| Some(self.tunnel.poll_transmit()?.1)).chain(under_ticket) {
             self.socket.send(&datagram).unwrap();
             self.sent.push(datagram);
