@@ -7,6 +7,16 @@ build:
 	cargo build --release --locked --workspace
 	@! grep -q -e UNDERSTUDY_SABOTAGE -e UNDERSTUDY_RELEASES_AHEAD target/release/understudy target/release/understudy-replica || { echo "test hooks are in the release build"; exit 1; }
 
+.PHONY: profile
+
+# Renews the profile by which release builds lay out their code. Commit the result.
+profile: packages
+	@scripts/install-packages scripts/packages-to-profile.txt
+	UNDERSTUDY_COUNTS_IN=$(CURDIR)/target/counting/raw CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_DEBUG=false \
+		cargo build --release --locked --workspace --target-dir target/counting
+	scripts/as-root scripts/profile target/counting/release target/counting/release.profdata
+	cp target/counting/release.profdata scripts
+
 deb: build
 	scripts/package target/release/understudy target
 

@@ -14,6 +14,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Mappings for the next child](leftovers.md). A host process keeps its mappings when its space ends, and the next space takes over those that are right for it.
 - [What the kernel itself costs](kernel-cost.md). Hash the tables that need no order, and keep descriptors in blocks that a `fork` shares.
 - [Calls with cold caches](cold-calls.md). Fetch together what a turn, a packet and a run of records will need.
+- [Laying out code by a profile](code-layout.md). Release builds use a profile that is kept in the repository, for a sixth less CPU.
 - [Waking only those that can go on](herds.md). Carry out a semaphore's sleeping operations, wake other herds one at a time, and give a busy child its host process at once.
 - [When a second carrier pays](second-carrier.md). Not for brief threads, nor while carriers mostly wait for the kernel's lock.
 - [The kernel as records](kernel-as-records.md). Keep state in tables that note each mutable borrow, and make a blocked call again from its start.

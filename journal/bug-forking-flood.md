@@ -36,9 +36,16 @@
   In the run of 3.7 s, the load's first second was twice as slow too. With 100 to 1,000 children that all stay busy, in the sandbox alone, the waits are about as they were.
   Counting unaccepted connections as part of that line gave 2.0 and 1.7 s, and no gain in the sandbox alone. That is within the noise, and it was not kept.
 
+- **Third fix.** [Keeping the processes on one core](relays.md), without scans over all of them, also ended the falling behind with no crowd on full cores, in `bench machine --program forks`.
+
+  | Release build, four crowded cores, no crash; s | The crowd's first answer | Its last close |
+  |---|---|---|
+  | Before | 5.1, 4.2, 5.5 | 1.5, 2.9, 2.1 |
+  | After, with other changes since | 2.5, 2.5, 2.7 | 1.2, 1.4, 2.4 |
+
 - **Open.** That is mostly under 3 s, but not on a machine that is half as fast. A child still costs 1 to 2 ms in series to start, and as much to end, with a flat profile. A client that comes just behind the crowd waits as long as its last.
   On a virtual machine whose host took a third of its time, an earlier form of this fix still took 18 s, and the server fell behind with no crowd: a scan of a process that had run on another core then took 1 ms.
-  Untried: keeping shared mappings for the next child, and keeping a crowd's processes on one core.
+  Untried: keeping shared mappings for the next child.
 - **After a power cut** of 15 s it still waits 6.2 s, with [its backlog](bug-backlog-after-outage.md). In one timed run the 290 connections that had come meanwhile took 2.5 s of that.
   Their children and the old ones were given a process 750 times, and lost it 450 times, perhaps while they waited for the lock. To spare those that wait for it [made no clear difference](bug-backlog-after-outage.md).
 - **With no crowd.** In [one check from outside](../docs/promise-checks.md#the-runs), with 200 MB at 4,000 requests a second, it waited 3.4 s after its primary's crash, on cores that were 77% busy.

@@ -48,7 +48,7 @@ We counted about 130 cache lines that a request touches of its own thread and co
 
 The program's own code, which did not change, was 3.3 and 3.1 in those profiles. Side by side on the same cores at 3,000 a second, the process took **79.2 µs a request before and 75.6 after**.
 
-So the guess was wrong. By instruction, no load of data had more than 0.25 of those 35.3. The rest lies evenly over all of the code, which is what fetching instructions looks like.
+So the guess was wrong. By instruction, no load of data had more than 0.25 of those 35.3. The rest lies evenly over all of the code, which is what fetching instructions looks like. That led to [laying out the code](code-layout.md).
 
 **Broken once.** When the tree of deadlines doubled, its new root was left to the next update, and that does nothing for a sleep that never ends. All other timers then stopped. An independent check found it.
 Test: `deadlines_that_never_come_hide_no_other`.
