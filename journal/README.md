@@ -221,6 +221,7 @@ Many of these are mended in part, and a title tells of what first showed. The RE
 
 ### Replication, and going on after a loss
 
+- [Two old disks passed for sound once they had been fed](bug-old-disks-that-were-fed.md)
 - [Three old disks did not believe a gateway that spoke of a group with another secret](bug-seal-of-another-group.md).
 - [One rolled-back disk and two drains lost confirmed saves](bug-one-old-disk-and-drains.md).
 - [An old disk beside an empty or old one forked the history, though there was proof](bug-two-bad-disks.md).

@@ -92,7 +92,7 @@ impl Local {
         let marker = found.filter(|it| it.vouches_for(hard_state.store, last));
         // A disk that its marker disproves is no longer the one that took the seats.
         let kept = if found == marker { hard_state.store } else { StoreIdentity::default() };
-        let store = StoreIdentity { name: kept.name.or(config.id.store()) };
+        let store = StoreIdentity { name: kept.name.or(config.id.store()), ..kept };
         let fresh_id = store.name.map_or(config.id, |name| config.id.on(name));
         config.id = marker.map_or(fresh_id, |marker| marker.id);
         let votes = [
@@ -227,6 +227,18 @@ impl Local {
         self.is_whole()
             && (self.evidence.latest_commit().term <= self.log().last().term
                 || sabotage::is(Bug::PromoteStale))
+    }
+
+    pub fn take_evidence(&mut self, evidence: Evidence) {
+        self.evidence.merge(evidence);
+        self.store.has_gone_back |= self.evidence.shows_rolled_back(self.me(), self.log().last());
+    }
+
+    /// A quorum has seated this replica, so it has all that any primary has committed.
+    pub fn review_store(&mut self) {
+        if self.store.has_gone_back && self.log().membership_index() <= self.consensus.committed() {
+            self.store.has_gone_back = !self.is_voter();
+        }
     }
 
     pub fn peer_state(&self) -> PeerState {

@@ -22,6 +22,9 @@ pub(crate) struct StoreName(u32);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StoreIdentity {
     pub name: Option<StoreName>,
+    /// It was shown to be an old copy of itself, and has not been seated since. To be fed doesn't mend that: the primary
+    /// that feeds it may have missed what it has forgotten.
+    pub has_gone_back: bool,
 }
 
 impl StoreIdentity {

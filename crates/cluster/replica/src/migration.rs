@@ -54,7 +54,8 @@ pub(crate) fn drop_entry_of_trial(saved: &mut Saved, was_on_trial: impl Fn(Term,
 pub(crate) fn open_version_1(saved: &mut Saved, node: NodeId) -> Option<(HardState, Evidence)> {
     let ((term, vote, _), (name, old)): ((Term, Option<ReplicaId>, bool), (_, OldEvidence)) =
         decode_with_tail(saved.meta.as_deref()?)?;
-    let (mut ballot, found_last) = (HardState { term, vote, store: StoreIdentity { name } }, saved.last());
+    let (mut ballot, found_last) =
+        (HardState { term, vote, store: StoreIdentity { name, has_gone_back: false } }, saved.last());
     drop_entry_of_trial(saved, |its_term, previous| term < its_term || is_vote_of_trial(ballot, previous));
 
     let last = saved.last();

@@ -73,7 +73,12 @@ impl Replica {
 
     /// A vacant seat has acknowledged nothing.
     fn has_all_disks(&self, now: Moment) -> bool {
-        self.local.membership().members().all(|seat| seat.id.is_vacant() || self.heir_of(now, seat).is_some())
+        self.local.membership().members().all(|seat| seat.id.is_vacant() || self.seems_sound(now, seat))
+    }
+
+    fn seems_sound(&self, now: Moment, seat: &Member) -> bool {
+        self.heir_of(now, seat)
+            .is_some_and(|(_, its)| !its.store.has_gone_back || sabotage::is(Bug::CountAnyDisk))
     }
 
     fn has_kept_its_vote(&self, now: Moment, seat: &Member) -> bool {
@@ -162,9 +167,7 @@ impl Replica {
     fn lacking_disks(&self, now: Moment) -> Holding {
         let (absent, mut lost) = (self.absent_voters(now), Vec::new());
         let membership = self.local.membership();
-        lost.extend(
-            membership.members().filter(|seat| self.heir_of(now, seat).is_none()).map(|seat| seat.node),
-        );
+        lost.extend(membership.members().filter(|seat| !self.seems_sound(now, seat)).map(|seat| seat.node));
         lost.sort();
         lost.dedup();
         if absent.is_empty() { Holding::DisksLost(lost) } else { Holding::AwaitingReturn(absent) }

@@ -115,7 +115,7 @@ impl Replica {
 
     pub(crate) fn on_hello(&mut self, now: Moment, from: Member, hello: Hello) {
         self.regroup.heard.insert(from.node, (now, from.id, hello.peer_state));
-        self.local.evidence.merge(hello.evidence);
+        self.local.take_evidence(hello.evidence);
         self.local.hear_of_commit(hello.peer_state.committed, from.node.as_str());
         if let Some(desired) = hello.desired {
             self.local.learn_desired(desired);
@@ -155,6 +155,7 @@ impl Replica {
             self.regroup.trusted_until.iter_mut().for_each(|(_, until)| *until = now.min(*until));
             self.regroup.hasty_rallies = 0;
         }
+        self.local.review_store();
         self.local.electable = self.is_electable(now);
         self.say_hello(now);
         self.save_evidence(now);

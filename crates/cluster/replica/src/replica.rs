@@ -347,7 +347,7 @@ impl Replica {
         }
         match message.body {
             Body::Append { leader_state, attempt, previous, evidence, entries } => {
-                evidence.into_iter().for_each(|evidence| self.local.evidence.merge(*evidence));
+                evidence.into_iter().for_each(|evidence| self.local.take_evidence(*evidence));
                 self.on_append(now, from, leader_state, attempt, previous, entries);
             }
             Body::Probe(leader_state) => self.on_probe(now, from, leader_state),

@@ -330,7 +330,9 @@ impl Feed {
             leader_state: leader_state.clone(),
             attempt: self.attempt,
             previous,
-            evidence: std::mem::take(&mut self.evidence_due).then(|| local.evidence.clone().into()),
+            // One that has restarted must know what its disk once had, before it is fed anything.
+            evidence: (std::mem::take(&mut self.evidence_due) || !self.is_voter(local))
+                .then(|| local.evidence.clone().into()),
             entries,
         })
     }

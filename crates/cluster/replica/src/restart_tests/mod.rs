@@ -70,7 +70,8 @@ fn membership(term: u64, index: u64, voters: &[usize], outgoing: &[usize]) -> En
 
 /// It has held its node's [`seat`].
 fn disk_with(entries: &[Entry]) -> Saved {
-    let (term, store) = (entries.last().unwrap().term, StoreIdentity { name: seat(0).id.store() });
+    let (term, store) =
+        (entries.last().unwrap().term, StoreIdentity { name: seat(0).id.store(), has_gone_back: false });
     let meta = HardState { term, vote: None, store }.encode(&Default::default());
     Saved { meta: Some(meta), entries: entries.to_vec(), ..Saved::default() }
 }

@@ -128,6 +128,23 @@ fn what_only_an_operator_has_seen_is_not_forgotten_by_a_majority() {
 }
 
 #[test]
+fn two_old_disks_do_not_pass_for_sound_once_a_deposed_primary_has_fed_them() {
+    for mut world in prepared_worlds(|_| {}, Fault::Prefer(0)) {
+        world.run_for(SECOND).unwrap();
+        let deposed = world.primary().unwrap();
+        let cut = world.strike([isolation(deposed, true, true)]);
+        world.run_for(2 * SECOND).unwrap();
+        let old_disks = (0..3).filter(|it| *it != deposed).map(Fault::RollBack);
+        let damage = world.strike(old_disks.chain((0..GATEWAYS).map(Fault::KillGateway)));
+        damage.into_iter().chain(cut).for_each(|it| world.repair(it));
+        world.run_for(4 * SECOND).unwrap();
+        world.strike([0, 1, 2].map(Fault::PowerCut));
+        world.boot_and_wait(&[0, 1, 2]);
+        assert!(matches!(world.machines[deposed].status().unwrap().holding, Some(Holding::DisksLost(_))));
+    }
+}
+
+#[test]
 fn a_new_gateway_lets_nothing_out_that_an_old_disks_gateways_would_not_know_of() {
     with_one_parted(leave_one_gateway_out, |world, [primary, backup, lagging]| {
         let cuts = world.strike([isolation(MACHINES, true, true)]);
