@@ -24,6 +24,8 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Pipes and sockets in a kernel that can't sleep](pipes-and-sockets.md). Let a sleeping call keep its file, decide about blocking in one place, and collect descriptors in flight by trial deletion.
 - [epoll](epoll.md). Keep an unsaved set of candidates, and save only edges that are not yet reported.
 - [Standing in for an old machine](old-machines.md). Keep its name, MAC address and sysctls in the spec, and multicast within the service.
+- [32-bit programs](i386.md). Translate each call once at entry, describe each layout once, and emulate segments.
+- [Core dumps](core-dumps.md). The kernel writes them in turns, as ordinary files of the service.
 - [A TCP for held output](tcp.md). Write our own TCP, which makes segments only at the cut, saves only what it has promised, and starts timers at release.
 - [Receive buffers that grow as they are read](growing-buffers.md). Start at 64 kB, so that an overload's backlog stays with the clients.
 - [Running programs as their packages expect](ordinary-programs.md). Show the folders of `/var` and `/run` without their files, and add capabilities and a locked shadow file.
@@ -217,6 +219,7 @@ Many of these are mended in part, and a title tells of what first showed. The RE
 - [Clients wait for a primary whose large packets are lost](bug-primary-loses-large-packets.md).
 - [Clients wait for a primary that has no core, or works without end](bug-busy-replica-is-kept.md).
 - [`TCP_USER_TIMEOUT` does not drop a peer that never reads](bug-stuck-reader-outlasts-user-timeout.md).
+- [A 32-bit program that saved gs and loaded it again got the wrong segment](bug-reloaded-selector.md).
 - [A few simulated storms end in a wait, or in a recovery that is given up](bug-rare-holds.md).
 
 ### Replication, and going on after a loss

@@ -126,3 +126,11 @@ The oracle now counts the packets of earlier services, which are the ones that t
 The watchdog no longer suspects such a process after 10 s: its backups do, if their machines have cores. So `a_process_that_is_short_of_a_core_*` now expects it to stay busy, and
 `a_process_that_gets_no_core_is_given_up_within_the_promised_stall`, which was marked as failing, runs the watchdog with three detectors and demands both backups' suspicion within 2.5 s.
 `detector`'s `nodes` now steps by 10 ms, and the simulator's odd seeds have pulses. Their assertions are the same.
+
+## 32-bit programs
+
+| Test | Change | Why |
+|---|---|---|
+| `unlike::what_cannot_be_replicated_is_refused_*` | The program that is refused is for x32. | One for i386 now runs. |
+| Two checks of `EFAULT`, for `stat` and `timerfd_settime` | They make the call themselves. | The 32-bit glibc follows the pointer itself. |
+| Others in `tests/syscalls` | Sizes and registers depend on the word size. Three cases are built only for x86-64. | They are also built with `-m32`. What the 64-bit builds demand is the same. |

@@ -17,6 +17,7 @@ mod images;
 mod increments;
 mod makers;
 mod moved_pages;
+mod open_bugs;
 mod patches;
 mod pinning;
 mod programs;
@@ -66,6 +67,7 @@ fn main() {
         increments::all(),
         makers::all(),
         moved_pages::all(),
+        open_bugs::all(),
         patches::all(),
         pinning::all(),
         racing::all(),

@@ -1,0 +1,17 @@
+# Core dumps
+
+**The problem.** A program that crashed left only its signal's name. The host can't dump it, since the host's process is a carrier, with neither the program's threads nor its map.
+
+**The kernel writes the core,** from a copy-on-write clone of the memory, [in turns](long-calls.md), so the service's other processes go on.
+The core is an ordinary file of the service, so it is replicated, counts against the disk limit, and is fetched as any file is.
+
+**Two files.** `core` is written as on Linux, within `RLIMIT_CORE`. But that limit is mostly 0, and the first crash is the one that an operator wants.
+So the last crash is also kept in `/dev/last-core`: stacks first, only pages that were written, and at most 256 MiB or a quarter of the free disk. Workers that keep crashing get a tenth of the time for it.
+
+**Rejected.** A kept clone of the memory would count against the memory limit just when the program starts again. A file on the node would be lost with the node, and would need its own requests.
+
+**A running program** is dumped the way `cp` reads a file: from the primary's committed copy, without stopping it. Reading a backup's would spare the primary's machine, and was not built.
+
+**Not measured:** how long a large core delays the restart.
+
+**Tests.** `cores::*` in the sandbox's tests, and `dumps::*` in the cluster's.
