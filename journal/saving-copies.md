@@ -33,5 +33,5 @@ A copy that has been outrun slows nobody, since that would not save it. The next
 
 A checkpoint's pages are written by up to four threads, through the mapping, 16 MB at a time. `pwrite` is cheaper for one thread, but a memfd takes one writer at a time. A probe wrote 2.5 GB/s so, against 0.8 to 1.4.
 
-**Not built: loading first the replicas that complete a majority.** After a site's power cut every replica has lost its vote, and a service then waits to hear all three.
+**Not built then: loading first the replicas that complete a majority** (see [what came of it](load-order.md)). After a site's power cut every replica has lost its vote, and a service then waits to hear all three.
 Sharing the disk evenly already brings the small services back first.
