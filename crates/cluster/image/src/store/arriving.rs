@@ -15,7 +15,7 @@ use bytes::Bytes;
 use super::Wake;
 use super::chain::{Chain, Header, Link};
 use super::checkpoint::{Output, Pace, SPARE};
-use super::disk::Disk;
+use super::disk::{Disk, DiskFile};
 use crate::export::{is_last, without_files};
 use crate::image::Horizon;
 
@@ -118,7 +118,7 @@ impl Saver {
 impl Outlet {
     fn save(&self, disk: &Arc<Disk>, pace: impl Fn() -> Pace) -> io::Result<Option<Chain>> {
         let pace = |_| if self.flow.is_over.load(Ordering::SeqCst) { Pace::Abandon } else { pace() };
-        let (link, mut out) = (Link::first_of_new_series(), Output::new(disk.create(SPARE)?, None));
+        let (link, mut out) = (Link::first_of_new_series(), Output::new(disk.create(SPARE)?, DiskFile::save));
         let mut goes_on = out.push(&link.seal(&Header::default(), true), pace)?;
         let mut has_all = false;
         while goes_on {

@@ -7,15 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::chain::{Chain, Header, Link, WHOLE};
-use super::disk::{BLOCK, Disk, DiskFile, GENTLE_STEP, GENTLE_WRITE};
-use super::retry::Retries;
+use super::disk::{BLOCK, Disk, DiskFile, gently};
 use crate::image::Unsaved;
 
 pub const SPARE: &str = "checkpoint.spare";
 const UNFINISHED_INCREMENT: &str = "increment.new";
+/// The most that the log's flush can find ahead of it, when there is no hurry.
+const GENTLE_STEP: usize = 256 << 10;
 const PAUSE: Duration = Duration::from_millis(10);
-/// Making a whole step can take milliseconds, and a primary may be waiting for this core.
-const BETWEEN_PIECES: Duration = Duration::from_micros(50);
 const HURRIED_STEP: usize = 4 << 20;
 /// On a busy disk each flush waits for others' writes, so the fewer the better.
 const AWAITED_STEP: usize = 16 << 20;
@@ -66,13 +65,11 @@ pub fn write(
         return Ok(None);
     }
     let file = disk.retries.until_done(|| disk.create(name))?;
-    let mut out = Output::new(file, Some(&disk.retries));
+    let mut out =
+        Output::new(file, |file, offset, bytes| disk.retries.until_done(|| file.save(offset, bytes)));
     for piece in std::iter::once(link.seal(header, false)).chain(&mut export) {
         if !out.push(&piece, &pace)? {
             return Ok(None);
-        }
-        if pace(0) == Pace::Gentle {
-            std::thread::sleep(BETWEEN_PIECES);
         }
     }
     export.finish().map_err(io::Error::other)?;
@@ -90,19 +87,18 @@ pub fn write(
 }
 
 /// A file that is written from its start, in steps. Each step is durable.
-pub struct Output<'a> {
+pub struct Output<Save> {
     file: DiskFile,
-    /// Without these, the first error is final.
-    retries: Option<&'a Retries>,
+    save: Save,
     offset: u64,
     /// What waits for the next step begins at `start`, which is that of a block, so that the disk can take it from here.
     buffer: Vec<u8>,
     start: usize,
 }
 
-impl<'a> Output<'a> {
-    pub fn new(file: DiskFile, retries: Option<&'a Retries>) -> Self {
-        Self { file, retries, offset: 0, buffer: Vec::new(), start: 0 }
+impl<Save: Fn(&mut DiskFile, u64, &[u8]) -> io::Result<()>> Output<Save> {
+    pub fn new(file: DiskFile, save: Save) -> Self {
+        Self { file, save, offset: 0, buffer: Vec::new(), start: 0 }
     }
 
     /// Adds a piece, after its length. Returns false if the pace is to abandon it all.
@@ -112,13 +108,9 @@ impl<'a> Output<'a> {
         while self.waiting() >= GENTLE_STEP {
             match pace(self.offset) {
                 Pace::Wait => std::thread::sleep(PAUSE),
-                Pace::Gentle => self.flush(GENTLE_STEP, save_gently)?,
-                Pace::Hurried if self.waiting() >= HURRIED_STEP => {
-                    self.flush(HURRIED_STEP, DiskFile::save)?
-                }
-                Pace::Awaited if self.waiting() >= AWAITED_STEP => {
-                    self.flush(AWAITED_STEP, DiskFile::save)?
-                }
+                Pace::Gentle => gently(|| self.flush(GENTLE_STEP))?,
+                Pace::Hurried if self.waiting() >= HURRIED_STEP => self.flush(HURRIED_STEP)?,
+                Pace::Awaited if self.waiting() >= AWAITED_STEP => self.flush(AWAITED_STEP)?,
                 Pace::Hurried | Pace::Awaited => break,
                 Pace::Abandon => return Ok(false),
             }
@@ -128,7 +120,7 @@ impl<'a> Output<'a> {
 
     /// Returns the file's size.
     pub fn finish(mut self) -> io::Result<u64> {
-        self.flush(self.waiting(), DiskFile::save)?;
+        self.flush(self.waiting())?;
         self.file.trim(self.offset)?;
         Ok(self.offset)
     }
@@ -152,17 +144,9 @@ impl<'a> Output<'a> {
         self.start = first;
     }
 
-    fn flush(&mut self, len: usize, save: fn(&mut DiskFile, u64, &[u8]) -> io::Result<()>) -> io::Result<()> {
-        let mut save = || save(&mut self.file, self.offset, &self.buffer[self.start..][..len]);
-        match self.retries {
-            Some(retries) => retries.until_done(save)?,
-            None => save()?,
-        }
+    fn flush(&mut self, len: usize) -> io::Result<()> {
+        (self.save)(&mut self.file, self.offset, &self.buffer[self.start..][..len])?;
         (self.offset, self.start) = (self.offset + len as u64, self.start + len);
         Ok(())
     }
-}
-
-fn save_gently(file: &mut DiskFile, offset: u64, bytes: &[u8]) -> io::Result<()> {
-    file.save_gently(offset, bytes.chunks(GENTLE_WRITE))
 }

@@ -27,9 +27,6 @@ const LARGE_WRITE: usize = 16 << 10;
 /// How long the folder's last user may take to die.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LONGEST_REST: Duration = Duration::from_millis(20);
-/// The most of background work that a log's write can find ahead of it, and that its flush can.
-pub(super) const GENTLE_WRITE: usize = 128 << 10;
-pub(super) const GENTLE_STEP: usize = 1 << 20;
 
 /// Carries one file's writes to the disk, and what a restart reads of it.
 pub trait Writes: Send {
@@ -184,15 +181,8 @@ fn writes_of(device: &Option<Device>) -> Box<dyn Writes> {
 pub fn gently(work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     let start = Instant::now();
     work()?;
-    rest(start.elapsed());
+    std::thread::sleep(start.elapsed().min(LONGEST_REST));
     Ok(())
-}
-
-/// Returns how long that took.
-fn rest(span: Duration) -> Duration {
-    let start = Instant::now();
-    std::thread::sleep(span.min(LONGEST_REST));
-    start.elapsed()
 }
 
 pub fn bypass_cache(file: &File) -> io::Result<()> {
@@ -232,33 +222,8 @@ impl DiskFile {
 
     /// As `save`, for several places and with one flush.
     pub fn save_runs(&mut self, runs: &[(u64, &[u8])]) -> io::Result<()> {
-        self.save_with(runs, Self::write_at)
-    }
-
-    /// As `save`, for pieces in a row, of which all but the last have [`GENTLE_WRITE`] bytes. It rests for twice as
-    /// long as each has taken, since a commit makes several requests of the disk and should meet only one of these.
-    pub fn save_gently<'a>(&mut self, offset: u64, pieces: impl Iterator<Item = &'a [u8]>) -> io::Result<()> {
-        self.save_with(
-            &Vec::from_iter((offset..).step_by(GENTLE_WRITE).zip(pieces)),
-            |file, offset, bytes| {
-                let start = Instant::now();
-                file.write_at(offset, bytes)?;
-                match &mut file.turn {
-                    Turn::Began(at) => *at += rest(2 * start.max(*at).elapsed()),
-                    _ => _ = rest(2 * start.elapsed()),
-                }
-                Ok(())
-            },
-        )
-    }
-
-    fn save_with(
-        &mut self,
-        runs: &[(u64, &[u8])],
-        write: impl Fn(&mut Self, u64, &[u8]) -> io::Result<()>,
-    ) -> io::Result<()> {
         let has_failed = std::mem::replace(&mut self.has_failed, true);
-        runs.iter().try_for_each(|(offset, bytes)| write(self, *offset, bytes))?;
+        runs.iter().try_for_each(|(offset, bytes)| self.write_at(*offset, bytes))?;
         self.sync()?;
         if has_failed {
             runs.iter().try_for_each(|(offset, bytes)| self.verify(*offset, bytes))?;

@@ -19,12 +19,14 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use super::batch::{Record, Salt};
-use super::disk::{Disk, DiskFile, GENTLE_STEP, GENTLE_WRITE, blocks_for};
+use super::disk::{Disk, DiskFile, blocks_for, gently};
 
 pub const SEGMENT_PREFIX: &str = "segment-";
 /// Segments grow with the log, so that a quiet service takes little room.
 const SMALLEST_SEGMENT: u64 = 64 << 10;
 const LARGEST_SEGMENT: u64 = 16 << 20;
+const ZEROS_AT_ONCE: usize = 256 << 10;
+const WRITES_TO_A_FLUSH: usize = 4;
 /// Writing this much again costs about as much as another flush.
 const LARGEST_DOUBLED: usize = 256 << 10;
 /// A disk that takes this long over a small batch is slow for its flushes, and not for their bytes.
@@ -298,13 +300,13 @@ impl Drop for Log {
     }
 }
 
+/// In small, synced steps, so that the log's own flush never has much of this to wait for.
 fn fill_with_zeros(disk: &Arc<Disk>, segment: &Segment) -> io::Result<()> {
     let mut file = disk.retries.until_done(|| disk.create(&segment_name(segment.file)))?;
     let mut buffer = Vec::new();
-    let (zeros, size) = (&*blocks_for(&mut buffer, GENTLE_WRITE), segment.size as usize);
-    (0..size).step_by(GENTLE_STEP).try_for_each(|start| {
-        let starts = (start..size.min(start + GENTLE_STEP)).step_by(GENTLE_WRITE);
-        let pieces = starts.map(|at| &zeros[..GENTLE_WRITE.min(size - at)]);
-        disk.retries.until_done(|| file.save_gently(start as u64, pieces.clone()))
-    })
+    let zeros = &*blocks_for(&mut buffer, ZEROS_AT_ONCE.min(segment.size as usize));
+    let run = |offset| (offset, &zeros[..zeros.len().min((segment.size - offset) as usize)]);
+    let runs = Vec::from_iter((0..segment.size).step_by(zeros.len()).map(run));
+    runs.chunks(WRITES_TO_A_FLUSH)
+        .try_for_each(|runs| gently(|| disk.retries.until_done(|| file.save_runs(runs))))
 }
