@@ -8,7 +8,7 @@ All is from a Zen 5 guest whose other cores were full of compilers, which roughl
 
 ## The small commit
 
-At 500 requests a second, an epoch took about 3.3 ms of CPU in all. From the proposal to the commit:
+At 500 requests a second, an epoch took about 3.3 ms of CPU in all. This is its way from the proposal to the commit, roughly, from a profile sorted by the names of functions:
 
 | µs an epoch | The primary | Both backups |
 |---|---|---|
@@ -18,7 +18,7 @@ At 500 requests a second, an epoch took about 3.3 ms of CPU in all. From the pro
 | `Replica`, and on backups the event loop and its waits | 30 | 60 |
 | LZ4, checksums, applying, allocating | about 20 | 130 |
 
-No function of ours has over 5 µs of that but LZ4. It is code and data that have gone cold, and three sleeps for each flush.
+No function stands out. It is code and data that have gone cold, and three sleeps for each flush.
 
 Sixteen threads each wrote 32 kB every 2.5 ms, past the page cache, and changed their way of doing so every 100 ms:
 
@@ -39,6 +39,16 @@ So a commit costs its requests to the disk, and not its bytes. This ext4 has no 
 | The primary flushes on its own thread, or through `io_submit` | It would save a wake-up, about 30 µs. But both block on a frozen file system, and no answer may wait for one slow disk. Not built. |
 | Commit on both backups, and log lazily on the primary | It is still two flushes, and one more link to wake. Not built. |
 | LZ4 only for epochs that shrink by a third | Built. It saves 2 µs a request, and the log grows 28% faster. Side by side, the primary took 123 and 112 µs a request with it, and 124 and 121 without. |
+
+**A wrong guess: that filling new segments makes a lone service's tail,** where a commit takes 0.55 ms at the median and 1.9 for the slowest requests.
+In a probe two threads flushed 16 kB every 1.3 ms, beside 16 MB/s of zeros whose way changed every 250 ms. The differences in p99 are within its noise, so the cheapest stays. That tail is not explained.
+
+| The zeros | A flush's p99, µs | CPU for each MB |
+|---|---|---|
+| none | 982 | |
+| 256 kB and a flush, as it was | 1,222 | 900 |
+| **four of those to a flush** | 1,057 | 536 |
+| eight of 128 kB with rests between, built for checkpoints too and taken out | 1,218 | 985 |
 
 The spared backup's batches now gather for up to 64 ms, not 40. Each costs about 0.9 ms, so that should save 0.008 cores at light loads, which is too little to measure here.
 
