@@ -27,7 +27,7 @@ use crate::NodeAddress;
 use crate::allowance::Allowance;
 
 pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(3);
-/// A fetch that has brought nothing for this long holds up no fetch from another source.
+/// A fetch that has waited this long for its source holds up no fetch from another source.
 const STALLED_AFTER: Duration = Duration::from_millis(300);
 const PIECE: u64 = 256 << 10;
 /// Connections that have not proved who they are. The oldest gives way, so strangers block nobody.
@@ -70,14 +70,15 @@ pub(super) struct Blobs {
 struct Fetch {
     source: NodeId,
     blobs: BTreeSet<ContentHash>,
-    last_progress: Mutex<Instant>,
+    /// `None` while it waits for this node's own disk, as any other would too.
+    awaits_source_since: Mutex<Option<Instant>>,
 }
 
 impl Fetch {
     /// Replicas of one program have their primaries all over the fleet, and each asks its own for the same files.
     fn is_worth_awaiting(&self, source: NodeId, needed: &BTreeSet<ContentHash>, store: &BlobStore) -> bool {
         let brings_nothing_else = || self.blobs.difference(needed).all(|blob| store.contains(*blob));
-        let is_moving = || self.last_progress.lock().elapsed() < STALLED_AFTER;
+        let is_moving = || self.awaits_source_since.lock().is_none_or(|it| it.elapsed() < STALLED_AFTER);
         !self.blobs.is_disjoint(needed) && (source == self.source || (is_moving() && brings_nothing_else()))
     }
 }
@@ -162,7 +163,7 @@ impl Blobs {
             return Ok(());
         }
         let fetch =
-            Arc::new(Fetch { source: from.node, blobs: needed, last_progress: Instant::now().into() });
+            Arc::new(Fetch { source: from.node, blobs: needed, awaits_source_since: Some(Instant::now()).into() });
         fetching.push(fetch.clone());
         drop(fetching);
 
@@ -213,10 +214,11 @@ impl Blobs {
         let request = FetchRequest::Blobs(service, fetch.blobs.iter().copied().collect());
         let (mut connection, mut manifests) = (request.send(credentials, from)?, Vec::new());
         let (whole, portion) = (self.pool.whole(), self.portion(service)?);
+        let note_wait = |waits: bool| *fetch.awaits_source_since.lock() = waits.then(Instant::now);
         for &blob in &fetch.blobs {
+            note_wait(true);
             let is_public: bool = postcard::from_bytes(&connection.receive_blocking(PEER_TIMEOUT)?)?;
-            let note_progress = || *fetch.last_progress.lock() = Instant::now();
-            whole.ingest(&mut Incoming::new(&mut connection, note_progress), Some(blob))?;
+            whole.ingest(&mut Incoming::new(&mut connection, note_wait), Some(blob))?;
             if is_public {
                 self.pool.publish(blob)?;
             }
@@ -362,22 +364,23 @@ fn read_request(daemon: &Daemon, socket: TcpStream) -> Result<(Connection, Fetch
 /// One blob, as it arrives.
 pub(super) struct Incoming<'a, F> {
     connection: &'a mut Connection,
-    note_progress: F,
+    note_wait: F,
     piece: Bytes,
     ended: bool,
 }
 
-impl<'a, F: Fn()> Incoming<'a, F> {
-    pub fn new(connection: &'a mut Connection, note_progress: F) -> Self {
-        Self { connection, note_progress, piece: Bytes::new(), ended: false }
+impl<'a, F: Fn(bool)> Incoming<'a, F> {
+    pub fn new(connection: &'a mut Connection, note_wait: F) -> Self {
+        Self { connection, note_wait, piece: Bytes::new(), ended: false }
     }
 }
 
-impl<F: Fn()> Read for Incoming<'_, F> {
+impl<F: Fn(bool)> Read for Incoming<'_, F> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if self.piece.is_empty() && !self.ended {
+            (self.note_wait)(true);
             self.piece = self.connection.receive_blocking(PEER_TIMEOUT).map_err(io::Error::other)?;
-            (self.note_progress)();
+            (self.note_wait)(false);
             self.ended = self.piece.is_empty();
         }
         let count = into.len().min(self.piece.len());
