@@ -40,3 +40,9 @@ Both are harsher than four, and these tests must pass on a machine with two core
 | 9daa2d0, on 20 cores | builds and other tests | 2,801 passed, 6 failed | The simulator found that a renamed private gateway's clients were never reached. The messages' fixture was stale. A huge base file's one sync held up the log for a second at a time. |
 | 0a4ae81 | a checker that filled four cores | 2,842 passed, 4 failed; 1,009 s of tests | The huge file again, before its fix. The forged heartbeat lacked another field. Pre-votes that were kept for 250 ms hid a planted bug. `either_gateway_of_a_pair_*::full_size` was overloaded before its first fault, and took 1.9 times its usual CPU, as did the jobs before and after it. We infer that the checker had its cores. |
 | 745a024 | builds, in its last third | two tests failed | `a_rack_that_flaps_*` [killed a node before it had reported](changed-tests.md#a-rack-that-flaps). [A stop overtook the replay](bug-stop-before-the-replay.md). |
+| c980ca9 | builds, which kept all cores busy | 4,094 passed, 3 failed; 1,391 s with the build | The new allocator kept freed memory. A node fetched a shared file twice: by the code, its own slow sync passed for a stalled source. A primary logged that it did without a gateway, and was rebooted about 8 ms later, when by the code no backup knew yet; it now says so once they do. |
+
+## Beside the builds
+
+The lints, the release build and that of the last release took three minutes in which no test ran, and the 258 tests that judge no wait left most of their cores idle.
+Those now run together, with the builds at idle priority. No timed test starts before the builds have ended. Optimizing the command and its tests took 105 s of the test build's units, and `control` 92, so they are now optimized less.

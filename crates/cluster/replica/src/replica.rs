@@ -309,7 +309,9 @@ impl Replica {
             }
             _ => Vec::new(),
         };
-        let in_force = local.consensus.possible_memberships().next();
+        // A primary's reboot would undo a drop that only it knows to be committed.
+        let known = self.part.primary().map_or(local.consensus.committed(), |it| it.known_committed(local));
+        let in_force = local.log().memberships_from(known).next();
         Status {
             awaited_witnesses,
             dropped_witnesses: in_force.map_or_else(Vec::new, |it| it.dropped.gateways.clone()),

@@ -162,8 +162,11 @@ impl Blobs {
         if needed.is_empty() {
             return Ok(());
         }
-        let fetch =
-            Arc::new(Fetch { source: from.node, blobs: needed, awaits_source_since: Some(Instant::now()).into() });
+        let fetch = Arc::new(Fetch {
+            source: from.node,
+            blobs: needed,
+            awaits_source_since: Some(Instant::now()).into(),
+        });
         fetching.push(fetch.clone());
         drop(fetching);
 

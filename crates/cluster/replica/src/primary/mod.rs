@@ -479,6 +479,12 @@ impl Primary {
         }
     }
 
+    /// How far all current voters know the log to be committed.
+    pub fn known_committed(&self, local: &Local) -> u64 {
+        let voters = self.feeds.iter().filter(|feed| feed.is_current() && feed.is_voter(local));
+        voters.map(|feed| feed.committed).fold(local.consensus.committed(), u64::min)
+    }
+
     pub fn fed_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.feeds.iter().map(|feed| feed.node)
     }
