@@ -95,6 +95,8 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [One handshake for each node and gateway](tickets.md). Only daemons shake hands, and each replica gets keys derived from that.
 - [When a gateway is healthy](gateway-health.md). While it seeks a primary it probes a few nodes, and is unhealthy if none answers.
 - [Routes that follow the gateways](routing.md). Gateways state a rank and never withdraw while they forward; routers take the best, by BGP or without.
+- [AF_XDP on the clients' side](af-xdp.md). A shortcut for known clients, used only where Linux would do no more than forward.
+- [How long packets gather in a gateway](gathering.md). For an eighth of the service's own time to answer. Sharing messages gains little.
 - [Blocks of addresses, and further networks](blocks.md). A hash orders the gateways for each block, and a further address is routed by its record.
 - [What a packet costs a gateway](trains.md). Threads, trains of datagrams and turns by the clock; most of the cost is the one write for each answer.
 - [How much of a gateway's work can be avoided](gateway-floor.md). Little: each design was bounded by skipping its work outright, and none was worth its price.

@@ -25,7 +25,20 @@ With early pre-votes kept for 250 ms, the stall of a lone fault in 600 seeds, as
 | loses power | 253, 300 | 175, 266 |
 | is paused | 237, 322 | 178, 325 |
 
-The last two are now mostly detection. The wait for the gateways' replay is apart from this, and is still 50 ms or more beside any listed gateway that is dead.
+The last two are now mostly detection.
+
+## A dead gateway and the replay
+
+A new primary also waits for all listed gateways' replay, and so waited 50 ms or more beside a dead one.
+
+| Option | Result |
+|---|---|
+| Nodes probe gateways, and tell replicas which are silent | Idle traffic of nodes times gateways, and no help when a rack takes both at once. Not built. |
+| A shorter wait | It would let [a stop overtake the replay](bug-stop-before-the-replay.md). |
+| **Let input go on, and only operators wait** | Chosen, for a primary whose last epoch is under 1 s old. No packet of so short a hold is stale, however late it comes. |
+
+Input goes on once the fence has passed, and every gateway that has spoken has replayed, and 3 ms more. A live gateway that had no lease and is slower than that loses only its requests' place before other connections' (`replica-process/src/intake.rs`).
+A dead gateway that did have a lease is still waited out. With [blocks](blocks.md) a service has only one such.
 
 ## Early pre-votes
 

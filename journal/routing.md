@@ -34,6 +34,20 @@ The longest wait, in milliseconds, in three runs each of `bench routing`:
 
 The last two miss a client's second try, since a node counts as lost only after 0.5 s. A shorter time would lower gateways for a node's hiccup, and was not tried.
 
+## A gateway that hears no node
+
+Shortening that time for each node would need sweeps of a whole fleet after one lost probe, and would lose every node that is 0.1 s away.
+So a gateway also asks something narrower, every 20 ms: whether *any* node answers a probe of full size (`gateway/src/daemon/hearing.rs`). It asks the one that answered last, and four at random after a miss.
+Answers then come in a stream whatever the round trip. After two silent rounds it is no longer sure of its reach, and after four it lowers its rank.
+
+| the gateway is | `route` | `announce`, to BIRD |
+|---|---|---|
+| cut off from the nodes alone | 353, 240, 269 | 370, 208, 201 |
+| losing large packets | 268, 242, 259 | 255, 256, 258 |
+
+It costs each shared gateway 75 kB/s each way. Its probing thread now takes 0.85% of a core, and the nodes about 0.4% for each gateway. Probing only while clients send would save that, but an idle standby would then seem surely better whenever all nodes stand still.
+A gateway that is cut off with some nodes is not helped: its test still waits 1.65 s.
+
 ## Options, by reasoning
 
 | Option | Why not |

@@ -81,6 +81,11 @@ impl Rings {
         has_more
     }
 
+    /// If not, [`send`](Self::send) has the keeper look for a way to it.
+    pub fn knows(&self, party: Party) -> bool {
+        self.view.hops.contains_key(&party)
+    }
+
     /// Takes the IP packet that `parts` make up, unless it must go through Linux. It leaves by the next
     /// [`flush`](Self::flush), and only if `clock` is then short of `until`.
     pub fn send(&mut self, to: Party, parts: [&[u8]; 2], until: Moment, clock: impl Fn() -> Moment) -> bool {

@@ -60,14 +60,14 @@ impl Outlet {
 
     /// `headers` are those of the train's first packet. It was admitted at `admitted`, and may leave before `until`.
     pub fn send_to_client(&mut self, train: &Train, headers: &Headers, admitted: Moment, until: Moment) {
-        // A handshake's answer and a reset may be for an address that someone has forged.
-        let is_established = headers.tcp.is_some_and(|segment| !segment.syn && !segment.reset);
-        if is_established
+        let client = Party::Client(*headers.destination.ip());
+        if let Some(segment) = headers.tcp
             && !self.is_transfer(train, headers, admitted)
             && let (Some(rings), [first, others @ ..]) = (&mut self.rings, train.packets())
+            // A handshake's answer and a reset may be for an address that someone has forged.
+            && (!segment.syn && !segment.reset || rings.knows(client))
         {
-            let mut send =
-                |packet| rings.send(Party::Client(*headers.destination.ip()), [packet, &[]], until, now);
+            let mut send = |packet| rings.send(client, [packet, &[]], until, now);
             if send(first) {
                 self.counters.shed += others.iter().filter(|packet| !send(packet)).count() as u64;
                 self.counters.xdp_out += train.packets().len() as u64;
