@@ -247,6 +247,8 @@ impl Shard {
                             self.common.shown.put((node, service, piece.index), piece)
                         }
                         Heard::Message(node, message) => {
+                            // Or one batch could bring more than a service may have waiting.
+                            count += message.body.packets().skip(1).count();
                             self.gateway.handle_replica(now, node, from, message)
                         }
                         Heard::Trespass => self.counters.wrong_node += 1,
