@@ -42,6 +42,12 @@ So a segment that is damaged past its link's CRC now also passes if its true che
 
 **Wrong guess:** that the TUN device was the larger part. A bare probe had shown rings at half its cost, but there the far end dropped frames unread.
 
+## Overload
+
+One gateway, with all else on four cores, got about 800,000 datagrams a second for one service, for 5 s. Each drew a refusal. Beside that, Redis had 2,000 requests a second from a known client.
+With the TUN device alone its longest wait was 7.7 s, in one run: its segments were lost with the flood's. With rings they have a queue of their own, and it was 0.54 and 0.90 s.
+In the next two seconds it was still 0.35 s with rings. No answer was wrong. What is left is probably the refusals' queue in the tunnel's socket, which a thread's services share.
+
 ## What is left
 
 With rings, gathering and blocks, and two services:

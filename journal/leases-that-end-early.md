@@ -38,6 +38,7 @@ A new primary also waits for all listed gateways' replay, and so waited 50 ms or
 | **Let input go on, and only operators wait** | Chosen, for a primary whose last epoch is under 1 s old. No packet of so short a hold is stale, however late it comes. |
 
 Input goes on once the fence has passed, and every gateway that has spoken has replayed, and 3 ms more. A live gateway that had no lease and is slower than that loses only its requests' place before other connections' (`replica-process/src/intake.rs`).
+In three handovers of Redis each, the longest wait was 17, 36 and 34 ms with both gateways, and 30, 27 and 34 with the standby dead.
 A dead gateway that did have a lease is still waited out. With [blocks](blocks.md) a service has only one such.
 
 ## Early pre-votes

@@ -42,7 +42,7 @@ pub struct Arguments {
     /// Spread each service's connections over all gateways, as `dev up --no-blocks` does
     #[arg(long)]
     no_blocks: bool,
-    /// The executable to measure [default: the one beside this]
+    /// Another build of this release to measure [default: the one beside this]
     #[arg(long, value_name = "FILE")]
     understudy: Option<PathBuf>,
 }
