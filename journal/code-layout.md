@@ -22,4 +22,6 @@ A release build shows no warnings: `make lint` does.
 
 **Alternatives.** BOLT, or making the profile in every build, would need root and more tools wherever a release is built. Marking cold paths by hand would not order functions.
 
-**Not measured.** Moving cold blocks out of hot functions (`-enable-split-machine-functions`), prefetching the hot code as an epoch begins, and huge pages for code.
+**Tried.** Prefetching the hot functions in each epoch gave no clear result. The program went from 74.9 to 65.7 µs in one run, and from 53.1 to 65.9 in the other. The primary gained in neither.
+
+**Not measured.** Moving cold blocks out of hot functions (`-enable-split-machine-functions`), and huge pages for code.

@@ -57,3 +57,10 @@ Test: `deadlines_that_never_come_hide_no_other`.
 - *Restoring only the SSE registers after a call that doesn't switch.* `xrstor` is 1.2 of the 35.3. It would be right only while no library that the kernel links uses AVX, and nothing can check that.
 - *One record for a thread* in place of four. A record costs the three replicas about 0.35 µs, so that is 1 µs a request for a migration across kinds.
 - *Not trapping `rdtsc`* where no mapped code has its bytes. Switches and clock calls would lose about a sixth of the process's time, but those two bytes occur by chance in a few percent of all pages of code.
+
+## A third round: less in each call
+
+A call in the middle of a brief turn leaves timers, the choice of thread and the report to the supervisor for the turn's end, even if it has read the clock. It does them if input came or it woke a thread that isn't next anyway.
+The scheduler looks only at the CPUs in use, and the last thread's vector area and the last row found are remembered.
+
+In two runs side by side at 3,000 a second, the program's process went from 98.0 to 79.0 µs and from 86.6 to 80.6. The builds differed by other changes too, so that is not this round's gain alone. A forking server gained nothing.

@@ -126,10 +126,14 @@ pub(crate) struct Scheduler {
     last_served: SpaceId,
     relay: Relay,
     cpus: Vec<Option<Cpu>>,
+    /// None from this place on is in use. Mostly that is the second.
+    end_of_awake: usize,
     /// How many of those may be in use.
     most: usize,
     /// The carrier that holds the lock, and its place among the CPUs.
     own: (CarrierId, usize),
+    /// Whether a turn has begun since it took that, or something has happened that can't wait for the end of one.
+    has_news: bool,
     /// To be woken when the lock is free.
     summoned: Option<CarrierId>,
     busy_until: Moment,
@@ -153,8 +157,10 @@ impl Scheduler {
             last_served: SpaceId::default(),
             relay: Relay::default(),
             cpus: (0..cpus).map(|_| None).collect(),
+            end_of_awake: 0,
             most: cpus as usize,
             own: (first, 0),
+            has_news: false,
             summoned: None,
             busy_until: Moment(0),
             contention: Contention::default(),
@@ -172,6 +178,7 @@ impl Scheduler {
 
     /// Notes which carrier has taken the lock. It is one that is awake.
     pub fn begin(&mut self, carrier: CarrierId) {
+        self.has_news = false;
         if self.own.0 != carrier || self.cpus[self.own.1].as_ref().is_none_or(|cpu| cpu.carrier != carrier) {
             self.own =
                 (carrier, self.place_of(carrier).expect("a carrier is given a CPU before it is summoned"));
@@ -189,7 +196,7 @@ impl Scheduler {
     }
 
     fn awake(&self) -> impl Iterator<Item = &Cpu> {
-        self.cpus.iter().flatten()
+        self.cpus[..self.end_of_awake].iter().flatten()
     }
 
     fn own_cpu(&mut self) -> &mut Cpu {
@@ -248,6 +255,7 @@ impl Scheduler {
         let is_next_anyway = self.is_in_brief_turn(clock)
             && self.own_space() == Some(space)
             && self.threads.get(&tid).is_some_and(|thread| thread.is_brief() && !thread.has_lost);
+        self.has_news |= !is_next_anyway;
         let now = if is_next_anyway { clock.latest() } else { clock.now() };
         // A new thread hasn't slept at all, and must not wait behind a crowd that has.
         let are_enough = |sleep, most: usize| self.line.having_slept(sleep).nth(most - 1).is_some();
@@ -342,6 +350,7 @@ impl Scheduler {
         let space = self.own_space().filter(|_| self.has_ready_threads())?;
         let now = clock.now();
         self.relay.note_turn(now);
+        self.has_news = true;
         let due = self.share.due().filter(|_| self.is_full() && self.next_computing(space).is_some());
         let is_shared = due.is_some() || self.queues.get(&space).is_none_or(Queue::is_empty);
         let tid = if is_shared { self.take_computing(space, now) } else { self.take_woken(space, now) }?;
@@ -373,9 +382,14 @@ impl Scheduler {
         self.queues.get(&self.own_space()?)?.first()
     }
 
-    /// Whether the carrier's thread is expected to block in a moment. What is not urgent can then wait for that.
-    /// Should it run on, the [deadline](Self::deadline) brings it into the kernel.
-    pub fn is_in_brief_turn(&self, clock: &Clock) -> bool {
+    /// Whether timers, other threads and the supervisor can all wait for the end of the carrier's turn.
+    pub fn can_put_off(&self, clock: &Clock) -> bool {
+        !self.has_news && self.is_in_brief_turn(clock)
+    }
+
+    /// Whether the carrier's thread is expected to block in a moment. Should it run on, the
+    /// [deadline](Self::deadline) brings it into the kernel.
+    fn is_in_brief_turn(&self, clock: &Clock) -> bool {
         let turn = self.cpus[self.own.1].as_ref().and_then(|cpu| cpu.turn.as_ref());
         turn.is_some_and(|turn| turn.brief_until > Some(clock.latest()))
     }
@@ -431,7 +445,7 @@ impl Scheduler {
     /// much as a call, and whatever could change the answer has read it.
     pub fn is_time_to_reconsider(&mut self, clock: &Clock) -> bool {
         const CALLS: u64 = 16;
-        clock.last_reading().is_some()
+        clock.last_reading().is_some() && !self.can_put_off(clock)
             || self.own_cpu().turn.is_some_and(|turn| turn.calls.is_multiple_of(CALLS))
     }
 
@@ -469,6 +483,7 @@ impl Scheduler {
     /// Input has come, or a timer is due. A thread that computes doesn't hold up those that this wakes at all,
     /// unless its share is due.
     pub fn hurry(&mut self, now: Moment) {
+        self.has_news = true;
         if self.share.due().is_none()
             && self.cpus[self.own.1].as_ref().is_some_and(|cpu| self.computes(cpu, now))
         {
@@ -645,6 +660,7 @@ impl Scheduler {
     fn give_cpu(&mut self, carrier: CarrierId, space: Option<SpaceId>) -> usize {
         let place = self.cpus.iter().position(Option::is_none).expect("a CPU is free");
         self.cpus[place] = Some(Cpu { carrier, space, since: None, turn: None });
+        self.end_of_awake = self.end_of_awake.max(place + 1);
         status().from_kernel.cpus[place].store(carrier.0 + 1, Relaxed);
         place
     }
@@ -674,6 +690,8 @@ impl Scheduler {
 
     pub fn release_cpu(&mut self) {
         self.cpus[self.own.1] = None;
+        let last = self.cpus[..self.end_of_awake].iter().rposition(Option::is_some);
+        self.end_of_awake = last.map_or(0, |last| last + 1);
         status().from_kernel.cpus[self.own.1].store(0, Relaxed);
     }
 

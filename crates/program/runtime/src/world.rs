@@ -95,9 +95,7 @@ impl World {
         }
         let step = self.find_work(carrier);
         self.host.settle();
-        let Host { scheduler, clock, .. } = &self.host;
-        // A turn begins with a reading of the clock, so the end of a brief one has been shown.
-        if clock.last_reading().is_some() || !scheduler.is_in_brief_turn(clock) {
+        if !self.host.scheduler.can_put_off(&self.host.clock) {
             self.publish();
         }
         self.steps = self.steps.wrapping_add(1);
@@ -170,6 +168,7 @@ impl World {
         }
         // Reading the clock takes a host call, so a call that has had no need of it leaves timers to the supervisor.
         if let Some(now) = self.host.clock.last_reading()
+            && !self.host.scheduler.can_put_off(&self.host.clock)
             && self.kernel.deadline().is_some_and(|deadline| deadline <= now)
         {
             self.host.scheduler.charge_all(now);

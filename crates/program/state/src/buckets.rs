@@ -3,7 +3,7 @@
 //! Neighbouring rows share a record, their *bucket*, which is named by the least key that it may hold.
 //! Loading lists the buckets, and each is fetched and decoded when it is first looked into.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 
@@ -23,11 +23,19 @@ pub struct Buckets<K, V, const KIND: u8> {
     stored: Option<Box<dyn Fetch>>,
     changed: Changed<K>,
     buffer: Vec<u8>,
+    /// Where in its bucket the last row was found. A call asks for the same many times.
+    last_found: Cell<usize>,
 }
 
 impl<K, V, const KIND: u8> Default for Buckets<K, V, KIND> {
     fn default() -> Self {
-        Self { buckets: BTreeMap::new(), stored: None, changed: Changed::default(), buffer: Vec::new() }
+        Self {
+            buckets: BTreeMap::new(),
+            stored: None,
+            changed: Changed::default(),
+            buffer: Vec::new(),
+            last_found: Cell::new(0),
+        }
     }
 }
 
@@ -49,7 +57,10 @@ impl<K: Key, V: DeserializeOwned, const KIND: u8> Buckets<K, V, KIND> {
     pub fn get(&self, key: &K) -> Option<&V> {
         let (&first, bucket) = self.buckets.range(..=key).next_back()?;
         let rows = Self::rows(&self.stored, first, bucket);
-        position(rows, key).ok().map(|at| &rows[at].1)
+        if rows.get(self.last_found.get()).is_none_or(|(other, _)| other != key) {
+            self.last_found.set(position(rows, key).ok()?);
+        }
+        Some(&rows[self.last_found.get()].1)
     }
 
     pub fn contains_key(&self, key: &K) -> bool {

@@ -49,6 +49,8 @@ pub(crate) struct Host {
     /// The vector registers of the threads that have run, and which of those are newer than `floats`.
     areas: FxHashMap<Tid, Box<XsaveArea>>,
     newer_areas: FxHashSet<Tid>,
+    /// The one of those that was last handed out.
+    last_area: Option<(Tid, *mut XsaveArea)>,
 
     cache: Cache,
     shown: FxHashMap<ObjectId, Shown>,
@@ -122,6 +124,7 @@ impl Host {
             signal_frames: boot.signal_frames,
             areas: FxHashMap::default(),
             newer_areas: FxHashSet::default(),
+            last_area: None,
             cache: Cache::default(),
             shown: FxHashMap::default(),
             measure: Cell::default(),

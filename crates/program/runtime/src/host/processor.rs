@@ -60,8 +60,13 @@ impl Host {
 
     /// Where a thread's vector registers are taken from and put back. That stays so while it runs.
     pub fn floats_to_run(&mut self, tid: Tid) -> *mut XsaveArea {
+        if let Some((_, area)) = self.last_area.filter(|(last, _)| *last == tid) {
+            return area;
+        }
         self.newer_areas.insert(tid);
-        &raw mut **self.areas.entry(tid).or_insert_with(|| Box::new(self.floats.get(tid).to_area(self.xsave)))
+        let area =
+            self.areas.entry(tid).or_insert_with(|| Box::new(self.floats.get(tid).to_area(self.xsave)));
+        self.last_area.insert((tid, &raw mut **area)).1
     }
 
     /// For a thread whose turn is near: its vector registers, the top of its stack and its thread-local variables.
@@ -75,6 +80,7 @@ impl Host {
 
     /// Brings `floats` up to date. No thread may be running.
     pub fn collect_floats(&mut self) {
+        self.last_area = None;
         for tid in self.newer_areas.drain() {
             self.floats.change(tid, |fpu| fpu.update_from_area(&self.areas[&tid], self.xsave));
         }
@@ -165,6 +171,7 @@ impl Processor for Host {
     }
 
     fn set_float_state(&mut self, tid: Tid, state: Option<&[u8]>) {
+        self.last_area = None;
         self.areas.remove(&tid);
         self.newer_areas.remove(&tid);
         match state {
