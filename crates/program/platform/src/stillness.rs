@@ -32,7 +32,7 @@ impl Platform {
             // A wait that ends soon costs no look.
             Stillness { glances: 0, .. } => Some(1),
             _ => self.awaited_threads().map(state_of).try_fold(1, |weight, state| match state {
-                Some('R') => None,
+                Some('R') | None => None,
                 Some('T' | 't') => Some(STOPPED),
                 _ => Some(weight),
             }),

@@ -9,7 +9,7 @@ use abi::USER_TOP;
 use image::{GRANULE, Image, PAGE};
 use kernel::SpaceId;
 use platform::Access;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use state::{Kind, RecordKey, RecordSink, RecordSource};
 
@@ -26,6 +26,8 @@ const MOST_PATCHED: usize = 512;
 const BETWEEN_SURVEYS: Duration = Duration::from_millis(500);
 /// A survey of many spaces is that much rarer.
 const FOR_EACH_SPACE: Duration = Duration::from_millis(1);
+/// A process that has slept for so long is not worth the backups' memory.
+const IDLE: Duration = Duration::from_secs(60);
 /// A cut stops at the space that takes it past this many.
 const WINDOWS_AT_A_CUT: usize = 512;
 /// The clock is read for only one cut in so many.
@@ -44,8 +46,9 @@ pub(crate) struct Footprint {
 #[derive(Default)]
 pub(super) struct Survey {
     began: Option<Instant>,
-    /// Those that had a process then. A space that is in two surveys is no brief child.
-    seen: FxHashSet<SpaceId>,
+    /// Those that had a process then and were not idle, with the last survey that found them to have run. A space that
+    /// is in two surveys is no brief child.
+    seen: FxHashMap<SpaceId, Instant>,
     remaining: Vec<SpaceId>,
 }
 
@@ -119,14 +122,23 @@ impl Memory {
             && self.survey.remaining.is_empty()
             && self.survey.began.get_or_insert_with(Instant::now).elapsed() >= pause
         {
-            let seen = FxHashSet::from_iter(self.spaces.keys().copied());
-            let unused = Footprint::spaces(&self.image).filter(|space| !seen.contains(space));
-            let remaining = unused.chain(seen.intersection(&self.survey.seen).copied()).collect();
-            self.survey = Survey { began: Some(Instant::now()), seen, remaining };
+            self.begin_survey(Instant::now());
         }
     }
 
+    fn begin_survey(&mut self, now: Instant) {
+        let before = &self.survey.seen;
+        let seen = FxHashMap::from_iter(self.spaces.iter_mut().filter_map(|(id, space)| {
+            let ran = if std::mem::take(&mut space.has_run) { now } else { *before.get(id)? };
+            (now < ran + IDLE).then_some((*id, ran))
+        }));
+        let unused = Footprint::spaces(&self.image).filter(|space| !seen.contains_key(space));
+        let remaining = unused.chain(seen.keys().copied().filter(|it| before.contains_key(it))).collect();
+        self.survey = Survey { began: Some(now), seen, remaining };
+    }
+
     fn footprint_of(&self, space: SpaceId) -> Option<Footprint> {
+        self.survey.seen.get(&space)?;
         let carriers = self.platform.carriers_of(self.spaces.get(&space)?.process).count();
         let (mut footprint, mut code_end) = (Footprint { carriers, ..Footprint::default() }, 0);
         for window in self.windows.overlapping(space, &EVERYWHERE).take(MOST_WINDOWS) {

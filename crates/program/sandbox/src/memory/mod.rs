@@ -53,6 +53,8 @@ const EVERYWHERE: Range<u64> = 0..USER_TOP.0;
 /// An address space that has a host process.
 struct Space {
     process: ProcessId,
+    /// Since the last survey.
+    has_run: bool,
     /// The pages that may have been written since the last cut, and how many more whose addresses were lost.
     suspects: PageSet,
     lost: u64,
@@ -174,6 +176,7 @@ impl Memory {
             space,
             Space {
                 process,
+                has_run: false,
                 suspects: PageSet::default(),
                 lost: 0,
                 hot: HotPages::default(),

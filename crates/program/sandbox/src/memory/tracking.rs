@@ -23,7 +23,10 @@ pub(super) type PageName = (ObjectId, u64);
 impl Memory {
     /// The carrier may write pages from now until the next cut.
     pub fn note_running(&mut self, carrier: CarrierId) {
-        if self.space_in.contains_key(&carrier.process()) && self.stirred.insert(carrier) {
+        if let Some(&space) = self.space_in.get(&carrier.process())
+            && self.stirred.insert(carrier)
+        {
+            self.spaces.entry(space).and_modify(|space| space.has_run = true);
             self.to_glance_at.push_back(carrier);
         }
     }
