@@ -116,6 +116,8 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 ## Operating, and security
 
 - [The control plane](control-plane.md). Guard every change with one key in etcd, let the controller only state wishes, and never delete because a record is missing.
+- [A warm sandbox on each backup](warm-sandbox.md). Make and map the host processes beforehand, and check each mapping at the promotion.
+- [Noticing a crash in 50 ms](pulses.md). Pulses between the heartbeats of busy primaries, which count only when epochs stop too.
 - [Leaving a machine that is slow](slow-machines.md). Backups compare machines, and try their cores.
 - [A drain hands over first, and a reboot keeps its seats](hand-over-first.md). Hand primaries to their backups one at a time, copy afterwards, and for `maintain` copy nothing.
 - [Five replicas](five-replicas.md). The number is in the spec, and a group changes by one seat at a time.

@@ -31,5 +31,5 @@ That is 157 windows in 6 to 8 ms.
 It is bounded by 1,280 windows and 16 MB of copies. A bound of 25 ms was what was measured, and was never reached; a count gives the same on a slow machine.
 A program with under eight threads is left to its faults, since it has few windows and a quiet one needs fewer. A large heap was not measured.
 
-**Not built: a successor that is warm beforehand.** It would save the 7 to 23 ms of starting a sandbox and these 7 ms, and cost each backup a process.
+**Not built then: [a successor that is warm beforehand](warm-sandbox.md).** It would save the 7 to 23 ms of starting a sandbox and these 7 ms, and cost each backup a process.
 Nor are patched call sites or hot pages taken over. A site is patched again after 64 traps, and a page is open again after four epochs.
