@@ -4,16 +4,23 @@
 //! one lock, or can't give an idle replica's memory back. `mimalloc` has a heap for each thread, and can.
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::sync::LazyLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use mimalloc::{MiMalloc, sys};
+use mimalloc::{Arena, MiMalloc, ReserveOptions, sys};
+
+const HUGE_PAGE: usize = 2 << 20;
+/// The part of the heap that is used first, and that may get huge pages.
+const FIRST_PART: usize = 1 << 30;
 
 /// The allocator for an executable that supervises sandboxes. Their kernels are [copies](crate::loader) of it, and
 /// keep to the `malloc` that they are given, whose memory all their processes share.
 pub struct Heap;
 
 static IS_SUPERVISOR: AtomicBool = AtomicBool::new(false);
+/// It must be there for the first allocation, which comes before `main`.
+static FIRST: LazyLock<Option<Arena>> = LazyLock::new(|| Arena::reserve_from_os(FIRST_PART, ReserveOptions { commit: true, ..Default::default() }));
 
 /// The host runs this before anything is allocated. Nothing runs it in a kernel's copy.
 #[used]
@@ -32,7 +39,14 @@ static AT_START: extern "C" fn() = {
 macro_rules! in_our_heap {
     ($($call:tt)*) => {
         // SAFETY: the caller keeps the contract, and one copy of the executable always chooses the same allocator.
-        unsafe { if IS_SUPERVISOR.load(Relaxed) { MiMalloc.$($call)* } else { System.$($call)* } }
+        unsafe {
+            if IS_SUPERVISOR.load(Relaxed) {
+                LazyLock::force(&FIRST);
+                MiMalloc.$($call)*
+            } else {
+                System.$($call)*
+            }
+        }
     };
 }
 
@@ -58,11 +72,31 @@ unsafe impl GlobalAlloc for Heap {
 impl Heap {
     /// On a host that gives them unasked, they would triple what an idle replica's heap takes.
     pub fn refuse_huge_pages() {
-        _ = rustix::thread::disable_transparent_huge_pages(true);
+        allow_huge_pages(false);
+    }
+
+    /// Moves what is in use to huge pages, which spares a busy replica most misses of the TLB. That takes a while,
+    /// and holds other threads up for a page at a time. No fault ever waits for a huge page to be found and zeroed.
+    pub fn gather_in_huge_pages() {
+        let Some(area) = FIRST.map(|arena| arena.area()) else { return };
+        give_back_in_pieces_of(HUGE_PAGE);
+        allow_huge_pages(true);
+        // SAFETY: this advice changes no contents. The host skips what is empty, and may have no huge pages at all.
+        unsafe { libc::madvise(area.as_ptr().cast(), area.len(), libc::MADV_COLLAPSE) };
+        allow_huge_pages(false);
     }
 
     /// Gives the host the pages that were kept for later. Using them again costs a fault each.
     pub fn release_free_memory() {
+        give_back_in_pieces_of(abi::PAGE_SIZE as usize);
         mimalloc::collect(true);
     }
+}
+
+fn allow_huge_pages(are_allowed: bool) {
+    _ = rustix::thread::disable_transparent_huge_pages(!are_allowed);
+}
+
+fn give_back_in_pieces_of(bytes: usize) {
+    mimalloc::option_set(sys::mi_option_arena_purge_min_size, (bytes >> 10) as _);
 }
