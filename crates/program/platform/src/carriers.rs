@@ -1,6 +1,5 @@
 //! Carriers: the host threads that run the program's threads, and the kernel.
 
-use std::os::fd::OwnedFd;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
@@ -10,12 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::cpu::ARCH_SET_CPUID;
 use crate::error::{Doing, Error, Result};
-use crate::fault_log::{FaultLog, LARGE_RING, SMALL_RING, tick_on_faults};
+use crate::fault_log::{FaultLog, LARGE_RING, SMALL_RING};
 use crate::frame::{Context, KICK};
 use crate::gathering::Pin;
 use crate::layout::{self, ABOVE_STACK, CARRIER_SIZE, CARRIERS, MAX_CPUS, STACK_SIZE, STACK_SLOT, STACKS};
 use crate::platform::{Platform, ProcessId};
 use crate::shared::Atomics;
+use crate::ticks::Ticks;
 use crate::tracking::Tracking;
 
 /// A process's carriers are numbered from zero.
@@ -68,7 +68,7 @@ pub(crate) struct HostThread {
     pub id: Pid,
     pub fault_log: Option<FaultLog>,
     pub pin: Option<Pin>,
-    _ticks: Option<OwnedFd>,
+    pub ticks: Option<Ticks>,
 }
 
 impl Platform {
@@ -96,10 +96,10 @@ impl Platform {
         self.set_trapping(process, false)?;
         let thread = Pid::from_raw(thread as i32).ok_or(Error::Corrupt("a thread has no id"))?;
         let ring = self.next_ring();
-        let watch = || Ok((FaultLog::open(thread, ring)?, tick_on_faults(thread)?));
+        let watch = || Ok((FaultLog::open(thread, ring)?, Ticks::start(thread)?));
         let watched: std::io::Result<_> = (self.tracking == Tracking::Logged).then(watch).transpose();
-        let (fault_log, _ticks) = watched.doing("log page faults")?.unzip();
-        self.process_mut(process)?.carriers.push(HostThread { id: thread, fault_log, pin: None, _ticks });
+        let (fault_log, ticks) = watched.doing("log page faults")?.unzip();
+        self.process_mut(process)?.carriers.push(HostThread { id: thread, fault_log, pin: None, ticks });
         Ok(id)
     }
 

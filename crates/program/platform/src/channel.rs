@@ -39,6 +39,8 @@ pub struct ToKernel {
     pub memory_used: AtomicU64,
     /// From this many ticks on, the epoch may be full, and the kernel must ask before it goes on.
     pub tick_limit: AtomicU64,
+    /// Zero stands for one.
+    pub ticks_in_a_signal: AtomicU64,
     /// The machine has no idle core for another carrier.
     pub is_short_of_cores: AtomicU32,
 }

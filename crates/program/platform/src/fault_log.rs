@@ -20,8 +20,6 @@ use rustix::process::Pid;
 
 use crate::layout::PAGE;
 
-/// A program can pass the size that its epoch may have by about twice as many pages.
-pub const FAULTS_IN_A_TICK: u64 = 16;
 /// A small ring holds 256 faults. An overrun costs a scan of the whole process, and loses nothing.
 pub(crate) const LARGE_RING: u64 = 16 * PAGE;
 pub(crate) const SMALL_RING: u64 = PAGE;
@@ -129,15 +127,7 @@ impl FaultLog {
     }
 }
 
-/// Has the host send a thread `SIGTRAP` after every [`FAULTS_IN_A_TICK`] faults, for as long as the descriptor is open.
-pub(crate) fn tick_on_faults(thread: Pid) -> io::Result<OwnedFd> {
-    open_event(thread, FAULTS_IN_A_TICK, |event| {
-        event.set_sigtrap(1);
-        event.set_remove_on_exec(1);
-    })
-}
-
-fn open_event(thread: Pid, period: u64, adjust: impl FnOnce(&mut perf_event_attr)) -> io::Result<OwnedFd> {
+pub(crate) fn open_event(thread: Pid, period: u64, adjust: impl FnOnce(&mut perf_event_attr)) -> io::Result<OwnedFd> {
     let mut event = perf_event_attr {
         type_: PERF_TYPE_SOFTWARE,
         size: size_of::<perf_event_attr>() as u32,

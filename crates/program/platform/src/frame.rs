@@ -58,7 +58,7 @@ pub enum Stop {
     Fault(Fault),
     /// It was asked to. This may also come late, after it has stopped for another reason and resumed.
     Kicked,
-    /// It has had another [`FAULTS_IN_A_TICK`](crate::FAULTS_IN_A_TICK) page faults that the host resolved by itself.
+    /// It has had another [tick or several](crate::ticks) of page faults that the host resolved by itself.
     Tick,
 }
 

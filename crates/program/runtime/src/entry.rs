@@ -90,8 +90,9 @@ extern "C" fn on_signal(carrier: &Carrier, information: &Information, context: &
     let (mut stop, mut registers) = (context.stop(information), context.registers());
     if stop == Stop::Tick {
         // Threads that fault side by side would otherwise queue for the lock, only to find that they may go on.
-        let ticks = link::status().from_kernel.ticks.fetch_add(1, Relaxed);
-        if ticks < link::status().to_kernel.tick_limit.load(Relaxed) {
+        let more = link::status().to_kernel.ticks_in_a_signal.load(Relaxed).max(1);
+        let ticks = link::status().from_kernel.ticks.fetch_add(more, Relaxed);
+        if ticks.wrapping_add(more) <= link::status().to_kernel.tick_limit.load(Relaxed) {
             return false;
         }
         stop = Stop::Kicked;

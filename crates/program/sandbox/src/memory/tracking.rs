@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use image::PAGE;
 use kernel::SpaceId;
-use platform::{CarrierId, Tracking};
+use platform::{CarrierId, Tracking, ticks_in_a_signal};
 use state::ObjectId;
 
 use super::comparing::is_missed;
@@ -66,6 +66,9 @@ impl Memory {
             .platform
             .read_faults(carrier, |page| _ = !windows.is_code(id, page) && space.suspects.insert(page));
         space.lost += lost;
+        if space.suspects.len() + lost > before {
+            self.platform.set_ticks_in_a_signal(carrier, ticks_in_a_signal(self.most_unwatched));
+        }
         self.suspects += space.suspects.len() - before + lost;
     }
 
