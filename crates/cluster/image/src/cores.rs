@@ -64,13 +64,26 @@ pub fn on_cores<Task, T: Send>(
         let outcome = catch_unwind(AssertUnwindSafe(|| work(&mut tasks)));
         lock(&outcomes).push(outcome);
     };
-    share(wanted.min(spare_cores()).min(MOST_THREADS) - 1, &take_part);
+    share(wanted.min(spare_cores()).min(MOST_THREADS) - 1, &take_part, take_part);
     let outcomes = std::mem::take(&mut *lock(&outcomes));
     outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(|panic| resume_unwind(panic))).collect()
 }
 
-/// `work` must not unwind.
-fn share(seats: usize, work: &(dyn Fn() + Sync)) {
+/// Runs `own` on this thread, and `other` on another meanwhile, or else afterwards.
+pub fn beside<T: Send, U>(other: impl FnOnce() -> T + Send, own: impl FnOnce() -> U) -> (T, U) {
+    let (task, outcome) = (Mutex::new(Some(other)), Mutex::new(None));
+    let take_it = || {
+        let Some(other) = lock(&task).take() else { return };
+        let done = catch_unwind(AssertUnwindSafe(other));
+        *lock(&outcome) = Some(done);
+    };
+    let (own, ()) = share(usize::from(spare_cores() > 1), &take_it, || (own(), take_it()));
+    let other = lock(&outcome).take().expect("one of the two has done it");
+    (other.unwrap_or_else(|panic| resume_unwind(panic)), own)
+}
+
+/// Offers `work`, which must not unwind, for as long as `own` takes.
+fn share<T>(seats: usize, work: &(dyn Fn() + Sync), own: impl FnOnce() -> T) -> T {
     // SAFETY: other threads use the reference only while they count as busy, and `Posted` outwaits them.
     let lent = unsafe { std::mem::transmute::<&(dyn Fn() + Sync), &'static (dyn Fn() + Sync)>(work) };
     let mut pool = lock(&POOL);
@@ -80,7 +93,7 @@ fn share(seats: usize, work: &(dyn Fn() + Sync)) {
     drop(pool);
     let _posted = Posted(number);
     recruit();
-    work();
+    own()
 }
 
 /// Calls one more thread, which calls the next. So the caller pays for a single wake-up.

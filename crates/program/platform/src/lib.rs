@@ -63,4 +63,4 @@ pub use private::{PrivateMapping, Reader};
 pub use shared::SharedMemory;
 pub use stub::{LABELS, is_in_stub};
 pub use ticks::{FAULTS_IN_A_TICK, ticks_in_a_signal};
-pub use tracking::{CROWD, GAP_IN_A_CROWD, Protector, Tracking};
+pub use tracking::{CROWD, GAP_IN_A_CROWD, Protector, Scanner, Tracking};

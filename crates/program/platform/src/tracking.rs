@@ -10,6 +10,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use abi::USER_TOP;
 use linux_raw_sys::general::{
@@ -53,7 +54,7 @@ impl Tracking {
 }
 
 pub(crate) struct Tracker {
-    pub userfault: Userfault,
+    pub userfault: Arc<Userfault>,
     pub faults: FaultCount,
     pagemap: File,
 }
@@ -61,7 +62,7 @@ pub(crate) struct Tracker {
 impl Tracker {
     pub fn new(process: Pid, userfault: Userfault) -> Result<Self> {
         let faults = FaultCount::of(process).doing("open a process's statistics")?;
-        Ok(Self { userfault, faults, pagemap: open_pagemap(process).doing("open a page map")? })
+        Ok(Self { userfault: userfault.into(), faults, pagemap: open_pagemap(process).doing("open a page map")? })
     }
 
     fn take_written(&self, range: Range<u64>, into: &mut Vec<Range<u64>>) -> io::Result<()> {
@@ -89,14 +90,19 @@ impl Tracker {
 }
 
 /// Protects pages of a host process, from any thread. That holds even for a page that the host is moving.
-pub struct Protector<'a>(&'a Tracker);
+pub struct Protector(Arc<Userfault>);
 
-impl Protector<'_> {
+impl Protector {
     /// All of the range must be in mappings that are writable.
     pub fn protect(&self, range: &Range<u64>) -> io::Result<()> {
-        self.0.userfault.set_protected(range, true)
+        self.0.set_protected(range, true)
     }
+}
 
+/// Scans a host process, from any thread.
+pub struct Scanner<'a>(&'a Tracker);
+
+impl Scanner<'_> {
     /// Appends the pages in a range that are not protected, and protects them. No thread may be running there.
     pub fn take_written(&self, range: Range<u64>, into: &mut Vec<Range<u64>>) -> io::Result<()> {
         self.0.take_written(range, into)
@@ -104,13 +110,22 @@ impl Protector<'_> {
 }
 
 impl Platform {
-    pub fn with_protector<T>(
+    pub fn protector(&self, id: ProcessId) -> Result<Protector> {
+        Ok(Protector(Arc::clone(&self.tracker(id)?.userfault)))
+    }
+
+    /// Finds out why a [`Protector`] has failed, if it has.
+    pub fn judge_protection(&mut self, id: ProcessId, outcome: io::Result<()>) -> Result<()> {
+        self.unless_dead(id, "track writes", outcome)
+    }
+
+    pub fn with_scanner<T>(
         &mut self,
         id: ProcessId,
-        work: impl FnOnce(&Protector) -> io::Result<T>,
+        work: impl FnOnce(&Scanner) -> io::Result<T>,
     ) -> Result<T> {
-        let outcome = work(&Protector(self.tracker(id)?));
-        self.unless_dead(id, "track writes", outcome)
+        let outcome = work(&Scanner(self.tracker(id)?));
+        self.unless_dead(id, "scan for written pages", outcome)
     }
 
     pub fn tracking(&self) -> Tracking {

@@ -19,7 +19,7 @@ pub struct Outbox {
     pub encoding: Encoding,
     pub undo: UndoLog,
     bytes: Vec<u8>,
-    last_size: usize,
+    pub last_size: usize,
     /// Such an epoch is not packed, so that backups can see what they need without unpacking any.
     names_blob: bool,
     packer: Packer,

@@ -24,7 +24,7 @@ use crate::undo::Undo;
 use crate::{Bitmap, Error, OBJECT_LIMIT, PAGE, Page, SharedPage, ZERO_PAGE, on_cores};
 
 /// Shipping this many takes several times as long as waking a thread.
-const WORTH_A_THREAD: usize = 192;
+const WORTH_A_THREAD: usize = 320;
 /// A thread hands in its operations when it has this many bytes of them, which are then still in its cache.
 const HANDED_IN_AT: usize = 96 << 10;
 
@@ -114,9 +114,11 @@ impl Image {
             (Arc::clone(&self.contents.arena), self.contents.stamp, self.outbox.encoding);
         let mut have_changed = vec![false; offsets.len()];
         let firsts = first_pages(offsets.iter().map(|offset| offset / PAGE));
+        // A page that changes entirely costs as much as three others. The last epoch tells how many will.
+        let work = offsets.len() + 2 * offsets.len().min(self.outbox.last_size / PAGE as usize);
         let handed_in = Mutex::new((&mut self.outbox, Vec::new()));
         let outcomes = self.contents.with_granules(object, &firsts, |granules| {
-            let threads = (offsets.len() / WORTH_A_THREAD).min(granules.len());
+            let threads = (work / WORTH_A_THREAD).min(granules.len());
             let (mut shown, mut have_changed) = (shown, &mut have_changed[..]);
             let tasks =
                 Granules(granules).deal(offsets, |offset| offset / PAGE).map_while(|(offsets, granules)| {
@@ -153,7 +155,10 @@ const NO_PANIC: &str = "nothing panics with the outbox locked";
 impl Shipper<'_, '_> {
     fn hand_in(&mut self) {
         let Encoded { ops, undo, new_pages } = &mut *self.encoded;
-        let patches = undo.clone();
+        let patches = match undo.len() >= HANDED_IN_AT {
+            true => std::mem::replace(undo, Vec::with_capacity(undo.capacity())),
+            false => undo.clone(),
+        };
         let (outbox, all_new_pages) = &mut *self.handed_in.lock().expect(NO_PANIC);
         let before = outbox.len();
         all_new_pages

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-use image::{GRANULE, PAGE, on_cores};
+use image::{GRANULE, PAGE, beside, on_cores};
 use kernel::SpaceId;
 use platform::{CROWD, GAP_IN_A_CROWD, ProcessId};
 
@@ -21,13 +21,14 @@ const LONGEST_SCAN: u64 = 4 * GRANULE;
 const WORTH_A_THREAD: usize = 256;
 
 impl Memory {
-    /// Protects some rising suspects, and gives those that may have been written. Open pages stay so.
-    pub(super) fn watch_again(
+    /// Gives those of some rising suspects that may have been written: first those that a scan has found and
+    /// protected, and then those that are still to be protected. Open pages stay so.
+    pub(super) fn find_written(
         &mut self,
         id: SpaceId,
         suspects: &[u64],
         hot: &HotPages,
-    ) -> Result<Vec<u64>, Error> {
+    ) -> Result<(Vec<u64>, Vec<u64>), Error> {
         let within = |gap: u64| {
             move |page: &u64, next: &u64| {
                 next - page <= gap
@@ -39,11 +40,9 @@ impl Memory {
         for near in suspects.chunk_by(within(GAP_IN_A_CROWD)) {
             if near.len() >= CROWD { to_scan.push(span(near)) } else { scattered.extend_from_slice(near) }
         }
-        let (process, mut written) = (self.process_of(id)?, self.take_surely_written(id, &mut scattered));
-        self.protect(process, &written)?;
+        let surely_written = self.take_surely_written(id, &mut scattered);
         to_scan.extend(scattered.chunk_by(within(WIDEST_GAP)).map(span));
-        written.extend(self.scan(process, to_scan.into_iter())?);
-        Ok(written)
+        Ok((self.scan(self.process_of(id)?, to_scan.into_iter())?, surely_written))
     }
 
     /// Takes the suspects that a scan would only confirm. A page of the space's own that is live and has memory
@@ -64,15 +63,25 @@ impl Memory {
 
     /// For rising pages in windows that can be written.
     pub(super) fn protect(&mut self, process: ProcessId, pages: &[u64]) -> Result<(), Error> {
-        let runs = Vec::from_iter(pages.chunk_by(|page, next| page + PAGE == *next).map(span));
-        Ok(self.platform.with_protector(process, |protector| {
-            let protect = |tasks: &mut dyn Iterator<Item = &[Range<u64>]>| {
-                tasks.flatten().try_for_each(|run| protector.protect(run))
-            };
-            on_cores(runs.len() / WORTH_A_THREAD, runs.chunks(WORTH_A_THREAD / 4), protect)
-                .into_iter()
-                .collect()
-        })?)
+        self.protect_during(process, pages, |_| Ok(()))
+    }
+
+    /// As `protect`, while none of the process's threads runs. Two threads that protect would only wait for each
+    /// other in the host, but one can do so beside other work.
+    pub(super) fn protect_during<T>(
+        &mut self,
+        process: ProcessId,
+        pages: &[u64],
+        work: impl FnOnce(&mut Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let protector = self.platform.protector(process)?;
+        let protect = || {
+            pages.chunk_by(|page, next| page + PAGE == *next).try_for_each(|run| protector.protect(&span(run)))
+        };
+        let (protected, outcome) =
+            if pages.len() >= WORTH_A_THREAD { beside(protect, || work(self)) } else { (protect(), work(self)) };
+        self.platform.judge_protection(process, protected)?;
+        outcome
     }
 
     /// Gives the pages that have been written in some ranges, and protects them again.
@@ -87,10 +96,10 @@ impl Memory {
         }
         let calls: u64 = ranges.iter().map(|range| 2 + (range.end - range.start) / GAP_IN_A_CROWD).sum();
         let threads = (calls as usize / WORTH_A_THREAD).min(ranges.len());
-        let written: Vec<_> = self.platform.with_protector(process, |protector| {
+        let written: Vec<_> = self.platform.with_scanner(process, |scanner| {
             let scan = |mut ranges: &mut dyn Iterator<Item = Range<u64>>| -> io::Result<_> {
                 let mut written = Vec::new();
-                (&mut ranges).try_for_each(|range| protector.take_written(range, &mut written))?;
+                (&mut ranges).try_for_each(|range| scanner.take_written(range, &mut written))?;
                 Ok(written)
             };
             on_cores(threads, ranges.into_iter(), scan).into_iter().collect()

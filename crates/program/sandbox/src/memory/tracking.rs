@@ -157,19 +157,19 @@ impl Memory {
             self.windows.at(id, page).is_some_and(|window| window.is_writable)
         });
 
-        let written = match self.platform.tracking() {
+        let (scanned, unprotected) = match self.platform.tracking() {
             Tracking::Trapped => {
                 suspects.retain(|&page| self.windows.at(id, page).is_some_and(|it| it.is_writable));
-                self.protect(process, &suspects)?;
-                suspects
+                (Vec::new(), suspects)
             }
             Tracking::Logged if self.platform.take_unlogged_faults(process)? || lost > 0 => {
-                self.scan(process, [EVERYWHERE].into_iter())?
+                (self.scan(process, [EVERYWHERE].into_iter())?, Vec::new())
             }
-            Tracking::Logged => self.watch_again(id, &suspects, &hot)?,
+            Tracking::Logged => self.find_written(id, &suspects, &hot)?,
         };
 
-        let verdicts = self.ship_written(id, hot.with_written(written.into_iter()), &hot)?;
+        let written = hot.with_written(scanned.into_iter().chain(unprotected.iter().copied()));
+        let verdicts = self.protect_during(process, &unprotected, |memory| memory.ship_written(id, written, &hot))?;
         let cooled = hot.cool(&verdicts);
         self.spaces.get_mut(&id).expect("it has a process").hot = hot;
         self.protect(process, &cooled)
