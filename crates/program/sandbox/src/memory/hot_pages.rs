@@ -1,30 +1,19 @@
-//! Which pages are left unwatched, because many epochs write them.
+//! Which pages are left unwatched, because most epochs write them.
 //!
 //! Watching a page costs a fault, a scan and a comparison in each epoch that writes it. Leaving it *open* costs a
-//! comparison in every epoch, which is about a fifth of that. Busy stacks, and a server's own counters, are cheaper open.
+//! comparison in every epoch, which is nearly half of that. Busy stacks, and a server's own counters, are cheaper open.
 
 use std::ops::Range;
 
-/// A page opens when it has been written in this many of the last eight epochs, or of all that it remembers.
-const HOT_LATELY: u32 = 4;
-const HOT: u32 = 7;
-/// It is watched again at this few, or after so many epochs in a row with no change.
-const COLD: u32 = 3;
-const LONGEST_REST: u32 = 16;
+/// A page opens when it has been written in this many of the last eight epochs, and is watched again at this few.
+const HOT: u32 = 4;
+const COLD: u32 = 1;
 /// These don't count towards the size of an epoch.
 const MAX_OPEN: usize = 1024;
 const MAX_REMEMBERED: usize = 4096;
 
-/// A bit for each of the last 32 epochs in which a page was written, the latest lowest.
-type History = u32;
-
-fn is_hot(history: History) -> bool {
-    (history as u8).count_ones() >= HOT_LATELY || history.count_ones() >= HOT
-}
-
-fn is_cold(history: History) -> bool {
-    history.trailing_zeros() >= LONGEST_REST || history.count_ones() <= COLD
-}
+/// A bit for each of the last eight epochs in which a page was written, the latest lowest.
+type History = u8;
 
 /// One address space's. Pages are named by their addresses.
 #[derive(Default)]
@@ -62,7 +51,7 @@ impl HotPages {
                 }
             };
             let has_room = open.len() + opened.len() < self.most_open;
-            let opens = is_hot(history) && has_room && may_open(page);
+            let opens = history.count_ones() >= HOT && has_room && may_open(page);
             if opens {
                 opened.push((page, history >> 1))
             } else {
@@ -105,7 +94,7 @@ impl HotPages {
             while verdicts.next_if(|(other, _)| other < page).is_some() {}
             let Some((_, has_changed)) = verdicts.next_if(|(other, _)| other == page) else { return false };
             *history = *history << 1 | History::from(*has_changed);
-            let cools = is_cold(*history) || excess > 0;
+            let cools = history.count_ones() <= COLD || excess > 0;
             excess = excess.saturating_sub(cools.into());
             cools
         });
@@ -134,12 +123,12 @@ mod tests {
     #[test]
     fn a_page_that_most_epochs_write_is_compared_in_all_until_it_cools() {
         let mut hot = HotPages::default();
-        for epoch in 0..80 {
-            let written = if epoch % 8 == 0 { &[1, 2][..] } else { &[2] };
+        for epoch in 0..24 {
+            let written = if epoch % 4 == 0 { &[1, 2][..] } else { &[2] };
             assert_eq!(cut(&mut hot, written), written);
         }
         assert!(hot.is_open(2) && !hot.is_open(1));
-        (0..LONGEST_REST).for_each(|_| assert_eq!(cut(&mut hot, &[]), [2]));
+        (COLD..History::BITS).for_each(|_| assert_eq!(cut(&mut hot, &[]), [2]));
         assert!(cut(&mut hot, &[]).is_empty());
     }
 }
