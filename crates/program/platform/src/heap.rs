@@ -61,7 +61,19 @@ unsafe impl GlobalAlloc for Heap {
     }
 
     unsafe fn realloc(&self, old: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        in_our_heap!(realloc(old, layout, size))
+        if size >= layout.size() - layout.size() / 8 {
+            return in_our_heap!(realloc(old, layout, size));
+        }
+        // `mimalloc` would keep the whole block unless half of it went, and the log counts on getting the rest back.
+        // SAFETY: the caller keeps the contract, and both blocks have at least `size` bytes.
+        unsafe {
+            let new = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !new.is_null() {
+                old.copy_to_nonoverlapping(new, size);
+                self.dealloc(old, layout);
+            }
+            new
+        }
     }
 
     unsafe fn dealloc(&self, old: *mut u8, layout: Layout) {
