@@ -7,12 +7,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
-use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 const MOST_THREADS: usize = 8;
 const KEPT_FOR: Duration = Duration::from_secs(1);
 
-static POOL: Mutex<Pool> = Mutex::new(Pool { offers: Vec::new(), last_number: 0, free_threads: 0, threads: Vec::new(), spread_for: None });
+static POOL: Mutex<Pool> = Mutex::new(Pool { offers: Vec::new(), last_number: 0, free_threads: 0 });
 static OFFERED: Condvar = Condvar::new();
 static LEFT: Condvar = Condvar::new();
 static SPARE_CORES: Mutex<Option<CpuSet>> = Mutex::new(None);
@@ -22,9 +22,6 @@ struct Pool {
     last_number: u64,
     /// Those that are at no work, whether they wait or are still starting.
     free_threads: usize,
-    threads: Vec<Pid>,
-    /// The caller's core and the spare ones, when the threads were last given theirs.
-    spread_for: Option<(usize, CpuSet)>,
 }
 
 struct Offer {
@@ -48,11 +45,7 @@ pub fn move_to_spare_cores() {
 
 /// How many cores large work may have.
 pub fn spare_cores() -> usize {
-    spare_set().map_or(1, |cores| cores.count() as usize)
-}
-
-fn spare_set() -> Option<CpuSet> {
-    lock(&SPARE_CORES).or_else(|| sched_getaffinity(None).ok())
+    lock(&SPARE_CORES).or_else(|| sched_getaffinity(None).ok()).map_or(1, |cores| cores.count() as usize)
 }
 
 /// Runs `work` on this thread, and on others up to `wanted` in all, as far as there are cores for them. Each
@@ -94,7 +87,6 @@ fn share<T>(seats: usize, work: &(dyn Fn() + Sync), own: impl FnOnce() -> T) -> 
     // SAFETY: other threads use the reference only while they count as busy, and `Posted` outwaits them.
     let lent = unsafe { std::mem::transmute::<&(dyn Fn() + Sync), &'static (dyn Fn() + Sync)>(work) };
     let mut pool = lock(&POOL);
-    pool.spread();
     pool.last_number += 1;
     let number = pool.last_number;
     pool.offers.push(Offer { number, work: lent, seats, busy: 0 });
@@ -133,22 +125,6 @@ impl Drop for Posted {
 }
 
 impl Pool {
-    /// Deals out the spare cores, but for the caller's. A host that likes to keep cores idle would otherwise have the
-    /// threads queue behind the caller and each other, for longer than the work takes.
-    fn spread(&mut self) {
-        let Some(now @ (here, spare)) = spare_set().map(|spare| (sched_getcpu(), spare)) else { return };
-        if self.spread_for.replace(now) == Some(now) {
-            return;
-        }
-        let others = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| core != here && spare.is_set(core)));
-        let hands = self.threads.len().min(others.len());
-        for (thread, hand) in self.threads.iter().zip((0..hands).cycle()) {
-            let mut cores = CpuSet::new();
-            others[hand..].iter().step_by(hands).for_each(|&core| cores.set(core));
-            _ = sched_setaffinity(Some(*thread), &cores);
-        }
-    }
-
     fn offer(&mut self, number: u64) -> &mut Offer {
         self.offers.iter_mut().find(|offer| offer.number == number).expect("it stays while anyone is at it")
     }
@@ -157,17 +133,11 @@ impl Pool {
 fn serve() {
     move_to_spare_cores();
     let mut pool = lock(&POOL);
-    pool.threads.push(gettid());
-    pool.spread_for = None;
     loop {
         let has_no_seat = |pool: &mut Pool| pool.offers.iter().all(|offer| offer.seats == 0);
         pool = OFFERED.wait_timeout_while(pool, KEPT_FOR, has_no_seat).expect(NO_PANIC).0;
         pool.free_threads -= 1;
-        let Some(offer) = pool.offers.iter_mut().find(|offer| offer.seats > 0) else {
-            pool.threads.retain(|thread| *thread != gettid());
-            pool.spread_for = None;
-            return;
-        };
+        let Some(offer) = pool.offers.iter_mut().find(|offer| offer.seats > 0) else { return };
         (offer.seats, offer.busy) = (offer.seats - 1, offer.busy + 1);
         let (number, work) = (offer.number, offer.work);
         drop(pool);
