@@ -286,7 +286,7 @@ impl Process {
         self.service.serve_files(&self.replica, &self.daemon.channel)?;
         self.service.answer_commits(&self.replica, &self.daemon.channel)?;
         self.service.keep_warm(now);
-        self.heap_trim.trim_if_quiet(now);
+        self.heap_trim.note_turn(now, self.sharing.gets_fewer_turns());
         self.report(now)
     }
 

@@ -155,10 +155,7 @@ const NO_PANIC: &str = "nothing panics with the outbox locked";
 impl Shipper<'_, '_> {
     fn hand_in(&mut self) {
         let Encoded { ops, undo, new_pages } = &mut *self.encoded;
-        let patches = match undo.len() >= HANDED_IN_AT {
-            true => std::mem::replace(undo, Vec::with_capacity(undo.capacity())),
-            false => undo.clone(),
-        };
+        let patches = undo.clone();
         let (outbox, all_new_pages) = &mut *self.handed_in.lock().expect(NO_PANIC);
         let before = outbox.len();
         all_new_pages
