@@ -246,11 +246,6 @@ impl Granule {
         }
     }
 
-    /// In the live image, before it gets a long run of new pages.
-    pub fn expect_many(&mut self, arena: &Arc<Arena>) {
-        self.home = self.home.take().or_else(|| Home::for_many(arena));
-    }
-
     /// In the live image: frames at home for some pages in a row, if all are new. See [`Home::claim`].
     pub fn claim(&mut self, arena: &Arc<Arena>, pages: Range<usize>) -> Option<Vec<Frame>> {
         if self.home.is_none() {

@@ -38,7 +38,6 @@ mod packing;
 mod page_diff;
 mod patching;
 mod records;
-mod reserve;
 mod resume;
 pub mod snapshot;
 pub mod store;
@@ -54,7 +53,6 @@ pub use export::Export;
 pub use image::{Image, Layout, Region};
 pub use mending::{create_private, mend_folder};
 pub use page_diff::SharedPage;
-pub use reserve::Reserve;
 pub use resume::ResumePoint;
 
 pub const PAGE: u64 = 4096;

@@ -109,9 +109,6 @@ impl Contents {
         let runs = patches.chunk_by(|(page, _), (next, _)| page + 1 == *next && next % BATCH as u64 > 0);
         for run in runs {
             let (granule, first, arena) = self.granule(object, run[0].0);
-            if run.len() == BATCH {
-                granule.expect_many(arena);
-            }
             match granule.claim(arena, first..first + run.len()) {
                 Some(frames) => claimed.push((run, frames)),
                 None => singly.extend_from_slice(run),

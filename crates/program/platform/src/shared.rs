@@ -70,13 +70,6 @@ impl SharedMemory {
         unsafe { self.span(offset, 1).read_volatile() };
     }
 
-    /// As `touch`, for a range of whole pages. Holes may stay if the host is short of memory.
-    pub fn populate(&self, range: Range<u64>) {
-        let length = (range.end - range.start) as usize;
-        // SAFETY: `span` checked the bounds, and this advice changes no contents.
-        let _ = unsafe { rustix::mm::madvise(self.span(range.start, length).cast(), length, Advice::LinuxPopulateWrite) };
-    }
-
     pub fn write<T: IntoBytes + Immutable + ?Sized>(&self, offset: u64, value: &T) {
         let bytes = value.as_bytes();
         // SAFETY: as in `read_into`.

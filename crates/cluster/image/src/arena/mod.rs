@@ -28,7 +28,7 @@ use self::spilling::Spills;
 use crate::bitmap::Bitmap;
 use crate::diff::Runs;
 use crate::lines::{LINE, Lines, prefetch};
-use crate::{GRANULE, GRANULE_PAGES, PAGE, Page, Reserve, ZERO_PAGE};
+use crate::{GRANULE, GRANULE_PAGES, PAGE, Page, ZERO_PAGE};
 
 const SIZE: u64 = 1 << 40;
 const SLOTS: usize = (SIZE / GRANULE) as usize;
@@ -80,7 +80,6 @@ struct Ledger {
     /// Slots that are all hole. The lowest goes first, which keeps our page tables small.
     free: BTreeSet<usize>,
     spills: Spills,
-    reserve: Reserve<usize>,
     unswept: BTreeSet<usize>,
     garbage: Vec<Box<dyn Send>>,
     sweeper_runs: bool,
@@ -107,10 +106,6 @@ impl Ledger {
     fn set_used(&mut self, slot: usize, used: Bitmap) {
         let before = std::mem::replace(&mut self.slots[slot].used, used);
         self.used_pages = self.used_pages + used.count() - before.count();
-    }
-
-    fn has_room_for_a_home(&self) -> bool {
-        self.slots.len() - self.free.len() < HOME_SLOTS
     }
 
     fn attach_slot(&mut self) -> usize {
@@ -254,12 +249,7 @@ impl Arena {
         std::thread::sleep(SWEEP_DELAY);
         let mut ledger = self.ledger();
         ledger.review_spills(Arc::strong_count(self) == 1);
-        while let Some(slot) = ledger.reserve.take_surplus() {
-            ledger.slots[slot].attached = false;
-            ledger.unswept.insert(slot);
-        }
-        let has_surplus = ledger.spills.has_surplus() || !ledger.reserve.is_empty();
-        if ledger.garbage.is_empty() && ledger.unswept.is_empty() && !has_surplus {
+        if ledger.garbage.is_empty() && ledger.unswept.is_empty() && !ledger.spills.has_surplus() {
             ledger.sweeper_runs = false;
             return false;
         }
@@ -309,24 +299,8 @@ pub struct Home {
 impl Home {
     pub fn new(arena: &Arc<Arena>) -> Option<Self> {
         let mut ledger = arena.ledger();
-        let slot = ledger.has_room_for_a_home().then(|| ledger.attach_slot())?;
+        let slot = (ledger.slots.len() - ledger.free.len() < HOME_SLOTS).then(|| ledger.attach_slot())?;
         Some(Self { arena: Arc::clone(arena), slot })
-    }
-
-    /// As `new`, for a granule that begins with a long run of pages. It may have memory for all of them already.
-    pub fn for_many(arena: &Arc<Arena>) -> Option<Self> {
-        let mut ledger = arena.ledger();
-        let held = ledger.used_pages as u64 * PAGE;
-        let ready = ledger.reserve.take(held);
-        while ledger.reserve.wants_more() && ledger.has_room_for_a_home() {
-            let (slot, arena_there) = (ledger.attach_slot(), Arc::clone(arena));
-            ledger.reserve.add(slot, move || {
-                arena_there.populate(Place::new(slot, 0), GRANULE_PAGES as usize, Advice::LinuxPopulateWrite)
-            });
-            arena.wake_sweeper(&mut ledger);
-        }
-        drop(ledger);
-        ready.map(|slot| Self { arena: Arc::clone(arena), slot }).or_else(|| Self::new(arena))
     }
 
     pub fn place(&self, page: usize) -> Place {

@@ -75,7 +75,7 @@ impl Memory {
             && self.image.count_pages(object, start) == 0
             && !self.windows.overlapping(fault.space, &(start..start + GRANULE)).any(Window::is_private);
         if is_new {
-            self.live.adopt_new(object, start, self.image.touched_bytes() + self.unshipped_bytes())?;
+            self.live.adopt(object, start)?;
         }
         Ok(self.live.get(object, start).is_some())
     }

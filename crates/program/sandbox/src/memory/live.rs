@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
-use image::{Bitmap, GRANULE, Image, PAGE, Reserve};
+use image::{Bitmap, GRANULE, Image, PAGE};
 use platform::SharedMemory;
 use state::ObjectId;
 
@@ -42,7 +42,6 @@ pub(super) struct Live {
     /// Slots that are all hole, and where those begin that were never used.
     free: Vec<u64>,
     unused: u64,
-    reserve: Reserve<u64>,
     erased: (Sender<u64>, Receiver<u64>),
 }
 
@@ -73,7 +72,6 @@ impl Live {
             granules: BTreeMap::new(),
             free: Vec::new(),
             unused: OVERLAYS.end,
-            reserve: Reserve::default(),
             erased: channel(),
         })
     }
@@ -121,30 +119,6 @@ impl Live {
         self.granules
             .insert((object, start), Granule { is_adopted: true, ..Granule::new(slot, Bitmap::default()) });
         Ok(slot)
-    }
-
-    /// Adds a granule of zeros that is about to be written, while the image holds so many bytes.
-    pub fn adopt_new(&mut self, object: ObjectId, start: u64, held: u64) -> Result<(), Error> {
-        match self.reserve.take(held) {
-            Some(slot) => {
-                let granule = Granule { slot, absent: Bitmap::default(), filled: Bitmap::FULL, is_adopted: true };
-                self.granules.insert((object, start), granule);
-            }
-            None => _ = self.adopt(object, start)?,
-        }
-        while self.reserve.wants_more() {
-            let (slot, memory) = (self.take_slot()?, Arc::clone(&self.memory));
-            self.reserve.add(slot, move || memory.populate(slot..slot + GRANULE));
-        }
-        Ok(())
-    }
-
-    pub fn free_surplus(&mut self) -> Result<(), Error> {
-        if let Some(slot) = self.reserve.take_surplus() {
-            self.memory.erase(slot..slot + GRANULE)?;
-            self.free.push(slot);
-        }
-        Ok(())
     }
 
     fn take_slot(&mut self) -> Result<u64, Error> {

@@ -289,7 +289,6 @@ impl Memory {
         {
             self.empty(space)?;
         }
-        self.live.free_surplus()?;
         self.image.free_filled_holes(ALLOWANCE).map_err(image::Error::from)?;
         if self.unmeasured < ALLOWANCE / 8 && self.live.len() < MAX_GRANULES {
             return Ok(());
