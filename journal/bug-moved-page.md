@@ -23,6 +23,8 @@ Microseconds of processor time for each written page, in a small C program with 
 So it costs about a microsecond for each run. I expected one call for the whole span to win, but that call rewrites every entry in its range, where the scan skips the clean ones.
 The last way is no quicker, and a scan that doesn't protect also reports mappings that are not tracked.
 
+Crowds of pages are now [proved safe by a second scan](cheaper-cuts.md).
+
 **Not built:** have the scan say which written pages were not present, and protect only those again. That would save nearly all of the calls. But any further question takes the scan off its quick way,
 and I expect the slow way of Linux 6.12 not to count an empty entry as written. A shared page that was written and then reclaimed has just such an entry. `no_write_is_lost_if_its_page_is_reclaimed_*`
 is there for whoever tries it. Another saving is to skip the scan for a suspect that has no neighbour, and only protect and compare it.

@@ -127,7 +127,11 @@ impl FaultLog {
     }
 }
 
-pub(crate) fn open_event(thread: Pid, period: u64, adjust: impl FnOnce(&mut perf_event_attr)) -> io::Result<OwnedFd> {
+pub(crate) fn open_event(
+    thread: Pid,
+    period: u64,
+    adjust: impl FnOnce(&mut perf_event_attr),
+) -> io::Result<OwnedFd> {
     let mut event = perf_event_attr {
         type_: PERF_TYPE_SOFTWARE,
         size: size_of::<perf_event_attr>() as u32,

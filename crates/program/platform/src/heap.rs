@@ -20,7 +20,9 @@ pub struct Heap;
 
 static IS_SUPERVISOR: AtomicBool = AtomicBool::new(false);
 /// It must be there for the first allocation, which comes before `main`.
-static FIRST: LazyLock<Option<Arena>> = LazyLock::new(|| Arena::reserve_from_os(FIRST_PART, ReserveOptions { commit: true, ..Default::default() }));
+static FIRST: LazyLock<Option<Arena>> = LazyLock::new(|| {
+    Arena::reserve_from_os(FIRST_PART, ReserveOptions { commit: true, ..Default::default() })
+});
 
 /// The host runs this before anything is allocated. Nothing runs it in a kernel's copy.
 #[used]

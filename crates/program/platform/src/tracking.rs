@@ -62,7 +62,11 @@ pub(crate) struct Tracker {
 impl Tracker {
     pub fn new(process: Pid, userfault: Userfault) -> Result<Self> {
         let faults = FaultCount::of(process).doing("open a process's statistics")?;
-        Ok(Self { userfault: userfault.into(), faults, pagemap: open_pagemap(process).doing("open a page map")? })
+        Ok(Self {
+            userfault: userfault.into(),
+            faults,
+            pagemap: open_pagemap(process).doing("open a page map")?,
+        })
     }
 
     fn take_written(&self, range: Range<u64>, into: &mut Vec<Range<u64>>) -> io::Result<()> {

@@ -76,10 +76,15 @@ impl Memory {
     ) -> Result<T, Error> {
         let protector = self.platform.protector(process)?;
         let protect = || {
-            pages.chunk_by(|page, next| page + PAGE == *next).try_for_each(|run| protector.protect(&span(run)))
+            pages
+                .chunk_by(|page, next| page + PAGE == *next)
+                .try_for_each(|run| protector.protect(&span(run)))
         };
-        let (protected, outcome) =
-            if pages.len() >= WORTH_A_THREAD { beside(protect, || work(self)) } else { (protect(), work(self)) };
+        let (protected, outcome) = if pages.len() >= WORTH_A_THREAD {
+            beside(protect, || work(self))
+        } else {
+            (protect(), work(self))
+        };
         self.platform.judge_protection(process, protected)?;
         outcome
     }

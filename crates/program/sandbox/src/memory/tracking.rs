@@ -169,7 +169,8 @@ impl Memory {
         };
 
         let written = hot.with_written(scanned.into_iter().chain(unprotected.iter().copied()));
-        let verdicts = self.protect_during(process, &unprotected, |memory| memory.ship_written(id, written, &hot))?;
+        let verdicts =
+            self.protect_during(process, &unprotected, |memory| memory.ship_written(id, written, &hot))?;
         let cooled = hot.cool(&verdicts);
         self.spaces.get_mut(&id).expect("it has a process").hot = hot;
         self.protect(process, &cooled)
