@@ -28,18 +28,19 @@ each change of thread on a carrier would have cost one, and selectors could diff
 The earlier build differs in other ways too, so its row shows only that nothing was plainly lost. `getppid` by `int 0x80` takes 4,906 natively, 483 once patched, and 11,093 if it traps.
 The 32-bit clock takes the kernel's lock, which the 64-bit one does not. That is the next thing to mend.
 
-The benchmark ran one service on three cores, with 20 MB and 4,000 requests a second, three times for 5 s:
+A release build ran one service on three cores, with 20 MB and 4,000 requests a second, three times for 5 s. Other work shared the machine.
 
-| Program | p99, ms | Cores in all |
-|---|---|---|
-| `c-threads` | 23.1, 27.8, 20.9 | 1.72, 1.54, 1.53 |
-| `c-threads32` | 27.6, 32.5, 26.4 | 1.77, 1.49, 1.64 |
-| `c-forks` | 121, 94.7, 99.3 | 1.96, 1.69, 1.73 |
-| `c-forks32` | 59.8, 95.7, 76.0 | 1.78, 1.66, 1.63 |
+| Program | p50, ms | p99, ms | Cores in all |
+|---|---|---|---|
+| `c-threads` | 5.0, 5.5, 5.2 | 13.4, 15.5, 14.5 | 1.22, 1.31, 1.28 |
+| `c-threads32` | 5.4, 4.6, 4.4 | 18.6, 18.0, 11.7 | 1.27, 1.17, 1.12 |
+| `c-forks` | 5.3, 12.2, 9.8 | 39, 93, 45 | 1.18, 1.62, 1.50 |
+| `c-forks32` | 8.5, 6.5, 6.8 | 38, 25, 74 | 1.50, 1.39, 1.40 |
 
-In one run that filled its two cores, `c-threads32` had a p99 of 356 ms against 134.
+In one run of a development build that filled its two cores, `c-threads32` had a p99 of 356 ms against 134.
 
 **Tests.** All of `tests/syscalls` is also built with `-m32`, but for three cases about x86-64 itself. `tests/syscalls/i386` has the calls and layouts that only old C libraries use.
+These 1,161 runs take 350 s of CPU, beside 450 s for the 1,122 of 64 bits.
 Built for i386, libuv's tests gave 398 of 398, sandboxed and with restores. The Open POSIX Test Suite gave 1,354 and 1,358 of 1,360, at idle priority on a loaded machine.
 Three of those failures were not expected: `mq_send.5-1` and `mq_timedsend.5-1`, whose source shows a race of their own, and `timer_settime.6-1`, which depends on timing.
 Fuzzing found no failure in 14,628 guided runs of calls, 192,036 of executables, 300 seeds of random calls and 3,000 of random machine code.
