@@ -36,13 +36,15 @@ A release build ran one service on three cores, with 20 MB and 4,000 requests a 
 | `c-threads32` | 5.4, 4.6, 4.4 | 18.6, 18.0, 11.7 | 1.27, 1.17, 1.12 |
 | `c-forks` | 5.3, 12.2, 9.8 | 39, 93, 45 | 1.18, 1.62, 1.50 |
 | `c-forks32` | 8.5, 6.5, 6.8 | 38, 25, 74 | 1.50, 1.39, 1.40 |
+| `go`, once | 5.1 | 21.3 | 1.33 |
+| `go32`, once | 3.7 | 9.9 | 1.05 |
 
 In one run of a development build that filled its two cores, `c-threads32` had a p99 of 356 ms against 134.
 
 **Tests.** All of `tests/syscalls` is also built with `-m32`, but for three cases about x86-64 itself. `tests/syscalls/i386` has the calls and layouts that only old C libraries use.
 These 1,161 runs take 350 s of CPU, beside 450 s for the 1,122 of 64 bits.
 Built for i386, libuv's tests gave 398 of 398, sandboxed and with restores. The Open POSIX Test Suite gave 1,354 and 1,358 of 1,360, at idle priority on a loaded machine.
-Three of those failures were not expected: `mq_send.5-1` and `mq_timedsend.5-1`, whose source shows a race of their own, and `timer_settime.6-1`, which depends on timing.
+Three of those failures were not expected: `mq_send.5-1` and `mq_timedsend.5-1`, whose source shows a race of their own, and `timer_settime.6-1`, which depends on timing. Run once more, on cores of their own, all three passed.
 Fuzzing found no failure in 14,628 guided runs of calls, 192,036 of executables, 300 seeds of random calls and 3,000 of random machine code.
 
 An independent check by a model ran 12,400 children of junk code, which harmed nothing, and took a 32-bit server through 13 faults with the answers that Linux gives. It found the bug with segments.
