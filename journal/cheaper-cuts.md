@@ -3,7 +3,7 @@
 - **Problem.** With epochs of 3 ms, the cut took about a third of the primary's 92 µs a request. Large epochs spent much of their time in the host: one call to protect each page,
   and a fault for each page that changed during a checkpoint.
 - **Choice.** Read each version of a page once. Protect crowds of pages by two scans. Use the places of spilled frames again. Patch and add pages on the pool's threads, on backups too.
-- **Result.** Comparing costs half of what it did, and a small cut about what the bare model's does. **The aims for heavy writers are missed:** 250 to 290 MB/s are shipped, not 450, and a fill is no quicker.
+- **Result.** Comparing costs half of what it did, and a small cut about what the bare model's does. **The aims for heavy writers are missed:** 250 to 355 MB/s are shipped, not 450, and a fill is hardly quicker.
 
 All figures are from an AMD Zen 5 guest whose other cores were saturated by compilers. Each is one run unless more are given.
 
@@ -43,6 +43,9 @@ and only the other written ones get a call of their own. It asks for proof of sa
 
 The scans and the backups' threads were not measured by themselves in the product. One pair of whole benchmarks could not tell the first row's gain from the noise.
 A Java store of 512 MB with 50 MB/s of garbage had p99 of 131 and 149 ms before the rarer signals, and 100 after them, in a build that also had other changes to pacing and links.
+
+With all of those changes, a test build alternated with the release build from before them, on eight cores of a quieter machine. It shipped 292 and 355 MB/s, against 246 and 222,
+and filled 1 GB in 5.4 and 4.9 s, against 5.6 and 5.6. Java with 1 GB had p99 of 148 ms in one run of 20 s, where the aim is 100.
 
 ## What lost
 
