@@ -17,7 +17,7 @@ A machine earns the 50 ms with 2 s of pulses. A delay of 20 ms makes it 80 for f
 
 **Cost.** The heartbeats' thread took about 2.2% of a core with pulses and 0.8% without, in a cluster of three. A node of the reference fleet would send and get 1,200 more datagrams a second; that was not measured.
 
-**In the simulator** odd seeds have pulses. 5,600 fresh seeds of three replicas passed. Of 2,500 with five, three stalled for over 3 s in an election, two of them without pulses. They passed on the next build, where one of 2,500 others stalled. In that one two seats belonged to replicas that had been restarted. Those never answer, and their nodes aren't suspected, so the other three didn't see that their vote was split, and twice waited out a whole candidacy.
+**In the simulator** odd seeds have pulses. 5,600 fresh seeds of three replicas passed. Of 2,500 with five, three stalled for over 3 s in an election, two of them without pulses. They passed on the next build, where one of 2,500 others stalled. In that one two seats belonged to replicas that had been restarted. Those never answer, and their nodes aren't suspected, so the other three didn't see that their vote was split, and twice waited out a whole candidacy. A seat whose node runs another replica now counts as lost. Of 2,500 seeds, one stalled just before that change (4400089) and none just after it.
 
 ## What went wrong
 

@@ -271,7 +271,10 @@ impl Replica {
 
     /// Whether one more refusal would sink this candidacy.
     fn is_split(&self, now: Moment) -> bool {
-        let is_lost = |it: &&Member| self.election.refused.contains(it) || self.local.suspects(it.node);
+        let is_replaced = |it: &Member| self.word_of(now, it.node).is_some_and(|(id, _)| id != it.id);
+        let is_lost = |it: &&Member| {
+            self.election.refused.contains(it) || self.local.suspects(it.node) || is_replaced(it)
+        };
         self.local.membership().sets().any(|set| set.iter().filter(is_lost).count() >= set.len() / 2)
             && !self.awaits_slow_voter(now)
     }

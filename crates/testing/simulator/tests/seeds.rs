@@ -96,6 +96,11 @@ fn a_split_vote_among_four_waits_for_none_who_has_answered() {
 }
 
 #[test]
+fn a_split_vote_among_five_waits_for_none_who_was_replaced() {
+    passing(4_400_089..4_400_090, Options { replicas: Replicas::Five, ..Options::default() });
+}
+
+#[test]
 fn a_service_is_protected_again_soon_after_the_rarest_storms() {
     let runs = [
         (640_095_836, Mix::Usual),
