@@ -24,9 +24,27 @@ Eight gateways, and four services in four blocks at 4,000 requests a second each
 | datagram calls | 1.12, 1.15, 1.16 | 0.73, 0.77, 0.72 |
 | primaries' CPU, µs | 95.3, 93.5, 95.1 | 91.2, 91.4, 92.1 |
 
-These gateways were nearly idle, so much of their time is waking, and only the ratio means anything. It was not measured with 32.
+These gateways were nearly idle, so much of their time is waking, and only the ratio means anything.
 
-It is off by default, because with two gateways and a few services it gains little, and puts all load on one.
+### They are now the default
+
+We had guessed that with two gateways they gain little. They took [two gateways](gathering.md) from 41 to 33 µs a request with two services, and from 32 to 28 with five.
+A gateway's fault then stalls all connections of half the services, and not half the connections of all. One thread carries several times what a primary can.
+Tests still spread their connections unless they say otherwise, since that is the harder case.
+
+`bench gateways --gateways 32 --services 12 --duration 3s`, with everything on eight cores, beside builds. In thousands of answers a second for each of the gateways' cores:
+
+| | Requests | Pings |
+|---|---|---|
+| 7ba0775, alternating with the next row | 12.0, 11.0, 11.5 | 63, 62, 69 |
+| with rings, gathering and blocks | 26.1, 49.1, 26.5 | 54, 48, 50 |
+| the same, in six runs by itself | 28 to 34 | 42 to 62 |
+| without blocks, once | 8.0 | 65 |
+
+**That is 2.3 times 7ba0775 at the median, and the aim of three is missed.** Without blocks it is worse than 7ba0775: such gateways get a packet or two for each waking, and have more to do when idle.
+Threads that forward nothing took 0.4 cores in one profile, against 1.6 for all with blocks, and two thirds of that was [probing](routing.md#a-gateway-that-hears-no-node).
+Pings take the TUN device, and lose about what those threads cost.
+The comparison favours 7ba0775. It had a static route and no checks of its health, and was a full release build, where ours had no link-time optimization, and `control` had none at all.
 
 ## Further networks
 
