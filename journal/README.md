@@ -177,6 +177,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Failures found by reading](failures-review.md). State that was missing from an epoch, and a machine's faults that passed for the program's.
 - [What an independent check of the second design found](failures-second-design.md). Three checks: the long stalls, mended and not, and answers lost to a rolled-back disk.
 - [An independent check of the third design](checks-of-the-third-design.md). The known losses, and attacks on each change to the protocol and to write tracking.
+- [An independent check of the faster paths](checks-of-the-faster-paths.md). Two narrow wrong answers and a hang, the promises under fresh seeds, and how the checker can report a forgotten write in a sound history.
 
 ## Single bugs
 
