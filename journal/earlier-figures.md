@@ -286,3 +286,52 @@ is two context switches, and each written page costs about 10 µs to find and co
 
 The full machine on an AMD EPYC, in runs of 20 s, at de5a490 and at 803c1e8: p99 of 49, 98 and 59 ms against 33, 22 and 22, on 0.81 to 0.83 cores against 0.73 to 0.78.
 A kill cost 1.0 to 1.3 s against 0.5 to 1.0, and a drain, whose spare node shared the eight cores, 3.1 to 4.3 s against 0.4 to 2.4.
+
+## At 784eac8
+
+### The full machine
+
+`understudy bench machine --test steady,kill,drain`, in `disk` mode, on a virtual machine with 32 idle cores of an AMD EPYC and a disk that flushed in 0.2 to 0.5 ms.
+The two builds took turns, and all runs are given. Latency is the worst service's, and no answer was wrong.
+
+| | Now | 7ba0775 | The target |
+|---|---|---|---|
+| p99 over 90 s, ms | **18, 2,826 †, 19** | 21, 18, 25 | 10: **missed** |
+| p99.9, ms | 23, 4,403 †, 25 | 33, 26, 85 | 25 |
+| Cores a service | **0.71, 0.81 †, 0.72** | 0.77, 0.74, 0.76 | 0.5: **missed** |
+| A node is killed: longest wait, ms | **610, 579, 453** | 572, 498, 510 | 250: **missed** |
+| It is drained: longest wait, ms | **493, 260, 199** | 479, 530, 882 | 100: **missed** |
+| The drain takes, s | 20, 20, 19 | 33, 31, 30 | |
+
+† The host withheld 350 s of CPU in that run, 60 s in 7ba0775's third, and under 1 s in the others. A full machine has no reserve for that.
+The first three rows are of 9daa2d0, and the rest of d25f87a.
+
+A request takes 56 µs in the program and its kernel, 60 in the primary, 24 in both backups and 27 in the gateways. Unprotected, the same servers have p99 of about 0.4 ms on 0.4 cores.
+
+### Lighter loads
+
+At 745a024, in the same way, with heaps of 200 MB and runs of 10 s: `bench machine --rate 500`, and `bench alone --test steady,kill`.
+
+| | Now | 7ba0775 | The target |
+|---|---|---|---|
+| Eight services at 500 a second: p99, ms | 10.4, 9.7, 10.1 | 10.2, 9.9, 10.1 | no worse |
+| Their cores a service | 0.36, 0.31, 0.36 | 0.34, 0.33, 0.34 | half: **missed** |
+| One alone at 4,000 a second: p99, ms | 12, 12, 11 | 8.5, 14, 14 | 3: **missed** |
+| Its node is killed: longest wait, ms | 272, 222, 280 | 304, 330, 318 | 120: **missed** |
+
+### Heavy programs
+
+These are single runs beside other work, so they show only the order of things.
+
+| | Now | The target |
+|---|---|---|
+| One service rewrites whole pages, MB/s | about 240, against 7ba0775's 142 | 450: **missed** ([where the time goes](cut-in-place.md)) |
+| A lost copy of 1 GB counts again | after 2.8 s | 1 s beyond its budget of 2.1 |
+| A process for each connection, with one semaphore | 100 processes carry 4,000 requests a second | 1,000 ([what is left](herds.md)) |
+
+Java's collections, stock servers, streams and overload have been measured only on earlier builds, where each missed its target.
+
+## A comparison that broke off, at c808b7b
+
+`bench machine --duration 12s --test steady,kill,drain` was given 150 s a run, which was too little for 7ba0775. The runs that were ended probably left the disk full: our second did not finish, and the last two failed at once.
+In the one that finished, the host withheld 105 s of CPU. It had p99 of 22 ms on 0.70 cores a service, a kill of 353 ms and a drain of 216 ms.
