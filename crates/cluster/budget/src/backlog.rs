@@ -28,6 +28,7 @@ pub(crate) struct Backlog {
     /// What a sleeping program leaves unread, it doesn't want yet.
     unwanted: u64,
     ends: Option<Moment>,
+    read_at_cut: u64,
 }
 
 impl Backlog {
@@ -41,7 +42,13 @@ impl Backlog {
             self.unread.clear();
         }
         while self.unread.pop_front_if(|(_, received)| *received <= done).is_some() {}
-        self.ends
+        let next_answers = self.unread.back().filter(|_| self.is_stalled(reading)).map(|(cut, _)| *cut + LONGEST);
+        next_answers.or(self.ends)
+    }
+
+    /// Whether it has read nothing since the last cut, and so has no new answers for the next.
+    pub fn is_stalled(&self, reading: Reading) -> bool {
+        reading.read == self.read_at_cut
     }
 
     /// Whether the last cut left input that the program has yet to read, and seems to want.
@@ -51,6 +58,7 @@ impl Backlog {
 
     pub fn note_cut(&mut self, cut: &Cut) {
         self.unread.push_back((cut.began, cut.reading.received));
+        self.read_at_cut = cut.reading.read;
         self.spared_until(cut.reading);
         while self.unread.get(1).is_some_and(|(at, _)| *at + LONGEST <= cut.began) {
             self.unread.pop_front();

@@ -136,7 +136,11 @@ impl Budget {
     pub fn plan(&mut self, now: Moment, open: Open, group: Group) -> Plan {
         self.window.note_path(self.path);
         let spared_until = self.backlog.spared_until(open.reading).filter(|_| !self.rounds.is_fixed());
-        let full_epoch = if spared_until.is_some() { self.window.full_epoch() } else { self.full_epoch(now) };
+        let full_epoch = match spared_until {
+            _ if self.backlog.is_there() && self.backlog.is_stalled(open.reading) => self.window.largest_epoch(),
+            Some(_) => self.window.full_epoch(),
+            None => self.full_epoch(now),
+        };
         let is_full = open.dirty_bytes >= full_epoch;
         let period =
             rounds::period(1.0 - self.path.idle_share, &self.clients, self.window.epochs_in_flight());
