@@ -32,6 +32,7 @@ mod relay;
 mod saving;
 mod scheduler;
 mod share;
+mod talkers;
 mod traps;
 mod world;
 
