@@ -3,6 +3,9 @@
 //! Each cut takes time from the program, and so makes its backlog longer. Once requests wait unread for longer than
 //! an epoch, the epoch is no longer what they wait for. So it may last as long as they have waited. That also spares a
 //! program which reads nothing for a while, as in a garbage collection. A thread that spins leaves no input unread.
+//!
+//! A server shares its time equally among connections, so new requests would overtake the backlog of the busiest.
+//! They therefore wait for a backlog that has just arisen, as after a failover.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,7 +13,7 @@ use std::time::Duration;
 use state::Moment;
 
 use crate::Cut;
-use crate::settings::backlog::{LONGEST, PAUSES};
+use crate::settings::backlog::{BATCH, LONGEST, PAUSES, PRECEDENCE};
 
 /// How far a program has got with what the network has brought, in bytes since it started here.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,7 +31,10 @@ pub(crate) struct Backlog {
     /// What a sleeping program leaves unread, it doesn't want yet.
     unwanted: u64,
     ends: Option<Moment>,
-    read_at_cut: u64,
+    /// As of the last cut.
+    was_there: bool,
+    /// The cut that found input unread when the one before had not.
+    arose_at: Moment,
 }
 
 impl Backlog {
@@ -42,13 +48,12 @@ impl Backlog {
             self.unread.clear();
         }
         while self.unread.pop_front_if(|(_, received)| *received <= done).is_some() {}
-        let next_answers = self.unread.back().filter(|_| self.is_stalled(reading)).map(|(cut, _)| *cut + LONGEST);
-        next_answers.or(self.ends)
+        self.ends
     }
 
-    /// Whether it has read nothing since the last cut, and so has no new answers for the next.
-    pub fn is_stalled(&self, reading: Reading) -> bool {
-        reading.read == self.read_at_cut
+    /// Until when new input should wait, unless the program has read the old by then.
+    pub fn goes_first_until(&self) -> Option<Moment> {
+        self.unread.front().filter(|(cut, _)| *cut == self.arose_at).map(|(cut, _)| *cut + PRECEDENCE)
     }
 
     /// Whether the last cut left input that the program has yet to read, and seems to want.
@@ -56,13 +61,21 @@ impl Backlog {
         !self.unread.is_empty()
     }
 
+    /// Whether it is awake, and has yet to read several requests that it seems to want.
+    pub fn has_batch(&self, reading: Reading) -> bool {
+        reading.read.saturating_add(self.unwanted).saturating_add(BATCH) <= reading.received
+    }
+
     pub fn note_cut(&mut self, cut: &Cut) {
+        if !self.was_there {
+            self.arose_at = cut.began;
+        }
         self.unread.push_back((cut.began, cut.reading.received));
-        self.read_at_cut = cut.reading.read;
         self.spared_until(cut.reading);
         while self.unread.get(1).is_some_and(|(at, _)| *at + LONGEST <= cut.began) {
             self.unread.pop_front();
         }
+        self.was_there = self.is_there();
         let waited = self.unread.front().map_or(Duration::ZERO, |(since, _)| cut.began - *since);
         let length = waited.min(cut.pause * PAUSES).min(LONGEST);
         self.ends = (!length.is_zero()).then(|| cut.began + cut.pause + length);

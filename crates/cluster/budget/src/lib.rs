@@ -136,15 +136,14 @@ impl Budget {
     pub fn plan(&mut self, now: Moment, open: Open, group: Group) -> Plan {
         self.window.note_path(self.path);
         let spared_until = self.backlog.spared_until(open.reading).filter(|_| !self.rounds.is_fixed());
-        let full_epoch = match spared_until {
-            _ if self.backlog.is_there() && self.backlog.is_stalled(open.reading) => self.window.largest_epoch(),
-            Some(_) => self.window.full_epoch(),
-            None => self.full_epoch(now),
-        };
+        let full_epoch = if spared_until.is_some() { self.window.full_epoch() } else { self.full_epoch(now) };
         let is_full = open.dirty_bytes >= full_epoch;
         let period =
             rounds::period(1.0 - self.path.idle_share, &self.clients, self.window.epochs_in_flight());
+        // An event loop that has a long batch looks as if it only computed.
+        let open = Open { is_busy: open.is_busy || self.backlog.has_batch(open.reading), ..open };
         let Steps { input_at, cut_at: wanted, expects_more_input } = self.rounds.steps(now, open, period);
+        let input_at = input_at.max(self.backlog.goes_first_until().filter(|_| open.is_busy).unwrap_or(input_at));
         let wanted = wanted.map(|at| at.max(spared_until.unwrap_or(at)));
         let cut_at = is_full.then_some(now).or(wanted);
         let cut_at = cut_at.map(|at| at.max(self.rounds.last_cut + group.interval));

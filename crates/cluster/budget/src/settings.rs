@@ -11,7 +11,7 @@ pub mod rounds {
     use super::*;
 
     /// The period is this, times the share of the machine that is busy.
-    pub const LONGEST: Duration = ms(7);
+    pub const LONGEST: Duration = ms(6);
     pub const SHORTEST: Duration = Duration::from_micros(750);
     pub const IDLE_MEASURED_OVER: Duration = ms(500);
     /// Where this many packets take longer than `LONGEST` to come, the share is of their time. A round for fewer is mostly overhead.
@@ -43,6 +43,10 @@ pub mod backlog {
     /// It runs for as long as its input has waited, up to this, and up to this many times as long as a cut stops it.
     pub const LONGEST: Duration = ms(50);
     pub const PAUSES: u32 = 16;
+    /// With this many bytes unread, a program that is awake has not finished its round.
+    pub const BATCH: u64 = 512;
+    /// How long new input waits for a new backlog at most.
+    pub const PRECEDENCE: Duration = ms(40);
 }
 
 /// Telling clients that wait for each answer from those that don't.

@@ -78,15 +78,7 @@ impl Window {
 
     /// The dirty bytes at which the open epoch is full.
     pub fn full_epoch(&self) -> u64 {
-        self.dirty_bytes_of(self.size / EPOCHS)
-    }
-
-    /// The dirty bytes at which it would take the whole window.
-    pub fn largest_epoch(&self) -> u64 {
-        self.dirty_bytes_of(self.size).min(self.still_dirty + self.size / EPOCHS * LEAST_DENSITY)
-    }
-
-    fn dirty_bytes_of(&self, weight: u64) -> u64 {
+        let weight = self.size / EPOCHS;
         ((weight as f64 / self.density) as u64).min(self.still_dirty + weight * LEAST_DENSITY)
     }
 
@@ -139,9 +131,7 @@ impl Window {
         let aim = self.aim(now, path);
         let best_rate = std::mem::take(&mut self.best_rate);
         // A commit that is in time says nothing against the first size, which a backlog may be about to fill.
-        // Nor, if little was on its way, against the present one.
         let kept = match bottleneck(path) {
-            Bottleneck::Backups if queued < self.size / (2 * EPOCHS) => self.size,
             Bottleneck::Backups => self.size.min(first_size(path.round_trip + wait_for_disks(path), path)),
             Bottleneck::Link | Bottleneck::Neighbours => 0,
         };

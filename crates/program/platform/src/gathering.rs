@@ -1,6 +1,9 @@
 //! Keeping carriers that run one after another on one core, which is the supervisor's.
 //!
-//! Linux would wake each on an idle core. Where a carrier runs changes only its speed, so failures are ignored.
+//! Linux would wake each on an idle core, and move even a lone one whenever the supervisor interrupts it.
+//! Where a carrier runs changes only its speed, so failures are ignored.
+
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
@@ -11,6 +14,9 @@ const RUNS_BEFORE_FOLLOWING: u32 = 256;
 /// Whoever places the whole sandbox may overwrite a pin, so it is renewed after so many runs of all carriers.
 const RUNS_OF_A_PIN: u64 = 8192;
 
+/// A carrier is alone once no other has had a run between so many of its own.
+const RUNS_ALONE: u32 = 4;
+
 /// A core, and the period in which a carrier was put there.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Pin(usize, u64);
@@ -20,6 +26,10 @@ pub(crate) struct Gathering {
     core: Option<usize>,
     runs_elsewhere: u32,
     runs: u64,
+    /// The last carrier to run, and how often it has in a row.
+    streak: Option<(CarrierId, u32)>,
+    /// The one that is gathered because it ran alone.
+    lone: Option<CarrierId>,
 }
 
 impl Gathering {
@@ -35,6 +45,11 @@ impl Gathering {
 
 impl Platform {
     pub fn gather(&mut self, id: CarrierId) {
+        self.gathering.lone.take_if(|lone| *lone == id);
+        self.pin(id);
+    }
+
+    fn pin(&mut self, id: CarrierId) {
         let pin = self.gathering.note_run(sched_getcpu());
         if let Some(thread) = self.host_thread(id)
             && thread.pin.replace(pin) != Some(pin)
@@ -45,10 +60,20 @@ impl Platform {
         }
     }
 
-    /// For any carrier that has run.
+    /// For any carrier that has run. One that does so alone is gathered while the program is meant to fit one core.
     pub fn keep_gathered(&mut self, id: CarrierId) {
+        let runs = self.gathering.streak.filter(|(last, _)| *last == id).map_or(1, |(_, runs)| runs.saturating_add(1));
+        self.gathering.streak = Some((id, runs));
+        let fits_one_core = self.status().to_kernel.is_short_of_cores.load(Relaxed) != 0;
+        let is_alone = runs >= RUNS_ALONE;
+        if let Some(former) = self.gathering.lone.take_if(|lone| !fits_one_core || is_alone && *lone != id) {
+            self.release(former);
+        }
         if self.host_thread(id).is_some_and(|thread| thread.pin.is_some()) {
-            self.gather(id);
+            self.pin(id);
+        } else if fits_one_core && is_alone {
+            (self.gathering.lone, self.gathering.core) = (Some(id), None);
+            self.pin(id);
         }
     }
 

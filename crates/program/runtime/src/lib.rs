@@ -32,7 +32,6 @@ mod relay;
 mod saving;
 mod scheduler;
 mod share;
-mod talkers;
 mod traps;
 mod world;
 

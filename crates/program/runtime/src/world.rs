@@ -12,7 +12,6 @@ use crate::link::{self, status};
 use crate::lock::Lock;
 use crate::protocol::{Boot, HOLD, LOOK, Message};
 use crate::saving::Outbox;
-use crate::talkers::Talkers;
 use crate::{entry, logging};
 
 /// Adding up the sizes of the kernel's tables takes as long as a call.
@@ -28,7 +27,6 @@ pub(crate) struct World {
     /// Where mail is read.
     pub letter: Vec<u8>,
     arrears: Arrears,
-    talkers: Talkers,
     steps: u32,
     /// As of the last look.
     ticks: u64,
@@ -86,18 +84,14 @@ impl World {
             None => crate::saving::restore(&mut host, clock_step, forgiven_pages),
         };
         link::tell(&Message::Launched(Ok(())));
-        let (outbox, letter, arrears, talkers) = Default::default();
-        Box::new(World { kernel, host, outbox, letter, arrears, talkers, steps: 0, ticks: 0, fetched: None })
+        let (outbox, letter, arrears) = Default::default();
+        Box::new(World { kernel, host, outbox, letter, arrears, steps: 0, ticks: 0, fetched: None })
     }
 
     fn step(&mut self, carrier: &'static Carrier) -> Step {
         self.host.begin(carrier);
         if let Some(tid) = self.host.scheduler.own_thread() {
-            let traffic = self.kernel.traffic();
             self.serve_stop(tid, carrier);
-            if self.kernel.traffic() != traffic {
-                self.talkers.note_call(tid);
-            }
         }
         let step = self.find_work(carrier);
         self.host.settle();
@@ -284,8 +278,7 @@ impl World {
     }
 
     /// Shows the supervisor what it needs to know while we run.
-    fn publish(&mut self) {
-        self.talkers.forget_stopped(&self.host.scheduler);
+    fn publish(&self) {
         let (shown, scheduler) = (&status().from_kernel, &self.host.scheduler);
         let deadline = self.kernel.deadline().into_iter().chain(scheduler.deadline(&self.host.clock)).min();
         shown.deadline.store(deadline.unwrap_or(Moment(u64::MAX)).0, Relaxed);

@@ -19,8 +19,6 @@ use crate::{Error, Sandbox};
 const LONGEST_STEP: Duration = Duration::from_millis(2);
 /// How often we look in on a kernel that runs, and kick it at most.
 const TICK: Duration = Duration::from_micros(500);
-/// A thread that runs on for this long without using the network has turned to computing.
-const SILENCE: Duration = Duration::from_millis(1);
 /// With this much output waiting for a cut, the kernel makes no more packets before that.
 const MUCH_OUTPUT: u64 = 1 << 20;
 
@@ -76,8 +74,6 @@ pub(crate) struct Watch {
     next_glance: Moment,
     /// How much of its mail it had read at the last look.
     collected: u64,
-    /// Its count of the program's calls to the network, and when we first saw that.
-    talk: (u64, Moment),
 }
 
 impl Watch {
@@ -149,18 +145,12 @@ impl Sandbox {
         self.is_idle_at(self.clock.now())
     }
 
-    /// Whether it has requests in hand. Unlike `is_idle`, this is not deceived by a carrier that has to wait for a core,
-    /// or by an event loop that has a long batch.
+    /// Whether it has requests in hand. Unlike `is_idle`, this is not deceived by a carrier that has to wait for a core.
     pub fn is_serving(&self) -> bool {
         let has_woken_threads =
             self.memory.platform.status().from_kernel.has_woken_threads.load(Relaxed) != 0;
         let has_mail = self.mailbox.deadline(&self.memory.platform) == Some(Moment(0));
-        has_mail || !self.is_asleep() && (has_woken_threads || self.is_talking() || !self.is_idle())
-    }
-
-    fn is_talking(&self) -> bool {
-        let (talk, (seen, since)) = (self.memory.platform.status().from_kernel.talk.load(Relaxed), self.watch.talk);
-        talk != 0 && (talk != seen || self.clock.now() < since + SILENCE)
+        has_mail || !self.is_asleep() && (has_woken_threads || !self.is_idle())
     }
 
     pub fn set_round(&mut self, round: Round) {
@@ -267,10 +257,6 @@ impl Sandbox {
         if self.memory.platform.collected() > self.watch.collected && !self.is_stopping {
             self.watch.collected = self.memory.platform.collected();
             self.watch.note_progress();
-        }
-        let talk = self.memory.platform.status().from_kernel.talk.load(Relaxed);
-        if talk != 0 && talk != self.watch.talk.0 {
-            self.watch.talk = (talk, self.clock.now());
         }
         self.memory.glance(self.most_cpus);
         self.serve_request()?;

@@ -171,11 +171,6 @@ impl Stack {
         self.saved.buffers.input_progress()
     }
 
-    /// A number that changes whenever a connection is read or written.
-    pub fn traffic(&self) -> u64 {
-        self.saved.buffers.traffic()
-    }
-
     /// About how much memory the stack takes, whoever made it do so. This costs a few additions.
     pub fn bytes_held(&self) -> usize {
         let saved = &self.saved;

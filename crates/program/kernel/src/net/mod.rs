@@ -137,11 +137,6 @@ impl Kernel {
         self.net.stack.input_progress()
     }
 
-    /// See [`tcp::Stack::traffic`].
-    pub fn traffic(&self) -> u64 {
-        self.net.stack.traffic()
-    }
-
     /// Makes every IP packet that is due. Call it just before saving, and hold the packets.
     pub fn transmit(&mut self, now: Moment, emit: &mut dyn FnMut(&[u8])) -> Mark {
         self.with_stack(|stack| stack.transmit(now, emit))

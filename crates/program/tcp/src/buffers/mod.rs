@@ -76,11 +76,6 @@ impl Buffers {
         self.consumed..self.consumed + (self.total - self.outgoing_total - self.early_total) as u64
     }
 
-    /// A read takes from the total what it adds to the other.
-    pub fn traffic(&self) -> u64 {
-        2 * self.consumed + self.total as u64
-    }
-
     /// Returns whether there was room.
     pub fn reserve_kept_back(&mut self, cost: usize) -> bool {
         let has_room = self.kept_back_total + cost <= MAX_KEPT_BACK;
