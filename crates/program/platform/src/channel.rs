@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use crate::error::{Error, Result};
+use crate::gathering::off_our_core;
 use crate::layout::{ANSWER, INBOX, MAX_CPUS, REQUEST, STATUS};
 use crate::listener::{Notification, Ticket};
 use crate::platform::Platform;
@@ -83,6 +84,7 @@ unsafe impl Atomics for Status {}
 #[derive(Clone, Copy)]
 pub(crate) struct Asked {
     ticket: Ticket,
+    thread: i32,
     number: u64,
     /// Nothing once it has been taken.
     length: Option<u64>,
@@ -142,7 +144,7 @@ impl Platform {
         self.status().to_kernel.answered.store(asked.number, Release);
         match core {
             Core::Ours => self.listener.wake(asked.ticket),
-            Core::Any => self.listener.wake_elsewhere(asked.ticket),
+            Core::Any => off_our_core(asked.thread, || self.listener.wake_elsewhere(asked.ticket)),
         }
     }
 
@@ -153,7 +155,7 @@ impl Platform {
             _ if number == self.channel.answered => self.listener.wake(heard.ticket)?,
             Some(asked) if asked.number == number => asked.ticket = heard.ticket,
             Some(_) => return Err(Error::Corrupt("it made two requests at once")),
-            none => *none = Some(Asked { ticket: heard.ticket, number, length: Some(length) }),
+            none => *none = Some(Asked { ticket: heard.ticket, thread: heard.thread, number, length: Some(length) }),
         }
         Ok(())
     }

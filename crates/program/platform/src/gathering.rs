@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 use crate::{CarrierId, Platform};
 
@@ -85,4 +85,18 @@ impl Platform {
             _ = sched_setaffinity(Some(thread.id), &cores);
         }
     }
+}
+
+/// Bars a thread from the caller's core while it is woken, if it has others. Linux often puts it there though they are idle.
+pub(crate) fn off_our_core<T>(thread: i32, wake: impl FnOnce() -> T) -> T {
+    let thread = Pid::from_raw(thread.max(0));
+    let Some(cores) = thread.and_then(|_| sched_getaffinity(thread).ok()).filter(|it| it.count() > 1) else {
+        return wake();
+    };
+    let mut others = cores;
+    others.unset(sched_getcpu());
+    _ = sched_setaffinity(thread, &others);
+    let woken = wake();
+    _ = sched_setaffinity(thread, &cores);
+    woken
 }
