@@ -185,7 +185,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 
 ### Still open
 
-Many of these are mended in part, and a title tells of what first showed. The README's [known issues](../README.md#known-issues) say what is left.
+Many of these are mended in part, and a title tells of what first showed. The [known issues](../docs/known-issues.md) say what is left.
 
 - [A primary whose disk hung stayed `protected`](bug-hung-disk.md).
 - [A stopped node left while its successor needed it, since a vote waited behind a backlog](bug-vote-behind-a-backlog.md).

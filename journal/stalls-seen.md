@@ -1,7 +1,7 @@
 # The stalls of over 3 s that the first release was known to have
 
 None gave a wrong answer. [That release's last check](failures-second-design.md#the-third-check) met one in 12 of 338 rounds with small services, and in 43 of 96 with 200 MB
-at the bursty 4,000 requests a second. They were listed beside the promise, as if they were its limits. They are bugs, and what is left of them is among the README's [known issues](../README.md#known-issues).
+at the bursty 4,000 requests a second. They were listed beside the promise, as if they were its limits. They are bugs, and what is left of them is among the [known issues](../docs/known-issues.md).
 
 - A client's own TCP had backed off, after a time with no gateway (`gateway-loss`): 3.3 s, in 1 of 73 rounds of the [last campaign](campaign.md).
 - A busy service with 200 ms between its nodes, on a path that also [loses one packet in twenty](bug-long-lossy-path.md).

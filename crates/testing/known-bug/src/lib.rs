@@ -2,20 +2,19 @@
 //!
 //! Such a test runs whole, and asserts as any other does, so a panic still fails it. Only its verdict on the
 //! bug itself is handed here: `Err`, with what was seen, while the bug shows. A bug's name is that of its
-//! file, `journal/bug-NAME.md`, and the README's known issues must link to that, or the fault model if it is beyond a fix.
+//! file, `journal/bug-NAME.md`, and `docs/known-issues.md` must link to that, or the fault model if it is beyond a fix.
 
 use std::io::{self, Write};
 use std::path::Path;
-use std::thread;
+use std::{fs, thread};
 
-const README: &str = include_str!(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../README.md"));
-const LIMITS: &str = include_str!(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/fault-model.md"));
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
 
 /// For a bug that shows in every run. If it doesn't, the test fails, so that its mark is taken off.
 #[track_caller]
 pub fn shows(bug: &str, verdict: Result<(), String>) {
     report(bug, &verdict);
-    assert!(verdict.is_err(), "{bug} no longer shows: assert that here, and take it off the README");
+    assert!(verdict.is_err(), "{bug} no longer shows: assert that here, and take it off the known issues");
 }
 
 /// For a bug that depends on timing, so that a run without it proves nothing.
@@ -26,14 +25,13 @@ pub fn may_show(bug: &str, verdict: Result<(), String>) {
 
 #[track_caller]
 fn report(bug: &str, verdict: &Result<(), String>) {
-    let section = README.split("\n## ").find(|section| section.starts_with("Known issues"));
-    let link = format!("journal/bug-{bug}.md)");
+    let (root, journal) = (Path::new(ROOT), format!("journal/bug-{bug}.md"));
+    let links_it = |page| fs::read_to_string(root.join(page)).unwrap().contains(&format!("{journal})"));
     assert!(
-        section.into_iter().chain([LIMITS]).any(|it| it.contains(&link)),
-        "the README's known issues have no link {link}"
+        links_it("docs/known-issues.md") || links_it("docs/fault-model.md"),
+        "the known issues have no link to {journal}"
     );
-    let journal = format!("{}/../../../journal/bug-{bug}.md", env!("CARGO_MANIFEST_DIR"));
-    assert!(Path::new(&journal).exists(), "there is no journal/bug-{bug}.md");
+    assert!(root.join(&journal).exists(), "there is no {journal}");
     let test = thread::current().name().unwrap_or_default().to_owned();
     let line = match verdict {
         Err(seen) => format!("\nEXPECTED FAILURE of {test}, for {bug}: {seen}\n"),
@@ -47,7 +45,7 @@ fn report(bug: &str, verdict: &Result<(), String>) {
 mod tests {
     #[test]
     #[should_panic(expected = "known issues have no link")]
-    fn a_bug_that_the_readme_does_not_list_excuses_nothing() {
+    fn a_bug_that_is_not_listed_excuses_nothing() {
         super::may_show("unheard-of", Err("it failed".into()));
     }
 }
