@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import daemons
+from pauses import Witnesses
 from usage import Meter
 
 FIRST_NATIVE_PORT = 7001
@@ -67,7 +68,7 @@ def start_natively(plan, service, port):
 
 
 def measure(plan, name, rate, seconds, prefix, targets, loss=None, watches=False):
-    began, done, meter = time.time(), threading.Event(), Meter()
+    began, done, meter, witnesses = time.time(), threading.Event(), Meter(), Witnesses()
     record = {"machine": plan.me, "cores": os.cpu_count(), "rate": rate, "usage": [], "status": []}
 
     def watch():
@@ -91,6 +92,7 @@ def measure(plan, name, rate, seconds, prefix, targets, loss=None, watches=False
     done.set()
     for thread in threads:
         thread.join()
+    record["pauses"] = witnesses.finish()
     if watches:
         record["events"] = daemons.events_since(plan, began)
         record["status"] = changes(record["status"])

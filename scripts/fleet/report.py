@@ -5,6 +5,8 @@ import json
 from collections import Counter, defaultdict
 from statistics import median
 
+from stalls import describe_stalls
+
 # Of the load's histograms.
 BUCKETS_A_DOUBLING = 8
 # A bystander's p99 is taken over at least this many seconds, however quick the rebuild.
@@ -46,6 +48,7 @@ def describe(records):
     describe_usage("clients", [it for it in records if "load" in it], began, ended)
     if operator:
         print(f"  events: {kinds(operator['events'])}")
+        describe_stalls(records, operator)
     if lost:
         protected = describe_loss(services, operator, lost)
         survivors = [it for it in records if "load" not in it and "lost" not in it]

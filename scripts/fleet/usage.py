@@ -11,7 +11,7 @@ TICK = os.sysconf("SC_CLK_TCK")
 
 class Meter:
     def __init__(self):
-        self.seen, self.seconds = {}, Counter()
+        self.seen, self.seconds, self.packets = {}, Counter(), {}
 
     def read(self):
         self.count_processes()
@@ -26,6 +26,7 @@ class Meter:
             "written": sum(int(it[6]) for it in disks) * 512,
             "memory": (int(memory["MemTotal:"]) - int(memory["MemAvailable:"])) << 10,
             "seconds": dict(self.seconds),
+            "packets": self.packets | count_packets("self", {"dropped": "RcvbufErrors", "resent": "RetransSegs"}),
         }
 
     def count_processes(self):
@@ -50,4 +51,15 @@ class Meter:
 
         for pid, (_, _, seconds) in processes.items():
             self.seconds[kind(pid)] += max(seconds - self.seen.get(pid, 0), 0)
+            if kind(pid) == "load":
+                self.packets |= count_packets(pid, {"sent by clients": "OutSegs", "resent by them": "RetransSegs"})
         self.seen = {pid: seconds for pid, (_, _, seconds) in processes.items()}
+
+
+def count_packets(pid, fields):
+    """In the network namespace of a process, unless that has ended."""
+    with contextlib.suppress(OSError):
+        lines = [it.split()[1:] for it in Path(f"/proc/{pid}/net/snmp").read_text().splitlines() if it[:4] in ("Tcp:", "Udp:")]
+        counts = {name: int(it) for names, values in zip(lines[::2], lines[1::2]) for name, it in zip(names, values)}
+        return {kind: counts[field] for kind, field in fields.items()}
+    return {}
