@@ -36,7 +36,11 @@ fn mount(disk: &Path) {
 }
 
 fn make_and_mount(disk: &Path) {
-    File::create(image_of(disk)).unwrap().set_len(200 << 20).unwrap();
+    make_with_room_for(1, disk);
+}
+
+fn make_with_room_for(services: u64, disk: &Path) {
+    File::create(image_of(disk)).unwrap().set_len(services * (200 << 20)).unwrap();
     run("mkfs.ext4", &["-q", "-m0", "-b4096", "-Ometadata_csum", "-Enodiscard"], &[&image_of(disk)]);
     mount(disk);
 }
@@ -179,7 +183,8 @@ fn new_base_files_are_taken_though_a_shared_folder_was_damaged() {
 
 #[test]
 fn a_running_replica_gets_new_base_files_after_the_folder_above_its_own_is_made_anew() {
-    with_mounted_disks(&three_nodes(), &[NODE], make_and_mount, |cluster| {
+    let with_room_for_two = |disk: &Path| make_with_room_for(2, disk);
+    with_mounted_disks(&three_nodes(), &[NODE], with_room_for_two, |cluster| {
         let mut log = Log::start(cluster, "");
         log.each("append", 0..3);
         let (disk, loops) =
