@@ -114,6 +114,7 @@ impl World {
 
     pub fn shuffled_members(&mut self) -> Vec<usize> {
         let mut members = self.members();
+        assert_eq!(members.len(), self.size());
         members.shuffle(&mut self.random);
         members
     }

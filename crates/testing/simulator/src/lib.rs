@@ -51,6 +51,8 @@ pub struct Options {
     pub tries_markers: bool,
     /// Storms also bring backlogs of files, and losses of base files.
     pub troubles_files: bool,
+    /// Without this, only the primaries of odd seeds send pulses, and with it only those of even ones.
+    pub swaps_pulses: bool,
     pub mix: Mix,
     pub replicas: Replicas,
 }

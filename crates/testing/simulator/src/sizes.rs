@@ -25,7 +25,10 @@ impl Replicas {
 impl World {
     /// How many replicas the service is to have.
     pub fn size(&self) -> usize {
-        self.desired.members.len().max(self.options.replicas.fewest())
+        match self.options.replicas {
+            Replicas::Changing if self.desired.members.len() == 5 => 5,
+            replicas => replicas.fewest(),
+        }
     }
 
     pub fn majority(&self) -> usize {

@@ -57,7 +57,7 @@ pub struct Setup {
 }
 
 impl Setup {
-    fn draw(seed: u64, random: &mut StdRng) -> Self {
+    fn draw(has_pulses: bool, random: &mut StdRng) -> Self {
         let mut pick = |choices: &[u64]| *choices.choose(random).expect("there are choices");
         Self {
             durability: if pick(&[0, 1]) == 0 { Durability::Disk } else { Durability::Memory },
@@ -76,7 +76,7 @@ impl Setup {
             sync_time: Duration::from_micros(pick(&[500, 5_000])),
             copy_time: Duration::from_millis(pick(&[20, 600])),
             think_time: Duration::from_millis(pick(&[40, 100, 300])),
-            activity: if seed.is_multiple_of(2) { Activity::Usual } else { Activity::Brisk },
+            activity: if has_pulses { Activity::Brisk } else { Activity::Usual },
         }
     }
 }
@@ -210,7 +210,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let setup = Setup::draw(seed, &mut random);
+        let setup = Setup::draw(seed.is_multiple_of(2) == options.swaps_pulses, &mut random);
         let setup = if options.mix == Mix::SlowSyncs { setup.with_slow_syncs(&mut random) } else { setup };
         let mut world = Self {
             options,

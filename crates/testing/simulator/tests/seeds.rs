@@ -11,6 +11,13 @@ fn passing(seeds: std::ops::Range<u64>, options: Options) -> Vec<Summary> {
     run_all(seeds, options).into_iter().map(expect).collect()
 }
 
+/// Pulses change all of a run's timing, and most of these seeds were found without them.
+fn passes(seed: u64, options: Options) {
+    for swaps_pulses in [false, true] {
+        passing(seed..seed + 1, Options { swaps_pulses, ..options });
+    }
+}
+
 #[test]
 fn every_promise_holds_under_faults() {
     let runs = passing(0..1000, Options::default());
@@ -66,38 +73,38 @@ fn a_restart_costs_four_syncs_in_a_row_and_less_than_three_seconds_on_slow_disks
 /// Beside a lost machine, the primary and a backup that had rebooted began to rally at the same moment.
 #[test]
 fn two_rallies_that_cross_cost_no_stall() {
-    passing(520_014_240..520_014_241, Options::default());
+    passes(520_014_240, Options::default());
 }
 
 #[test]
 fn a_power_cut_does_not_hold_a_service_whose_one_old_disk_has_caught_up_beyond_the_others() {
-    passing(771_000_096..771_000_097, Options::default());
+    passes(771_000_096, Options::default());
 }
 
 #[test]
 fn messages_between_a_gateway_and_a_replica_do_not_multiply() {
-    passing(830_014_504..830_014_505, Options::default());
+    passes(830_014_504, Options::default());
 }
 
 #[test]
 fn a_successor_that_first_starts_after_it_was_replaced_lets_nothing_out() {
-    passing(830_007_741..830_007_742, Options { mix: Mix::LostEtcd, ..Options::default() });
+    passes(830_007_741, Options { mix: Mix::LostEtcd, ..Options::default() });
 }
 
 #[test]
 fn a_recovery_may_take_a_copy_from_before_the_first_epoch() {
-    passing(930_003_163..930_003_164, Options { mix: Mix::OneDisk, ..Options::default() });
+    passes(930_003_163, Options { mix: Mix::OneDisk, ..Options::default() });
 }
 
 #[test]
 fn a_split_vote_among_four_waits_for_none_who_has_answered() {
-    passing(640_093_566..640_093_567, Options::default());
-    passing(640_098_320..640_098_321, Options { mix: Mix::OneDisk, ..Options::default() });
+    passes(640_093_566, Options::default());
+    passes(640_098_320, Options { mix: Mix::OneDisk, ..Options::default() });
 }
 
 #[test]
 fn a_split_vote_among_five_waits_for_none_who_was_replaced() {
-    passing(4_400_089..4_400_090, Options { replicas: Replicas::Five, ..Options::default() });
+    passes(4_400_089, Options { replicas: Replicas::Five, ..Options::default() });
 }
 
 #[test]
@@ -112,7 +119,7 @@ fn a_service_is_protected_again_soon_after_the_rarest_storms() {
         (2_011_173, Mix::OneDisk),
     ];
     for (seed, mix) in runs {
-        passing(seed..seed + 1, Options { mix, ..Options::default() });
+        passes(seed, Options { mix, ..Options::default() });
     }
 }
 
