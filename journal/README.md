@@ -405,6 +405,7 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 ### The kernel and memory
 
 - [Answered updates were lost in a failover after Linux had moved a page](bug-moved-page.md).
+- [A write could be missed if its page's fault was logged after its window had closed](bug-fault-logged-late.md).
 - [A store that the host made for the program ended the tracking of its page](bug-host-store-ends-tracking.md).
 - [A program is charged for time that it waited for a core](bug-throttled-time-is-charged.md).
 - [Terminals and sockets accepted requests, and ignored them](bug-accepted-and-ignored.md).

@@ -147,7 +147,7 @@ impl Sandbox {
                 if writes == Writes::Kept {
                     memory.save_drafts(space, &range)?;
                 }
-                memory.unmap(space, range)?;
+                memory.unmap_with(space, range, writes)?;
                 // Closing the middle of a window makes two of it.
                 memory.make_room()?;
             }

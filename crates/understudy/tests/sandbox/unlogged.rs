@@ -2,10 +2,12 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
 use libtest_mimic::Trial;
 
 use crate::counter::{ADDRESS, Counter};
+use crate::hangs::HangGuard;
 
 const SOURCE: &str = "sandbox/lonely_counter.c";
 
@@ -13,6 +15,7 @@ pub fn all() -> Vec<Trial> {
     crate::trials![
         no_answer_is_forgotten_after_the_host_has_stored_for_the_program,
         a_page_that_the_scrub_has_repaired_is_tracked_again,
+        a_write_that_no_log_shows_yet_outlasts_its_window,
     ]
 }
 
@@ -32,15 +35,44 @@ fn a_page_that_the_scrub_has_repaired_is_tracked_again() {
         let mut counter = Counter::start(SOURCE, &["/counter"]);
         assert_eq!([(); 2].map(|()| counter.ask(b".")), ["1", "2"]);
         counter.let_fall_asleep();
-        let children = fs::read_to_string("/proc/thread-self/children").unwrap();
-        let scribble = |child| {
-            fs::File::options().write(true).open(format!("/proc/{child}/mem"))?.write_at(b"!", ADDRESS)
-        };
-        assert_eq!(children.split_whitespace().filter_map(|child| scribble(child).ok()).count(), 1);
+        scribble();
         counter.sandbox.scrub(u64::MAX);
         assert_eq!(counter.commit().differences, 1);
         assert_eq!(counter.ask(b"."), "3");
         assert_eq!(counter.fail_over().ask(b"."), "4");
     });
     on_its_own_thread.join().unwrap();
+}
+
+/// Our own write stands for that of a thread which has found the page writable, by a fault that is yet to be logged.
+fn a_write_that_no_log_shows_yet_outlasts_its_window() {
+    let on_its_own_thread = std::thread::spawn(|| {
+        let mut counter = Counter::start("sandbox/guarded_page.c", &["/counter"]);
+        let threads =
+            || host_processes().iter().flat_map(|it| fs::read_dir(it.join("task"))).flatten().count();
+        assert_eq!(counter.ask(b"."), "a");
+        let (at_first, mut guard) = (threads(), HangGuard::new());
+        assert_eq!([(); 2].map(|()| counter.ask(b"t")), ["a", "a"]);
+        while threads() == at_first {
+            guard.check().unwrap();
+            counter.ask(b".");
+        }
+        // A new carrier's own faults are in no log, so the next cuts scan everything.
+        (0..20).for_each(|_| assert_eq!(counter.ask(b"."), "a"));
+        scribble();
+        assert_eq!(counter.ask(b"p"), "!");
+        assert_eq!(counter.fail_over().ask(b"."), "!");
+    });
+    on_its_own_thread.join().unwrap();
+}
+
+fn host_processes() -> Vec<PathBuf> {
+    let children = fs::read_to_string("/proc/thread-self/children").unwrap();
+    children.split_whitespace().map(|child| format!("/proc/{child}").into()).collect()
+}
+
+fn scribble() {
+    let write =
+        |process: PathBuf| fs::File::options().write(true).open(process.join("mem"))?.write_at(b"!", ADDRESS);
+    assert_eq!(host_processes().into_iter().flat_map(write).count(), 1);
 }

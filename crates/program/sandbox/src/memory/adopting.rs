@@ -119,7 +119,7 @@ impl Memory {
             bytes.resize(run.len() * PAGE as usize, 0);
             self.image.read(object, run[0], &mut bytes)?;
             for window in
-                self.private_windows(space, &(run[0]..run[0] + bytes.len() as u64), Window::may_have_drafts)
+                self.windows_within(space, &(run[0]..run[0] + bytes.len() as u64), Window::may_have_drafts)
             {
                 let part = (window.range.start - run[0]) as usize..(window.range.end - run[0]) as usize;
                 self.platform.read_memory(self.process_of(space)?, &[window.range], &mut bytes[part])?;
@@ -128,7 +128,7 @@ impl Memory {
         }
         self.live.get_mut(object, start).expect("it was just added").filled = held;
         self.unmeasured += pages.len() as u64 * PAGE;
-        let windows = self.private_windows(space, &whole, Window::is_private);
+        let windows = self.windows_within(space, &whole, Window::is_private);
         windows.into_iter().try_for_each(|window| self.unmap(space, window.range))
     }
 }

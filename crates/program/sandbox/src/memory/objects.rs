@@ -64,7 +64,7 @@ impl Memory {
         let onto = to..to + length.ok_or(image::Error::BadRange)?;
         let is_mapped = |range: &Range<u64>| {
             self.windows.showing(object, range.clone()).next().is_some()
-                || !self.private_windows(SpaceId::owning(object), range, Window::is_private).is_empty()
+                || !self.windows_within(SpaceId::owning(object), range, Window::is_private).is_empty()
         };
         if is_mapped(&from) || is_mapped(&onto) {
             return Err(Error::lie("it moved pages that are mapped"));
@@ -108,7 +108,7 @@ impl Memory {
             let (space, range) = (SpaceId::owning(object), at..at + part.len() as u64);
             match place {
                 Place::Image => {
-                    let read_only = self.private_windows(space, &range, Window::is_private);
+                    let read_only = self.windows_within(space, &range, Window::is_private);
                     read_only.into_iter().try_for_each(|window| self.unmap(space, window.range))?;
                     self.image.write(object, at, &bytes[part])?;
                 }

@@ -7,7 +7,7 @@ use abi::{Protection, USER_TOP};
 use image::{GRANULE, OBJECT_LIMIT, PAGE};
 use kernel::{Backing, SpaceId};
 use platform::{Access, LentFile, Tracking};
-use runtime::protocol::PageIn;
+use runtime::protocol::{PageIn, Writes};
 use state::ObjectId;
 
 use super::live::{OVERLAYS, granule_start, position};
@@ -243,11 +243,17 @@ impl Memory {
 
     /// Threads may be running in the space. Drafts that have not been saved are lost.
     pub fn unmap(&mut self, space: SpaceId, range: Range<u64>) -> Result<(), Error> {
+        self.unmap_with(space, range, Writes::Kept)
+    }
+
+    /// As `unmap`, which is quicker if what was written to the space's own memory is of no more use.
+    pub fn unmap_with(&mut self, space: SpaceId, range: Range<u64>, own_writes: Writes) -> Result<(), Error> {
         let range = range.start..range.end.min(EVERYWHERE.end);
         if !range.start.is_multiple_of(PAGE) || !range.end.is_multiple_of(PAGE) {
             return Err(Error::lie("it unmapped part of a page"));
         }
         if !range.is_empty() && self.windows.overlapping(space, &range).next().is_some() {
+            self.suspect_ahead_of_logs(space, &range, own_writes)?;
             self.platform.unmap(self.process_of(space)?, range.clone())?;
             self.forget_windows(space, range)?;
         }

@@ -19,7 +19,7 @@ use super::windows::{Origin, Shows, Window};
 use crate::Error;
 
 const MANY_WINDOWS: usize = 48;
-const READ_ONLY: Access = Access { write: false, execute: false };
+pub(super) const READ_ONLY: Access = Access { write: false, execute: false };
 
 impl Memory {
     pub(super) fn page_in_private(&mut self, fault: &PageIn) -> Result<(), Error> {
@@ -84,7 +84,7 @@ impl Memory {
 
     /// Ships the drafts in a range that is about to be unmapped. Threads may be running, and can write there no more.
     pub fn save_drafts(&mut self, space: SpaceId, range: &Range<u64>) -> Result<(), Error> {
-        let windows = self.private_windows(space, range, Window::may_have_drafts);
+        let windows = self.windows_within(space, range, Window::may_have_drafts);
         if windows.is_empty() {
             return Ok(());
         }
@@ -100,7 +100,7 @@ impl Memory {
     /// Has a space's threads see zeros in a range, once the image does.
     pub(super) fn discard_drafts(&mut self, object: ObjectId, range: &Range<u64>) -> Result<(), Error> {
         let space = SpaceId::owning(object);
-        let windows = self.private_windows(space, range, Window::is_private);
+        let windows = self.windows_within(space, range, Window::is_private);
         // Programs free and reuse such pages all the time, and need not pay for a new window.
         let can_stay = |window: &Window| matches!(window.shows, Shows::Private { over_zeros: true, .. });
         if !windows.is_empty() && !(range.start | range.end).is_multiple_of(PAGE) {
@@ -117,7 +117,7 @@ impl Memory {
         let process = self.process_of(space)?;
         let pages = address - address % PAGE..(address + bytes.len() as u64).next_multiple_of(PAGE);
         if self.platform.tracking() == Tracking::Trapped {
-            for window in self.private_windows(space, &pages, Window::may_have_drafts) {
+            for window in self.windows_within(space, &pages, Window::may_have_drafts) {
                 self.platform.set_protected(process, window.range, false)?;
             }
         }
@@ -126,7 +126,7 @@ impl Memory {
     }
 
     /// The parts of some of a space's windows that lie in a range.
-    pub(super) fn private_windows(
+    pub(super) fn windows_within(
         &self,
         space: SpaceId,
         range: &Range<u64>,
@@ -157,7 +157,7 @@ impl Memory {
 }
 
 /// The ranges that windows cover without a gap.
-fn runs_of(windows: &[Window]) -> impl Iterator<Item = Range<u64>> {
+pub(super) fn runs_of(windows: &[Window]) -> impl Iterator<Item = Range<u64>> {
     let runs = windows.chunk_by(|window, next| window.range.end == next.range.start);
     runs.map(|run| run[0].range.start..run[run.len() - 1].range.end)
 }

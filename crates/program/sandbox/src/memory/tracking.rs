@@ -5,12 +5,14 @@ use std::ops::Range;
 use image::PAGE;
 use kernel::SpaceId;
 use platform::{CarrierId, Tracking, ticks_in_a_signal};
+use runtime::protocol::Writes;
 use state::ObjectId;
 
 use super::comparing::is_missed;
 use super::hot_pages::HotPages;
 use super::live::position;
-use super::windows::Window;
+use super::private::{READ_ONLY, runs_of};
+use super::windows::{Shows, Window};
 use super::{EVERYWHERE, Memory};
 use crate::Error;
 
@@ -106,6 +108,27 @@ impl Memory {
         if self.platform.tracking() == Tracking::Logged && self.platform.has_unlogged_faults(process)? {
             self.scan(process, ranges)?.into_iter().for_each(|page| self.suspect(id, page));
         }
+        Ok(())
+    }
+
+    /// For live pages that are about to be unmapped. The host may log a thread's fault on one only after the mapping
+    /// is gone, though another thread has meanwhile written that page without a fault. So only a scan finds them all.
+    pub(super) fn suspect_ahead_of_logs(
+        &mut self,
+        id: SpaceId,
+        range: &Range<u64>,
+        own_writes: Writes,
+    ) -> Result<(), Error> {
+        let process = self.process_of(id)?;
+        if self.platform.tracking() == Tracking::Trapped || self.platform.carriers_of(process).count() < 2 {
+            return Ok(());
+        }
+        let mut windows = self.windows_within(id, range, |window| window.is_writable && !window.is_private());
+        windows.retain(|window| {
+            own_writes == Writes::Kept || !matches!(window.shows, Shows::Shared(it, _) if it == id.object())
+        });
+        runs_of(&windows).try_for_each(|run| self.platform.set_access(process, &run, READ_ONLY))?;
+        self.scan(process, runs_of(&windows))?.into_iter().for_each(|page| self.suspect(id, page));
         Ok(())
     }
 
