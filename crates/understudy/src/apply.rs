@@ -150,7 +150,8 @@ fn read(file: &Path, blobs: &BlobStore) -> Result<Vec<Entry>> {
             _ => options.program_spec(&mut images, blobs).with_context(|| place.clone())?,
         };
         last_program = Some((options.program.clone(), program.clone()));
-        entries.push(Entry { place, spec: options.to_spec(program), options });
+        let spec = options.to_spec(program).with_context(|| place.clone())?;
+        entries.push(Entry { place, spec, options });
     }
     Ok(entries)
 }

@@ -1,6 +1,7 @@
 //! How one spec differs from another, in the words of the options.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -44,6 +45,7 @@ fn compare<T>(
 
 fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
     let (program, size) = (&spec.program, |bytes| Some(ByteSize(bytes).to_string()));
+    let (health, length) = (&spec.health, |it: Option<Duration>| it.map(|length| format!("{length:?}")));
     let destinations = Vec::from_iter(spec.connect_to.iter().map(ToString::to_string));
     let options = [
         ("command", Some(format!("{:?}", program.command))),
@@ -52,13 +54,19 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
         ("--cpus", spec.millicores.map(|millicores| (f64::from(millicores) / 1000.0).to_string())),
         ("--disk", size(program.disk_limit())),
         ("--durability", Some(spec.durability.to_string())),
-        ("--epoch", spec.epoch.map(|epoch| format!("{epoch:?}"))),
+        ("--epoch", length(spec.epoch)),
+        ("--health", health.check.as_ref().map(ToString::to_string)),
+        ("--health-interval", length(health.interval)),
+        ("--health-retries", health.retries.map(|count| count.to_string())),
+        ("--health-start-period", length(health.start_period)),
+        ("--health-timeout", length(health.timeout)),
         ("--hostname", program.identity.hostname.clone()),
         ("--image", program.image.as_ref().map(|image| image.id.clone())),
         ("--image's HOME", program.account().home),
         ("--mac-address", program.identity.mac_address.map(|address| address.to_string())),
         ("--memory", size(program.memory)),
         ("--no-patching", Some(program.forbids_patches.to_string())),
+        ("--on-unhealthy", Some(spec.on_unhealthy.to_string())),
         ("--pid-file", program.pid_file.clone()),
         ("--refresh-system", program.tree.map(|tree| format!("{:.12}", tree.to_string()))),
         ("--replicas", Some((spec.replicas as usize).to_string())),
@@ -77,6 +85,7 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
         .filter_map(|(name, value)| Some((name.to_owned(), value?)))
         .chain(variables)
         .chain(sysctls)
+        .chain(spec.labels.0.iter().map(|(key, value)| (format!("--label {key}"), value.clone())))
         .collect()
 }
 

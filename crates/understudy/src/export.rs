@@ -124,7 +124,7 @@ pub fn import(
         .map_err(Into::into)
         .and_then(|it| bundle::open(it, &blobs))
         .with_context(refusal)?;
-    policies.apply_to(&mut contents.0.spec);
+    policies.apply_to(&mut contents.0.spec)?;
     let reserve = policies.reserve.unwrap_or(0);
     let status = with_cluster(home, async |cluster| {
         settle_import(cluster, &mut contents.0, refresh_system, &blobs).await.with_context(refusal)?;

@@ -26,7 +26,7 @@ pub struct Arguments {
 pub struct Grace {
     /// How long a program has between SIGTERM and SIGKILL; a bare number is in seconds [default: 10s, or as
     /// long as a stop that is under way has]
-    #[arg(long, short = 't', alias = "time", alias = "timeout", value_name = "DURATION", value_parser = parse_grace)]
+    #[arg(long, short = 't', alias = "time", alias = "timeout", value_name = "DURATION", value_parser = parse_duration)]
     pub grace: Option<Duration>,
 }
 
@@ -50,10 +50,11 @@ pub fn main(home: &Home, change: Change, Arguments { names, grace }: Arguments) 
     })
 }
 
-fn parse_grace(text: &str) -> Result<Duration, &'static str> {
-    let grace = text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text));
-    grace
+/// A bare number is in seconds.
+pub fn parse_duration(text: &str) -> Result<Duration, &'static str> {
+    let length = text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text));
+    length
         .ok()
-        .filter(|grace| grace.as_secs() <= 24 * 3600)
+        .filter(|length| length.as_secs() <= 24 * 3600)
         .ok_or("give a duration of up to a day, such as 30s")
 }

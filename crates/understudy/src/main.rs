@@ -18,6 +18,7 @@ mod fleet_file;
 mod forget;
 mod gateway;
 mod gateways;
+mod health_options;
 mod images;
 mod init;
 mod issue;

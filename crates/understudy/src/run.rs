@@ -10,6 +10,7 @@ use control::size::parse_size;
 use image::BlobStore;
 use wire::{Durability, ProgramSpec, RestartPolicy, ServiceName, ServiceSpec};
 
+use crate::health_options::HealthArguments;
 use crate::images::Images;
 use crate::operator::{cell, with_cluster};
 use crate::program::{ProgramOptions, scratch_blobs};
@@ -58,6 +59,7 @@ pub struct ServiceOptions {
 
 /// The options that `update` can change while the program runs.
 #[derive(clap::Args)]
+#[group(args = ["restart", "connect_to", "replicas", "reserve", "label"])]
 pub struct Policies {
     /// What to do when the program ends by itself: never, on-failure or always [default: never]
     // Brings back a program that has ended, with no operator; how soon was not measured. Off because the new
@@ -82,15 +84,22 @@ pub struct Policies {
     // no entry on it.
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub reserve: Option<u64>,
+    /// Give it a label, by which -l picks it out; repeatable. KEY= takes one away
+    #[arg(long, value_name = "KEY=VALUE", value_parser = model::Labels::parse_pair)]
+    label: Vec<(String, String)>,
+    #[command(flatten)]
+    health: HealthArguments,
 }
 
 impl Policies {
-    pub fn apply_to(&self, spec: &mut ServiceSpec) {
+    pub fn apply_to(&self, spec: &mut ServiceSpec) -> Result<()> {
         spec.restart = self.restart.unwrap_or(spec.restart);
         spec.replicas = self.replicas.unwrap_or(spec.replicas);
         if !self.connect_to.is_empty() {
             spec.connect_to.clone_from(&self.connect_to);
         }
+        self.health.apply_to(spec);
+        spec.labels.set(&self.label).map_err(anyhow::Error::msg)
     }
 }
 
@@ -100,12 +109,12 @@ impl ServiceOptions {
         image::listing::stow(self.program.clone().into_spec(images, blobs)?, blobs)
     }
 
-    pub fn to_spec(&self, program: ProgramSpec) -> ServiceSpec {
+    pub fn to_spec(&self, program: ProgramSpec) -> Result<ServiceSpec> {
         let mut spec =
             ServiceSpec { program, epoch: self.epoch, durability: self.durability, ..ServiceSpec::default() };
-        self.policies.apply_to(&mut spec);
+        self.policies.apply_to(&mut spec)?;
         spec.millicores = self.program.millicores;
-        spec
+        Ok(spec)
     }
 
     pub fn to_launch<'a>(&self, spec: &'a ServiceSpec) -> Launch<'a> {
@@ -116,7 +125,7 @@ impl ServiceOptions {
 pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()> {
     let listeners = publish.iter().map(Ports::listen).collect::<Result<Vec<_>>>()?;
     let (blobs, _folder) = scratch_blobs()?;
-    let spec = service.to_spec(service.program_spec(&mut Images::default(), &blobs)?);
+    let spec = service.to_spec(service.program_spec(&mut Images::default(), &blobs)?)?;
     let launch = service.to_launch(&spec);
     let status = with_cluster(home, async |cluster| {
         let mut outcome = None;

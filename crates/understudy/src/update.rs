@@ -32,7 +32,7 @@ Examples:
 pub struct Arguments {
     name: ServiceName,
     /// Go back to the options that it had before the last update
-    #[arg(long, conflicts_with_all = ["unset", "refresh_system", "Policies", "ProgramOptions"])]
+    #[arg(long, conflicts_with_all = ["unset", "refresh_system", "Policies", "HealthArguments", "ProgramOptions"])]
     undo: bool,
     /// Give it the system files that its primary's machine has now, with their patches
     #[arg(long)]
@@ -99,7 +99,7 @@ pub fn main(
         program.apply_to(&mut spec.program, image, &blobs)?;
         spec.program.env.retain(|pair| unset.iter().all(|key| pair.split('=').next() != Some(key)));
         spec.program = listing::stow(spec.program, &blobs)?;
-        policies.apply_to(&mut spec);
+        policies.apply_to(&mut spec)?;
         if refresh_system {
             ensure!(
                 !spec.program.whole_base,

@@ -58,6 +58,8 @@ pub struct ServiceStatus {
     pub differences: BTreeMap<NodeId, u64>,
     /// The version that its state may be saved in.
     pub state_version: StateVersion,
+    #[serde(default)]
+    pub labels: model::Labels,
 }
 
 fn yes() -> bool {
@@ -188,6 +190,7 @@ impl ServiceStatus {
         }
         Self {
             reachable,
+            labels: service.labels.clone(),
             name: service.name,
             address: service.address,
             state,

@@ -6,7 +6,9 @@
 mod assignment;
 pub mod bounds;
 mod destination;
+mod health;
 mod identity;
+mod labels;
 mod names;
 mod overrides;
 pub mod path_text;
@@ -20,7 +22,9 @@ mod trust;
 
 pub use assignment::{Assignment, GatewayAddress, Intent, NodeAddress, Placement};
 pub use destination::Destination;
+pub use health::{Check, Condition, HealthOptions, Schedule};
 pub use identity::{MacAddress, MachineIdentity, Sysctl};
+pub use labels::Labels;
 pub use names::{BadName, GatewayId, Label, NodeId, RealmName, ServiceId, ServiceName, Term};
 pub use overrides::{Override, Overrides};
 pub use replicas::Replicas;
@@ -30,8 +34,8 @@ pub use report::{
 };
 pub use signature::Signature;
 pub use spec::{
-    Account, CopiedContent, CopiedFile, Durability, ImageDefaults, ProgramSpec, RestartPolicy, ServiceSpec,
-    User,
+    Account, CopiedContent, CopiedFile, Durability, ImageDefaults, OnUnhealthy, Origins, ProgramSpec,
+    RestartPolicy, ServiceSpec, User,
 };
 pub use standing::{Fence, RecordState, Recovery, Standing};
 pub use timings::Timings;

@@ -25,9 +25,28 @@ pub struct ServiceSpec {
     /// For the update that brought the program's files.
     #[serde(default, skip_serializing_if = "crate::Overrides::is_empty")]
     pub overrides: crate::Overrides,
+    #[serde(default, skip_serializing_if = "crate::HealthOptions::is_unset")]
+    pub health: crate::HealthOptions,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub on_unhealthy: OnUnhealthy,
+    #[serde(default, skip_serializing_if = "crate::Labels::is_empty")]
+    pub labels: crate::Labels,
+}
+
+/// A field that is left out of JSON leaves the digests of older specs as they were.
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 impl ServiceSpec {
+    /// The operator's options, and with no check among them, the image's too.
+    pub fn health_in_force(&self) -> crate::HealthOptions {
+        match &self.program.image {
+            Some(image) if self.health.check.is_none() => self.health.clone().or(&image.health),
+            _ => self.health.clone(),
+        }
+    }
+
     /// Whether a running program can go from one to the other with no restart. Anything else is a limit.
     pub fn same_program(&self, other: &Self) -> bool {
         let (one, other) = (&self.program, &other.program);
@@ -88,6 +107,17 @@ pub struct ProgramSpec {
     pub pid_file: Option<String>,
     #[serde(default, skip_serializing_if = "crate::MachineIdentity::is_usual")]
     pub identity: crate::MachineIdentity,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub origins: Origins,
+}
+
+/// Where a program's files came from, on its operator's machine. Only `understudy spec` has a use for it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Origins {
+    pub image: Option<String>,
+    /// Each is `HOST_PATH:GUEST_PATH`.
+    pub copies: Vec<String>,
+    pub keeps_owners: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -106,6 +136,8 @@ pub struct ImageDefaults {
     pub volumes: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stop_signal: Option<u8>,
+    #[serde(default, skip_serializing_if = "crate::HealthOptions::is_unset")]
+    pub health: crate::HealthOptions,
 }
 
 impl ImageDefaults {
@@ -279,6 +311,15 @@ choices! {
         /// On two machines' disks.
         #[default]
         Disk = "disk",
+    }
+}
+
+choices! {
+    /// What happens when the program is found unhealthy.
+    pub enum OnUnhealthy {
+        #[default]
+        Report = "report",
+        Restart = "restart",
     }
 }
 

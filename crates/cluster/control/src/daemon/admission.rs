@@ -89,6 +89,7 @@ fn place(
             spec,
             reserve,
             connect_to: contents.connect_to.clone(),
+            labels: contents.labels.clone(),
             cpu,
             asked_cpu: contents.program.cpu_features.clone(),
             started: false,

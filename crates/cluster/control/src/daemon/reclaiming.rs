@@ -166,6 +166,7 @@ fn later_of(
         (service.history.previous_spec, service.history.last_change) = (None, 0);
         service.history.note_limits(&spec);
         service.connect_to.clone_from(&spec.connect_to);
+        service.labels.clone_from(&spec.labels);
         changes.put_spec(&service.spec, &spec).map_err(Failure::refused)?;
     }
     if service.placement.generation <= held.placement.generation {

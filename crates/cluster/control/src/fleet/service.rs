@@ -24,6 +24,9 @@ pub struct Service {
     /// As in its spec, which gateways may not read.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub connect_to: Vec<wire::Destination>,
+    /// As in its spec, so that services can be picked out without those.
+    #[serde(default, skip_serializing_if = "model::Labels::is_empty")]
+    pub labels: model::Labels,
     /// All that the program is shown, wherever it runs.
     pub cpu: CpuFeatures,
     /// As in its spec. Nodes hold that with `cpu` in their place, and need them to check its digest.

@@ -153,6 +153,7 @@ pub fn remembered(assignment: Assignment) -> Option<Service> {
         spec: Default::default(),
         reserve: 0,
         connect_to: assignment.spec.connect_to,
+        labels: assignment.spec.labels,
         cpu: Default::default(),
         asked_cpu: None,
         started: placement.generation > 1,

@@ -97,6 +97,7 @@ impl World {
                     spec: SpecDigest::default(),
                     reserve,
                     connect_to: Vec::new(),
+                    labels: Default::default(),
                     cpu,
                     asked_cpu: None,
                     started: false,

@@ -1,6 +1,7 @@
 //! `--image`: an OCI image as the whole base.
 
 mod choice;
+mod health_check;
 mod layer;
 mod layout;
 mod source;
@@ -14,6 +15,7 @@ use model::{CopiedFile, ImageDefaults, ProgramSpec};
 use serde::Deserialize;
 
 pub use self::choice::Platform;
+use self::health_check::HealthCheck;
 use self::layer::Layers;
 use self::source::Source;
 use super::find_user;
@@ -79,6 +81,7 @@ struct Defaults {
     user: Option<String>,
     volumes: Option<BTreeMap<String, serde::de::IgnoredAny>>,
     stop_signal: Option<String>,
+    healthcheck: Option<HealthCheck>,
 }
 
 /// An image whose files are in a blob store.
@@ -103,7 +106,7 @@ impl OciImage {
         let hard_links = layers.hard_links();
         let bare =
             ProgramSpec { copies: layers.manifest.into_files(), whole_base: true, ..ProgramSpec::default() };
-        let Defaults { entrypoint, cmd, env, working_dir, user, volumes, stop_signal } =
+        let Defaults { entrypoint, cmd, env, working_dir, user, volumes, stop_signal, healthcheck } =
             image.configuration.config.unwrap_or_default();
         let [working_dir, user, stop_signal] =
             [working_dir, user, stop_signal].map(|it| it.filter(|it| !it.is_empty()));
@@ -120,6 +123,7 @@ impl OciImage {
             account,
             volumes: volumes.into_iter().flat_map(BTreeMap::into_keys).collect(),
             stop_signal: stop_signal.map(signal).transpose()?.map(|signal| signal.number() as u8),
+            health: healthcheck.map(HealthCheck::into_options).unwrap_or_default(),
         };
         Ok(Self { defaults, files: bare.copies, hard_links })
     }

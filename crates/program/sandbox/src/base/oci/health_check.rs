@@ -1,0 +1,60 @@
+//! An image's `HEALTHCHECK`.
+
+use std::time::Duration;
+
+use model::{Check, HealthOptions};
+use serde::Deserialize;
+
+/// Docker's interval and timeout, which an image that names none was made for.
+const USUAL: Duration = Duration::from_secs(30);
+
+/// Times are in nanoseconds. Zero stands for Docker's default.
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub(super) struct HealthCheck {
+    test: Option<Vec<String>>,
+    interval: Option<i64>,
+    timeout: Option<i64>,
+    start_period: Option<i64>,
+    retries: Option<i64>,
+}
+
+impl HealthCheck {
+    pub fn into_options(self) -> HealthOptions {
+        let check = match self.test.as_deref() {
+            Some([form, words @ ..]) if form == "CMD" && !words.is_empty() => Check::Command(words.to_vec()),
+            Some([form, line, ..]) if form == "CMD-SHELL" => Check::Shell(line.clone()),
+            _ => return HealthOptions::default(),
+        };
+        let given = |number: Option<i64>| u64::try_from(number?).ok().filter(|number| *number > 0);
+        let [interval, timeout, start_period] =
+            [self.interval, self.timeout, self.start_period].map(|it| given(it).map(Duration::from_nanos));
+        let interval = interval.unwrap_or(USUAL);
+        HealthOptions {
+            check: Some(check),
+            interval: Some(interval),
+            timeout: timeout.or(Some(USUAL)),
+            retries: given(self.retries).and_then(|count| count.try_into().ok()),
+            // Docker makes its first check only after an interval.
+            start_period: Some(start_period.unwrap_or_default() + interval),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_an_image_leaves_open_is_as_docker_has_it() {
+        let read = |json| serde_json::from_str::<HealthCheck>(json).unwrap().into_options();
+        let shell = read(r#"{"Test": ["CMD-SHELL", "a || b"], "Interval": 1000000000, "Timeout": 0}"#);
+        assert_eq!(shell.check, Some(Check::Shell("a || b".into())));
+        let model::Schedule { interval, timeout, retries, start_period } = shell.schedule();
+        assert_eq!((interval.as_secs(), timeout.as_secs(), retries, start_period.as_secs()), (1, 30, 3, 1));
+        assert_eq!(read(r#"{"Test": ["CMD", "a"]}"#).check, Some(Check::Command(vec!["a".into()])));
+        assert!(
+            [r#"{"Test": ["NONE"]}"#, r#"{"Test": null}"#, "{}"].map(read).iter().all(|it| it.is_unset())
+        );
+    }
+}
