@@ -2,8 +2,23 @@
 
 - **Showed.** A program that swapped fs and gs, copied one to the other, or put gs aside while it used another segment, then read the wrong memory.
 - **Found by** an independent check by a model.
-- **Cause.** [Segments are emulated](i386.md), and the register held the same stand-in for each. So a selector that was read back did not say which segment it was.
-- **Fix.** There are three stand-ins, which differ in their privilege bits, for a thread's first three segments.
-- **Open.** Loading a stand-in does not fault, and clears the base. The kernel sets it again at its next entry, or when an access near address 0 faults.
-  An access at a larger offset may find mapped memory first. Real segments from the host would end it, and have not been tried.
-- **Tests.** `segments_of_both_tables_*` in `tests/syscalls/i386`. The sandbox's `open_bugs::a_selector_that_is_read_*` is expected to fail.
+- **Cause.** Segments were emulated: the register held a flat stand-in, and the kernel set its base. Loading that stand-in again does not fault, and clears the base.
+- **A first fix** used three stand-ins, and set the base again when an access near address 0 faulted. An offset over 64 KiB could still find mapped memory first, and so could a copy of the selector in ds or es.
+- **Fix.** The host has the real segments. Before a carrier runs a thread, it calls `set_thread_area` for each of the three entries that differs from the last thread's.
+  ds, es and ss are saved like fs and gs, and limits and rights now hold. A segment of `modify_ldt` is copied to a free entry of the thread when that first loads it.
+- **Cost.** The call exists only behind `int 0x80`, and takes 4.7 µs in a virtual machine on an AMD EPYC, as any call by that instruction does there. Its descriptor must lie below 4 GiB, so each 32-bit process has a page for that.
+  Both filters allow the call. They can't see the descriptor, but Linux refuses all but present 32-bit data.
+
+| Other ways, none of them built | Why not |
+|---|---|
+| A stand-in with limit 0, so that any use after a reload faults | `wrfsbase` changes only the base, so every use before a reload would fault too. |
+| A selector whose descriptor is removed once it is loaded | Linux loads the selector again at each switch of threads. |
+| A null selector, with each access emulated | Each use of a thread-local variable would be a signal. |
+| An entry of the host's local table for each thread | A change of thread would cost nothing. But a global selector must mean each thread's own segment, and this one would mean the reader's in all of them. |
+| A local table that is filled before the filters close | Bases are not known then, and `execve` empties the table. |
+
+- **Open.** A selector of `modify_ldt` that is read from fs or gs names the reader's copy. In another thread it faults, or names what that thread has in the same entry.
+  Three entries can't give a name to each of a process's segments, and refusing a fourth would refuse LinuxThreads. Only the host's local table would end it.
+  For that the replica's jail would have to allow `modify_ldt` with any descriptor, code and 16-bit stacks too, which have been behind escalations of privilege in Linux. We know of no program that does this, so the wall stays.
+- **Not tried** on an Intel processor. Nothing depends on what the two makers' processors do differently, which is the base after a null selector.
+- **Tests.** `tests/syscalls/i386/segments.c`. The sandbox's `open_bugs::a_local_selector_that_is_read_*` is expected to fail.

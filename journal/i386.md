@@ -10,8 +10,7 @@ So a blocked call is saved, restored and made again with no new record, and each
 **The way in.** Each process has a vDSO page, saved with its memory, which makes a far jump to 64-bit code. A much-used `int 0x80` is patched to go there. The kernel's address is in r14 and the carrier's in r15.
 A first probe kept these behind fs, which some programs use themselves. A thread that is stopped in the gate goes on at an `int 0x80`, so no image depends on the gate's code.
 
-**Segments are emulated.** Loading fs or gs faults, and the kernel sets the base and loads a stand-in. With the host's `set_thread_area` and `modify_ldt`, the filter would have had to allow two more calls,
-each change of thread on a carrier would have cost one, and selectors could differ after a restore. The price is [an open bug](bug-reloaded-selector.md).
+**Segments are the host's.** A carrier installs its thread's three entries of the global table. At first they were emulated, to spare a host call at each change of thread, and [that gave wrong results](bug-reloaded-selector.md).
 
 **Hosts.** Linux can be booted without 32-bit calls. So they are a feature, `ia32`, which placement treats like one of the processor's.
 

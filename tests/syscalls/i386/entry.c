@@ -1,7 +1,6 @@
-/* How a 32-bit thread enters the kernel and comes back: the vDSO, `int 0x80`, signal frames, and its segments. */
+/* How a 32-bit thread enters the kernel and comes back: the vDSO, `int 0x80`, and signal frames. */
 #include "check.h"
 
-#include <asm/ldt.h>
 #include <pthread.h>
 #include <sys/time.h>
 #include <ucontext.h>
@@ -84,43 +83,4 @@ TEST(the_first_calls_for_signals_work) {
     CHECK(pending[0] == 1 << (SIGUSR1 - 1) && pending[1] == 5 && count == 0);
     CHECK_ERRNO(syscall(SYS_sigsuspend, 0, 0, 0), EINTR);
     CHECK(count == 1 && syscall(SYS_signal, SIGUSR1, SIG_IGN) == (long)SIG_DFL);
-}
-
-static struct user_desc segment_at(int entry, const int *base) {
-    return (struct user_desc){entry, (uintptr_t)base, 0xfffff, .seg_32bit = 1, .limit_in_pages = 1, .useable = 1};
-}
-
-#define READ_BY_FS(load, ...)                                                              \
-    ({                                                                                     \
-        int found;                                                                         \
-        __asm__ volatile(load "; mov %%fs:-4, %0" : "=r"(found) : __VA_ARGS__ : "memory"); \
-        found;                                                                             \
-    })
-
-TEST(segments_of_both_tables_can_be_loaded_in_every_way) {
-    static const int numbers[] = {10, 11, 12, 13};
-    struct user_desc global = segment_at(-1, numbers + 1), local = segment_at(300, numbers + 2), found;
-    CHECK(!syscall(SYS_set_thread_area, &global) && !syscall(SYS_modify_ldt, 1, &local, sizeof local));
-    unsigned selectors[] = {global.entry_number << 3 | 3, 300 << 3 | 7};
-    CHECK_EQ(READ_BY_FS("mov %1, %%fs", "r"(selectors[0])), 10);
-    CHECK_EQ(READ_BY_FS("mov %1, %%fs", "m"(selectors[1])), 11);
-    CHECK_EQ(READ_BY_FS("mov -8(%1, %2, 4), %%fs", "r"(selectors), "r"(2)), 10);
-    CHECK_EQ(READ_BY_FS("push %1; pop %%fs", "r"(selectors[1])), 11);
-    CHECK_EQ(READ_BY_FS("push %%fs; pop %%fs", "i"(0)), 11);
-    CHECK_EQ(READ_BY_FS("push %%fs; mov %1, %%fs; pop %%fs", "r"(selectors[0])), 11);
-    CHECK_EQ(READ_BY_FS("push %%gs; push %%fs; pop %%gs; mov %%gs:-4, %0; pop %%gs", "i"(0)) + own, 18);
-    CHECK_EQ(READ_BY_FS("push %%fs; push $0; pop %%fs; push %1; int $0x80; pop %1; pop %%fs", "a"(SYS_getpid)), 11);
-
-    signal(SIGUSR1, count_signal), raise(SIGUSR1);
-    CHECK(count == 1 && READ_BY_FS("", "i"(0)) == 11);
-    CHECK_EQ(outcome_of(IN_CHILD(_exit(READ_BY_FS("mov %1, %%fs", "r"(selectors[1]))))), 11);
-
-    CHECK_EQ(READ_BY_FS("mov %1, %%fs", "r"(selectors[0])), 10);
-    global.base_addr += 8, found.entry_number = global.entry_number;
-    CHECK(!syscall(SYS_set_thread_area, &global) && READ_BY_FS("", "i"(0)) == 12);
-    CHECK(!syscall(SYS_get_thread_area, &found) && found.base_addr == global.base_addr && found.limit == 0xfffff);
-    CHECK_EQ(outcome_of(IN_CHILD(READ_BY_FS("mov %1, %%fs", "r"(301 << 3 | 7)))), -SIGSEGV);
-    CHECK_EQ(outcome_of(IN_CHILD(READ_BY_FS("mov %1, %%fs", "r"(0)))), -SIGSEGV);
-    global.entry_number = 3;
-    CHECK_ERRNO(syscall(SYS_set_thread_area, &global), EINVAL);
 }

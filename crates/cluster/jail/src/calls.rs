@@ -25,6 +25,10 @@ const NAMESPACES: i32 = libc::CLONE_NEWNS
     | libc::CLONE_NEWPID
     | libc::CLONE_NEWNET;
 
+/// The only 32-bit call, `set_thread_area`, which gives the calling thread a segment. Linux takes nothing but plain
+/// 32-bit data there. `modify_ldt` would also take code and 16-bit stacks, which a filter can't tell from that.
+pub(crate) const CALL_OF_I386: u32 = 243;
+
 #[rustfmt::skip]
 pub(crate) const CALLS: &[(Rule, &[Sysno])] = &[
     // Waiting, and descriptors. The filter tries these first.

@@ -8,9 +8,10 @@ use std::io::{self, Write};
 use libc::{SECCOMP_RET_ALLOW, SECCOMP_RET_ERRNO, SECCOMP_RET_TRAP, sock_filter};
 use syscalls::Sysno;
 
-use crate::calls::{CALLS, Rule};
+use crate::calls::{CALL_OF_I386, CALLS, Rule};
 
 const ARCH_X86_64: u32 = 0xc000_003e;
+const ARCH_I386: u32 = 0x4000_0003;
 // Offsets in `struct seccomp_data`.
 const NUMBER: u32 = 0;
 const ARCH: u32 = 4;
@@ -48,7 +49,10 @@ extern "C" fn report_violation(_: libc::c_int, signal: *const libc::siginfo_t, _
 
 fn compile() -> Vec<sock_filter> {
     let (allow, forbid) = (decide(SECCOMP_RET_ALLOW), decide(SECCOMP_RET_TRAP));
-    let mut program = vec![load(ARCH), jump(libc::BPF_JEQ, ARCH_X86_64, 1, 0), forbid, load(NUMBER)];
+    let of_i386 = [load(NUMBER), jump(libc::BPF_JEQ, CALL_OF_I386, 0, 1), allow, forbid];
+    let mut program = vec![load(ARCH), jump(libc::BPF_JEQ, ARCH_I386, 0, of_i386.len())];
+    program.extend(of_i386);
+    program.extend([jump(libc::BPF_JEQ, ARCH_X86_64, 1, 0), forbid, load(NUMBER)]);
     for (rule, calls) in CALLS {
         let argument = |position: u32| load(ARGUMENTS + 8 * position);
         let verdict = match *rule {

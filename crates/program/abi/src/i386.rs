@@ -2,84 +2,86 @@
 //!
 //! Its vDSO is a page of its own memory, and is saved with it. So none of these numbers may change.
 
-use crate::GuestAddr;
+use std::ops::Range;
 
-/// Where its addresses end, and its vDSO is. The rest is empty, so that thread-local data without a base faults.
+use crate::{GuestAddr, PAGE_SIZE};
+
+/// Where its addresses end, and its vDSO is.
 pub const TOP: GuestAddr = GuestAddr(0xff00_0000);
+/// A page through which the host is told of segments. The call for that takes only a 32-bit address.
+pub const DESCRIPTOR_PAGE: GuestAddr = GuestAddr(TOP.0 + PAGE_SIZE);
 /// `__kernel_vsyscall`, for `AT_SYSINFO`. It is a far jump to the [`GATE`].
 pub const CALL: u64 = TOP.0 + 0x400;
 /// An `int 0x80` that makes the same call by a trap. Either way returns behind it.
 pub const CALL_BY_TRAP: u64 = CALL + 7;
 /// The 64-bit code that leads to the kernel.
-pub const GATE: std::ops::Range<u64> = CALL + 0x10..CALL + 0x20;
+pub const GATE: Range<u64> = CALL + 0x10..CALL + 0x20;
 /// Where handlers without a restorer return: without `SA_SIGINFO`, and with it.
 pub const OLD_SIGNAL_RETURN: u64 = CALL + 0x30;
 pub const SIGNAL_RETURN: u64 = CALL + 0x40;
 
 pub const CODE_SEGMENT: u16 = 0x23;
 pub const DATA_SEGMENT: u16 = 0x2b;
-/// What the processor has in fs or gs while the program has put a segment of its own making there. The host knows
-/// no such segments, so these are the data segment at its other privilege levels, and are then given a base.
-pub const STAND_INS: [u16; 3] = [0x28, 0x29, 0x2a];
+/// The entries of the global table that each thread has to itself.
+pub const THREADS_ENTRIES: Range<u32> = 12..15;
 
 crate::user_struct! {
-    /// A 32-bit thread's fs and gs, and what each of its [`STAND_INS`] stands for. A 64-bit thread has zeros.
-    ///
-    /// Programs can read a stand-in and load it again, so it keeps its meaning until a fourth segment needs it.
+    /// A 32-bit thread's segment registers. A 64-bit thread has zeros.
     #[derive(PartialEq, Eq, serde::Serialize, serde::Deserialize)]
     pub struct Segments {
-        /// Seven bits each for the processor's fs and gs, a bit that is set, and from bit 16 on the three selectors.
+        /// A byte for each of the [selectors](Self::selectors), and one for cs.
         bits: u64,
     }
 }
 
 impl Segments {
     /// Those of a new 32-bit program.
-    pub const INITIAL: Self = Self { bits: 1 << 14 };
+    pub const INITIAL: Self = Self::of([DATA_SEGMENT, DATA_SEGMENT, 0, 0, DATA_SEGMENT]);
+    pub const OFFSET_OF_SS: usize = 4;
 
-    /// What the processor has in fs and gs.
+    /// Each must be of the global table, which has 16 entries.
     #[inline]
-    pub fn on_host(self) -> [u16; 2] {
-        [0, 7].map(|place| (self.bits >> place & 0x7f) as u16)
+    pub const fn of([ds, es, fs, gs, ss]: [u16; 5]) -> Self {
+        let bytes = [ds as u8, es as u8, fs as u8, gs as u8, ss as u8, CODE_SEGMENT as u8, 0, 0];
+        Self { bits: u64::from_le_bytes(bytes) }
     }
 
-    /// The host's table has 16 entries.
+    /// ds, es, fs, gs and ss.
     #[inline]
-    pub fn with_on_host(self, [fs, gs]: [u16; 2]) -> Self {
-        Self { bits: self.bits & !0x3fff | u64::from(fs & 0x7f | (gs & 0x7f) << 7) }
-    }
-
-    /// As the program knows them.
-    pub fn fs_and_gs(self) -> [u16; 2] {
-        self.on_host().map(|selector| self.meaning(selector))
-    }
-
-    /// Any selector but a stand-in that is in use means itself.
-    pub fn meaning(self, selector: u16) -> u16 {
-        let index = STAND_INS.iter().position(|&stand_in| stand_in == selector);
-        index.map(|index| self.stood_for()[index]).filter(|&meant| meant != 0).unwrap_or(selector)
-    }
-
-    /// Loads fs and gs.
-    pub fn with(self, fs_and_gs: [u16; 2]) -> Self {
-        let mut stood_for = self.stood_for();
-        let on_host = fs_and_gs.map(|selector| {
-            let reluctance = |&index: &usize| {
-                (stood_for[index] != selector, stood_for[index] != 0, fs_and_gs.contains(&stood_for[index]))
-            };
-            let index = (0..STAND_INS.len()).min_by_key(reluctance).filter(|_| !is_flat(selector));
-            index.inspect(|&index| stood_for[index] = selector).map_or(selector, |index| STAND_INS[index])
-        });
-        let selectors = stood_for.iter().rfold(0, |bits, &selector| (bits | u64::from(selector)) << 16);
-        Self { bits: Self::INITIAL.bits | selectors }.with_on_host(on_host)
-    }
-
-    fn stood_for(self) -> [u16; 3] {
-        [16, 32, 48].map(|place| (self.bits >> place) as u16)
+    pub fn selectors(self) -> [u16; 5] {
+        std::array::from_fn(|index| self.bits.to_le_bytes()[index].into())
     }
 }
 
-/// Whether a selector is null, or names one of the host's segments, which all start at zero.
-pub fn is_flat(selector: u16) -> bool {
-    matches!(selector & !3, 0 | 0x20 | 0x28 | 0x30)
+crate::user_struct! {
+    /// `struct user_desc`.
+    #[derive(PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+    pub struct SegmentDescriptor {
+        pub entry: u32,
+        pub base: u32,
+        pub limit: u32,
+        pub flags: u32,
+    }
 }
+
+crate::on_i386! { SegmentDescriptor; }
+
+impl SegmentDescriptor {
+    pub const HAS_32_BITS: u32 = 1;
+    pub const IS_CODE: u32 = 1 << 2;
+    pub const IS_READ_ONLY: u32 = 1 << 3;
+    pub const IS_ABSENT: u32 = 1 << 5;
+    pub const ALL_FLAGS: u32 = (1 << 7) - 1;
+    pub const OF_UNUSED_ENTRY: u32 = Self::IS_READ_ONLY | Self::IS_ABSENT;
+
+    pub fn clears(&self) -> bool {
+        self.base == 0 && self.limit == 0 && matches!(self.flags & Self::ALL_FLAGS, 0 | Self::OF_UNUSED_ENTRY)
+    }
+
+    pub fn is_plain_data(&self) -> bool {
+        self.flags & (Self::HAS_32_BITS | Self::IS_CODE | Self::IS_ABSENT) == Self::HAS_32_BITS
+    }
+}
+
+/// What a thread has in its [entries](THREADS_ENTRIES). An unused one is all zeros.
+pub type ThreadsSegments = [SegmentDescriptor; 3];

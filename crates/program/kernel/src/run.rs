@@ -202,9 +202,7 @@ impl Kernel {
     /// Reports that a thread stopped with these registers. Before the
     /// kernel is saved, every thread that has run since its last trap must be reported.
     pub fn trap(&mut self, host: &mut dyn Host, tid: Tid, registers: &Registers, trap: Trap) -> Next {
-        if std::mem::replace(&mut self.tasks.registers[tid], *registers).segments != registers.segments {
-            self.set_selectors(tid, registers.segments.fs_and_gs());
-        }
+        self.tasks.registers[tid] = *registers;
         let mut cx = Call::new(self, host, tid);
         let next = match trap {
             Trap::Call if cx.kernel.awaits_replacement(tid) => {

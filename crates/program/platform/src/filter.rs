@@ -1,16 +1,17 @@
 //! The seccomp filter of every host process.
 //!
-//! A call is trapped, and so goes to our kernel, unless it comes from one of eight instructions. Three
-//! of those only ask the supervisor. The other five may each make one call that reaches nothing
+//! A call is trapped, and so goes to our kernel, unless it comes from one of nine instructions. Three
+//! of those only ask the supervisor. The other six may each make one call that reaches nothing
 //! outside the sandbox, so it does no harm that the program can jump to them.
 
 use libc::{SECCOMP_RET_ALLOW, SECCOMP_RET_TRAP, SECCOMP_RET_USER_NOTIF};
 use zerocopy::{Immutable, IntoBytes};
 
 use crate::layout::STUB;
-use crate::stub::LABELS;
+use crate::stub::{LABELS, SET_THREAD_AREA};
 
 pub(crate) const ARCH_X86_64: u32 = 0xc000_003e;
+const ARCH_I386: u32 = 0x4000_0003;
 
 // Offsets in `struct seccomp_data`.
 const NUMBER: u32 = 0;
@@ -52,19 +53,26 @@ pub(crate) fn program(base: u64) -> Vec<Instruction> {
         (&[from(LABELS.exited), call(libc::SYS_exit_group)], SECCOMP_RET_ALLOW),
     ];
 
-    let mut program = Vec::new();
-    for (field, value) in [(ARCH, ARCH_X86_64), (ADDRESS_HIGH, (STUB >> 32) as u32)] {
-        program.extend([load(field), compare(value, 1, 0), decide(SECCOMP_RET_TRAP)]);
-    }
+    // The filter can't see the descriptor. Linux takes none but for plain 32-bit data, and only for the calling thread.
+    let set_segment = [(ARCH, ARCH_I386), from(LABELS.segment_set), call(SET_THREAD_AREA)];
+
+    let require = |field, value| [load(field), compare(value, 1, 0), decide(SECCOMP_RET_TRAP)];
+    let mut program = Vec::from(require(ADDRESS_HIGH, (STUB >> 32) as u32));
+    add_rule(&mut program, &set_segment, SECCOMP_RET_ALLOW);
+    program.extend(require(ARCH, ARCH_X86_64));
     for (conditions, verdict) in rules {
-        for (index, &(field, value)) in conditions.iter().enumerate() {
-            let rest_of_rule = 2 * (conditions.len() - index) - 1;
-            program.extend([load(field), compare(value, 0, rest_of_rule as u8)]);
-        }
-        program.push(decide(verdict));
+        add_rule(&mut program, conditions, verdict);
     }
     program.push(decide(SECCOMP_RET_TRAP));
     program
+}
+
+fn add_rule(program: &mut Vec<Instruction>, conditions: &[(u32, u32)], verdict: u32) {
+    for (index, &(field, value)) in conditions.iter().enumerate() {
+        let rest_of_rule = 2 * (conditions.len() - index) - 1;
+        program.extend([load(field), compare(value, 0, rest_of_rule as u8)]);
+    }
+    program.push(decide(verdict));
 }
 
 fn load(field: u32) -> Instruction {

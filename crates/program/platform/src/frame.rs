@@ -80,6 +80,11 @@ impl Fault {
     pub const INVALID_INSTRUCTION: Fault =
         Fault { signal: libc::SIGILL, code: libc::SI_KERNEL, address: 0, exception: 6, error_code: 0 };
 
+    /// What a store raises where nothing is mapped.
+    pub fn of_write_at(address: u64) -> Self {
+        Fault { signal: libc::SIGSEGV, code: 1, address, exception: 14, error_code: 6 }
+    }
+
     pub fn is_page_fault(&self) -> bool {
         self.exception == 14
     }

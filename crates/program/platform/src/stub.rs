@@ -4,10 +4,13 @@ use crate::layout;
 
 /// The number of the call with which a thread waits for the supervisor. It is never made, but a jail must allow it.
 pub(crate) const WAIT: i64 = libc::SYS_gettid;
+/// Among the calls of i386.
+pub(crate) const SET_THREAD_AREA: i64 = 243;
 
 std::arch::global_asm!(
     include_str!("stub.s"),
     WAIT = const WAIT,
+    SET_THREAD_AREA = const SET_THREAD_AREA,
     STUB = const layout::STUB,
     VDSO = const layout::VDSO,
     BOOT_SCRIPT = const layout::BOOT_SCRIPT,
@@ -34,6 +37,7 @@ pub struct Labels {
     pub ask: u64,
     pub futex: u64,
     pub cpu_time: u64,
+    pub set_segment: u64,
     pub(crate) signal_return: u64,
     pub exit: u64,
     pub(crate) control: u64,
@@ -48,6 +52,7 @@ pub struct Labels {
     pub(crate) asked: u64,
     pub(crate) futex_called: u64,
     pub(crate) cpu_time_read: u64,
+    pub(crate) segment_set: u64,
     pub(crate) returned: u64,
     pub(crate) control_waits: u64,
     pub(crate) control_calls: u64,

@@ -9,7 +9,7 @@
 .globl understudy_stub
 understudy_stub:
 
-// The kernel's four ways to the host. Each is a function.
+// The kernel's five ways to the host. Each is a function.
 .Lask:
     mov     eax, {WAIT}
     syscall
@@ -29,6 +29,18 @@ understudy_stub:
     mov     eax, {SYS_CLOCK_GETTIME}
     syscall
 .Lcpu_time_read:
+    ret
+
+// The host offers this only as a 32-bit call. It loads fs anew if that names the entry, and the base is the kernel's.
+.Lset_segment:
+    push    rbx
+    rdfsbase rsi
+    mov     ebx, edi
+    mov     eax, {SET_THREAD_AREA}
+    int     0x80
+.Lsegment_set:
+    wrfsbase rsi
+    pop     rbx
     ret
 
 .Lreturn:
@@ -270,6 +282,7 @@ understudy_stub_labels:
     .quad   {STUB} + (.Lask - understudy_stub)
     .quad   {STUB} + (.Lfutex - understudy_stub)
     .quad   {STUB} + (.Lcpu_time - understudy_stub)
+    .quad   {STUB} + (.Lset_segment - understudy_stub)
     .quad   {STUB} + (.Lreturn - understudy_stub)
     .quad   {STUB} + (.Lorphaned - understudy_stub)
     .quad   {STUB} + (.Lcontrol - understudy_stub)
@@ -281,6 +294,7 @@ understudy_stub_labels:
     .quad   {STUB} + (.Lasked - understudy_stub)
     .quad   {STUB} + (.Lfutex_called - understudy_stub)
     .quad   {STUB} + (.Lcpu_time_read - understudy_stub)
+    .quad   {STUB} + (.Lsegment_set - understudy_stub)
     .quad   {STUB} + (.Lreturned - understudy_stub)
     .quad   {STUB} + (.Lcontrol_waits - understudy_stub)
     .quad   {STUB} + (.Lcontrol_calls - understudy_stub)

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use abi::Registers;
+use abi::i386::ThreadsSegments;
 use platform::layout::{BELOW_BASE, CARRIER_SIZE, CARRIERS, MAX_CPUS, MAX_PROCESSES};
 use platform::{CODE_SEGMENT, CarrierId, STACK_SEGMENT, Stop, XsaveArea, executable_base};
 use state::Moment;
@@ -47,6 +48,8 @@ pub(crate) struct Carrier {
     pub gs_base_on_host: Cell<u64>,
     /// Where a 32-bit thread goes on, as a far jump takes it.
     pub far_pointer: Cell<u64>,
+    /// Those of the last 32-bit thread.
+    pub segments_on_host: Cell<ThreadsSegments>,
     /// How many page-ins there had been when the thread was let go.
     pub page_ins_before: Cell<u64>,
     stop: Cell<MaybeUninit<Stop>>,

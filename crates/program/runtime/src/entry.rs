@@ -37,6 +37,7 @@ std::arch::global_asm!(
     GS_BASE_ON_HOST = const offset_of!(Carrier, gs_base_on_host),
     FAR_POINTER = const offset_of!(Carrier, far_pointer),
     CODE_SEGMENT_OF_I386 = const abi::i386::CODE_SEGMENT,
+    OFFSET_OF_SS = const abi::i386::Segments::OFFSET_OF_SS,
     ABOVE_STACK = const ABOVE_STACK,
     STACK_SLOT = const STACK_SLOT,
     PLACE_OF_KEY_RIGHTS = const platform::layout::PLACE_OF_KEY_RIGHTS,
@@ -105,9 +106,8 @@ extern "C" fn on_signal(carrier: &Carrier, information: &Information, context: &
     }
     // SAFETY: the platform has checked that these instructions exist.
     unsafe { asm!("rdfsbase {}", "rdgsbase {}", out(reg) registers.fs_base, out(reg) registers.gs_base) };
-    let departed = carrier.registers.get();
-    if departed.is_i386() {
-        stop = i386::note_signal(&departed, &mut registers, stop, context.is_in_64_bit_code());
+    if carrier.registers.get().is_i386() {
+        stop = i386::note_signal(&mut registers, stop, context.is_in_64_bit_code());
     } else if registers.gs_base == carrier.gs_base() {
         registers.gs_base = 0;
     }

@@ -132,8 +132,8 @@ understudy_label understudy_call_entry
     mov     qword ptr [rbx + .Lgs_base], 0
     call    {enter_by_call}
 
-.macro understudy_return_as_from_interrupt code_segment
-    push    {STACK_SEGMENT}
+.macro understudy_return_as_from_interrupt code_segment, stack_segment
+    push    \stack_segment
     push    qword ptr [rbx + .Lrsp]
     push    qword ptr [rbx + .Lrflags]
     push    \code_segment
@@ -185,9 +185,12 @@ understudy_label understudy_leave
     mov     rsp, [rbx + .Lrsp]
     mov     rbx, [rbx + .Lrbx]
     jmp     rcx
-2:  understudy_return_as_from_interrupt {CODE_SEGMENT}
+2:  understudy_return_as_from_interrupt {CODE_SEGMENT}, {STACK_SEGMENT}
 5:  lea     r14, [rip + understudy_i386_entry]
     mov     r15, rbx
+    movzx   r13d, byte ptr [rbx + .Lsegments_of_thread + {OFFSET_OF_SS}]
+    cmp     r13d, {STACK_SEGMENT}
+    jne     6f
     test    dword ptr [rbx + .Lrflags], {UNUSUAL_FLAGS}
     jnz     6f
     push    qword ptr [rbx + .Lrflags]
@@ -196,7 +199,7 @@ understudy_label understudy_leave
     mov     rbx, [rbx + .Lrbx]
     .byte   0x41, 0xff, 0xaf        // a far jump through [r15 + FAR_POINTER], which has an address of 32 bits
     .long   {FAR_POINTER}
-6:  understudy_return_as_from_interrupt {CODE_SEGMENT_OF_I386}
+6:  understudy_return_as_from_interrupt {CODE_SEGMENT_OF_I386}, r13
 
 understudy_label understudy_turn_back
     understudy_open_heap

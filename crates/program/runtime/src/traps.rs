@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use abi::i386::DESCRIPTOR_PAGE;
 use abi::{GuestAddr, Protection, Registers, Signal};
 use kernel::{Host as _, Next, SpaceId, Tid, Trap};
 use platform::{Fault, LABELS, Stop};
@@ -89,14 +90,18 @@ impl World {
                 .into_iter()
                 .filter(|base| !is_canonical(**base))
                 .for_each(|base| *base = 0);
-            let fault = trap_for(&Fault::GENERAL_PROTECTION);
-            if self.kernel.trap(&mut self.host, tid, &registers, fault) == Next::Leave {
-                self.end_turn(Next::Leave);
-            }
+            self.trap_before_running(tid, &registers, trap_for(&Fault::GENERAL_PROTECTION));
             return false;
         }
         registers.rflags = registers.rflags & PROGRAMS_FLAGS | PLAIN_FLAGS;
         if registers.is_i386() {
+            let space = self.kernel.space_of(tid);
+            if !self.host.install_segments(space, carrier, self.kernel.segments_of(tid)) {
+                self.host.take_missed();
+                let trap = self.serve_fault(space, &Fault::of_write_at(DESCRIPTOR_PAGE.0), &mut registers);
+                self.trap_before_running(tid, &registers, trap);
+                return false;
+            }
             crate::i386::prepare(carrier, &mut registers);
         } else {
             let uses_patches = registers.gs_base == 0 && self.host.has_patches();
@@ -107,6 +112,12 @@ impl World {
         carrier.registers.set(registers);
         carrier.floats.set(self.host.floats_to_run(tid));
         true
+    }
+
+    fn trap_before_running(&mut self, tid: Tid, registers: &Registers, trap: Trap) {
+        if self.kernel.trap(&mut self.host, tid, registers, trap) == Next::Leave {
+            self.end_turn(Next::Leave);
+        }
     }
 
     /// Deals with the faults that are our own doing. Gives the others for the kernel.

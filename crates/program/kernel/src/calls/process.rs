@@ -102,7 +102,8 @@ fn start(cx: &mut Call, arguments: CloneArguments) -> Outcome {
     require(!cx.kernel.pending_signals(cx.tid).contains(Signal::SIGKILL), Errno::EINTR)?;
     let signal = i32::try_from(arguments.exit_signal).map_err(|_| Errno::EINVAL)?;
     let sets_segment = cx.dialect.is_i386() && arguments.flags & u64::from(CLONE_SETTLS) != 0;
-    let segment = || cx.read_thread_segment(GuestAddr(arguments.thread_pointer))?.for_thread();
+    let segment =
+        || cx.read(GuestAddr(arguments.thread_pointer).cast()).and_then(|it| cx.check_thread_segment(it));
     let how = Spawn {
         segment: sets_segment.then(segment).transpose()?,
         flags: arguments.flags,

@@ -80,12 +80,10 @@ fn in_order_of_ptrace(registers: &Registers) -> Vec<u64> {
     const WIDE_CODE: u64 = 0x33;
     let &Registers { rdi, rsi, rbp, rbx, rdx, rax, rcx, rsp, rip, rflags, .. } = registers;
     let &Registers { r8, r9, r10, r11, r12, r13, r14, r15, fs_base, gs_base, segments, .. } = registers;
-    let ([fs, gs], [code, data]) =
-        (segments.fs_and_gs().map(u64::from), [i386::CODE_SEGMENT, i386::DATA_SEGMENT].map(u64::from));
+    let [ds, es, fs, gs, ss] = segments.selectors().map(u64::from);
+    let [code, data] = [i386::CODE_SEGMENT, i386::DATA_SEGMENT].map(u64::from);
     if registers.is_i386() {
-        return vec![
-            rbx, rcx, rdx, rsi, rdi, rbp, rax, data, data, fs, gs, NO_CALL, rip, code, rflags, rsp, data,
-        ];
+        return vec![rbx, rcx, rdx, rsi, rdi, rbp, rax, ds, es, fs, gs, NO_CALL, rip, code, rflags, rsp, ss];
     }
     let general = [r15, r14, r13, r12, rbp, rbx, r11, r10, r9, r8, rax, rcx, rdx, rsi, rdi];
     [&general[..], &[NO_CALL, rip, WIDE_CODE, rflags, rsp, data, fs_base, gs_base], &[0; 4]].concat()

@@ -114,6 +114,8 @@ fn map_vdso_of_i386(cx: &mut Call) -> Result<(), Errno> {
         return Err(Errno::ENOEXEC);
     };
     cx.map(Area::anonymous(i386::TOP..i386::TOP + PAGE_SIZE, Protection::READ | Protection::EXECUTE))?;
+    let descriptors = i386::DESCRIPTOR_PAGE..i386::DESCRIPTOR_PAGE + PAGE_SIZE;
+    cx.map(Area::anonymous(descriptors, Protection::READ | Protection::WRITE))?;
     cx.host.write_object(cx.space.object(), i386::TOP.0, &code).map_err(|_| Errno::ENOMEM)
 }
 

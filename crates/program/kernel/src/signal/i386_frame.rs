@@ -75,13 +75,13 @@ impl Call<'_> {
         let at = it.check_room(GuestAddr((float_state - size as u64).0 & !15) - 4)?;
 
         let Registers { rdi, rsi, rbp, rsp, rbx, rdx, rcx, rax, rip, rflags, segments, .. } = it.registers;
-        let ([fs, gs], data) = (segments.fs_and_gs().map(u32::from), i386::DATA_SEGMENT.into());
+        let [ds, es, fs, gs, ss] = self.kernel.programs_selectors(self.tid, segments).map(u32::from);
         let [fault_address, trap_number, error] = it.fault.map(|word| word as u32);
         let mask = [it.mask.bits as u32, (it.mask.bits >> 32) as u32];
         let context = Context {
             gs,
             fs,
-            es_and_ds: [data; 2],
+            es_and_ds: [es, ds],
             general: [rdi, rsi, rbp, rsp, rbx, rdx, rcx, rax].map(|register| register as u32),
             trap_number,
             error,
@@ -89,7 +89,7 @@ impl Call<'_> {
             cs: i386::CODE_SEGMENT.into(),
             eflags: rflags as u32,
             esp_again: rsp as u32,
-            ss: data,
+            ss,
             float_state: float_state.0 as u32,
             lower_mask: mask[0],
             fault_address,
@@ -115,7 +115,9 @@ impl Call<'_> {
         }
         // For handlers that take their arguments in registers.
         let [rax, rdx, rcx] = arguments.map(u64::from);
-        Ok(Registers { rsp: at.0, rax, rdx, rcx, ..it.registers })
+        let ([_, _, fs, gs, _], flat) = (segments.selectors(), i386::DATA_SEGMENT);
+        let segments = i386::Segments::of([flat, flat, fs, gs, flat]);
+        Ok(Registers { rsp: at.0, rax, rdx, rcx, segments, ..it.registers })
     }
 
     pub(super) fn pop_i386_frame(&mut self) -> Result<(), Errno> {
@@ -139,7 +141,8 @@ impl Call<'_> {
         let [rdi, rsi, rbp, rsp, rbx, rdx, rcx, rax] = context.general.map(u64::from);
         let (rip, rflags, registers) = (context.eip.into(), context.eflags.into(), self.registers_mut());
         *registers = Registers { rdi, rsi, rbp, rsp, rbx, rdx, rcx, rax, rip, rflags, ..*registers };
-        self.kernel.set_selectors(self.tid, [context.fs as u16, context.gs as u16]);
+        let Context { es_and_ds: [es, ds], fs, gs, ss, .. } = context;
+        self.kernel.restore_selectors(self.tid, [ds, es, fs, gs, ss].map(|selector| selector as u16));
         self.go_back_to(floats, SigSet { bits: u64::from(lower) | u64::from(upper) << 32 }, stack);
         Ok(())
     }

@@ -27,7 +27,6 @@ pub(crate) use self::credentials::{Credentials, Ids};
 pub(crate) use self::futex::{ANY_WAITER, OWNER_DIED, OWNER_MASK, WAITERS};
 pub(crate) use self::limits::{Limit, Limits};
 pub(crate) use self::personality::Personality;
-pub(crate) use self::segments::SegmentDescriptor;
 pub(crate) use self::spawn::Spawn;
 pub(crate) use self::usage::{Size, Traffic};
 use crate::call::Call;

@@ -1,12 +1,11 @@
 //! The segments by which 32-bit threads find their own data.
 //!
-//! The host is told of none of them. So loading one into fs or gs faults, and the kernel carries that out: it notes
-//! the selector and its base in the thread's registers. A segment's limit and rights are kept, and not enforced.
+//! The host has those of a thread's three entries in the global table for as long as the thread runs. It has no local
+//! table, so loading a selector of that faults. The kernel then copies the segment to one of the thread's free entries,
+//! and loads that **stand-in**. The thread can read it and load it again, so it never gets another meaning.
 
-use std::ops::Range;
-
-use abi::{Errno, GuestAddr, Registers, i386};
-use serde::{Deserialize, Serialize};
+use abi::i386::{self, SegmentDescriptor, Segments, THREADS_ENTRIES, ThreadsSegments};
+use abi::{Errno, GuestAddr, Registers};
 use state::Table;
 
 use super::Tid;
@@ -14,70 +13,52 @@ use crate::Kernel;
 use crate::call::{Call, require};
 use crate::memory::SpaceId;
 
-/// The entries of the global table that each thread has to itself.
-const THREADS_ENTRIES: Range<u32> = 12..15;
 const LOCAL_ENTRIES: u32 = 8192;
 /// In a selector, it names the local table.
 const IS_LOCAL: u16 = 4;
-
-// A descriptor's flags.
-const HAS_32_BITS: u32 = 1;
-const IS_CODE: u32 = 1 << 2;
-const IS_READ_ONLY: u32 = 1 << 3;
-const IS_ABSENT: u32 = 1 << 5;
-const ALL_FLAGS: u32 = (1 << 7) - 1;
-const OF_UNUSED_ENTRY: u32 = IS_READ_ONLY | IS_ABSENT;
-
-abi::user_struct! {
-    /// `struct user_desc`.
-    #[derive(Serialize, Deserialize)]
-    pub(crate) struct SegmentDescriptor {
-        pub entry: u32,
-        base: u32,
-        limit: u32,
-        flags: u32,
-    }
-}
-
-abi::on_i386! { SegmentDescriptor; }
+const USERS_PRIVILEGE: u16 = 3;
+/// A stand-in's descriptor names its entry of the local table, plus this.
+const STANDS_IN: u32 = 1 << 16;
+const TOO_MANY: &str = "more than three segments in one thread";
 
 state::saved! {
     #[derive(Default)]
     pub(crate) struct SegmentTables {
         of_threads: Table<(Tid, i32), SegmentDescriptor, 94>,
-        /// The bases of the segments in each space's local table.
-        local: Table<(SpaceId, u16), u32, 95>,
-    }
-}
-
-impl SegmentDescriptor {
-    fn clears(&self) -> bool {
-        self.base == 0 && self.limit == 0 && matches!(self.flags & ALL_FLAGS, 0 | OF_UNUSED_ENTRY)
-    }
-
-    fn is_plain_data(&self) -> bool {
-        self.flags & (HAS_32_BITS | IS_CODE | IS_ABSENT) == HAS_32_BITS
-    }
-
-    /// Checks that a thread may have it.
-    pub fn for_thread(self) -> Result<Self, Errno> {
-        require(
-            THREADS_ENTRIES.contains(&self.entry) && (self.clears() || self.is_plain_data()),
-            Errno::EINVAL,
-        )?;
-        Ok(Self { flags: self.flags & ALL_FLAGS, ..self })
+        local: Table<(SpaceId, u16), SegmentDescriptor, 95>,
     }
 }
 
 impl SegmentTables {
-    pub fn free_entry(&self, tid: Tid) -> Result<u32, Errno> {
-        let is_free = |&entry: &u32| !self.of_threads.contains_key(&(tid, entry as i32));
-        THREADS_ENTRIES.into_iter().find(is_free).ok_or(Errno::ESRCH)
+    /// The entries that a thread uses, stand-ins too.
+    fn in_use(&self, tid: Tid) -> impl Iterator<Item = (u32, SegmentDescriptor)> {
+        self.of_threads.range((tid, 0)..=(tid, i32::MAX)).map(|(&(_, entry), &it)| (entry as u32, it))
     }
 
+    fn free_entries(&self, tid: Tid) -> impl DoubleEndedIterator<Item = u32> {
+        THREADS_ENTRIES.filter(move |&entry| !self.of_threads.contains_key(&(tid, entry as i32)))
+    }
+
+    pub fn free_entry(&self, tid: Tid) -> Result<u32, Errno> {
+        self.free_entries(tid).next().ok_or(Errno::ESRCH)
+    }
+
+    /// The entry of the local table for which one of a thread's stands in.
+    fn stood_for(&self, tid: Tid, entry: u32) -> Option<u32> {
+        self.of_threads.get(&(tid, entry as i32))?.entry.checked_sub(STANDS_IN)
+    }
+
+    /// As the program has set it.
     pub fn of_thread(&self, tid: Tid, entry: u32) -> Result<SegmentDescriptor, Errno> {
-        let unused = SegmentDescriptor { entry, flags: OF_UNUSED_ENTRY, ..SegmentDescriptor::default() };
-        self.of_threads.get(&(tid, entry as i32)).copied().unwrap_or(unused).for_thread()
+        require(THREADS_ENTRIES.contains(&entry), Errno::EINVAL)?;
+        let unused =
+            SegmentDescriptor { entry, flags: SegmentDescriptor::OF_UNUSED_ENTRY, ..Default::default() };
+        Ok(self
+            .of_threads
+            .get(&(tid, entry as i32))
+            .copied()
+            .filter(|it| it.entry == entry)
+            .unwrap_or(unused))
     }
 
     pub fn all_of_thread(&self, tid: Tid) -> Vec<SegmentDescriptor> {
@@ -85,18 +66,33 @@ impl SegmentTables {
     }
 
     /// Gives a new thread its parent's segments, and its space too, if that is new.
-    pub(super) fn inherit(&mut self, (parent, old): (Tid, SpaceId), (child, new): (Tid, SpaceId)) {
-        for entry in THREADS_ENTRIES {
-            if let Some(&descriptor) = self.of_threads.get(&(parent, entry as i32)) {
+    ///
+    /// In the same space it gets only the stand-ins that are `loaded`: with LinuxThreads, each generation adds one.
+    pub(super) fn inherit(
+        &mut self,
+        (parent, old): (Tid, SpaceId),
+        (child, new): (Tid, SpaceId),
+        loaded: Segments,
+    ) {
+        for (entry, descriptor) in Vec::from_iter(self.in_use(parent)) {
+            let is_loaded = loaded.selectors().iter().any(|&selector| u32::from(selector >> 3) == entry);
+            if descriptor.entry == entry || is_loaded || old != new {
                 self.of_threads.insert((child, entry as i32), descriptor);
             }
         }
         if old != new {
-            let local = self.local.range((old, 0)..=(old, u16::MAX));
-            for (entry, base) in Vec::from_iter(local.map(|(&(_, entry), &base)| (entry, base))) {
-                self.local.insert((new, entry), base);
+            for descriptor in Vec::from_iter(self.local.range((old, 0)..=(old, u16::MAX)).map(|(_, &it)| it))
+            {
+                self.local.insert((new, descriptor.entry as u16), descriptor);
             }
         }
+    }
+
+    /// Brings a stand-in up to date. One whose segment is gone can't be loaded, and keeps its entry.
+    fn copy_to_stand_in(&mut self, (space, local): (SpaceId, u16), (tid, entry): (Tid, u32)) {
+        let descriptor = self.local.get(&(space, local)).copied().unwrap_or_default();
+        let stand_in = SegmentDescriptor { entry: STANDS_IN + u32::from(local), ..descriptor };
+        self.of_threads.insert((tid, entry as i32), stand_in);
     }
 
     pub(super) fn forget_thread(&mut self, tid: Tid) {
@@ -109,91 +105,125 @@ impl SegmentTables {
 }
 
 impl Kernel {
-    /// The descriptor has been [checked](SegmentDescriptor::for_thread).
+    /// What the host must have while a 32-bit thread runs. A selector that names none of it is then null.
+    pub fn segments_of(&self, tid: Tid) -> ThreadsSegments {
+        let mut all = ThreadsSegments::default();
+        for (entry, descriptor) in self.tasks.segments.in_use(tid).filter(|(_, it)| it.is_plain_data()) {
+            all[(entry - THREADS_ENTRIES.start) as usize] = SegmentDescriptor { entry, ..descriptor };
+        }
+        all
+    }
+
+    /// The descriptor has been [checked](Call::check_thread_segment).
     pub(crate) fn set_thread_segment(&mut self, tid: Tid, descriptor: SegmentDescriptor) {
         let (table, key) = (&mut self.tasks.segments.of_threads, (tid, descriptor.entry as i32));
         match descriptor.clears() {
             true => table.remove(&key),
             false => table.insert(key, descriptor),
         };
-        self.set_selectors(tid, self.tasks.registers[tid].segments.fs_and_gs());
     }
 
-    /// Loads a thread's fs and gs. A selector that names nothing becomes null.
-    pub(crate) fn set_selectors(&mut self, tid: Tid, fs_and_gs: [u16; 2]) {
-        let fs_and_gs = fs_and_gs.map(|selector| self.registers(tid).segments.meaning(selector));
-        let [fs, gs] =
-            fs_and_gs.map(|selector| self.base_of(tid, selector).map_or((0, 0), |base| (selector, base)));
-        let registers = &mut self.tasks.registers[tid];
-        registers.segments = registers.segments.with([fs.0, gs.0]);
-        (registers.fs_base, registers.gs_base) = (fs.1.into(), gs.1.into());
+    /// A thread's [selectors](Segments::selectors) as its program knows them.
+    pub(crate) fn programs_selectors(&self, tid: Tid, segments: Segments) -> [u16; 5] {
+        segments.selectors().map(|selector| {
+            let local = self.tasks.segments.stood_for(tid, (selector >> 3).into());
+            local.map_or(selector, |entry| (entry as u16) << 3 | IS_LOCAL | selector & USERS_PRIVILEGE)
+        })
     }
 
-    fn base_of(&self, tid: Tid, selector: u16) -> Option<u32> {
-        let (tables, entry) = (&self.tasks.segments, selector >> 3);
-        match selector & IS_LOCAL {
-            _ if i386::is_flat(selector) => Some(0),
-            0 => tables.of_threads.get(&(tid, entry.into())).map(|descriptor| descriptor.base),
-            _ => tables.local.get(&(self.space_of(tid), entry)).copied(),
+    /// Loads what a signal's frame has. As on Linux, a selector that names nothing becomes null.
+    pub(crate) fn restore_selectors(&mut self, tid: Tid, selectors: [u16; 5]) {
+        let selectors = selectors.map(|selector| match selector {
+            0..=USERS_PRIVILEGE => selector,
+            _ => self.hosts_selector(tid, selector | USERS_PRIVILEGE).unwrap_or(0),
+        });
+        self.tasks.registers[tid].segments = Segments::of(selectors);
+    }
+
+    /// The selector itself, or its stand-in, which is made if need be.
+    fn hosts_selector(&mut self, tid: Tid, selector: u16) -> Option<u16> {
+        if selector & IS_LOCAL == 0 {
+            return (u32::from(selector >> 3) < THREADS_ENTRIES.end).then_some(selector);
         }
+        let local = (self.space_of(tid), selector >> 3);
+        let tables = &mut self.tasks.segments;
+        tables.local.get(&local)?;
+        let old =
+            THREADS_ENTRIES.into_iter().find(|&entry| tables.stood_for(tid, entry) == Some(local.1.into()));
+        let Some(entry) = old.or_else(|| tables.free_entries(tid).next_back()) else {
+            self.tasks.note_unsupported(TOO_MANY.into());
+            return None;
+        };
+        tables.copy_to_stand_in(local, (tid, entry));
+        Some((entry as u16) << 3 | selector & USERS_PRIVILEGE)
     }
 }
 
 impl Call<'_> {
-    /// C libraries read the entry's number from gs, and so name that of the stand-ins.
-    pub fn read_thread_segment(&mut self, from: GuestAddr) -> Result<SegmentDescriptor, Errno> {
-        let mut descriptor: SegmentDescriptor = self.read(from.cast())?;
-        if descriptor.entry == u32::from(i386::STAND_INS[0] >> 3) {
-            let [fs, gs] = self.kernel.registers(self.tid).segments.fs_and_gs();
-            descriptor.entry = u32::from(if i386::is_flat(gs) { fs } else { gs }) >> 3;
+    /// Checks that the thread, or a child of it, may have this.
+    pub fn check_thread_segment(&mut self, it: SegmentDescriptor) -> Result<SegmentDescriptor, Errno> {
+        require(THREADS_ENTRIES.contains(&it.entry) && (it.clears() || it.is_plain_data()), Errno::EINVAL)?;
+        if self.kernel.tasks.segments.stood_for(self.tid, it.entry).is_some() {
+            self.kernel.tasks.note_unsupported(TOO_MANY.into());
+            return Err(Errno::EINVAL);
         }
-        Ok(descriptor)
+        Ok(SegmentDescriptor { flags: it.flags & SegmentDescriptor::ALL_FLAGS, ..it })
     }
 
-    /// Threads that have the entry loaded already, other than the caller, keep its old base.
     pub fn set_local_segment(&mut self, descriptor: SegmentDescriptor) -> Result<(), Errno> {
-        require(descriptor.entry < LOCAL_ENTRIES, Errno::EINVAL)?;
-        let key = (self.space, descriptor.entry as u16);
-        if descriptor.base == 0 && descriptor.limit == 0 || descriptor.flags & IS_ABSENT != 0 {
+        let SegmentDescriptor { entry, base, limit, flags } = descriptor;
+        require(entry < LOCAL_ENTRIES, Errno::EINVAL)?;
+        let key = (self.space, entry as u16);
+        if base == 0 && limit == 0 || flags & SegmentDescriptor::IS_ABSENT != 0 {
             self.kernel.tasks.segments.local.remove(&key);
         } else if descriptor.is_plain_data() {
             self.require_memory(Errno::ENOMEM)?;
-            self.kernel.tasks.segments.local.insert(key, descriptor.base);
+            let flags = flags & SegmentDescriptor::ALL_FLAGS;
+            self.kernel.tasks.segments.local.insert(key, SegmentDescriptor { flags, ..descriptor });
         } else {
             self.kernel.tasks.note_unsupported("modify_ldt for code or 16-bit data".into());
             return Err(Errno::EINVAL);
         }
-        self.kernel.set_selectors(self.tid, self.kernel.registers(self.tid).segments.fs_and_gs());
+        let stand_ins = (self.kernel.tasks.segments.of_threads.iter()).filter(|&(&(tid, _), it)| {
+            it.entry == STANDS_IN + entry && self.kernel.space_of(tid) == self.space
+        });
+        for (tid, entry) in Vec::from_iter(stand_ins.map(|(&key, _)| key)) {
+            self.kernel.tasks.segments.copy_to_stand_in(key, (tid, entry as u32));
+            // It must not load the old segment once this call has returned.
+            self.host.halt_thread(tid);
+        }
         Ok(())
     }
 
-    /// Carries out the instruction at which a 32-bit thread has faulted, if that loads one of its segments.
+    /// Carries out the instruction at which a 32-bit thread has faulted, if that loads a local segment into fs or gs.
     pub fn load_segment(&mut self) -> Option<()> {
         const OPERAND_SIZE: u8 = 0x66;
         let registers = Some(*self.kernel.registers(self.tid)).filter(Registers::is_i386)?;
+        let [ds, es, fs, gs, ss] = registers.segments.selectors();
+        let is_flat = [ds, ss] == [i386::DATA_SEGMENT; 2];
         let (mut next, mut popped) = (registers.rip as u32, 0);
         let first: u8 = self.fetch(&mut next)?;
         let opcode = if first == OPERAND_SIZE { self.fetch(&mut next)? } else { first };
         let (place, selector): (u8, u16) = match (opcode, self.fetch(&mut next)?) {
             // mov fs, operand; mov gs, operand
             (0x8e, form @ 0xe0..0xf0_u8) => (form, numbered(&registers, form) as u16),
-            (0x8e, form) if form & 0x30 == 0x20 => {
+            (0x8e, form) if form & 0x30 == 0x20 && is_flat => {
                 let mut address = self.operand_address(&registers, form, &mut next)?;
                 (form, self.fetch(&mut address)?)
             }
             // pop fs; pop gs
-            (0x0f, which @ (0xa1 | 0xa9)) => {
+            (0x0f, which @ (0xa1 | 0xa9)) if is_flat => {
                 popped = if first == OPERAND_SIZE { 2 } else { 4 };
                 (which, self.fetch(&mut (registers.rsp as u32))?)
             }
             _ => return None,
         };
-        self.kernel.base_of(self.tid, selector)?;
-        let mut selectors = registers.segments.fs_and_gs();
-        selectors[usize::from(place >> 3 & 1)] = selector;
-        let rsp = (registers.rsp as u32).wrapping_add(popped).into();
-        *self.registers_mut() = Registers { rip: next.into(), rsp, ..registers };
-        self.kernel.set_selectors(self.tid, selectors);
+        let stand_in =
+            self.kernel.hosts_selector(self.tid, Some(selector).filter(|it| it & IS_LOCAL != 0)?)?;
+        let [fs, gs] = if place >> 3 & 1 == 0 { [stand_in, gs] } else { [fs, stand_in] };
+        let (rsp, segments) =
+            ((registers.rsp as u32).wrapping_add(popped).into(), Segments::of([ds, es, fs, gs, ss]));
+        *self.registers_mut() = Registers { rip: next.into(), rsp, segments, ..registers };
         Some(())
     }
 

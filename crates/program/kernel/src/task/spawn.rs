@@ -27,7 +27,7 @@ pub(crate) struct Spawn {
     pub stack_pointer: GuestAddr,
     pub thread_pointer: u64,
     /// What a 32-bit thread gets in place of that.
-    pub segment: Option<super::SegmentDescriptor>,
+    pub segment: Option<abi::i386::SegmentDescriptor>,
     pub child_tid: GuestAddr,
 }
 
@@ -144,7 +144,11 @@ impl Call<'_> {
             registers.rsp = how.stack_pointer.0;
         }
         if registers.is_i386() {
-            self.kernel.tasks.segments.inherit((self.tid, self.space), (tid, thread.space));
+            self.kernel.tasks.segments.inherit(
+                (self.tid, self.space),
+                (tid, thread.space),
+                registers.segments,
+            );
         } else if how.has(CLONE_SETTLS) {
             registers.fs_base = how.thread_pointer;
         }

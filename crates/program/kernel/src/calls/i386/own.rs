@@ -1,5 +1,6 @@
 //! The calls of i386 that x86-64 lacks, or that give their results in another way.
 
+use abi::i386::SegmentDescriptor;
 use abi::{Errno, GuestAddr, SigAction, SigSet, UserPtr};
 use linux_raw_sys::general::{PRIO_PROCESS, SA_NODEFER, SA_RESETHAND};
 use syscalls::x86::Sysno as Narrow;
@@ -9,7 +10,6 @@ use crate::calls::{Entry, descriptor, entry, scheduling, segment, signal};
 use crate::file::{Body, Fd};
 use crate::fs::{long_position, short_position};
 use crate::system_v::IpcId;
-use crate::task::SegmentDescriptor;
 
 pub(super) static SHMAT: Entry = entry!(shmat = attach);
 
@@ -90,17 +90,18 @@ fn arch_prctl(_: &mut Call) -> Outcome {
 }
 
 fn set_thread_area(cx: &mut Call, at: UserPtr<SegmentDescriptor>) -> Outcome {
-    let mut descriptor = cx.read_thread_segment(at.addr)?;
+    let mut descriptor = cx.read(at)?;
     if descriptor.entry == u32::MAX {
         descriptor.entry = cx.kernel.tasks.segments.free_entry(cx.tid)?;
         cx.write(at.addr.cast(), &descriptor.entry)?;
     }
-    cx.kernel.set_thread_segment(cx.tid, descriptor.for_thread()?);
+    let descriptor = cx.check_thread_segment(descriptor)?;
+    cx.kernel.set_thread_segment(cx.tid, descriptor);
     Ok(0)
 }
 
 fn get_thread_area(cx: &mut Call, at: UserPtr<SegmentDescriptor>) -> Outcome {
-    let entry = cx.read_thread_segment(at.addr)?.entry;
+    let entry = cx.read(at)?.entry;
     cx.write(at, &cx.kernel.tasks.segments.of_thread(cx.tid, entry)?)?;
     Ok(0)
 }
