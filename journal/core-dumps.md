@@ -10,7 +10,7 @@ So the last crash is also kept in `/dev/last-core`: stacks first, only pages tha
 
 **Rejected.** A kept clone of the memory would count against the memory limit just when the program starts again. A file on the node would be lost with the node, and would need its own requests.
 
-**A running program** is dumped the way `cp` reads a file: from the primary's committed copy, without stopping it. Reading a backup's would spare the primary's machine, and was not built.
+**A running program** is dumped from a backup's committed copy, at an instant that is chosen [as for an export](backups.md). The first version read the primary's, as `cp` does, and so loaded the kernel's state a second time on the busiest machine.
 
 **Not measured:** how long a large core delays the restart.
 

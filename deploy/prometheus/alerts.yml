@@ -50,6 +50,13 @@ groups:
         annotations:
           summary: "The files of {{ $labels.service }} take {{ $value | humanizePercentage }} of its `--disk`"
           next_step: Remove some, or raise the limit.
+      - alert: BackupOverdue
+        expr: max by (service) (understudy_service_backup_age_seconds > 2 * understudy_service_backup_interval_seconds)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The last backup of {{ $labels.service }} is {{ $value | humanizeDuration }} old"
+          next_step: "See whether `understudy backup` still runs, and what it says."
       - alert: CopiesDiffered
         expr: sum by (service) (increase(understudy_scrub_differences_total[1h])) > 0
         labels: {severity: ticket}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind::BrokenPipe;
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
@@ -52,7 +52,9 @@ enum Place {
 pub fn main(home: &Home, Arguments { keep_owners, trust, source, destination }: Arguments) -> Result<()> {
     with_cluster(home, async |cluster| match (source, destination) {
         (Place::Inside(name, path), Place::Here(to)) => {
-            copy_out(&trust.apply_to(cluster), name, &path, &to, keep_owners).await
+            let cluster = trust.apply_to(cluster);
+            let read = async |mut into: &mut dyn Write| cluster.read_files(name, &path, &mut into).await;
+            copy_out(read, name, &path, &to, keep_owners).await
         }
         (Place::Here(from), Place::Inside(name, path)) => {
             copy_in(cluster, &from, name, &path, keep_owners).await
@@ -98,8 +100,9 @@ fn addition(CopiedFile { path, mode, uid, gid, modified, content, .. }: CopiedFi
     Change { path, existed: false, file: Some(File { mode, uid, gid, modified, content }) }
 }
 
+/// `read` writes a tar archive of `path`.
 pub async fn copy_out(
-    cluster: &Cluster,
+    read: impl AsyncFnOnce(&mut dyn Write) -> Result<Source>,
     name: ServiceName,
     path: &str,
     to: &Path,
@@ -107,14 +110,14 @@ pub async fn copy_out(
 ) -> Result<()> {
     let warn = |source: Source| drop(source.warning(name).inspect(|warning| eprintln!("warning: {warning}")));
     if to == Path::new("-") {
-        return cluster.read_files(name, path, &mut io::stdout().lock()).await.map(warn);
+        return read(&mut io::stdout().lock()).await.map(warn);
     }
     let top = sandbox::top_of_archive(path).map(ToOwned::to_owned);
     let ((reader, mut writer), destination) = (io::pipe()?, to.to_owned());
     let (verdict, is_whole) = mpsc::channel();
     let archive = reader.chain(Verdict(is_whole));
     let unpacker = thread::spawn(move || unpack(archive, top.as_deref(), &destination, keep_owners));
-    let read = cluster.read_files(name, path, &mut writer).await.map(warn);
+    let read = read(&mut writer).await.map(warn);
     // The unpacker may have given up.
     let _ = verdict.send(read.is_ok());
     drop((writer, verdict));

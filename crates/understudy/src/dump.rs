@@ -1,13 +1,15 @@
 //! `understudy dump`
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use control::client::Cluster;
 use control::home::Home;
 use wire::ServiceName;
 
 use crate::cp::copy_out;
-use crate::operator::{Trust, with_cluster};
+use crate::operator::{Trust, cell, with_cluster};
 
 /// Write a core file for gdb: of a process as it is now, or of the service's last crash
 #[derive(clap::Args)]
@@ -35,8 +37,17 @@ pub struct Arguments {
 pub fn main(home: &Home, Arguments { name, file, crashed, pid, trust }: Arguments) -> Result<()> {
     ensure!(!file.is_dir() && file != *"-", "can't write {}: name a regular file", file.display());
     let path = if crashed { sandbox::LAST_CORE.into() } else { sandbox::path_of_core(pid) };
-    with_cluster(home, async |cluster| copy_out(&trust.apply_to(cluster), name, &path, &file, false).await)
-        .with_context(|| format!("can't dump {name}"))?;
-    println!("{name} is dumped to {} ({})", file.display(), bytesize::ByteSize(file.metadata()?.len()));
+    let dump = async |cluster: &Cluster| {
+        let mut from = None;
+        let read = async |mut into: &mut dyn Write| {
+            let (node, source) = trust.apply_to(cluster).export_files(name, &path, &mut into).await?;
+            from = Some(node);
+            Ok(source)
+        };
+        copy_out(read, name, &path, &file, false).await.map(|()| cell(from))
+    };
+    let node = with_cluster(home, dump).with_context(|| format!("can't dump {name}"))?;
+    let size = bytesize::ByteSize(file.metadata()?.len());
+    println!("{name} is dumped to {} ({size}, from {node})", file.display());
     Ok(())
 }

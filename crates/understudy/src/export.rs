@@ -1,13 +1,15 @@
 //! `understudy export` and `import`
 
 use std::fs::File;
-use std::io::{self, Seek, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use control::client::{Cluster, Source};
+use control::client::{Cluster, Import, Source};
+use control::fleet::Scope;
 use control::home::Home;
 use image::bundle;
 use wire::{NodeId, ServiceName};
@@ -120,16 +122,27 @@ pub fn import(
 ) -> Result<()> {
     let (blobs, _folder) = scratch_blobs()?;
     let refusal = || format!("can't import {}", file.display());
-    let mut contents = File::open(&file)
+    let (mut header, snapshot) = File::open(&file)
         .map_err(Into::into)
         .and_then(|it| bundle::open(it, &blobs))
         .with_context(refusal)?;
-    policies.apply_to(&mut contents.0.spec)?;
+    policies.apply_to(&mut header.spec)?;
+    let (start, length) = (snapshot.get_ref().stream_position()?, snapshot.limit());
+    let snapshot = Box::new(move || -> io::Result<Box<dyn Read + Send>> {
+        let mut file = snapshot.get_ref().try_clone()?;
+        file.seek(SeekFrom::Start(start))?;
+        Ok(Box::new(file.take(length)))
+    });
     let reserve = policies.reserve.unwrap_or(0);
-    let status = with_cluster(home, async |cluster| {
-        settle_import(cluster, &mut contents.0, refresh_system, &blobs).await.with_context(refusal)?;
-        cluster.import(name, address, reserve, contents, &blobs).await.with_context(refusal)
-    })?;
+    let mut import = Import { name, address, reserve, header, snapshot, length, restoration: None };
+    let work = async |cluster: &Cluster| {
+        let (fleet, mut outcome) = (cluster.fleet(Scope::Service(name)).await?, None);
+        import.require_fit_for(&fleet)?;
+        settle_import(cluster, &fleet, &mut import.header, refresh_system.then(Instant::now), &blobs).await?;
+        cluster.import(&[import], &blobs, |(_, status)| outcome = Some(status)).await?;
+        outcome.context("nothing was started")?
+    };
+    let status = with_cluster(home, async |cluster| work(cluster).await.with_context(refusal))?;
     println!(
         "{name} is {} at {}: primary {}, backups {}",
         status.state,

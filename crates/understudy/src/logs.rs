@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::io::{self, Write};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -39,7 +39,7 @@ pub struct Arguments {
     #[arg(long, short = 'n', value_name = "LINES")]
     tail: Option<usize>,
     /// Only what is at most this old, such as 10m, or is later than a time in UTC, such as 2030-01-31T12:00:00Z
-    #[arg(long, value_name = "DURATION|TIME", value_parser = parse_since)]
+    #[arg(long, value_name = "DURATION|TIME", value_parser = crate::operator::parse_time)]
     since: Option<Time>,
     /// Start each line with the time at which it was written
     #[arg(long, short)]
@@ -96,13 +96,6 @@ impl Printer {
         io::stdout().write_all(&text)?;
         io::stdout().flush()
     }
-}
-
-fn parse_since(text: &str) -> Result<Time, &'static str> {
-    let ago = humantime::parse_duration(text)
-        .map(|age| SystemTime::now().checked_sub(age).map_or(Time(0), Time::from));
-    let at = || humantime::parse_rfc3339_weak(text).map(Time::from);
-    ago.or_else(|_| at()).map_err(|_| "give a duration, such as 10m, or a time, such as 2030-01-31T12:00:00Z")
 }
 
 pub fn main(

@@ -1,6 +1,7 @@
 //! The `understudy` command. Each subcommand lives in the module of its name.
 
 mod apply;
+mod backup;
 mod completions;
 mod control;
 mod cordon;
@@ -37,6 +38,7 @@ mod publish;
 mod reclaim;
 mod recover;
 mod renew;
+mod restore;
 mod revoke;
 mod rm;
 mod route;
@@ -103,6 +105,8 @@ enum Command {
     Rm(rm::Arguments),
     Export(export::ExportArguments),
     Import(export::ImportArguments),
+    Backup(backup::Arguments),
+    Restore(restore::Arguments),
     Recover(recover::Arguments),
     Reclaim(reclaim::Arguments),
     Nodes(nodes::Arguments),
@@ -221,6 +225,8 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Etcd(arguments) => etcd::main(&home()?, arguments),
         Command::Export(arguments) => export::export(&home()?, arguments),
         Command::Import(arguments) => export::import(&home()?, arguments),
+        Command::Backup(arguments) => backup::main(&home()?, arguments),
+        Command::Restore(arguments) => restore::main(&home()?, arguments),
         Command::Gateways(arguments) => gateways::main(&home()?, arguments),
         Command::Token(arguments) => join::token(&home()?, arguments),
         Command::Join(arguments) => join::join(home(), arguments),

@@ -3,10 +3,12 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use control::client::{Cluster, Survey};
 use control::home::Home;
+use control::time::Time;
 use indicatif::{ProgressBar, ProgressStyle};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use serde::Serialize;
@@ -54,6 +56,15 @@ fn enter_its_network(home: &Home) -> Result<()> {
             format!("{} leads to no network: for a local cluster, `understudy dev down`, and then `understudy dev up`", link.display())
         }),
     }
+}
+
+/// A duration is so long ago, and a time without a zone is in UTC.
+pub fn parse_time(text: &str) -> Result<Time, &'static str> {
+    let ago = |age| SystemTime::now().checked_sub(age).unwrap_or(SystemTime::UNIX_EPOCH);
+    let time = (humantime::parse_duration(text).map(ago).ok())
+        .or_else(|| chrono::DateTime::parse_from_rfc3339(text).map(Into::into).ok())
+        .or_else(|| humantime::parse_rfc3339_weak(text).ok());
+    time.map(Time::from).ok_or("give a duration, such as 10m, or a time, such as 2030-01-31T12:00:00Z")
 }
 
 pub fn warn_if_partial(survey: &Survey) {

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use control::client::Cluster;
-use control::fleet::{Fleet, Scope, Service};
+use control::fleet::{Fleet, Service};
 use image::BlobStore;
 use image::bundle::Header;
 use indicatif::ProgressBar;
@@ -54,26 +54,29 @@ pub async fn refresh(
 }
 
 /// An export has the system files that its program has opened, and only names the rest. Fails unless the cluster has
-/// them all, or the service is to go on with a tree of this cluster's.
+/// them all, or the service is to go on with a tree that one of its machines has had since `refresh`.
 pub async fn settle_import(
     cluster: &Cluster,
+    fleet: &Fleet,
     header: &mut Header,
-    refresh: bool,
+    refresh: Option<Instant>,
     blobs: &BlobStore,
 ) -> Result<()> {
-    if header.spec.program.whole_base || !refresh && header.tree.is_none() {
+    if header.spec.program.whole_base || refresh.is_none() && header.tree.is_none() {
         return Ok(());
     }
-    let (began, fleet) = (Instant::now(), cluster.fleet(Scope::All).await?);
     let mut trouble = anyhow::anyhow!("no node is up");
     for node in fleet.nodes.keys().copied().filter(|node| fleet.is_alive(*node)) {
-        let found = match header.tree.filter(|_| !refresh) {
+        let found = match header.tree.filter(|_| refresh.is_none()) {
             Some(tree) => cluster
-                .bring_tree(&fleet, node, tree, blobs)
+                .bring_tree(fleet, node, tree, blobs)
                 .await
                 .map(|lacking| (tree, lacking))
                 .map_err(Into::into),
-            None => cluster.capture_tree(&fleet, node, began).await.map(|tree| (tree, Vec::new())),
+            None => cluster
+                .capture_tree(fleet, node, refresh.unwrap_or_else(Instant::now))
+                .await
+                .map(|tree| (tree, Vec::new())),
         };
         match found {
             Err(error) => trouble = error,

@@ -39,6 +39,27 @@ pub struct Admission {
     /// Whether that machine made the cluster, and has never seen a service in it. An empty etcd is then new.
     #[serde(default)]
     pub is_first: bool,
+    /// For the imports that come from backups.
+    #[serde(default)]
+    pub restorations: BTreeMap<ServiceName, Restoration>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Restoration {
+    pub backup: Time,
+    /// The service that has the name now, and that it is to succeed.
+    pub over: Option<ServiceId>,
+    /// The processor features that its spec names, and those that its program has been shown.
+    pub asked_cpu: Option<Vec<String>>,
+    pub seen_cpu: Option<Vec<String>>,
+    pub is_stopped: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LastBackup {
+    pub time: Time,
+    /// How often they are made, if that is known.
+    pub every: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -176,6 +176,8 @@ pub enum Extent {
     Committed,
     /// All of its log. A backup learns only from a later epoch that one is committed.
     Logged,
+    /// All that it knows to be committed, unless that is [behind](Answer::Behind) this.
+    Settled { at_least: wire::witness::Position },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -186,6 +188,7 @@ pub enum Answer {
     Committed(wire::witness::Position),
     Details(model::Details),
     Surviving(Option<Surviving>),
+    Behind,
 }
 
 #[derive(Debug)]

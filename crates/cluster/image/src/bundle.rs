@@ -6,14 +6,14 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{self, BufWriter, Read, Seek, SeekFrom, Take, Write};
+use std::io::{self, BufReader, BufWriter, Read, Seek, Take, Write};
 
 use anyhow::{Context, Result, ensure};
 use model::{ProgramSpec, ServiceSpec};
 use serde::{Deserialize, Serialize};
 use state::{ContentHash, StateVersion};
 
-use crate::snapshot::{self, read_sized, write_sized};
+use crate::snapshot::{self, Seams, read_exactly, read_sized, write_sized};
 use crate::{BlobStore, Export, listing};
 
 const MAGIC: &[u8] = b"understudy export 1\n";
@@ -79,16 +79,49 @@ pub fn check(mut file: &File) -> Result<u64> {
 /// Checks a file, and puts its blobs in `store`. What is left of it is the snapshot.
 pub fn open(mut file: File, store: &BlobStore) -> Result<(Header, Take<File>)> {
     let length = check(&file)?;
-    let start = file.seek(SeekFrom::Start(MAGIC.len() as u64))?;
-    let mut rest = file.take(length.saturating_sub(start));
-    let header: Header =
-        serde_json::from_slice(&read_sized(&mut rest)?).context("it is from another release")?;
+    file.rewind()?;
+    let mut rest = file.take(length);
+    Ok((read_head(&mut rest, store)?, rest))
+}
+
+/// Reads up to the snapshot, and puts the blobs in `store`.
+pub fn read_head(mut from: &mut dyn Read, store: &BlobStore) -> Result<Header> {
+    let (header, _) = read_header(&mut from)?;
     for &(blob, length) in &header.blobs {
-        store.ingest((&mut rest).take(length), Some(blob))?;
+        let bytes = (&mut *from).take(length);
+        if store.contains(blob) {
+            // Another export's file must not be had by naming it.
+            ensure!(
+                blake3::Hasher::new().update_reader(bytes)?.finalize() == blob.0,
+                "a base file is damaged"
+            );
+        } else {
+            store.ingest(bytes, Some(blob))?;
+        }
     }
     // A replica wrote the spec, and nodes grant what a spec names: perhaps another service's secret.
-    require_named_blobs(&header, store)?;
-    Ok((header, rest))
+    require_named_blobs(&header, store).map(|()| header)
+}
+
+/// Checks an export on its way into parts that change only as much as the service does: what [`read_head`] reads, and
+/// what [`snapshot::rejoin`] does.
+pub fn take_apart(from: &mut dyn Read, mut head: &mut dyn Write, state: &mut dyn Write) -> Result<Seams> {
+    let mut from = Hashing(BufReader::with_capacity(1 << 18, from), blake3::Hasher::new());
+    let (header, as_written) = read_header(&mut from)?;
+    head.write_all(MAGIC).and_then(|()| write_sized(&mut head, &as_written))?;
+    for (_, length) in header.blobs {
+        io::copy(&mut from.by_ref().take(length), head)?;
+    }
+    let (seams, mut hash) = (snapshot::take_apart(&mut from, state)?, Vec::new());
+    from.0.take(HASH + 1).read_to_end(&mut hash)?;
+    ensure!(from.1.finalize() == hash[..], "the export is damaged or cut off");
+    Ok(seams)
+}
+
+fn read_header(from: &mut impl Read) -> Result<(Header, Vec<u8>)> {
+    ensure!(read_exactly(from, MAGIC.len())? == MAGIC, "it is not an export, or is from a later release");
+    let bytes = read_sized(from)?;
+    Ok((serde_json::from_slice(&bytes).context("it is from another release")?, bytes))
 }
 
 fn require_named_blobs(header: &Header, store: &BlobStore) -> Result<()> {
@@ -105,6 +138,12 @@ fn require_named_blobs(header: &Header, store: &BlobStore) -> Result<()> {
 }
 
 struct Hashing<W>(W, blake3::Hasher);
+
+impl<R: Read> Read for Hashing<R> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.0.read(into).inspect(|count| _ = self.1.update(&into[..*count]))
+    }
+}
 
 impl<W: Write> Write for Hashing<W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {

@@ -1,12 +1,15 @@
 //! Exports as files: a full snapshot, or an increment to an earlier one.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::Path;
 use std::sync::mpsc;
 use std::thread;
 
-use crate::export::is_last;
+use serde::{Deserialize, Serialize};
+
+use crate::envelope;
+use crate::export::{CHUNK, LAST, is_last};
 use crate::image::Source;
 use crate::{Error, Export, Image};
 
@@ -25,6 +28,65 @@ pub fn write_to(into: &mut impl Write, mut export: Export) -> Result<(), Error> 
     into.write_all(MAGIC)?;
     export.try_for_each(|chunk| write_sized(into, &chunk))?;
     export.finish()
+}
+
+/// Where a full snapshot's chunks end. Their envelopes differ in each snapshot, even if their contents don't.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Seams {
+    lengths: Vec<usize>,
+    index: u64,
+}
+
+/// Writes only the contents of a full snapshot's chunks. The caller checks what was read.
+pub(crate) fn take_apart(from: &mut impl Read, contents: &mut dyn Write) -> Result<Seams, Error> {
+    if read_exactly(from, MAGIC.len())? != MAGIC {
+        return Err(Error::Damaged("it is not a snapshot"));
+    }
+    let mut lengths = Vec::new();
+    loop {
+        let chunk = read_sized(from)?;
+        let ([_, index, ..], body) = CHUNK.unseal(&chunk)?;
+        contents.write_all(body)?;
+        lengths.push(body.len());
+        if is_last(&chunk) {
+            return Ok(Seams { lengths, index });
+        }
+    }
+}
+
+/// The very snapshot that was [taken apart](take_apart).
+pub fn rejoin(mut contents: Box<dyn Read + Send>, Seams { lengths, index }: Seams) -> impl Read + Send {
+    let (mut lengths, mut previous) = (lengths.into_iter(), 0);
+    MAGIC.chain(Pieces::new(move || {
+        let Some(length) = lengths.next() else { return Ok(None) };
+        let (mut chunk, mut sized) = (CHUNK.begin(0), Vec::new());
+        chunk.extend(read_exactly(&mut contents, length).map_err(io::Error::other)?);
+        let chunk = CHUNK.seal(chunk, [0, index, previous, if lengths.len() == 0 { LAST } else { 0 }]);
+        previous = envelope::checksum(&chunk);
+        write_sized(&mut sized, &chunk).map(|()| Some(sized))
+    }))
+}
+
+/// Reads what a function gives, until that is nothing.
+pub struct Pieces<F> {
+    next: F,
+    piece: io::Cursor<Vec<u8>>,
+}
+
+impl<F: FnMut() -> io::Result<Option<Vec<u8>>>> Pieces<F> {
+    pub fn new(next: F) -> Self {
+        Self { next, piece: io::Cursor::default() }
+    }
+}
+
+impl<F: FnMut() -> io::Result<Option<Vec<u8>>>> Read for Pieces<F> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        while self.piece.fill_buf()?.is_empty() {
+            let Some(piece) = (self.next)()? else { return Ok(0) };
+            self.piece = io::Cursor::new(piece);
+        }
+        self.piece.read(into)
+    }
 }
 
 /// Loads a full snapshot, and then each increment.
@@ -106,7 +168,7 @@ pub(crate) fn read_sized(from: &mut impl Read) -> Result<Vec<u8>, Error> {
 }
 
 /// Doesn't trust `len` with an allocation.
-fn read_exactly(from: &mut impl Read, len: usize) -> Result<Vec<u8>, Error> {
+pub(crate) fn read_exactly(from: &mut impl Read, len: usize) -> Result<Vec<u8>, Error> {
     let mut bytes = Vec::with_capacity(len.min(1 << 20));
     from.take(len as u64).read_to_end(&mut bytes)?;
     (bytes.len() == len).then_some(bytes).ok_or(Error::Damaged("it ends too soon"))

@@ -13,12 +13,19 @@ pub struct Standing {
     pub state: RecordState,
     /// Earlier services with this name or address, each up to a generation. It has no effect while this one is pending.
     pub replaces: BTreeMap<ServiceId, u64>,
-    /// Set on a recovery's successor, until that is live.
+    /// Set on the successor of a recovery or a restore, until that is live.
     pub recovery: Option<Box<Recovery>>,
     /// Whether it goes on from an export, which a command uploads to its first member.
     pub is_import: bool,
     /// As in the spec, which gateways may not read.
     pub connect_to: Vec<Destination>,
+}
+
+impl Standing {
+    /// A restore's successor is fenced as a recovery's is, and in all else is an import.
+    pub fn recovery_from_copy(&self) -> Option<&Recovery> {
+        self.recovery.as_deref().filter(|_| !self.is_import)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -38,7 +45,7 @@ pub enum RecordState {
 pub struct Recovery {
     /// The service that it takes over from.
     pub of: ServiceId,
-    /// The node whose copy it starts from, unless that has been declared gone since.
+    /// The node whose copy it starts from, unless that has been declared gone since. A restore has none.
     pub source: Option<NodeId>,
     pub fence: Fence,
     /// How far that copy goes. The successor's terms begin above its term.

@@ -5,6 +5,8 @@
 //! 3. Commit it, suspended, in the old one's place. Up to here the old service can be resumed: its log is untouched.
 //! 4. [`finish`]: make it live once the same machines have saved that record. A restored etcd can then neither resume
 //!    the old service nor make a second successor.
+//!
+//! `restore --accept-loss` takes the same steps, with a backup in the place of the best copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -78,6 +80,15 @@ pub fn next(case: &Case) -> Step {
     case.advance().unwrap_or_else(Step::Wait)
 }
 
+/// The old service may well have a majority, or no copy at all, so only the fence is waited for.
+pub fn next_for_restore(case: &Case) -> Step {
+    match case.command {
+        Command::Ended => Step::Resume(case.old.next(RecordState::Live)),
+        Command::Unknown => Step::Wait(Awaited::Command),
+        Command::Running => case.go_on_from(None, Surviving::default()).unwrap_or_else(Step::Wait),
+    }
+}
+
 /// The live record of a committed successor, or who has yet to save this one.
 pub fn finish(successor: &Record, acknowledgements: &Acknowledgements) -> Result<Record, BTreeSet<Machine>> {
     let recovery = successor.placement.standing.recovery.iter();
@@ -112,8 +123,12 @@ impl Case<'_> {
             return Err(Awaited::Holders(silent));
         }
         let (source, copy) = self.best_copy().ok_or(Awaited::AnyCopy)?;
+        self.go_on_from(Some(source), copy)
+    }
+
+    fn go_on_from(&self, source: Option<NodeId>, copy: Surviving) -> Result<Step, Awaited> {
         let Some((successor, progress)) = self.successor else {
-            let by = |fence| Recovery { of: self.old.id, source: Some(source), fence, copy };
+            let by = |fence| Recovery { of: self.old.id, source, fence, copy };
             let holders = by(Fence::Holders(self.old.placement.nodes().map(|it| it.node).collect()));
             return match self.require_stopped(&by(Fence::Gateways)) {
                 Ok(()) => Ok(Step::Found(by(Fence::Gateways))),
@@ -125,7 +140,9 @@ impl Case<'_> {
         let standing = &successor.placement.standing;
         let is_still_best = |it: &&Recovery| {
             standing.replaces.get(&self.old.id) == Some(&self.old.generation())
-                && it.source.is_some_and(|source| self.copies.get(&source) == Some(&Some(it.copy)))
+                && it
+                    .source
+                    .map_or(source.is_none(), |source| self.copies.get(&source) == Some(&Some(it.copy)))
                 && (it.copy.term, it.copy.index) == (copy.term, copy.index)
         };
         match (standing.recovery.as_deref().filter(is_still_best), progress) {

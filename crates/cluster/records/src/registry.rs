@@ -190,9 +190,17 @@ impl Registry {
     }
 
     /// What a new service names in `replaces`: those that were removed from its name or address, and what they replaced.
-    pub fn replaced_by_new(&self, name: ServiceName, address: Ipv4Addr) -> BTreeMap<ServiceId, u64> {
-        let is_earlier =
-            |it: &&Claim| it.state == RecordState::Removed && (it.name == name || it.address == address);
+    /// A restore also takes the place of an `old` one.
+    pub fn replaced_by_new(
+        &self,
+        old: Option<ServiceId>,
+        name: ServiceName,
+        address: Ipv4Addr,
+    ) -> BTreeMap<ServiceId, u64> {
+        let is_earlier = |it: &&Claim| {
+            Some(it.id) == old
+                || it.state == RecordState::Removed && (it.name == name || it.address == address)
+        };
         let mut earlier = Vec::from_iter(self.known().filter(is_earlier));
         let inherited = Vec::from_iter(earlier.iter().flat_map(|it| it.replaces.clone()));
         earlier.sort_by_cached_key(|claim| inherited.iter().filter(|(id, _)| *id == claim.id).count());

@@ -88,6 +88,37 @@ fn only_the_very_record_is_acknowledged_and_the_source_is_always_awaited() {
 }
 
 #[test]
+fn a_restore_waits_for_the_fence_and_neither_for_a_copy_nor_for_the_majority_to_end() {
+    use founding::Command;
+    use recovery::{Case, Step, next_for_restore};
+
+    let (old, gateway) = (record(1, 3, Suspended, &[]), "g1".parse().unwrap());
+    let holder = model::NodeAddress { node: "n1".parse().unwrap(), address: ([10, 0, 0, 1], 1).into() };
+    let old = Record { placement: Placement { members: vec![holder], ..old.placement }, ..old };
+    let step = |command, has_saved: bool| {
+        let saved =
+            has_saved.then(|| (Machine::Gateway(gateway), [old.digest()].into())).into_iter().collect();
+        let acknowledgements = &Acknowledgements { gateways: [gateway].into(), saved };
+        let (copies, in_touch) = Default::default();
+        next_for_restore(&Case {
+            old: &old,
+            successor: None,
+            command,
+            could_serve: true,
+            acknowledgements,
+            copies,
+            in_touch,
+        })
+    };
+    assert!(matches!(step(Command::Running, false), Step::Wait(_)));
+    assert!(matches!(
+        step(Command::Running, true),
+        Step::Found(Recovery { source: None, fence: Fence::Gateways, .. })
+    ));
+    assert!(matches!(step(Command::Ended, true), Step::Resume(_)));
+}
+
+#[test]
 fn of_two_rivals_that_are_heard_together_neither_is_taken() {
     let (mut table, mut waiting) = (Table::default(), Vec::new());
     assert!(!table.merge_all([record(1, 2, Live, &[]), record(2, 2, Live, &[])], &mut waiting));
@@ -119,7 +150,7 @@ fn a_name_that_is_used_again_and_again_always_replaces_its_last_bearer() {
     let mut registry = Registry::default();
     for id in 1..100 {
         let mut new = record(id, 2, Live, &[]);
-        let replaces = registry.replaced_by_new(new.name, new.address);
+        let replaces = registry.replaced_by_new(None, new.name, new.address);
         assert!(replaces.len() <= 32 && (id == 1 || replaces[&ServiceId(id - 1)] == 2));
         new.placement.standing.replaces = replaces;
         registry.listing.claims.insert(new.id, new.tombstone().claim());

@@ -315,7 +315,7 @@ fn import(folder: &Path, store: &mut Store, image: &mut Image, mark: &mut store:
         image::snapshot::load_into(image, &snapshot)?;
         let Assignment { service, placement, .. } = assignment;
         let mut term = Term(1);
-        if let Some(recovery) = &placement.standing.recovery {
+        if let Some(recovery) = placement.standing.recovery_from_copy() {
             let (first, index) = (records::identity(image, recovery.of), image.index() + 1);
             records::set_identity(image, service, first);
             records::set_kept_failing(image, recovery.copy.keeps_failing);

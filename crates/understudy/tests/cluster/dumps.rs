@@ -23,6 +23,9 @@ fn a_living_process_is_dumped_and_a_crashs_core_outlasts_a_restart_and_its_machi
     };
     await_starts(1);
     assert!(!dump("").contains("write_astray"));
+    let (before, report) = (cluster.await_state("doomed", State::Protected), cluster.ok("dump doomed core"));
+    let is_from_a_backup = before.backups.iter().any(|backup| report.contains(&format!("from {backup}")));
+    assert!(is_from_a_backup || cluster.status("doomed").term > before.term, "{report}");
     cluster.refused("dump doomed core --crashed", "no core");
     cluster.refused("dump doomed core --pid 99", "no process 99");
 

@@ -158,11 +158,9 @@ impl Cluster {
     async fn await_end_of(&self, service: &Service) {
         loop {
             sleep(10 * POLL).await;
-            if self
-                .fleet(Scope::Service(service.name))
-                .await
-                .is_ok_and(|it| !it.services.contains_key(&service.id))
-            {
+            if self.fleet(Scope::Service(service.name)).await.is_ok_and(|it| {
+                !it.services.contains_key(&service.id) && !it.successors.contains_key(&service.id)
+            }) {
                 return;
             }
         }
@@ -221,7 +219,8 @@ impl Cluster {
                         Err(self.abandon(service, String::as_str(cause)).await)
                     }
                     _ if stuck && service.is_pending() => {
-                        let reason = status.reason.unwrap_or_default();
+                        let of_old = fleet.service_named(name).and_then(|old| fleet.recoveries.get(&old.id));
+                        let reason = of_old.cloned().or(status.reason).unwrap_or_default();
                         Err(self
                             .abandon(
                                 service,
@@ -300,9 +299,11 @@ impl Cluster {
     }
 }
 
-/// The service that was admitted as `asked`, under its latest id.
+/// The service that was admitted as `asked`, under its latest id. A restore's successor is only planned at first.
 fn find<'a>(fleet: &'a Fleet, asked: &Service) -> Option<&'a Service> {
-    fleet.services.get(&asked.id).or_else(|| fleet.services.values().find(|it| it.is_same_to_users(asked)))
+    let planned = fleet.services.values().filter_map(|it| it.history.restore.as_deref());
+    let mut all = fleet.services.values().chain(fleet.successors.values()).chain(planned);
+    fleet.services.get(&asked.id).or_else(|| all.find(|it| it.is_same_to_users(asked)))
 }
 
 /// For a new service that is waited for no longer. It may be serving with two copies, so it stays.

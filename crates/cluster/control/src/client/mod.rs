@@ -3,9 +3,11 @@
 //! Decisions go to a control daemon. Files, logs and questions about the present go straight to the
 //! nodes, and so work without the control plane.
 
+mod backups;
 mod blobs;
 mod claims;
 mod exports;
+mod instants;
 mod last_seen;
 mod launch;
 mod logs;
@@ -24,7 +26,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use axum::http::Method;
+pub use backups::Particulars;
 pub use blobs::Stock;
+pub use exports::Import;
 use futures::future::select_ok;
 pub use launch::{Launch, Launched, PROBATION};
 pub use logs::LogReader;

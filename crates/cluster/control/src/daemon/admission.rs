@@ -4,18 +4,20 @@ use super::addresses::{self, Addresses};
 use super::api::Api;
 use super::changes::Changes;
 use super::mirror::Mirror;
+use super::recovery;
 use super::view::PATIENCE;
 use crate::api::{Admission, Wanted};
 use crate::fleet::ahead::ADVICE;
 use crate::fleet::{History, Service};
 use crate::https::Failure;
-use crate::placement::Planner;
+use crate::placement::{Planner, Refusal};
 use crate::time::Time;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::Uri;
-use model::RecordState;
+use model::{Intent, RecordState};
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use tokio::time::timeout;
 use wire::ServiceId;
 
@@ -49,6 +51,14 @@ fn place(
         if let Some(earlier) = fleet.services.get(id) {
             return Ok(earlier.clone());
         }
+        let restoration = admission.restorations.get(name);
+        let old = match restoration.and_then(|it| it.over) {
+            Some(old) => match recovery::restored_over(fleet, (old, *name), admission.command)? {
+                ControlFlow::Continue(old) => names.take(name).and(Some(old)),
+                ControlFlow::Break(earlier) => return Ok(earlier.clone()),
+            },
+            None => None,
+        };
         if fleet.unrecorded().any(|ahead| ahead.values().filter(|held| held.name == *name).count() > 1) {
             return Err(Failure::Refused(format!("{name} already exists, and {ADVICE}")));
         } else if choice.is_none() && lost_names.contains(name) {
@@ -65,23 +75,37 @@ fn place(
         }
         let (digest, contents) =
             admission.specs.get_key_value(spec).ok_or(Failure::refused("a spec is missing"))?;
-        let cpu = fleet.cpu_for(contents.program.cpu_features.as_deref());
+        let cpu =
+            fleet.cpu_for(restoration.map_or(&contents.program.cpu_features, |it| &it.seen_cpu).as_deref());
         let mut placement = planner
             .admit(*id, contents.replicas, *reserve, &cpu)
-            .map_err(|why| Failure::Refused(format!("{name} doesn't fit: {why}")))?;
+            .or_else(|why| {
+                // As in a recovery, it must do with the machines that are left, and with the room of the old one.
+                let alike =
+                    old.filter(|it| (it.placement.members.replicas(), &it.cpu) == (contents.replicas, &cpu));
+                let mut placement =
+                    alike.map(|it| planner.place_anew(it, it.placement.members, |_| false)).ok_or(why)?;
+                placement.state_version = fleet.state_version();
+                Ok(placement)
+            })
+            .map_err(|why: Refusal| Failure::Refused(format!("{name} doesn't fit: {why}")))?;
         (placement.standing.state, placement.standing.is_import) =
             (RecordState::Pending, admission.is_import);
-        let address = addresses.take(*name, *choice).map_err(Failure::Refused)?;
-        placement.standing.replaces = registry.replaced_by_new(*name, address);
+        let address = match old.filter(|it| Some(it.address) == *choice) {
+            Some(old) => old.address,
+            None => addresses.take(*name, *choice).map_err(Failure::Refused)?,
+        };
+        placement.standing.replaces = registry.replaced_by_new(old.map(|it| it.id), *name, address);
         if specs.insert(digest) {
             changes.put_spec(digest, contents).map_err(Failure::refused)?;
         }
         let (id, name, spec, reserve) = (*id, *name, spec.clone(), *reserve);
         let (intent, mut history) = (
-            Default::default(),
+            Intent { stopped: restoration.is_some_and(|it| it.is_stopped), ..Intent::default() },
             History { created: Time::now(), command: admission.command, ..History::default() },
         );
         history.note_limits(contents);
+        history.restored_from = restoration.map(|it| it.backup);
         let service = Service {
             id,
             name,
@@ -99,7 +123,10 @@ fn place(
             history,
         };
         changes.plan.last_address = if choice.is_some() { changes.plan.last_address } else { Some(address) };
-        changes.put_service(fleet, &service);
+        match old {
+            Some(old) => changes.put_service(fleet, &recovery::suspend_for_restore(old, &service)),
+            None => changes.put_service(fleet, &service),
+        }
         Ok(service)
     };
     admission.services.iter().map(&mut admit_one).collect()

@@ -86,6 +86,9 @@ impl Changes {
 
     pub fn remove_service(&mut self, fleet: &Fleet, service: &Service) {
         self.step(Self::removal_of(service));
+        if !service.is_pending() {
+            self.delete(&keys::BACKUPS.key(service.name));
+        }
         self.removed.insert(service.id);
         service.specs().for_each(|spec| self.release_spec(fleet, service, spec));
     }
@@ -143,6 +146,11 @@ impl Changes {
     /// For a service that has outlived the removal of an older record.
     pub fn revoke_tombstone(&mut self, service: &Service) {
         self.step([keys::REMOVED, keys::VACATED].map(|it| store::delete(&it.key(service.id))).into());
+    }
+
+    pub fn release_specs_given_up(&mut self, fleet: &Fleet, before: &Service, after: &Service) {
+        let given_up = before.specs().filter(|old| after.specs().all(|kept| kept != *old));
+        given_up.for_each(|old| self.release_spec(fleet, before, old));
     }
 
     /// Deletes a spec that `service` has given up, unless another has it.

@@ -37,6 +37,7 @@ pub struct Mirror {
     pub heard_gateways: BTreeSet<GatewayId>,
     vacated: BTreeMap<ServiceId, Ipv4Addr>,
     pub networks: BTreeMap<ipnet::Ipv4Net, ()>,
+    pub backups: BTreeMap<wire::ServiceName, crate::api::LastBackup>,
     pub commands: Commands,
 }
 
@@ -48,6 +49,7 @@ impl Mirror {
         change.apply_claim(keys::GATEWAYS.0, &mut fleet.gateways);
         change.apply(keys::MAINTENANCE.0, &mut fleet.maintained)?;
         change.apply(keys::VACATED.0, &mut self.vacated)?;
+        change.apply(keys::BACKUPS.0, &mut self.backups)?;
         change.apply(keys::NETWORKS.0, &mut self.networks)?;
         if let Some(id) = change.name(keys::SERVICES.0) {
             if let Some(service) = change.value::<Service>()? {

@@ -7,6 +7,7 @@ mod activity;
 mod addresses;
 mod admission;
 mod api;
+mod backups;
 mod changes;
 mod commands;
 mod controller;

@@ -94,7 +94,7 @@ async fn overview(State(observer): Shared) -> Result<Json<Overview>, Failure> {
 async fn metrics(State(observer): Shared) -> Scrape {
     let view = observer.api.view().await.ok();
     let mirror = view.as_ref().map(|view| view.mirror.borrow());
-    metrics::of_control(&observer.credentials, mirror.as_ref().map(|mirror| &mirror.fleet))
+    metrics::of_control(&observer.credentials, mirror.as_ref().map(|it| (&it.fleet, &it.backups)))
 }
 
 /// In the form of Prometheus's HTTP discovery.

@@ -2,7 +2,7 @@
 
 use super::api::Api;
 use super::view::View;
-use super::{admission, machines, networks, reclaiming, recovery, revisions};
+use super::{admission, backups, machines, networks, reclaiming, recovery, revisions};
 use crate::fleet::{CommandId, Fleet, Scope};
 use crate::https::{self, Failure};
 use crate::store::{self, keys};
@@ -20,6 +20,8 @@ pub fn routes(api: Api) -> Router {
         .route("/v1/services/{id}", delete(admission::remove).patch(revisions::revise))
         .route("/v1/commands", post(announce))
         .route("/v1/recoveries", post(recovery::order))
+        .route("/v1/backups", post(backups::note))
+        .route("/v1/removed", post(backups::removed_among))
         .route("/v1/reclaimed", post(reclaiming::reclaim))
         .route("/v1/reclaimed/all", post(reclaiming::finish))
         .route("/v1/specs", post(revisions::spec))
@@ -54,7 +56,7 @@ impl Api {
     pub fn fleet(&self, view: &View, scope: Scope) -> Fleet {
         let mirror = view.mirror.borrow();
         let mut fleet = mirror.fleet.narrowed_to(scope);
-        fleet.services.retain(|_, service| service.predecessor().is_none());
+        fleet.successors = fleet.services.extract_if(.., |_, it| it.predecessor().is_some()).collect();
         let suspended = fleet.services.values().filter(|it| it.state() == RecordState::Suspended);
         fleet.recoveries = suspended.map(|it| (it.id, recovery::explain(&mirror, it))).collect();
         fleet.parts = self.parts.borrow().with_gateways(&fleet.gateways);

@@ -1,18 +1,20 @@
-//! The control plane's part in `recover --accept-loss`: it takes the steps that [`records::recovery`] gives.
+//! The control plane's part in `recover` and `restore` with `--accept-loss`: it takes the steps that
+//! [`records::recovery`] gives.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::ops::ControlFlow;
 
 use axum::Json;
 use axum::extract::State;
 use futures::future::join_all;
 use model::{RecordState, Recovery};
 use records::Machine;
-use records::founding::Progress;
+use records::founding::{Command, Progress};
 use records::recovery::{self, Awaited, Case, Step};
 use tokio::time::{sleep, timeout};
 use wire::traffic::LONGEST_LEASE;
-use wire::{NodeId, ServiceId};
+use wire::{NodeId, ServiceId, ServiceName};
 
 use super::api::Api;
 use super::changes::Changes;
@@ -46,6 +48,9 @@ pub async fn order(
                 )));
             }
             (RecordState::Live, None) => service.with_record(recovery::suspend(&service.record())),
+            _ if service.history.restore.is_some() => {
+                return Err(Failure::Refused(format!("{name} is being restored: end that command first")));
+            }
             (RecordState::Suspended, _) => service.clone(),
             _ => return Err(Failure::Refused(format!("{name} has yet to start, and needs no recovery"))),
         };
@@ -55,6 +60,30 @@ pub async fn order(
         Ok(())
     });
     suspended.await.map(Json)
+}
+
+/// The service that a restore is to replace. If `command` has asked before, it is what that was answered.
+pub fn restored_over(
+    fleet: &Fleet,
+    (id, name): (ServiceId, ServiceName),
+    command: CommandId,
+) -> Result<ControlFlow<&Service, &Service>, Failure> {
+    let changed = || Failure::Refused(format!("{name} has just been changed by another command: try again"));
+    let present = fleet.service_named(name).ok_or_else(changed)?;
+    if present.history.command == command && (present.id != id || present.history.restore.is_some()) {
+        return Ok(ControlFlow::Break(present.history.restore.as_deref().unwrap_or(present)));
+    }
+    fleet.require_undisputed(present).map_err(Failure::refused)?;
+    let is_as_seen =
+        present.id == id && present.state() == RecordState::Live && present.history.remove_by.is_none();
+    is_as_seen.then_some(ControlFlow::Continue(present)).ok_or_else(changed)
+}
+
+pub fn suspend_for_restore(old: &Service, successor: &Service) -> Service {
+    let mut suspended = old.with_record(recovery::suspend(&old.record()));
+    suspended.history.command = successor.history.command;
+    suspended.history.restore = Some(successor.clone().into());
+    suspended
 }
 
 /// Whether a majority lives on within a gateway's reach. This only spares its clients: a gateway that doesn't answer is
@@ -97,20 +126,24 @@ pub fn advance(
     match step.clone() {
         Step::Wait(_) => return,
         // Its successor is then an orphan.
-        Step::Resume(live) => changes.put_service(fleet, &service.with_record(live)),
+        Step::Resume(live) => {
+            let mut resumed = service.with_record(live);
+            resumed.history.restore = None;
+            changes.put_service(fleet, &resumed);
+            changes.release_specs_given_up(fleet, service, &resumed);
+        }
         Step::Found(recovery) => {
             changes.put_service(fleet, &place_successor(fleet, service, recovery, planner))
         }
         Step::DiscardSuccessor => successor.into_iter().for_each(|it| changes.remove_service(fleet, it)),
         Step::Commit(record) => {
-            let Service { id, placement, .. } =
-                successor.expect("that record is its next").with_record(record);
-            // An operator may have changed the old one meanwhile.
-            changes.replace_service(
-                fleet,
-                service,
-                &Service { id, placement, no_room: None, ..service.clone() },
-            );
+            let mut new = successor.expect("that record is its next").with_record(record);
+            if service.history.restore.is_none() {
+                // An operator may have changed the old one meanwhile.
+                new = Service { id: new.id, placement: new.placement, no_room: None, ..service.clone() };
+            }
+            changes.replace_service(fleet, service, &new);
+            changes.release_specs_given_up(fleet, service, &new);
         }
     }
     tracing::info!(service = %service.name, "recovery: {step}");
@@ -139,10 +172,14 @@ fn next_step(mirror: &Mirror, old: &Service, progress: impl FnOnce(&Service) -> 
     let knowing = old.holders().filter_map(|node| Some((node, health.of(node)?)));
     let knowing = Vec::from_iter(knowing.filter(|(_, it)| it.generation == old.placement.generation));
     let successor = successor_of(fleet, old).map(|it| (it.record(), progress(it)));
-    recovery::next(&Case {
+    let is_restore = old.history.restore.is_some();
+    let next = if is_restore { recovery::next_for_restore } else { recovery::next };
+    // Its successor would not know of the removal.
+    let is_overruled = is_restore && old.history.remove_by.is_some();
+    next(&Case {
         old: &old.record(),
         successor: successor.as_ref().map(|(record, progress)| (record, *progress)),
-        command: mirror.commands.state_of(old.history.command),
+        command: if is_overruled { Command::Ended } else { mirror.commands.state_of(old.history.command) },
         could_serve: knowing.iter().any(|(_, it)| it.could_serve),
         acknowledgements: &fleet.acknowledgements,
         copies: knowing.iter().filter_map(|(node, it)| Some((*node, it.stopped?.copy))).collect(),
@@ -151,18 +188,19 @@ fn next_step(mirror: &Mirror, old: &Service, progress: impl FnOnce(&Service) -> 
 }
 
 fn place_successor(fleet: &Fleet, old: &Service, recovery: Recovery, planner: &mut Planner) -> Service {
-    let mut holders = Vec::from_iter(old.holders());
+    let pattern = old.history.restore.as_deref().unwrap_or(old);
+    let mut holders = Vec::from_iter(pattern.holders());
     holders.sort_by_key(|node| (Some(*node) != recovery.source, !is_fit(fleet, *node)));
     let is_unfit = |node| Some(node) != recovery.source && !is_fit(fleet, node);
-    let mut members = old.placement.members;
-    members.copy_from_slice(&holders[..old.placement.members.len()]);
-    let mut placement = planner.place_anew(old, members, is_unfit);
-    planner.expect(old, &placement);
+    let mut members = pattern.placement.members;
+    members.copy_from_slice(&holders[..pattern.placement.members.len()]);
+    let mut placement = planner.place_anew(pattern, members, is_unfit);
+    planner.expect(pattern, &placement);
     let standing = &mut placement.standing;
     standing.replaces.insert(old.id, old.placement.generation);
     (standing.state, standing.recovery, standing.is_import) =
-        (RecordState::Pending, Some(recovery.into()), false);
-    Service { id: ServiceId(rand::random()), placement, ..old.clone() }
+        (RecordState::Pending, Some(recovery.into()), old.history.restore.is_some());
+    Service { id: ServiceId(rand::random()), placement, ..pattern.clone() }
 }
 
 /// What a suspended service waits for, and what an operator can do about it.
@@ -195,6 +233,7 @@ pub fn explain(mirror: &Mirror, service: &Service) -> String {
             };
             format!("recovery needs {needs}: bring back, add or undrain a node")
         }
+        _ if service.history.restore.is_some() => "being restored from a backup".to_owned(),
         (Some(Awaited::Successor), Some(new)) if fleet.health(new).waiting_leader().is_none() => {
             format!(
                 "recovery is copying from {}, which first saves and loads its own copy",

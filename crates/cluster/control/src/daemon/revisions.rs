@@ -61,6 +61,8 @@ fn apply(
     let is_removal = matches!(revision.change, Change::Remove);
     if before.history.remove_by.is_some() && !is_removal {
         return Err(Failure::Refused(format!("{name} is being removed")));
+    } else if before.history.restore.is_some() && !is_removal {
+        return Err(Failure::Refused(format!("{name} is being restored: try again afterwards")));
     } else if before.intent.revision != revision.after && !is_removal {
         return Err(Failure::Refused(format!("{name} has just been changed by another command: try again")));
     }
@@ -108,8 +110,7 @@ fn apply(
     (service.intent.revision, service.intent.grace) = (before.intent.revision + 1, grace);
     service.history.last_change = revision.token;
     changes.put_service(fleet, &service);
-    let given_up = before.specs().filter(|old| service.specs().all(|kept| kept != *old));
-    given_up.for_each(|old| changes.release_spec(fleet, before, old));
+    changes.release_specs_given_up(fleet, before, &service);
     Ok(service)
 }
 

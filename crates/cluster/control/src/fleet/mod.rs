@@ -46,6 +46,9 @@ pub struct Fleet {
     /// Nor is this: what each recovery waits for, in words.
     #[serde(default)]
     pub recoveries: BTreeMap<ServiceId, String>,
+    /// The pending successors, which operators' commands don't find among `services`.
+    #[serde(default)]
+    pub successors: BTreeMap<ServiceId, Service>,
     /// Nor is this: what the records that machines hold say against etcd's, or against each other.
     #[serde(default)]
     pub disputes: BTreeMap<ServiceId, Dispute>,
@@ -181,6 +184,7 @@ impl Fleet {
             ahead,
             controller: self.controller.clone(),
             parts: self.parts.clone(),
+            successors: self.successors.clone(),
             recoveries: self.recoveries.clone(),
             lacking_etcd: self.lacking_etcd.clone(),
             expired: self.expired.clone(),

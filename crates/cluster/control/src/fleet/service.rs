@@ -63,6 +63,12 @@ pub struct History {
     /// The highest `--memory` and `--disk` that it has had, if they are on record.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub highest_limits: Option<(u64, u64)>,
+    /// The time of the backup that it has gone on from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored_from: Option<Time>,
+    /// While it is suspended for a restore: what its successor is to be, but for the id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restore: Option<Box<Service>>,
 }
 
 /// Chosen at random by a command that waits for the controller.
@@ -102,7 +108,9 @@ impl Service {
     }
 
     pub fn specs(&self) -> impl Iterator<Item = &SpecDigest> {
-        self.history.previous_spec.iter().filter(|it| **it != self.spec).chain([&self.spec])
+        let previous = self.history.previous_spec.as_ref();
+        let restored = self.history.restore.as_ref().map(|it| &it.spec).filter(|it| Some(*it) != previous);
+        previous.into_iter().chain(restored).filter(|it| **it != self.spec).chain([&self.spec])
     }
 
     /// The part that is signed.

@@ -3,15 +3,21 @@
 
 mod scrape;
 
-use model::{Counters, ReplicaRole, Usage};
+use std::collections::BTreeMap;
+
+use model::{Counters, ReplicaRole, ServiceName, Usage};
 pub use scrape::Scrape;
 use scrape::Value::{self, Counter, Gauge, Histogram};
 use wire::Credentials;
 
 use crate::agent::Holdings;
+use crate::api::LastBackup;
 use crate::fleet::Fleet;
 use crate::https;
 use crate::status::{NodeStatus, ServiceStatus};
+use crate::time::Time;
+
+const DAY: u64 = 24 * 3600;
 
 type ReplicaMetric = (&'static str, &'static str, fn(&model::Report, &Counters) -> Value);
 
@@ -87,10 +93,13 @@ pub fn of_gateway(credentials: &Credentials, counters: &gateway::Counters, rank:
 }
 
 /// `fleet` is `None` while etcd is out of reach.
-pub fn of_control(credentials: &Credentials, fleet: Option<&Fleet>) -> Scrape {
+pub fn of_control(
+    credentials: &Credentials,
+    fleet: Option<(&Fleet, &BTreeMap<ServiceName, LastBackup>)>,
+) -> Scrape {
     let mut scrape = Scrape::new(credentials, https::rejected());
     scrape.add_one("control_ready", "Whether it is in touch with etcd.", flag(fleet.is_some()));
-    let Some(fleet) = fleet else { return scrape };
+    let Some((fleet, backups)) = fleet else { return scrape };
     let is_elected = fleet.controller.as_deref() == Some(credentials.identity().name());
     scrape.add_one("control_elected", "Whether it is the controller.", flag(is_elected));
 
@@ -103,6 +112,13 @@ pub fn of_control(credentials: &Credentials, fleet: Option<&Fleet>) -> Scrape {
     scrape.add("service_racks", "How many racks its members are in.", racks);
     let restarts = services.iter().map(|it| (labels(it), Counter(it.restarts.into())));
     scrape.add("service_restarts", "Times that its program ended and was started again.", restarts);
+    let backups = services.iter().filter_map(|it| Some((labels(it), backups.get(&it.name)?)));
+    let ages =
+        backups.clone().map(|(labels, it)| (labels, Gauge(Time::now().0.saturating_sub(it.time.0) / 1000)));
+    scrape.add("service_backup_age_seconds", "The age of its last backup, if it has any.", ages);
+    let intervals =
+        backups.map(|(labels, it)| (labels, Gauge(it.every.map_or(DAY, |every| every.as_secs()))));
+    scrape.add("service_backup_interval_seconds", "Its `backup --every`, or else a day.", intervals);
 
     let nodes = NodeStatus::all(fleet);
     let labels = |node: &NodeStatus| vec![("node", node.name.to_string())];

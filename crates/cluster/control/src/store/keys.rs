@@ -31,6 +31,8 @@ pub const REPORTS: Folder = Folder("understudy/fleet/reports/");
 pub const DRAINS: Folder = Folder("understudy/fleet/drains/");
 /// The further networks that services' addresses may lie in.
 pub const NETWORKS: Folder = Folder("understudy/fleet/networks/");
+/// The last backup of each service, by its name.
+pub const BACKUPS: Folder = Folder("understudy/fleet/backups/");
 pub const CORDONS: Folder = Folder("understudy/fleet/cordons/");
 pub const MAINTENANCE: Folder = Folder("understudy/fleet/maintenance/");
 pub const GATEWAYS: Folder = Folder("understudy/fleet/gateways/");

@@ -44,6 +44,7 @@ pub fn routes(agent: Agent) -> Routes {
             "/v1/replicas/{id}/surviving/files",
             post(|agent, id, path| files(agent, id, path, Extent::Logged)),
         )
+        .route("/v1/replicas/{id}/settled/files", post(settled_files))
         .route("/v1/replicas/{id}/operations", post(operate))
         .route("/v1/replicas/{id}/rehearsal", post(rehearse))
         .route("/v1/replicas/{id}/uploaded", post(uploaded))
@@ -141,7 +142,15 @@ async fn files(
     extent: Extent,
 ) -> Result<Body, Failure> {
     let Json(archive) = agent.answer(move |node| node.read_files(id.parse()?, &path, extent)).await?;
-    Ok(https::body_from(archive))
+    Ok(https::body_from(archive.with_context(|| format!("{} is behind", agent.name))?))
+}
+
+async fn settled_files(
+    agent: State<Agent>,
+    id: Path<String>,
+    Json((path, at_least)): Json<(String, Position)>,
+) -> Result<Body, Failure> {
+    files(agent, id, Json(path), Extent::Settled { at_least }).await
 }
 
 async fn operate(

@@ -319,18 +319,19 @@ impl Node {
     }
 
     /// A tar archive of a file or folder of the service. Reading it fails if the replica breaks off.
+    /// There is none while the replica has yet to come as far as `extent` asks.
     pub fn read_files(
         &self,
         service: ServiceId,
         path: &str,
         extent: Extent,
-    ) -> Result<FrameReader<PipeReader>> {
+    ) -> Result<Option<FrameReader<PipeReader>>> {
         ensure!(path.len() <= 4096, "the path is too long");
         let ((reader, writer), path) = (std::io::pipe()?, path.to_owned());
         // It only saves system calls.
         let _ = rustix::pipe::fcntl_setpipe_size(&reader, 1 << 20);
-        self.0.hosted(service)?.ask(Question::Files { path, extent }, Some(writer.as_fd()))?;
-        Ok(FrameReader::new(reader))
+        let answer = self.0.hosted(service)?.ask(Question::Files { path, extent }, Some(writer.as_fd()))?;
+        Ok((!matches!(answer, Answer::Behind)).then(|| FrameReader::new(reader)))
     }
 }
 

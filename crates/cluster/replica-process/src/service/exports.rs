@@ -23,6 +23,11 @@ pub(super) struct CommitRequest {
     is_cut: bool,
 }
 
+/// A copy that the service went on without may have a higher index, and has an earlier term.
+pub(super) fn has_settled(replica: &Replica, at_least: Option<Position>) -> bool {
+    replica.mark().is_some_and(|mark| Some(Position { term: mark.term, index: mark.index }) >= at_least)
+}
+
 impl Service {
     /// An epoch that is cut on request has a witness.
     pub(super) fn request_commit(&mut self, id: u64, replica: &Replica) -> Result<()> {
@@ -59,9 +64,7 @@ impl Service {
     /// Only begins it, on a copy-on-write view. If it fails later, the reader finds it cut off.
     pub(super) fn export(&self, at_least: Option<Position>, into: File, replica: &Replica) -> Result<()> {
         let image = self.image();
-        // A copy that the service went on without may have a higher index, and has an earlier term.
-        let settled = replica.mark().map(|mark| Position { term: mark.term, index: mark.index });
-        ensure!(settled.is_some() && settled >= at_least, "{} is behind", self.node);
+        ensure!(has_settled(replica, at_least), "{} is behind", self.node);
         if at_least.is_none() && replica.unsettled_epochs().next().is_some() {
             let copy = self.whole_log(replica);
             return self.write_aside(into, || {

@@ -74,12 +74,12 @@ impl Service {
         ensure!(replica.mark().is_some(), "this replica is being copied to: ask another");
         let is_current = self.program().is_some() && self.image().settled_index() > asked_after;
         ensure!(
-            is_current || extent == Extent::Logged,
+            is_current || extent != Extent::Committed,
             "{} has just lost its majority: try again",
             self.node
         );
         let mut copy = self.whole_log(replica);
-        if extent == Extent::Committed || is_current && matches!(purpose, Purpose::Rehearsal(_)) {
+        if extent != Extent::Logged || is_current && matches!(purpose, Purpose::Rehearsal(_)) {
             copy.keep_to_settled();
         }
         let (setup, daemon) = (self.running_setup()?, daemon.clone());

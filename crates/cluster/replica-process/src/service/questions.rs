@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use hosting::channel::{Answer, Extent, MAX_LOG, Notice, Question};
 
 use super::Service;
+use super::exports::has_settled;
 use super::files::Purpose;
 use crate::program::records;
 use crate::timed_replica::TimedReplica;
@@ -35,6 +36,11 @@ impl Service {
                 ensure!(!image.is_torn(), "this replica is being copied to: ask another");
                 let end = self.program().map_or(u64::MAX, |program| program.committed.log_end);
                 Answer::Logs(records::read_log(image, from, end, MAX_LOG))
+            }
+            Question::Files { extent: Extent::Settled { at_least }, .. }
+                if !has_settled(replica, Some(at_least)) =>
+            {
+                Answer::Behind
             }
             Question::Files { path, extent } => {
                 let into = file.context("nowhere to write")?.into();

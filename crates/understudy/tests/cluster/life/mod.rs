@@ -9,6 +9,7 @@ mod inside;
 mod joining;
 mod out_of_touch;
 mod overlapping;
+mod restores;
 mod slips;
 mod stopping;
 mod unasked;

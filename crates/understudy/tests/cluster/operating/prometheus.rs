@@ -33,6 +33,7 @@ fn prometheus_scrapes_every_daemon_and_alerts_on_a_degraded_service() {
     // With three nodes there is nowhere to rebuild, so the service stays degraded.
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
+    cluster.ok("backup kv --to vault");
     let folder = cluster.scratch("monitor");
     cluster.ok(&format!("issue monitor prometheus --out {}", folder.display()));
     let check =

@@ -1,5 +1,6 @@
 //! `understudy bench machine` and `bench alone`: services under the bursty load, on cores of their own.
 
+mod backups;
 mod crowding;
 mod faults;
 mod highest;
@@ -65,6 +66,9 @@ pub struct Arguments {
     /// Draw the worst p99 of `steady` against the rate, in this SVG file
     #[arg(long, value_name = "FILE")]
     plot: Option<PathBuf>,
+    /// Where `backup` writes [default: on the nodes' disk]
+    #[arg(long, value_name = "FOLDER")]
+    backup_to: Option<PathBuf>,
     #[command(flatten)]
     rig: rig::Options,
 }
@@ -86,6 +90,8 @@ enum Test {
     Overload,
     /// Twenty more programs each try to dirty 400 MB/s
     Neighbours,
+    /// All are backed up: twice with no load, and then under it
+    Backup,
 }
 
 struct Machine<'a> {
@@ -95,10 +101,11 @@ struct Machine<'a> {
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let needs_nodes = |test: &Test| matches!(test, Test::Kill | Test::Drain | Test::Neighbours);
+    let needs_nodes =
+        |test: &Test| matches!(test, Test::Kill | Test::Drain | Test::Neighbours | Test::Backup);
     ensure!(
         arguments.setup == Setup::Protected || !arguments.test.iter().any(needs_nodes),
-        "faults and neighbours need --setup protected"
+        "faults, neighbours and backups need --setup protected"
     );
     ensure!(arguments.garbage == 0 || arguments.program.is_java(), "--garbage goes with Java");
     let machine = Machine::fill(arguments)?;
@@ -110,6 +117,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             Test::Highest => runs.try_for_each(|_| machine.highest())?,
             Test::Kill | Test::Drain => runs.try_for_each(|_| machine.strike(test))?,
             Test::Overload => runs.try_for_each(|_| machine.overload())?,
+            Test::Backup => runs.try_for_each(|_| machine.back_up())?,
             Test::Neighbours => runs.try_for_each(|_| machine.neighbours())?,
         }
     }

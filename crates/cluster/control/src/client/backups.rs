@@ -1,0 +1,72 @@
+//! What `backup` asks of a cluster: an export, and the rest of the service's record.
+
+use std::io::Read;
+use std::net::Ipv4Addr;
+
+use anyhow::{Context, Result, ensure};
+use axum::http::Method;
+use futures::TryStreamExt;
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+use tokio_util::io::{StreamReader, SyncIoBridge};
+use wire::{NodeId, ServiceId, ServiceName};
+
+use super::Cluster;
+use super::exports::{pieces, request};
+use crate::api::{LastBackup, Network};
+use crate::fleet::Service;
+
+/// All that an operator has chosen for a service, and that its export lacks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Particulars {
+    pub id: ServiceId,
+    pub address: Ipv4Addr,
+    /// The one that was added for that address, if any was.
+    pub network: Option<Ipv4Net>,
+    pub reserve: u64,
+    /// An export has the processor features that were granted in the place of these.
+    pub asked_cpu: Option<Vec<String>>,
+    pub is_stopped: bool,
+}
+
+impl Cluster {
+    /// An export with all that clients have been told so far, and whose copy it is. Another thread must read it.
+    pub async fn open_backup(
+        &self,
+        name: ServiceName,
+        networks: &[Network],
+    ) -> Result<(Particulars, NodeId, impl Read + Send + use<>)> {
+        let survey = self.survey_with_record(name).await?;
+        let service @ &Service { id, address, reserve, intent, .. } = survey.service(name)?;
+        survey.fleet.require_latest(service)?;
+        let asked_cpu = self.spec(&service.spec).await?.program.cpu_features;
+        let is_stopped = intent.stopped && survey.fleet.health(service).revision() == intent.revision;
+        let network =
+            networks.iter().find(|it| !it.is_default && it.network.contains(&address)).map(|it| it.network);
+
+        let no_majority = || {
+            format!(
+                "it has no majority, so no copy is known to have all its answers. See `understudy status {name}`, or \
+                 take the best copy with `understudy export`"
+            )
+        };
+        let opened = self
+            .open_instant(name, |at_least| Ok(request(Some(at_least.with_context(no_majority)?))))
+            .await?;
+        ensure!((opened.service.id, opened.service.intent) == (id, intent), "it keeps being changed");
+        let node = opened.node;
+        let pieces = Box::pin(pieces(opened).map_err(|error| std::io::Error::other(format!("{error:#}"))));
+        let particulars = Particulars { id, address, network, reserve, asked_cpu, is_stopped };
+        Ok((particulars, node, SyncIoBridge::new(StreamReader::new(pieces))))
+    }
+
+    /// For the metric of its age.
+    pub async fn note_backup(&self, name: ServiceName, backup: LastBackup) -> Result<()> {
+        self.decide(Method::POST, "/v1/backups", &(name, backup)).await
+    }
+
+    /// Those that this cluster has had, and has no more.
+    pub async fn removed_among(&self, services: &[ServiceId]) -> Result<Vec<ServiceId>> {
+        self.decide(Method::POST, "/v1/removed", &services).await
+    }
+}

@@ -1,0 +1,107 @@
+//! Which backups there are. Each is a small file, named for its time.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use model::ServiceName;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::folder::{SERVICES, damaged, names_in, sync};
+use crate::{Backup, Vault};
+
+/// The end of the name of a file which says that the service had been removed by then.
+const REMOVED: &str = ".removed";
+
+impl Vault {
+    /// Those that have any backup, in order.
+    pub fn services(&self) -> Result<Vec<ServiceName>> {
+        let mut names = names_in(&self.0.path.join(SERVICES), |name| name.parse::<ServiceName>().ok())?;
+        names.retain(|name| !self.times(*name).is_ok_and(|times| times.is_empty()));
+        names.sort();
+        Ok(names)
+    }
+
+    /// Those of a service's backups, the oldest first.
+    pub fn times(&self, name: ServiceName) -> Result<Vec<SystemTime>> {
+        let mut times = names_in(&self.folder_of(name), parse_time)?;
+        times.sort();
+        Ok(times)
+    }
+
+    pub fn about<About: DeserializeOwned>(&self, name: ServiceName, time: SystemTime) -> Result<About> {
+        Ok(self.backup(name, time)?.about)
+    }
+
+    /// The first time after that backup at which its service was found removed.
+    pub fn removal_after(&self, name: ServiceName, time: SystemTime) -> Result<Option<SystemTime>> {
+        let removals = names_in(&self.folder_of(name), |file| parse_time(file.strip_suffix(REMOVED)?))?;
+        Ok(removals.into_iter().filter(|removal| *removal > time).min())
+    }
+
+    pub fn note_removal(&self, name: ServiceName) -> Result<()> {
+        self.write_for(name, &(format_time(self.next_time(name)?) + REMOVED), &[]).map(drop)
+    }
+
+    /// Their chunks stay until the next [sweep](Self::sweep).
+    pub fn forget_all_but(&self, name: ServiceName, latest: usize) -> Result<()> {
+        self.times(name)?.iter().rev().skip(latest).try_for_each(|time| remove(&self.file_of(name, *time)))
+    }
+
+    pub(crate) fn backup<About: DeserializeOwned>(
+        &self,
+        name: ServiceName,
+        time: SystemTime,
+    ) -> Result<Backup<About>> {
+        let path = self.file_of(name, time);
+        let backup: Backup<About> =
+            serde_json::from_slice(&self.0.read(&path)?).with_context(|| damaged(&path))?;
+        ensure!((backup.name, backup.time) == (name, time), "{} is another backup's file", path.display());
+        Ok(backup)
+    }
+
+    pub(crate) fn add(&self, backup: &Backup<impl Serialize>) -> Result<u64> {
+        self.write_for(backup.name, &format_time(backup.time), &serde_json::to_vec(backup)?)
+    }
+
+    /// After a clock has been set back, the newest backup must not pass for the oldest, and be pruned.
+    pub(crate) fn next_time(&self, name: ServiceName) -> Result<SystemTime> {
+        let now = parse_time(&format_time(SystemTime::now())).context("the clock is wrong")?;
+        Ok(self.times(name)?.last().map_or(now, |latest| now.max(*latest + Duration::from_millis(1))))
+    }
+
+    pub(crate) fn folder_of(&self, name: ServiceName) -> PathBuf {
+        self.0.path.join(SERVICES).join(name.as_str())
+    }
+
+    pub(crate) fn file_of(&self, name: ServiceName, time: SystemTime) -> PathBuf {
+        self.folder_of(name).join(format_time(time))
+    }
+
+    fn write_for(&self, name: ServiceName, file: &str, contents: &[u8]) -> Result<u64> {
+        let folder = self.folder_of(name);
+        let size = self.0.write(&folder.join(file), contents)?;
+        folder.ancestors().take(3).try_for_each(sync)?;
+        Ok(size)
+    }
+}
+
+/// Another command may have been first.
+pub fn remove(file: &Path) -> Result<()> {
+    match fs::remove_file(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        outcome => outcome.with_context(|| format!("can't delete {}", file.display())),
+    }
+}
+
+/// Some file systems take no colon.
+fn format_time(time: SystemTime) -> String {
+    humantime::format_rfc3339_millis(time).to_string().replace(':', "_")
+}
+
+fn parse_time(file: &str) -> Option<SystemTime> {
+    humantime::parse_rfc3339(&file.replace('_', ":")).ok().filter(|time| format_time(*time) == file)
+}

@@ -1,0 +1,126 @@
+//! Opening the folder, and putting a file in it.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use image::create_private;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use crate::sealing::{Key, KeyCheck, Sealer};
+
+const VERSION: u32 = 1;
+const FORMAT: &str = "format";
+const LOCK: &str = "lock";
+pub const CHUNKS: &str = "chunks";
+pub const SERVICES: &str = "services";
+pub const INCOMING: &str = "incoming";
+/// The folder may have had other files before.
+pub const UNFINISHED: &str = "understudy-";
+
+#[derive(Serialize, Deserialize)]
+struct Format {
+    version: u32,
+    key: Option<KeyCheck>,
+}
+
+pub struct Folder {
+    pub path: PathBuf,
+    pub sealer: Sealer,
+    /// There is none if the file system has no locks, or is read-only and lacks the file.
+    pub lock: io::Result<File>,
+}
+
+impl Folder {
+    /// Of two that do so at once, one's format counts.
+    pub fn create(path: &Path, key: Option<&Key>) -> io::Result<()> {
+        create_durably(&path.join(INCOMING))?;
+        if !has_chunks(path) && !path.join(FORMAT).exists() {
+            let format = serde_json::to_vec(&Format { version: VERSION, key: key.map(KeyCheck::new) })?;
+            match unnamed(path, &Sealer::Plain.seal(&format))?.persist_noclobber(path.join(FORMAT)) {
+                Err(failure) if !path.join(FORMAT).exists() => return Err(failure.error),
+                _ => sync(path)?,
+            }
+        }
+        Ok(())
+    }
+
+    pub fn open(path: &Path, key: Option<&Key>) -> Result<Self> {
+        let format = match fs::read(path.join(FORMAT)) {
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
+            Err(_) if has_chunks(path) => bail!("it is damaged, since its file `{FORMAT}` is missing"),
+            Err(_) => bail!("it has no backups: name a folder that `understudy backup` has written to"),
+            Ok(bytes) => {
+                Sealer::Plain.unseal(bytes).with_context(|| format!("its file `{FORMAT}` is damaged"))?
+            }
+        };
+        let format: Format = serde_json::from_slice(&format)?;
+        ensure!(format.version == VERSION, "it is from a later release");
+        let sealer = Sealer::new(format.key, key)?;
+        let lock = File::options().read(true).append(true).create(true).open(path.join(LOCK));
+        let lock = lock.or_else(|_| File::open(path.join(LOCK)));
+        Ok(Self { path: path.into(), sealer, lock: lock.and_then(|lock| lock.lock_shared().map(|()| lock)) })
+    }
+
+    /// Returns the file's size. Its name is durable once its folder has been [synced](sync).
+    pub fn write(&self, path: &Path, contents: &[u8]) -> Result<u64> {
+        let sealed = self.sealer.seal(contents);
+        let write = || {
+            create_durably(path.parent().expect("it is in the folder"))?;
+            io::Result::Ok(unnamed(&self.path, &sealed)?.persist(path)?)
+        };
+        write().with_context(|| format!("can't write in {}", self.path.display()))?;
+        Ok(sealed.len() as u64)
+    }
+
+    pub fn read(&self, path: &Path) -> Result<Vec<u8>> {
+        let sealed = match fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => bail!("{} is missing", path.display()),
+            sealed => sealed.with_context(|| format!("can't read {}", path.display()))?,
+        };
+        self.sealer.unseal(sealed).with_context(|| damaged(path))
+    }
+}
+
+pub fn damaged(path: &Path) -> String {
+    format!("{} is damaged or cut off", path.display())
+}
+
+pub fn sync(folder: &Path) -> io::Result<()> {
+    match File::open(folder)?.sync_all() {
+        // Some network file systems have nothing to sync for a folder.
+        Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
+        outcome => outcome,
+    }
+}
+
+/// Those that `parse` makes sense of. A folder that is missing has none.
+pub fn names_in<T>(folder: &Path, parse: impl Fn(&str) -> Option<T>) -> Result<Vec<T>> {
+    let entries = match fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Vec::new(),
+        entries => entries.with_context(|| format!("can't read {}", folder.display()))?,
+    };
+    Ok(entries.iter().filter_map(|entry| parse(entry.file_name().to_str()?)).collect())
+}
+
+fn has_chunks(path: &Path) -> bool {
+    path.join(CHUNKS).exists()
+}
+
+fn unnamed(top: &Path, bytes: &[u8]) -> io::Result<NamedTempFile> {
+    let mut file = NamedTempFile::with_prefix_in(UNFINISHED, top.join(INCOMING))?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all().map(|()| file)
+}
+
+fn create_durably(folder: &Path) -> io::Result<()> {
+    if folder.is_dir() {
+        return Ok(());
+    }
+    let folder = std::path::absolute(folder)?;
+    let new = folder.ancestors().take_while(|it| !it.exists()).count();
+    create_private(&folder)?;
+    folder.ancestors().skip(1).take(new).try_for_each(sync)
+}

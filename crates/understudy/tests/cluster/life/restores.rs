@@ -1,0 +1,108 @@
+//! `backup` and `restore`.
+
+use std::fs;
+use std::io::{self, BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use control::health::State;
+use model::RecordState;
+
+use super::{three_nodes, through_a_failover};
+use crate::harness::{TestCluster, await_value};
+use crate::moves::{Steady, prepare};
+
+const FLEET: &str = "\
+kv --address 10.200.7.7 --reserve 64M -e SITE=north --copy settings:/settings -- redis-server --protected-mode no --save ''
+parked --address 172.20.5.17 --restart always -- sleep 600
+";
+
+fn write_fleet(cluster: &TestCluster) {
+    for (file, text) in
+        [("fleet", FLEET), ("settings", "as copied"), ("key", "right\n"), ("other", "wrong\n")]
+    {
+        fs::write(cluster.scratch(file), text).unwrap();
+    }
+}
+
+fn increment(mut stream: &TcpStream) -> io::Result<usize> {
+    stream.write_all(b"incr count\r\n")?;
+    let line = BufReader::new(stream).lines().next().ok_or(io::ErrorKind::UnexpectedEof)??;
+    Ok(line[1..].parse().unwrap())
+}
+
+#[track_caller]
+fn assert_count_in(cluster: &TestCluster, range: RangeInclusive<usize>) {
+    let count = increment(&cluster.connect("kv", 6379)).unwrap() - 1;
+    assert!(range.contains(&count), "{count} is not in {range:?}");
+}
+
+#[test]
+fn a_cluster_that_is_backed_up_under_load_comes_back_in_a_new_one_and_goes_back_in_place() {
+    let (cluster, elsewhere) = (three_nodes(), tempfile::tempdir().unwrap());
+    write_fleet(&cluster);
+    for command in ["network add 172.20.5.0/24", "apply -f fleet", "stop parked", "run gone -- sleep 600"] {
+        cluster.ok(command);
+    }
+    cluster.ok("exec kv -- sh -c 'echo , and written > /tmp/file'");
+    let (stream, confirmed) = (cluster.connect("kv", 6379), Arc::<AtomicUsize>::default());
+    let count = confirmed.clone();
+    let writer = Steady::start(move |number| {
+        assert_eq!(increment(&stream).unwrap(), number + 1);
+        count.store(number + 1, Ordering::Relaxed);
+    });
+    let counts_during = |work: &dyn Fn() -> String| {
+        writer.await_more();
+        let (before, report) = (confirmed.load(Ordering::Relaxed), work());
+        println!("{report}");
+        before..=confirmed.load(Ordering::Relaxed) + 1
+    };
+    let backup = "backup --all --to vault --key key --keep 2";
+    cluster.ok(backup);
+    cluster.ok("rm gone");
+    let earlier = counts_during(&|| cluster.ok(backup));
+    let latest = counts_during(&|| through_a_failover(&cluster, "kv", backup));
+    writer.assert_unharmed();
+    prepare(&cluster, &format!("cp -r vault {}", elsewhere.path().display()));
+    drop(cluster);
+
+    let cluster = three_nodes();
+    write_fleet(&cluster);
+    prepare(&cluster, &format!("ln -s {}/vault .", elsewhere.path().display()));
+    let restore = |words: &str| format!("restore --from vault --key key {words}");
+    let list = cluster.ok(&restore("kv --list"));
+    let [_, _, _, time, _, _] = Vec::from_iter(list.split_whitespace())[..] else { panic!("{list}") };
+    cluster.refused("restore --all --from vault --key other", "wrong key");
+    prepare(&cluster, "cp -r vault/services/parked .; truncate -s -1 vault/services/parked/*");
+    cluster.refused(&restore("--all"), "damaged");
+    assert!(cluster.services().is_empty());
+    prepare(&cluster, "cp parked/* vault/services/parked");
+
+    cluster.ok(&restore("--all"));
+    assert_eq!(cluster.ok("apply -f fleet"), "0 started, 2 unchanged\n");
+    assert_eq!(cluster.ok("exec kv -- cat /settings /tmp/file"), "as copied, and written\n");
+    assert_count_in(&cluster, latest);
+    assert_eq!(cluster.services().len(), 2);
+    cluster.await_state("parked", State::Exited);
+    cluster.ok("start parked");
+
+    // With a holder and a gateway off, nothing shows that the old service has stopped answering.
+    cluster.refused(&restore("kv"), "--accept-loss");
+    let bystander = cluster.await_state("kv", State::Protected).backups[0];
+    cluster.ok(&format!("dev fault kill g2 {bystander}"));
+    cluster.await_route_via(&[1]);
+    let (stream, go_back) = (cluster.connect("kv", 6379), restore(&format!("kv --at {time} --accept-loss")));
+    let (count, mut command) = (increment(&stream).unwrap(), cluster.command(&go_back).spawn().unwrap());
+    await_value(|| cluster.fleet().recoveries, |all| all.values().any(|it| it.contains("for gateway g2 to")));
+    command.kill().and_then(|()| command.wait()).unwrap();
+    cluster.ok(&format!("dev fault restart g2 {bystander}"));
+    await_value(|| cluster.fleet().services, |all| all.values().all(|it| it.state() == RecordState::Live));
+    assert_eq!(increment(&stream).unwrap(), count + 1);
+
+    cluster.ok(&go_back);
+    assert_eq!(increment(&stream).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    assert_count_in(&cluster, earlier);
+    assert_eq!(cluster.ok("apply -f fleet --dry-run").matches("kv").count(), 0);
+}
