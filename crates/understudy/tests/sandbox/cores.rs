@@ -12,6 +12,7 @@ pub fn all() -> Vec<Trial> {
         a_core_has_every_thread_and_kind_of_memory,
         that_of_a_32_bit_program_has_too,
         the_kept_core_leaves_the_program_its_disk_and_still_has_the_stacks,
+        a_forked_worker_is_kept_from_ending_only_by_a_short_core,
     ]
 }
 
@@ -47,4 +48,15 @@ fn that_of_a_32_bit_program_has_too() {
 fn the_kept_core_leaves_the_program_its_disk_and_still_has_the_stacks() {
     let (size, _) = crash("64", &["--disk", "16M"], "$0 8 >&2; ! test -e core && cat /dev/last-core");
     assert!(size <= 4 << 20, "it has {size} bytes");
+}
+
+fn a_forked_worker_is_kept_from_ending_only_by_a_short_core() {
+    let size_of_core = |worker: &str| {
+        let script = format!("{worker}; stat -c %s /dev/last-core");
+        let crash = "printf -v spaces %20000000s; kill -SEGV $BASHPID";
+        let running = Running::start(sandbox(&[]).args(["--", "bash", "-c", &script, crash]));
+        running.finish().expect_success().trim().parse::<u64>().unwrap()
+    };
+    assert_eq!(size_of_core(r#"(eval "$0")"#), 16 << 20);
+    assert!(size_of_core(r#"bash -c "$0""#) > 20_000_000);
 }

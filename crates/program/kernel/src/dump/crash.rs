@@ -16,6 +16,8 @@ use crate::{Backing, ExitStatus, Host, Pid, Tid};
 
 /// The most that is kept, since a restart waits for it.
 const LARGEST_KEPT: u64 = 256 << 20;
+/// A forked worker keeps its locks and its client meanwhile, while the service goes on around it.
+const LARGEST_OF_A_FORK: u64 = 16 << 20;
 /// After a worker's core has been kept, no other's is for this many times as long as that took.
 /// Else clients that can make workers crash could fill the service's links with cores.
 const REST_AFTER_KEEPING: u32 = 10;
@@ -112,9 +114,12 @@ impl Call<'_> {
         if own.is_some() {
             self.kernel.crashes.dumped.insert(self.pid, ());
         }
-        let is_due = self.process().parent == Pid::INIT || self.now() >= self.kernel.crashes.rests_until;
+        let is_worker = self.process().parent != Pid::INIT;
+        let is_due = !is_worker || self.now() >= self.kernel.crashes.rests_until;
+        let largest =
+            if is_worker && !self.process().has_executed { LARGEST_OF_A_FORK } else { LARGEST_KEPT };
         let keeps = is_due && ExitStatus::Killed(signal).is_crash() && !self.kernel.is_outsider(self.pid);
-        own.into_iter().chain(keeps.then(|| CoreFile::of_service(self, LARGEST_KEPT)).flatten()).collect()
+        own.into_iter().chain(keeps.then(|| CoreFile::of_service(self, largest)).flatten()).collect()
     }
 
     /// Takes one turn.
