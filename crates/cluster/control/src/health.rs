@@ -12,6 +12,8 @@ use wire::{NodeId, ServiceName, Term};
 
 use crate::members::FEWEST_COPIES;
 
+const MOST_ABSENT: usize = 8;
+
 /// Which record a node keeps a replica by.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Held {
@@ -40,11 +42,15 @@ pub struct Report {
     pub millicores: Option<u64>,
     #[serde(default)]
     pub held: Option<Held>,
+    /// The service's other replicas of which no heartbeat has spoken for a while.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub absent: Vec<NodeId>,
 }
 
 impl Bounded for Report {
     fn bound(&mut self, cuts: &mut Cuts) {
-        let Self { replica, memory, disk, millicores, held } = self;
+        let Self { replica, memory, disk, millicores, held, absent } = self;
+        cuts.list(absent, MOST_ABSENT);
         if let Some(Held { generation, revision, name: _, address: _, digest: _, is_pending: _ }) = held {
             [generation, revision].into_iter().for_each(|figure| cuts.figure(figure));
         }
@@ -123,6 +129,24 @@ impl<'a> Health<'a> {
 
     pub fn is_vouched_for(&self, node: NodeId) -> bool {
         self.member(node).is_some_and(|member| member.voter && member.current) && !self.has_disk_error(node)
+    }
+
+    /// The replicas that most of the service's nodes miss, some of them more than once.
+    pub fn absentees(&self) -> impl Iterator<Item = NodeId> {
+        let named = self.reports.iter().flat_map(|(_, report)| &report.absent).copied();
+        named.filter(|node| self.miss(*node) > self.seats / 2)
+    }
+
+    fn miss(&self, node: NodeId) -> usize {
+        self.reports.iter().filter(|(_, report)| report.absent.contains(&node)).count()
+    }
+
+    /// Whether all hear a replica that was absent, and it has its copy. Only a fresh report has the latest generation.
+    pub fn has_returned(&self, node: NodeId, generation: u64) -> bool {
+        self.miss(node) == 0
+            && self
+                .of(node)
+                .is_some_and(|it| it.generation == generation && it.program != ProgramState::Starting)
     }
 
     /// Whether a replica never got its copy, and is out of the group. Both it and the primary must know of the

@@ -247,6 +247,11 @@ impl Detector {
         self.peers.cause(peer)
     }
 
+    /// The peers that have been silent for [long](crate::settings::timeout::ABSENT).
+    pub fn absent(&self) -> Vec<Peer> {
+        self.peers.absent()
+    }
+
     fn watch_peers(&mut self) {
         if std::mem::take(&mut self.placements_changed) {
             let peers =

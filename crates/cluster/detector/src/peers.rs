@@ -20,7 +20,7 @@ use crate::echo::Stamp;
 use crate::link::{Arrival, Link, Quality};
 use crate::pulses::Pulses;
 use crate::settings::heartbeats::INTERVAL;
-use crate::settings::timeout::{LONGEST, SHORTEST};
+use crate::settings::timeout::{ABSENT, LONGEST, SHORTEST};
 use crate::slowness::{Evacuations, Machine, Slowdown};
 use crate::timeout::Timeouts;
 use crate::{Health, Verdict};
@@ -148,6 +148,12 @@ impl Peers {
 
     pub fn cause(&self, peer: Peer) -> Option<Cause> {
         self.watches.get(&peer)?.cause
+    }
+
+    /// One that has never spoken may still be starting.
+    pub fn absent(&self) -> Vec<Peer> {
+        let is_absent = |watch: &Watch| watch.last.is_some() && self.awake >= watch.heard + ABSENT;
+        self.watches.iter().filter(|(_, watch)| is_absent(watch)).map(|(peer, _)| *peer).collect()
     }
 
     /// Those that are alive, with what they last said.
@@ -295,6 +301,20 @@ mod tests {
         let mut peers = after_hearing(None);
         time_to_suspect(&mut peers);
         assert!((0..100).all(|_| !suspects_at_next_tick(&mut peers)));
+    }
+
+    #[test]
+    fn only_a_peer_that_has_spoken_is_absent_after_two_seconds_and_until_it_speaks_again() {
+        let (mut peers, mut newcomer) = (after_hearing(Some(BACKUP)), after_hearing(None));
+        let ticks_until_absent = |peers: &mut Peers| {
+            (1..100).find(|_| {
+                tick(peers);
+                peers.absent() == [peer()]
+            })
+        };
+        assert_eq!([&mut peers, &mut newcomer].map(ticks_until_absent), [Some(50), None]);
+        peers.hear(peer(), BACKUP);
+        assert_eq!(peers.absent(), []);
     }
 
     #[test]

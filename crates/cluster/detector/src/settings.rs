@@ -65,6 +65,8 @@ pub mod timeout {
     /// A longer silence was a failure, and says nothing about the next.
     pub const LONGEST_LAPSE: Duration = ms(2000);
     pub const LAPSE_COUNTS_FOR: Duration = ms(10_000);
+    /// After such a failure the replica is reported as *absent*, and another copy is begun.
+    pub const ABSENT: Duration = LONGEST_LAPSE;
 }
 
 /// When a link is bad, though not dead.

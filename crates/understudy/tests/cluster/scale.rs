@@ -12,7 +12,8 @@ use lab::load::Plan;
 use rand::Rng;
 
 use crate::harness::{
-    TestCluster, Turn, UNDERSTUDY, assert_unharmed, assert_went_well, await_value, light_load, seeded_random,
+    TestCluster, Turn, UNDERSTUDY, assert_unharmed, assert_went_well, await_value, light_load, machine,
+    seeded_random,
 };
 
 /// The fourth rack has nothing but nodes.
@@ -55,19 +56,57 @@ fn a_small_fleet_outlives_a_killed_rack_a_paused_rack_and_drains() {
 }
 
 #[test]
-fn a_rack_that_flaps_causes_no_copies() {
+fn a_rack_that_flaps_keeps_its_seats_and_causes_copies_only_once() {
     let cluster = TestCluster::with(four_racks());
     let load = cluster.load(&cluster.run_many(8, "--heap 4M"), trickle());
     let members = |all: Vec<ServiceStatus>| Vec::from_iter(all.iter().map(|status| status.members));
     let before = members(await_all(&cluster, is_protected));
-    for _ in 0..3 {
+    let log_of = |daemon| fs::read_to_string(cluster.lab.log(Machine::Control(daemon))).unwrap();
+    let flap_and_count_moves = || {
         cluster.ok("dev fault kill r4");
         await_value(|| cluster.fleet().reports.len(), |alive| *alive == 6);
         cluster.ok("dev fault restart r4");
         // `status` also counts a node that has yet to report, and the controller doesn't.
         await_value(|| cluster.fleet().reports.len(), |alive| *alive == 8);
-        assert_eq!(members(await_all(&cluster, is_protected)), before);
-    }
+        assert_eq!(members(await_all(&cluster, |it| is_protected(it) && it.leaving.is_empty())), before);
+        (1..=3).map(|daemon| log_of(daemon).matches("leaving={n").count()).sum::<usize>()
+    };
+    let [first, _, last] = [(); 3].map(|()| flap_and_count_moves());
+    assert!(first > 0 && last == first, "{first} moves, and then {last}");
+    assert_unharmed(load);
+}
+
+#[test]
+fn a_stand_in_votes_and_gives_its_seat_back_to_a_replica_that_needs_no_new_copy() {
+    const HEAP: u64 = 48 << 20;
+    let cluster = TestCluster::with(Layout { nodes: 4, ..four_racks() });
+    let load = cluster.load(&[cluster.run_dispatch("depot", "", &format!("--heap {HEAP}"))], trickle());
+    load.wait_for_answers(10).unwrap();
+    let before = cluster.await_state("depot", State::Protected);
+    let (absent, others) = (before.backups[0], [before.primary.unwrap(), before.backups[1]]);
+    let received = await_value(|| cluster.bytes_received(machine(absent)), |bytes| *bytes > HEAP);
+
+    // It stays in touch with etcd, so only its peers' word can bring this about.
+    cluster.lab.partition(&[machine(absent).into()], &others.map(|it| machine(it).into())).unwrap();
+    await_value(|| cluster.fleet().services, |all| all.values().all(|it| it.stand_in.is_some()));
+    await_value(
+        || cluster.survey(),
+        |fleet| {
+            fleet
+                .services
+                .values()
+                .map(|it| fleet.health(it))
+                .all(|it| it.has_all_copies() && it.voters() == 3)
+        },
+    );
+    cluster.ok(&format!("dev fault pause {}", others[1]));
+    load.wait_for_answers(10).unwrap();
+    cluster.ok(&format!("dev fault resume {}", others[1]));
+
+    cluster.lab.heal_all().unwrap();
+    await_all(&cluster, |it| is_protected(it) && it.leaving.is_empty() && it.members == before.members);
+    let sent = cluster.bytes_received(machine(absent)) - received;
+    assert!(sent < HEAP / 2, "{sent} bytes");
     assert_unharmed(load);
 }
 

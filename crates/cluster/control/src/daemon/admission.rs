@@ -118,6 +118,7 @@ fn place(
             asked_cpu: contents.program.cpu_features.clone(),
             started: false,
             no_room: None,
+            stand_in: None,
             placement,
             intent,
             history,

@@ -76,7 +76,7 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
             });
             for service in decided.await? {
                 let placement = service.placement;
-                tracing::info!(service = %service.name, ?placement.members, ?placement.leaving, ?placement.hand_to, "placed");
+                tracing::info!(service = %service.name, ?placement.members, ?placement.leaving, ?placement.hand_to, ?service.stand_in, "placed");
             }
             sleep(BETWEEN_PASSES).await;
             timeout(TICK, mirror.changed()).await.unwrap_or(Ok(()))?;

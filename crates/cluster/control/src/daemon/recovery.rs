@@ -140,7 +140,13 @@ pub fn advance(
             let mut new = successor.expect("that record is its next").with_record(record);
             if service.history.restore.is_none() {
                 // An operator may have changed the old one meanwhile.
-                new = Service { id: new.id, placement: new.placement, no_room: None, ..service.clone() };
+                new = Service {
+                    id: new.id,
+                    placement: new.placement,
+                    no_room: None,
+                    stand_in: None,
+                    ..service.clone()
+                };
             }
             changes.replace_service(fleet, service, &new);
             changes.release_specs_given_up(fleet, service, &new);

@@ -14,7 +14,7 @@ pub use cpu::{CpuFeatures, HOST_FEATURES, PROTECTION_KEYS, ZMM_LAYOUT};
 pub use node::{Maintenance, Node, NodeState};
 use records::{Acknowledgements, Dispute};
 use serde::{Deserialize, Serialize};
-pub use service::{CommandId, History, Placement, Service, SpecDigest};
+pub use service::{CommandId, History, Placement, Service, SpecDigest, StandIn};
 use state::StateVersion;
 use wire::{GatewayId, NodeId, ServiceId, ServiceName};
 

@@ -37,11 +37,21 @@ pub struct Service {
     /// Set while a replica should be replaced, and no node can take it: what rules the nodes out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub no_room: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stand_in: Option<StandIn>,
     pub placement: Placement,
     #[serde(default)]
     pub intent: model::Intent,
     #[serde(default)]
     pub history: History,
+}
+
+/// A member that has the seat of a silent one, and gives it back if that returns in time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StandIn {
+    pub node: NodeId,
+    /// It is among those that are leaving.
+    pub absent: NodeId,
 }
 
 /// What operators have done to a service.

@@ -11,6 +11,7 @@ mod maintenance;
 mod reconcile;
 mod resizing;
 mod room;
+mod stand_ins;
 #[cfg(test)]
 mod tests;
 mod timers;
@@ -137,6 +138,7 @@ impl<'a> Planner<'a> {
     fn count_service(&mut self, service: &Service, health: &Health) {
         let primary = service.placement.hand_to.or(health.primary());
         self.count(&service.placement, primary, Demand::of(service, health), 1);
+        service.stand_in.inspect(|it| self.note_absent(it.absent));
     }
 
     /// Places a new service. The first member is to be its primary.
@@ -255,6 +257,16 @@ impl<'a> Planner<'a> {
         for left in std::mem::take(&mut service.placement.leaving) {
             self.loads.entry(left).and_modify(|load| load.count_demand(demand, -1));
         }
+    }
+
+    /// Whether a node is drained, or of a release that can't read the service's state.
+    fn is_unwanted(&self, service: &Service, node: NodeId) -> bool {
+        self.fleet.draining.contains(&node)
+            || self
+                .fleet
+                .nodes
+                .get(&node)
+                .is_some_and(|it| !it.versions.reads(service.placement.state_version))
     }
 
     fn candidates(&self, need: Need) -> impl Iterator<Item = &Load<'a>> {

@@ -12,7 +12,7 @@ use wire::NodeId;
 use super::handovers::Handovers;
 use super::load::{Demand, Load};
 use super::{Planner, Timers, others};
-use crate::fleet::{Fleet, Placement, Service};
+use crate::fleet::{Fleet, Placement, Service, StandIn};
 use crate::health::Health;
 
 /// How many copies for repairs a node receives at once. That is enough for a lost rack in one wave. The rest wait here,
@@ -56,6 +56,7 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
     let state_version = fleet.state_version();
     for (service, health) in &mut cases {
         record_progress(fleet, service, health);
+        pass.planner.review_stand_in(timers, service, health);
         if service.placement.state_version < state_version {
             service.to_mut().placement.state_version = state_version;
         }
@@ -76,7 +77,10 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
             service.to_mut().no_room = None;
         }
         pass.relieve_hung_primary(service, health);
-        let Some(member) = pass.member_to_replace(service, health) else { continue };
+        let Some(member) = pass.member_to_replace(service, health) else {
+            urgent_moves_wait |= pass.try_stand_in(service, health) == Outcome::Busy;
+            continue;
+        };
         if pass.awaits_handovers(service, health, member) {
             urgent_moves_wait = true;
             continue;
@@ -149,14 +153,14 @@ fn record_progress(fleet: &Fleet, service: &mut Cow<Service>, health: &Health) {
     }
     let service = service.to_mut();
     service.started |= health.is_serving();
-    let placement = &mut service.placement;
+    let (placement, absent) = (&mut service.placement, service.stand_in.map(|it| it.absent));
     placement.hand_to.take_if(|heir| {
         health.primary() == Some(*heir) || !fleet.is_alive(*heir) || fleet.maintained.contains_key(heir)
     });
     if all_are_current(&placement.members, health)
         && health.have_all_moved(&placement.members, placement.generation)
     {
-        placement.leaving.retain(|node| health.member(*node).is_some());
+        placement.leaving.retain(|node| health.member(*node).is_some() || absent == Some(*node));
     }
     // Otherwise newcomers that can't catch up would pile up, each with a replica.
     let generation = placement.generation;
@@ -250,10 +254,7 @@ impl Pass<'_> {
                 && !health.is_vouched_for(*node)
                 && !fleet.keeps_seats(*node)
         };
-        let is_outdated = |node: &NodeId| {
-            fleet.nodes.get(node).is_some_and(|it| !it.versions.reads(service.placement.state_version))
-        };
-        let is_unwanted = |node: &NodeId| fleet.draining.contains(node) || is_outdated(node);
+        let is_unwanted = |node: &NodeId| self.planner.is_unwanted(service, *node);
         let layout = self.planner.layout_to_gather_on(service, health, &members);
         let is_foreign = |node: &NodeId| {
             layout.is_some() && self.planner.loads.get(node).is_some_and(|load| !load.has(layout))
@@ -261,6 +262,20 @@ impl Pass<'_> {
         let may_leave = |node: &NodeId| service.placement.leaving.is_empty() || !health.is_vouched_for(*node);
         let leavers = members.into_iter().filter(is_unwanted).chain(members.into_iter().filter(is_foreign));
         members.into_iter().find(is_lost).or(leavers.into_iter().find(may_leave))
+    }
+
+    fn try_stand_in(&mut self, service: &mut Cow<Service>, health: &Health) -> Outcome {
+        let Some(absent) = self.planner.member_to_stand_in_for(self.timers, service, health) else {
+            return Outcome::Nowhere;
+        };
+        let (before, is_fit) =
+            (service.placement.members, self.planner.fit_to_stand_in(self.timers, service));
+        let outcome = self.try_move(service, absent, REPAIRS, is_fit);
+        if let Some(node) = service.placement.members.into_iter().find(|node| !before.contains(node)) {
+            service.to_mut().stand_in = Some(StandIn { node, absent });
+            self.planner.note_absent(absent);
+        }
+        outcome
     }
 
     /// A service that is short of a copy waits for nothing.

@@ -3,7 +3,7 @@
 //! A new controller starts with none of it, and so does one that lost sight of etcd. Forgetting only
 //! delays a move: no node is blamed for a time during which nobody could have heard from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use wire::{NodeId, ServiceId};
@@ -15,7 +15,7 @@ const MAX_DOUBLINGS: u32 = 6;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
-    /// How long after a node is seen to be down its replicas are replaced. A node that is back
+    /// How long after a node is seen to be down its replicas are given up. A node that is back
     /// sooner catches up by what changed, which costs far less than a copy.
     pub grace: Duration,
     /// How long a node must have been up, and have lost no primary by a failover, before load is moved to it for
@@ -38,6 +38,18 @@ impl Default for Timeouts {
     }
 }
 
+impl Timeouts {
+    /// How long a node takes to settle that has failed so often.
+    fn settling(&self, failures: u32) -> Duration {
+        self.settle * (1 << failures.saturating_sub(1).min(MAX_DOUBLINGS))
+    }
+
+    /// After how long its failures are forgotten.
+    fn forgiveness(&self) -> Duration {
+        2 * self.settling(u32::MAX)
+    }
+}
+
 #[derive(Debug)]
 pub struct Timers {
     timeouts: Timeouts,
@@ -50,6 +62,17 @@ pub struct Timers {
     primaries: BTreeMap<ServiceId, NodeId>,
     /// To whom each service is to be handed over, and since when.
     heirs: BTreeMap<ServiceId, (NodeId, Instant)>,
+    silences: BTreeMap<NodeId, Silences>,
+}
+
+/// The times that a node has been missed by its peers, since it was last given up.
+#[derive(Debug, Default)]
+struct Silences {
+    /// How many have ended, and when the last did, unless another has begun.
+    count: u32,
+    ended: Option<Instant>,
+    /// Whether the latest began before the node had settled from the one before.
+    came_soon: bool,
 }
 
 /// A stretch of time in which a node's state has not changed.
@@ -66,8 +89,8 @@ struct NodePeriod {
 
 impl Timers {
     pub fn new(timeouts: Timeouts, now: Instant) -> Self {
-        let (first_look, nodes, lagging_since, primaries, heirs) = Default::default();
-        Self { timeouts, now, first_look, looks: 0, nodes, lagging_since, primaries, heirs }
+        let (first_look, nodes, lagging_since, primaries, heirs, silences) = Default::default();
+        Self { timeouts, now, first_look, looks: 0, nodes, lagging_since, primaries, heirs, silences }
     }
 
     pub fn observe(&mut self, fleet: &Fleet, now: Instant) {
@@ -92,7 +115,7 @@ impl Timers {
                 let was_lost = !period.alive && lasted >= self.timeouts.grace && !fleet.keeps_seats(*node);
                 let losses = period.losses + u32::from(was_lost);
                 *period = NodePeriod { alive, draining, disk_hangs, since: now, losses, deposed: None };
-            } else if alive && lasted >= self.timeouts.settle * (2 << MAX_DOUBLINGS) {
+            } else if alive && lasted >= self.timeouts.forgiveness() {
                 period.losses = 0;
             }
         }
@@ -100,8 +123,10 @@ impl Timers {
         let earlier = std::mem::take(&mut self.lagging_since);
         self.primaries.retain(|service, _| fleet.services.contains_key(service));
         let earlier_heirs = std::mem::take(&mut self.heirs);
+        let mut silent = BTreeSet::new();
         for service in fleet.services.values() {
             let health = fleet.health(service);
+            silent.extend(health.absentees());
             if let Some(heir) = service.placement.hand_to {
                 let same = earlier_heirs.get(&service.id).filter(|(earlier, _)| *earlier == heir);
                 self.heirs.insert(service.id, same.copied().unwrap_or((heir, now)));
@@ -113,7 +138,7 @@ impl Timers {
             {
                 self.nodes.entry(last).and_modify(|period| period.deposed = Some(now));
             }
-            for member in service.placement.members {
+            for member in service.placement.members.into_iter().chain(service.stand_in.map(|it| it.absent)) {
                 let progressing =
                     health.member(member).is_some_and(|it| it.current || it.copied_percent.is_some());
                 if (!progressing || health.has_disk_error(member))
@@ -126,6 +151,33 @@ impl Timers {
                 }
             }
         }
+        self.note_silences(&silent);
+    }
+
+    fn note_silences(&mut self, silent: &BTreeSet<NodeId>) {
+        let mut silences = std::mem::take(&mut self.silences);
+        silences.retain(|node, it| {
+            !self.is_gone(*node) && it.ended.is_none_or(|at| self.now - at < self.timeouts.forgiveness())
+        });
+        silent.iter().for_each(|node| _ = silences.entry(*node).or_default());
+        for (node, it) in &mut silences {
+            match (silent.contains(node), it.ended) {
+                (true, Some(at)) => {
+                    (it.came_soon, it.ended) = (self.now - at < self.timeouts.settling(it.count), None)
+                }
+                (false, None) => (it.count, it.ended) = (it.count + 1, Some(self.now)),
+                _ => {}
+            }
+        }
+        self.silences = silences;
+    }
+
+    pub(super) fn is_silent(&self, node: NodeId) -> bool {
+        self.silences.get(&node).is_some_and(|it| it.ended.is_none())
+    }
+
+    pub(super) fn flaps(&self, node: NodeId) -> bool {
+        self.silences.get(&node).is_some_and(|it| it.came_soon)
     }
 
     /// True for each service at one look in so many.
@@ -163,9 +215,8 @@ impl Timers {
 
     pub(super) fn has_settled(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|period| {
-            let doublings = period.losses.saturating_sub(1).min(MAX_DOUBLINGS);
             let since = period.deposed.unwrap_or(period.since);
-            period.alive && self.now - since >= self.timeouts.settle * (1 << doublings)
+            period.alive && self.now - since >= self.timeouts.settling(period.losses)
         })
     }
 }

@@ -158,6 +158,7 @@ pub fn remembered(assignment: Assignment) -> Option<Service> {
         asked_cpu: None,
         started: placement.generation > 1,
         no_room: None,
+        stand_in: None,
         intent: assignment.intent,
         history: Default::default(),
         placement,

@@ -65,8 +65,8 @@ pub fn gather(node: &crate::Node) -> Reports {
     let report = |replica: model::Report| {
         let (memory, disk) =
             counters.get(&replica.service).map_or((0, 0), |it| (it.memory_bytes, it.file_bytes));
-        let held = node.held(replica.service);
-        (replica.service, Report { replica, memory, disk, millicores: None, held })
+        let (held, absent) = (node.held(replica.service), node.absent_peers(replica.service));
+        (replica.service, Report { replica, memory, disk, millicores: None, held, absent })
     };
     node.reports().into_iter().map(report).collect()
 }
@@ -182,7 +182,14 @@ mod tests {
             digest: Some(records::Digest(u64::MAX)),
             is_pending: false,
         });
-        let primary = Report { replica, memory: 1 << 30, disk: 1 << 30, millicores: Some(1000), held };
+        let primary = Report {
+            replica,
+            memory: 1 << 30,
+            disk: 1 << 30,
+            millicores: Some(1000),
+            held,
+            absent: Vec::new(),
+        };
         let kept = |count: usize| {
             let mut reports =
                 Reports::from_iter((0..count as u64).map(|id| (ServiceId(!id), primary.clone())));

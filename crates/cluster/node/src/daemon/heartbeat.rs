@@ -60,12 +60,15 @@ struct HeartbeatLoop {
     addresses: BTreeMap<NodeId, BTreeSet<SocketAddr>>,
     /// When the socket was last read. A beat that seems to have come earlier was timed by a clock that jumped.
     listened: Moment,
+    /// As last passed on.
+    absent: Vec<Peer>,
     findings: mpsc::Sender<Finding>,
 }
 
 /// What another thread passes on, since that takes locks.
 enum Finding {
     Verdict(Peer, Verdict, Option<Cause>),
+    Absent(Vec<Peer>),
     /// How late the thread woke for a tick, and how long the tick then took.
     LateTick(Duration, Duration),
 }
@@ -83,6 +86,7 @@ pub(super) fn start(daemon: Arc<Daemon>) -> io::Result<()> {
         trials: CoreTrials::start()?,
         addresses: BTreeMap::new(),
         listened: uptime(),
+        absent: Vec::new(),
     };
     thread::Builder::new().name("verdicts".into()).spawn(move || pass_on(&daemon, found))?;
     thread::Builder::new().name("heartbeat".into()).spawn(|| heart.run()).map(drop)
@@ -106,6 +110,7 @@ fn pass_on(daemon: &Daemon, findings: mpsc::Receiver<Finding>) {
                     tracing::warn!(service = %hosted.original.name, "suspecting the replica on {node}: {cause}");
                 }
             }
+            Finding::Absent(peers) => daemon.note_absent(peers),
             Finding::LateTick(woke, took) => {
                 tracing::warn!(
                     "heartbeats were held up: their thread woke {woke:.0?} late, and took {took:.0?}"
@@ -148,6 +153,11 @@ impl HeartbeatLoop {
             self.detector.note_trial(uptime(), slowdown);
         }
         self.beat(Detector::tick);
+        let absent = self.detector.absent();
+        if absent != self.absent {
+            self.absent.clone_from(&absent);
+            let _ = self.findings.send(Finding::Absent(absent));
+        }
     }
 
     fn pulse(&mut self) {

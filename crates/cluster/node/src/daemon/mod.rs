@@ -88,6 +88,8 @@ struct Daemon {
     tickets: tickets::Tickets,
     /// Held while assignments and gateways change, on disk and in memory.
     changing: Changing,
+    /// The replicas on other nodes that have long been silent.
+    absent: Mutex<Vec<detector::Peer>>,
     on_report: Mutex<ReportHandler>,
     rejected: AtomicU64,
 }
@@ -142,6 +144,7 @@ impl Node {
             saves: watch::Sender::default(),
             tickets: tickets::Tickets::default(),
             changing: Changing::default(),
+            absent: Mutex::default(),
             on_report: Mutex::new(Box::new(on_report)),
             rejected: AtomicU64::new(0),
             folder,
@@ -269,6 +272,10 @@ impl Node {
         })
     }
 
+    pub fn absent_peers(&self, service: ServiceId) -> Vec<NodeId> {
+        self.0.absent.lock().iter().filter(|(of, _)| *of == service).map(|(_, node)| *node).collect()
+    }
+
     /// The spec that another node of the service runs it by. That is only its word.
     pub fn fetch_spec(&self, service: ServiceId, from: crate::NodeAddress) -> Result<wire::ServiceSpec> {
         blobs::fetch_spec(&self.0, service, from)
@@ -336,6 +343,14 @@ impl Node {
 }
 
 impl Daemon {
+    fn note_absent(&self, peers: Vec<detector::Peer>) {
+        let earlier = std::mem::replace(&mut *self.absent.lock(), peers.clone());
+        for hosted in earlier.into_iter().chain(peers).filter_map(|(service, _)| self.hosted(service).ok()) {
+            let report = hosted.status().report.clone();
+            self.on_report.lock()(&report);
+        }
+    }
+
     fn pass_on_renewal(&self) {
         tracing::info!("taking the renewed credentials, since the old ones have expired");
         for hosted in Vec::from_iter(self.replicas.lock().values().cloned()) {

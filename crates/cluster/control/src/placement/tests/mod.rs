@@ -3,6 +3,7 @@
 mod five;
 mod large;
 mod leaving;
+mod stand_ins;
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
@@ -33,6 +34,8 @@ struct World {
     replicas: Replicas,
     /// A node that is up, but whose primaries fail over at once.
     unfit: Option<NodeId>,
+    /// The nodes that their peers miss. Their last reports stay until they are taken for down.
+    silent: BTreeSet<NodeId>,
 }
 
 impl World {
@@ -71,6 +74,7 @@ impl World {
             cpu: ["sse2"].into_iter().collect(),
             replicas: Replicas::Three,
             unfit: None,
+            silent: BTreeSet::new(),
         }
     }
 
@@ -102,6 +106,7 @@ impl World {
                     asked_cpu: None,
                     started: false,
                     no_room: None,
+                    stand_in: None,
                     intent: Default::default(),
                     history: Default::default(),
                     placement,
@@ -135,19 +140,25 @@ impl World {
             self.fleet.reports.keys().map(|node| (*node, Reports::new())).collect();
         for service in self.fleet.services.values() {
             let Placement { members, hand_to, .. } = service.placement;
-            let current: Vec<_> = members.into_iter().filter(|node| self.fleet.is_alive(*node)).collect();
+            let is_heard = |node: &NodeId| self.fleet.is_alive(*node) && !self.silent.contains(node);
+            let current: Vec<_> = members.into_iter().filter(is_heard).collect();
             let incumbent = self.fleet.health(service).primary();
             let stays = incumbent.filter(|node| Some(*node) != self.unfit);
             let heirs = members.into_iter().filter(|node| Some(*node) != self.unfit);
             let primary = hand_to.into_iter().chain(stays).chain(heirs).find(|n| current.contains(n));
-            for node in &current {
+            for node in current.iter().chain(&service.stand_in.map(|it| it.absent).filter(is_heard)) {
                 let mut report = report(*node, 1, primary.unwrap(), &members, &current);
                 report.replica.handed_over = primary == hand_to;
                 report.replica.generation = service.placement.generation;
                 report.memory = self.memory.get(&service.id).copied().unwrap_or(0);
                 report.millicores = self.millicores.get(&service.id).copied();
+                report.absent = service.holders().filter(|it| self.silent.contains(it)).collect();
                 reports.get_mut(node).unwrap().insert(service.id, report);
             }
+        }
+        for (node, mut last) in self.silent.iter().filter_map(|node| self.fleet.reports.remove_entry(node)) {
+            last.values_mut().for_each(|report| report.replica.term.0 = 0);
+            reports.insert(node, last);
         }
         self.fleet.reports = reports;
     }
