@@ -1,6 +1,7 @@
 //! `understudy bench`. Each benchmark starts a cluster of its own, checks every answer, and takes the
 //! cluster down. Figures from different commits are compared, so options are only ever added.
 
+mod control_plane;
 mod curve;
 mod density;
 mod failover;
@@ -50,6 +51,7 @@ enum Benchmark {
     Latency(latency::Arguments),
     Failover(failover::Arguments),
     Scale(scale::Arguments),
+    Control(control_plane::Arguments),
     Gateways(gateways::Arguments),
     Routing(routing::Arguments),
     Sentinel(sentinel::Arguments),
@@ -67,6 +69,7 @@ pub fn command(arguments: Arguments) -> Result<()> {
         Benchmark::Latency(arguments) => latency::run(&arguments),
         Benchmark::Failover(arguments) => failover::run(&arguments),
         Benchmark::Scale(arguments) => scale::run(&arguments),
+        Benchmark::Control(arguments) => control_plane::run(&arguments),
         Benchmark::Gateways(arguments) => gateways::run(&arguments),
         Benchmark::Routing(arguments) => routing::run(&arguments),
         Benchmark::Sentinel(arguments) => sentinel::run(&arguments),
