@@ -57,7 +57,8 @@ fn a_small_fleet_outlives_a_killed_rack_a_paused_rack_and_drains() {
 
 #[test]
 fn a_rack_that_flaps_keeps_its_seats_and_causes_copies_only_once() {
-    let cluster = TestCluster::with(four_racks());
+    // The test takes about as long as new nodes take to settle, and they would then even out their replicas.
+    let cluster = TestCluster::with(Layout { control_flags: vec!["--settle=10m".into()], ..four_racks() });
     let load = cluster.load(&cluster.run_many(8, "--heap 4M"), trickle());
     let members = |all: Vec<ServiceStatus>| Vec::from_iter(all.iter().map(|status| status.members));
     let before = members(await_all(&cluster, is_protected));

@@ -96,10 +96,11 @@ impl Lab {
                 faulty_disk::lose_unsynced_blobs(&node::Folder(self.disk(machine)).blobs())?;
                 daemon.arg("--disk-faults").arg(self.disk_fault_file(machine));
             }
-            Machine::Control(_) if self.layout().impatient => {
-                daemon.args(["--grace", "1s", "--settle", "2s"]);
+            Machine::Control(_) => {
+                daemon.args(["--grace=1s", "--settle=2s"].iter().filter(|_| self.layout().impatient));
+                daemon.args(&self.layout().control_flags);
             }
-            Machine::Node(_) | Machine::Etcd(_) | Machine::Control(_) => {}
+            Machine::Node(_) | Machine::Etcd(_) => {}
         }
         if matches!(machine, Machine::Node(_)) && self.layout().instrumented {
             daemon.arg("--commit-traces").arg(self.traces());

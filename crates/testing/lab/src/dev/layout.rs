@@ -42,6 +42,9 @@ pub struct Layout {
     pub volatile_disks: bool,
     /// More flags for every node's daemon.
     pub node_flags: Vec<String>,
+    /// And for every control daemon.
+    #[serde(default)]
+    pub control_flags: Vec<String>,
     /// Whether nodes keep traces for the checker, and have wall clocks that can be moved.
     // Lets a checker judge each release. Off because traces cost time and disk, and gateways lose their
     // offloads; that was not measured. Turn it on in a test that reads traces or moves clocks. See
@@ -71,6 +74,7 @@ impl Default for Layout {
             node_memory: None,
             volatile_disks: true,
             node_flags: Vec::new(),
+            control_flags: Vec::new(),
             instrumented: false,
             oddities: BTreeMap::new(),
             rebuild_rate: None,
