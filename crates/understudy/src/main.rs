@@ -20,6 +20,7 @@ mod forget;
 mod gateway;
 mod gateways;
 mod health_options;
+mod help;
 mod images;
 mod init;
 mod issue;
@@ -58,7 +59,7 @@ use std::process::ExitCode;
 use ::control::api::Change;
 use ::control::home::Home;
 use anyhow::Result;
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 /// Runs unmodified Linux servers as fault-tolerant services.
 #[derive(Parser)]
@@ -78,20 +79,19 @@ struct Arguments {
     command: Command,
 }
 
+impl Arguments {
+    fn read() -> Self {
+        let mut command = help::with_groups(Self::command());
+        Self::from_arg_matches(&command.get_matches_mut())
+            .unwrap_or_else(|error| error.format(&mut command).exit())
+    }
+}
+
+// Their order decides their groups in the help.
 #[derive(Subcommand)]
 enum Command {
     Run(run::Arguments),
     Apply(apply::Arguments),
-    #[command(visible_alias = "ps")]
-    Status(status::Arguments),
-    Top(top::Arguments),
-    Events(events::Arguments),
-    Web(web::Arguments),
-    Logs(logs::Arguments),
-    Cp(cp::Arguments),
-    Dump(dump::Arguments),
-    Exec(exec::Arguments),
-    Kill(kill::Arguments),
     /// End services' programs, with SIGTERM and then SIGKILL; their addresses and files are kept
     #[command(after_help = "Example:\n  understudy stop --grace 1m db")]
     Stop(lifecycle::Arguments),
@@ -103,6 +103,16 @@ enum Command {
     Restart(lifecycle::Arguments),
     Update(update::Arguments),
     Rm(rm::Arguments),
+    #[command(visible_alias = "ps")]
+    Status(status::Arguments),
+    Top(top::Arguments),
+    Events(events::Arguments),
+    Web(web::Arguments),
+    Logs(logs::Arguments),
+    Exec(exec::Arguments),
+    Cp(cp::Arguments),
+    Dump(dump::Arguments),
+    Kill(kill::Arguments),
     Export(export::ExportArguments),
     Import(export::ImportArguments),
     Backup(backup::Arguments),
@@ -124,6 +134,24 @@ enum Command {
     Uncordon(cordon::Arguments),
     Forget(forget::Arguments),
     Network(network::Arguments),
+    Init(init::Arguments),
+    Issue(issue::Arguments),
+    Token(join::TokenArguments),
+    Join(join::JoinArguments),
+    Renew(renew::Arguments),
+    Revoke(revoke::Arguments),
+    Doctor(doctor::Arguments),
+    /// Print the script that lets a shell complete these commands, and the names of services and nodes
+    #[command(after_help = "Example:\n  source <(understudy completions bash)")]
+    Completions {
+        shell: clap_complete::Shell,
+    },
+    Node(node::Arguments),
+    Gateway(gateway::Arguments),
+    Announce(route::AnnounceArguments),
+    Route(route::RouteArguments),
+    Control(control::Arguments),
+    Etcd(etcd::Arguments),
     /// Run a program in the sandbox, with no cluster
     #[command(
         after_help = "Example:\n  understudy sandbox --restore-every 50ms -- python3 -c 'print(sum(range(10**7)))'"
@@ -137,24 +165,6 @@ enum Command {
     Bench(lab::Arguments),
     /// Strike a local cluster with random faults, and check every promise
     Campaign(lab::Arguments),
-    Init(init::Arguments),
-    Issue(issue::Arguments),
-    Token(join::TokenArguments),
-    Join(join::JoinArguments),
-    Renew(renew::Arguments),
-    Revoke(revoke::Arguments),
-    Doctor(doctor::Arguments),
-    Node(node::Arguments),
-    Gateway(gateway::Arguments),
-    Announce(route::AnnounceArguments),
-    Route(route::RouteArguments),
-    Control(control::Arguments),
-    Etcd(etcd::Arguments),
-    /// Print the script that lets a shell complete these commands, and the names of services and nodes
-    #[command(after_help = "Example:\n  source <(understudy completions bash)")]
-    Completions {
-        shell: clap_complete::Shell,
-    },
     /// Write the manual pages in a folder
     #[command(hide = true)]
     Manual {
@@ -166,7 +176,7 @@ enum Command {
 
 fn main() -> ExitCode {
     completions::answer_shell(Arguments::command);
-    match dispatch(Arguments::parse()) {
+    match dispatch(Arguments::read()) {
         Ok(code) => code,
         // Whoever was reading, such as `head`, has seen enough.
         Err(error) if error.chain().next().is_some_and(is_broken_pipe) => ExitCode::SUCCESS,
