@@ -43,6 +43,13 @@ groups:
         annotations:
           summary: "{{ $labels.service }} keeps failing over"
           next_step: "`understudy events {{ $labels.service }}` shows between which nodes."
+      - alert: ServiceMemoryLow
+        expr: max by (service) (understudy_replica_memory_bytes / understudy_replica_memory_limit_bytes) > 0.9
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.service }} uses {{ $value | humanizePercentage }} of its `--memory`, and is killed at 100%"
+          next_step: "Raise the limit with `understudy update {{ $labels.service }} --memory`, which restarts nothing."
       - alert: ServiceDiskLow
         expr: max by (service) (understudy_replica_file_bytes / understudy_replica_file_limit_bytes) > 0.8
         for: 1m

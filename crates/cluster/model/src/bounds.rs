@@ -144,6 +144,8 @@ impl Bounded for Counters {
     fn bound(&mut self, cuts: &mut Cuts) {
         let Self {
             memory_bytes,
+            memory_limit,
+            connections,
             file_bytes,
             file_limit,
             uncommitted_bytes,
@@ -163,13 +165,13 @@ impl Bounded for Counters {
             age: _,
             cpu: _,
         } = self;
-        let sizes = [memory_bytes, file_bytes, uncommitted_bytes];
+        let sizes = [memory_bytes, connections, file_bytes, uncommitted_bytes];
         let counts =
             [epochs, lag, failovers, handovers, copies, differences, packets_in, packets_out, rejected];
         sizes.into_iter().chain(counts).for_each(|figure| cuts.figure(figure));
         // A busy replica ships more than a figure's worth in some weeks, and a limit is the operator's choice.
         [epoch_bytes, copied_bytes].into_iter().for_each(|total| cuts.at_most(total, MOST_FIGURE << 12));
-        *file_limit = MOST_FIGURE.min(*file_limit);
+        [memory_limit, file_limit].into_iter().for_each(|limit| *limit = MOST_FIGURE.min(*limit));
         [pause, hold].into_iter().for_each(|timings| timings.bound(cuts));
     }
 }

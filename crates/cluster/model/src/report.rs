@@ -186,6 +186,11 @@ pub struct Counters {
     /// How long the process had been counting.
     pub age: Duration,
     pub memory_bytes: u64,
+    #[serde(default)]
+    pub memory_limit: u64,
+    /// On a primary: the TCP connections that the program has not closed.
+    #[serde(default)]
+    pub connections: u64,
     /// What the program has written to files, and how much it may.
     #[serde(default)]
     pub file_bytes: u64,

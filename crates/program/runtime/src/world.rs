@@ -268,6 +268,7 @@ impl World {
         shown.page_limit.store(self.host.page_limit, Relaxed);
         shown.object_bytes.store(kernel.object_bytes(), Relaxed);
         shown.unsaved_bytes.store(kernel.unsaved_bytes(), Relaxed);
+        shown.open_connections.store(kernel.open_connections() as u64, Relaxed);
         let input = kernel.input_progress();
         shown.input_read.store(input.start, Relaxed);
         shown.input_received.store(input.end, Relaxed);

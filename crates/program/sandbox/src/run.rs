@@ -181,6 +181,11 @@ impl Sandbox {
         !self.is_asleep() && self.memory.platform.status().from_kernel.has_arrears.load(Relaxed) != 0
     }
 
+    /// Of TCP, as its kernel last said.
+    pub fn open_connections(&self) -> u64 {
+        self.memory.platform.status().from_kernel.open_connections.load(Relaxed)
+    }
+
     /// How many bytes the program has read from the network, and how many have come, as its kernel last said.
     pub fn input_progress(&self) -> std::ops::Range<u64> {
         let shown = &self.memory.platform.status().from_kernel;

@@ -171,6 +171,11 @@ impl Stack {
         self.saved.buffers.input_progress()
     }
 
+    /// Those that the program has not closed, accepted or not.
+    pub fn open_connections(&self) -> usize {
+        self.routes.len().saturating_sub(self.orphans)
+    }
+
     /// About how much memory the stack takes, whoever made it do so. This costs a few additions.
     pub fn bytes_held(&self) -> usize {
         let saved = &self.saved;

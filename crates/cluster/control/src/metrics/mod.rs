@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use model::{Counters, ReplicaRole, ServiceName, Usage};
 pub use scrape::Scrape;
-use scrape::Value::{self, Counter, Gauge, Histogram};
+use scrape::Value::{self, Counter, Gauge, Histogram, Seconds};
 use wire::Credentials;
 
 use crate::agent::Holdings;
@@ -24,6 +24,7 @@ type ReplicaMetric = (&'static str, &'static str, fn(&model::Report, &Counters) 
 const OF_EACH_REPLICA: &[ReplicaMetric] = &[
     ("replica_primary", "Whether it is the primary.", |it, _| flag(it.role == ReplicaRole::Primary)),
     ("replica_memory_bytes", "The size of its image.", |_, it| Gauge(it.memory_bytes)),
+    ("replica_memory_limit_bytes", "Its `--memory`.", |_, it| Gauge(it.memory_limit)),
     ("replica_file_bytes", "What the program has written to files.", |_, it| Gauge(it.file_bytes)),
     ("replica_file_limit_bytes", "The limit on that.", |_, it| Gauge(it.file_limit)),
     ("failovers", "Times that it replaced a failed primary.", |_, it| Counter(it.failovers)),
@@ -38,6 +39,10 @@ const OF_EACH_PRIMARY: &[ReplicaMetric] = &[
         Histogram(it.hold.clone())
     }),
     ("pause_seconds", "How long a cut stopped the program.", |_, it| Histogram(it.pause.clone())),
+    ("cpu_seconds", "The CPU time of a primary and its program.", |_, it| {
+        Seconds(it.cpu.map(|cpu| cpu.used).unwrap_or_default())
+    }),
+    ("connections", "TCP connections that the program has not closed.", |_, it| Gauge(it.connections)),
     ("epochs", "Epochs cut.", |_, it| Counter(it.epochs)),
     ("epoch_bytes", "Their size, as sent to each backup.", |_, it| Counter(it.epoch_bytes)),
     ("uncommitted_bytes", "The size of those not yet committed.", |_, it| Gauge(it.uncommitted_bytes)),

@@ -1,7 +1,7 @@
 //! One answer to Prometheus, made from what a daemon knows when it is asked.
 
 use std::fmt;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
@@ -20,6 +20,8 @@ pub type Labels = Vec<(&'static str, String)>;
 #[derive(Debug)]
 pub enum Value {
     Counter(u64),
+    /// A counter of time.
+    Seconds(Duration),
     Gauge(u64),
     Histogram(Timings),
 }
@@ -65,7 +67,7 @@ impl Collector for Scrape {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         for Metric { name, help, series } in &self.0 {
             let kind = match series.first() {
-                Some((_, Value::Counter(_))) => MetricType::Counter,
+                Some((_, Value::Counter(_) | Value::Seconds(_))) => MetricType::Counter,
                 Some((_, Value::Gauge(_))) => MetricType::Gauge,
                 Some((_, Value::Histogram(_))) => MetricType::Histogram,
                 None => continue,
@@ -75,6 +77,9 @@ impl Collector for Scrape {
                 let mut one = family.encode_family(labels)?;
                 match value {
                     Value::Counter(count) => one.encode_counter::<NoLabelSet, _, u64>(count, None)?,
+                    Value::Seconds(time) => {
+                        one.encode_counter::<NoLabelSet, _, u64>(&time.as_secs_f64(), None)?
+                    }
                     Value::Gauge(level) => one.encode_gauge(level)?,
                     Value::Histogram(timings) => {
                         let (sum, buckets) = (timings.total.as_secs_f64(), Vec::from_iter(timings.buckets()));

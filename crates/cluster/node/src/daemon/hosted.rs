@@ -64,9 +64,22 @@ pub(super) struct Process {
 pub(super) struct Line {
     pub channel: Channel,
     pub pidfd: OwnedFd,
+    cpu_time: Mutex<Duration>,
 }
 
 impl Line {
+    pub fn new(channel: Channel, pidfd: OwnedFd) -> Self {
+        Self { channel, pidfd, cpu_time: Mutex::default() }
+    }
+
+    /// With its program's. It never falls, though a reading misses a process that is reaped meanwhile.
+    pub fn cpu_time(&self) -> Duration {
+        let reading = hosting::family::cpu_time(self.pidfd.as_fd());
+        let mut highest = self.cpu_time.lock();
+        *highest = reading.max(*highest);
+        *highest
+    }
+
     /// A process that can't be told things would act on stale knowledge, so it is replaced.
     pub fn tell(&self, order: &Order) {
         if self.channel.try_order(order).is_err() {

@@ -122,7 +122,7 @@ impl Keeper {
     /// Returns when the process has closed its channel.
     fn attend(&self, child: &Child, channel: Channel, cell: &mut Cell, marker: &Lent) -> Result<()> {
         let pidfd = rustix::process::pidfd_open(Pid::from_child(child), PidfdFlags::empty())?;
-        let line = Arc::new(Line { channel, pidfd });
+        let line = Arc::new(Line::new(channel, pidfd));
         if !self.introduce(&line, &cell.jail, marker)? {
             return Ok(());
         }

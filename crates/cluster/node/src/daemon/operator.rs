@@ -112,8 +112,7 @@ impl Node {
         for (service, counters) in &mut usage.replicas {
             let primary =
                 self.0.hosted(*service).ok().filter(|it| it.status().report.role == ReplicaRole::Primary);
-            let used =
-                primary.and_then(|it| it.line()).map(|line| hosting::family::cpu_time(line.pidfd.as_fd()));
+            let used = primary.and_then(|it| it.line()).map(|line| line.cpu_time());
             counters.cpu =
                 used.map(|used| CpuTime { used, at: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() });
         }

@@ -159,6 +159,8 @@ impl Daemon {
         let counters = Counters {
             age: replica.clock.zero.elapsed(),
             memory_bytes: memory + image.file_overhead(),
+            memory_limit: service.assignment.spec.program.memory,
+            connections: service.program().map_or(0, |program| program.open_connections()),
             file_bytes: image.file_bytes().max(allocated),
             file_limit: service.assignment.spec.program.disk_limit(),
             uncommitted_bytes: replica.uncommitted_bytes(),

@@ -201,6 +201,10 @@ impl Program {
         }
     }
 
+    pub fn open_connections(&self) -> u64 {
+        if let Run::Sandbox(sandbox) = &self.run { sandbox.open_connections() } else { 0 }
+    }
+
     pub fn unsupported_calls(&self) -> Vec<String> {
         match &self.run {
             Run::Sandbox(sandbox) => sandbox.unsupported_calls(),

@@ -132,6 +132,10 @@ impl Kernel {
         self.net.stack.unaccepted()
     }
 
+    pub fn open_connections(&self) -> usize {
+        self.net.stack.open_connections()
+    }
+
     /// How many bytes the program has read from the network, and how many have come.
     pub fn input_progress(&self) -> std::ops::Range<u64> {
         self.net.stack.input_progress()
