@@ -15,7 +15,7 @@ const POLL: Duration = Duration::from_millis(250);
 /// Show what has happened: failovers, handovers, moves, and changes of state
 #[derive(clap::Args)]
 #[command(after_help = "\
-A control daemon remembers the latest events since it started. Its log has them all.
+The latest 20,000 are kept, also through restarts. The control daemons' logs have them all.
 
 Examples:
   understudy events --since 1h

@@ -1,4 +1,4 @@
-//! The recent events that this daemon has seen. Its log has all of them.
+//! The recent events that this daemon has seen, and those from before its start. Its log has all of its own.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -26,6 +26,9 @@ struct Kept {
     /// It outlives a break with etcd, so what changed meanwhile is told afterwards.
     tracker: Option<EventTracker>,
     events: VecDeque<Event>,
+    first_look: Option<Time>,
+    /// The time of the last event that was taken from another daemon.
+    recalled_until: Time,
 }
 
 impl History {
@@ -56,13 +59,25 @@ impl History {
         add(events, Event { time: next_time(events), kind, subject: subject.to_owned(), detail });
     }
 
+    /// Takes what is new among another daemon's events, and happened before this one began to look.
+    pub fn recall(&self, others: &[Event]) {
+        let Kept { events, first_look, recalled_until, .. } = &mut *self.kept();
+        let unseen = Time(recalled_until.0 + 1)..first_look.unwrap_or(Time(u64::MAX));
+        for event in others.iter().filter(|event| unseen.contains(&event.time)) {
+            events.insert(events.partition_point(|known| known.time <= event.time), event.clone());
+            *recalled_until = event.time;
+        }
+        events.drain(..events.len().saturating_sub(EVENTS_KEPT));
+    }
+
     pub fn drains(&self) -> BTreeMap<NodeId, usize> {
         self.kept().tracker.as_ref().map(EventTracker::drains).cloned().unwrap_or_default()
     }
 
     /// Returns whether there is nothing more to tell until the fleet changes.
-    fn observe(&self, fleet: &Fleet) -> bool {
-        let Kept { tracker, events } = &mut *self.kept();
+    pub(super) fn observe(&self, fleet: &Fleet) -> bool {
+        let Kept { tracker, events, first_look, .. } = &mut *self.kept();
+        first_look.get_or_insert_with(|| next_time(events));
         let tracker = tracker.get_or_insert_with(|| EventTracker::begin(fleet));
         tracker.observe(fleet, next_time(events)).into_iter().for_each(|event| add(events, event));
         tracker.is_settled()

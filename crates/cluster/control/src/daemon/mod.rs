@@ -7,6 +7,7 @@ mod activity;
 mod addresses;
 mod admission;
 mod api;
+mod archive;
 mod backups;
 mod changes;
 mod commands;
@@ -41,6 +42,7 @@ use crate::store::{self, Store, keys};
 use crate::versions::Versions;
 use crate::{https, membership};
 use api::Api;
+use archive::Archive;
 use history::History;
 use view::View;
 
@@ -76,6 +78,7 @@ pub async fn run(
         last_lease.set(Some(session.lease()));
         holders::repeat_revocations(&session, credentials).await?;
         session.transact(Vec::new(), vec![store::put(keys::VERSIONS, &Versions::of_this_build())]).await?;
+        let archive = Archive::open(&session, history).await?;
         let earlier = last_mirror.borrow().clone();
         let (view, feed) = View::load(session.clone(), credentials.clone(), earlier).await?;
         last_mirror.replace(Some(view.mirror.clone()));
@@ -84,6 +87,7 @@ pub async fn run(
             outcome = feed => outcome,
             Err(error) = membership::follow_revocations(&session, credentials) => Err(error),
             outcome = history.follow(&view) => outcome,
+            outcome = archive.keep(&view) => outcome,
             outcome = controller::stand(&view, name.name(), timeouts) => outcome,
         }
     });

@@ -59,6 +59,9 @@ pub const FORGOTTEN: Folder = Folder("understudy/removed/gateways/");
 /// The holders whose certificates no longer count, by their DNS names.
 pub const REVOKED: Folder = Folder("understudy/revoked/");
 
+/// Batches of events, by the time of the last in each.
+pub const EVENTS: Folder = Folder("understudy/events/");
+
 /// By their tokens' ids.
 pub const INVITATIONS: Folder = Folder("understudy/invitations/");
 
