@@ -34,6 +34,11 @@ pub struct Arguments {
     /// What rebuilds may send from this node, and what they may receive, such as 150MB/s
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     rebuild_rate: Option<u64>,
+    /// Write the logs of the services here to this machine's journal, or to the one at that socket
+    // Keeps more than a service's last 8 MiB, where shippers find it. Off because each line is then stored once for
+    // each replica, and shown to whoever may read the journal. Turn it on if logs are collected. See journal/seeing.md.
+    #[arg(long, value_name = "journald[:SOCKET]")]
+    service_logs: Option<String>,
     /// How long to keep a base file that no replica here uses [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     blob_grace: Option<Duration>,
@@ -77,6 +82,17 @@ fn parse_hidden(text: &str) -> Result<PathBuf, &'static str> {
     Ok(folder.canonicalize().as_deref().unwrap_or(folder).join(name))
 }
 
+fn journal_socket(setting: &str) -> Result<PathBuf> {
+    let named = setting.strip_prefix("journald:").filter(|path| path.starts_with('/'));
+    let usual = (setting == "journald").then_some("/run/systemd/journal/socket");
+    let path = named.or(usual).with_context(|| {
+        format!("can't write services' logs to {setting:?}: give journald, or journald:/PATH/OF/ITS/SOCKET")
+    })?;
+    std::os::unix::net::SocketAddr::from_pathname(path)
+        .with_context(|| format!("{path} can't be a socket"))?;
+    Ok(path.into())
+}
+
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let Setup { cluster, machine, data, .. } = arguments.daemon.set_up(home, Role::Node)?;
     let rack = arguments.rack.or(machine.rack).filter(|rack| !rack.trim().is_empty());
@@ -85,6 +101,8 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     node.link_mbit = arguments.link_mbit.or(machine.link_mbit).unwrap_or(node.link_mbit);
     node.rebuild_rate = arguments.rebuild_rate.or(machine.rebuild_rate).unwrap_or(node.rebuild_rate);
     node.blob_grace = arguments.blob_grace.unwrap_or(node.blob_grace);
+    node.journal =
+        arguments.service_logs.or(machine.service_logs).as_deref().map(journal_socket).transpose()?;
     node.markers = arguments.markers;
     node.hidden_paths = arguments.hide_path;
     node.shared_system_files = arguments.shared_system_files;

@@ -68,6 +68,8 @@ pub struct MachineConfig {
     /// What a node's rebuilds may send in a second, and what they may receive.
     #[serde(default, deserialize_with = "size::rate")]
     pub rebuild_rate: Option<u64>,
+    /// Where a node writes its services' logs, as in `--service-logs`.
+    pub service_logs: Option<String>,
     /// The networks that a gateway delivers to, besides its own machine. By default, all.
     // Output for other networks is then left to other gateways; the gain was not measured. Off because only
     // the operator knows the routes. Set it if this gateway reaches only some clients. The journal has no
@@ -90,6 +92,7 @@ impl MachineConfig {
             memory: None,
             link_mbit: None,
             rebuild_rate: None,
+            service_logs: None,
             clients: None,
             realm: None,
             unique_clients: None,

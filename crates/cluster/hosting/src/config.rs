@@ -31,6 +31,8 @@ pub struct Config {
     pub rebuild_rate: u64,
     /// How long a base file that no replica here uses is kept, at least.
     pub blob_grace: Duration,
+    /// The socket of the journal that gets the services' logs, if any does.
+    pub journal: Option<PathBuf>,
     /// A folder in which each replica keeps a [`trace`](crate::trace).
     // Lets the campaign check each release against what the backups had. Off because it writes for every
     // epoch and packet; that cost was not measured. Turn it on for a campaign. See journal/campaign.md.
@@ -57,6 +59,7 @@ impl Config {
             // Two fifths of that.
             rebuild_rate: 500_000_000,
             blob_grace: Duration::from_secs(600),
+            journal: None,
             commit_traces: None,
             disk_faults: None,
         }

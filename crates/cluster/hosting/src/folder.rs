@@ -41,6 +41,11 @@ impl Folder {
         self.0.join("disk-faults")
     }
 
+    /// How far each service's log has been written to the machine's journal.
+    pub fn journal_offsets(&self) -> PathBuf {
+        self.0.join("journal-offsets")
+    }
+
     /// Makes the folder private, and this process's own for as long as the returned file is open.
     pub fn claim(&self) -> Result<File> {
         let context = || format!("can't use the folder {}", self.0.display());

@@ -9,6 +9,7 @@ mod heartbeat;
 mod hosted;
 mod idle_cores;
 mod jailer;
+mod journal;
 mod keeper;
 mod listener;
 mod machine;
@@ -26,8 +27,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::PipeReader;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
 
@@ -90,6 +91,7 @@ struct Daemon {
     changing: Changing,
     /// The replicas on other nodes that have long been silent.
     absent: Mutex<Vec<detector::Peer>>,
+    journal: OnceLock<journal::Journal>,
     on_report: Mutex<ReportHandler>,
     rejected: AtomicU64,
 }
@@ -145,6 +147,7 @@ impl Node {
             tickets: tickets::Tickets::default(),
             changing: Changing::default(),
             absent: Mutex::default(),
+            journal: OnceLock::new(),
             on_report: Mutex::new(Box::new(on_report)),
             rejected: AtomicU64::new(0),
             folder,
@@ -168,6 +171,9 @@ impl Node {
         blobs::start_collecting(daemon.clone())?;
         blobs::start_scrubbing(daemon.blobs.pool.clone())?;
         system_files::start_upkeep(daemon.clone())?;
+        if let Some(socket) = daemon.config.journal.clone() {
+            let _ = daemon.journal.set(journal::Journal::start(daemon.clone(), socket)?);
+        }
         Ok(Self(daemon))
     }
 
@@ -197,6 +203,7 @@ impl Node {
 
     /// Ends a replica, and deletes all that it kept.
     pub fn remove(&self, service: ServiceId) -> Result<()> {
+        self.0.journal.get().inspect(|journal| journal.catch_up());
         let _changing = self.0.changing.lock();
         self.0.unhost(service);
         self.0.markers.remove(service);
