@@ -12,7 +12,7 @@ use clap_complete::{ArgValueCompleter, CompleteEnv, CompletionCandidate, PathCom
 use control::fleet::{Fleet, Scope};
 use control::home::Home;
 
-use crate::operator::with_cluster;
+use crate::operator::with_view;
 
 /// The shell's script sets it, and calls this program back.
 const VARIABLE: &str = "UNDERSTUDY_COMPLETE";
@@ -60,7 +60,7 @@ fn add_names(subcommand: &str, argument: Arg) -> Arg {
 
 fn fleet() -> Result<Fleet> {
     let home = Home::or_default(std::env::var_os("UNDERSTUDY_HOME").map(Into::into))?;
-    with_cluster(&home, async |cluster| {
+    with_view(&home, async |cluster| {
         tokio::time::timeout(COMPLETION_TIMEOUT, cluster.fleet(Scope::All)).await?
     })
 }

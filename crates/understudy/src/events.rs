@@ -8,7 +8,7 @@ use control::events::Event;
 use control::home::Home;
 use control::time::Time;
 
-use crate::operator::with_cluster;
+use crate::operator::with_view;
 
 const POLL: Duration = Duration::from_millis(250);
 
@@ -37,7 +37,7 @@ pub struct Arguments {
 
 pub fn main(home: &Home, Arguments { subjects, follow, since, json }: Arguments) -> Result<()> {
     let mut after = since.and_then(|age| SystemTime::now().checked_sub(age)).map_or(Time(0), Time::from);
-    with_cluster(home, async |cluster| {
+    with_view(home, async |cluster| {
         loop {
             for event in cluster.events(after).await? {
                 after = event.time;

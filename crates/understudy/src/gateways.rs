@@ -4,7 +4,7 @@ use anyhow::Result;
 use control::home::Home;
 use wire::Role;
 
-use crate::operator::{print_json, print_table, with_cluster};
+use crate::operator::{print_json, print_table, with_view};
 
 /// List the gateways, and whether each forwards
 #[derive(clap::Args)]
@@ -19,7 +19,7 @@ pub struct Arguments {
 }
 
 pub fn main(home: &Home, Arguments { all, json }: Arguments) -> Result<()> {
-    let mut parts = with_cluster(home, async |cluster| cluster.parts().await)?.0;
+    let mut parts = with_view(home, async |cluster| cluster.parts().await)?.0;
     parts.retain(|part| all || part.role == Role::Gateway);
     if json {
         return print_json(&parts);

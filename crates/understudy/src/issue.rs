@@ -14,6 +14,7 @@ use wire::{Identity, Role};
 Examples:
   understudy issue node n1 --address 192.0.2.1 --rack r1
   understudy issue admin alice
+  understudy issue viewer bob             # who changes nothing, and reads no program's data
   understudy issue monitor prometheus     # with its settings and alert rules")]
 pub struct Arguments {
     #[command(flatten)]
@@ -25,7 +26,7 @@ pub struct Arguments {
 
 #[derive(clap::Args)]
 pub struct Holder {
-    /// node, gateway, control, etcd, admin or monitor
+    /// node, gateway, control, etcd, admin, viewer or monitor
     role: Role,
     name: String,
     /// Where the daemon will listen

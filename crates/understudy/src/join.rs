@@ -50,8 +50,8 @@ pub fn token(home: &Home, TokenArguments { holder, ttl }: TokenArguments) -> Res
     let (holder, machine) = holder.describe()?;
     let role = holder.role();
     ensure!(
-        matches!(role, Role::Node | Role::Gateway | Role::Admin),
-        "only a node, a gateway or an admin joins with a token: use `understudy issue {role}`"
+        matches!(role, Role::Node | Role::Gateway | Role::Admin | Role::Viewer),
+        "only a node, a gateway, an admin or a viewer joins with a token: use `understudy issue {role}`"
     );
     ensure!(ttl.as_secs() <= 30 * 24 * 3600, "give a --ttl of 30 days at most");
     // It is kept, so that `renew` finds it.

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use control::home::Home;
 use ipnet::Ipv4Net;
 
-use crate::operator::{print_json, print_table, with_cluster};
+use crate::operator::{print_json, print_table, with_view};
 
 /// Add, remove or list the networks that a service's --address may lie in
 #[derive(clap::Args)]
@@ -40,7 +40,7 @@ enum Command {
 }
 
 pub fn main(home: &Home, Arguments { command }: Arguments) -> Result<()> {
-    with_cluster(home, async |cluster| match command {
+    with_view(home, async |cluster| match command {
         Command::Add { network } => {
             cluster.add_network(network).await.map(|()| println!("services may have addresses in {network}"))
         }

@@ -6,7 +6,7 @@ use control::fleet::Scope;
 use control::home::Home;
 use control::status::NodeStatus;
 
-use crate::operator::{print_json, print_table, warn_if_partial, with_cluster};
+use crate::operator::{print_json, print_table, warn_if_partial, with_view};
 
 /// List the nodes, and what each holds
 #[derive(clap::Args)]
@@ -18,7 +18,7 @@ pub struct Arguments {
 }
 
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
-    let survey = with_cluster(home, async |cluster| cluster.survey(Scope::All).await)?;
+    let survey = with_view(home, async |cluster| cluster.survey(Scope::All).await)?;
     let nodes = NodeStatus::all(&survey.fleet);
     if arguments.json {
         return print_json(&nodes);

@@ -41,6 +41,12 @@ pub fn with_cluster<T>(home: &Home, work: impl AsyncFnOnce(&Cluster) -> Result<T
     control::block_on(work(&cluster))
 }
 
+/// The same, for `work` that a viewer may do too.
+pub fn with_view<T>(home: &Home, work: impl AsyncFnOnce(&Cluster) -> Result<T>) -> Result<T> {
+    enter_its_network(home)?;
+    control::block_on(work(&Cluster::open_to_view(home)?))
+}
+
 fn enter_its_network(home: &Home) -> Result<()> {
     let link = home.network_namespace();
     if !link.is_symlink() {

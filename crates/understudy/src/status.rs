@@ -13,7 +13,7 @@ use control::time::Time;
 use model::bounds::printable;
 use wire::ServiceName;
 
-use crate::operator::{cell, print_json, print_table, warn_if_partial, with_cluster};
+use crate::operator::{cell, print_json, print_table, warn_if_partial, with_view};
 
 /// For a control daemon that has lost etcd to say what it still knows.
 const PARTS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -39,7 +39,7 @@ pub struct Arguments {
 }
 
 pub fn main(home: &Home, Arguments { name, json }: Arguments) -> Result<()> {
-    let (survey, description) = with_cluster(home, async |cluster| {
+    let (survey, description) = with_view(home, async |cluster| {
         let survey = cluster.survey(name.map_or(Scope::All, Scope::Service)).await?;
         let description = match name {
             Some(name) => Some(cluster.describe(&survey.fleet, survey.service_to_show(name)?).await),

@@ -11,7 +11,7 @@ use control::home::Home;
 use control::overview::{Activity, Overview, ServiceOverview};
 use rustix::termios::tcgetwinsize;
 
-use crate::operator::{cell, table, with_cluster};
+use crate::operator::{cell, table, with_view};
 
 const REFRESH: Duration = Duration::from_secs(2);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -60,7 +60,7 @@ enum Order {
 }
 
 pub fn main(home: &Home, Arguments { sort, once }: Arguments) -> Result<()> {
-    with_cluster(home, async |cluster| {
+    with_view(home, async |cluster| {
         loop {
             let text = render(cluster.overview().await?, sort)?;
             let Some(window) = tcgetwinsize(io::stdout()).ok().filter(|window| !once && window.ws_row > 0)

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use anyhow::{Context, Result};
 use control::home::Home;
 
-use crate::operator::with_cluster;
+use crate::operator::with_view;
 
 /// Open the cluster's web page to a browser on this machine, until interrupted
 #[derive(clap::Args)]
@@ -21,12 +21,12 @@ pub struct Arguments {
 }
 
 pub fn main(home: &Home, Arguments { port }: Arguments) -> Result<()> {
-    // Before `with_cluster`, which may leave the browser's network.
+    // Before `with_view`, which may leave the browser's network.
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
         .with_context(|| format!("can't listen on port {port}: choose another with --port"))?;
     listener.set_nonblocking(true)?;
     let token = format!("{:032x}", rand::random::<u128>());
-    with_cluster(home, async |cluster| {
+    with_view(home, async |cluster| {
         println!("http://{}/{token}/", listener.local_addr()?);
         Ok(cluster.relay_page(listener.try_into()?, &token).await?)
     })

@@ -31,7 +31,7 @@ pub fn default_port(role: Role) -> u16 {
         Role::Etcd => 2379,
         Role::Node => 7400,
         Role::Gateway => 7410,
-        Role::Control | Role::Admin | Role::Monitor => 7420,
+        Role::Control | Role::Admin | Role::Monitor | Role::Viewer => 7420,
     }
 }
 

@@ -75,6 +75,7 @@ pub struct ServiceDescription {
     /// When its program last was.
     pub started: Option<Time>,
     pub ports: Option<Vec<u16>>,
+    /// A viewer gets neither this nor the image.
     pub command: Option<Vec<String>>,
     pub user: Option<model::User>,
     /// The image's id.
@@ -111,7 +112,7 @@ impl ServiceDescription {
             user: spec.as_ref().map(|it| it.program.user),
             image: spec.as_ref().and_then(|it| Some(it.program.image.as_ref()?.id.clone())),
             limits: spec.as_ref().map(limits),
-            command: spec.map(|it| it.program.command),
+            command: spec.map(|it| it.program.command).filter(|words| !words.is_empty()),
         }
     }
 }

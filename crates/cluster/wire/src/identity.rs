@@ -19,11 +19,13 @@ pub enum Role {
     Etcd,
     /// May read metrics, and nothing else.
     Monitor,
+    /// May see how everything is doing, but nothing that a program was given or holds.
+    Viewer,
 }
 
 impl Role {
-    pub const ALL: [Role; 6] =
-        [Role::Node, Role::Gateway, Role::Control, Role::Admin, Role::Etcd, Role::Monitor];
+    pub const ALL: [Role; 7] =
+        [Role::Node, Role::Gateway, Role::Control, Role::Admin, Role::Etcd, Role::Monitor, Role::Viewer];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -33,11 +35,12 @@ impl Role {
             Role::Admin => "admin",
             Role::Etcd => "etcd",
             Role::Monitor => "monitor",
+            Role::Viewer => "viewer",
         }
     }
 
     pub fn is_daemon(self) -> bool {
-        !matches!(self, Role::Admin | Role::Monitor)
+        !matches!(self, Role::Admin | Role::Monitor | Role::Viewer)
     }
 
     /// Control daemons and etcd members can rewrite the list of the revoked, so it can't hold them back.

@@ -74,15 +74,24 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn open(home: &Home) -> Result<Self> {
-        let (config, credentials) = (home.cluster()?, home.credentials(Role::Admin)?);
-        Ok(Self {
+        Ok(Self::with(home, home.cluster()?, home.credentials(Role::Admin)?))
+    }
+
+    /// For what a viewer may do too.
+    pub fn open_to_view(home: &Home) -> Result<Self> {
+        let credentials = || home.credentials(Role::Viewer).or_else(|_| home.credentials(Role::Admin));
+        Ok(Self::with(home, home.cluster()?, credentials()?))
+    }
+
+    fn with(home: &Home, config: ClusterConfig, credentials: Credentials) -> Self {
+        Self {
             config,
             credentials,
             home: home.clone(),
             patience: launch::STUCK_AFTER,
             show_system_files: |_| {},
             trusted: Vec::new(),
-        })
+        }
     }
 
     /// Takes the word of any one of these nodes that it still belongs to a service.

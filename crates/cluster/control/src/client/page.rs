@@ -12,7 +12,7 @@ use axum::{Json, Router};
 use futures::future::join_all;
 use serde::Serialize;
 use tokio::net::TcpListener;
-use wire::ServiceName;
+use wire::{Role, ServiceName};
 
 use super::{CALL_TIMEOUT, CONNECT_TIMEOUT, Cluster, unreachable, within};
 use crate::events::Event;
@@ -60,7 +60,10 @@ impl Cluster {
         let mut events: Vec<Event> =
             self.ask_any(Method::POST, "/v1/events/of", &name).await.unwrap_or_default();
         events.drain(..events.len().saturating_sub(EVENTS_SHOWN));
-        let log = self.logs(fleet, service, 0).await.map(|logs| logs.bytes).unwrap_or_default();
+        let log = match self.credentials.identity().role() {
+            Role::Viewer => b"A viewer can't read the log.".into(),
+            _ => self.logs(fleet, service, 0).await.map(|logs| logs.bytes).unwrap_or_default(),
+        };
         let log = String::from_utf8_lossy(&log[log.len().saturating_sub(LOG_BYTES_SHOWN)..]).into_owned();
         Ok(ServicePage { description: self.describe(fleet, service).await, samples, events, log })
     }

@@ -66,6 +66,7 @@ pub async fn run(
     routes.for_operators =
         routes.for_operators.merge(operators::routes(api.clone())).merge(holders::for_operators(api.clone()));
     routes.for_operators = routes.for_operators.merge(joining::for_operators(api.clone()));
+    routes.for_viewers = routes.for_viewers.merge(operators::for_viewers(api.clone()));
     routes.for_members = Some(holders::for_members(api.clone()));
     let (name, credentials, current, history) = (credentials.identity(), &credentials, &current, &history);
     let store = Store::new(&cluster.etcd, credentials);

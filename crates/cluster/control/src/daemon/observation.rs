@@ -40,7 +40,7 @@ pub fn routes(api: Api, credentials: Credentials, history: Arc<History>) -> Rout
     let observer = Arc::new(Observer { api, meter: Meter::new(credentials.clone()), credentials, history });
     let add =
         |routes: Router<_>, (name, kind, text)| routes.route(&format!("/page/{name}"), file(kind, text));
-    let for_operators = (PAGE_FILES.into_iter().fold(Router::new(), add))
+    let for_viewers = (PAGE_FILES.into_iter().fold(Router::new(), add))
         .route("/v1/events", post(events))
         .route("/v1/events/of", post(events_of))
         .route("/v1/parts", get(parts))
@@ -52,7 +52,7 @@ pub fn routes(api: Api, credentials: Credentials, history: Arc<History>) -> Rout
         .route("/v1/targets/nodes", get(node_targets))
         .route("/v1/targets/gateways", get(gateway_targets))
         .with_state(observer);
-    Routes { for_operators, for_onlookers, for_members: None }
+    Routes { for_operators: Router::new(), for_viewers, for_onlookers, for_members: None }
 }
 
 fn file(kind: &'static str, text: &'static str) -> MethodRouter<Arc<Observer>> {

@@ -11,11 +11,17 @@ use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use model::RecordState;
 
-pub fn routes(api: Api) -> Router {
+pub fn for_viewers(api: Api) -> Router {
     Router::new()
         .route("/v1/ready", get(async |State(api): State<Api>| api.view().await.map(|_| Json(()))))
-        .route("/v1/rejected", get(async || Json(https::rejected())))
         .route("/v1/fleet", get(fleet).post(fleet))
+        .route("/v1/networks", get(networks::list))
+        .with_state(api)
+}
+
+pub fn routes(api: Api) -> Router {
+    Router::new()
+        .route("/v1/rejected", get(async || Json(https::rejected())))
         .route("/v1/services", post(admission::admit))
         .route("/v1/services/{id}", delete(admission::remove).patch(revisions::revise))
         .route("/v1/commands", post(announce))
@@ -26,7 +32,7 @@ pub fn routes(api: Api) -> Router {
         .route("/v1/reclaimed/all", post(reclaiming::finish))
         .route("/v1/specs", post(revisions::spec))
         .route("/v1/drains", post(machines::drain).delete(machines::undrain))
-        .route("/v1/networks", get(networks::list).post(networks::add).delete(networks::remove))
+        .route("/v1/networks", post(networks::add).delete(networks::remove))
         .route("/v1/cordons", post(machines::cordon).delete(machines::uncordon))
         .route("/v1/maintenance", post(machines::maintain).delete(machines::end_maintenance))
         .route("/v1/nodes", delete(machines::forget_node))

@@ -122,7 +122,9 @@ pub fn cut_to_size<T: Bounded>(sender: impl std::fmt::Display, claim: T) -> T {
 /// What a daemon serves, by who may ask for it.
 pub struct Routes {
     pub for_operators: Router,
-    /// For monitors and control daemons too. They only count things.
+    /// For viewers too. They change nothing, and give no program's command, environment, log, files or memory.
+    pub for_viewers: Router,
+    /// For viewers, monitors and control daemons too. They only count things.
     pub for_onlookers: Router,
     /// For nodes and gateways alone.
     pub for_members: Option<Router>,
@@ -130,11 +132,14 @@ pub struct Routes {
 
 /// A handler can take its caller's [`Identity`] as an [`Extension`].
 pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Routes) -> Infallible {
-    let Routes { for_operators, for_onlookers, for_members } = routes;
-    let all = for_operators.merge(for_onlookers.clone()).layer(DefaultBodyLimit::max(LARGEST_JSON));
+    let Routes { for_operators, for_viewers, for_onlookers, for_members } = routes;
+    let for_viewers = for_viewers.merge(for_onlookers.clone());
+    let all = for_operators.merge(for_viewers.clone()).layer(DefaultBodyLimit::max(LARGEST_JSON));
+    let refuse = async || (StatusCode::FORBIDDEN, "a viewer may not do that: ask an admin");
+    let for_viewers = for_viewers.fallback(refuse).method_not_allowed_fallback(refuse);
     accept_all(listener, |stream| {
         let acceptor = TlsAcceptor::from(credentials.server_config());
-        let (all, for_onlookers) = (all.clone(), for_onlookers.clone());
+        let (all, for_viewers, for_onlookers) = (all.clone(), for_viewers.clone(), for_onlookers.clone());
         let (for_members, list) = (for_members.clone(), credentials.revoked().clone());
         async move {
             let from = stream.peer_addr();
@@ -144,6 +149,7 @@ pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Rou
                     let from = from?;
                     all.layer(middleware::from_fn(move |request, next| audit::log(peer, from, request, next)))
                 }
+                (Role::Viewer, _) => for_viewers,
                 (Role::Monitor | Role::Control, _) => for_onlookers,
                 (Role::Node | Role::Gateway, Some(for_members)) => for_members,
                 _ => bail!("{peer} is not an operator"),

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use control::agent::{Founding, Holdings};
 use control::https::{self, Failure, Routes};
 use control::metrics::{self, Scrape};
@@ -18,8 +18,8 @@ use model::{Details, Logs, ServiceSpec, Surviving, Trust, Usage};
 use operations::{Operation, OperationId, Outcome};
 use state::ContentHash;
 use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
-use wire::ServiceId;
 use wire::witness::Position;
+use wire::{Identity, Role, ServiceId};
 
 use super::{Agent, assignments, reports};
 
@@ -30,8 +30,12 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/metrics", get(metrics))
         .route("/v1/usage", get(usage))
         .with_state(agent.clone());
-    let for_operators = Router::new()
+    let for_viewers = Router::new()
         .route("/v1/holdings", get(holdings))
+        .route("/v1/replicas/{id}/samples", get(samples))
+        .route("/v1/replicas/{id}/details", get(details))
+        .with_state(agent.clone());
+    let for_operators = Router::new()
         .route("/v1/blobs", post(upload))
         .route("/v1/trees/capture", post(capture_tree))
         .route("/v1/trees/gather", post(gather_tree))
@@ -51,14 +55,12 @@ pub fn routes(agent: Agent) -> Routes {
         .route("/v1/imports", post(import))
         .route("/v1/replicas/{id}/export", get(commit).post(export))
         .route("/v1/replicas/{id}/record", get(record))
-        .route("/v1/replicas/{id}/samples", get(samples))
-        .route("/v1/replicas/{id}/details", get(details))
         .route("/v1/replicas/{id}/blobs", post(stock))
         .route("/v1/replicas/{id}/surviving", get(surviving))
         .route("/v1/replicas/{id}/surviving/in-use", get(copy_in_use))
         .route("/v1/replicas/{id}/trust-disks", post(trust_disks))
         .with_state(agent);
-    Routes { for_operators, for_onlookers, for_members: None }
+    Routes { for_operators, for_viewers, for_onlookers, for_members: None }
 }
 
 impl Agent {
@@ -169,8 +171,13 @@ async fn rehearse(
     Ok(Json(agent.ask(move |node| node.rehearse(id.parse()?, &spec)).await?))
 }
 
-async fn details(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<(ServiceSpec, Details)> {
-    Ok(Json(agent.ask(move |node| node.details(id.parse()?)).await?))
+async fn details(
+    State(agent): State<Agent>,
+    Extension(caller): Extension<Identity>,
+    Path(id): Path<String>,
+) -> Answer<(ServiceSpec, Details)> {
+    let (spec, details) = agent.ask(move |node| node.details(id.parse()?)).await?;
+    Ok(Json((if caller.role() == Role::Admin { spec } else { spec.outline() }, details)))
 }
 
 async fn samples(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<Vec<Sample>> {

@@ -76,8 +76,10 @@ impl Door {
             Kind::Node(_) | Kind::ReplicaLinks | Kind::GatewayTunnel => &[Role::Node],
             Kind::Heartbeats => &[Role::Node, Role::Gateway],
             Kind::ReplicaTunnel => &[Role::Gateway],
-            Kind::Agent => &[Role::Admin, Role::Monitor, Role::Control],
-            Kind::Control => &[Role::Admin, Role::Monitor, Role::Control, Role::Node, Role::Gateway],
+            Kind::Agent => &[Role::Admin, Role::Viewer, Role::Monitor, Role::Control],
+            Kind::Control => {
+                &[Role::Admin, Role::Viewer, Role::Monitor, Role::Control, Role::Node, Role::Gateway]
+            }
             Kind::EtcdPeers => &[Role::Etcd],
             Kind::EtcdClients => &[Role::Control, Role::Etcd, Role::Node, Role::Gateway],
             Kind::GatewayHealth | Kind::GatewayRank | Kind::Joining => &Role::ALL,
