@@ -129,6 +129,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Copysets, one wave of repairs, and a bounded pass](copysets.md). Keep a node to 16 partners, ration repairs by their receivers, and bound the controller's searches.
 - [Pending services, and recovery by a successor](successors.md). Run nothing until there are copies, and recover under a new id once a fence has saved the suspension.
 - [Watching a fleet without writing to etcd](observation.md). Keep counters on the nodes, ask for them only while someone looks, and find events by comparing two looks.
+- [Logs, lasting events and viewers](seeing.md). Every replica writes to its journal, the controller stores events in etcd, and a viewer gets a list of calls.
 - [Upgrades](upgrades.md). Go on writing the old format until every node reads the new, and let each connection speak its older end's version.
 - [A service's life](service-life.md). Operators' actions are data that the kernel remembers, and changes are an intent that each primary works towards.
 - [Updates that destroy nothing by accident](safe-updates.md). Rehearse each on a copy of the kernel, and change only code freely where the program has written.

@@ -147,7 +147,7 @@ mod tests {
 
     #[test]
     fn a_batch_is_bounded_and_splits_no_moment() {
-        let wordy = |number| Event { detail: "x".repeat(20_000), ..event(number / 300, "a") };
+        let wordy = |number: u64| Event { detail: "x".repeat(20_000), ..event(number / 300, "a") };
         let batch = next_batch((0..900).map(wordy).collect(), &[]);
         assert!(batch.len() == 600 && batch.iter().map(size).sum::<usize>() < 2 * FULL_BATCH);
     }

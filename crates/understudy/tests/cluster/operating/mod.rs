@@ -6,6 +6,7 @@ mod last_release;
 mod machines;
 mod mistakes;
 mod prometheus;
+mod seeing;
 mod upgrade;
 
 use std::process::Child;
