@@ -229,7 +229,7 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [Two empty members of etcd and an old one keep different records](bug-split-etcd.md).
 - [Clients wait for a primary whose large packets are lost](bug-primary-loses-large-packets.md).
 - [Clients wait for a primary that has no core, or works without end](bug-busy-replica-is-kept.md).
-- [`TCP_USER_TIMEOUT` does not drop a peer that never reads](bug-stuck-reader-outlasts-user-timeout.md).
+- [`TCP_USER_TIMEOUT` did not drop a peer that never reads](bug-stuck-reader-outlasts-user-timeout.md).
 - [A 32-bit program that saved gs and loaded it again got the wrong segment](bug-reloaded-selector.md).
 - [A few simulated storms end in a wait, or in a recovery that is given up](bug-rare-holds.md).
 

@@ -162,7 +162,7 @@ impl Stream<'_> {
         if progress || (opens_window && self.unsaved.flight.is_empty()) {
             self.heard_progress();
         } else if window == 0 || self.unsaved.flight.is_empty() {
-            self.heard_peer();
+            self.heard_peer(window != 0);
         }
         self.free_outgoing(newly_acked as usize);
         if fin_acknowledged {

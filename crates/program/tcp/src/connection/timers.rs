@@ -52,6 +52,8 @@ pub(super) struct Retries {
     tail_probes: u8,
     timeouts: u8,
     silence: Duration,
+    /// How long its window has been closed, up to the last time that it said so.
+    refusal: Duration,
     keep_alives: u8,
     probe: Probe,
 }
@@ -76,6 +78,11 @@ impl Retries {
     fn is_peer_dead(&self, options: &Options) -> bool {
         let silence = Duration::from_secs(options.keep_idle_seconds.into()) + self.silence;
         self.keep_alives >= options.keep_count.max(1) && options.user_timeout.is_none_or(|it| silence >= it)
+    }
+
+    /// The silence since its last word doesn't count: it may have made room, and said so to a dying gateway.
+    fn has_refused_too_long(&self, options: &Options) -> bool {
+        options.user_timeout.is_some_and(|limit| self.refusal >= limit)
     }
 
     /// How many timeouts there have been, and how many keep-alives.
@@ -115,9 +122,10 @@ impl Stream<'_> {
     }
 
     /// The peer is alive, though it takes nothing.
-    pub(super) fn heard_peer(&mut self) {
+    pub(super) fn heard_peer(&mut self, has_room: bool) {
         let retries = &mut self.unsaved.retries;
-        retries.silence = Duration::ZERO;
+        let silence = std::mem::take(&mut retries.silence);
+        retries.refusal = if has_room { Duration::ZERO } else { retries.refusal + silence };
         if retries.keep_alives > 0 {
             *retries = Retries::default();
         }
@@ -179,7 +187,9 @@ impl Stream<'_> {
         let since = retries.waiting_since?;
         let round_trip = flight.round_trip.smoothed();
         let may_probe = retries.tail_probes < TAIL_PROBES && retries.timeouts == 0;
-        if flight.is_empty() {
+        if retries.has_refused_too_long(&self.socket.options) {
+            return Some((since, Timer::ClosedWindow));
+        } else if flight.is_empty() {
             return Some((self.next_window_probe(since), Timer::ClosedWindow));
         }
         let (wait, timer) = if flight.is_overtaken() {
@@ -279,7 +289,8 @@ impl Stream<'_> {
         // Its client may think it open, and Linux applies a listener's timeout only once it is.
         let is_half_open =
             self.connection.state.is_opening() && matches!(self.socket.owner, Owner::Listener(_));
-        if retries.silence >= self.socket.options.user_timeout.filter(|_| !is_half_open).unwrap_or(usual) {
+        let limit = self.socket.options.user_timeout.filter(|_| !is_half_open).unwrap_or(usual);
+        if retries.silence >= limit || retries.has_refused_too_long(&self.socket.options) {
             self.ending = Some(Ending::Abandoned(Error::TimedOut));
             // Linux says nothing. But only a reset keeps the primary from delivering a request after all.
             let has_request = self.socket.holds_port && !self.connection.state.is_opening();

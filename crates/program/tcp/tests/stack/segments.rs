@@ -4,7 +4,7 @@ use std::net::Shutdown;
 use std::time::Duration;
 
 use state::{MemoryRecords, Saved};
-use tcp::{Error, Family, Protocol, Ready, State};
+use tcp::{Error, Family, Protocol, Ready, SocketId, State};
 
 use crate::CLIENT;
 use crate::script::{SEGMENT, Script};
@@ -554,20 +554,47 @@ fn a_listeners_user_timeout_ends_no_handshake() {
     assert_eq!(script.read(id), Ok(vec![1, 2, 3]));
 }
 
-#[test]
-fn a_user_timeout_ends_a_connection_whose_peer_never_reads() {
+/// A writer with a user timeout of 5 s, whose peer has no room.
+fn impatient_writer() -> (Script, SocketId) {
     let mut script = Script::listening();
     script.peer_window = 0;
     let id = script.handshake();
     script.set(id, |options| options.user_timeout = Some(Duration::from_secs(5)));
     script.write(id, 3);
+    (script, id)
+}
+
+/// Lets at least so many seconds pass, unless the connection ends, and says how long that took.
+fn probe_for(script: &mut Script, id: SocketId, seconds: u64, is_answered: bool) -> Duration {
     let mut waited = Duration::ZERO;
-    while script.stack.info(id).state == State::Established && waited < Duration::from_secs(30) {
+    while script.stack.info(id).state == State::Established && waited.as_secs() < seconds {
+        waited += script.wait_for_timer();
         script.cut();
         script.release();
-        script.inject(". 1 ack 1");
-        waited += script.wait_for_timer();
+        if is_answered {
+            script.inject(". 1 ack 1");
+        }
     }
-    let verdict = (script.stack.info(id).state != State::Established).then_some(());
-    known_bug::shows("stuck-reader-outlasts-user-timeout", verdict.ok_or("it is still open".into()));
+    waited
+}
+
+#[test]
+fn a_user_timeout_ends_a_connection_whose_peer_never_reads() {
+    let (mut script, id) = impatient_writer();
+    let waited = probe_for(&mut script, id, 30, true);
+    assert!((5..7).contains(&waited.as_secs()), "{waited:?}");
+    assert_eq!(script.read(id), Err(Error::TimedOut));
+}
+
+#[test]
+fn a_user_timeout_spares_a_slow_reader_whose_word_of_room_is_lost() {
+    let (mut script, id) = impatient_writer();
+    probe_for(&mut script, id, 3, true);
+    probe_for(&mut script, id, 3, false);
+    script.peer_window = 1000;
+    script.inject(". 1 ack 1");
+    script.cut();
+    script.release();
+    script.inject(". 1 ack 4");
+    assert_eq!(script.stack.info(id).state, State::Established);
 }
