@@ -6,6 +6,7 @@
 //! A light sender may run a few turns into debt, and so waits for nobody while it keeps within its share.
 
 use std::collections::VecDeque;
+use std::io::{self, Read};
 use std::time::{Duration, Instant};
 
 use budget::settings::link::{GRACE, LIGHT_TURNS, LONGEST_QUEUE, SHARE, SMALLEST_TURN, TURN};
@@ -123,6 +124,36 @@ impl Turns {
 
     fn next(&self) -> Option<Instant> {
         self.debts.front().map(|(due, _)| *due)
+    }
+}
+
+/// A reader whose bytes are about to be sent. It gives them only as the link has turns for a heavy sender.
+pub struct InTurns<R> {
+    from: R,
+    turns: Turns,
+}
+
+impl<R> InTurns<R> {
+    pub fn new(from: R, uplink: Uplink) -> Self {
+        Self { from, turns: Turns::new(uplink) }
+    }
+}
+
+impl<R: Read> Read for InTurns<R> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        loop {
+            let allowed =
+                self.turns.allowance(Instant::now(), into.len(), Standing { heavy: true, behind: false });
+            match self.turns.next().filter(|_| allowed == 0) {
+                Some(next) => std::thread::sleep(next.saturating_duration_since(Instant::now())),
+                None => {
+                    return self
+                        .from
+                        .read(&mut into[..allowed])
+                        .inspect(|it| self.turns.sent(Instant::now(), *it));
+                }
+            }
+        }
     }
 }
 

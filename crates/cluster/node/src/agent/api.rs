@@ -17,7 +17,7 @@ use hosting::channel::Extent;
 use model::{Details, Logs, ServiceSpec, Surviving, Trust, Usage};
 use operations::{Operation, OperationId, Outcome};
 use state::ContentHash;
-use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
+use tokio_util::io::{StreamReader, SyncIoBridge};
 use wire::witness::Position;
 use wire::{Identity, Role, ServiceId};
 
@@ -144,7 +144,8 @@ async fn files(
     extent: Extent,
 ) -> Result<Body, Failure> {
     let Json(archive) = agent.answer(move |node| node.read_files(id.parse()?, &path, extent)).await?;
-    Ok(https::body_from(archive.with_context(|| format!("{} is behind", agent.name))?))
+    let archive = archive.with_context(|| format!("{} is behind", agent.name))?;
+    Ok(https::body_from(agent.node.in_turns(archive)))
 }
 
 async fn settled_files(
@@ -193,7 +194,8 @@ async fn export(
     Path(id): Path<String>,
     Json(at_least): Json<Option<Position>>,
 ) -> Result<Body, Failure> {
-    Ok(streamed(agent.ask(move |node| node.export(id.parse()?, at_least)).await?))
+    let export = agent.ask(move |node| node.export(id.parse()?, at_least)).await?;
+    Ok(https::body_from(agent.node.in_turns(export)))
 }
 
 /// The body is a line of JSON with the id and the base files' hashes, and then a snapshot.
@@ -222,10 +224,6 @@ async fn stock(
 
 async fn download(State(agent): State<Agent>, Json(blob): Json<ContentHash>) -> Result<Body, Failure> {
     Ok(https::body_from(agent.ask(move |node| Ok(node.blobs().open_blob(blob)?)).await?))
-}
-
-fn streamed(file: std::fs::File) -> Body {
-    Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(file), 1 << 18))
 }
 
 async fn surviving(State(agent): State<Agent>, Path(id): Path<String>) -> Answer<Option<Surviving>> {

@@ -9,6 +9,7 @@ use std::time::SystemTime;
 use anyhow::{Result, bail, ensure};
 use hosting::channel::{Answer, Order, Question};
 use hosting::folder;
+use hosting::uplink::InTurns;
 use model::{Assignment, CpuTime, Details, RecordState, ReplicaRole, ServiceId, ServiceSpec, Usage};
 use operations::{Operation, OperationId, Outcome};
 use state::ContentHash;
@@ -58,6 +59,11 @@ impl Node {
         let _ = rustix::pipe::fcntl_setpipe_size(&reader, 1 << 20);
         self.0.hosted(service)?.ask(Question::Export { at_least }, Some(writer.as_fd()))?;
         Ok(OwnedFd::from(reader).into())
+    }
+
+    /// For what is sent to an operator, so that no epoch queues behind it in the link.
+    pub fn in_turns<R>(&self, contents: R) -> InTurns<R> {
+        InTurns::new(contents, self.0.uplink)
     }
 
     /// Tells the first member of a pending service that the files which its spec names are here.
