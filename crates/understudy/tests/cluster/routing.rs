@@ -51,13 +51,8 @@ fn a_gateway_that_is_cut_off_with_its_rack_gives_way() {
     let cluster = three_nodes(false);
     let load = cluster.load(&[cluster.run_redis("kv", "")], spread_load());
     let primary = crate::harness::machine(cluster.status("kv").primary.unwrap());
-    let mut others = cluster.lab.layout().machines();
-    others.retain(|it| ![FIRST, primary].contains(it));
     cluster.await_route_via(&[1, 2]);
-    cluster
-        .lab
-        .partition(&[FIRST.into(), primary.into()], &Vec::from_iter(others.into_iter().map(Target::from)))
-        .unwrap();
+    cluster.lab.cut_off_together([FIRST, primary]).unwrap();
     cluster.await_route_via(&[2]);
     load.wait_for_answers(200).unwrap();
     cluster.lab.heal_all().unwrap();

@@ -189,7 +189,7 @@ impl Handshakes {
             if now >= *next_listening {
                 *next_listening = now + hearing::ROUND;
                 hearing
-                    .next_round(survey.nodes())
+                    .next_round(survey.groups())
                     .into_iter()
                     .for_each(|node| self.tunnel.probe_in_full(node));
             }

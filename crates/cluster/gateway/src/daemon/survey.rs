@@ -20,6 +20,11 @@ const DOUBTFUL_MISSES: u8 = 2;
 /// For so many rounds after a node's return, other gateways may not have noticed it.
 const PROBATION: u8 = 2 * ROUNDS_IN_A_CYCLE as u8;
 
+/// A service counts as missed without most of its nodes: the rest may have no primary among them, nor a way to one.
+pub(super) fn is_enough(in_reach: usize, group: &[SocketAddr]) -> bool {
+    2 * in_reach >= group.len()
+}
+
 #[derive(Default)]
 struct Node {
     /// With the probe that is on its way.
@@ -57,8 +62,8 @@ impl Survey {
         (self.groups, self.reach) = (groups, None);
     }
 
-    pub fn nodes(&self) -> impl ExactSizeIterator<Item = SocketAddr> {
-        self.nodes.keys().copied()
+    pub fn groups(&self) -> &[Vec<SocketAddr>] {
+        &self.groups
     }
 
     /// Clients are waiting for one of its services.
@@ -107,12 +112,11 @@ impl Survey {
         probed
     }
 
-    /// A service counts as missed without most of its nodes: the rest may have no primary among them, nor a way to one.
     /// The second leaves out the nodes that are in doubt too.
     pub fn reach(&mut self) -> [Reach; 2] {
         let without = |is_out: fn(&Node) -> bool| {
             let out = |group: &Vec<SocketAddr>| group.iter().filter(|it| is_out(&self.nodes[it])).count();
-            let missed = self.groups.iter().filter(|group| 2 * out(group) > group.len());
+            let missed = self.groups.iter().filter(|group| !is_enough(group.len() - out(group), group));
             Reach::of(missed.count(), self.groups.len())
         };
         *self

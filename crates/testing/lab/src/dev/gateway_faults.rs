@@ -39,6 +39,12 @@ impl Lab {
         }
     }
 
+    /// Cuts them off from all other machines, as if they shared a rack. They keep their clients.
+    pub fn cut_off_together(&self, together: [Machine; 2]) -> Result<()> {
+        let others = self.layout().machines().into_iter().filter(|it| !together.contains(it));
+        self.partition(&together.map(Target::from), &Vec::from_iter(others.map(Target::from)))
+    }
+
     pub fn mend_gateway(&self, gateway: Machine, fault: GatewayFault) -> Result<()> {
         match fault {
             GatewayFault::Stop | GatewayFault::Kill => self.fault(Action::Restart, &[gateway.into()]),
