@@ -24,6 +24,22 @@ A recovery also waits for its source node, so that two successors with different
 - **`rm`, and then an import.** An interruption between the two leaves neither.
 - **Upload first, and suspend only then.** Clients would wait less. But a pending record can't change, and must name the suspension that it follows. Their connections are reset anyway, so we kept the order that the model has checked.
 
+**What went wrong.** The command asked only the old service's nodes how things stood, so it never heard that a successor's first node elsewhere was waiting for the upload. On our three nodes there was no elsewhere. An independent check by a model found it on four.
+
+## What clients feel
+
+With `bench machine --test backup` on a machine that was also building, as the worst p99 during a backup over the mean of those before and after it:
+
+| | |
+|---|---|
+| two services on links of 1 Gbit/s, one run each | 2.4 times |
+| **the same, with the export sent in the link's turns** | 1.7 times |
+| four services on six cores with no limit on links, two runs each | 1.2 and 0.8 |
+| the same, with the command at the lowest priority | 1.4 and 0.9 |
+| and one service at a time | 1.1 and 1.1 |
+
+The last two gained nothing, and were left out.
+
 ## Removed services
 
 `restore --all` must not bring back what was removed a year ago. But a `backup --every` that meets an empty cluster after a disaster must not take everything for removed. So it notes a removal only if etcd has that very id's tombstone.

@@ -46,7 +46,16 @@ Answers then come in a stream whatever the round trip. After two silent rounds i
 | losing large packets | 268, 242, 259 | 255, 256, 258 |
 
 It costs each shared gateway 75 kB/s each way. Its probing thread now takes 0.85% of a core, and the nodes about 0.4% for each gateway. Probing only while clients send would save that, but an idle standby would then seem surely better whenever all nodes stand still.
-A gateway that is cut off with some nodes is not helped: its test still waits 1.65 s.
+
+**With its rack.** A gateway that was cut off with some nodes still heard those, and its clients waited 1.65 s. The question is now whether *any service's majority* answers. It asks the last one that did, and after a miss all nodes of two services at random.
+That doubles the probes. With `bench routing --with-rack`:
+
+| the gateway is cut off with | `route` | `announce`, to BIRD |
+|---|---|---|
+| the primary's node | 383, 385, 339 | 354, 377, 1,232 |
+| a backup's node | 199, 340, 346 | 182, 281, 171 |
+
+If the rack has some service's majority, as with only two racks, the gateway may find that one, and is then lowered only by the survey.
 
 ## Options, by reasoning
 

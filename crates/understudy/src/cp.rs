@@ -117,7 +117,10 @@ pub async fn copy_out(
     let (verdict, is_whole) = mpsc::channel();
     let archive = reader.chain(Verdict(is_whole));
     let unpacker = thread::spawn(move || unpack(archive, top.as_deref(), &destination, keep_owners));
-    let read = read(&mut writer).await.map(warn);
+    let read = tokio::select! {
+        outcome = read(&mut writer) => outcome.map(warn),
+        _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
+    };
     // The unpacker may have given up.
     let _ = verdict.send(read.is_ok());
     drop((writer, verdict));

@@ -191,6 +191,17 @@ impl Cluster {
                     match &control_plane_trouble {
                         Some(_) if !stuck => waiting.push(asked),
                         Some(trouble) => done((name, Err(anyhow!("{name} may not have started: {trouble}")))),
+                        None if fleet
+                            .service_named(name)
+                            .is_some_and(|it| asked.placement.standing.replaces.contains_key(&it.id)) =>
+                        {
+                            let cause =
+                                "this command stood still or was out of touch, or `understudy rm` has come";
+                            done((
+                                name,
+                                Err(anyhow!("{name} is not restored, and goes on as it was: {cause}")),
+                            ))
+                        }
                         None => done((
                             name,
                             Err(anyhow!(

@@ -187,7 +187,12 @@ impl Cluster {
                 let overlaid = self.overlay_later_records(&mut fleet).await;
                 let mut concerned: BTreeSet<_> = match scope {
                     Scope::All => fleet.nodes.keys().copied().collect(),
-                    _ => fleet.services.values().flat_map(Service::holders).collect(),
+                    _ => fleet
+                        .services
+                        .values()
+                        .chain(fleet.successors.values())
+                        .flat_map(Service::holders)
+                        .collect(),
                 };
                 let last_seen = self.last_seen();
                 let namesakes = last_seen.namesakes(&fleet);

@@ -12,7 +12,7 @@ use model::RecordState;
 
 use super::{three_nodes, through_a_failover};
 use crate::harness::{TestCluster, await_value};
-use crate::moves::{Steady, prepare};
+use crate::moves::{Steady, four_nodes, prepare};
 
 const FLEET: &str = "\
 kv --address 10.200.7.7 --reserve 64M -e SITE=north --copy settings:/settings -- redis-server --protected-mode no --save ''
@@ -68,7 +68,7 @@ fn a_cluster_that_is_backed_up_under_load_comes_back_in_a_new_one_and_goes_back_
     prepare(&cluster, &format!("cp -r vault {}", elsewhere.path().display()));
     drop(cluster);
 
-    let cluster = three_nodes();
+    let cluster = TestCluster::with(four_nodes());
     write_fleet(&cluster);
     prepare(&cluster, &format!("ln -s {}/vault .", elsewhere.path().display()));
     let restore = |words: &str| format!("restore --from vault --key key {words}");
@@ -87,6 +87,8 @@ fn a_cluster_that_is_backed_up_under_load_comes_back_in_a_new_one_and_goes_back_
     assert_eq!(cluster.services().len(), 2);
     cluster.await_state("parked", State::Exited);
     cluster.ok("start parked");
+    // That leaves a node with nothing, where a successor is founded.
+    cluster.ok("rm parked");
 
     // With a holder and a gateway off, nothing shows that the old service has stopped answering.
     cluster.refused(&restore("kv"), "--accept-loss");
