@@ -99,11 +99,11 @@ pub(crate) enum Width {
     Byte = 0x10,
 }
 
-pub(crate) enum Operation {
+pub enum Operation {
     Add = 0x00,
     Multiply = 0x20,
     And = 0x50,
-    Modulo = 0x90,
+    ShiftRight = 0x70,
     Set = 0xb0,
 }
 

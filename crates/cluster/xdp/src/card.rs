@@ -33,7 +33,7 @@ impl Card {
             queues * threads <= MOST_SOCKETS,
             "its {queues} queues are too many for {threads} threads: give it fewer with `ethtool --set-channels`"
         );
-        let program = Program::load(queues, threads, settings.lane_mask)?;
+        let program = Program::load(queues, threads)?;
         let frames = (CAPACITY / queues).next_power_of_two().max(LEAST_FRAMES);
         let mut sockets = Vec::from_iter((0..threads).map(|_| Vec::new()));
         for queue in 0..queues {

@@ -37,8 +37,6 @@ pub struct Settings {
     pub address: Ipv4Addr,
     /// The longest IP packets for clients and for nodes.
     pub longest: [u16; 2],
-    /// A service's thread is the last byte of its address, under this mask, modulo the number of threads.
-    pub lane_mask: u8,
     /// How each is woken.
     pub threads: Vec<(Registry, Token)>,
 }

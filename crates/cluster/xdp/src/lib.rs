@@ -19,16 +19,18 @@ mod program;
 mod ring;
 mod rings;
 mod socket;
+mod threads;
 
 pub use keeper::{Keeper, Settings, Shortcut};
 pub use program::steer_tun;
 pub use rings::{Party, Rings, Unsent};
+pub use threads::{LANES, steps_to_thread, thread_of};
 
 /// The most frames that wait in one ring.
 pub const CAPACITY: usize = 16_384;
 
 /// Tries all that this process would need but a card.
 pub fn check() -> anyhow::Result<()> {
-    program::Program::load(1, 1, 0)?;
+    program::Program::load(1, 1)?;
     socket::check(CAPACITY)
 }

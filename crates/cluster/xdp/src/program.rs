@@ -45,12 +45,11 @@ pub(crate) struct Program {
 }
 
 impl Program {
-    /// A service's thread is the last byte of its address, under `lane_mask`, modulo `threads`.
-    pub fn load(queues: usize, threads: usize, lane_mask: u8) -> Result<Self> {
+    pub fn load(queues: usize, threads: usize) -> Result<Self> {
         let load = || {
             let (known, sockets) =
                 (Map::new(MapKind::Hash, MOST_KEYS)?, Map::new(MapKind::Sockets, queues * threads)?);
-            let code = bpf::load(ProgramKind::Xdp, &code(&known, &sockets, threads as i32, lane_mask))?;
+            let code = bpf::load(ProgramKind::Xdp, &code(&known, &sockets, threads))?;
             io::Result::Ok(Self { code, known, in_known: BTreeSet::new(), sockets })
         };
         load().context("can't load an XDP program, which takes CAP_BPF and CAP_NET_ADMIN")
@@ -81,7 +80,7 @@ impl Program {
     }
 }
 
-fn code(known: &Map<10>, sockets: &Map<4>, threads: i32, lane_mask: u8) -> Vec<Do> {
+fn code(known: &Map<10>, sockets: &Map<4>, threads: usize) -> Vec<Do> {
     const CONTEXT: Register = 6;
     const FRAME: Register = 7;
     const STACK: Register = 10;
@@ -124,9 +123,10 @@ fn code(known: &Map<10>, sockets: &Map<4>, threads: i32, lane_mask: u8) -> Vec<D
         [copy(Word, IP + 12, 0), copy(Word, 0, 4), copy(Half, 4, 8)].as_flattened(),
         &require_known,
         // The socket's place. A queue that has none leaves the frame to Linux.
-        &[Do::read(Byte, 1, (FRAME, IP + 19)), Do::with_number(And, 1, lane_mask.into())],
-        &[Do::with_number(Modulo, 1, threads), Do::read(Word, 2, (CONTEXT, 16))],
-        &[Do::with_number(Multiply, 2, threads), Do::with_register(Add, 2, 1)],
+        &[Do::read(Byte, 1, (FRAME, IP + 19))],
+        &find_thread(1, threads),
+        &[Do::read(Word, 2, (CONTEXT, 16))],
+        &[Do::with_number(Multiply, 2, threads as i32), Do::with_register(Add, 2, 1)],
         &sockets.load_into(1),
         &[Do::with_number(Set, 3, PASS), Do::call(REDIRECT), Do::RETURN],
     ]
@@ -136,15 +136,15 @@ fn code(known: &Map<10>, sockets: &Map<4>, threads: i32, lane_mask: u8) -> Vec<D
     code
 }
 
+fn find_thread(register: Register, threads: usize) -> [Do; 4] {
+    crate::steps_to_thread(threads)
+        .map(|(operation, number)| Do::with_number(operation, register, number as i32))
+}
+
 /// Has a TUN device choose among its queues in the same way.
-pub fn steer_tun(device: &impl AsRawFd, lane_mask: u8) -> io::Result<()> {
-    // Linux takes the result modulo the number of queues.
-    let code = [
-        Do::with_register(Set, 6, 1),
-        Do::read_packet_byte(19),
-        Do::with_number(And, 0, lane_mask.into()),
-        Do::RETURN,
-    ];
+pub fn steer_tun(device: &impl AsRawFd, threads: usize) -> io::Result<()> {
+    let read_lane = [Do::with_register(Set, 6, 1), Do::read_packet_byte(19)];
+    let code = [&read_lane[..], &find_thread(0, threads), &[Do::RETURN]].concat();
     let loaded = bpf::load(ProgramKind::SocketFilter, &code)?;
     // SAFETY: the request reads one integer.
     match unsafe { libc::ioctl(device.as_raw_fd(), libc::TUNSETSTEERINGEBPF, &loaded.as_raw_fd()) } {

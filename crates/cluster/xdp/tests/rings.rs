@@ -51,8 +51,7 @@ impl Bench {
 
         let threads = vec![(mio::Poll::new().unwrap().registry().try_clone().unwrap(), mio::Token(0))];
         let (tun, address) = ("services".to_owned(), Ipv4Addr::UNSPECIFIED);
-        let (keeper, shortcut) =
-            Keeper::new(Settings { tun, address, longest: [1500; 2], lane_mask: 0, threads }).unwrap();
+        let (keeper, shortcut) = Keeper::new(Settings { tun, address, longest: [1500; 2], threads }).unwrap();
         shortcut.set_services(Arc::new([SERVICE].into()));
         thread::spawn(|| keeper.run());
         let (mut bench, began) = (Self { rings: Rings::new(shortcut.clone(), 0), client }, Instant::now());

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use tun_rs::{DeviceBuilder, SyncDevice};
 use wire::traffic::MTU;
 
+use super::Config;
 use super::offload::{self, Train};
-use super::{Config, steering};
 
 /// Room for the packets that arrive while the gateway is off its core.
 pub(super) const QUEUE_LENGTH: u32 = 16_384;
@@ -40,7 +40,7 @@ pub(super) fn open(
     device.enabled(true)?;
     let others = (1..threads.get()).map(|_| device.try_clone()).collect::<io::Result<Vec<_>>>()?;
     if !others.is_empty()
-        && let Err(error) = xdp::steer_tun(&device, steering::LANE_MASK)
+        && let Err(error) = xdp::steer_tun(&device, threads.get().into())
     {
         tracing::warn!("threads will hand packets to each other, which is slower: allow CAP_BPF ({error})");
     }

@@ -155,7 +155,7 @@ impl Common {
     }
 
     fn shard_of(&self, service: Ipv4Addr) -> usize {
-        usize::from(ticket::lane(service)) % self.shards.len()
+        xdp::thread_of(ticket::lane(service), self.shards.len())
     }
 }
 
@@ -263,7 +263,6 @@ fn start_shortcut<T>(config: &Config, inboxes: &[Inbox<T>]) -> io::Result<Arc<xd
         tun: config.device.clone(),
         address: if let SocketAddr::V4(own) = config.listen { *own.ip() } else { Ipv4Addr::UNSPECIFIED },
         longest: [wire::traffic::MTU, outlet::LONGEST_FOR_NODES],
-        lane_mask: steering::LANE_MASK,
         threads: threads.collect::<io::Result<_>>()?,
     })?;
     thread::Builder::new().name("xdp".into()).spawn(|| keeper.run())?;

@@ -229,7 +229,7 @@ impl Shard {
 
     /// Returns whether there may be more.
     fn read_tunnel(&mut self) -> bool {
-        let is_own = |lane| usize::from(lane) % self.common.shards.len() == self.index;
+        let is_own = |lane| xdp::thread_of(lane, self.common.shards.len()) == self.index;
         let (began, mut count, mut amount) = (now(), 0, 0);
         self.gateway.note_queued_since(self.in_tunnel.since());
         while count < BATCH {
