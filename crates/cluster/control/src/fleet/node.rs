@@ -26,6 +26,7 @@ pub struct Node {
     /// The same of its disk, if it could tell.
     #[serde(default)]
     pub disk: Option<u64>,
+    /// Those that can be counted on: fewer while its host withholds time.
     #[serde(default)]
     pub cores: u32,
     pub cpu: CpuFeatures,

@@ -100,6 +100,7 @@ pub async fn run(config: Config) -> Result<()> {
             outcome = reports::publish(agent, &session) => outcome,
             outcome = gateways.follow(agent, record) => outcome,
             outcome = record.follow_disk() => outcome,
+            outcome = record.follow_cores() => outcome,
             outcome = record.follow_stop() => outcome,
             outcome = assignments::follow(agent, &session) => outcome,
         }

@@ -14,6 +14,8 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Seldom, since each change is a write to etcd.
+const CORES_EVERY: Duration = Duration::from_secs(15);
 /// A disk with fewer bytes to spare is full.
 const LEAST_ROOM: u64 = 8 << 20;
 
@@ -66,6 +68,20 @@ impl<'a> Record<'a> {
         self.is_stopping.subscribe().wait_for(|is_stopping| *is_stopping).await?;
         self.write(|_| {}).await?;
         std::future::pending().await
+    }
+
+    pub async fn follow_cores(&self) -> Result<Infallible> {
+        let all = self.written.lock().await.cores;
+        loop {
+            sleep(CORES_EVERY).await;
+            let (told, cores) = (self.written.lock().await.cores, self.node.dependable(all));
+            if told != cores {
+                tracing::info!(
+                    "given the time that its host withholds, this machine counts as {cores} cores of {all}"
+                );
+                self.write(|record| record.cores = cores).await?;
+            }
+        }
     }
 
     pub async fn follow_disk(&self) -> Result<Infallible> {

@@ -1,28 +1,61 @@
 //! Tells the replicas how much of the machine is idle, so that they can spend that on shorter epochs.
+//! And tells control how many cores it can count on, where a host withholds some.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 use std::{fs, io, thread};
 
 use budget::settings::rounds::IDLE_MEASURED_OVER;
 use hosting::shared_times::SharedTimes;
 use rustix::thread::{CpuSet, sched_getaffinity};
 
-pub(super) fn start(shared: SharedTimes) -> io::Result<()> {
+/// About how long withheld time is held against a machine.
+const REMEMBERED_FOR: Duration = Duration::from_secs(60);
+
+/// Returns the percentage of the cores that can be counted on, which it keeps current.
+pub(super) fn start(shared: SharedTimes) -> io::Result<Arc<AtomicU32>> {
+    let dependable = Arc::new(AtomicU32::new(100));
+    let told = dependable.clone();
     let watch = move || {
-        let mut before = Ticks::now();
+        let (mut before, mut withheld) = (Ticks::now(), Withheld::default());
         loop {
             thread::sleep(IDLE_MEASURED_OVER);
             let now = Ticks::now();
-            shared.set_idle_share(now.zip(before).map_or(0.0, |(now, before)| now.idle_share_since(before)));
+            let shares = now.zip(before).map(|(now, before)| now.shares_since(before)).unwrap_or_default();
+            shared.set_idle_share(shares.idle);
+            told.store(withheld.dependable_percent(shares), Ordering::Relaxed);
             before = now;
         }
     };
-    thread::Builder::new().name("idle-cores".into()).spawn(watch).map(drop)
+    thread::Builder::new().name("idle-cores".into()).spawn(watch).map(|_| dependable)
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Shares {
+    idle: f64,
+    stolen: f64,
+}
+
+/// Of the time that the machine has lately wanted to run, the share that it was refused.
+#[derive(Default)]
+struct Withheld(f64);
+
+impl Withheld {
+    /// Withheld time counts twice, since it comes in long pieces, behind which requests queue.
+    fn dependable_percent(&mut self, Shares { idle, stolen }: Shares) -> u32 {
+        // Each waking of an idle machine counts as a little stolen time, which says nothing of a busy one.
+        let share = stolen / (1.0 - idle).max(0.25);
+        self.0 += (share - self.0) * IDLE_MEASURED_OVER.div_duration_f64(REMEMBERED_FOR);
+        (100.0 - 200.0 * self.0).round() as u32
+    }
 }
 
 /// Of the cores that this node may use.
 #[derive(Clone, Copy, Default)]
 struct Ticks {
     idle: u64,
+    stolen: u64,
     all: u64,
 }
 
@@ -37,17 +70,20 @@ impl Ticks {
             let row = Vec::from_iter(row.split(' ').flat_map(str::parse::<u64>));
             // Later columns count guests, whose time is in these already.
             let [core, times @ ..] = row.first_chunk::<9>()?;
-            let [_, _, _, idle, waiting_for_disk, ..] = times;
+            let [_, _, _, idle, waiting_for_disk, .., stolen] = times;
             if (*core as usize) < CpuSet::MAX_CPU && cores.is_set(*core as usize) {
                 sum.idle += idle + waiting_for_disk;
+                sum.stolen += stolen;
                 sum.all += times.iter().sum::<u64>();
             }
         }
         Some(sum)
     }
 
-    fn idle_share_since(self, before: Self) -> f64 {
-        self.idle.saturating_sub(before.idle) as f64 / self.all.saturating_sub(before.all).max(1) as f64
+    fn shares_since(self, before: Self) -> Shares {
+        let all = self.all.saturating_sub(before.all).max(1) as f64;
+        let share = |now: u64, before| now.saturating_sub(before) as f64 / all;
+        Shares { idle: share(self.idle, before.idle), stolen: share(self.stolen, before.stolen) }
     }
 }
 
@@ -60,6 +96,20 @@ mod tests {
         let table = "cpu  9 9 9 9 9 9 9 9 0 0\ncpu0 0 0 0 99 0 0 0 0 0 0\ncpu1 4 0 1 1 1 0 0 1 4 0\nintr 5";
         let mut cores = CpuSet::new();
         cores.set(1);
-        assert_eq!(Ticks::parse(table, &cores).unwrap().idle_share_since(Ticks::default()), 0.25);
+        let shares = Ticks::parse(table, &cores).unwrap().shares_since(Ticks::default());
+        assert_eq!(shares, Shares { idle: 0.25, stolen: 0.125 });
+    }
+
+    #[test]
+    fn only_a_host_that_keeps_withholding_time_lowers_what_can_be_counted_on() {
+        let mut withheld = Withheld::default();
+        let mut after = |seconds: u64, idle, stolen| {
+            let looks = Duration::from_secs(seconds).div_duration_f64(IDLE_MEASURED_OVER) as u32;
+            (0..looks).fold(0, |_, _| withheld.dependable_percent(Shares { idle, stolen }))
+        };
+        assert!(after(600, 0.99, 0.005) > 95, "it is nearly idle");
+        assert!(after(2, 0.1, 0.45) > 90, "a short spell");
+        assert!(after(60, 0.1, 0.45) < 40);
+        assert!(after(180, 0.5, 0.0) > 95);
     }
 }

@@ -27,7 +27,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::PipeReader;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
@@ -67,6 +67,7 @@ struct Daemon {
     credentials: Credentials,
     folder: Folder,
     _claim: File,
+    dependable_percent: Arc<AtomicU32>,
     markers: Markers,
     jailer: Jailer,
     blobs: blobs::Blobs,
@@ -125,11 +126,12 @@ impl Node {
         let shared_times = SharedTimes::create()?;
         let shared = SharedTimes::open(shared_times.as_fd())?;
         let uplink = Uplink::new(shared, config.link_mbit);
-        idle_cores::start(shared)?;
+        let dependable_percent = idle_cores::start(shared)?;
         let daemon = Arc::new(Daemon {
             name,
             credentials,
             _claim: claim,
+            dependable_percent,
             markers: Markers::open(config.markers.as_deref(), name)?,
             jailer,
             blobs: blobs::Blobs::new(pool, uplink),
@@ -179,6 +181,11 @@ impl Node {
 
     pub fn name(&self) -> NodeId {
         self.0.name
+    }
+
+    /// Of so many cores, those that services can count on.
+    pub fn dependable(&self, cores: u32) -> u32 {
+        (cores * self.0.dependable_percent.load(Ordering::Relaxed)).div_ceil(100).max(1)
     }
 
     /// Whether a change has long waited for the disk, so that no replica can come or go.
