@@ -126,6 +126,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [A drain hands over first, and a reboot keeps its seats](hand-over-first.md). Hand primaries to their backups one at a time, copy afterwards, and for `maintain` copy nothing.
 - [Five replicas](five-replicas.md). The number is in the spec, and a group changes by one seat at a time.
 - [Eight machines at the reference load](eight-machines.md). A drain and a lost rack over a real network.
+- [Three hundred machines](three-hundred-machines.md). The whole count of nodes and services, at a low rate.
 - [Copysets, one wave of repairs, and a bounded pass](copysets.md). Keep a node to 16 partners, ration repairs by their receivers, and bound the controller's searches.
 - [Pending services, and recovery by a successor](successors.md). Run nothing until there are copies, and recover under a new id once a fence has saved the suspension.
 - [Watching a fleet without writing to etcd](observation.md). Keep counters on the nodes, ask for them only while someone looks, and find events by comparing two looks.
