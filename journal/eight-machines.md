@@ -39,3 +39,23 @@ The first also had five needless failovers. Three copies were back after 21 to 2
 
 **The next question.** Are such stalls ours, or the hosts'? One machine has no tunnels and no hosts of different moods, so it can't tell.
 `scripts/fleet` now records when each core was away, and the packets that were dropped or resent, and lists those beside each long stall. The same twelve machines will do.
+
+## Five more, traced
+
+At e2ee374 without its profile, 52 million answers had no wrong one and no reset. This time two servers' hosts withheld half of their time.
+
+| | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Longest stall, s | 1.09 | 2.27 | 0.82 | 0.63 | 0.48 |
+| The worst p99 until all had three copies, s | 5.5 | 7.9 | 0.87 | 0.66 | 0.39 |
+| Cores withheld from a server, mean | 1.49 | 1.35 | 0.93 | 0.81 | 0.84 |
+| Failovers from machines that lived | 8 | 7 | 4 | 7 | 5 |
+
+So in the first two, requests waited for over 3 s behind backlogs, though no connection was silent for so long. Every stall of over 1 s had one of the two slow machines as its primary or its only heirs. No core was away for long during them.
+
+**Balance fed the slow machines.** Their primaries failed over, and 30 s later they were handed new ones, since they had the fewest. A node now counts as fewer cores while its host withholds time.
+We count that time twice: those machines were overloaded with three primaries, which half of their cores should have carried. Doubling the 30 s at each relapse would cover other causes too, but only after they had hurt several times; it was not built.
+
+**One thread of each gateway had all the work.** To bring back the earlier stalls, real-time loops took 50, 70 and 85% of three clients' machines for 8 s. Their longest waits were 0.9, 7.1 and 8.4 s, and the last two gateways' sockets dropped 100,000 datagrams each, beside idle cores.
+In the one that we looked into, one forwarding thread had used 216 s, and the other three 1 s each. A service's thread was its address modulo four, and each machine's clients called every fourth service.
+The address is now multiplied by the golden ratio first. That thread needed 0.6 of a core, so a host that halved its speed would overflow it. We infer that this caused the three earlier stalls, whose records had no such counts.

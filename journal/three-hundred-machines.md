@@ -2,3 +2,21 @@
 
 - **The question.** On one machine, 300 daemons share 32 cores, one clock and no network, so a wait says nothing of the design. Do 300 real nodes with 2,400 services start, lose a rack of 40 and drain 20, with no wait over 3 s?
 - **The smallest cluster for that.** The count is the question, so each server has only two cores, and the services are small and slow. Twelve more machines have the clients and their gateways.
+
+## The first run
+
+At e2ee374 without its profile. Each service was the threaded server with 16 MB, 64 connections and a bursty 30 requests a second. The servers were 60% busy, a third of that in the machines' own tunnels.
+
+| | 20 nodes drained | 43 lost, with the controller and a member of etcd |
+|---|---|---|
+| Answers checked; wrong, reset or unanswered | 5.4 million; none | 6.8 million; none |
+| Longest stall, s | 1.23 | 2.55 |
+| The median service's | 0.07 | 0.15, and 0.27 of the 356 that lost their primary |
+| Its p99 before, ms | 28 | 27 |
+| Done after, s | 18 | 32 |
+| Failovers from machines that lived | 112 | 263 |
+| Cores withheld from a server, and from a clients' machine | 0.09, 0.52 | 0.10, 0.90 |
+
+- **Machines that were short of cores dropped all of their primaries at once,** onto others that then did the same: 151 in the four seconds after the copies began.
+- **The longest stall was such a move.** Both backups gave the primary up while one was still copying from it.
+- **All but 24 services had three copies after 100 s.** Those waited another 45 s for one machine's slow copy of the system files, so the first load began late on some machines.
