@@ -141,10 +141,18 @@ fn find_thread(register: Register, threads: usize) -> [Do; 4] {
         .map(|(operation, number)| Do::with_number(operation, register, number as i32))
 }
 
-/// Has a TUN device choose among its queues in the same way.
+/// Has a TUN device choose among its queues in the same way. It has two for each thread: first all those for TCP,
+/// and then those for anything else.
 pub fn steer_tun(device: &impl AsRawFd, threads: usize) -> io::Result<()> {
-    let read_lane = [Do::with_register(Set, 6, 1), Do::read_packet_byte(19)];
-    let code = [&read_lane[..], &find_thread(0, threads), &[Do::RETURN]].concat();
+    let mut code = [
+        &[Do::with_register(Set, 6, 1), Do::read_packet_byte(9), Do::with_register(Set, 7, 0)][..],
+        &[Do::read_packet_byte(19)],
+        &find_thread(0, threads),
+        &[Do::leave_if(7, Equal, libc::IPPROTO_TCP), Do::with_number(Add, 0, threads as i32)],
+    ]
+    .concat();
+    Do::lead_jumps_to_end(&mut code);
+    code.push(Do::RETURN);
     let loaded = bpf::load(ProgramKind::SocketFilter, &code)?;
     // SAFETY: the request reads one integer.
     match unsafe { libc::ioctl(device.as_raw_fd(), libc::TUNSETSTEERINGEBPF, &loaded.as_raw_fd()) } {

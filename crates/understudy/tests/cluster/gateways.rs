@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::path::Path;
 use std::process::Command;
 use std::thread;
@@ -61,6 +61,31 @@ fn a_gateways_device_has_no_queueing_discipline() {
     let device = show("ip -oneline link show type tun");
     assert!(device.contains("qdisc noqueue"), "{device}");
     assert!(!fs::read_to_string(cluster.lab.log(gateway)).unwrap().contains("queueing"));
+}
+
+#[test]
+fn a_flood_of_datagrams_crowds_no_segment_out_of_a_gateways_device() {
+    let cluster =
+        TestCluster::with(Layout { nodes: 3, gateways: 1, gateway_threads: 2, ..Layout::default() });
+    let (service, network) =
+        (cluster.run_redis("kv", "").address, cluster.lab.network(Machine::Gateway(1)).unwrap());
+    let dropped = || {
+        let output = Command::new("ip").args(["-json", "-stats", "link", "show", "type", "tun"]).output()?;
+        let devices: Vec<serde_json::Value> = serde_json::from_slice(&output.stdout)?;
+        anyhow::Ok(devices.iter().find_map(|it| it["stats64"]["tx"]["dropped"].as_u64()).unwrap())
+    };
+    cluster.ok("dev fault pause g1");
+    let flood_and_connect = || {
+        let flood = UdpSocket::bind("0.0.0.0:0")?;
+        (0..20_000).try_for_each(|_| flood.send_to(b"junk", service).map(drop))?;
+        let (before, client) = (dropped()?, Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?);
+        assert_eq!(client.connect(&service.into()).unwrap_err().raw_os_error(), Some(libc::EINPROGRESS));
+        Ok((before, dropped()?))
+    };
+    let (before, after) = network.within(flood_and_connect).unwrap();
+    assert!(before > 0 && after == before, "{before}, and then {after}");
+    cluster.ok("dev fault resume g1");
+    assert_eq!(cluster.ok(&format!("dev exec -- redis-cli -h {} ping", service.ip())), "PONG\n");
 }
 
 fn either_gateway_of_a_pair_may_be_killed_or_paused(size: Size) {

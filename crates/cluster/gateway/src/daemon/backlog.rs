@@ -19,7 +19,7 @@ pub(super) struct Backlog {
     since: Moment,
     /// A later moment, and how much has been read after it.
     next: (Moment, usize),
-    last_look: Moment,
+    pub last_look: Moment,
     doubtful_until: Moment,
 }
 

@@ -15,9 +15,21 @@ use super::offload::{self, Train};
 /// Room for the packets that arrive while the gateway is off its core.
 pub(super) const QUEUE_LENGTH: u32 = 16_384;
 
-/// One of the device's queues.
+/// Linux's limit for one device.
+const MOST_QUEUES: usize = 256;
+
+/// Nothing slows a sender of datagrams, so a flood of those would crowd segments out of a queue that both shared.
+#[derive(Clone, Copy)]
+pub(super) enum Kind {
+    Segments,
+    Datagrams,
+}
+
+/// One thread's part of the device.
 pub(super) struct Queue {
     device: SyncDevice,
+    /// Without `CAP_BPF` there is none, and datagrams come with the segments.
+    pub datagrams: Option<SyncDevice>,
     pub offloads: bool,
     buffer: Vec<u8>,
 }
@@ -38,17 +50,24 @@ pub(super) fn open(
         tracing::warn!("{name} keeps the usual queueing discipline, which wastes memory: {error:#}");
     }
     device.enabled(true)?;
-    let others = (1..threads.get()).map(|_| device.try_clone()).collect::<io::Result<Vec<_>>>()?;
-    if !others.is_empty()
-        && let Err(error) = xdp::steer_tun(&device, threads.get().into())
-    {
-        tracing::warn!("threads will hand packets to each other, which is slower: allow CAP_BPF ({error})");
-    }
+    let threads = usize::from(threads.get());
+    let is_steered = 2 * threads <= MOST_QUEUES
+        && xdp::steer_tun(&device, threads)
+            .inspect_err(|error| {
+                tracing::warn!(
+                    "Linux won't sort packets into queues, which is slower: allow CAP_BPF ({error})"
+                )
+            })
+            .is_ok();
+    let further = |count| (0..count).map(|_| device.try_clone()).collect::<io::Result<Vec<_>>>();
+    let others = further(threads - 1)?;
+    let mut for_datagrams = further(if is_steered { threads } else { 0 })?.into_iter();
     iproute2("ip", &["route", "replace", &services.trunc().to_string(), "dev", name])
         .with_context(|| format!("can't route {services} to {name}"))?;
     let queue = |device: SyncDevice| {
-        device.set_nonblocking(true)?;
-        Ok(Queue { device, offloads, buffer: vec![0; offload::NOTE + (1 << 16)] })
+        let datagrams = for_datagrams.next();
+        datagrams.iter().chain([&device]).try_for_each(|it| it.set_nonblocking(true))?;
+        Ok(Queue { device, datagrams, offloads, buffer: vec![0; offload::NOTE + (1 << 16)] })
     };
     [device].into_iter().chain(others).map(queue).collect()
 }
@@ -62,8 +81,12 @@ fn iproute2(tool: &str, arguments: &[&str]) -> anyhow::Result<()> {
 
 impl Queue {
     /// Reads once. Returns how many packets that gave, which is none for what no client may send.
-    pub fn read(&mut self, mut deliver: impl FnMut(Bytes)) -> io::Result<usize> {
-        let length = rustix::io::read(&self.device, &mut self.buffer)?;
+    pub fn read(&mut self, kind: Kind, mut deliver: impl FnMut(Bytes)) -> io::Result<usize> {
+        let source = match kind {
+            Kind::Segments => &self.device,
+            Kind::Datagrams => self.datagrams.as_ref().ok_or(io::ErrorKind::WouldBlock)?,
+        };
+        let length = rustix::io::read(source, &mut self.buffer)?;
         let (read, mut count) = (&self.buffer[..length.min(self.buffer.len())], 0);
         let mut deliver = |packet: Bytes| {
             // The host's own IPv6 chatter is no client's mistake.

@@ -21,7 +21,7 @@ use state::Moment;
 use wire::traffic::{Outbound, OutboundBody};
 
 use super::backlog::{Backlog, LOOK_EVERY};
-use super::device::QUEUE_LENGTH;
+use super::device::{Kind, QUEUE_LENGTH};
 use super::moderation::{Gathering, Moderation};
 use super::offload::{self, Train};
 use super::outlet::Outlet;
@@ -36,6 +36,7 @@ const DEVICE: Token = Token(1);
 const TUNNEL: Token = Token(2);
 const TIMER: Token = Token(3);
 pub(super) const RINGS: Token = Token(4);
+const DATAGRAMS: Token = Token(5);
 /// How many packets are taken from one side before the other has its turn.
 const BATCH: usize = 256;
 /// Linux counts at least this for each train in a socket, beside its bytes.
@@ -45,14 +46,15 @@ const TRAIN_OVERHEAD: usize = 256;
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Sources {
     device: bool,
+    datagrams: bool,
     rings: bool,
     tunnel: bool,
     mail: bool,
 }
 
 impl Sources {
-    const NONE: Self = Self { device: false, rings: false, tunnel: false, mail: false };
-    const ALL: Self = Self { device: true, rings: true, tunnel: true, mail: true };
+    const NONE: Self = Self { device: false, datagrams: false, rings: false, tunnel: false, mail: false };
+    const ALL: Self = Self { device: true, datagrams: true, rings: true, tunnel: true, mail: true };
 }
 
 pub(super) struct Shard {
@@ -71,7 +73,8 @@ pub(super) struct Shard {
     moderation: Moderation,
     /// When clients' packets were last read.
     last_intake: Moment,
-    in_device: Backlog,
+    /// For each [`Kind`].
+    in_device: [Backlog; 2],
     in_rings: Backlog,
     in_tunnel: Backlog,
     starvation: Starvation,
@@ -91,7 +94,8 @@ impl Shard {
         let Outlet { device, port, .. } = &outlet;
         let sources =
             [(device.as_raw_fd(), DEVICE), (port.as_fd().as_raw_fd(), TUNNEL), (timer.as_raw_fd(), TIMER)];
-        for (source, token) in sources {
+        let datagrams = device.datagrams.as_ref().map(|it| (it.as_raw_fd(), DATAGRAMS));
+        for (source, token) in sources.into_iter().chain(datagrams) {
             inbox.poll.registry().register(&mut SourceFd(&source), token, Interest::READABLE)?;
         }
         let (replicas, timer_fires, counters, moderation, train, buffer) = Default::default();
@@ -109,7 +113,7 @@ impl Shard {
             counters,
             moderation,
             last_intake: now(),
-            in_device: Backlog::new(now(), QUEUE_LENGTH as usize),
+            in_device: [(); 2].map(|()| Backlog::new(now(), QUEUE_LENGTH as usize)),
             in_rings: Backlog::new(now(), xdp::CAPACITY),
             in_tunnel,
             starvation: Starvation::default(),
@@ -136,15 +140,22 @@ impl Shard {
     fn turn(&mut self, began: Moment, sources: Sources) -> anyhow::Result<Sources> {
         self.common.standing.pulses[self.index].note(began);
         let is_due = |backlog: &Backlog| began >= backlog.since() + LOOK_EVERY / 2;
-        let left = Sources {
+        let mut left = Sources {
             mail: sources.mail && self.read_mail(),
             tunnel: (sources.tunnel || is_due(&self.in_tunnel)) && self.read_tunnel(),
             // A client's first packets take the device, and later ones the rings.
-            device: (sources.device || is_due(&self.in_device))
-                && self.read_device().context("can't read the TUN device")?,
+            device: (sources.device || is_due(&self.in_device[Kind::Segments as usize]))
+                && self.read_device(Kind::Segments)?,
             rings: sources.rings && self.read_rings(),
+            datagrams: sources.datagrams,
         };
-        let lag = began - self.in_device.since().min(self.in_rings.since()).min(self.in_tunnel.since());
+        // While answers are piling up, more datagrams would only draw more of them.
+        let is_neglected = began >= self.in_device[Kind::Datagrams as usize].last_look + LOOK_EVERY / 2;
+        if sources.datagrams && !left.tunnel || is_neglected {
+            left.datagrams = self.read_device(Kind::Datagrams)?;
+        }
+        let segments = self.in_device[Kind::Segments as usize].since().min(self.in_rings.since());
+        let lag = began - segments.min(self.in_tunnel.since());
         if self.starvation.is_starved(began, lag, cpu_time) {
             self.common.hold_down.note_unfit();
         }
@@ -185,6 +196,7 @@ impl Shard {
         for event in &*events {
             match event.token() {
                 DEVICE => sources.device = true,
+                DATAGRAMS => sources.datagrams = true,
                 TUNNEL => sources.tunnel = true,
                 MAIL => sources.mail = true,
                 TIMER => self.timer_fires = None,
@@ -270,11 +282,11 @@ impl Shard {
     }
 
     /// Returns whether there may be more.
-    fn read_device(&mut self) -> io::Result<bool> {
-        let (now, came, mut count, mut reads) = (now(), self.in_device.since(), 0, 0);
+    fn read_device(&mut self, kind: Kind) -> anyhow::Result<bool> {
+        let (now, came, mut count, mut reads) = (now(), self.in_device[kind as usize].since(), 0, 0);
         let (outlet, mut take) = self.intake(now, came);
         while count < BATCH {
-            match outlet.device.read(&mut take) {
+            match outlet.device.read(kind, &mut take) {
                 Ok(packets) => {
                     (count, reads) = (count + packets.max(1), reads + 1);
                 }
@@ -282,11 +294,11 @@ impl Shard {
                 // The second is a packet whose offload the device can't describe.
                 Err(error)
                     if matches!(error.kind(), io::ErrorKind::Interrupted | io::ErrorKind::InvalidInput) => {}
-                Err(error) => return Err(error),
+                Err(error) => return Err(error).context("can't read the TUN device"),
             }
         }
         drop(take);
-        self.in_device.note_read(now, reads, count < BATCH);
+        self.in_device[kind as usize].note_read(now, reads, count < BATCH);
         Ok(count >= BATCH)
     }
 
