@@ -1,6 +1,7 @@
 //! ICMP: answers to pings, and "unreachable" in both directions.
 
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
 use smoltcp::wire::{
     Icmpv4DstUnreachable as Unreachable, Icmpv4Message, Icmpv4Packet, IpProtocol, Ipv4Packet,
@@ -15,6 +16,24 @@ use crate::{Error, Stack, State};
 const ICMP_HEADER: usize = 8;
 /// An error quotes the offending packet's IP header and this much after it.
 const QUOTED: usize = 8;
+
+/// Refusals of datagrams are rationed, as on Linux, so that a flood draws no flood. This is when the ration is whole again.
+#[derive(Default)]
+pub(crate) struct Refusals(Moment);
+
+impl Refusals {
+    const EVERY: Duration = Duration::from_millis(1);
+    const BURST: u32 = 50;
+
+    fn take_one(&mut self, now: Moment) -> bool {
+        let whole_at = self.0.max(now) + Self::EVERY;
+        let is_allowed = whole_at <= now + Self::EVERY * Self::BURST;
+        if is_allowed {
+            self.0 = whole_at;
+        }
+        is_allowed
+    }
+}
 
 impl Stack {
     pub(crate) fn receive_icmp(&mut self, now: Moment, from: Ipv4Addr, body: &[u8]) -> Result<(), Malformed> {
@@ -75,6 +94,9 @@ impl Stack {
 
     /// `datagram` starts with its UDP header.
     pub(crate) fn send_port_unreachable(&mut self, now: Moment, to: Ipv4Addr, datagram: &[u8]) {
+        if !self.refusals.take_one(now) {
+            return;
+        }
         let mut original = Vec::new();
         start_packet(&mut original, to, self.address(), IpProtocol::Udp, datagram.len());
         let message = [&[0; ICMP_HEADER], &original[..IP_HEADER], &datagram[..QUOTED]].concat();
@@ -91,5 +113,17 @@ impl Stack {
         icmp.set_msg_code(code);
         icmp.fill_checksum();
         self.send_in_fragments(now, packet);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_draws_a_thousand_refusals_a_second() {
+        let mut refusals = Refusals::default();
+        let sent = (1..=100_000).filter(|step| refusals.take_one(Moment(step * 10_000))).count();
+        assert!((1000..=1050).contains(&sent), "{sent}");
     }
 }

@@ -82,6 +82,7 @@ pub struct Stack {
     /// Connections whose timers wait for a release.
     pub(crate) held: VecDeque<(Mark, SocketId)>,
     pub(crate) fragments: Fragments,
+    pub(crate) refusals: crate::icmp::Refusals,
     /// When this machine took over.
     pub(crate) resumed: Moment,
     aborted_calls: AbortedCalls,
@@ -151,6 +152,7 @@ impl Stack {
             last_mark: Mark(0),
             held: VecDeque::new(),
             fragments: Fragments::default(),
+            refusals: Default::default(),
             has_silent_change: false,
             aborted_calls: AbortedCalls::default(),
             resumed: Moment(0),
