@@ -48,6 +48,16 @@ One gateway, with all else on four cores, got about 800,000 datagrams a second f
 With the TUN device alone its longest wait was 7.7 s, in one run: its segments were lost with the flood's. With rings they have a queue of their own, and it was 0.54 and 0.90 s.
 In the next two seconds it was still 0.35 s with rings. No answer was wrong. What is left is probably the refusals' queue in the tunnel's socket, which a thread's services share.
 
+Both guesses held. With 1.5 million datagrams a second for 5 s, beside 2,000 requests a second to another service, in one run each:
+
+| The longest wait, ms | TUN | rings |
+|---|---|---|
+| as it was | 12,689 | 965 |
+| datagrams have their own queue in the device, read when the tunnel's is empty (a test build) | 1,062 | 1,618 |
+| and a service sends at most 1,000 refusals a second, as Linux does | 33 | 67 |
+
+Dropping datagrams just after reading them was not built: it would only raise the rate at which the queue overflows. A flood of TCP segments still shares the device's queue with real ones, and a service that answers each datagram still fills the tunnel's.
+
 ## What is left
 
 With rings, gathering and blocks, and two services:
