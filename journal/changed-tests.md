@@ -134,3 +134,20 @@ The watchdog no longer suspects such a process after 10 s: its backups do, if th
 | `unlike::what_cannot_be_replicated_is_refused_*` | The program that is refused is for x32. | One for i386 now runs. |
 | Two checks of `EFAULT`, for `stat` and `timerfd_settime` | They make the call themselves. | The 32-bit glibc follows the pointer itself. |
 | Others in `tests/syscalls` | Sizes and registers depend on the word size. Three cases are built only for x86-64. | They are also built with `-m32`. What the 64-bit builds demand is the same. |
+
+## From 784eac81 on
+
+Each difference was read by a model that had not made it. A test is as strict as before unless its row says otherwise.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `file_systems::a_running_replica_gets_new_base_files_*` | Its disk has 400 MB, and not 200. | Its two services fitted only until the first one's use was reported. The damage, the steps and the assertions are the same, and none is about room. |
+| `backups::*_sends_not_even_an_ack_*` | Its assertions moved into `assert_silent`. | Every line is the same. |
+| The simulator, for five replicas and pulses | A group's size came from the placement under test, and odd seeds got pulses. | **Both were weaker:** four members could pass for protected, and six kept seeds no longer ran as they were found. 1f67241e undoes the first, and runs each kept seed both ways. The mode `changing` still demands only two copies at a release, and no recovery runs with five. |
+| `known_bug` | It looks for a bug's link in `docs/known-issues.md`. | The list moved there. |
+| `open_bugs::a_selector_that_is_read_and_loaded_again_*` | It is replaced by a test of the narrower bug that is left. | The mended case is now asserted in `i386/segments.c`, to which the other test of segments moved. |
+| `scale::a_rack_that_flaps_*` | The first flap must cause copies, and the later two none. Moves for balance are put off. | **It allows what it forbade,** since stand-ins are now meant to begin after 2 s. All seats must still return after each flap, and now nothing may be left leaving. |
+| `neighbours::a_busy_primary_has_a_core_of_its_own_*` | It has its spinning threads again. | Stricter. |
+| `segments::a_user_timeout_ends_*`, in `tcp` | It asserts what it had marked as a known bug. | Stricter. |
+| `security::doors`, `security::front` | They know the viewer's role. | Two doors admit it, as they should. `a_viewer_changes_nothing_*` checks what it gets there. |
+| `routing::a_gateway_that_is_cut_off_with_its_rack_*`, `unlogged::*` | A few lines moved into helpers. | The same faults and assertions. |
