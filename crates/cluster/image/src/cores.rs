@@ -3,14 +3,17 @@
 //! The caller works too, and waits only for the threads that have begun. So on a full machine, where none may get a
 //! core in time, the work takes no longer than it would alone.
 
+use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Condvar, Mutex, MutexGuard};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 const MOST_THREADS: usize = 8;
-const KEPT_FOR: Duration = Duration::from_secs(1);
+/// From one garbage collection to the next.
+const KEPT_FOR: Duration = Duration::from_secs(10);
 
 static POOL: Mutex<Pool> = Mutex::new(Pool { offers: Vec::new(), last_number: 0, free_threads: 0 });
 static OFFERED: Condvar = Condvar::new();
@@ -37,10 +40,16 @@ pub fn set_spare_cores(cores: CpuSet) {
     *lock(&SPARE_CORES) = Some(cores);
 }
 
-/// For a thread that does large work, and has inherited its cores from one that doesn't.
-pub fn move_to_spare_cores() {
-    // It can work where it is, too.
-    lock(&SPARE_CORES).iter().for_each(|cores| _ = sched_setaffinity(None, cores));
+/// Starts a thread for large work. One that inherited its starter's only core could not even leave that until it was free.
+pub fn spawn_on_spare_cores(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    let (own, spare) = (sched_getaffinity(None)?, *lock(&SPARE_CORES));
+    let has_moved = spare.is_some_and(|spare| spare != own && sched_setaffinity(None, &spare).is_ok());
+    let thread = std::thread::Builder::new().name(name.into()).spawn(work);
+    if has_moved {
+        // Those cores may have been taken away.
+        _ = sched_setaffinity(None, &own);
+    }
+    thread
 }
 
 /// How many cores large work may have.
@@ -107,7 +116,7 @@ fn recruit() {
     drop(pool);
     if !is_needed {
         OFFERED.notify_one();
-    } else if std::thread::Builder::new().name("pages".into()).spawn(serve).is_err() {
+    } else if spawn_on_spare_cores("pages", serve).is_err() {
         lock(&POOL).free_threads -= 1;
     }
 }
@@ -131,7 +140,6 @@ impl Pool {
 }
 
 fn serve() {
-    move_to_spare_cores();
     let mut pool = lock(&POOL);
     loop {
         let has_no_seat = |pool: &mut Pool| pool.offers.iter().all(|offer| offer.seats == 0);

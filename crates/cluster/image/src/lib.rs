@@ -46,7 +46,7 @@ mod undo;
 pub use arena::Pin;
 pub use bitmap::Bitmap;
 pub use blobs::{Blob, BlobStore, BlobWriter, OpenBlobs, Pool, Portion, failing_blobs, parse_hash};
-pub use cores::{beside, move_to_spare_cores, on_cores, set_spare_cores, spare_cores};
+pub use cores::{beside, on_cores, set_spare_cores, spare_cores, spawn_on_spare_cores};
 pub use epoch::{Encoding, blobs_needed, check_epoch};
 pub use error::{Error, is_unreadable};
 pub use export::Export;

@@ -53,10 +53,7 @@ impl HeapTrim {
             // One busy period may be only a program's start.
             Load::Busy if is_due && periods > 1 => {
                 // It does without them if there is no thread to be had.
-                let _ = std::thread::Builder::new().name("huge-pages".into()).spawn(|| {
-                    image::move_to_spare_cores();
-                    Heap::gather_in_huge_pages();
-                });
+                let _ = image::spawn_on_spare_cores("huge-pages", Heap::gather_in_huge_pages);
             }
             Load::Quiet | Load::Busy => {}
         }

@@ -7,7 +7,6 @@
 //! If the dial shows that the source is far away, an increment takes [another way](super::far_copies).
 
 use std::sync::{Arc, mpsc};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -296,8 +295,7 @@ impl Copies {
 
     fn in_background(&self, work: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
         let waker = self.waker.clone();
-        thread::Builder::new().name("copy".into()).spawn(move || {
-            image::move_to_spare_cores();
+        image::spawn_on_spare_cores("copy", move || {
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
             if let Err(error) = work() {
                 tracing::info!("a copy ended early: {error:#}");

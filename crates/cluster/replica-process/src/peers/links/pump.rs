@@ -97,7 +97,7 @@ impl Pump {
         let desk = Desk { orders, unread_bytes, share, is_closed, frames, readings, flow, has_ended };
         let shared = Arc::new(Shared { desk: Mutex::new(desk), has_orders: Condvar::new() });
         let own = Arc::clone(&shared);
-        if std::thread::Builder::new().name("link".into()).spawn(move || own.pump(&socket, &waker)).is_err() {
+        if image::spawn_on_spare_cores("link", move || own.pump(&socket, &waker)).is_err() {
             shared.desk().has_ended = true;
         }
         Self(shared)
@@ -146,7 +146,6 @@ impl Shared {
     }
 
     fn pump(&self, socket: &Socket, waker: &Waker) {
-        image::move_to_spare_cores();
         let Some((mut flow, _)) = self.desk().flow.take() else { return };
         let (mut meter, mut orders, mut frames) = (Meter::default(), Vec::new(), Vec::new());
         let (mut due, mut stays_until) = (Instant::now(), Instant::now() + LINGER);
