@@ -25,6 +25,8 @@ pub const SEGMENT_PREFIX: &str = "segment-";
 /// Segments grow with the log, so that a quiet service takes little room.
 const SMALLEST_SEGMENT: u64 = 64 << 10;
 const LARGEST_SEGMENT: u64 = 16 << 20;
+/// For batches of this size on average, writing zeros first takes longer than it saves.
+const NOT_WORTH_ZEROS: u64 = 512 << 10;
 const ZEROS_AT_ONCE: usize = 256 << 10;
 const WRITES_TO_A_FLUSH: usize = 4;
 /// Writing this much again costs about as much as another flush.
@@ -255,7 +257,10 @@ impl Log {
         if let Some(prepared) = self.preparing.take_if(|thread| thread.is_finished()) {
             self.spare.push_back(prepared.join().expect("preparing a segment doesn't panic")?);
         }
-        let filling = self.live.back().is_some_and(|segment| segment.used > segment.size / 4);
+        let filling = self.live.back().is_some_and(|segment| {
+            let batches = self.next_batch.saturating_sub(segment.first_batch);
+            segment.used > segment.size / 4 && segment.used < batches * NOT_WORTH_ZEROS
+        });
         if filling && self.spare.is_empty() && self.preparing.is_none() {
             let (disk, segment) = (Arc::clone(&self.disk), self.new_segment());
             let thread = std::thread::Builder::new().name("store-prepare".into());
