@@ -13,6 +13,7 @@ pub mod frames;
 mod logging;
 pub mod marker;
 pub mod shared_times;
+pub mod topology;
 pub mod trace;
 pub mod uplink;
 

@@ -21,6 +21,7 @@ struct Times {
     light_busy_until: AtomicU64,
     copies_booked_until: [AtomicU64; 2],
     idle_percent: AtomicU64,
+    giving_way_until: AtomicU64,
 }
 
 #[derive(Clone, Copy)]
@@ -93,6 +94,11 @@ impl SharedTimes {
 
     pub fn set_idle_share(self, share: f64) {
         self.times.idle_percent.store((share * 100.0) as u64, Ordering::Relaxed);
+    }
+
+    /// Until when some heavy replica is taken to keep to its half of the cores.
+    pub fn giving_way_until(self) -> SharedInstant {
+        SharedInstant { nanos: &self.times.giving_way_until, boot: self.boot }
     }
 
     /// Until when heavy replicas should give way, because a light one has clients.

@@ -3,11 +3,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use budget::settings::rounds::IDLE_MEASURED_OVER;
 use hosting::shared_times::SharedTimes;
+use hosting::topology::light_half;
 use rustix::thread::{CpuSet, sched_getaffinity};
 
 /// About how long withheld time is held against a machine.
@@ -18,12 +19,19 @@ pub(super) fn start(shared: SharedTimes) -> io::Result<Arc<AtomicU32>> {
     let dependable = Arc::new(AtomicU32::new(100));
     let told = dependable.clone();
     let watch = move || {
-        let (mut before, mut withheld) = (Ticks::now(), Withheld::default());
+        let table = || fs::read_to_string("/proc/stat").unwrap_or_default();
+        let (mut before, mut withheld) = (table(), Withheld::default());
         loop {
             thread::sleep(IDLE_MEASURED_OVER);
-            let now = Ticks::now();
-            let shares = now.zip(before).map(|(now, before)| now.shares_since(before)).unwrap_or_default();
-            shared.set_idle_share(shares.idle);
+            let (now, usual) = (table(), sched_getaffinity(None).unwrap_or_default());
+            let shares_of = |cores: &CpuSet| {
+                let ticks = Ticks::parse(&now, cores).zip(Ticks::parse(&before, cores));
+                ticks.map(|(now, before)| now.shares_since(before)).unwrap_or_default()
+            };
+            let shares = shares_of(&usual);
+            // Heavy replicas fill their half of the cores however long the others' epochs are.
+            let is_halved = Instant::now() < shared.giving_way_until().get();
+            shared.set_idle_share(if is_halved { shares_of(&light_half(&usual)).idle } else { shares.idle });
             told.store(withheld.dependable_percent(shares), Ordering::Relaxed);
             before = now;
         }
@@ -60,10 +68,6 @@ struct Ticks {
 }
 
 impl Ticks {
-    fn now() -> Option<Self> {
-        Self::parse(&fs::read_to_string("/proc/stat").ok()?, &sched_getaffinity(None).ok()?)
-    }
-
     fn parse(table: &str, cores: &CpuSet) -> Option<Self> {
         let mut sum = Self::default();
         for row in table.lines().filter_map(|line| line.strip_prefix("cpu")).skip(1) {

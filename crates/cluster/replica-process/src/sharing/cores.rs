@@ -7,14 +7,13 @@
 //! A [home](super::home) is held by a lock on that core's folder in `/sys`. So it is nobody else's on the whole
 //! machine, however many nodes share that, and ends with its process.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 
 use hosting::family;
+use hosting::topology::{TOPOLOGY, first_sibling, heavy_half, light_half, list_of, set_of};
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
-
-const TOPOLOGY: &str = "/sys/devices/system/cpu";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Place {
@@ -28,6 +27,8 @@ pub(super) enum Place {
 #[derive(Default)]
 pub(super) struct Cores {
     pub place: Place,
+    /// Whether heavy replicas are keeping to their half. A home is then in the other.
+    pub is_beside_heavy: bool,
     /// A thread that we never move. Its cores are those that the operator allows, also after a `taskset -a`.
     bystander: Option<Pid>,
     home: Option<(usize, File)>,
@@ -39,14 +40,15 @@ impl Cores {
         let usual = sched_getaffinity(Some(bystander))?;
         let moves_program = [self.place, place].contains(&Place::Half);
         self.place = place;
-        if let Some((_, lock)) = self.home.take_if(|(core, _)| place != Place::Home || !usual.is_set(*core)) {
+        let homes = if self.is_beside_heavy { light_half(&usual) } else { usual };
+        if let Some((_, lock)) = self.home.take_if(|(core, _)| place != Place::Home || !homes.is_set(*core)) {
             // A child that has just been forked may have it open too.
             lock.unlock()?;
         }
         if place == Place::Home && self.home.is_none() {
-            self.home = take_free_core(&usual);
+            self.home = take_free_core(&homes);
         }
-        let others = if place == Place::Half { last_half(&usual, first_sibling) } else { usual };
+        let others = if place == Place::Half { heavy_half(&usual) } else { usual };
         let home = self.home.as_ref().map_or(others, |(core, _)| set_of(&[*core]));
         image::set_spare_cores(others);
         let own = rustix::process::getpid();
@@ -84,28 +86,6 @@ fn take_free_core(usual: &CpuSet) -> Option<(usize, File)> {
     })
 }
 
-/// Threads of one physical core stay together, or heavy replicas would have a part of every core.
-fn last_half(usual: &CpuSet, first_sibling: impl Fn(usize) -> Option<usize>) -> CpuSet {
-    let mut cpus = list_of(usual);
-    cpus.sort_by_cached_key(|&cpu| first_sibling(cpu).unwrap_or(cpu));
-    set_of(&cpus[cpus.len() / 2..])
-}
-
-fn first_sibling(cpu: usize) -> Option<usize> {
-    let list = fs::read_to_string(format!("{TOPOLOGY}/cpu{cpu}/topology/thread_siblings_list"));
-    list.ok()?.trim().split([',', '-']).next()?.parse().ok()
-}
-
-fn list_of(set: &CpuSet) -> Vec<usize> {
-    (0..CpuSet::MAX_CPU).filter(|cpu| set.is_set(*cpu)).collect()
-}
-
-fn set_of(cpus: &[usize]) -> CpuSet {
-    let mut set = CpuSet::new();
-    cpus.iter().for_each(|cpu| set.set(*cpu));
-    set
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -117,12 +97,5 @@ mod tests {
         let taken = Vec::from_iter(homes.iter().map(|(core, _)| *core));
         assert!(!taken.is_empty() && list_of(&set_of(&taken)).len() == taken.len(), "{taken:?}");
         assert!(taken.iter().all(|core| cores.is_set(*core)));
-    }
-
-    #[test]
-    fn the_half_is_of_whole_physical_cores_and_never_empty() {
-        let with_siblings = last_half(&set_of(&[0, 1, 2, 3, 4, 5, 6, 7]), |cpu| Some(cpu % 4));
-        assert_eq!(with_siblings, set_of(&[2, 3, 6, 7]));
-        assert_eq!(last_half(&set_of(&[5]), |_| None), set_of(&[5]));
     }
 }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use budget::settings::sharing::{BELIEVED_FOR, REMINDER};
 use budget::{Bottleneck, Standing};
-use hosting::shared_times::SharedTimes;
+use hosting::shared_times::{SharedInstant, SharedTimes};
 use image::store;
 
 use self::cores::{Cores, Place};
@@ -61,8 +61,8 @@ impl Sharing {
 
     /// A client may be waiting for what this replica does.
     pub fn note_work(&self, now: Instant) {
-        if !self.is_heavy() && self.machine.light_busy_until().get() + REMINDER < now + BELIEVED_FOR {
-            self.machine.light_busy_until().update(|_| now + BELIEVED_FOR);
+        if !self.is_heavy() {
+            remind(self.machine.light_busy_until(), now);
         }
     }
 
@@ -96,7 +96,12 @@ impl Sharing {
             Spent { running, queued, serving }
         };
         let is_new_period = self.home.review(now, self.machine.idle_share(), standing.is_overloaded, spent);
-        self.give_way(self.is_heavy() && now < self.machine.light_busy_until().get(), is_new_period)?;
+        let gives_way = self.is_heavy() && now < self.machine.light_busy_until().get();
+        if gives_way {
+            remind(self.machine.giving_way_until(), now);
+        }
+        self.cores.is_beside_heavy = now < self.machine.giving_way_until().get();
+        self.give_way(gives_way, is_new_period)?;
         let is_due = standing.is_heavy && self.told_at.is_none_or(|at| now >= at + REMINDER);
         self.told_at = is_due.then_some(now).or(self.told_at);
         Ok(is_due)
@@ -136,5 +141,11 @@ impl Sharing {
             (_, true) => Bottleneck::Neighbours,
             _ => Bottleneck::Backups,
         }
+    }
+}
+
+fn remind(until: SharedInstant, now: Instant) {
+    if until.get() + REMINDER < now + BELIEVED_FOR {
+        until.update(|_| now + BELIEVED_FOR);
     }
 }
