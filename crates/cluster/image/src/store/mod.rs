@@ -54,6 +54,13 @@ const SHORT_LOG: u64 = 1 << 20;
 /// A small and busy service is checkpointed only this often, unless its log gets long.
 const CHECKPOINT_GAP: Duration = Duration::from_secs(10);
 const LONG_LOG: u64 = 64 << 20;
+/// Within this time of a checkpoint, it must get this long. Each would write all of a heavy writer's image again.
+const BRIEF_GAP: Duration = Duration::from_secs(1);
+const FAST_LOG: u64 = 256 << 20;
+/// A restart would be slow to apply more than this in small epochs. So a large image is checkpointed sooner, by up to
+/// this factor. With a higher one, its chain would fill up, and it would be written whole too often.
+const SLOW_TO_APPLY: u64 = 128 << 20;
+const MOST_SOONER: u64 = 8;
 /// A short log can stand for much of files, which a restart has to write again. This much counts as a byte of log.
 const FILES_PER_LOG: u64 = 4;
 /// A primary's image grows before its log does, by at most this.
@@ -207,6 +214,21 @@ impl Progress {
 
     fn log_exceeds(&self, least: u64) -> bool {
         self.excess() > self.worthwhile(least)
+    }
+
+    /// `gap` gives the time since the last checkpoint began.
+    fn need(&self, gap: impl Fn() -> Duration, are_files_wasteful: bool) -> Need {
+        let excess = self.excess();
+        let long = if excess > LONG_LOG && gap() < BRIEF_GAP { FAST_LOG } else { LONG_LOG };
+        let enough = self.worthwhile(SHORT_LOG);
+        let is_of_use = are_files_wasteful || excess > SLOW_TO_APPLY.clamp(enough / MOST_SOONER, enough);
+        if excess > self.worthwhile(long) * 3 / 2 {
+            Need::Overdue
+        } else if is_of_use && (self.log_exceeds(long) || gap() > CHECKPOINT_GAP) {
+            Need::Due
+        } else {
+            Need::None
+        }
     }
 }
 
@@ -394,19 +416,13 @@ impl Store {
 
     /// Cheap: ask after every apply or settle.
     pub fn checkpoint_need(&self) -> Need {
-        let is_due =
-            || self.progress.log_exceeds(LONG_LOG) || self.last_checkpoint.elapsed() > CHECKPOINT_GAP;
-        let files_to_replay = self.disk.pages.saved_bytes() - self.files_checkpointed;
         if self.is_checkpointing() {
-            Need::BeingMet
-        } else if self.progress.excess() > self.progress.worthwhile(LONG_LOG) * 3 / 2 {
-            Need::Overdue
-        } else if (self.progress.log_exceeds(SHORT_LOG) || self.disk.pages.is_wasteful()) && is_due()
-            || files_to_replay > FILES_PER_LOG * self.progress.worthwhile(LONG_LOG)
-        {
-            Need::Due
-        } else {
-            Need::None
+            return Need::BeingMet;
+        }
+        let files_to_replay = self.disk.pages.saved_bytes() - self.files_checkpointed;
+        match self.progress.need(|| self.last_checkpoint.elapsed(), self.disk.pages.is_wasteful()) {
+            Need::None if files_to_replay > FILES_PER_LOG * self.progress.worthwhile(LONG_LOG) => Need::Due,
+            need => need,
         }
     }
 
@@ -500,5 +516,29 @@ impl Drop for Store {
             let _ = thread.join();
         }
         self.disk.pages.close();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn need(image_mib: u64, log_mib: u64, gap_ms: u64) -> Need {
+        let [checkpoint_size, log_size] = [image_mib << 20, log_mib << 20].map(AtomicU64::new);
+        Progress { checkpoint_size, log_size, ..Progress::default() }
+            .need(|| Duration::from_millis(gap_ms), false)
+    }
+
+    #[test]
+    fn a_large_image_keeps_a_short_log_but_its_replicas_may_take_long_turns() {
+        let needs = [100, 200, 1000, 2000].map(|log| need(2048, log, 60_000));
+        assert_eq!(needs, [Need::None, Need::Due, Need::Due, Need::Overdue]);
+        assert_eq!([need(2048, 200, 2000), need(16384, 200, 60_000)], [Need::None; 2]);
+    }
+
+    #[test]
+    fn a_small_image_is_saved_once_a_second_unless_its_log_gets_very_long() {
+        let needs = [(80, 500), (80, 1500), (300, 500)].map(|(log, gap)| need(16, log, gap));
+        assert_eq!(needs, [Need::None, Need::Due, Need::Due]);
     }
 }
