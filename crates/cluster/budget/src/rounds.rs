@@ -155,6 +155,8 @@ impl Rounds {
             self.patience = (self.patience * 3 / 4).max(LEAST_PATIENCE);
         }
         (self.last_cut, self.intake, self.output_since, self.dirty_since) = (cut.began, None, None, None);
+        // Or a fast writer would have to wait at its first megabyte, until this epoch had been sent.
+        self.dirty_since = (cut.dirty_bytes >= 2 * WORTH_SHIPPING).then_some(cut.began + cut.pause);
         // One long pause alone was the machine's doing, and answers should not pay for it again.
         let usual = cut.pause.min(std::mem::replace(&mut self.last_pause, cut.pause));
         self.respite_ends = cut.began + cut.pause + (usual * RESPITE_FACTOR).min(LONGEST_RESPITE);
