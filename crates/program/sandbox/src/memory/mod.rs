@@ -5,7 +5,6 @@
 //! (`adopting`). It never writes the image: at a cut, the pages that it has written are compared with that (`tracking`).
 
 mod adopting;
-mod advances;
 mod blob_pages;
 mod comparing;
 mod footprints;
@@ -37,7 +36,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use state::ObjectId;
 
 use self::adopting::{Adoptions, Heat};
-use self::advances::Advances;
 use self::blob_pages::BlobPages;
 pub(crate) use self::footprints::Footprint;
 use self::footprints::Survey;
@@ -61,7 +59,6 @@ struct Space {
     suspects: PageSet,
     lost: u64,
     hot: HotPages,
-    advances: Advances,
     heat: Heat,
     /// At most how much its drafts take that the image doesn't count.
     uncharged: u64,
@@ -183,7 +180,6 @@ impl Memory {
                 suspects: PageSet::default(),
                 lost: 0,
                 hot: HotPages::default(),
-                advances: Advances::default(),
                 heat: Heat::default(),
                 uncharged: 0,
             },

@@ -40,16 +40,16 @@ impl Memory {
         for near in suspects.chunk_by(within(GAP_IN_A_CROWD)) {
             if near.len() >= CROWD { to_scan.push(span(near)) } else { scattered.extend_from_slice(near) }
         }
-        // These fault for a read just once in each window's life, and comparing one in vain costs no more than a scan.
-        let surely_written = self.take_filled(id, &mut scattered);
+        let surely_written = self.take_surely_written(id, &mut scattered);
         to_scan.extend(scattered.chunk_by(within(WIDEST_GAP)).map(span));
         Ok((self.scan(self.process_of(id)?, to_scan.into_iter())?, surely_written))
     }
 
-    /// Takes the pages of the space's own that are live, have memory and can be written.
-    pub(super) fn take_filled(&self, id: SpaceId, pages: &mut Vec<u64>) -> Vec<u64> {
+    /// Takes the suspects that a scan would only confirm. A page of the space's own that is live and has memory
+    /// faults for a read just once in each window's life, and comparing it in vain costs no more than the scan.
+    fn take_surely_written(&self, id: SpaceId, suspects: &mut Vec<u64>) -> Vec<u64> {
         let mut last: Option<(&Window, Option<&Granule>)> = None;
-        let is_filled = |&mut page: &mut u64| {
+        let is_written = |&mut page: &mut u64| {
             if last.is_none_or(|(window, _)| !window.range.contains(&page)) {
                 last = self.windows.at(id, page).map(|window| {
                     let is_own = window.writable_page(page) == Some((id.object(), page));
@@ -58,7 +58,7 @@ impl Memory {
             }
             last.and_then(|(_, granule)| granule).is_some_and(|granule| granule.filled.get(position(page)))
         };
-        pages.extract_if(.., is_filled).collect()
+        suspects.extract_if(.., is_written).collect()
     }
 
     /// For rising pages in windows that can be written.
@@ -114,6 +114,6 @@ impl Memory {
     }
 }
 
-pub(super) fn span(pages: &[u64]) -> Range<u64> {
+fn span(pages: &[u64]) -> Range<u64> {
     pages[0]..pages[pages.len() - 1] + PAGE
 }

@@ -155,7 +155,7 @@ impl Memory {
         self.to_glance_at.clear();
         spaces.sort_unstable();
         spaces.dedup();
-        spaces.iter().try_for_each(|space| self.collect_from(*space))?;
+        spaces.into_iter().try_for_each(|space| self.collect_from(space))?;
         if self.suspects > 0 {
             // The kernel had them mapped, and no thread ran.
             let rest = self.spaces.iter().filter(|(_, space)| !space.suspects.is_empty() || space.lost > 0);
@@ -165,8 +165,7 @@ impl Memory {
         }
         self.charged_suspects = 0;
         let dirty = Vec::from_iter(std::mem::take(&mut self.dirty));
-        self.ship(&dirty, None)?;
-        spaces.into_iter().try_for_each(|space| self.open_ahead(space))
+        self.ship(&dirty, None)
     }
 
     /// Compares what a space's threads have written, and watches those pages again. None of them may be running.
@@ -196,9 +195,7 @@ impl Memory {
         let verdicts =
             self.protect_during(process, &unprotected, |memory| memory.ship_written(id, written, &hot))?;
         let cooled = hot.cool(&verdicts);
-        let space = self.spaces.get_mut(&id).expect("it has a process");
-        space.hot = hot;
-        space.advances.note(&verdicts);
+        self.spaces.get_mut(&id).expect("it has a process").hot = hot;
         self.protect(process, &cooled)
     }
 
