@@ -27,6 +27,20 @@ The floor for cores is about 1.2 s: two looks at the threads 250 ms apart, a tri
 A trial costs 2.4% of one core, and only while a primary of that machine is short of cores; its backups' machines try only if that trial was bad.
 The waits of the program's threads count with the replica's, since a starved service cuts few epochs and its replica needs little. A service that gets half of its own `--cpu` limit is not short.
 
+## One primary at a time
+
+On 300 separate machines of two cores, with 2,400 services and about 60% busy, the copies after a rack's loss made some machines short of cores. Each then lost all of its 8 to 12 primaries within half a second, and their heirs' machines
+became short in turn: 151 needless failovers in 4 s, and 112 in a run of drains. Each backup judged alone, and all came to the same verdict at once.
+
+| Option | |
+|---|---|
+| Backups wait for a random time | Both must agree, and neither knows how many others are leaving. Not built. |
+| Strictly one at a time | The last of twelve would wait 9 s on a machine that is really starved. Not built. |
+| **The machine tells of one shortage, and then of two, four and eight** | It needs no new message. At seven times too slow it tells of all. |
+
+The longest wait there, 2.5 s, was of a service whose third copy was still being made. The suspicion broke that copy off, though no election could be won without it. A starved primary now has a verdict of its own, which leaves copies alone.
+Both changes have tests without real daemons. Neither has been measured on those machines.
+
 ## What is still separate
 
 - **Frozen processes** are the replica's to see, since only it knows that the sandbox owes it something. It looks at the awaited threads every 50 ms, and gives the sandbox up if none is runnable. The back-off for failed sandboxes keeps that from going round.

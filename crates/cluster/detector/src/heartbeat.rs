@@ -13,7 +13,7 @@ use crate::settings::cores::TRIAL_COUNTS_FOR;
 use crate::settings::heartbeats::{FEW_REPLICAS, QUIET_EPOCHS, SLOW_EVERY};
 use crate::settings::link::PRESSURE_COUNTS_FOR;
 use crate::settings::pulses::BRISK_EPOCHS;
-use crate::slowness::{Shortage, Slowdown};
+use crate::slowness::{Shedding, Shortage, Slowdown};
 
 /// One run of one replica process. Chosen at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,13 +30,20 @@ pub enum Verdict {
     Busy(Incarnation),
     /// Its machine's pulses have stopped. A backup that hears nothing from the primary itself either suspects it.
     Late(Incarnation),
+    /// A primary that should leave its machine for want of cores. Until it has, it is still good to copy from.
+    Starved(Incarnation),
 }
 
 impl Verdict {
+    /// Whether it has a [`Cause`].
+    pub fn is_suspicion(self) -> bool {
+        matches!(self, Self::Suspected | Self::Starved(_))
+    }
+
     /// Of a process that is alive, busy or not.
     pub fn incarnation(self) -> Option<Incarnation> {
         match self {
-            Self::Alive(incarnation) | Self::Busy(incarnation) | Self::Late(incarnation) => Some(incarnation),
+            Self::Alive(it) | Self::Busy(it) | Self::Late(it) | Self::Starved(it) => Some(it),
             Self::Suspected | Self::Gone(_) => None,
         }
     }
@@ -121,6 +128,12 @@ struct Hosted {
     peers: Vec<NodeId>,
 }
 
+impl Hosted {
+    fn is_short(&self) -> bool {
+        self.health.is_some_and(|it| it.primary && it.shortage == Shortage::Partial)
+    }
+}
+
 /// One node's. At each [`INTERVAL`](crate::settings::heartbeats::INTERVAL), hand in all that has arrived, and
 /// then `tick`. While it [has pulses](Self::has_pulses), do the same with `pulse` at each
 /// [`PULSE`](crate::settings::pulses::PULSE) in between.
@@ -133,6 +146,7 @@ pub struct Detector {
     pressed_until: Option<Moment>,
     /// The last trial of this machine's cores, and until when it counts.
     cores: Option<(Slowdown, Moment)>,
+    shedding: Shedding,
     peers: Peers,
 }
 
@@ -148,6 +162,7 @@ impl Detector {
             ticks,
             pressed_until: None,
             cores: None,
+            shedding: Shedding::default(),
             peers,
         }
     }
@@ -179,8 +194,7 @@ impl Detector {
 
     /// Whether a primary here, or one that could come here, is short of cores.
     pub fn wants_trial(&self) -> bool {
-        let mut own = self.hosted.values().filter_map(|hosted| hosted.health);
-        own.any(|it| it.primary && it.shortage == Shortage::Partial) || self.peers.has_starved_primary()
+        self.hosted.values().any(Hosted::is_short) || self.peers.has_starved_primary()
     }
 
     pub fn note_trial(&mut self, now: Moment, slowdown: Slowdown) {
@@ -225,6 +239,8 @@ impl Detector {
         self.peers.tick(now);
         self.pressed_until.take_if(|until| now >= *until);
         self.cores.take_if(|(_, until)| now >= *until);
+        let short = self.hosted.iter().filter(|(_, it)| it.is_short()).map(|(service, _)| *service);
+        self.shedding.tick(now, self.cores.map(|(it, _)| it), short.collect());
         for hosted in self.hosted.values_mut() {
             hosted.pulsed_for = hosted.pulsed_for.saturating_sub(1);
         }
@@ -275,7 +291,8 @@ impl Detector {
                     let is_urgent = health.is_urgent() || self.peers.has_doubts_about(*peer);
                     is_news || scope >= if is_urgent { Scope::Urgent } else { Scope::All }
                 });
-                shared.entry(*peer).or_default().extend(due.map(|health| (*service, health)));
+                let told = |it: Health| Health { shortage: self.shedding.told(*service, it.shortage), ..it };
+                shared.entry(*peer).or_default().extend(due.map(|health| (*service, told(health))));
             }
         }
         self.serials.retain(|node, _| shared.contains_key(node));

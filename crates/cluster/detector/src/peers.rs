@@ -21,7 +21,7 @@ use crate::link::{Arrival, Link, Quality};
 use crate::pulses::Pulses;
 use crate::settings::heartbeats::INTERVAL;
 use crate::settings::timeout::{ABSENT, LONGEST, SHORTEST};
-use crate::slowness::{Evacuations, Machine, Slowdown};
+use crate::slowness::{Evacuations, Machine, Shortage, Slowdown};
 use crate::timeout::Timeouts;
 use crate::{Health, Verdict};
 
@@ -130,11 +130,13 @@ impl Peers {
             _ if health.primary => self.why_leave(peer, health),
             _ => None,
         };
-        if trouble.is_some() {
-            health.verdict = Verdict::Suspected;
+        if let Some(cause) = trouble {
+            let still_runs = cause == Cause::Starved && health.shortage == Shortage::Partial;
+            let starved = health.verdict.incarnation().filter(|_| still_runs);
+            health.verdict = starved.map_or(Verdict::Suspected, Verdict::Starved);
         }
         let Some(watch) = self.watches.get_mut(&peer) else { return };
-        if health.verdict == Verdict::Suspected {
+        if health.verdict.is_suspicion() {
             watch.cause = trouble.or(Some(Cause::Reported));
         }
         if let Some(last) = watch.last.replace(health).filter(|last| last.primary && health.primary) {

@@ -51,6 +51,11 @@ pub mod cores {
     pub const TRIAL_COUNTS_FOR: Duration = ms(2500);
     /// Another machine would do better if it is this many times as fast, for longer than a shortage takes to be over.
     pub const BETTER: (u16, Duration) = (3, ms(400));
+    /// A machine lets one primary go at first, and twice as many in all each time that the shortage has lasted this much
+    /// longer. By then the last have gone, and the waits of the rest have been counted again.
+    pub const SHEDDING_DOUBLES: Duration = ms(750);
+    /// One that is this many times as slow as it should be lets all go at once, or the last would pass the promised stall.
+    pub const HOPELESS: u16 = 7;
 }
 
 /// How long a replica's node may be silent.

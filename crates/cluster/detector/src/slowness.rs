@@ -3,7 +3,7 @@
 //! Each backup judges by another backup's machine, and an election takes a majority of them. So a fault on the
 //! observer's side, or one that all machines share, moves nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use model::{NodeId, ServiceId};
@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use state::Moment;
 
 use crate::link::{Grade, Quality};
-use crate::settings::cores::BETTER;
+use crate::settings::cores::{BETTER, HOPELESS, SHEDDING_DOUBLES};
+use crate::settings::heartbeats::INTERVAL;
 use crate::settings::link::SETTLING_IN;
 use crate::{Cause, Peer};
 
@@ -78,6 +79,47 @@ impl Machine {
             Some(Cause::Slow)
         } else {
             self.is_much_slower_than(other.cores?.worst).then_some(Cause::Starved)
+        }
+    }
+}
+
+/// Which of a node's own primaries it lets go for want of cores, by telling their backups of that.
+///
+/// Each that goes leaves more for the rest, and all at once would overload their heirs' machines. So there is one at
+/// first, and ever more for as long as the shortage lasts.
+#[derive(Default)]
+pub(crate) struct Shedding {
+    /// Whether or not they have gone.
+    released: BTreeSet<ServiceId>,
+    lasted: Duration,
+    last_seen: Moment,
+}
+
+impl Shedding {
+    /// `short` are the primaries with a partial shortage.
+    pub fn tick(&mut self, now: Moment, cores: Option<Slowdown>, short: Vec<ServiceId>) {
+        let times = cores.map_or(0, |it| u16::from(it.best / 10));
+        if short.is_empty() || times < BETTER.0 {
+            if now >= self.last_seen + SETTLING_IN {
+                *self = Self::default();
+            }
+            return;
+        }
+        (self.lasted, self.last_seen) = (self.lasted + INTERVAL, now);
+        let doublings = self.lasted.div_duration_f64(SHEDDING_DOUBLES) as u32;
+        let most = if times >= HOPELESS { usize::MAX } else { 2usize.saturating_pow(doublings) };
+        for service in short {
+            if self.released.len() < most {
+                self.released.insert(service);
+            }
+        }
+    }
+
+    pub fn told(&self, service: ServiceId, shortage: Shortage) -> Shortage {
+        if shortage == Shortage::Partial && !self.released.contains(&service) {
+            Shortage::None
+        } else {
+            shortage
         }
     }
 }

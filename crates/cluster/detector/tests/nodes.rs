@@ -27,6 +27,8 @@ struct Nodes {
     /// How many times as long as it should work takes on each.
     slowdowns: [u32; 3],
     primary: Health,
+    /// Further services, with primaries like that one.
+    others: Vec<ServiceId>,
     /// How often the primary has been found late.
     late: usize,
     steps: u32,
@@ -48,6 +50,7 @@ impl Nodes {
             loses_large_packets: |_, _| false,
             slowdowns: [1; 3],
             primary: Health::new(ALIVE, true),
+            others: Vec::new(),
             late: 0,
             steps: 0,
         };
@@ -81,7 +84,9 @@ impl Nodes {
     fn tick(&mut self, index: usize) -> Vec<(usize, NodeId, Cause)> {
         let (now, detector) = (self.read(index, self.now), &mut self.detectors[index]);
         let health = if index == 0 { self.primary } else { Health::new(ALIVE, false) };
-        detector.host(SERVICE, Some(health), (0..3).filter(|other| *other != index).map(node));
+        for service in self.others.iter().chain([&SERVICE]) {
+            detector.host(*service, Some(health), (0..3).filter(|other| *other != index).map(node));
+        }
         if self.pressed == Some(index) {
             detector.note_pressure(now);
         }
@@ -101,7 +106,7 @@ impl Nodes {
         }
         let changes = detector.changes();
         self.late += changes.iter().filter(|(_, verdict)| matches!(verdict, Verdict::Late(_))).count();
-        let suspected = changes.into_iter().filter(|(_, verdict)| *verdict == Verdict::Suspected);
+        let suspected = changes.into_iter().filter(|(_, verdict)| verdict.is_suspicion());
         suspected.map(|(peer, _)| (index, peer.1, detector.cause(peer).unwrap())).collect()
     }
 }
@@ -268,6 +273,25 @@ fn a_primary_that_is_short_of_cores_is_suspected_only_if_other_machines_would_do
         assert_eq!(nodes.suspicions_within(700).len(), observers, "{shortage:?} {slowdowns:?}");
         assert_eq!(nodes.suspicions_within(20_000), []);
     }
+}
+
+/// How many of eight primaries have been suspected after each of four periods. A brief shortage ends with the first.
+fn shed_by(slowdown: u32, is_lasting: bool) -> [usize; 4] {
+    let mut nodes = Nodes { slowdowns: [slowdown, 1, 1], ..Nodes::new([1.0; 3]) };
+    nodes.others = (2..=8).map(ServiceId).collect();
+    assert_eq!(nodes.suspicions_within(1000), []);
+    nodes.primary.shortage = Shortage::Partial;
+    let mut suspicions = 0;
+    [(); 4].map(|()| {
+        suspicions += nodes.suspicions_within(760).len();
+        nodes.primary.shortage = if is_lasting { Shortage::Partial } else { Shortage::None };
+        suspicions / 2
+    })
+}
+
+#[test]
+fn a_machine_sheds_one_primary_and_more_only_while_that_does_not_help_unless_it_is_hopeless() {
+    assert_eq!([shed_by(4, false), shed_by(4, true), shed_by(9, true)], [[1; 4], [1, 2, 4, 8], [8; 4]]);
 }
 
 #[test]

@@ -123,6 +123,8 @@ pub enum Input {
     Suspected(NodeId),
     /// Its pulses have stopped. A primary there is suspected once it is as silent itself, and only until it speaks.
     Late(NodeId),
+    /// As `Suspected`, of one that is still heard. A copy from it goes on, since an election may need that.
+    Starved(NodeId),
     /// It is heard again. Machines count as alive until they are suspected.
     Alive(NodeId),
     /// It is alive, and its replica is working or waiting for a core. Until `Alive`, no answer from it is overdue.

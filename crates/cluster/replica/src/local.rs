@@ -172,6 +172,12 @@ impl Local {
         self.resigning && self.authored.is_some()
     }
 
+    pub fn suspect(&mut self, node: NodeId) {
+        if !self.suspected.contains(&node) {
+            self.suspected.push(node);
+        }
+    }
+
     pub fn suspects(&self, node: NodeId) -> bool {
         self.suspected.contains(&node) || self.late == Some((node, true))
     }

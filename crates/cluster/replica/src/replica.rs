@@ -65,7 +65,11 @@ impl Replica {
             self.queued_since = now;
         }
         self.stirred = true;
-        if let Input::Suspected(node) | Input::Alive(node) | Input::Busy(node) | Input::Gone(node) = input
+        if let Input::Suspected(node)
+        | Input::Starved(node)
+        | Input::Alive(node)
+        | Input::Busy(node)
+        | Input::Gone(node) = input
             && self.local.busy.contains(&node)
         {
             self.local.busy.retain(|other| *other != node);
@@ -80,10 +84,9 @@ impl Replica {
                 }
             }
             Input::Linked(node) => self.repeat_hello(now, node),
+            Input::Starved(node) => self.local.suspect(node),
             Input::Suspected(node) => {
-                if !self.local.suspected.contains(&node) {
-                    self.local.suspected.push(node);
-                }
+                self.local.suspect(node);
                 self.regroup.forget(node);
                 self.abort_copy_from(node);
             }

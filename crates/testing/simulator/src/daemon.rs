@@ -56,6 +56,7 @@ pub fn input(node: NodeId, verdict: Verdict) -> Input {
         Verdict::Alive(_) => Input::Alive(node),
         Verdict::Busy(_) => Input::Busy(node),
         Verdict::Late(_) => Input::Late(node),
+        Verdict::Starved(_) => Input::Starved(node),
         Verdict::Suspected => Input::Suspected(node),
         Verdict::Gone(_) => Input::Gone(node),
     }

@@ -230,7 +230,7 @@ impl HeartbeatLoop {
 
     fn pass_verdicts(&mut self) {
         for (peer, verdict) in self.detector.changes() {
-            let cause = self.detector.cause(peer).filter(|_| verdict == Verdict::Suspected);
+            let cause = self.detector.cause(peer).filter(|_| verdict.is_suspicion());
             let _ = self.findings.send(Finding::Verdict(peer, verdict, cause));
         }
     }

@@ -100,6 +100,7 @@ impl Peers {
             Verdict::Alive(_) => replica.tell(Input::Alive(node)),
             Verdict::Busy(_) => replica.tell(Input::Busy(node)),
             Verdict::Late(_) => replica.tell(Input::Late(node)),
+            Verdict::Starved(_) => replica.tell(Input::Starved(node)),
             Verdict::Suspected => replica.tell(Input::Suspected(node)),
             // Its successor has been quicker than the news.
             Verdict::Gone(incarnation)

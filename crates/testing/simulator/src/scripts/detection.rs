@@ -44,6 +44,25 @@ fn a_primary_that_is_late_with_its_pulses_and_not_with_its_epochs_stays() {
 }
 
 #[test]
+fn a_starved_primary_serves_and_is_copied_from_until_an_election_can_be_won() {
+    for (mut world, primary) in brisk_worlds() {
+        let (newcomer, other, node) = ((primary + 1) % 3, (primary + 2) % 3, world.machines[primary].node);
+        let source = |world: &World| world.machines[newcomer].process.as_ref()?.copies_from();
+        let wiped = world.strike([Fault::Wipe(newcomer)]);
+        wiped.into_iter().for_each(|it| world.repair(it));
+        let from = (0..5000).find_map(|_| world.run_for(STEP).map(|()| source(&world)).unwrap()).unwrap();
+        for (observer, node) in [(newcomer, node), (other, node), (newcomer, world.machines[from].node)] {
+            let starved = crate::machine::Happening::Input(replica::Input::Starved(node));
+            world.happen_after(Duration::ZERO, observer, starved);
+        }
+        let copies = world.summary.copies;
+        world.run_for(2 * STEP).unwrap();
+        assert_eq!((source(&world), world.summary.copies), (Some(from), copies));
+        world.expect_service("the primary was starved").unwrap();
+    }
+}
+
+#[test]
 fn a_primary_that_gets_no_core_is_replaced_unless_no_machine_has_any() {
     for (mut world, primary) in brisk_worlds() {
         world.machines.iter_mut().for_each(|machine| machine.daemon.is_starved = true);
