@@ -47,11 +47,12 @@ pub(crate) struct Allowance {
 
 impl Allowance {
     pub fn under(limit: Option<u64>) -> Self {
-        // The host allows each user this much more for each core, unless it is set otherwise.
+        // The host allows each user this much more for each of the machine's cores, unless it is set otherwise.
         const FOR_A_CORE: u64 = 512 << 10;
         let limit = limit.filter(|_| !rustix::process::geteuid().is_root()).unwrap_or(u64::MAX);
-        let cores = rustix::thread::sched_getaffinity(None).map_or(1, |cores| cores.count());
-        Self::of(limit.saturating_add(FOR_A_CORE * u64::from(cores)))
+        // SAFETY: it takes no pointer.
+        let cores = unsafe { libc::sysconf(libc::_SC_NPROCESSORS_ONLN) };
+        Self::of(limit.saturating_add(FOR_A_CORE * cores.max(1) as u64))
     }
 
     fn of(bytes: u64) -> Self {

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use mimalloc::{Arena, MiMalloc, ReserveOptions, sys};
 
-const HUGE_PAGE: usize = 2 << 20;
+pub(crate) const HUGE_PAGE: usize = 2 << 20;
 /// The part of the heap that is used first, and that may get huge pages.
 const FIRST_PART: usize = 1 << 30;
 
@@ -94,10 +94,7 @@ impl Heap {
     pub fn gather_in_huge_pages() {
         let Some(area) = FIRST.map(|arena| arena.area()) else { return };
         give_back_in_pieces_of(HUGE_PAGE);
-        allow_huge_pages(true);
-        // SAFETY: this advice changes no contents. The host skips what is empty, and may have no huge pages at all.
-        unsafe { libc::madvise(area.as_ptr().cast(), area.len(), libc::MADV_COLLAPSE) };
-        allow_huge_pages(false);
+        collapse(area.as_ptr().cast(), area.len());
     }
 
     /// Gives the host the pages that were kept for later. Using them again costs a fault each.
@@ -105,6 +102,13 @@ impl Heap {
         give_back_in_pieces_of(abi::PAGE_SIZE as usize);
         mimalloc::collect(true);
     }
+}
+
+pub(crate) fn collapse(start: *mut libc::c_void, length: usize) {
+    allow_huge_pages(true);
+    // SAFETY: this advice changes no contents. The host skips what is empty, and may have no huge pages at all.
+    unsafe { libc::madvise(start, length, libc::MADV_COLLAPSE) };
+    allow_huge_pages(false);
 }
 
 fn allow_huge_pages(are_allowed: bool) {

@@ -15,6 +15,7 @@ mod carriers;
 mod channel;
 mod clock;
 mod cpu;
+mod crowds;
 mod error;
 mod events;
 mod fault_log;

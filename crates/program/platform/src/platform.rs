@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::carriers::{CarrierId, HostThread};
 use crate::channel::Channel;
 use crate::cpu::CpuFeatures;
+use crate::crowds::{DESCRIPTORS_OF_A_PROCESS, reserve_first_descriptors};
 use crate::error::{Doing, Error, Result};
 use crate::events::Watcher;
 use crate::fault_log::{Allowance, FaultLog};
@@ -79,6 +80,8 @@ pub struct Platform {
     pub(crate) awake: VecDeque<ProcessId>,
     pub(crate) gathering: Gathering,
     pub(crate) allowance: Allowance,
+    /// How much of the kernel's heap was to be put in huge pages.
+    pub(crate) huge_heap: u64,
     pub(crate) tracking: Tracking,
     pub(crate) stillness: Stillness,
     /// What the program is told of its processor.
@@ -93,6 +96,7 @@ pub struct Platform {
 impl Platform {
     /// Does what needs the executable's file, for a supervisor that is about to lose sight of it.
     pub fn prepare(kernel: fn() -> EntryPoints) -> Result<()> {
+        reserve_first_descriptors();
         Executable::of_this_process(kernel).map(drop)
     }
 
@@ -127,6 +131,7 @@ impl Platform {
             awake: VecDeque::new(),
             gathering: Gathering::default(),
             allowance: make_room_for_processes(),
+            huge_heap: 0,
             tracking,
             features,
             traps_cpuid,
@@ -174,7 +179,7 @@ impl Platform {
             }
         }
         self.wait_until(|platform| platform.processes[1..].iter().all(Option::is_none))?;
-        self.channel = Channel::default();
+        (self.channel, self.huge_heap) = Default::default();
         self.memory.erase(0..HEAP.end)?;
         self.executable.initialize(&self.memory, self.base)
     }
@@ -194,6 +199,9 @@ impl Platform {
     /// Makes a process with no memory of the program's, and no carriers.
     pub fn create_process(&mut self) -> Result<ProcessId> {
         let id = self.free_place()?;
+        if let Some(work) = self.preparation_for(id.0.into()) {
+            _ = std::thread::Builder::new().name("crowd".into()).spawn(work);
+        }
         // As our own child, so that we learn how it dies. With one table of descriptors for all, so that
         // a file is lent only once.
         let flags = (libc::CLONE_PARENT | libc::CLONE_FILES | libc::SIGCHLD) as u64;
@@ -361,8 +369,9 @@ fn make_room_for_processes() -> Allowance {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
     let locked = getrlimit(Resource::Memlock).maximum;
     let _ = setrlimit(Resource::Memlock, Rlimit { current: locked, maximum: locked });
-    // A process takes five descriptors, and the rest are left for other uses. The template takes one place.
-    let processes = (most.unwrap_or(u64::MAX) as usize / 8).min(MAX_PROCESSES - 1);
+    // Three for each are left for other uses. The template takes one place.
+    let processes =
+        (most.unwrap_or(u64::MAX) as usize / (DESCRIPTORS_OF_A_PROCESS + 3)).min(MAX_PROCESSES - 1);
     let logs = Allowance::under(locked);
     Allowance { processes: processes.min(logs.processes), ..logs }
 }

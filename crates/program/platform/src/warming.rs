@@ -26,11 +26,22 @@ impl Platform {
         Ok(())
     }
 
+    /// How much of the kernel's heap has memory beforehand.
+    pub fn warm_heap(&self) -> u64 {
+        self.huge_heap.max(FIRST_HEAP.end - HEAP.start)
+    }
+
+    /// Finds more, if they are many.
+    pub fn expect_processes(&mut self, count: usize) {
+        self.preparation_for(count).into_iter().for_each(|work| work());
+    }
+
     /// Enters that memory, and the kernel's code, in a process's page tables.
     pub fn warm_process(&mut self, id: ProcessId) -> Result<()> {
         let (executable, base) = (self.executable, self.base);
         let fixed = executable.read_only.iter().map(|part| part.addresses.clone());
-        let parts = fixed.chain(FIRST_BUFFERS).chain([FIRST_HEAP]);
+        let heap = HEAP.start..HEAP.start + self.warm_heap();
+        let parts = fixed.chain(FIRST_BUFFERS).chain([heap]);
         self.read_ahead(id, parts.map(|part| base + part.start..base + part.end))
     }
 

@@ -54,7 +54,8 @@ struct Work {
 }
 
 enum Task {
-    Make(CpuFeatures, File),
+    /// For so many processes.
+    Make(CpuFeatures, File, usize),
     KeepOnly(Vec<SpaceId>),
     Approach(Vec<(SpaceId, Footprint)>),
     End,
@@ -76,7 +77,11 @@ impl Warmer {
                 if !spaces.is_empty() && idle.failed_at.is_none_or(|at| now >= at + AFTER_A_FAILURE) =>
             {
                 (self.is_in_use, self.remaining) = (true, spaces.iter().rev().copied().collect());
-                if idle.sandbox.is_some() { Some(Task::KeepOnly(spaces)) } else { task_to_make(image).ok() }
+                if idle.sandbox.is_some() {
+                    Some(Task::KeepOnly(spaces))
+                } else {
+                    task_to_make(image, spaces.len()).ok()
+                }
             }
             _ => {
                 self.remaining.clear();
@@ -118,6 +123,11 @@ impl Warmer {
         Some(spaces)
     }
 
+    /// It is for a service that has lately been busy.
+    pub fn is_in_use(&self) -> bool {
+        self.is_in_use
+    }
+
     /// For [`Sandbox::restore_in`](crate::Sandbox::restore_in).
     pub fn take(&mut self) -> Option<EmptySandbox> {
         (self.remaining, self.next_pass, self.wanted_until) = Default::default();
@@ -127,9 +137,9 @@ impl Warmer {
     }
 }
 
-fn task_to_make(image: &Image) -> Result<Task, Error> {
+fn task_to_make(image: &Image, processes: usize) -> Result<Task, Error> {
     let records = Format::of(image)?.read(image, |saved| Records::for_restore(saved, Purpose::GoOn))?;
-    Ok(Task::Make(records.processor.features, image.pages_file().map_err(image::Error::from)?))
+    Ok(Task::Make(records.processor.features, image.pages_file().map_err(image::Error::from)?, processes))
 }
 
 fn serve(work: &Mutex<Work>, blobs: BlobStore) -> ! {
@@ -155,8 +165,8 @@ impl Work {
     /// Says whether the task is done.
     fn step(&mut self, base: &mut BaseFiles) -> Result<bool, Error> {
         match (&mut self.task, &mut self.sandbox) {
-            (Some(Task::Make(features, pages)), none) => {
-                *none = Some(EmptySandbox::for_image(*features, pages)?)
+            (Some(Task::Make(features, pages, processes)), none) => {
+                *none = Some(EmptySandbox::for_image(*features, pages, *processes)?)
             }
             (Some(Task::KeepOnly(spaces)), Some(sandbox)) => sandbox.keep_only(spaces)?,
             (Some(Task::Approach(all)), Some(sandbox)) => {

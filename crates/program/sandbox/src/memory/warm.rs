@@ -44,6 +44,8 @@ pub(super) struct Warm {
     /// In the order of their addresses.
     pub mapped: Vec<Leftover>,
     patched: Vec<u64>,
+    /// How much of the kernel's heap is in its page tables.
+    heap: u64,
 }
 
 fn inode_of(file: &File) -> Result<u64, image::Error> {
@@ -65,10 +67,11 @@ impl EmptySandbox {
     }
 
     /// `pages` is the image's [file](Image::pages_file).
-    pub(crate) fn for_image(features: CpuFeatures, pages: &File) -> Result<Self, Error> {
+    pub(crate) fn for_image(features: CpuFeatures, pages: &File, processes: usize) -> Result<Self, Error> {
         let mut empty = Self::new(features)?;
         empty.lent_image = Some((empty.platform.lend(pages.as_fd())?, inode_of(pages)?));
         empty.platform.warm_kernel()?;
+        empty.platform.expect_processes(processes);
         Ok(empty)
     }
 
@@ -81,7 +84,7 @@ impl EmptySandbox {
 
     /// For the kernel.
     pub(crate) fn warm_processes(&self) -> Vec<WarmProcess> {
-        Vec::from_iter(self.warm.iter().map(|(&space, Warm { id, mapped, patched })| WarmProcess {
+        Vec::from_iter(self.warm.iter().map(|(&space, Warm { id, mapped, patched, .. })| WarmProcess {
             id: *id,
             space,
             carriers: self.platform.carriers_of(*id).collect(),
@@ -104,6 +107,7 @@ impl EmptySandbox {
     pub(crate) fn keep_only(&mut self, spaces: &[SpaceId]) -> Result<(), Error> {
         let mut others = self.warm.extract_if(.., |space, _| spaces.binary_search(space).is_err());
         others.try_for_each(|(_, warm)| self.platform.destroy_process(warm.id))?;
+        self.platform.expect_processes(spaces.len());
         Ok(self.platform.require_all_alive()?)
     }
 
@@ -120,6 +124,9 @@ impl EmptySandbox {
         };
         let id = warm.id;
         warm.patched.clone_from(&wanted.patched);
+        if std::mem::replace(&mut warm.heap, self.platform.warm_heap()) < warm.heap {
+            return Ok(self.platform.warm_process(id).map(|()| false)?);
+        }
         if self.platform.carriers_of(id).count() < wanted.carriers {
             return Ok(self.platform.add_carrier(id).map(|_| false)?);
         }
@@ -159,8 +166,8 @@ impl EmptySandbox {
     fn add_process(&mut self, space: SpaceId) -> Result<(), Error> {
         let id = self.platform.create_process()?;
         self.platform.add_carrier(id)?;
-        self.warm.insert(space, Warm { id, mapped: Vec::new(), patched: Vec::new() });
-        Ok(self.platform.warm_process(id)?)
+        self.warm.insert(space, Warm { id, mapped: Vec::new(), patched: Vec::new(), heap: 0 });
+        Ok(())
     }
 
     fn map(&mut self, id: ProcessId, window: Leftover, base: &mut BaseFiles) -> Result<(), Error> {
