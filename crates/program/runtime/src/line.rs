@@ -30,42 +30,67 @@ impl Entry {
 }
 
 #[derive(Default)]
-pub(crate) struct Line(VecDeque<Entry>);
+pub(crate) struct Line {
+    entries: VecDeque<Entry>,
+    /// How many are [`AWAITED`], and how many have the [`BRIEFEST_SLEEP`]. Mostly none, and then nobody looks for them.
+    counts: [usize; 2],
+}
 
 impl Line {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.entries.is_empty()
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.entries.len()
     }
 
     pub fn spaces(&self) -> impl Iterator<Item = SpaceId> {
-        self.0.iter().map(|entry| entry.space)
+        self.entries.iter().map(|entry| entry.space)
     }
 
-    pub fn having_slept(&self, sleep: Duration) -> impl Iterator<Item = SpaceId> {
-        self.0.iter().filter(move |entry| entry.sleep == sleep).map(|entry| entry.space)
+    pub fn awaited(&self) -> impl Iterator<Item = SpaceId> {
+        self.entries
+            .iter()
+            .filter(|entry| entry.sleep == AWAITED)
+            .map(|entry| entry.space)
+            .take(self.counts[0])
+    }
+
+    pub fn count_awaited(&self) -> usize {
+        self.counts[0]
+    }
+
+    pub fn count_briefest(&self) -> usize {
+        self.counts[1]
+    }
+
+    fn count(&mut self, sleep: Duration, change: isize) {
+        if let Some(kind) = [AWAITED, BRIEFEST_SLEEP].iter().position(|it| *it == sleep) {
+            self.counts[kind] = self.counts[kind].strict_add_signed(change);
+        }
     }
 
     pub fn join(&mut self, space: SpaceId, sleep: Duration, now: Moment) {
-        self.0.push_back(Entry::new(space, sleep, now));
+        self.entries.push_back(Entry::new(space, sleep, now));
+        self.count(sleep, 1);
     }
 
     /// Another thread has come, in a space that has waited `since` then.
     pub fn note_sleep(&mut self, space: SpaceId, sleep: Duration, since: Moment) {
         if let Some(entry) =
-            self.0.iter_mut().find(|entry| entry.space == space).filter(|it| sleep < it.sleep)
+            self.entries.iter_mut().find(|entry| entry.space == space).filter(|it| sleep < it.sleep)
         {
-            *entry = Entry::new(space, sleep, since);
+            let before = std::mem::replace(entry, Entry::new(space, sleep, since));
+            self.count(before.sleep, -1);
+            self.count(sleep, 1);
         }
     }
 
     /// Gives its sleep, if it was in line.
     pub fn leave(&mut self, space: SpaceId) -> Option<Duration> {
         let place = self.spaces().position(|other| other == space)?;
-        self.0.remove(place).map(|entry| entry.sleep)
+        self.entries.remove(place).map(|entry| entry.sleep).inspect(|&sleep| self.count(sleep, -1))
     }
 
     pub fn send_back(&mut self, space: SpaceId, now: Moment) {
@@ -78,6 +103,6 @@ impl Line {
             let is_better = best.is_none_or(|best| entry.rank < best.rank) && is_wanted(entry.space);
             if is_better { Some(*entry) } else { best }
         };
-        self.0.iter().fold(None, better).map(|entry| entry.space)
+        self.entries.iter().fold(None, better).map(|entry| entry.space)
     }
 }

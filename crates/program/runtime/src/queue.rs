@@ -2,7 +2,7 @@
 //!
 //! Threads whose sleep has only timed out have a line of their own, which moves more slowly. Hundreds that poll a
 //! lock can keep it long for ever. The thread that has the lock must not wait for them all, and they must not join
-//! the lock's own waiters as fast as those leave.
+//! the lock's own waiters as fast as those leave. Those that work off the largest backlogs have one that moves faster.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,13 +10,14 @@ use std::time::Duration;
 use kernel::Tid;
 use state::Moment;
 
-/// A thread that has timed out lets at most so many others go first.
+/// The first of a line lets at most so many from faster ones go first.
 const MOST_PASSING: u32 = 8;
 
 /// Where a thread joins.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Place {
     First,
+    ForBacklog,
     Last,
     AmongTimedOut,
 }
@@ -24,10 +25,10 @@ pub(crate) enum Place {
 /// Each thread with how long it is expected to run.
 #[derive(Default)]
 pub(crate) struct Queue {
-    threads: VecDeque<(Tid, Duration)>,
-    timed_out: VecDeque<(Tid, Duration)>,
-    /// How many have passed the first of those.
-    passed: u32,
+    /// The slowest first.
+    lines: [VecDeque<(Tid, Duration)>; 3],
+    /// How many have passed the first of each.
+    passed: [u32; 3],
     backlog: Duration,
     /// When it last moved.
     pub since: Moment,
@@ -35,36 +36,58 @@ pub(crate) struct Queue {
 
 impl Queue {
     pub fn is_empty(&self) -> bool {
-        self.threads.is_empty() && self.timed_out.is_empty()
+        self.lines.iter().all(VecDeque::is_empty)
     }
 
     pub fn push(&mut self, tid: Tid, expected: Duration, place: Place) {
+        let [timed_out, usual, fast] = &mut self.lines;
         self.backlog += expected;
         match place {
-            Place::First => self.threads.push_front((tid, expected)),
-            Place::Last => self.threads.push_back((tid, expected)),
-            Place::AmongTimedOut => self.timed_out.push_back((tid, expected)),
+            Place::First => fast.push_front((tid, expected)),
+            Place::ForBacklog => fast.push_back((tid, expected)),
+            Place::Last => usual.push_back((tid, expected)),
+            Place::AmongTimedOut => timed_out.push_back((tid, expected)),
         }
     }
 
     pub fn first(&self) -> Option<Tid> {
-        self.threads.front().or(self.timed_out.front()).map(|&(tid, _)| tid)
+        self.lines.iter().rev().find_map(VecDeque::front).map(|&(tid, _)| tid)
     }
 
     /// Takes out the next of the threads that are wanted.
     pub fn take(&mut self, wanted: impl Fn(Tid) -> bool) -> Option<Tid> {
-        let is_overdue = self.passed >= MOST_PASSING;
-        [is_overdue, !is_overdue].into_iter().find_map(|has_timed_out| {
-            let line = if has_timed_out { &mut self.timed_out } else { &mut self.threads };
-            let (tid, expected) = line.remove(line.iter().position(|&(tid, _)| wanted(tid))?)?;
-            self.backlog -= expected;
-            self.passed = if has_timed_out || self.timed_out.is_empty() { 0 } else { self.passed + 1 };
-            Some(tid)
-        })
+        let Self { lines, passed, backlog, .. } = self;
+        let overdue = (0..lines.len()).filter(|&line| passed[line] >= MOST_PASSING);
+        let find = |line: usize| Some((line, lines[line].iter().position(|&(tid, _)| wanted(tid))?));
+        let (line, place) = overdue.chain((0..lines.len()).rev()).find_map(find)?;
+        let (tid, expected) = lines[line].remove(place)?;
+        (*backlog, passed[line]) = (*backlog - expected, 0);
+        for slower in 0..line {
+            passed[slower] = if lines[slower].is_empty() { 0 } else { passed[slower] + 1 };
+        }
+        Some(tid)
     }
 
     /// How long the threads before the last one are expected to run.
     pub fn before_last(&self) -> Duration {
-        self.backlog - self.threads.back().or(self.timed_out.back()).map_or(Duration::ZERO, |last| last.1)
+        self.backlog - self.lines.iter().find_map(VecDeque::back).map_or(Duration::ZERO, |last| last.1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_line_moves_and_that_for_backlogs_fastest() {
+        let (places, mut queue, mut turns) =
+            ([Place::AmongTimedOut, Place::Last, Place::ForBacklog], Queue::default(), [0; 3]);
+        (0..).zip(places).for_each(|(number, place)| queue.push(Tid(number), Duration::ZERO, place));
+        for _ in 0..901 {
+            let tid = queue.take(|_| true).unwrap();
+            turns[tid.0 as usize] += 1;
+            queue.push(tid, Duration::ZERO, places[tid.0 as usize]);
+        }
+        assert_eq!(turns, [100, 89, 712]);
     }
 }

@@ -33,6 +33,11 @@ impl Relay {
         self.is_on = now < self.until;
     }
 
+    /// Processes start one at a time anyway, so there is no need to wait for the evidence.
+    pub fn note_cold_crowd(&mut self, now: Moment) {
+        (self.until, self.is_on) = (self.until.max(now + PERIOD), true);
+    }
+
     pub fn note_run(&mut self, ran: Duration) {
         self.ran += ran;
     }

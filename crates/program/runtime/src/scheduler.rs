@@ -48,6 +48,8 @@ const LONG_CONTENTION: Duration = Duration::from_millis(10);
 const MOST_AWAITED: usize = 8;
 /// And how many as new, which haven't slept at all. More are a crowd that is being forked.
 const MOST_NEW: usize = 8;
+/// About how long a process's first faults take, on a busy machine.
+const COLD_START: Duration = Duration::from_millis(3);
 /// So many heirs may go in a row. Any other process may join their lock's queue, which must get shorter to end.
 const HEIRS_IN_A_ROW: u32 = 4;
 
@@ -67,6 +69,8 @@ struct Thread {
     sleeps_on_futex: bool,
     /// Its sleep was only a way to let others go first.
     has_yielded: bool,
+    /// The socket that it last read had much more waiting than others.
+    has_backlog: bool,
 }
 
 impl Thread {
@@ -104,8 +108,13 @@ struct Turn {
     charged_until: Moment,
     /// How much of the time until then has yet to go into its thread's CPU time.
     unmeasured: Duration,
+    /// How much more of it is put down to a [cold start](Scheduler::note_cold_turn).
+    cold: Duration,
+    has_forked: bool,
     /// Whether it comes out of the computing threads' share.
     is_shared: bool,
+    /// As its thread has.
+    has_backlog: bool,
     /// How many calls it has made in this turn.
     calls: u64,
     /// If it is expected to be [brief](Scheduler::is_in_brief_turn): when that is given up.
@@ -249,6 +258,16 @@ impl Scheduler {
         !is_free && self.benched.as_mut().map(|benched| benched.push(tid)).is_some()
     }
 
+    /// The carrier's thread has read from a socket. One that hands each request to another thread, and waits for the
+    /// answer, would otherwise get through one in each round, however many more than others its connection has.
+    pub fn note_read(&mut self, has_backlog: bool) {
+        if let Some(turn) = self.own_cpu().turn.as_mut().filter(|turn| turn.has_backlog != has_backlog) {
+            turn.has_backlog = has_backlog;
+            let tid = turn.tid;
+            self.threads.entry(tid).and_modify(|thread| thread.has_backlog = has_backlog);
+        }
+    }
+
     /// Lines up a thread that has been asleep.
     pub fn admit(&mut self, tid: Tid, space: SpaceId, has_timed_out: bool, clock: &Clock) {
         // Between brief threads of one space there is nothing to decide, and so no need for the time.
@@ -258,15 +277,15 @@ impl Scheduler {
         self.has_news |= !is_next_anyway;
         let now = if is_next_anyway { clock.latest() } else { clock.now() };
         // A new thread hasn't slept at all, and must not wait behind a crowd that has.
-        let are_enough = |sleep, most: usize| self.line.having_slept(sleep).nth(most - 1).is_some();
-        let is_in_crowd = !self.threads.contains_key(&tid) && are_enough(BRIEFEST_SLEEP, MOST_NEW);
+        let is_in_crowd = !self.threads.contains_key(&tid) && self.line.count_briefest() >= MOST_NEW;
+        let is_for_backlog =
+            self.cpus[self.own.1].as_ref().and_then(|cpu| cpu.turn.as_ref()).is_some_and(|it| it.has_backlog);
         let thread =
             self.threads.entry(tid).or_insert_with(|| Thread { blocked_at: now, ..Thread::default() });
         thread.space = space;
         // A lock's other sleepers are woken only after this one has had the lock.
-        let is_awaited = std::mem::take(&mut thread.sleeps_on_futex)
-            && !has_timed_out
-            && !are_enough(AWAITED, MOST_AWAITED);
+        let is_called = std::mem::take(&mut thread.sleeps_on_futex) && !has_timed_out;
+        let is_awaited = is_called && self.line.count_awaited() < MOST_AWAITED;
         let slept = if is_awaited { AWAITED } else { (now - thread.blocked_at).max(BRIEFEST_SLEEP) };
         thread.last_sleep = (!thread.has_yielded && !is_in_crowd).then_some(slept);
         thread.contends_since.take_if(|_| has_timed_out);
@@ -278,6 +297,7 @@ impl Scheduler {
         let place = match () {
             () if is_overdue => Place::First,
             () if has_timed_out && !thread.has_yielded => Place::AmongTimedOut,
+            () if is_called && (thread.has_backlog || is_for_backlog) => Place::ForBacklog,
             () => Place::Last,
         };
         self.enqueue(tid, place, now);
@@ -324,7 +344,7 @@ impl Scheduler {
 
     /// The first such space that others may be waiting for.
     pub fn unserved_heir(&self) -> Option<SpaceId> {
-        let mut heirs = self.line.having_slept(AWAITED);
+        let mut heirs = self.line.awaited();
         heirs.find(|&space| self.awake().all(|cpu| cpu.space != Some(space)))
     }
 
@@ -356,7 +376,7 @@ impl Scheduler {
         let tid = if is_shared { self.take_computing(space, now) } else { self.take_woken(space, now) }?;
         let thread = &self.threads[&tid];
         let safe = due.unwrap_or(LONG_BURST.saturating_sub(thread.burst)).max(LONG_WAIT);
-        let brief_until = thread.is_brief().then(|| now + LONG_BURST);
+        let (brief_until, has_backlog) = (thread.is_brief().then(|| now + LONG_BURST), thread.has_backlog);
         self.own_cpu().since.get_or_insert(now);
         self.own_cpu().turn = Some(Turn {
             tid,
@@ -364,7 +384,10 @@ impl Scheduler {
             is_safe_until: now + safe,
             charged_until: now,
             unmeasured: Duration::ZERO,
+            cold: Duration::ZERO,
+            has_forked: false,
             is_shared,
+            has_backlog,
             calls: 0,
             brief_until,
         });
@@ -474,6 +497,27 @@ impl Scheduler {
         }
     }
 
+    /// A space's first turn in a process goes mostly to the host's faults. In a crowd, that must not pass for computing:
+    /// they would get several cores, and spend their time waking each other.
+    pub fn note_cold_turn(&mut self, now: Moment) {
+        if self.line.len() >= MOST_NEW {
+            self.own_cpu().turn.iter_mut().for_each(|turn| turn.cold = COLD_START);
+            self.relay.note_cold_crowd(now);
+        }
+    }
+
+    /// Nor must the work of the parent that makes the crowd.
+    pub fn note_fork(&mut self, now: Moment) {
+        if self.line.len() >= MOST_NEW
+            && let Some(turn) = self.charge(self.own.1, now)
+        {
+            turn.has_forked = true;
+            let tid = turn.tid;
+            self.threads.entry(tid).and_modify(|thread| thread.burst = Duration::ZERO);
+            self.note_cold_turn(now);
+        }
+    }
+
     pub fn prolong_turn(&mut self, until: Moment) {
         if let Some(turn) = &mut self.own_cpu().turn {
             (turn.ends, turn.is_safe_until) = (turn.ends.max(until), turn.is_safe_until.max(until));
@@ -516,8 +560,10 @@ impl Scheduler {
         let turn = self.cpus[place].as_mut()?.turn.as_mut()?;
         let ran = now - std::mem::replace(&mut turn.charged_until, now);
         turn.unmeasured += ran;
-        self.relay.note_run(ran);
-        self.threads.get_mut(&turn.tid)?.burst += ran;
+        let own = ran.saturating_sub(turn.cold);
+        turn.cold = turn.cold.saturating_sub(ran);
+        self.relay.note_run(own);
+        self.threads.get_mut(&turn.tid)?.burst += own;
         if turn.is_shared {
             self.share.repay(ran);
         } else if !self.computing.is_empty() {
@@ -536,7 +582,7 @@ impl Scheduler {
 
     /// Without a sleep, the thread waits for another turn.
     pub fn end_turn(&mut self, sleep: Option<Sleep>, now: Moment) {
-        let Some(Turn { tid, calls, .. }) = self.own_cpu().turn.take() else { return };
+        let Some(Turn { tid, calls, has_forked, .. }) = self.own_cpu().turn.take() else { return };
         let thread = self.threads.get_mut(&tid).expect("it was admitted");
         if calls > u64::from(sleep == Some(Sleep::OnFutex)) {
             thread.contends_since = None;
@@ -546,7 +592,8 @@ impl Scheduler {
             None => {
                 // It is in the middle of a request, and may have a lock.
                 if thread.burst < LONG_BURST {
-                    thread.last_sleep = Some(BRIEFEST_SLEEP);
+                    let is_awaited = !has_forked && self.line.count_awaited() < MOST_AWAITED;
+                    thread.last_sleep = Some(if is_awaited { AWAITED } else { BRIEFEST_SLEEP });
                 }
                 return self.enqueue(tid, Place::Last, now);
             }

@@ -203,6 +203,10 @@ impl World {
         served.store(self.host.scheduler.own_space().map_or(0, |space| space.0), Relaxed);
         let next = work(&mut self.kernel, &mut self.host);
         served.store(0, Relaxed);
+        self.kernel
+            .take_last_read()
+            .into_iter()
+            .for_each(|has_backlog| self.host.scheduler.note_read(has_backlog));
         next
     }
 

@@ -178,6 +178,11 @@ impl Stack {
         self.routes.len().saturating_sub(self.orphans)
     }
 
+    /// If a socket has been read since the last call: whether the last has a large part of all that is unread.
+    pub fn take_last_read(&mut self) -> Option<bool> {
+        self.saved.buffers.take_last_read()
+    }
+
     /// About how much memory the stack takes, whoever made it do so. This costs a few additions.
     pub fn bytes_held(&self) -> usize {
         let saved = &self.saved;

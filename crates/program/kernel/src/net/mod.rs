@@ -141,6 +141,11 @@ impl Kernel {
         self.net.stack.input_progress()
     }
 
+    /// See [`tcp::Stack::take_last_read`].
+    pub fn take_last_read(&mut self) -> Option<bool> {
+        self.net.stack.take_last_read()
+    }
+
     /// Makes every IP packet that is due. Call it just before saving, and hold the packets.
     pub fn transmit(&mut self, now: Moment, emit: &mut dyn FnMut(&[u8])) -> Mark {
         self.with_stack(|stack| stack.transmit(now, emit))

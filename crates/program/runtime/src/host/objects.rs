@@ -80,6 +80,7 @@ impl Objects for Host {
 
     fn clone_object(&mut self, original: ObjectId, copy: ObjectId) {
         self.halt(|_, space| space.object() == original);
+        self.scheduler.note_fork(self.clock.now());
         self.change(original, &Message::Clone { original, copy });
     }
 

@@ -160,8 +160,11 @@ impl Host {
         let tid = self.scheduler.begin_turn(&self.clock)?;
         let process = self.processes.get_mut(self.scheduler.own_carrier().process());
         (process.turns, process.last_turn) = (process.turns + 1, self.clock.now());
-        if process.turns == 1 && self.clock.now() < self.processes.is_short_until {
-            self.scheduler.prolong_turn(self.clock.now() + FIRST_TURN);
+        if process.turns == 1 {
+            self.scheduler.note_cold_turn(self.clock.now());
+            if self.clock.now() < self.processes.is_short_until {
+                self.scheduler.prolong_turn(self.clock.now() + FIRST_TURN);
+            }
         }
         let (carrier, is_in_relay) = (self.scheduler.own_carrier(), self.scheduler.is_in_relay());
         match (Carrier::of(carrier).is_in_relay.replace(is_in_relay), is_in_relay) {

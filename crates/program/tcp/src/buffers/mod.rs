@@ -21,6 +21,8 @@ const MAX_EARLY: usize = 32 << 20;
 /// The most that stale segments take in all, while their peers are asked.
 const MAX_KEPT_BACK: usize = 32 << 20;
 const LEAST_BUFFER: u32 = 2304;
+/// A socket has a backlog if so many bytes are unread there, and one part in so many of all.
+const BACKLOG: (usize, u64) = (512, 32);
 
 state::saved! {
     #[derive(Default)]
@@ -41,6 +43,8 @@ state::saved! {
         kept_back_total: usize,
         /// How many incoming bytes have been read or dropped since the start or the restore.
         consumed: u64,
+        /// What was left in the socket that was last read.
+        last_left: Option<usize>,
     }
 }
 
@@ -74,6 +78,11 @@ impl Buffers {
 
     pub fn input_progress(&self) -> Range<u64> {
         self.consumed..self.consumed + (self.total - self.outgoing_total - self.early_total) as u64
+    }
+
+    pub fn take_last_read(&mut self) -> Option<bool> {
+        let (left, all) = (self.last_left.take()?, self.input_progress());
+        Some(left >= BACKLOG.0 && left as u64 * BACKLOG.1 >= all.end - all.start)
     }
 
     /// Returns whether there was room.
@@ -150,8 +159,10 @@ impl Buffers {
 
     pub fn consume_incoming(&mut self, id: SocketId, count: usize) {
         self.approach_mark(id, count);
-        let count = count.min(self.incoming(id).len());
+        let unread = self.incoming(id).len();
+        let count = count.min(unread);
         if count > 0 {
+            self.last_left = Some(unread - count);
             self.total -= count;
             self.consumed += count as u64;
             self.incoming.get_mut(id).consume(count);
