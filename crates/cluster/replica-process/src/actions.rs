@@ -131,7 +131,6 @@ impl Process {
         }
         let (began, machine) = (Instant::now(), sandbox::wall_clock());
         setup.known_time = Some((began, self.timekeeper.judge(self.replica.clock.moment(began), machine)));
-        let was_busy = self.service.is_warm();
         if let Err(error) = self.service.promote(began, term, start, setup, self.peers.large_files.preparer())
         {
             return self.give_up_program(&error);
@@ -140,9 +139,6 @@ impl Process {
             self.service.program_mut().and_then(|it| it.sandbox()).filter(|_| start != Start::Fresh);
         self.intake.promote(began, Instant::now(), sandbox.map(|it| it.since_last_cut()).unwrap_or_default());
         self.receipts = Default::default();
-        if was_busy {
-            self.sharing.expect_backlog(began)?;
-        }
         let handed_over = self.replica.status().handed_over;
         self.counters.handovers += u64::from(handed_over);
         self.counters.failovers += u64::from(!handed_over && start != Start::Fresh);

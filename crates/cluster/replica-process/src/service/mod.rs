@@ -133,10 +133,6 @@ impl Service {
         self.warmer.tend(now, image.filter(|image| !image.is_torn()), &self.blobs);
     }
 
-    pub fn is_warm(&self) -> bool {
-        self.warmer.is_in_use()
-    }
-
     /// Gives a backup's image to a program. If that fails, it stays a backup.
     pub fn promote(
         &mut self,

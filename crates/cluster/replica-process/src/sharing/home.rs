@@ -27,16 +27,6 @@ pub(super) struct Home {
 }
 
 impl Home {
-    /// For the new primary of a busy service, which has a backlog to work off before any period is over.
-    pub fn at_once(now: Instant, idle_share: f64, spent: Spent) -> Self {
-        Self {
-            last: Some((now, Some(spent))),
-            has_output: false,
-            is_wanted: true,
-            is_outgrown: idle_share > BETTER_ELSEWHERE,
-        }
-    }
-
     pub fn note_output(&mut self) {
         self.has_output = true;
     }

@@ -55,13 +55,6 @@ impl Sharing {
         self.give_way(false, false)
     }
 
-    /// Call it once the sandbox is there, whose processes must not inherit the home.
-    pub fn expect_backlog(&mut self, now: Instant) -> Result<()> {
-        let spent = Spent { running: self.run_queue.run_time(), ..Spent::default() };
-        self.home = Home::at_once(now, self.machine.idle_share(), spent);
-        self.give_way(false, false)
-    }
-
     pub fn hear_heavy(&mut self, now: Instant) {
         self.heard_at = Some(now);
     }
