@@ -6,18 +6,22 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::sync::watch;
 
+use crate::time::stretched;
+
 /// Bounds the work that a stream of changes makes, since each saves the whole value.
 const BETWEEN_SAVES: Duration = Duration::from_millis(200);
 
 /// Saves the value now, and whenever it changes. `saved` gets each that is on disk. A save that fails is tried again.
 pub async fn keep<T: Clone + Send + 'static>(
     mut value: watch::Receiver<T>,
+    count_services: fn(&T) -> usize,
     save: impl Fn(&T) -> Result<()> + Clone + Send + 'static,
     saved: impl Fn(&T),
 ) -> Result<Infallible> {
     let mut has_failed = false;
     loop {
         let (latest, save) = (value.borrow_and_update().clone(), save.clone());
+        let pause = stretched(BETWEEN_SAVES, count_services(&latest));
         let outcome = tokio::task::spawn_blocking(move || save(&latest).map(|()| latest)).await?;
         match &outcome {
             Ok(latest) => saved(latest),
@@ -25,7 +29,7 @@ pub async fn keep<T: Clone + Send + 'static>(
             Err(error) => tracing::warn!("records are not acknowledged until they can be saved: {error:#}"),
         }
         has_failed = outcome.map(drop).is_err();
-        tokio::time::sleep(BETWEEN_SAVES).await;
+        tokio::time::sleep(pause).await;
         if !has_failed {
             value.changed().await?;
         }

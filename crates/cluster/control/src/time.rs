@@ -7,6 +7,14 @@ use serde::{Deserialize, Serialize};
 
 /// How often whoever waits for something looks again.
 pub const POLL: Duration = Duration::from_millis(100);
+/// Bounds a node's writes to etcd while a rack's failovers and rebuilds are going on.
+pub const BETWEEN_REPORTS: Duration = Duration::from_millis(100);
+
+/// For a pause between two runs of work that grows with the fleet, so that its share of a core, or of etcd, does not.
+pub fn stretched(pause: Duration, services: usize) -> Duration {
+    const SERVICES_AT_FULL_PACE: f64 = 2000.0;
+    pause.max(pause.mul_f64(services as f64 / SERVICES_AT_FULL_PACE))
+}
 
 /// Milliseconds since 1970.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

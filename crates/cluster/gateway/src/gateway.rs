@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use state::Moment;
 use wire::packet::Headers;
@@ -51,8 +51,6 @@ impl Service {
 
 #[derive(Clone, Debug)]
 pub enum Update {
-    /// The whole table.
-    Replace(Vec<Service>),
     Put(Service),
     Remove(ServiceId),
     Daemons(Daemons),
@@ -64,6 +62,15 @@ pub enum Update {
     Forgotten,
     /// What the last release has left on its disk. This must come before any route.
     Saved(BTreeMap<ServiceId, Recovery>),
+}
+
+impl Update {
+    /// What turns one table into another.
+    pub fn between(old: &[Service], new: &[Service]) -> Vec<Self> {
+        let mut old = FxHashMap::from_iter(old.iter().map(|line| (line.id, line)));
+        let changed = Vec::from_iter(new.iter().filter(|line| old.remove(&line.id) != Some(line)).cloned());
+        changed.into_iter().map(Self::Put).chain(old.into_keys().map(Self::Remove)).collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -232,14 +239,6 @@ impl Gateway {
                     self.saved.insert(id, recovery);
                     self.with(id, |forwarder, _| forwarder.witness.saved = recovery);
                 }
-            }
-            Update::Replace(services) => {
-                let mut stale: FxHashSet<_> = self.forwarders.keys().copied().collect();
-                for service in services {
-                    stale.remove(&service.id);
-                    self.put(service);
-                }
-                stale.into_iter().for_each(|id| self.remove(id));
             }
         }
     }

@@ -953,3 +953,14 @@ fn a_suspended_route_passes_for_no_way_to_a_client_and_keeps_what_clients_send()
     bench.primary_says(2, None, OutboundBody::Probe);
     assert_eq!(bench.sent_packets(replica(2)), [request]);
 }
+
+#[test]
+fn a_new_table_comes_to_its_changed_lines_and_then_its_missing_ones() {
+    let [same, gone, earlier, added] = [1, 2, 3, 4].map(|id| Service { id: ServiceId(id), ..route() });
+    let changed = Service { state: wire::RecordState::Suspended, ..earlier.clone() };
+    let updates = Update::between(&[same.clone(), gone, earlier], &[same, changed.clone(), added.clone()]);
+    let [Update::Put(first), Update::Put(second), Update::Remove(ServiceId(2))] = &updates[..] else {
+        panic!("{updates:?}");
+    };
+    assert_eq!([first, second], [&changed, &added]);
+}

@@ -81,6 +81,10 @@ impl<T: Claims> Table<T> {
         self.held.values().map(|(_, it)| it)
     }
 
+    pub fn count(&self) -> usize {
+        self.held.len()
+    }
+
     pub fn claims(&self) -> impl Iterator<Item = &Claim> {
         self.held.values().map(|(claim, _)| claim)
     }

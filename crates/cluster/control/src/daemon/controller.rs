@@ -18,12 +18,14 @@ use crate::api::may_go;
 use crate::fleet::{Fleet, Service};
 use crate::placement::{Planner, Timeouts, Timers, reconcile, review_maintenance};
 use crate::store::{self, keys};
-use crate::time::Time;
+use crate::time::{Time, stretched};
 
 /// Lets the reports of one event gather, and bounds the controller's share of a core.
 const BETWEEN_PASSES: Duration = Duration::from_millis(50);
 /// How often the timers are looked at when nothing changes. A pass that decides nothing writes nothing.
 const TICK: Duration = Duration::from_secs(1);
+/// So that repairs don't wait while a whole fleet's records are signed anew.
+const SIGNATURES_IN_A_PASS: usize = 1000;
 
 pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infallible> {
     let (session, mut mirror) = (&view.session, view.mirror.clone());
@@ -69,6 +71,7 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
                 // Its generation stays, since nothing moves.
                 for service in due_a_signature(&mirror.fleet, &view.credentials)
                     .filter(|it| is_elected(mirror) && services.iter().all(|new| new.id != it.id))
+                    .take(SIGNATURES_IN_A_PASS)
                 {
                     changes.put_service(&mirror.fleet, service);
                 }
@@ -78,7 +81,8 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
                 let placement = service.placement;
                 tracing::info!(service = %service.name, ?placement.members, ?placement.leaving, ?placement.hand_to, ?service.stand_in, "placed");
             }
-            sleep(BETWEEN_PASSES).await;
+            let services = mirror.borrow().fleet.services.len();
+            sleep(stretched(BETWEEN_PASSES, services)).await;
             timeout(TICK, mirror.changed()).await.unwrap_or(Ok(()))?;
         }
     }

@@ -36,7 +36,8 @@ impl History {
         let mut mirror = view.mirror.clone();
         loop {
             let is_settled = self.observe(&mirror.borrow_and_update().fleet);
-            sleep(BETWEEN_LOOKS).await;
+            let services = mirror.borrow().fleet.services.len();
+            sleep(crate::time::stretched(BETWEEN_LOOKS, services)).await;
             if is_settled {
                 mirror.changed().await?;
             }

@@ -17,6 +17,7 @@ use crate::reporting::{self};
 use crate::store::{self, Change, Revision, Session, keys};
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const SLOW_DECISION: Duration = Duration::from_millis(200);
 /// How long an operator's call waits for machines that are probably about to speak, before it goes by what is known.
 pub const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -103,11 +104,15 @@ impl View {
         self.await_reports().await;
         let _turn = self.deciding.lock().await;
         loop {
+            let began = Instant::now();
             let (changes, seen, outcome) = tokio::task::block_in_place(|| {
                 let mirror = self.mirror.borrow();
                 let mut changes = Changes::new(mirror.plan, self.credentials.clone());
                 decide(&mirror, &mut changes).map(|outcome| (changes, mirror.plan_revision, outcome))
             })?;
+            if began.elapsed() > SLOW_DECISION {
+                tracing::info!("a decision took {} ms", began.elapsed().as_millis());
+            }
             if self.commit(changes, seen, guard.clone()).await? {
                 return Ok(outcome);
             }

@@ -53,6 +53,11 @@ impl Call {
         self == Self::LeaseKeepAlive
     }
 
+    /// Whether this message, which has been vetted, asks for a whole folder.
+    pub fn lists(self, message: &[u8]) -> bool {
+        self == Self::Range && Range::decode(message).is_ok_and(|range| !range.end.is_empty())
+    }
+
     pub fn largest_message(self) -> usize {
         LARGEST_QUESTION + if self.writes() { LARGEST_REPORTS } else { 0 }
     }

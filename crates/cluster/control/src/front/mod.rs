@@ -6,6 +6,7 @@
 
 mod allowance;
 mod calls;
+mod listings;
 mod refusals;
 mod relay;
 mod revocations;
@@ -27,6 +28,7 @@ use wire::{Credentials, Role};
 
 use crate::https;
 use allowance::Allowances;
+use listings::{Listings, Recording};
 use refusals::Refusals;
 use revocations::Revocations;
 
@@ -43,6 +45,7 @@ struct Front {
     revocations: Revocations,
     allowances: Allowances,
     refusals: Refusals,
+    listings: Listings<axum::http::Response<Recording>>,
 }
 
 /// `listener` is at `address`, and etcd at `socket`.
@@ -57,7 +60,8 @@ pub async fn serve(
     let acceptor = TlsAcceptor::from(Arc::new(tls));
     let (revocations, allowances, refusals) =
         (Revocations::new(&credentials)?, Default::default(), Default::default());
-    let front = Arc::new(Front { credentials, socket, revocations, allowances, refusals });
+    let front =
+        Arc::new(Front { credentials, socket, revocations, allowances, refusals, listings: Listings::new() });
     let attend = |stream: TcpStream| {
         let (front, acceptor) = (front.clone(), acceptor.clone());
         async move {

@@ -22,6 +22,7 @@ use wire::Identity;
 
 use super::allowance::Pace;
 use super::calls::Call;
+use super::listings::Recording;
 use super::rights::Rights;
 use super::{Front, HTTP2};
 use crate::https;
@@ -104,21 +105,28 @@ impl Relay {
             return Err(Failure::Revoked);
         }
         let (mut etcd, doubt) = (self.etcd.clone(), self.front.revocations.doubt(self.holder).boxed());
-        let stop_asking = self.front.revocations.doubt(self.holder);
+        let (stop_asking, front) = (self.front.revocations.doubt(self.holder), self.front.clone());
         let rest = stream::try_unfold((self, messages), move |(relay, mut messages)| async move {
             let next = relay.later(call, &mut messages).await.map_err(|cause| relay.refuse(cause))?;
             anyhow::Ok(next.map(|frame| (frame, (relay, messages))))
         });
-        let rest = rest.take_until(stop_asking);
+        // Others may wait for a listing, so it must not wait for its caller's last word.
+        let lists = call.lists(&first[FRAME_HEADER..]);
+        let rest = rest.take_until(stop_asking).take(if lists { 0 } else { usize::MAX });
         // None of the caller's headers is passed on: etcd would take some for credentials.
         let request = Request::post(format!("https://etcd{}", call.path()))
             .header(header::CONTENT_TYPE, GRPC)
             .header(header::TE, "trailers")
             .header("hasleader", "true")
-            .body(Body::from_stream(stream::iter([Ok(first)]).chain(rest)));
-        let response = async { anyhow::Ok(etcd.send_request(request?).await?) };
+            .body(Body::from_stream(stream::iter([Ok(first.clone())]).chain(rest)));
+        let response = async { anyhow::Ok(etcd.send_request(request?).await?.map(Body::new)) };
+        let response = if lists {
+            let recording = async { Recording::of(response.await?).await };
+            front.listings.answer(first, recording).await.map(|response| response.map(Body::new))
+        } else {
+            response.await
+        };
         Ok(response
-            .await
             .map_err(Failure::Unavailable)?
             .map(|body| Body::new(Answers { body, doubt: Some(doubt) })))
     }
@@ -173,7 +181,7 @@ impl Messages {
 
 /// What etcd answers to a call. A watch goes on for ever, and so must be broken off.
 struct Answers {
-    body: Incoming,
+    body: Body,
     /// `None` once it has arisen.
     doubt: Option<BoxFuture<'static, ()>>,
 }

@@ -4,7 +4,7 @@
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use model::RecordState;
 use wire::NodeId;
@@ -46,7 +46,10 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
     let (mut cases, mut stuck): (Vec<_>, Vec<_>) =
         cases.into_iter().partition(|(_, health)| health.can_change());
 
+    let open = || planner.loads.values().filter(|load| load.is_open());
     let mut pass = Pass {
+        most_room: open().map(Load::room).max().unwrap_or(0),
+        open_racks: open().map(|load| load.rack).collect(),
         planner,
         timers,
         copying: BTreeMap::new(),
@@ -196,6 +199,9 @@ enum Outcome {
 struct Pass<'a> {
     planner: Planner<'a>,
     timers: &'a Timers,
+    /// As the pass began. They spare the searches that can find nothing.
+    most_room: u64,
+    open_racks: BTreeSet<usize>,
     /// How many copies each node takes part in.
     copying: BTreeMap<NodeId, usize>,
     /// And how many of those it receives.
@@ -268,8 +274,14 @@ impl Pass<'_> {
         let Some(absent) = self.planner.member_to_stand_in_for(self.timers, service, health) else {
             return Outcome::Nowhere;
         };
-        let (before, is_fit) =
-            (service.placement.members, self.planner.fit_to_stand_in(self.timers, service));
+        // Nothing shows yet whether a silent machine's whole rack is lost, and a guess must not cost the service a rack.
+        let (before, timers) = (service.placement.members, self.timers);
+        let racks =
+            BTreeSet::from_iter(before.iter().filter_map(|it| Some(self.planner.loads.get(it)?.rack)));
+        if self.open_racks.is_subset(&racks) {
+            return Outcome::Nowhere;
+        }
+        let is_fit = |load: &Load| !racks.contains(&load.rack) && !timers.is_silent(load.id);
         let outcome = self.try_move(service, absent, REPAIRS, is_fit);
         if let Some(node) = service.placement.members.into_iter().find(|node| !before.contains(node)) {
             service.to_mut().stand_in = Some(StandIn { node, absent });
@@ -382,6 +394,9 @@ impl Pass<'_> {
     ) -> Outcome {
         let beside = others(&service.placement, member);
         let need = self.planner.need(service, &beside, member);
+        if need.demand.memory > self.most_room {
+            return Outcome::Nowhere;
+        }
         let Some(ideal) = self.planner.choose(need, &allowed) else { return Outcome::Nowhere };
 
         // A busy node is worth waiting for if the idle ones would cost the service a rack.

@@ -8,7 +8,6 @@ use std::borrow::Cow;
 
 use wire::NodeId;
 
-use super::load::Load;
 use super::{Planner, Timers};
 use crate::fleet::{Service, StandIn};
 use crate::health::Health;
@@ -30,17 +29,6 @@ impl Planner<'_> {
             |node: &NodeId| service.placement.members.contains(node) && !health.is_vouched_for(*node);
         let member = health.absentees().find(|node| is_missed(node) && !is_expected_back(node))?;
         (service.stand_in.is_none() && !health.has_all_copies()).then_some(member)
-    }
-
-    /// Nothing shows yet whether a silent machine's whole rack is lost, and a guess must not cost the service a rack.
-    pub(super) fn fit_to_stand_in<'t>(
-        &self,
-        timers: &'t Timers,
-        service: &Service,
-    ) -> impl Fn(&Load) -> bool + use<'t> {
-        let members = service.placement.members.iter().filter_map(|node| self.loads.get(node));
-        let racks = Vec::from_iter(members.map(|load| load.rack));
-        move |load| !racks.contains(&load.rack) && !timers.is_silent(load.id)
     }
 
     /// Its lease may not have run out yet, and it looks empty.

@@ -30,9 +30,10 @@ use wire::{Credentials, GatewayId};
 use self::contact::Contact;
 use crate::home::{ClusterConfig, second_port};
 use crate::store::{Store, keys};
+use crate::time::stretched;
 use crate::{https, kept_file, membership, metrics};
 
-/// Bounds the work that a stream of changes makes, since each hands over the whole table.
+/// Bounds the work that a stream of changes makes, since each is found by comparing whole tables.
 const BETWEEN_UPDATES: Duration = Duration::from_millis(20);
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -70,6 +71,7 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
 
     let keep_saved = kept_file::keep(
         routes.table.subscribe(),
+        |table| table.as_ref().map_or(0, Table::count),
         move |table| table.iter().try_for_each(|table| file::save(&data, table)),
         |table| drop(routes.saved.send_replace(table.iter().flat_map(Table::claims).cloned().collect())),
     );
@@ -108,11 +110,12 @@ impl Routes {
             let in_force = services.iter().filter(|it| it.state != RecordState::Removed);
             let nodes = in_force.flat_map(|service| service.nodes.values().copied()).collect();
             self.gateway.update(Update::Daemons(daemons::known_to_gateway(cluster, *listen, &nodes)));
-            self.gateway.update(Update::Replace(services));
+            let pause = stretched(BETWEEN_UPDATES, services.len());
+            self.gateway.set_table(services);
             // Each thread answers in order, so it has the table by then.
             let gateway = self.gateway.clone();
             let answer = tokio::task::spawn_blocking(move || gateway.counters(HEALTH_TIMEOUT));
-            if tokio::join!(answer, tokio::time::sleep(BETWEEN_UPDATES)).0?.is_some() {
+            if tokio::join!(answer, tokio::time::sleep(pause)).0?.is_some() {
                 self.obeyed.send_replace(claims);
                 table.changed().await?;
             }

@@ -1,4 +1,4 @@
-//! Where things are in etcd. Values are JSON.
+//! Where things are in etcd.
 //!
 //! Control daemons watch all of `fleet/`. A gateway watches all records, and a node only the gateways, the roster and
 //! its own assignments. Both watch the roll call. What they may read and write is in `front/rights.rs`.

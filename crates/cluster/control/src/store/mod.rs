@@ -3,6 +3,7 @@
 
 pub mod keys;
 mod poll;
+mod values;
 mod watch;
 
 use std::convert::Infallible;
@@ -21,6 +22,7 @@ use wire::{Credentials, Role, ServiceSpec};
 
 use crate::fleet::SpecDigest;
 use crate::home::ClusterConfig;
+use values::{compress, decode, encode};
 pub use watch::{Change, Watch};
 
 /// Long enough to give up on a dead member and renew through the next.
@@ -169,7 +171,7 @@ impl Session {
 
     /// A write of a key that vanishes with this daemon's lease.
     pub fn put_while_alive(&self, key: &str, value: &impl Serialize) -> TxnOp {
-        TxnOp::put(key, encode(value), Some(PutOptions::new().with_lease(self.lease)))
+        TxnOp::put(key, compress(encode(value)), Some(PutOptions::new().with_lease(self.lease)))
     }
 
     /// A write of a key that vanishes after a time.
@@ -229,14 +231,6 @@ pub fn unchanged(key: &str, revision: Revision) -> Compare {
 
 pub fn contested(key: &str) -> String {
     format!("{key} has changed: this daemon was away for a while, or if it recurs, another has its name")
-}
-
-fn encode(value: &impl Serialize) -> Vec<u8> {
-    serde_json::to_vec(value).expect("records are plain data")
-}
-
-fn decode<T: DeserializeOwned>(key: &str, value: &[u8]) -> Result<T> {
-    serde_json::from_slice(value).with_context(|| format!("{key} is unreadable: is it from a newer version?"))
 }
 
 /// Has etcd forget the member at `peer_url`, which has lost its disk, and expect a new one there. Waits

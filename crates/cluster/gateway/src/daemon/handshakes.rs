@@ -22,7 +22,6 @@ use wire::tunnel::{self, KEY_LIFETIME, SESSIONS_PER_PEER};
 use super::hearing::{self, Hearing};
 use super::survey::{self, Survey};
 use super::{Common, Inbox, Request};
-use crate::Update;
 
 const TUNNEL: Token = Token(1);
 /// Datagrams read before the questions for the nodes get their turn.
@@ -160,7 +159,7 @@ impl Handshakes {
 
     fn follow_table(&mut self, now: Instant) {
         for request in self.inbox.requests.try_iter() {
-            let Request::Update(Update::Replace(services)) = request else { continue };
+            let Request::Table(services, _) = request else { continue };
             let nodes_of = |is_removed| {
                 let some = services.iter().filter(|it| it.is_removed() == is_removed);
                 BTreeSet::from_iter(some.flat_map(|it| it.nodes.values().copied()))

@@ -29,7 +29,7 @@ use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::num::NonZeroU8;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, PoisonError, RwLock, mpsc};
+use std::sync::{Arc, Mutex, PoisonError, RwLock, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -92,6 +92,8 @@ pub struct Config {
 
 enum Request {
     Update(Update),
+    /// All of it, and how it differs from the last.
+    Table(Arc<[crate::Service]>, Vec<Update>),
     Counters(mpsc::Sender<Counters>),
     SeekLease(ServiceId, mpsc::Sender<bool>),
 }
@@ -130,6 +132,7 @@ impl<Packet> Mailbox<Packet> {
 
 /// What the threads share.
 struct Common {
+    table: Mutex<Arc<[crate::Service]>>,
     served: RwLock<Served>,
     /// For the thread that keeps the routes.
     tables: mpsc::Sender<Served>,
@@ -164,23 +167,31 @@ pub struct Handle(Arc<Common>);
 
 impl Handle {
     pub fn update(&self, update: Update) {
-        if let Update::Replace(all) = &update {
-            let served = self.0.served().with(all);
-            self.0.served.write().unwrap_or_else(PoisonError::into_inner).clone_from(&served);
-            self.0.shortcut.iter().for_each(|it| it.set_services(served.addresses.clone()));
-            let _ = self.0.tables.send(served);
-        }
         for (index, shard) in self.0.shards.iter().enumerate() {
-            let is_own = |service: &crate::Service| self.0.shard_of(service.address) == index;
-            shard.request(Request::Update(match &update {
-                Update::Replace(all) => {
-                    Update::Replace(all.iter().filter(|it| is_own(it)).cloned().collect())
-                }
-                Update::Put(service) if !is_own(service) => Update::Remove(service.id),
-                other => other.clone(),
-            }));
+            shard.request(Request::Update(self.as_seen_by(index, &update)));
         }
-        self.0.handshakes.request(Request::Update(update));
+    }
+
+    /// The forwarding threads are given only the lines that have changed.
+    pub fn set_table(&self, table: Vec<crate::Service>) {
+        let (served, table) = (self.0.served().with(&table), Arc::<[_]>::from(table));
+        self.0.served.write().unwrap_or_else(PoisonError::into_inner).clone_from(&served);
+        self.0.shortcut.iter().for_each(|it| it.set_services(served.addresses.clone()));
+        let _ = self.0.tables.send(served);
+        let mut last = self.0.table.lock().unwrap_or_else(PoisonError::into_inner);
+        let changes = Update::between(&std::mem::replace(&mut *last, table.clone()), &table);
+        for (index, shard) in self.0.shards.iter().enumerate() {
+            let own = changes.iter().map(|change| self.as_seen_by(index, change));
+            shard.request(Request::Table(table.clone(), own.collect()));
+        }
+        self.0.handshakes.request(Request::Table(table, changes));
+    }
+
+    fn as_seen_by(&self, shard: usize, update: &Update) -> Update {
+        match update {
+            Update::Put(service) if self.0.shard_of(service.address) != shard => Update::Remove(service.id),
+            other => other.clone(),
+        }
     }
 
     /// Blocks until replicas have shown pieces of records, which come in order. Any node can show anything.
@@ -306,6 +317,7 @@ impl Daemon {
         let (table_sender, tables) = mpsc::channel();
         let common = Arc::new(Common {
             served: RwLock::new(Served::new(config.services, [])),
+            table: Mutex::default(),
             tables: table_sender,
             shards,
             handshakes,

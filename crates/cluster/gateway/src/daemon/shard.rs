@@ -30,7 +30,7 @@ use super::served::Served;
 use super::starvation::Starvation;
 use super::{Common, Inbox, MAIL, Request};
 use crate::gateway::Admission;
-use crate::{Counters, Gateway, Update};
+use crate::{Counters, Gateway};
 
 const DEVICE: Token = Token(1);
 const TUNNEL: Token = Token(2);
@@ -222,8 +222,8 @@ impl Shard {
     fn read_mail(&mut self) -> bool {
         for request in self.inbox.requests.try_iter() {
             match request {
-                Request::Update(update @ Update::Replace(_)) => {
-                    self.gateway.update(update);
+                Request::Table(_, changes) => {
+                    changes.into_iter().for_each(|change| self.gateway.update(change));
                     self.served = self.common.served();
                     self.replicas.retain_services(|service| self.gateway.has_service(service));
                 }

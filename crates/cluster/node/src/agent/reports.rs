@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use control::fleet::Reports;
 use control::health::Report;
 use control::store::{self, LARGEST_REPORTS, Session, keys};
+use control::time::{BETWEEN_REPORTS, stretched};
 use model::ProgramState;
 use model::bounds::printable;
 use tokio::time::{sleep, timeout};
@@ -17,8 +18,6 @@ use wire::ServiceId;
 use super::Agent;
 use crate::allowance::Allowance;
 
-/// Bounds a node's writes to etcd while a rack's failovers and rebuilds are going on.
-const BETWEEN_WRITES: Duration = Duration::from_millis(100);
 /// Memory changes without an event.
 const MEASURE_EVERY: Duration = Duration::from_secs(2);
 /// etcd keeps every version until it is compacted, so no one replica may have its node write all the time.
@@ -51,7 +50,8 @@ pub async fn publish(agent: &Agent, session: &Session) -> Result<Infallible> {
             revision =
                 session.transact(vec![guard], vec![write]).await?.with_context(|| store::contested(&key))?;
             published = Some(reports);
-            sleep(BETWEEN_WRITES).await;
+            let services = agent.node.roster().borrow().count();
+            sleep(stretched(BETWEEN_REPORTS, services)).await;
         }
         is_called = tokio::select! {
             call = roll_calls.next() => call.map(|_| true)?,
@@ -209,7 +209,7 @@ mod tests {
         let (mut published, mut writes) = (Reports::new(), 0);
         for turn in 0..3000 {
             let mut reports = Reports::from([(ServiceId(1), with(turn)), (ServiceId(2), with(turn / 1000))]);
-            pace(&mut reports, &published, &mut allowances, start + BETWEEN_WRITES * turn as u32);
+            pace(&mut reports, &published, &mut allowances, start + BETWEEN_REPORTS * turn as u32);
             assert_eq!(reports[&ServiceId(2)], with(turn / 1000));
             writes += u32::from(reports != published);
             published = reports;

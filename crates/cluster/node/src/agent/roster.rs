@@ -42,7 +42,7 @@ impl Roster {
             let suspended = roster.claims().filter(|it| it.state == RecordState::Suspended);
             self.saved.send_replace(suspended.cloned().collect());
         };
-        kept_file::keep(roster, move |roster| folder::save(&file, roster), saved).await
+        kept_file::keep(roster, Table::count, move |roster| folder::save(&file, roster), saved).await
     }
 
     /// Tells etcd what it has lost. This comes before the reports, by which the node counts as alive.

@@ -76,8 +76,11 @@ fn what_the_largest_fleet_costs() {
     std::hint::black_box((ServiceStatus::all(&fleet), Headroom::of(&fleet)));
     println!("status, of {} MB: {:?}", answer.len() >> 20, began.elapsed());
 
+    world.silence("r1");
+    println!("a silent rack: {:?}", world.timed_passes(5));
     world.set_rack("r1", false);
-    println!("a lost rack: {:?}", world.timed_passes(14));
+    println!("it is given up: {:?}", world.timed_passes(14));
+    world.silent.clear();
     world.set_rack("r1", true);
     println!("its return: {:?}", world.timed_passes(36));
     world.millicores = world.fleet.services.keys().map(|id| (*id, 600)).collect();

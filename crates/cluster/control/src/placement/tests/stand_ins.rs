@@ -3,7 +3,7 @@
 use super::*;
 
 impl World {
-    fn silence(&mut self, rack: &str) {
+    pub fn silence(&mut self, rack: &str) {
         self.silent.extend(self.fleet.nodes.iter().filter(|(_, it)| it.rack == rack).map(|(id, _)| *id));
     }
 

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
 
 use anyhow::Result;
 use control::fleet::{Members, Reports, Service};
@@ -11,11 +10,10 @@ use control::health::{Held, Report};
 use control::home::ClusterConfig;
 use control::membership::take_part;
 use control::store::{Session, Watch, keys};
+use control::time::{BETWEEN_REPORTS, stretched};
 use node::{MemberReport, ProgramState, ReplicaRole};
 use tokio::sync::watch;
 use wire::{Credentials, NodeId, ServiceId, Term};
-
-const BETWEEN_WRITES: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct MockNodes {
@@ -30,6 +28,7 @@ pub struct Seen {
     pub groups: BTreeMap<ServiceId, Group>,
     /// How often a node has connected to etcd.
     pub sessions: usize,
+    pub reports: usize,
     /// Those that have then got as far as their first report.
     pub joined: BTreeSet<NodeId>,
 }
@@ -94,7 +93,9 @@ impl MockNodes {
                     .await?;
                 published = Some(reports);
                 self.seen().joined.insert(name);
-                tokio::time::sleep(BETWEEN_WRITES).await;
+                self.seen().reports += 1;
+                let services = self.seen().groups.len();
+                tokio::time::sleep(stretched(BETWEEN_REPORTS, services)).await;
             }
             tokio::select! {
                 next = assignments.next() => changes = next?,

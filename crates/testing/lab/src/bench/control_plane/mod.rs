@@ -47,7 +47,7 @@ pub fn run(&Arguments { nodes, services }: &Arguments) -> Result<()> {
     let look = |scope| lab.network(Machine::Clients)?.block_on(operator.fleet(scope));
 
     let names = fill_etcd(lab, &authority, nodes, services)?;
-    println!("{:34} {:>7} {:>9} {:>7} {:>8} {:>8}", "", "seconds", "sessions", "etcd", "control", "gateway");
+    println!("{:28} seconds  sessions  reports    etcd  control  gateway  slowest pass, if over 200 ms", "");
     let mocks = &Arc::new(MockNodes::default());
     let phase = |name, act: &dyn Fn() -> Result<()>| measure(lab, mocks, name, act).context(name);
     let await_joins = |count| await_that(|| Ok(mocks.seen().joined.len() >= count));
@@ -62,7 +62,12 @@ pub fn run(&Arguments { nodes, services }: &Arguments) -> Result<()> {
     phase("all nodes start", &|| {
         start(lab, &authority, mocks, &names).and_then(|()| await_joins(names.len()))
     })?;
-    rest(3)?;
+    phase("they even out", &|| {
+        await_that(|| {
+            let before = mocks.seen().reports;
+            rest(3).map(|()| mocks.seen().reports == before)
+        })
+    })?;
     phase("at rest", &|| rest(5))?;
     (0..3).try_for_each(|_| phase("status", &|| lab.order(&["status"])))?;
     phase("status of one", &|| lab.order(&["status", "s1", "--json"]))?;
@@ -89,7 +94,7 @@ pub fn run(&Arguments { nodes, services }: &Arguments) -> Result<()> {
     let controller = look(Scope::Node(names[0]))?.controller.context("there is no controller")?;
     let with_it = [controller.parse::<Machine>()?, lab.etcds_leader()?].map(Target::from);
     phase("another, with both leaders", &|| lab.fault(Action::Kill, &with_it).and_then(|()| lose_rack(1)))?;
-    println!("The last three columns are seconds of CPU time, of all daemons of a kind.");
+    println!("The columns etcd, control and gateway are seconds of CPU time, of all daemons of a kind.");
     Ok(())
 }
 
@@ -99,7 +104,11 @@ fn measure(lab: &Fleet, mocks: &MockNodes, name: &str, act: &dyn Fn() -> Result<
             lab.layout().machines().into_iter().map(|it| (it, lab.cpu_time(it).unwrap_or_default())),
         )
     };
+    let logs =
+        || [1, 2, 3].map(|it| std::fs::read_to_string(lab.log(Machine::Control(it))).unwrap_or_default());
+    let logged = logs().map(|log| log.lines().count());
     mocks.seen().sessions = 0;
+    mocks.seen().reports = 0;
     mocks.seen().joined.clear();
     let (began, before) = (Instant::now(), cpu_times());
     act()?;
@@ -112,7 +121,14 @@ fn measure(lab: &Fleet, mocks: &MockNodes, name: &str, act: &dyn Fn() -> Result<
     };
     let ([etcd, control, gateway], sessions) =
         ([Machine::Etcd, Machine::Control, Machine::Gateway].map(used), mocks.seen().sessions);
-    println!("{name:34} {seconds:7.2} {sessions:9} {etcd:7.2} {control:8.2} {gateway:8.2}");
+    let (reports, logs) = (mocks.seen().reports, logs());
+    let lines = logs.iter().zip(logged).flat_map(|(log, logged)| log.lines().skip(logged));
+    let passes =
+        lines.filter_map(|it| it.split_once("a decision took ")?.1.strip_suffix(" ms")?.parse::<u32>().ok());
+    let pass = passes.max().map_or(String::new(), |millis| millis.to_string());
+    println!(
+        "{name:28} {seconds:7.2} {sessions:9} {reports:8} {etcd:7.2} {control:8.2} {gateway:8.2}  {pass}"
+    );
     Ok(())
 }
 
