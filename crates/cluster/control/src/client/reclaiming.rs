@@ -96,6 +96,7 @@ impl Cluster {
         }
         records.retain(|(node, _)| own.contains(node));
         let placed = latest(
+            fleet,
             &records,
             trusted,
             |it| it.service.placement.generation,
@@ -105,6 +106,7 @@ impl Cluster {
             },
         )?;
         let intended = latest(
+            fleet,
             &records,
             trusted,
             |it| it.service.intent.revision,
@@ -117,6 +119,7 @@ impl Cluster {
 }
 
 fn latest<'a>(
+    fleet: &Fleet,
     records: &'a [(NodeId, Founding)],
     trusted: &[NodeId],
     version: impl Fn(&Founding) -> u64,
@@ -129,8 +132,42 @@ fn latest<'a>(
     let best @ (node, record) = best.context("none of its nodes answers")?;
     ensure!(
         is_borne_out(best),
-        "only {node} has its latest record: bring back another of its nodes, or take that one's word with \
-         `understudy reclaim --trust {node}`"
+        "only {node} has its latest record: {}",
+        advice(fleet, *node, &record.service)
     );
     Ok(record)
+}
+
+fn advice(fleet: &Fleet, only: NodeId, service: &Service) -> String {
+    let away = Vec::from_iter(service.holders().filter(|it| !fleet.is_alive(*it)).map(|it| it.to_string()));
+    let trust = format!("`understudy reclaim --trust {only}`");
+    match away.is_empty() {
+        false => format!("bring back {}, or take that one's word with {trust}", away.join(" or ")),
+        true => format!(
+            "its other nodes are up, so etcd was probably lost in the middle of a removal or a change. Take that one's \
+             word with {trust}. If it was being removed, then run `understudy rm {}`",
+            service.name
+        ),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::health::tests::node;
+
+    #[test]
+    fn only_a_node_that_is_down_is_to_be_brought_back() {
+        let service = serde_json::json!({
+            "id": 1, "name": "kv", "address": "10.200.0.9", "spec": "", "reserve": 0, "cpu": "", "started": true,
+            "placement": { "generation": 2, "members": ["n1", "n2", "n3"], "leaving": [], "state_version": 1, "addresses": {} },
+        });
+        let service: Service = serde_json::from_value(service).unwrap();
+        let with_nodes_up = |count| {
+            let reports = (1..=count).map(|number| (node(number), Default::default())).collect();
+            advice(&Fleet { reports, ..Fleet::default() }, node(1), &service)
+        };
+        assert!(with_nodes_up(2).starts_with("bring back n3,"));
+        assert!(!with_nodes_up(3).contains("bring back") && with_nodes_up(3).ends_with("`understudy rm kv`"));
+    }
 }
