@@ -66,8 +66,8 @@ impl Changes {
 
     fn writes_of(&self, fleet: &Fleet, service: &Service) -> Vec<TxnOp> {
         let service = &self.signed(service.clone());
-        let mut writes = vec![store::put(&keys::SERVICES.key(service.id), service)];
-        writes.extend(service.holders().map(|node| store::put(&keys::assignment(node, service.id), service)));
+        let copies = service.holders().map(|node| keys::assignment(node, service.id));
+        let mut writes = store::put_each([keys::SERVICES.key(service.id)].into_iter().chain(copies), service);
         // Every node watches the roster, so a mere move is left out. The last release kept only addresses there.
         let is_only_moved =
             fleet.services.get(&service.id).is_some_and(|Service { placement: earlier, .. }| {

@@ -16,7 +16,7 @@ use super::recovery;
 use super::view::View;
 use crate::api::may_go;
 use crate::fleet::{Fleet, Service};
-use crate::placement::{Planner, Timeouts, Timers, reconcile, review_maintenance};
+use crate::placement::{MOST_CHANGES, Planner, Timeouts, Timers, reconcile, review_maintenance};
 use crate::store::{self, keys};
 use crate::time::{Time, stretched};
 
@@ -24,8 +24,6 @@ use crate::time::{Time, stretched};
 const BETWEEN_PASSES: Duration = Duration::from_millis(50);
 /// How often the timers are looked at when nothing changes. A pass that decides nothing writes nothing.
 const TICK: Duration = Duration::from_secs(1);
-/// So that repairs don't wait while a whole fleet's records are signed anew.
-const SIGNATURES_IN_A_PASS: usize = 1000;
 
 pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infallible> {
     let (session, mut mirror) = (&view.session, view.mirror.clone());
@@ -66,12 +64,13 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
                     // A generation that the nodes have used already would hide that they are ahead.
                     services.retain(|service| !mirror.awaits_answers_on(service.id));
                     services.extend(super::reclaiming::outbidding(mirror));
+                    services.truncate(MOST_CHANGES);
                 }
                 services.iter().for_each(|service| changes.put_service(&mirror.fleet, service));
                 // Its generation stays, since nothing moves.
                 for service in due_a_signature(&mirror.fleet, &view.credentials)
                     .filter(|it| is_elected(mirror) && services.iter().all(|new| new.id != it.id))
-                    .take(SIGNATURES_IN_A_PASS)
+                    .take(MOST_CHANGES - services.len())
                 {
                     changes.put_service(&mirror.fleet, service);
                 }

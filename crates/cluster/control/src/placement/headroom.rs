@@ -40,7 +40,8 @@ impl Headroom {
             };
             let (room, millicores) =
                 (sum(&mut rest(), |it| it.node.memory), sum(&mut rest(), |it| it.capacity()));
-            let survives = |node| fleet.is_alive(node) && planner.rack_of(node) != Some(rack);
+            let survives =
+                |node| planner.loads.get(&node).is_some_and(|it| it.alive && it.node.rack != *rack);
             let stopped =
                 fleet.services.values().filter(|it| !it.placement.members.are_most(survives)).count();
             let shortfall = if stopped > 0 {

@@ -1,8 +1,7 @@
 //! What one node carries, and whether it can take more.
 
-use std::collections::BTreeMap;
-
 use model::bounds::MOST_FIGURE;
+use rustc_hash::FxHashMap;
 use wire::{NodeId, ServiceId};
 
 use super::{MOST_REPLICAS, Need, Obstacle};
@@ -67,7 +66,7 @@ pub struct Load<'a> {
     pub replicas: i32,
     pub primaries: i32,
     /// How many services it shares with each other node.
-    partners: BTreeMap<NodeId, i32>,
+    partners: FxHashMap<NodeId, i32>,
 }
 
 impl<'a> Load<'a> {
@@ -86,7 +85,7 @@ impl<'a> Load<'a> {
             millicores: 0,
             replicas: 0,
             primaries: 0,
-            partners: BTreeMap::new(),
+            partners: FxHashMap::default(),
         }
     }
 

@@ -21,7 +21,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use bytesize::ByteSize;
+use indexmap::IndexMap;
 use model::Replicas;
+use rustc_hash::FxBuildHasher;
 use state::StateVersion;
 use wire::{NodeId, ServiceId, ServiceName};
 
@@ -30,7 +32,7 @@ use crate::health::Health;
 pub use headroom::Headroom;
 use load::{Demand, Load};
 pub use maintenance::{check_maintenance, review_maintenance};
-pub use reconcile::reconcile;
+pub use reconcile::{MOST_CHANGES, reconcile};
 pub use timers::{Timeouts, Timers};
 
 /// On one node. Their reports are one value in etcd, and so many fit there.
@@ -114,7 +116,7 @@ struct Need<'a> {
 /// The load on every node, which each decision adds to, so that a series of decisions spreads out.
 pub struct Planner<'a> {
     fleet: &'a Fleet,
-    loads: BTreeMap<NodeId, Load<'a>>,
+    loads: IndexMap<NodeId, Load<'a>, FxBuildHasher>,
     /// How often it has looked through all nodes.
     searches: Cell<usize>,
 }
@@ -261,12 +263,9 @@ impl<'a> Planner<'a> {
 
     /// Whether a node is drained, or of a release that can't read the service's state.
     fn is_unwanted(&self, service: &Service, node: NodeId) -> bool {
-        self.fleet.draining.contains(&node)
-            || self
-                .fleet
-                .nodes
-                .get(&node)
-                .is_some_and(|it| !it.versions.reads(service.placement.state_version))
+        self.loads
+            .get(&node)
+            .is_some_and(|it| it.draining || !it.node.versions.reads(service.placement.state_version))
     }
 
     fn candidates(&self, need: Need) -> impl Iterator<Item = &Load<'a>> {
@@ -361,10 +360,6 @@ impl<'a> Planner<'a> {
         for holder in &placement.leaving {
             self.loads.entry(*holder).and_modify(|load| load.count_demand(demand, sign));
         }
-    }
-
-    fn rack_of(&self, node: NodeId) -> Option<&'a str> {
-        self.fleet.nodes.get(&node).map(|node| node.rack.as_str())
     }
 }
 

@@ -15,6 +15,8 @@ use super::{Planner, Timers, others};
 use crate::fleet::{Fleet, Placement, Service, StandIn};
 use crate::health::Health;
 
+/// Of records, in one pass. Commands wait while they are signed and written, and the next pass follows at once.
+pub const MOST_CHANGES: usize = 1200;
 /// How many copies for repairs a node receives at once. That is enough for a lost rack in one wave. The rest wait here,
 /// where they can be put in order of urgency, or dropped when their node returns.
 const REPAIRS: Ration = Ration::Received(5);
@@ -54,6 +56,7 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
         timers,
         copying: BTreeMap::new(),
         receiving: BTreeMap::new(),
+        moves: 0,
         handovers: Handovers::new(timers),
     };
     let state_version = fleet.state_version();
@@ -115,13 +118,17 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
     at_rest.sort_by_cached_key(|(it, health)| (fleet.spread_of(it.placement.members), health.memory()));
     at_rest.into_iter().for_each(|(service, health)| pass.balance(service, health, fair_share));
 
-    cases.into_iter().chain(stuck).filter_map(|(service, _)| next_generation(fleet, service)).collect()
+    cases
+        .into_iter()
+        .chain(stuck)
+        .filter_map(|(service, _)| next_generation(&pass.planner, service))
+        .collect()
 }
 
-fn next_generation(fleet: &Fleet, service: Cow<Service>) -> Option<Service> {
+fn next_generation(Planner { fleet, loads, .. }: &Planner, service: Cow<Service>) -> Option<Service> {
     let Placement { addresses, members, leaving, .. } = &service.placement;
     let is_located = |node| {
-        addresses.get(&node).is_some_and(|it| fleet.nodes.get(&node).is_none_or(|own| own.address == *it))
+        addresses.get(&node).is_some_and(|it| loads.get(&node).is_none_or(|own| own.node.address == *it))
     };
     if matches!(service, Cow::Borrowed(_))
         && addresses.len() == members.len() + leaving.len()
@@ -206,6 +213,7 @@ struct Pass<'a> {
     copying: BTreeMap<NodeId, usize>,
     /// And how many of those it receives.
     receiving: BTreeMap<NodeId, usize>,
+    moves: usize,
     handovers: Handovers<'a>,
 }
 
@@ -392,6 +400,9 @@ impl Pass<'_> {
         ration: Ration,
         allowed: impl Fn(&Load) -> bool,
     ) -> Outcome {
+        if self.moves == MOST_CHANGES {
+            return Outcome::Busy;
+        }
         let beside = others(&service.placement, member);
         let need = self.planner.need(service, &beside, member);
         if need.demand.memory > self.most_room {
@@ -414,6 +425,7 @@ impl Pass<'_> {
             Some(target) if spread_with(target) == spread_with(ideal) && may_all_send() => {
                 self.planner.replace(service.to_mut(), member, target);
                 self.count_copy(&service.placement.members, |node| node == target);
+                self.moves += 1;
                 Outcome::Moved
             }
             _ => Outcome::Busy,

@@ -214,6 +214,11 @@ pub fn put(key: &str, value: &impl Serialize) -> TxnOp {
     TxnOp::put(key, encode(value), None)
 }
 
+pub fn put_each(keys: impl Iterator<Item = String>, value: &impl Serialize) -> Vec<TxnOp> {
+    let value = encode(value);
+    keys.map(|key| TxnOp::put(key, value.clone(), None)).collect()
+}
+
 pub fn put_spec(digest: &SpecDigest, spec: &ServiceSpec) -> Result<TxnOp> {
     let packed = lz4_flex::compress_prepend_size(&encode(spec));
     ensure!(packed.len() < LARGEST_VALUE, "the command and its environment are too long");
