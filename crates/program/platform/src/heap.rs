@@ -4,11 +4,15 @@
 //! one lock, or can't give an idle replica's memory back. `mimalloc` has a heap for each thread, and can.
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::ptr::NonNull;
 use std::sync::LazyLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use mimalloc::{Arena, MiMalloc, ReserveOptions, sys};
+
+use crate::recent_blocks::{RecentBlocks, kept_as};
 
 pub(crate) const HUGE_PAGE: usize = 2 << 20;
 /// The part of the heap that is used first, and that may get huge pages.
@@ -34,9 +38,22 @@ static AT_START: extern "C" fn() = {
         // Otherwise it would refuse huge pages for all children of any executable that links this.
         mimalloc::option_set(sys::mi_option_allow_thp, 1);
         IS_SUPERVISOR.store(true, Relaxed);
+        IS_FIRST_THREAD.set(true);
     }
     start
 };
+
+thread_local! {
+    static IS_FIRST_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Only a supervisor's first thread has them, and a kernel, which allocates under its lock.
+fn with_recent<T>(work: impl FnOnce(&RecentBlocks) -> T) -> Option<T> {
+    static mut RECENT: RecentBlocks = RecentBlocks::new();
+    let recent = &raw const RECENT;
+    // SAFETY: so one thread at a time uses them.
+    (!IS_SUPERVISOR.load(Relaxed) || IS_FIRST_THREAD.get()).then(|| work(unsafe { &*recent }))
+}
 
 macro_rules! in_our_heap {
     ($($call:tt)*) => {
@@ -55,23 +72,29 @@ macro_rules! in_our_heap {
 // SAFETY: it only passes calls on.
 unsafe impl GlobalAlloc for Heap {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        in_our_heap!(alloc(layout))
+        let kept = kept_as(layout);
+        match kept.and_then(|kept| with_recent(|recent| recent.take(kept))?) {
+            Some(block) => block.as_ptr(),
+            None => in_our_heap!(alloc(kept.unwrap_or(layout))),
+        }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        in_our_heap!(alloc_zeroed(layout))
+        in_our_heap!(alloc_zeroed(kept_as(layout).unwrap_or(layout)))
     }
 
     unsafe fn realloc(&self, old: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        if size >= layout.size() - layout.size() / 8 {
+        // SAFETY: the caller keeps the contract.
+        let wanted = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
+        // `mimalloc` would keep the whole block unless half of it went, and the log counts on getting the rest back.
+        if size >= layout.size() - layout.size() / 8 && kept_as(layout).or(kept_as(wanted)).is_none() {
             return in_our_heap!(realloc(old, layout, size));
         }
-        // `mimalloc` would keep the whole block unless half of it went, and the log counts on getting the rest back.
-        // SAFETY: the caller keeps the contract, and both blocks have at least `size` bytes.
+        // SAFETY: the caller keeps the contract, and both blocks have the bytes that are copied.
         unsafe {
-            let new = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            let new = self.alloc(wanted);
             if !new.is_null() {
-                old.copy_to_nonoverlapping(new, size);
+                old.copy_to_nonoverlapping(new, size.min(layout.size()));
                 self.dealloc(old, layout);
             }
             new
@@ -79,7 +102,11 @@ unsafe impl GlobalAlloc for Heap {
     }
 
     unsafe fn dealloc(&self, old: *mut u8, layout: Layout) {
-        in_our_heap!(dealloc(old, layout))
+        let kept = kept_as(layout);
+        // SAFETY: the block was made with that layout, and the caller has given it up.
+        if kept.and_then(|kept| with_recent(|recent| unsafe { recent.keep(old, kept) })) != Some(true) {
+            in_our_heap!(dealloc(old, kept.unwrap_or(layout)))
+        }
     }
 }
 
@@ -99,6 +126,8 @@ impl Heap {
 
     /// Gives the host the pages that were kept for later. Using them again costs a fault each.
     pub fn release_free_memory() {
+        let free = |(block, layout): (NonNull<u8>, _)| in_our_heap!(dealloc(block.as_ptr(), layout));
+        with_recent(|recent| recent.take_all().for_each(free));
         give_back_in_pieces_of(abi::PAGE_SIZE as usize);
         mimalloc::collect(true);
     }

@@ -34,6 +34,7 @@ mod parking;
 mod platform;
 mod priority;
 mod private;
+mod recent_blocks;
 mod shared;
 mod stillness;
 mod stub;
