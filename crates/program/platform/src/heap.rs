@@ -9,14 +9,20 @@ use std::ptr::NonNull;
 use std::sync::LazyLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use mimalloc::{Arena, MiMalloc, ReserveOptions, sys};
 
 use crate::recent_blocks::{RecentBlocks, kept_as};
 
 pub(crate) const HUGE_PAGE: usize = 2 << 20;
-/// The part of the heap that is used first, and that may get huge pages.
+/// The part of the heap that is used first.
 const FIRST_PART: usize = 1 << 30;
+/// `mimalloc` begins with this much for small blocks. Large ones are gone through in order, and gain little.
+const SMALL_BLOCKS: usize = 32 << 20;
+/// A huge page can take a virtual machine 5 ms, and a machine's replicas all get busy together.
+const REST_FACTOR: u32 = 100;
+const LONGEST_REST: Duration = Duration::from_secs(1);
 
 /// The allocator for an executable that supervises sandboxes. Their kernels are [copies](crate::loader) of it, and
 /// keep to the `malloc` that they are given, whose memory all their processes share.
@@ -116,12 +122,16 @@ impl Heap {
         allow_huge_pages(false);
     }
 
-    /// Moves what is in use to huge pages, which spares a busy replica most misses of the TLB. That takes a while,
+    /// Moves small blocks to huge pages, which spares a busy replica most misses of the TLB. That takes a while,
     /// and holds other threads up for a page at a time. No fault ever waits for a huge page to be found and zeroed.
     pub fn gather_in_huge_pages() {
         let Some(area) = FIRST.map(|arena| arena.area()) else { return };
         give_back_in_pieces_of(HUGE_PAGE);
-        collapse(area.as_ptr().cast(), area.len());
+        for offset in (0..SMALL_BLOCKS).step_by(HUGE_PAGE) {
+            let began = Instant::now();
+            collapse(area.as_ptr().cast::<u8>().wrapping_add(offset).cast(), HUGE_PAGE);
+            std::thread::sleep(LONGEST_REST.min(began.elapsed() * REST_FACTOR));
+        }
     }
 
     /// Gives the host the pages that were kept for later. Using them again costs a fault each.
