@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "The program of {{ $labels.service }} has ended"
           next_step: "Read `understudy logs {{ $labels.service }}`."
+      - alert: ServiceUnhealthy
+        expr: max by (service) (understudy_service_health{health="unhealthy"}) unless on (service) understudy_service_state{state="exited"}
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "The program of {{ $labels.service }} runs, and does not serve its clients"
+          next_step: "`understudy status {{ $labels.service }}` says how it fails. `understudy dump` it before a restart, which loses its memory."
       - alert: ServiceThrottled
         expr: max by (service) (avg_over_time(understudy_throttled[5m])) > 0.5
         for: 5m

@@ -11,13 +11,16 @@ use wire::ServiceName;
 
 use crate::operator::with_cluster;
 use crate::program::scratch_blobs;
+use crate::selector::Selector;
 
 const AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    #[arg(required = true, value_name = "NAME")]
+    #[arg(required_unless_present = "selector", conflicts_with = "selector", value_name = "NAME")]
     names: Vec<ServiceName>,
+    #[command(flatten)]
+    selector: Selector,
     #[command(flatten)]
     grace: Grace,
 }
@@ -30,7 +33,7 @@ pub struct Grace {
     pub grace: Option<Duration>,
 }
 
-pub fn main(home: &Home, change: Change, Arguments { names, grace }: Arguments) -> Result<()> {
+pub fn main(home: &Home, change: Change, Arguments { mut names, selector, grace }: Arguments) -> Result<()> {
     let (blobs, _folder) = scratch_blobs()?;
     let verb = match change {
         Change::Stop => "is stopped",
@@ -38,6 +41,9 @@ pub fn main(home: &Home, change: Change, Arguments { names, grace }: Arguments) 
         _ => "is started",
     };
     with_cluster(home, async |cluster| {
+        if selector.is_given() {
+            names.extend(selector.services(&cluster.fleet(Scope::All).await?)?.iter().map(|it| it.name));
+        }
         let change_one = async |name| {
             let survey = cluster.survey(Scope::Service(name)).await?;
             cluster.change(&survey.fleet, survey.service(name)?, change.clone(), grace.grace, &blobs).await?;

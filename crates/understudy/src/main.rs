@@ -45,6 +45,7 @@ mod rm;
 mod route;
 mod run;
 mod sandbox;
+mod selector;
 mod status;
 mod system_files;
 mod text_file;

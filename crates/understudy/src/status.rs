@@ -14,6 +14,7 @@ use model::bounds::printable;
 use wire::ServiceName;
 
 use crate::operator::{cell, print_json, print_table, warn_if_partial, with_view};
+use crate::selector::Selector;
 
 /// For a control daemon that has lost etcd to say what it still knows.
 const PARTS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -29,16 +30,24 @@ States:
   exited      its program has ended or is stopped; its logs and files remain
 While no gateway is up, the table says `unreachable`, and JSON has \"reachable\": false.
 
+Health, which is the program's:
+  healthy     it passes its check, or has none and shows no sign of trouble
+  unhealthy   it fails its check, has stopped listening or reading, keeps restarting, or has failed
+  unknown     it is starting, holding or stopped, or has `--health none`
+
 Example:
   understudy status kv --json")]
 pub struct Arguments {
+    #[arg(conflicts_with = "selector")]
     name: Option<ServiceName>,
+    #[command(flatten)]
+    selector: Selector,
     /// Print an object, or without NAME an array of them
     #[arg(long)]
     json: bool,
 }
 
-pub fn main(home: &Home, Arguments { name, json }: Arguments) -> Result<()> {
+pub fn main(home: &Home, Arguments { name, selector, json }: Arguments) -> Result<()> {
     let (survey, description) = with_view(home, async |cluster| {
         let survey = cluster.survey(name.map_or(Scope::All, Scope::Service)).await?;
         let description = match name {
@@ -54,12 +63,14 @@ pub fn main(home: &Home, Arguments { name, json }: Arguments) -> Result<()> {
         let fleet = Fleet { parts: parts.unwrap_or_default(), ..survey.fleet };
         Ok((Survey { fleet, ..survey }, description))
     })?;
-    let services = ServiceStatus::all(&survey.fleet);
+    let mut services = ServiceStatus::all(&survey.fleet);
+    services.retain(|service| selector.picks(&service.labels));
     if json {
         return description.map_or_else(|| print_json(&services), |it| print_json(&it));
     }
     warn_if_partial(&survey);
-    let heading = ["NAME", "ADDRESS", "STATE", "PRIMARY", "BACKUPS", "TERM", "MEMORY", "DISK", "NOTES"];
+    let heading =
+        ["NAME", "ADDRESS", "STATE", "HEALTH", "PRIMARY", "BACKUPS", "TERM", "MEMORY", "DISK", "NOTES"];
     print_table(heading, services.into_iter().map(row))?;
     description.into_iter().try_for_each(print_details)?;
     let is_whole = name.is_none() && survey.control_plane_trouble.is_none();
@@ -104,6 +115,9 @@ fn print_details(service: ServiceDescription) -> io::Result<()> {
         ("Limits", service.limits.as_ref().map(limits)),
         ("Durability", service.limits.as_ref().map(|it| it.durability.to_string())),
         ("Restart", service.limits.map(|it| it.restart.to_string())),
+        ("Health check", service.health_check),
+        ("If unhealthy", service.on_unhealthy.map(|it| it.to_string())),
+        ("Labels", Some(&service.status.labels).filter(|it| !it.is_empty()).map(|it| cell(it.pairs()))),
         ("Created", service.created.map(ago)),
         ("Started", service.started.map(ago)),
         ("System files", foreign),
@@ -115,19 +129,21 @@ fn print_details(service: ServiceDescription) -> io::Result<()> {
     write!(io::stdout(), "\n{}", String::from_iter(lines))
 }
 
-fn row(service: ServiceStatus) -> [String; 9] {
+fn row(service: ServiceStatus) -> [String; 10] {
     let restarts = (service.restarts > 0).then(|| format!("restarts: {}", service.restarts));
     let throttled = service.throttled.map(|why| format!("throttled: {why}"));
     let calls = service.unsupported_calls;
     let unsupported = (!calls.is_empty()).then(|| format!("tried unsupported calls: {}", calls.join(", ")));
     let differences: u64 = service.differences.values().sum();
     let repaired = (differences > 0).then(|| format!("differences repaired: {differences}"));
+    let ailment = service.health_reason.filter(|_| service.exit_status.is_none());
     let notes: Vec<_> =
-        [service.reason, throttled, repaired, restarts, unsupported].into_iter().flatten().collect();
+        [ailment, service.reason, throttled, repaired, restarts, unsupported].into_iter().flatten().collect();
     [
         service.name.to_string(),
         service.address.to_string(),
         if service.reachable { service.state.to_string() } else { "unreachable".to_owned() },
+        service.health.to_string(),
         cell(service.primary),
         cell(service.backups),
         service.term.to_string(),

@@ -9,9 +9,11 @@ use control::fleet::NodeState;
 use control::health::State;
 use control::home::Home;
 use control::overview::{Activity, Overview, ServiceOverview};
+use control::status::ProgramHealth;
 use rustix::termios::tcgetwinsize;
 
 use crate::operator::{cell, table, with_view};
+use crate::selector::Selector;
 
 const REFRESH: Duration = Duration::from_secs(2);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
@@ -48,6 +50,8 @@ pub struct Arguments {
     /// Print every service once, as when the output is not a terminal
     #[arg(long)]
     once: bool,
+    #[command(flatten)]
+    selector: Selector,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -59,10 +63,12 @@ enum Order {
     Memory,
 }
 
-pub fn main(home: &Home, Arguments { sort, once }: Arguments) -> Result<()> {
+pub fn main(home: &Home, Arguments { sort, once, selector }: Arguments) -> Result<()> {
     with_view(home, async |cluster| {
         loop {
-            let text = render(cluster.overview().await?, sort)?;
+            let mut overview = cluster.overview().await?;
+            overview.services.retain(|service| selector.picks(&service.status.labels));
+            let text = render(overview, sort)?;
             let Some(window) = tcgetwinsize(io::stdout()).ok().filter(|window| !once && window.ws_row > 0)
             else {
                 return Ok(io::stdout().write_all(text.as_bytes())?);
@@ -76,8 +82,10 @@ pub fn main(home: &Home, Arguments { sort, once }: Arguments) -> Result<()> {
 }
 
 fn render(Overview { nodes, mut services, troubles, .. }: Overview, order: Order) -> Result<String> {
-    let is_troubled =
-        |service: &ServiceOverview| matches!(service.status.state, State::Degraded | State::Holding);
+    let is_unhealthy = |service: &ServiceOverview| service.status.health == ProgramHealth::Unhealthy;
+    let is_troubled = |service: &ServiceOverview| {
+        matches!(service.status.state, State::Degraded | State::Holding) || is_unhealthy(service)
+    };
     let weight = |service: &ServiceOverview| {
         let activity = service.activity.unwrap_or_default();
         match order {
@@ -96,7 +104,9 @@ fn render(Overview { nodes, mut services, troubles, .. }: Overview, order: Order
     let up = nodes.iter().filter(|node| node.state != NodeState::Down).count();
     let summary =
         format!("{protected} of {} services protected, {up} of {} nodes up", services.len(), nodes.len());
-    let summary = [vec![summary], troubles].concat().join("; ");
+    let unhealthy = Some(services.iter().filter(|it| is_unhealthy(it)).count()).filter(|count| *count > 0);
+    let unhealthy = Vec::from_iter(unhealthy.map(|count| format!("{count} unhealthy")));
+    let summary = [vec![summary], unhealthy, troubles].concat().join("; ");
     Ok(format!("{summary}\n\n{}", table(HEADING, services.into_iter().map(row))?))
 }
 
@@ -105,7 +115,12 @@ fn row(ServiceOverview { status, activity, .. }: ServiceOverview) -> [String; 12
     let milliseconds = |seconds: Option<f64>| cell(seconds.map(|seconds| format!("{:.1} ms", seconds * 1e3)));
     [
         status.name.to_string(),
-        format!("{}{}", status.state, if status.throttled.is_some() { ", throttled" } else { "" }),
+        format!(
+            "{}{}{}",
+            status.state,
+            if status.health == ProgramHealth::Unhealthy { ", unhealthy" } else { "" },
+            if status.throttled.is_some() { ", throttled" } else { "" }
+        ),
         cell(status.primary),
         show(|it| format!("{:.0}", it.packets_per_second)),
         show(|it| format!("{:.0}", it.epochs_per_second)),

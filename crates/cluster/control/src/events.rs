@@ -8,7 +8,7 @@ use wire::{NodeId, ServiceId, Term};
 
 use crate::fleet::{Fleet, NodeState, SpecDigest};
 use crate::health::State;
-use crate::status::{NodeStatus, ServiceStatus};
+use crate::status::{NodeStatus, ProgramHealth, ServiceStatus};
 use crate::time::Time;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +30,9 @@ pub enum Kind {
     Moving,
     Restarted,
     Throttled,
+    /// Its program runs and does not work, and then works again.
+    Unhealthy,
+    Healthy,
     /// The scrub found copies that differed.
     Repaired,
     /// Its files are near their limit.
@@ -68,6 +71,8 @@ struct Seen {
     last_primary: Option<(NodeId, Term)>,
     /// Only a primary knows the count, so it dips at a failover.
     disk_warnings: u32,
+    /// As last known.
+    is_unhealthy: bool,
     spec: SpecDigest,
     run: u64,
 }
@@ -129,6 +134,7 @@ impl EventTracker {
                     announced: status.state,
                     last_primary: None,
                     disk_warnings: 0,
+                    is_unhealthy: false,
                     status: status.clone(),
                     spec,
                     run,
@@ -139,7 +145,7 @@ impl EventTracker {
                 seen.spec = service.spec.clone();
                 tell(
                     Kind::Updated,
-                    if is_started_afresh { "its program restarts" } else { "its limits" }.to_owned(),
+                    if is_started_afresh { "its program restarts" } else { "with no restart" }.to_owned(),
                 );
             } else if is_started_afresh {
                 tell(Kind::Restarted, "by an operator".to_owned());
@@ -181,6 +187,18 @@ impl Seen {
         if now.state == before.state && std::mem::replace(&mut self.announced, now.state) != now.state {
             let copies = || format!("on {}", list(now.primary.iter().chain(&now.backups)));
             tell(Kind::Service(now.state), now.reason.clone().unwrap_or_else(copies));
+        }
+        // An exit is an event already.
+        match (now.health, self.is_unhealthy) {
+            (ProgramHealth::Unhealthy, false) if now.state != State::Exited => {
+                self.is_unhealthy = true;
+                tell(Kind::Unhealthy, now.health_reason.clone().unwrap_or_default());
+            }
+            (ProgramHealth::Healthy, true) => {
+                self.is_unhealthy = false;
+                tell(Kind::Healthy, String::new());
+            }
+            _ => {}
         }
         // With no primary, nobody may know the count.
         if now.restarts > before.restarts && before.primary.is_some() {

@@ -275,6 +275,12 @@ impl<'a> Health<'a> {
         self.primarys_report()?.1.stopped_process
     }
 
+    /// Only a primary that serves can tell.
+    pub fn condition(&self) -> &'a model::Condition {
+        let primary = self.primarys_report().filter(|_| self.is_serving());
+        primary.map_or(&model::Condition::Unknown, |(_, report)| &report.condition)
+    }
+
     pub fn is_warming_up(&self) -> bool {
         self.primarys_report().is_some_and(|(_, primary)| primary.warming_up)
     }

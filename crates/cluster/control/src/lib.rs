@@ -31,7 +31,7 @@ pub mod kept_file;
 mod members;
 pub mod membership;
 pub mod metrics;
-mod order;
+pub mod order;
 pub mod overview;
 mod page;
 pub mod placement;

@@ -1,15 +1,16 @@
 //! What `status` and `nodes` show. Scripts depend on these fields: add to them, and change none.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
 
-use model::ProgramState;
+use model::{Condition, ProgramState};
 use serde::{Deserialize, Serialize};
 use state::StateVersion;
 use wire::{NodeId, ServiceName, Term};
 
 use crate::fleet::{FEWEST_COPIES, Fleet, Maintenance, Members, NodeState, Service};
-use crate::health::State;
+use crate::health::{Health, State};
 use crate::order::natural_order;
 use crate::time::Time;
 use crate::versions::Versions;
@@ -22,6 +23,11 @@ pub struct ServiceStatus {
     pub name: ServiceName,
     pub address: Ipv4Addr,
     pub state: State,
+    #[serde(default)]
+    pub health: ProgramHealth,
+    /// Why it is not healthy, in words that follow its name.
+    #[serde(default)]
+    pub health_reason: Option<String>,
     pub primary: Option<NodeId>,
     /// The current copies other than the primary.
     pub backups: Vec<NodeId>,
@@ -62,6 +68,40 @@ pub struct ServiceStatus {
     pub labels: model::Labels,
 }
 
+/// Whether a program does its work. A service's [`State`] is about its copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ProgramHealth {
+    Healthy,
+    Unhealthy,
+    #[default]
+    Unknown,
+}
+
+impl ProgramHealth {
+    /// With the reason.
+    fn of(health: &Health, service: &Service) -> (Self, Option<String>) {
+        match (health.program(), health.condition()) {
+            _ if service.intent.stopped => (Self::Unknown, None),
+            (ProgramState::Exited(exit), _) if exit.status != 0 => {
+                (Self::Unhealthy, Some(exit.reason.clone()))
+            }
+            (ProgramState::Exited(_) | ProgramState::Starting, _) | (_, Condition::Unknown) => {
+                (Self::Unknown, None)
+            }
+            (_, Condition::Unproven(why)) => (Self::Unknown, Some(why.clone())),
+            (_, Condition::Healthy | Condition::Doubtful) => (Self::Healthy, None),
+            (_, Condition::Unhealthy(why)) => (Self::Unhealthy, Some(why.clone())),
+        }
+    }
+}
+
+impl fmt::Display for ProgramHealth {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(out)
+    }
+}
+
 fn yes() -> bool {
     true
 }
@@ -81,6 +121,11 @@ pub struct ServiceDescription {
     /// The image's id.
     pub image: Option<String>,
     pub limits: Option<Limits>,
+    /// The operator's, or else the image's.
+    #[serde(default)]
+    pub health_check: Option<String>,
+    #[serde(default)]
+    pub on_unhealthy: Option<model::OnUnhealthy>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,6 +156,8 @@ impl ServiceDescription {
             ports: details.map(|it| it.ports),
             user: spec.as_ref().map(|it| it.program.user),
             image: spec.as_ref().and_then(|it| Some(it.program.image.as_ref()?.id.clone())),
+            health_check: spec.as_ref().and_then(|it| Some(it.health_in_force().check?.to_string())),
+            on_unhealthy: spec.as_ref().map(|it| it.on_unhealthy),
             limits: spec.as_ref().map(limits),
             command: spec.map(|it| it.program.command).filter(|words| !words.is_empty()),
         }
@@ -189,7 +236,10 @@ impl ServiceStatus {
             };
             reasons.insert(0, trouble.to_owned());
         }
+        let (program_health, health_reason) = ProgramHealth::of(&health, service);
         Self {
+            health: program_health,
+            health_reason,
             reachable,
             labels: service.labels.clone(),
             name: service.name,

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Counters, Details, Exit, Logs, ProgramState, Report, ServiceId, Usage};
+use crate::{Condition, Counters, Details, Exit, Logs, ProgramState, Report, ServiceId, Usage};
 
 /// More than any machine has or counts, and small enough to add up tens of thousands.
 pub const MOST_FIGURE: u64 = 1 << 48;
@@ -107,6 +107,7 @@ impl Bounded for Report {
             foreign_files,
             system_files_percent,
             program,
+            condition,
             service: _,
             role: _,
             term: _,
@@ -133,6 +134,9 @@ impl Bounded for Report {
         system_files_percent.iter_mut().for_each(|it| cuts.at_most(it, 100));
         cuts.list(foreign_files, MOST_FILES);
         foreign_files.iter_mut().for_each(|path| cuts.text(path, MOST_LETTERS_OF_A_CALL));
+        if let Condition::Unproven(why) | Condition::Unhealthy(why) = condition {
+            why.bound(cuts);
+        }
         match program {
             ProgramState::Starting | ProgramState::Running { restarts: _ } => {}
             ProgramState::Exited(Exit { reason, status: _ }) => reason.bound(cuts),
@@ -187,7 +191,7 @@ impl Bounded for Usage {
 
 impl Bounded for Details {
     fn bound(&mut self, cuts: &mut Cuts) {
-        let Self { started, ports, has_spoken: _, first_tree: _ } = self;
+        let Self { started, ports, has_spoken: _, is_silent: _, first_tree: _ } = self;
         started.iter_mut().for_each(|seconds| cuts.at_most(seconds, LATEST_TIME / 1000));
         cuts.list(ports, u16::MAX.into());
     }

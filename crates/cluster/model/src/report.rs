@@ -69,6 +69,9 @@ pub struct Report {
     pub stopped_process: Option<i32>,
     /// On a primary: whether the program has been busy ever since it was started, and so may not listen yet.
     pub warming_up: bool,
+    /// Only a primary knows it.
+    #[serde(default)]
+    pub condition: crate::Condition,
     /// On a primary: whether it came by a handover, and not by a failover.
     pub handed_over: bool,
     /// On a primary: how often the program's files have come near their limit.
@@ -157,6 +160,9 @@ pub struct Details {
     /// Whether anyone outside may ever have heard from it.
     #[serde(default)]
     pub has_spoken: bool,
+    /// Whether nobody can have since it was last started.
+    #[serde(default)]
+    pub is_silent: bool,
     /// The manifest of the system files that it began with.
     #[serde(default)]
     pub first_tree: Option<state::ContentHash>,

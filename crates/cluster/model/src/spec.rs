@@ -41,10 +41,10 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 impl ServiceSpec {
     /// Its limits and policies, without any text, in which a secret could be.
     pub fn outline(&self) -> Self {
-        let &Self { epoch, durability, replicas, restart, millicores, .. } = self;
+        let &Self { epoch, durability, replicas, restart, millicores, on_unhealthy, .. } = self;
         let ProgramSpec { user, memory, disk, .. } = self.program;
         let program = ProgramSpec { user, memory, disk, ..ProgramSpec::default() };
-        Self { program, epoch, durability, replicas, restart, millicores, ..Self::default() }
+        Self { program, epoch, durability, replicas, restart, millicores, on_unhealthy, ..Self::default() }
     }
 
     /// The operator's options, and with no check among them, the image's too.

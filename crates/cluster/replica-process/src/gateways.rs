@@ -60,6 +60,8 @@ pub(super) struct Gateways {
     token: Token,
     wakes: bool,
     pub readable: bool,
+    /// How many messages have come.
+    pub heard: u64,
     rejected: u64,
     buffer: Vec<u8>,
 }
@@ -80,6 +82,7 @@ impl Gateways {
             token,
             wakes: true,
             readable: true,
+            heard: 0,
             rejected: 0,
             buffer,
         })
@@ -195,6 +198,7 @@ impl Gateways {
                 self.rejected += u64::from(opened.is_none());
             }
         }
+        self.heard += messages.len() as u64;
         for (gateway, _) in messages.extract_if(.., |(_, message)| message.body == InboundBody::Stranger) {
             self.show_again(gateway);
         }

@@ -69,6 +69,7 @@ use self::intake::Intake;
 use self::load_turns::LoadTurns;
 use self::peers::{Arrived, Own, Peers, Sockets};
 pub use self::peers::{Header, Offer};
+use self::program::health::Surroundings;
 use self::receipts::Receipts;
 use self::service::{Role, Service};
 use self::sharing::Sharing;
@@ -525,6 +526,12 @@ impl Process {
         self.intake.note_holding(now, is_holding);
         if let Some(program) = self.service.program_mut().filter(|_| is_holding) {
             program.budget.note_outage();
+        }
+        if let Some(program) = self.service.program_mut() {
+            let Counters { packets_in, packets_out, .. } = self.counters;
+            let around =
+                Surroundings { is_holding, packets_in, packets_out, gateway_messages: self.gateways.heard };
+            program.review_health(now, around);
         }
         let standing = if status.holding.is_none() { self.sharing.standing } else { Default::default() };
         let (copying, copies) = self.peers.review_copies(&status);

@@ -134,6 +134,11 @@ impl Epolls {
         roused
     }
 
+    pub fn watching(&self, channel: Channel, events: Ready) -> impl Iterator<Item = Epoll> {
+        let interests = self.by_channel.get(&channel).into_iter().flatten();
+        interests.filter(move |&&id| self.interests[id].events & events.bits() != 0).map(|id| id.0)
+    }
+
     /// The file's last reference is gone.
     pub fn forget_file(&mut self, file: FileId) {
         for (_, id) in self.by_file.remove(&file).unwrap_or_default() {

@@ -6,6 +6,8 @@
 
 #![forbid(unsafe_code)]
 
+pub mod health;
+
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 

@@ -33,6 +33,13 @@ impl World {
             Mail::Signal(signal) => kernel.signal_program(host, signal),
             Mail::PidFile(path) => kernel.set_pid_file(path),
             Mail::Operate(request) => kernel.operate(host, request),
+            Mail::Examine(examination) => {
+                if let Some(finding) = kernel.examine(host, examination) {
+                    link::tell(&Message::Finding(finding));
+                    // A program that loops would never give the kernel another reason to.
+                    host.flush();
+                }
+            }
             Mail::ResetConnections => kernel.reset_connections(host.now()),
             Mail::DropUnreadInput => kernel.drop_unread_input(),
             Mail::SendOwedResets => kernel.send_owed_resets(host.now()),

@@ -140,6 +140,7 @@ pub enum Message<'a> {
     // For people.
     Unsupported(Vec<String>),
     Quarantined(Option<i32>),
+    Finding(operations::health::Finding),
     Log {
         is_trace: bool,
         text: &'a str,
@@ -219,6 +220,8 @@ pub enum Mail<'a> {
     Input(#[serde(with = "serde_bytes")] &'a [u8]),
     Signal(Signal),
     Operate(operations::Request),
+    /// May be answered with a [`Message::Finding`].
+    Examine(operations::health::Examination),
     ResetConnections,
     DropUnreadInput,
     SendOwedResets,

@@ -32,6 +32,7 @@ pub use abi::Signal;
 use image::Image;
 pub use kernel::fs::DiskUse;
 pub use kernel::{ExitStatus, LAST_CORE, LaunchError, SpaceId, Stream};
+use operations::health::{Examination, Finding};
 pub use platform::{CpuFeatures, FaultLog, Heap, XsaveLayout, host_wall_clock, run_in_real_time};
 use platform::{Platform, Tracking};
 use runtime::protocol::{Boot, Mail};
@@ -116,6 +117,8 @@ pub struct Sandbox {
     exit_status: Option<ExitStatus>,
     unsupported: Vec<String>,
     quarantined: Option<i32>,
+    /// The latest of each kind.
+    findings: [Option<Finding>; 2],
     warnings: u32,
     page_ins: u64,
     scrub: scrub::Scrub,
@@ -208,6 +211,15 @@ impl Sandbox {
     /// Does what an operator asks. The answer comes with a later cut.
     pub fn operate(&mut self, request: operations::Request) {
         self.post(&Mail::Operate(request));
+    }
+
+    /// What the kernel finds comes from [`Sandbox::take_findings`], with no cut, and ends no `run`.
+    pub fn examine(&mut self, examination: Examination) {
+        self.post(&Mail::Examine(examination));
+    }
+
+    pub fn take_findings(&mut self) -> impl Iterator<Item = Finding> + use<> {
+        std::mem::take(&mut self.findings).into_iter().flatten()
     }
 
     /// Keeps threads from running, for back-pressure. Packets and timers are still served.

@@ -316,6 +316,7 @@ impl Sandbox {
             exit_status: None,
             unsupported: Vec::new(),
             quarantined: None,
+            findings: Default::default(),
             warnings: 0,
             page_ins: 0,
             scrub: Default::default(),

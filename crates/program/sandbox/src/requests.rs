@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use kernel::Backing;
 use kernel::fs::Base as _;
-use model::bounds::{MOST_CALLS, MOST_LETTERS_OF_A_CALL, printable};
+use model::bounds::{MOST_CALLS, MOST_LETTERS, MOST_LETTERS_OF_A_CALL, printable};
+use operations::health::{Failure, Finding};
 use platform::Core;
 use runtime::protocol::{MAX_TRANSFER, Message, Record, Writes};
 use serde::Serialize;
@@ -221,6 +222,12 @@ impl Sandbox {
                     .collect();
             }
             Message::Quarantined(process) => self.quarantined = process,
+            Message::Finding(Finding::Checked(check, outcome)) => {
+                let cut = |text: String| printable(&text, MOST_LETTERS / 2);
+                let outcome = outcome.map_err(|it| Failure { reason: cut(it.reason), quote: cut(it.quote) });
+                self.findings[0] = Some(Finding::Checked(check, outcome));
+            }
+            Message::Finding(finding @ Finding::Clients(_)) => self.findings[1] = Some(finding),
             Message::Log { is_trace: true, text } => {
                 tracing::trace!(target: "calls", "{}", printable(text, MAX_TEXT))
             }

@@ -226,7 +226,10 @@ impl Stack {
             return Ok(self.peek_datagram(id, into));
         }
         match (socket.protocol, self.state(id)) {
-            (_, state) if socket.read_shut || state.peer_has_finished() => of_stream(0),
+            (_, state) if socket.read_shut || state.peer_has_finished() => {
+                self.unsaved.entry(id).and_modify(|unsaved| unsaved.was_read_to_end = true);
+                of_stream(0)
+            }
             (Protocol::Tcp, State::Closed | State::Listen) => Err(Error::NotConnected),
             _ => Err(Error::WouldBlock),
         }

@@ -18,6 +18,7 @@
 mod aborted_calls;
 mod arrivals;
 mod buffers;
+mod callers;
 mod calls;
 mod connection;
 mod cookies;
@@ -39,6 +40,7 @@ mod time_wait;
 mod udp;
 
 pub use arrivals::Arrival;
+pub use callers::Caller;
 pub use connection::Statistics;
 pub use error::{Error, Result};
 pub use ip_options::{IpOptions, Link};

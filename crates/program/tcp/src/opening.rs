@@ -174,7 +174,10 @@ impl Stack {
         let child = self.backlogs.get_mut(&id).and_then(|backlog| backlog.ready.pop_first());
         let child = child.ok_or(Error::WouldBlock)?;
         let socket = &mut self.saved.sockets[child];
-        (socket.owner, self.has_silent_change) = (Owner::Program, true);
+        socket.owner = Owner::Program;
+        // Both ends of the service's own connections are in every state.
+        self.has_silent_change |=
+            socket.peer.is_none_or(|peer| !Route { local: socket.local, peer }.is_internal());
         Ok((child, socket.shown(socket.peer.ok_or(Error::ConnectionAborted)?)))
     }
 

@@ -70,6 +70,10 @@ fn route(own: Ipv4Addr, key: u64) -> Route {
 }
 
 impl TimeWait {
+    pub fn latest_end(&self) -> Moment {
+        self.by_age.last().map_or(Moment(0), |(at, _)| *at)
+    }
+
     pub fn rebuild(&mut self) {
         self.by_age = self.entries.iter().map(|(key, ended)| (ended.at, *key)).collect();
     }

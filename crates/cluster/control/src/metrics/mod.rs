@@ -113,6 +113,9 @@ pub fn of_control(
     let states =
         services.iter().map(|it| ([labels(it), vec![("state", it.state.to_string())]].concat(), Gauge(1)));
     scrape.add("service_state", "1, under the label of the state that a service is in.", states);
+    let healths =
+        services.iter().map(|it| ([labels(it), vec![("health", it.health.to_string())]].concat(), Gauge(1)));
+    scrape.add("service_health", "1, under the label of its program's health.", healths);
     let racks = services.iter().map(|it| (labels(it), Gauge(it.racks as u64)));
     scrape.add("service_racks", "How many racks its members are in.", racks);
     let restarts = services.iter().map(|it| (labels(it), Counter(it.restarts.into())));

@@ -42,3 +42,7 @@ export async function follow(address, draw) {
   }
   setTimeout(follow, REFRESH_MS, address, draw);
 }
+
+/** A program that has exited is shown as that. */
+export const isUnhealthy = ({ health, state }) => health === "unhealthy" && state !== "exited";
+export const healthNote = ({ health_reason, state }) => state !== "exited" && health_reason;

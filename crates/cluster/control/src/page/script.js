@@ -1,12 +1,12 @@
 // Draws the control plane's overview of the fleet, and asks for it again every second or two.
 
-import { badge, bar, bytes, count, eventItem, find, follow, make, milliseconds, several, small } from "./elements.js";
+import { badge, bar, bytes, count, eventItem, find, follow, healthNote, isUnhealthy, make, milliseconds, several, small } from "./elements.js";
 
 /** A fleet has thousands of services, and a page that drew them all would be slow to use. */
 const ROWS_AT_ONCE = 100;
 /** Beyond this many nodes, each gets less room. */
 const ROOMY_NODES = 60;
-const WORST_FIRST = ["holding", "degraded", "exited", "starting", "protected"];
+const WORST_FIRST = ["holding", "unhealthy", "degraded", "exited", "starting", "protected"];
 
 const view = { overview: null, column: null, rows: ROWS_AT_ONCE };
 
@@ -24,12 +24,14 @@ function measure(title, hint, value, format) {
   return { title, hint, className: "number", cell, rank: (service) => -(value(service) ?? -1) };
 }
 
-const urgency = (it) => WORST_FIRST.indexOf(it.state) * 4 - (it.throttled ? 2 : 0) - (it.copied_percent == null ? 0 : 1);
+const isIn = (service, state) => (state === "unhealthy" ? isUnhealthy(service) : service.state === state);
+
+const urgency = (it) => WORST_FIRST.findIndex((state) => isIn(it, state)) * 4 - (it.throttled ? 2 : 0) - (it.copied_percent == null ? 0 : 1);
 
 const COLUMNS = [
   { title: "Name", cell: (it) => [make("a", { href: `service?name=${it.name}` }, make("b", {}, it.name))], rank: () => 0 },
   { title: "Address", cell: (it) => [small(it.address)] },
-  { title: "State", cell: (it) => [badge(it.reachable ? it.state : "unreachable"), it.throttled && badge("throttled")], rank: urgency },
+  { title: "State", cell: (it) => [badge(it.reachable ? it.state : "unreachable"), isUnhealthy(it) && badge("unhealthy"), it.throttled && badge("throttled")], rank: urgency },
   { title: "Replicas", hint: "The primary is filled in, and a copy that is not current is dashed", cell: replicas },
   measure("Packets/s", "In and out", (it) => it.activity?.packets_per_second, count),
   measure("Commit p99", "How long output waits to be committed", (it) => it.activity?.hold_p99, milliseconds),
@@ -49,8 +51,9 @@ function replicas({ members, leaving, primary, backups }) {
   return [...members, ...leaving].map(chip);
 }
 
-function notes({ copied_percent, reason, restarts }) {
-  const remarks = [reason, restarts > 0 && several(restarts, "restart")].filter(Boolean);
+function notes(service) {
+  const { copied_percent, reason, restarts } = service;
+  const remarks = [healthNote(service), reason, restarts > 0 && several(restarts, "restart")].filter(Boolean);
   return [copied_percent != null && bar(copied_percent, 100, "moving"), small(remarks.join("; "))];
 }
 
@@ -58,13 +61,14 @@ function drawTotals({ services, nodes, parts, troubles }) {
   const gateways = parts.filter((part) => part.role === "gateway");
   const forwarding = gateways.filter((gateway) => gateway.state === "up").length;
   const isCutOff = parts.length > 0 && forwarding === 0;
-  const inState = (state) => services.filter((service) => service.state === state).length;
+  const inState = (state) => services.filter((service) => isIn(service, state)).length;
   const total = (tone, figure, label) => make("div", { className: `card ${tone}` }, make("strong", {}, figure), small(label));
   const warning = (tone, number, label) => total(number ? tone : "plain", count(number), label);
   const down = nodes.filter((node) => node.state === "down").length;
   const shipped = services.reduce((sum, service) => sum + (service.activity?.bytes_per_second ?? 0), 0);
   find("totals").replaceChildren(
     total(isCutOff ? "plain" : "protected", count(inState("protected")), `of ${several(services.length, "service")} protected`),
+    warning("unhealthy", inState("unhealthy"), "unhealthy"),
     warning("degraded", inState("degraded"), "degraded"),
     warning("holding", inState("holding"), "holding output"),
     warning("throttled", services.filter((service) => service.throttled).length, "throttled"),
@@ -77,6 +81,7 @@ function drawTotals({ services, nodes, parts, troubles }) {
   const worst = WORST_FIRST.find(inState);
   const verdicts = {
     holding: `${several(inState("holding"), "service")} with no majority: clients are waiting`,
+    unhealthy: `${several(inState("unhealthy"), "program")} unhealthy`,
     degraded: `${several(inState("degraded"), "service")} serving with two copies`,
     exited: `${several(inState("exited"), "program")} ended`,
     starting: `${several(inState("starting"), "service")} starting`,
@@ -84,7 +89,7 @@ function drawTotals({ services, nodes, parts, troubles }) {
   };
   const verdict = verdicts[worst] ?? "No services yet: start one with “understudy run”";
   const textContent = isCutOff ? troubles.join("; ") : [verdict, ...troubles].join("; ");
-  const tone = troubles.length && worst !== "holding" ? "degraded" : worst;
+  const tone = troubles.length && !["holding", "unhealthy"].includes(worst) ? "degraded" : worst;
   Object.assign(find("verdict"), { className: isCutOff ? "unreachable" : tone ?? "", textContent });
 }
 
@@ -117,7 +122,9 @@ function drawRacks({ nodes, drains }) {
 }
 
 function drawServices({ services }, wanted) {
-  const matches = (it) => it.name.includes(wanted) || [it.address, it.state, it.throttled && "throttled", ...it.members, ...it.leaving].includes(wanted);
+  const labels = (it) => Object.entries(it.labels).map((pair) => pair.join("="));
+  const words = (it) => [it.address, it.state, it.health, it.throttled && "throttled", ...it.members, ...it.leaving, ...labels(it)];
+  const matches = (it) => it.name.includes(wanted) || words(it).includes(wanted);
   const rank = view.column?.rank ?? urgency;
   // The sort is stable, and they come in order of name.
   const chosen = services.filter(matches).sort((one, other) => rank(one) - rank(other));

@@ -1,6 +1,6 @@
 // Draws one service: what it runs, graphs of its recent past, its events and its log.
 
-import { badge, bytes, clock, count, eventItem, find, follow, make, milliseconds, small } from "./elements.js";
+import { badge, bytes, clock, count, eventItem, find, follow, healthNote, isUnhealthy, make, milliseconds, small } from "./elements.js";
 
 const NAME = new URLSearchParams(location.search).get("name") ?? "";
 const [WIDTH, HEIGHT] = [600, 100];
@@ -50,12 +50,15 @@ function graph({ title, format, lines }, samples, events) {
     make("footer", {}, small(clock(start)), small(clock(end))));
 }
 
-function drawFacts({ address, ports, command, primary, backups, term, memory, limits, created, started, restarts }) {
+function drawFacts({ address, ports, command, primary, backups, term, memory, limits, created, started, restarts, health, health_check, labels }) {
   const when = (time) => time && new Date(time).toLocaleString("en-GB");
   const facts = {
     Address: address,
     Ports: ports?.join(", ") || "none",
     Command: command && make("code", {}, command.map((word) => (/^[^\s']+$/.test(word) ? word : JSON.stringify(word))).join(" ")),
+    Health: health,
+    Check: health_check && make("code", {}, health_check),
+    Labels: Object.entries(labels).map((pair) => pair.join("=")).join(", "),
     Primary: `${primary ?? "none"}, in term ${term}`,
     Backups: backups.join(", ") || "none",
     Memory: bytes(memory) + (limits ? ` of ${bytes(limits.memory)}` : ""),
@@ -79,8 +82,9 @@ document.title = `${NAME} – Understudy`;
 find("name").textContent = NAME;
 follow(`services/${encodeURIComponent(NAME)}`, (service) => {
   const state = service.reachable ? service.state : "unreachable";
-  find("verdict").className = state;
-  find("verdict").replaceChildren(badge(state), service.reason ?? service.throttled ?? "");
+  find("verdict").className = isUnhealthy(service) ? "unhealthy" : state;
+  const badges = [state, isUnhealthy(service) && "unhealthy"].filter(Boolean).map((word) => badge(word));
+  find("verdict").replaceChildren(...badges, [healthNote(service), service.reason ?? service.throttled].filter(Boolean).join("; "));
   find("graphs").replaceChildren(...GRAPHS.map((it) => graph(it, service.samples, service.events)));
   find("events").replaceChildren(...service.events.reverse().map(eventItem));
   drawFacts(service);

@@ -2,6 +2,7 @@
 
 mod connect_to;
 mod grace;
+pub mod health;
 mod machines;
 mod operator;
 pub mod records;
@@ -23,6 +24,7 @@ use wire::packet::Headers;
 use wire::{RestartPolicy, ServiceSpec};
 
 use self::connect_to::Writers;
+use self::health::{Cause, Health};
 use self::machines::Origins;
 use self::records::LogTail;
 use self::scrub::ScrubPace;
@@ -67,6 +69,7 @@ struct Ledger {
     spec: ServiceSpec,
     spec_changed: bool,
     has_spoken: bool,
+    health: Health,
     update: Option<updates::Update>,
     stopping: Option<updates::Stopping>,
     is_stop_saved: bool,
@@ -122,6 +125,7 @@ impl Program {
             spec: spec.clone(),
             spec_changed: saved_spec.is_none(),
             has_spoken: records::has_spoken(&image),
+            health: Health::load(now, &image, assignment.address, spec),
             update: None,
             stopping: None,
             is_stop_saved: false,
@@ -257,7 +261,8 @@ impl Program {
         sandbox.set_most_unwatched(plan.most_unwatched);
         self.is_paused = plan.pauses || sandbox.image().is_backlogged();
         sandbox.set_paused(self.is_paused);
-        let deadline = deadline.into_iter().chain(self.ledger.restart_at).min();
+        let health = self.ledger.health.deadline().filter(|_| !self.is_paused);
+        let deadline = deadline.into_iter().chain(self.ledger.restart_at).chain(health).min();
         let attention = sandbox.run(deadline, interrupt)?;
         self.is_warming_up = self.is_warming_up && !sandbox.is_asleep();
         Ok(Some(attention))
@@ -442,7 +447,7 @@ fn launch(setup: Setup, mut image: Image, ledger: &mut Ledger) -> Result<Run, No
     match Sandbox::start_on(tree, setup, image) {
         Ok(sandbox) => {
             ledger.set(ProgramState::Running { restarts: 0 });
-            ledger.note_start();
+            ledger.note_start(Cause::NewProgram);
             Ok(Run::Sandbox(Box::new(sandbox)))
         }
         Err(NotStarted { error: sandbox::Error::Launch(cause), mut image }) => {
@@ -465,10 +470,12 @@ impl Ledger {
             records::set_record(image, &self.record);
             self.save_spec(image);
             self.save_stop(image);
+            self.health.save(image);
         }
     }
 
     fn note_packets(&mut self, image: &mut Image, packets: &[impl AsRef<[u8]>]) {
+        self.changed |= self.health.note_packets(packets);
         let says_anything = |packet: &[u8]| Headers::of(packet).is_none_or(|headers| headers.matters());
         if !self.has_spoken && packets.iter().any(|packet| says_anything(packet.as_ref())) {
             self.has_spoken = true;
@@ -508,7 +515,7 @@ impl Ledger {
             stopping.ended = Some(exit);
             return self.remark(image, &remark);
         }
-        let policy = self.spec.restart;
+        let policy = if self.health.is_restarting() { RestartPolicy::Always } else { self.spec.restart };
         if policy == RestartPolicy::Never || (policy == RestartPolicy::OnFailure && exit.status == 0) {
             self.remark(image, &format!("the program {}", exit.reason));
             return self.set(ProgramState::Exited(exit));
@@ -524,7 +531,7 @@ impl Ledger {
     fn restarted(&mut self) {
         let before = if let ProgramState::Running { restarts } = self.state { restarts } else { 0 };
         self.set(ProgramState::Running { restarts: before + 1 });
-        self.note_start();
+        self.note_start(Cause::Exit);
     }
 }
 

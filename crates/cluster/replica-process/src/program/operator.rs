@@ -76,6 +76,7 @@ impl Ledger {
             match event {
                 Event::Listening(ports) => {
                     self.record.ports = ports.iter().copied().take(MAX_LISTED).collect();
+                    self.health.note_ports(&self.record.ports);
                     self.changed = true;
                 }
                 Event::Answer(ticket, outcome) => {

@@ -14,6 +14,7 @@ use sandbox::Setup;
 use serde::{Deserialize, Serialize};
 
 use super::grace::{Grace, OUTAGE};
+use super::health::Cause;
 use super::operator::Requester;
 use super::records;
 use super::{FIRST_RESTART_DELAY, Ledger, Program, Run};
@@ -36,6 +37,8 @@ pub(super) struct Stopping {
     #[serde(skip)]
     grace: Option<Grace>,
     pub ended: Option<Exit>,
+    #[serde(default)]
+    has_rebased: bool,
 }
 
 impl Stopping {
@@ -192,7 +195,10 @@ impl Program {
                 let (begun_by, intent, spec) = (intent.revision, *intent, spec.clone());
                 let service = ledger.record.service;
                 ledger.changed = true;
-                self.pursue(now, Stopping { service, begun_by, intent, spec, grace: None, ended });
+                self.pursue(
+                    now,
+                    Stopping { service, begun_by, intent, spec, grace: None, ended, has_rebased: false },
+                );
             }
         }
         self.ledger.stopping.as_ref().is_some_and(|stopping| stopping.ended.is_some())
@@ -245,6 +251,7 @@ impl Program {
     fn finish_update(&mut self, has_ended: bool) -> Result<()> {
         let ledger = &mut self.ledger;
         let Some(Update { intent, spec, setup }) = ledger.update.take() else { return Ok(()) };
+        let has_rebased = ledger.stopping.as_ref().is_some_and(|stopping| stopping.has_rebased);
         let ended = ledger.stopping.take().and_then(|stopping| stopping.ended);
         (ledger.record.revision, ledger.record.run, ledger.changed) = (intent.revision, intent.run, true);
         let sandbox = match &mut self.run {
@@ -263,6 +270,9 @@ impl Program {
             sandbox.send_owed_resets();
         }
         sandbox.reconfigure(setup);
+        // Only a rebase has given the ledger the new spec already.
+        let is_same = spec.same_program(&ledger.spec) && !has_rebased;
+        let cause = if is_same { Cause::Restart } else { Cause::NewProgram };
         ledger.set_spec(spec);
         match ended.filter(|_| has_ended) {
             Some(Exit { status, .. }) if intent.stopped => {
@@ -270,7 +280,7 @@ impl Program {
             }
             Some(_) => {
                 match sandbox.restart() {
-                    Ok(()) => ledger.started_by_operator(sandbox.image_mut()),
+                    Ok(()) => ledger.started_by_operator(sandbox.image_mut(), cause),
                     Err(sandbox::Error::Launch(cause)) => ledger.could_not_start(sandbox.image_mut(), &cause),
                     Err(error) => return Err(error.into()),
                 }
@@ -297,19 +307,21 @@ impl Ledger {
     }
 
     pub(super) fn set_spec(&mut self, spec: ServiceSpec) {
+        self.health.configure(&spec);
         (self.spec, self.spec_changed, self.changed) = (spec, true, true);
     }
 
-    pub(super) fn note_start(&mut self) {
+    pub(super) fn note_start(&mut self, cause: Cause) {
+        self.health.note_start(&self.spec, cause, self.has_spoken);
         self.record.started = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         (self.started_at, self.changed) = (Instant::now(), true);
     }
 
-    fn started_by_operator(&mut self, image: &mut Image) {
+    fn started_by_operator(&mut self, image: &mut Image, cause: Cause) {
         self.remark(image, "the program starts again");
         self.set(ProgramState::Running { restarts: 0 });
         self.restart_delay = FIRST_RESTART_DELAY;
-        self.note_start();
+        self.note_start(cause);
     }
 
     /// The files are those of `spec` from the epoch that is being cut on, unless that was refused.
@@ -318,6 +330,7 @@ impl Ledger {
             for path in paths {
                 self.remark(image, &format!("{path:?} is not updated"));
             }
+            self.stopping.iter_mut().for_each(|stopping| stopping.has_rebased = true);
             return self.set_spec(spec);
         }
         let Some(Update { intent, .. }) = self.update.take() else { return };
@@ -351,7 +364,8 @@ mod tests {
     fn a_saved_stop_counts_only_for_its_own_service_and_until_its_revision_is_made() {
         let (own, intent) = (ServiceId(1), Intent { revision: 4, ..Intent::default() });
         let (service, spec) = (Some(own), ServiceSpec::default());
-        let stop = Stopping { service, begun_by: 4, intent, spec, grace: None, ended: None };
+        let stop =
+            Stopping { service, begun_by: 4, intent, spec, grace: None, ended: None, has_rebased: false };
         assert!(stop.is_owed(own, 3) && !stop.is_owed(own, 4) && !stop.is_owed(ServiceId(2), 3));
     }
 }

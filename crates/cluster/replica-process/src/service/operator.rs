@@ -16,7 +16,7 @@ use state::ContentHash;
 use super::Service;
 use super::missing_files::Need;
 use super::questions::reply;
-use crate::program::records;
+use crate::program::{health, records};
 
 impl Service {
     /// The daemon has a new spec or intent, or has been sent files.
@@ -68,7 +68,14 @@ impl Service {
         let records::Record { started, ports, .. } = records::record(self.image());
         let has_spoken = records::has_spoken(self.image());
         let first_tree = sandbox::Sandbox::first_tree_of(self.image());
-        Ok(Details { started: Some(started).filter(|time| *time > 0), ports, has_spoken, first_tree })
+        let is_silent = health::is_silent(self.image());
+        Ok(Details {
+            started: Some(started).filter(|time| *time > 0),
+            ports,
+            has_spoken,
+            is_silent,
+            first_tree,
+        })
     }
 
     /// For the spec that the image's program runs, which the assignment may be ahead of or behind.

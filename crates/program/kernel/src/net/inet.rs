@@ -189,6 +189,9 @@ impl Transport for Inet {
 
     fn shutdown(&self, cx: &mut Call, how: Shutdown) -> Result<(), Errno> {
         let now = cx.now();
+        if cx.kernel.net.stack.info(self.id).state == tcp::State::Listen {
+            cx.kernel.operator.note_listener_change();
+        }
         cx.kernel.with_stack(|stack| stack.shutdown(now, self.id, how)).map_err(errno)
     }
 

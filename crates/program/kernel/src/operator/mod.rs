@@ -1,11 +1,11 @@
 //! What operators do to the program from outside: see the `operations` crate.
 
+mod health;
 mod sessions;
 
 use abi::{SigInfo, Signal};
 use operations::{Event, MAX_LISTED, Operation, OperationId, Outcome, Request};
 use state::Table;
-use tcp::State;
 
 use crate::call::Call;
 use crate::task::Credentials;
@@ -20,6 +20,7 @@ state::saved! {
         /// How each of the latest operations went, and its place among them.
         outcomes: Table<OperationId, (u64, Outcome), 120>,
         sessions: sessions::Sessions,
+        health: health::Health,
     }
     derived {
         events: Vec<Event>,
@@ -67,10 +68,8 @@ impl Kernel {
     pub fn take_events(&mut self, host: &mut dyn Host) -> Vec<Event> {
         self.serve_sessions(host);
         if std::mem::take(&mut self.operator.listeners_changed) {
-            let reachable = self.net.stack.sockets().map(|(_, socket)| socket).filter(|socket| {
-                socket.state == State::Listen && !socket.local.ip().to_canonical().is_loopback()
-            });
-            let ports = std::collections::BTreeSet::from_iter(reachable.map(|socket| socket.local.port()));
+            let ports =
+                std::collections::BTreeSet::from_iter(self.net.stack.listeners().map(|(_, port)| port));
             self.operator.events.push(Event::Listening(ports.into_iter().take(MAX_LISTED).collect()));
         }
         std::mem::take(&mut self.operator.events)

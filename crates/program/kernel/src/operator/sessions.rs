@@ -202,6 +202,33 @@ impl Kernel {
         }
     }
 
+    /// For a session of the kernel's own: takes its output, and gives its status if it has ended.
+    pub(super) fn drain_session(
+        &mut self,
+        now: Moment,
+        id: OperationId,
+        mut take: impl FnMut(&[u8]),
+    ) -> Option<u8> {
+        let &Session { outputs, exit, .. } = self.operator.sessions.open.get(&id)?;
+        self.operator.sessions.expiry.insert(id, now + ABANDONED_AFTER);
+        for pipe in Vec::from_iter(outputs.into_iter().filter_map(|end| self.body(end)?.as_pipe())) {
+            let bytes = pipe.peek(self, usize::MAX);
+            take(&bytes);
+            pipe.consume(self, bytes.len());
+        }
+        exit
+    }
+
+    /// Ends it, with all that its command has started.
+    pub(super) fn kill_session(&mut self, host: &mut dyn Host, id: OperationId) {
+        let Some(&Session { pid: leader, .. }) = self.operator.sessions.open.get(&id) else { return };
+        let is_its_own = |pid: &Pid| self.tasks.processes.get(pid).is_some_and(|it| it.session == leader);
+        for pid in Vec::from_iter(self.tasks.outsiders.keys().copied().filter(is_its_own)) {
+            self.signal_process(pid, SigInfo::from_kernel(Signal::SIGKILL));
+        }
+        self.close_session(host, id);
+    }
+
     fn close_session(&mut self, host: &mut dyn Host, id: OperationId) {
         self.operator.sessions.expiry.remove(&id);
         let Some(mut session) = self.operator.sessions.open.remove(&id) else { return };

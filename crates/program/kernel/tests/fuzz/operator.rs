@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use fuzzing::Dice;
+use operations::health::{Examination, Probe, Wanted};
 use operations::{Command, Event, Operation, OperationId, Outcome, Request, SessionCall, Ticket, Window};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -45,6 +46,18 @@ fn any_operation(random: &mut Dice) -> Operation {
     })
 }
 
+fn any_examination(random: &mut Dice) -> Examination {
+    match (random.random_range(0..8), exec(None)) {
+        (0, _) => Examination::Tidy,
+        (1, Operation::Exec(command)) => Examination::Begin(1, Probe::Run { command, otherwise: None }),
+        (2, _) => {
+            Examination::Begin(1, Probe::Connect { port: 7, send: vec![7; 9], wanted: Wanted::HttpStatus })
+        }
+        (3 | 4, _) => Examination::Clients { has_answered: random.random() },
+        _ => Examination::Poll { check: 1, is_time_up: random.random() },
+    }
+}
+
 #[test]
 fn random_operations_never_panic() {
     for_each_seed(0..150, |random| {
@@ -56,6 +69,10 @@ fn random_operations_never_panic() {
                 let operation = any_operation(&mut run.random);
                 run.kernel.operate(&mut run.host, Request { ticket: Ticket(step), id, operation });
                 run.kernel.take_events(&mut run.host);
+            }
+            if step % 11 == 0 {
+                let examination = any_examination(&mut run.random);
+                run.kernel.examine(&mut run.host, examination);
             }
             if step % 199 == 0 {
                 run.restore();

@@ -230,6 +230,7 @@ pub(crate) struct Unsaved {
     /// Whether the stack has it among those with output.
     pub is_due: bool,
     pub history: History,
+    pub was_read_to_end: bool,
 }
 
 impl Unsaved {
@@ -253,6 +254,7 @@ impl Unsaved {
             timer: Leaf::default(),
             is_due: false,
             history: History::presumed(connection),
+            was_read_to_end: false,
         }
     }
 

@@ -16,8 +16,8 @@ const PRECISION: Duration = Duration::from_millis(100);
 /// Servers close idle clients by these times, so they outlast a takeover.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct History {
-    pub(super) data_sent: Moment,
-    pub(super) data_received: Moment,
+    pub data_sent: Moment,
+    pub data_received: Moment,
     pub(super) ack_received: Moment,
     pub(super) resent: u32,
 }

@@ -4,6 +4,7 @@ mod daemons;
 mod exports;
 mod false_starts;
 mod following;
+mod health;
 mod identity;
 mod inside;
 mod joining;

@@ -10,7 +10,7 @@ use control::health::State;
 use control::time::Time;
 use lab::dev::Layout;
 
-use super::{Companion, history};
+use super::{Companion, SICK, history};
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load};
 
 const DRIVER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/browser/browse.py");
@@ -65,7 +65,7 @@ fn a_failover_and_a_drain_appear_on_the_page() {
     // Copies are slow, so that a drain lasts long enough to be seen.
     let cluster = TestCluster::with(Layout { rebuild_rate: Some(4 << 20), ..Layout::default() });
     let load = cluster.load(&[cluster.run_dispatch("orders", "", "--heap 32M")], light_load());
-    cluster.ok("run idle -- sleep infinity");
+    cluster.ok(&format!("run idle {SICK} --label site=west -- sleep infinity"));
     let mut web = Companion(cluster.command("web --port 0").stdout(Stdio::piped()).spawn().unwrap());
     let address = read_line(&mut BufReader::new(web.0.stdout.take().unwrap()));
     assert_eq!(status_of(&format!("{address}overview")), "200");
@@ -74,6 +74,13 @@ fn a_failover_and_a_drain_appear_on_the_page() {
 
     let mut browser = Browser::open(&address);
     browser.await_text("#services tr", &["orders", "protected", " ms"]);
+    browser.await_text("#services tr", &["idle", "unhealthy", "fails its check"]);
+    browser.await_text("#verdict", &["1 program unhealthy"]);
+    browser.ask(&["open", &format!("{address}service?name=idle")]);
+    browser.await_text("#verdict", &["unhealthy", "fails its check"]);
+    browser.await_text("#facts", &["site=west"]);
+    browser.ask(&["open", &address]);
+    browser.await_text("#services tr", &["orders"]);
     browser.ask(&["type", "#search", "orders"]);
     assert_eq!(browser.ask(&["texts", "#services b"]), ["orders"]);
 

@@ -17,6 +17,9 @@ use rustix::process::{Signal, kill_process};
 
 use crate::harness::{TestCluster, await_value};
 
+/// Options with which any program is unhealthy at once.
+const SICK: &str = "--health tcp:1 --health-start-period 0 --health-retries 1";
+
 /// A process that doesn't outlive its test.
 pub struct Companion(pub Child);
 

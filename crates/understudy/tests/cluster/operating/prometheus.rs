@@ -11,7 +11,7 @@ use lab::dev::{Layout, Machine};
 use serde_json::Value;
 use wire::Role;
 
-use super::Companion;
+use super::{Companion, SICK};
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load};
 
 /// In the clients' network, where nothing else listens.
@@ -34,6 +34,7 @@ fn prometheus_scrapes_every_daemon_and_alerts_on_a_degraded_service() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     let load = cluster.load(&[cluster.run_redis("kv", "")], light_load());
     cluster.ok("backup kv --to vault");
+    cluster.ok(&format!("run idle {SICK} -- sleep infinity"));
     let folder = cluster.scratch("monitor");
     cluster.ok(&format!("issue monitor prometheus --out {}", folder.display()));
     let check =
@@ -65,6 +66,8 @@ fn prometheus_scrapes_every_daemon_and_alerts_on_a_degraded_service() {
     await_above("understudy_cpu_seconds_total{service='kv'}", 0.0);
     await_above("understudy_connections{service='kv'}", 0.0);
     await_above("sum(understudy_gateway_packets_total{direction='out'})", 0.0);
+    await_above("ALERTS{alertname='ServiceUnhealthy', service='idle'}", 0.0);
+    assert_eq!(query(&cluster, "ALERTS{alertname='ServiceUnhealthy', service='kv'}"), None);
     let degraded = "ALERTS{alertname='ServiceDegraded', service='kv', alertstate='firing'}";
     assert_eq!(query(&cluster, degraded), None);
 

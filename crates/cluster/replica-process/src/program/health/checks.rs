@@ -1,0 +1,143 @@
+//! The check that an operator or an image has named: when to make it, and what its outcomes add up to.
+
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::time::Duration;
+
+use model::{Check, Condition, ProgramSpec, Schedule};
+use operations::Command;
+use operations::health::{Examination, Failure, Probe, Wanted};
+use state::Moment;
+
+use super::TICK;
+
+/// The kernel is asked how a check stands after this long, and then whenever its age has doubled. So no system
+/// call has to look out for it.
+const FIRST_POLL: Duration = Duration::from_millis(4);
+
+pub(super) struct Checks {
+    probe: Probe,
+    schedule: Schedule,
+    phase: Phase,
+    has_passed: bool,
+    /// The end of the start period.
+    counts_from: Moment,
+    failures: u32,
+    /// Why the last one failed, if it did.
+    pub failure: Option<Failure>,
+}
+
+enum Phase {
+    Between { tidy_at: Option<Moment>, next: Moment },
+    UnderWay { check: u64, began: Moment, poll_at: Moment },
+}
+
+impl Checks {
+    pub fn new(now: Moment, probe: Probe, schedule: Schedule) -> Self {
+        let phase = Phase::Between { tidy_at: None, next: now + schedule.interval.min(TICK / 4) };
+        let counts_from = now + schedule.start_period;
+        Self { probe, schedule, phase, has_passed: false, counts_from, failures: 0, failure: None }
+    }
+
+    /// A deadlocked server may still accept connections.
+    pub fn needs_an_answer(&self) -> bool {
+        !matches!(self.probe, Probe::Connect { wanted: Wanted::Acceptance, .. })
+    }
+
+    pub fn deadline(&self) -> Moment {
+        match self.phase {
+            Phase::Between { tidy_at, next } => tidy_at.unwrap_or(next),
+            Phase::UnderWay { poll_at, .. } => poll_at,
+        }
+    }
+
+    pub fn poll(&mut self, now: Moment) -> Option<Examination> {
+        if now < self.deadline() {
+            return None;
+        }
+        match &mut self.phase {
+            Phase::Between { tidy_at: tidy_at @ Some(_), .. } => tidy_at.take().map(|_| Examination::Tidy),
+            // One that the kernel says nothing of was never begun, and counts for nothing.
+            Phase::UnderWay { check, began, poll_at } if now - *began < self.schedule.timeout + 5 * TICK => {
+                let end = *began + self.schedule.timeout;
+                let (from, until) = if now < end { (*began, end) } else { (end, now + TICK) };
+                *poll_at = (now + (now - from).clamp(FIRST_POLL, TICK / 4)).min(until);
+                Some(Examination::Poll { check: *check, is_time_up: now >= end })
+            }
+            phase => {
+                *phase = Phase::UnderWay { check: now.0, began: now, poll_at: now + FIRST_POLL };
+                Some(Examination::Begin(now.0, self.probe.clone()))
+            }
+        }
+    }
+
+    pub fn hear(&mut self, now: Moment, number: u64, outcome: Result<(), Failure>) {
+        let Phase::UnderWay { check, began, .. } = self.phase else { return };
+        if check != number {
+            return;
+        }
+        self.failure = outcome.err();
+        self.has_passed |= self.failure.is_none();
+        let counts = self.has_passed || began >= self.counts_from;
+        self.failures = if self.failure.is_some() { self.failures.saturating_add(counts.into()) } else { 0 };
+        let next = began + if counts { self.schedule.interval } else { self.schedule.interval.min(TICK) };
+        self.phase = Phase::Between { tidy_at: Some(now + TICK).filter(|at| *at + TICK < next), next };
+    }
+
+    /// Forgets the failures so far, and the check that is under way.
+    pub fn excuse(&mut self, now: Moment) {
+        (self.failures, self.phase) = (0, Phase::Between { tidy_at: None, next: now + TICK / 4 });
+    }
+
+    pub fn condition(&self) -> Condition {
+        match &self.failure {
+            Some(why) if self.failures >= self.schedule.retries => {
+                Condition::Unhealthy(format!("fails its check: {}", why.reason))
+            }
+            Some(_) if self.has_passed => Condition::Doubtful,
+            None if self.has_passed => Condition::Healthy,
+            // A reason that changed with each try would be a report each second.
+            _ => Condition::Unproven("has yet to pass its check".to_owned()),
+        }
+    }
+}
+
+pub(super) fn probe_for(check: &Check, program: &ProgramSpec, address: Ipv4Addr) -> Option<Probe> {
+    let run = |arguments, otherwise| {
+        let workdir = Path::new("/").join(program.workdir.as_deref().unwrap_or_default());
+        let command = Command {
+            arguments,
+            environment: sandbox::environment(program),
+            workdir: workdir.display().to_string(),
+            uid: program.user.uid,
+            gid: program.user.gid,
+            groups: program.account().groups,
+            terminal: None,
+        };
+        Probe::Run { command, otherwise }
+    };
+    Some(match check.clone() {
+        Check::Off => return None,
+        Check::Tcp { port, send, expect } => Probe::Connect {
+            port,
+            send,
+            wanted: if expect.is_empty() { Wanted::Acceptance } else { Wanted::Text(expect) },
+        },
+        Check::Http { port, path } => {
+            let headers = format!(
+                "Host: {address}:{port}\r\nUser-Agent: understudy\r\nAccept: */*\r\nConnection: close"
+            );
+            let send = format!("GET {path} HTTP/1.1\r\n{headers}\r\n\r\n").into_bytes();
+            Probe::Connect { port, send, wanted: Wanted::HttpStatus }
+        }
+        Check::Command(words) => run(words, None),
+        Check::Shell(line) => {
+            let is_plain =
+                line.chars().all(|letter| letter.is_alphanumeric() || " -_./:=,@+".contains(letter));
+            let words = Vec::from_iter(line.split_whitespace().map(str::to_owned));
+            let through_shell = vec!["/bin/sh".to_owned(), "-c".to_owned(), line];
+            // A shell is one more program to load, and an image may have none.
+            if is_plain { run(words, Some(through_shell)) } else { run(through_shell, None) }
+        }
+    })
+}

@@ -1,0 +1,181 @@
+//! What shows without any setting: whether a program listens, attends to its clients, and keeps running.
+
+use std::time::Duration;
+
+use model::Condition;
+use operations::health::{Examination, Neglect};
+use serde::{Deserialize, Serialize};
+use state::Moment;
+
+/// Longer than a collector's pause or a reload, and short enough to be told within half a minute.
+const PATIENCE: Duration = Duration::from_secs(20);
+const DOUBTED_AFTER: Duration = Duration::from_secs(2);
+const SHORT_RUN: Duration = Duration::from_secs(60);
+const SHORT_RUNS_IN_A_LOOP: u32 = 3;
+/// The kernel's choice for a program that names no port, which is another at each start.
+const EPHEMERAL: std::ops::Range<u16> = 32768..61000;
+
+/// The ports that the program lacks. Both are empty while all is well.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct MissingPorts {
+    /// Those that it had last, while it has none.
+    lost: Vec<u16>,
+    /// Those that it had before its last start, until it has them again.
+    awaited: Vec<u16>,
+}
+
+#[derive(Default)]
+pub(super) struct Ports {
+    open: Vec<u16>,
+    pub missing: MissingPorts,
+    changed_at: Moment,
+}
+
+impl Ports {
+    pub fn new(open: Vec<u16>, missing: MissingPorts) -> Self {
+        Self { open, missing, changed_at: Moment(0) }
+    }
+
+    pub fn note(&mut self, now: Moment, open: &[u16]) {
+        let before = std::mem::replace(&mut self.open, open.to_vec());
+        if !open.is_empty() {
+            self.missing.lost.clear();
+            if self.missing.awaited.iter().all(|port| open.contains(port) || EPHEMERAL.contains(port)) {
+                self.missing.awaited.clear();
+            }
+        } else if !before.is_empty() {
+            (self.missing.lost, self.changed_at) = (before, now);
+        }
+    }
+
+    /// Says whether data from this port is an answer to a client. A new port that clients use was meant.
+    pub fn note_data_from(&mut self, port: u16) -> bool {
+        if self.open.contains(&port) && !self.missing.awaited.contains(&port) {
+            self.missing.awaited.clear();
+        }
+        self.open.contains(&port)
+    }
+
+    pub fn note_start(&mut self, now: Moment, cause: super::Cause) {
+        self.note(now, &[]);
+        let MissingPorts { lost, awaited } = &mut self.missing;
+        // An operator who restarts a program as it is accepts the ports that it has.
+        if awaited.is_empty() || cause == super::Cause::Restart {
+            awaited.clone_from(lost);
+        }
+        if cause != super::Cause::Exit {
+            lost.clear();
+        }
+        self.changed_at = now;
+    }
+
+    pub fn is_starting(&self) -> bool {
+        !self.missing.awaited.is_empty() && self.open.is_empty()
+    }
+
+    pub fn condition(&self, now: Moment) -> Condition {
+        let lacking = |ports: &[u16]| {
+            Vec::from_iter(ports.iter().filter(|it| !self.open.contains(it)).map(u16::to_string)).join(", ")
+        };
+        match (&self.missing.lost[..], &self.missing.awaited[..]) {
+            ([], []) => Condition::Healthy,
+            (lost @ [_, ..], _) if now - self.changed_at >= PATIENCE => {
+                Condition::Unhealthy(format!("has stopped listening at port {}", lacking(lost)))
+            }
+            (_, []) => Condition::Doubtful,
+            (_, awaited) => {
+                Condition::Unproven(format!("has yet to listen at port {} again", lacking(awaited)))
+            }
+        }
+    }
+}
+
+/// The kernel is asked about clients only while some have come and none is answered. So neither an idle program
+/// nor a busy one is disturbed.
+#[derive(Default)]
+pub(super) struct Clients {
+    /// Since the last tick.
+    pub has_answered: bool,
+    /// Since the last look.
+    had_answered: bool,
+    looks_until: Moment,
+    /// Since when it has lasted. It is kept as first found, so that reports don't follow the load.
+    neglect: Option<(Moment, Neglect)>,
+    is_doubted: bool,
+    is_proven: bool,
+}
+
+impl Clients {
+    /// Unless the last primary had complained, the program may have answered just before.
+    pub fn after_takeover(was_unhealthy: bool) -> Self {
+        Self { had_answered: !was_unhealthy, is_doubted: was_unhealthy, ..Self::default() }
+    }
+
+    pub fn is_watching(&self, now: Moment) -> bool {
+        now < self.looks_until || self.is_doubted || self.neglect.is_some()
+    }
+
+    pub fn tick(&mut self, now: Moment, has_had_input: bool) -> Option<Examination> {
+        if has_had_input {
+            self.looks_until = now + PATIENCE;
+        }
+        if self.has_answered {
+            *self = Self { had_answered: true, looks_until: self.looks_until, ..Self::default() };
+            return None;
+        }
+        self.is_watching(now)
+            .then(|| Examination::Clients { has_answered: std::mem::take(&mut self.had_answered) })
+    }
+
+    pub fn hear(&mut self, now: Moment, found: Neglect) {
+        let since = self.neglect.filter(|_| !found.has_moved).map_or(now, |(since, _)| since);
+        self.neglect = (found.clients > 0).then_some((since, found));
+        let lasted = self.neglect.map(|_| now - since);
+        self.is_doubted =
+            lasted >= Some(DOUBTED_AFTER) || self.is_doubted && lasted.is_some() && !found.has_moved;
+        self.is_proven = lasted >= Some(PATIENCE);
+    }
+
+    pub fn excuse(&mut self) {
+        self.is_doubted |= self.neglect.take().is_some();
+        self.is_proven = false;
+    }
+
+    pub fn condition(&self) -> Condition {
+        match self.neglect.filter(|_| self.is_proven) {
+            Some((_, Neglect { is_deadlocked: true, .. })) => {
+                Condition::Unhealthy("is deadlocked, and its clients wait".to_owned())
+            }
+            Some(_) => Condition::Unhealthy("leaves requests unread, and answers no client".to_owned()),
+            None if self.is_doubted => Condition::Doubtful,
+            None => Condition::Healthy,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Restarts {
+    short_runs: u32,
+    /// A run that lasts this long has got past whatever ended the last.
+    to_outlast: Duration,
+}
+
+impl Restarts {
+    pub fn note_end(&mut self, length: Duration) {
+        self.short_runs = if length < SHORT_RUN { self.short_runs.saturating_add(1) } else { 0 };
+        self.to_outlast = PATIENCE.max(2 * length).min(SHORT_RUN);
+    }
+
+    pub fn note_run(&mut self, so_far: Duration) {
+        if so_far >= SHORT_RUN {
+            self.short_runs = 0;
+        }
+        if so_far >= self.to_outlast {
+            self.to_outlast = Duration::ZERO;
+        }
+    }
+
+    pub fn is_looping(&self) -> bool {
+        self.short_runs >= SHORT_RUNS_IN_A_LOOP && !self.to_outlast.is_zero()
+    }
+}

@@ -1,0 +1,90 @@
+//! Which clients wait for the program. It is worked out when asked for, so no packet or call pays for it.
+
+use state::Moment;
+
+use crate::socket::Owner;
+use crate::{Protocol, Ready, SocketId, Stack};
+
+/// A connection that was opened from outside, or a UDP port at which datagrams wait.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Caller {
+    pub id: SocketId,
+    pub is_udp: bool,
+    pub awaits_accept: bool,
+    pub unread: usize,
+    /// Its FIN has come, and the program has not read that far.
+    pub has_unread_end: bool,
+    /// Nothing has been sent to it since its last bytes came.
+    pub is_unanswered: bool,
+    /// A takeover keeps only one time for both directions, if they were close.
+    pub may_be_unanswered: bool,
+    /// It changes whenever the program reads.
+    pub position: u64,
+}
+
+impl Stack {
+    /// Only connections that were opened, or have brought bytes, at `since` or later. With no such limit, one
+    /// that may be unanswered counts as that.
+    pub fn callers(&self, since: Moment) -> impl Iterator<Item = Caller> {
+        let recent = self.unsaved.iter().filter(move |(_, unsaved)| unsaved.history.data_received >= since);
+        let connections = recent.filter_map(move |(&id, unsaved)| {
+            let (socket, connection) = (&self.saved.sockets[id], self.saved.connections.get(&id)?);
+            let unread = self.saved.buffers.incoming(id).len();
+            let has_finished = connection.state.peer_has_finished();
+            let (came, went) = (unsaved.history.data_received, unsaved.history.data_sent);
+            let may_be_unanswered = came >= went && !socket.write_shut;
+            let is_inbound = !socket.holds_port && !connection.route.is_internal();
+            (is_inbound && !connection.state.is_opening() && !socket.read_shut).then(|| Caller {
+                id,
+                is_udp: false,
+                awaits_accept: matches!(socket.owner, Owner::Listener(_)),
+                unread,
+                has_unread_end: has_finished && !unsaved.was_read_to_end,
+                is_unanswered: may_be_unanswered && (came > went || since == Moment(0)),
+                may_be_unanswered,
+                position: connection.next_ack().wrapping_sub(unread as u32 + u32::from(has_finished)).into(),
+            })
+        });
+        // One that chose no port is only for sending, and may never be read.
+        let ports = self.ports.iter().filter_map(|&(protocol, _, id)| {
+            let (unread, position) = (self.saved.buffers.incoming(id).len(), self.input_progress().start);
+            (protocol == Protocol::Udp && unread > 0 && self.saved.sockets[id].requested.port() != 0)
+                .then(|| Caller { id, is_udp: true, unread, position, ..Caller::default() })
+        });
+        connections.chain(ports)
+    }
+
+    /// No client has been sent data later than this.
+    pub fn latest_answer(&self) -> Moment {
+        let inbound = self.unsaved.iter().filter(|(id, _)| !self.saved.sockets[**id].holds_port);
+        inbound
+            .map(|(_, unsaved)| unsaved.history.data_sent)
+            .fold(self.saved.time_wait.latest_end(), Moment::max)
+    }
+
+    /// Those that clients can reach.
+    pub fn listeners(&self) -> impl Iterator<Item = (SocketId, u16)> {
+        self.ports.iter().map(|&(_, port, id)| (id, port)).filter(|&(id, _)| {
+            let socket = &self.saved.sockets[id];
+            socket.is_listening() && !socket.local.ip().is_loopback()
+        })
+    }
+
+    /// The connections with the outside that take no more output.
+    pub fn congested(&self) -> impl Iterator<Item = SocketId> {
+        let outside =
+            self.saved.connections.iter().filter(|(_, it)| !it.route.is_internal() && !it.state.is_opening());
+        outside.map(|(id, _)| *id).filter(|id| !self.readiness(*id).contains(Ready::WRITE))
+    }
+
+    /// Whether its connection has failed, and the program has yet to find out.
+    pub fn has_unseen_error(&self, id: SocketId) -> bool {
+        self.saved.sockets.get(&id).is_some_and(|socket| socket.error.is_some())
+    }
+
+    /// For a connection to this stack itself: whether its other end has yet to be accepted.
+    pub fn awaits_accept(&self, id: SocketId) -> bool {
+        let other = self.saved.connections.get(&id).and_then(|it| self.routes.get(&it.route.reversed()));
+        other.is_some_and(|other| matches!(self.saved.sockets[*other].owner, Owner::Listener(_)))
+    }
+}
