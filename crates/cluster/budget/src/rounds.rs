@@ -14,8 +14,8 @@ use state::Moment;
 
 use crate::clients::Clients;
 use crate::settings::rounds::{
-    DOUBLES_EVERY, LEAST_PATIENCE, LONG_RUN, LONGEST, LONGEST_RESPITE, MOST_PATIENCE, RESPITE_FACTOR,
-    SEVERAL_REQUESTS, SHORTEST, SILENT, WHILE_BEHIND, WORTH_A_ROUND, WORTH_SHIPPING,
+    DOUBLES_EVERY, LEAST_PATIENCE, LONG_RUN, LONGEST, LONGEST_FOR_FEW, LONGEST_RESPITE, MOST_PATIENCE,
+    RESPITE_FACTOR, SEVERAL_REQUESTS, SHORTEST, SILENT, WHILE_BEHIND, WORTH_A_ROUND, WORTH_SHIPPING,
 };
 use crate::{Cut, Open};
 
@@ -165,8 +165,8 @@ impl Rounds {
 
 /// The time from the beginning of one round to that of the next.
 pub(crate) fn period(busy_share: f64, clients: &Clients, epochs_in_flight: usize) -> Duration {
-    let on_a_full_machine = LONGEST.max(clients.gap() * WORTH_A_ROUND);
-    let period = on_a_full_machine.mul_f64(busy_share).clamp(SHORTEST, LONGEST);
+    let for_few = (clients.gap() * WORTH_A_ROUND).mul_f64(busy_share).clamp(SHORTEST, LONGEST_FOR_FEW);
+    let period = LONGEST.mul_f64(busy_share).max(for_few);
     if epochs_in_flight <= 1 {
         return period.min(clients.worth_waiting());
     }

@@ -16,6 +16,8 @@ pub mod rounds {
     pub const IDLE_MEASURED_OVER: Duration = ms(500);
     /// Where this many packets take longer than `LONGEST` to come, the share is of their time. A round for fewer is mostly overhead.
     pub const WORTH_A_ROUND: u32 = 20;
+    /// That lengthens the period only up to this.
+    pub const LONGEST_FOR_FEW: Duration = ms(6);
     /// A further intake costs about 0.1 ms, and is worth that after a run of this length, for so many requests.
     pub const LONG_RUN: Duration = Duration::from_micros(700);
     pub const SEVERAL_REQUESTS: u32 = 4;
