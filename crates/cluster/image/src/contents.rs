@@ -128,6 +128,17 @@ impl Contents {
         (self.granules.entry((object, first)).or_insert_with(empty), page, &self.arena)
     }
 
+    /// The granule of each of some rising pages.
+    pub fn granules_of(&self, object: ObjectId, pages: impl Iterator<Item = u64>) -> Vec<Option<&Granule>> {
+        let mut keys = pages.map(|page| (object, locate(page).0)).peekable();
+        let Some(&first) = keys.peek() else { return Vec::new() };
+        let mut all = self.granules.range(first..).peekable();
+        Vec::from_iter(keys.map(|key| {
+            while all.next_if(|(other, _)| **other < key).is_some() {}
+            all.peek().filter(|(other, _)| **other == key).map(|(_, granule)| *granule)
+        }))
+    }
+
     /// Lends the granules with these first pages, which must rise. One that is new stays only if it gains a frame.
     pub fn with_granules<T>(
         &mut self,

@@ -51,18 +51,9 @@ impl Version<'_> {
     }
 
     /// Appends the operation that gives a page some words of this version. Says where in `ops` its runs are.
-    pub fn push_patch(
-        self,
-        ops: &mut Vec<u8>,
-        (object, page): (ObjectId, u64),
-        words: &Bitmap,
-    ) -> Range<usize> {
+    pub fn push_patch(self, ops: &mut Vec<u8>, name: (ObjectId, u64), words: &Bitmap) -> Range<usize> {
         let length = words.count() * WORD + words.count_runs() * diff::RUN_HEADER;
-        // The runs come last, after their length.
-        envelope::push(ops, &Op::Patch { object, page, runs: Runs(&[]) });
-        ops.pop();
-        envelope::push(ops, &length);
-        ops.reserve(length);
+        begin_patch(ops, name, length);
         for run in words.set_runs().map(|run| run.start * WORD..run.end * WORD) {
             ops.extend_from_slice(&diff::run_header(&run));
             let room = &mut ops.spare_capacity_mut()[..run.len()];
@@ -74,6 +65,20 @@ impl Version<'_> {
         }
         ops.len() - length..ops.len()
     }
+}
+
+/// Appends the operation that takes back some runs which the page is about to get.
+pub fn push_reverse(ops: &mut Vec<u8>, name: (ObjectId, u64), old: &Page, runs: Runs) {
+    begin_patch(ops, name, runs.0.len());
+    runs.iter().for_each(|(at, bytes)| diff::push_run(ops, old, at..at + bytes.len()));
+}
+
+/// The runs come last, after their length.
+fn begin_patch(ops: &mut Vec<u8>, (object, page): (ObjectId, u64), length: usize) {
+    envelope::push(ops, &Op::Patch { object, page, runs: Runs(&[]) });
+    ops.pop();
+    envelope::push(ops, &length);
+    ops.reserve(length);
 }
 
 #[cfg(test)]

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use state::ObjectId;
 
-use crate::arena::{Frame, Writers};
+use crate::arena::{Arena, Frame, Writers};
 use crate::contents::{Contents, locate};
 use crate::diff::Runs;
 use crate::granule::Granule;
 use crate::lines::{prefetch, prefetch_all};
+use crate::page_diff::push_reverse;
+use crate::undo::{Undo, UndoLog};
 use crate::{PAGE, Page, on_cores};
 
 /// Patching this many pages, or adding this many, takes several times as long as waking a thread.
@@ -18,44 +20,32 @@ const PATCHES_FOR_A_THREAD: usize = 320;
 const NEW_PAGES_FOR_A_THREAD: usize = 96;
 /// As many pages as are found at once. Each takes several misses of the cache, which then overlap.
 pub const BATCH: usize = 32;
+/// What an operation takes besides its runs.
+const LONGEST_NAME: usize = 20;
 
 /// A page, and what is to change in it.
 pub type Patch<'a> = (u64, Runs<'a>);
 
 /// Granules by their first pages, which rise.
-pub struct Granules<'a, 'image>(pub &'a mut [(u64, &'image mut Granule)]);
+struct Granules<'a, 'image>(&'a mut [(u64, &'image mut Granule)]);
 
 impl Granules<'_, '_> {
     fn index(&self, page: u64) -> usize {
         self.0.partition_point(|(first, _)| *first < locate(page).0)
     }
 
-    pub fn of(&mut self, page: u64) -> &mut Granule {
+    fn of(&mut self, page: u64) -> &mut Granule {
         self.0[self.index(page)].1
     }
 
-    pub fn bytes(&self, page: u64) -> Option<&Page> {
-        self.0[self.index(page)].1.table().frame(locate(page).1).map(|frame| frame.bytes())
-    }
-
-    /// Starts to fetch the frames of a batch of pages, and one byte of each.
-    pub fn fetch(&self, bytes: impl Iterator<Item = (u64, usize)>) {
-        let pages: SmallVec<[_; BATCH]> =
-            bytes.map(|(page, at)| (&*self.0[self.index(page)].1, locate(page).1, at)).collect();
-        pages.iter().for_each(|&(granule, page, at)| granule.prefetch(page, at));
-        let frames = pages.iter().filter_map(|&(granule, page, _)| granule.table().frame(page));
-        frames.for_each(|frame| prefetch(Arc::as_ptr(frame)));
-    }
-
-    /// Deals out some items in these granules, by their rising pages. Each share has whole granules.
-    pub fn deal<T>(
+    /// Deals out some patches in these granules, by their rising pages. Each share has whole granules.
+    fn deal<'a, 'runs>(
         mut self,
-        mut items: &[T],
-        page: impl Fn(&T) -> u64,
-    ) -> impl Iterator<Item = (&[T], Self)> {
+        mut items: &'a [Patch<'runs>],
+    ) -> impl Iterator<Item = (&'a [Patch<'runs>], Self)> {
         std::iter::from_fn(move || {
-            let last = page(items.get(2 * BATCH).or(items.last())?);
-            let count = items.partition_point(|item| locate(page(item)).0 <= last);
+            let last = items.get(2 * BATCH).or(items.last())?.0;
+            let count = items.partition_point(|item| locate(item.0).0 <= last);
             let granules = ..=self.index(last);
             Some((items.split_off(..count)?, Self(self.0.split_off_mut(granules)?)))
         })
@@ -63,43 +53,83 @@ impl Granules<'_, '_> {
 }
 
 /// The first pages of the granules that some rising pages are in.
-pub fn first_pages(pages: impl Iterator<Item = u64>) -> Vec<u64> {
+fn first_pages(pages: impl Iterator<Item = u64>) -> Vec<u64> {
     let mut firsts = Vec::from_iter(pages.map(|page| locate(page).0));
     firsts.dedup();
     firsts
 }
 
+/// Starts to fetch the frames of a batch of pages, by their places in their granules, and one byte of each.
+pub fn fetch<'a>(bytes: impl Iterator<Item = (&'a Granule, usize, usize)>) {
+    let pages: SmallVec<[_; BATCH]> = bytes.collect();
+    pages.iter().for_each(|&(granule, page, at)| granule.prefetch(page, at));
+    let frames = pages.iter().filter_map(|&(granule, page, _)| granule.table().frame(page));
+    frames.for_each(|frame| prefetch(Arc::as_ptr(frame)));
+}
+
+/// One thread's part of the work.
+struct Patcher<'a, 'runs> {
+    object: ObjectId,
+    arena: &'a Arc<Arena>,
+    stamp: u64,
+    /// Operations that take each batch back, if those are wanted.
+    undo: Option<Vec<Vec<u8>>>,
+    /// These are left for the caller to add, all together.
+    new_pages: Vec<Patch<'runs>>,
+}
+
+impl<'runs> Patcher<'_, 'runs> {
+    fn patch(&mut self, granules: &mut Granules, batch: &[Patch<'runs>]) {
+        let start = |runs: Runs| runs.iter().next().map_or(0, |(offset, _)| offset);
+        fetch(
+            batch
+                .iter()
+                .map(|&(page, runs)| (&*granules.0[granules.index(page)].1, locate(page).1, start(runs))),
+        );
+        let size = || batch.iter().map(|(_, runs)| runs.0.len() + LONGEST_NAME).sum();
+        let mut undo = self.undo.is_some().then(|| Vec::with_capacity(size()));
+        for (at, &(page, runs)) in batch.iter().enumerate() {
+            batch.get(at + 1).into_iter().for_each(|(_, next)| prefetch_all(next.0));
+            let (granule, position) = (granules.of(page), locate(page).1);
+            let Some(old) = granule.table().frame(position) else {
+                self.new_pages.push((page, runs));
+                continue;
+            };
+            undo.iter_mut().for_each(|ops| push_reverse(ops, (self.object, page), old.bytes(), runs));
+            granule.patch(self.arena, position, self.stamp, runs);
+        }
+        self.undo.iter_mut().for_each(|all| all.extend(undo.take()));
+    }
+}
+
 impl Contents {
-    /// As `patch`, for each in turn.
-    pub fn patch_all(&mut self, object: ObjectId, mut patches: Vec<Patch>) {
+    /// As `patch`, for each in turn. With an `undo` log, no page may come twice.
+    pub fn patch_all(&mut self, object: ObjectId, mut patches: Vec<Patch>, undo: Option<&mut UndoLog>) {
         patches.sort_by_key(|(page, _)| *page);
-        let (arena, stamp) = (Arc::clone(&self.arena), self.stamp);
-        let left = self.with_granules(object, &first_pages(patches.iter().map(|it| it.0)), |granules| {
-            let threads = (patches.len() / PATCHES_FOR_A_THREAD).min(granules.len());
-            on_cores(threads, Granules(granules).deal(&patches, |it| it.0), |shares| {
-                let mut left = Vec::new();
+        let (arena, stamp, keeps_undo) = (&Arc::clone(&self.arena), self.stamp, undo.is_some());
+        let bytes: usize = patches.iter().map(|(_, runs)| runs.0.len()).sum();
+        let work = patches.len() + if keeps_undo { bytes / PAGE as usize } else { 0 };
+        let patchers = self.with_granules(object, &first_pages(patches.iter().map(|it| it.0)), |granules| {
+            let threads = (work / PATCHES_FOR_A_THREAD).min(granules.len());
+            on_cores(threads, Granules(granules).deal(&patches), |shares| {
+                let mut patcher =
+                    Patcher { object, arena, stamp, undo: keeps_undo.then(Vec::new), new_pages: Vec::new() };
                 for (patches, mut granules) in shares {
-                    for batch in patches.chunks(BATCH) {
-                        let start = |runs: Runs| runs.iter().next().map_or(0, |(offset, _)| offset);
-                        granules.fetch(batch.iter().map(|&(page, runs)| (page, start(runs))));
-                        for (at, &(page, runs)) in batch.iter().enumerate() {
-                            batch.get(at + 1).into_iter().for_each(|(_, next)| prefetch_all(next.0));
-                            let (granule, position) = (granules.of(page), locate(page).1);
-                            match granule.table().frame(position) {
-                                Some(_) => granule.patch(&arena, position, stamp, runs),
-                                None => left.push((page, runs)),
-                            }
-                        }
-                    }
+                    patches.chunks(BATCH).for_each(|batch| patcher.patch(&mut granules, batch));
                 }
-                left
+                patcher
             })
         });
-        self.add_pages(object, left.concat());
+        let new_pages = Vec::from_iter(patchers.iter().flat_map(|it| &it.new_pages).copied());
+        if let Some(undo) = undo {
+            patchers.into_iter().flat_map(|it| it.undo).flatten().for_each(|ops| undo.push_patches(ops));
+            new_pages.iter().for_each(|&(page, _)| undo.push(Undo::Zero { object, pages: page..page + 1 }));
+        }
+        self.add_pages(object, new_pages);
     }
 
     /// As `patch_all`, for pages that have no frames. Most of the time goes to the host's finding memory.
-    pub fn add_pages(&mut self, object: ObjectId, mut patches: Vec<Patch>) {
+    fn add_pages(&mut self, object: ObjectId, mut patches: Vec<Patch>) {
         patches.sort_by_key(|(page, _)| *page);
         let (stamp, mut claimed, mut singly, mut again) = (self.stamp, Vec::new(), Vec::new(), Vec::new());
         patches.dedup_by(|later, first| {

@@ -69,26 +69,32 @@ impl Sandbox {
     /// As `cut`. `finish` sees the epoch's output, and may put records of it in the same epoch.
     pub fn cut_with(&mut self, index: u64, finish: impl FnOnce(&mut Image, &Output)) -> Result<Cut, Error> {
         self.stop()?;
-        self.read_figures();
-        self.memory.collect()?;
-        if let Some(space) = self.memory.take_greediest() {
-            self.post(&Mail::OutOfMemory(space));
-        }
+        let collected = self.collect_and_go_on();
+        self.memory.image.patch_shipped();
+        let mut cut = collected?;
+        self.show_memory_used();
         self.records
             .note_counted_pages(self.memory.image.touched_bytes().saturating_sub(self.forgiven_pages));
-        *self.records.clock = self.clock.reading();
         self.format.write(&mut self.memory.image, |sink| self.records.save_changes(sink));
-        let mut cut =
-            Cut { epoch: Vec::new(), output: self.output.take(), differences: self.compare_pages()? };
-        self.memory.adopt_if_due()?;
-        self.announced = Announced::default();
-        self.go_on()?;
-
         self.memory.survey(index);
         finish(&mut self.memory.image, &cut.output);
         cut.epoch = self.memory.image.cut(index);
         // What this ships was written since the threads went on, so it must be in the next epoch.
         self.memory.make_room().map(|()| cut)
+    }
+
+    /// All that the threads must stand still for.
+    fn collect_and_go_on(&mut self) -> Result<Cut, Error> {
+        self.read_figures();
+        self.memory.collect()?;
+        if let Some(space) = self.memory.take_greediest() {
+            self.post(&Mail::OutOfMemory(space));
+        }
+        *self.records.clock = self.clock.reading();
+        let cut = Cut { epoch: Vec::new(), output: self.output.take(), differences: self.compare_pages()? };
+        self.memory.adopt_if_due()?;
+        self.announced = Announced::default();
+        self.go_on().map(|()| cut)
     }
 
     /// Gives the output so far without ending the epoch, for a caller that keeps no copy of the program.

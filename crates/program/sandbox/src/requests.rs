@@ -74,9 +74,13 @@ impl Sandbox {
     }
 
     pub(crate) fn give_answer(&mut self, core: Core) -> Result<(), Error> {
+        self.show_memory_used();
+        Ok(self.memory.platform.answer(&self.answer, core)?)
+    }
+
+    pub(crate) fn show_memory_used(&self) {
         let used = self.memory.image.touched_bytes();
         self.memory.platform.status().to_kernel.memory_used.store(used, Relaxed);
-        Ok(self.memory.platform.answer(&self.answer, core)?)
     }
 
     /// Takes the kernel's word for the room that its objects leave, as far as that can be true.

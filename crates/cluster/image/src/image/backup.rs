@@ -71,7 +71,7 @@ impl Image {
             _ => None,
         }));
         let count = patches.len();
-        self.contents.patch_all(object, patches);
+        self.contents.patch_all(object, patches, None);
         count
     }
 

@@ -1,5 +1,8 @@
 //! The open epoch's operations so far, and the way back from them.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use sabotage::Bug;
 use state::{ObjectId, RecordKey};
 
@@ -9,16 +12,51 @@ use crate::envelope;
 use crate::epoch::{EPOCH, Encoding, Op, WITHOUT_BLOBS};
 use crate::open::{PageName, Twin};
 use crate::packing::Packer;
+use crate::page_diff::Version;
+use crate::patching::Patch;
 use crate::undo::{Undo, UndoLog};
-use crate::{Page, Pages, ZERO_PAGE, records};
+use crate::{Bitmap, Page, Pages, ZERO_PAGE, records};
 
 /// A buffer with more room than this is not kept for the next epoch.
 const LARGE: usize = 256 << 10;
+/// The checksum, and what the log adds.
+const ROOM_FOR_TRAILERS: usize = 32;
+
+/// Operations that patch some pages of one object.
+pub struct Piece {
+    pub object: ObjectId,
+    pub ops: Vec<u8>,
+    /// Each with the place of its runs.
+    pub pages: Vec<(u64, Range<usize>)>,
+    /// A deliberate bug leaves it out of the epoch.
+    pub is_skipped: bool,
+}
+
+impl Piece {
+    pub fn new(object: ObjectId, room: Vec<u8>) -> Self {
+        Self { object, ops: room, pages: Vec::new(), is_skipped: false }
+    }
+
+    pub fn push(&mut self, page: u64, new: Version, words: &Bitmap) {
+        self.pages.push((page, new.push_patch(&mut self.ops, (self.object, page), words)));
+    }
+
+    fn patches(&self) -> impl Iterator<Item = Patch<'_>> {
+        self.pages.iter().map(|(page, runs)| (*page, Runs(&self.ops[runs.clone()])))
+    }
+}
 
 pub struct Outbox {
     pub encoding: Encoding,
     pub undo: UndoLog,
     bytes: Vec<u8>,
+    /// Each with its place among those bytes. They are joined only at the cut, when the size is known.
+    pieces: Vec<(usize, Piece)>,
+    bytes_in_pieces: usize,
+    /// How many of them the image has, and what the others are about.
+    patched: usize,
+    unpatched_objects: BTreeSet<ObjectId>,
+    pub unpatched_pages: u64,
     pub last_size: usize,
     /// Such an epoch is not packed, so that backups can see what they need without unpacking any.
     names_blob: bool,
@@ -39,6 +77,11 @@ impl Outbox {
             encoding,
             undo: UndoLog::default(),
             bytes: EPOCH.begin(0),
+            pieces: Vec::new(),
+            bytes_in_pieces: 0,
+            patched: 0,
+            unpatched_objects: BTreeSet::new(),
+            unpatched_pages: 0,
             last_size: 0,
             names_blob: false,
             packer: Packer::default(),
@@ -47,24 +90,45 @@ impl Outbox {
     }
 
     pub fn len(&self) -> usize {
-        self.bytes.len() - EPOCH.header_len()
+        self.bytes.len() - EPOCH.header_len() + self.bytes_in_pieces
     }
 
     pub fn push(&mut self, op: Op) {
         envelope::push(&mut self.bytes, &op);
     }
 
-    pub fn ops(&self) -> &[u8] {
-        &self.bytes[EPOCH.header_len()..]
+    pub fn add_piece(&mut self, piece: Piece) {
+        self.bytes_in_pieces += piece.ops.len();
+        self.unpatched_pages += piece.pages.len() as u64;
+        self.unpatched_objects.insert(piece.object);
+        self.pieces.push((self.bytes.len(), piece));
     }
 
-    /// For operations that are already encoded.
-    pub fn append(&mut self, ops: &[u8]) {
-        // Large epochs come in runs, and room for the whole of one spares moving it as it grows.
-        if self.bytes.len() + ops.len() > self.bytes.capacity().max(LARGE) {
-            self.bytes.reserve((self.last_size / 8 * 9).saturating_sub(self.bytes.len()));
+    pub fn has_patches_for(&self, object: ObjectId) -> bool {
+        self.unpatched_objects.contains(&object)
+    }
+
+    /// Applies the pieces that the contents lack. No two of them are about the same page.
+    pub fn patch(&mut self, contents: &mut Contents) {
+        let lacking = &self.pieces[std::mem::replace(&mut self.patched, self.pieces.len())..];
+        for pieces in lacking.chunk_by(|(_, piece), (_, next)| piece.object == next.object) {
+            let patches = pieces.iter().flat_map(|(_, piece)| piece.patches());
+            contents.patch_all(pieces[0].1.object, patches.collect(), Some(&mut self.undo));
         }
-        self.bytes.extend_from_slice(ops);
+        self.unpatched_objects.clear();
+        self.unpatched_pages = 0;
+    }
+
+    fn join_pieces(&mut self) {
+        let Some(&(first, _)) = self.pieces.first() else { return };
+        let (rest, mut from) = (self.bytes.split_off(first), 0);
+        self.bytes.reserve_exact(rest.len() + std::mem::take(&mut self.bytes_in_pieces) + ROOM_FOR_TRAILERS);
+        for (place, piece) in self.pieces.drain(..).filter(|(_, piece)| !piece.is_skipped) {
+            self.bytes.extend_from_slice(&rest[std::mem::replace(&mut from, place - first)..place - first]);
+            self.bytes.extend_from_slice(&piece.ops);
+        }
+        self.bytes.extend_from_slice(&rest[from..]);
+        self.patched = 0;
     }
 
     /// Keeps what some pages hold now, for undoing a change to all of them.
@@ -137,6 +201,7 @@ impl Outbox {
 
     pub fn cut(&mut self, previous: u64, index: u64) -> Vec<u8> {
         self.undo.cut(index);
+        self.join_pieces();
         self.last_size = self.bytes.len();
         let names_blob = std::mem::take(&mut self.names_blob);
         if !names_blob
@@ -151,7 +216,7 @@ impl Outbox {
         // The log keeps many epochs, and counts only their lengths.
         if sealed.capacity() > LARGE {
             self.bytes = EPOCH.begin(0);
-            sealed.shrink_to_fit();
+            sealed.shrink_to(sealed.len() + ROOM_FOR_TRAILERS);
             return sealed;
         }
         let epoch = sealed.clone();

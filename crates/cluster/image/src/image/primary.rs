@@ -155,6 +155,7 @@ impl Image {
     /// Ends the open epoch. `index` must be above `self.index()`.
     pub fn cut(&mut self, index: u64) -> Vec<u8> {
         assert!(index > self.index && !self.is_torn(), "cannot cut epoch {index} after {}", self.index);
+        self.patch_shipped();
         for (name, twin) in std::mem::take(&mut self.open) {
             self.outbox.ship_page(&mut self.contents, name, twin);
         }

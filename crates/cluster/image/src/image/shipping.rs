@@ -1,32 +1,28 @@
 //! Shipping pages that have been written elsewhere.
 //!
-//! Most of a page's cost is in fetching its two versions from memory. So while they are in the processor's cache it is
-//! compared, encoded, kept for undo and patched, all at once. Granules share nothing, so threads can share them out.
+//! Their writer stands still only while they are compared and encoded, which only reads the image, so threads share
+//! that out in small batches. The image is patched from what was encoded, and that can wait until the writer has gone on.
 
 use std::cell::RefCell;
 use std::io;
-use std::ops::Range;
-use std::sync::{Arc, Mutex};
 
 use sabotage::Bug;
 use smallvec::SmallVec;
 use state::ObjectId;
 
 use super::Image;
-use super::outbox::Outbox;
-use crate::arena::Arena;
+use super::outbox::Piece;
 use crate::contents::locate;
-use crate::diff::Runs;
 use crate::epoch::Encoding;
+use crate::granule::Granule;
 use crate::page_diff::Version;
-use crate::patching::{BATCH, Granules, first_pages};
-use crate::undo::Undo;
+use crate::patching::{BATCH, fetch};
 use crate::{Bitmap, Error, OBJECT_LIMIT, PAGE, Page, SharedPage, ZERO_PAGE, on_cores};
 
-/// Shipping this many takes several times as long as waking a thread.
+/// Comparing this many takes several times as long as waking a thread.
 const WORTH_A_THREAD: usize = 320;
-/// A thread hands in its operations when it has this many bytes of them, which are then still in its cache.
-const HANDED_IN_AT: usize = 96 << 10;
+/// A thread begins another piece after this many bytes, so that none is ever moved for want of room.
+const FULL_PIECE: usize = 96 << 10;
 
 thread_local! {
     static SCRATCH: RefCell<Scratch> = RefCell::default();
@@ -37,36 +33,22 @@ thread_local! {
 struct Scratch {
     /// Those of a batch's pages that had to be read.
     copies: Vec<Page>,
-    encoded: Encoded,
-}
-
-#[derive(Default)]
-struct Encoded {
-    /// The image is patched from these, so it agrees with the epoch whatever is written meanwhile.
     ops: Vec<u8>,
-    undo: Vec<u8>,
-    new_pages: Vec<NewPage>,
 }
 
-/// A page that was zeros, and where its runs are among some operations.
-type NewPage = (u64, Range<usize>);
-
-/// Some pages, by their offsets, and the granules that they are in.
-struct Task<'a, 'image> {
+/// Some pages, by their offsets.
+struct Batch<'a> {
     offsets: &'a [u64],
     shown: &'a [Option<&'a SharedPage>],
+    granules: &'a [Option<&'a Granule>],
     have_changed: &'a mut [bool],
-    granules: Granules<'a, 'image>,
 }
 
 /// One thread's part of the work.
-struct Shipper<'a, 'outbox> {
-    object: ObjectId,
-    arena: &'a Arc<Arena>,
-    stamp: u64,
+struct Shipper {
     encoding: Encoding,
-    handed_in: &'a Mutex<(&'outbox mut Outbox, Vec<NewPage>)>,
-    encoded: &'a mut Encoded,
+    piece: Piece,
+    done: Vec<Piece>,
 }
 
 impl Image {
@@ -91,10 +73,14 @@ impl Image {
         offsets: &[u64],
         read: impl Fn(&[u64], &mut [Page]) -> io::Result<()> + Sync,
     ) -> Result<io::Result<Vec<bool>>, Error> {
-        self.ship_in_place(object, offsets, &vec![None; offsets.len()], read)
+        let outcome = self.ship_in_place(object, offsets, &vec![None; offsets.len()], read);
+        self.patch_shipped();
+        outcome
     }
 
     /// As `ship_pages`, but those that are `shown` are compared where they lie, and only the others are read.
+    /// They keep their old bytes here until [`patch_shipped`](Self::patch_shipped), before which no page may be used
+    /// but to ship more.
     pub fn ship_in_place(
         &mut self,
         object: ObjectId,
@@ -108,104 +94,100 @@ impl Image {
         if *last >= OBJECT_LIMIT || !offsets.is_sorted_by(|offset, next| offset / PAGE < next / PAGE) {
             return Err(Error::BadRange);
         }
+        if self.outbox.has_patches_for(object) {
+            self.patch_shipped();
+        }
         self.close_pages(object, &(first / PAGE..last / PAGE + 1));
 
-        let (arena, stamp, encoding) =
-            (Arc::clone(&self.contents.arena), self.contents.stamp, self.outbox.encoding);
-        let mut have_changed = vec![false; offsets.len()];
-        let firsts = first_pages(offsets.iter().map(|offset| offset / PAGE));
+        let granules = self.contents.granules_of(object, offsets.iter().map(|offset| offset / PAGE));
+        let (mut have_changed, encoding) = (vec![false; offsets.len()], self.outbox.encoding);
+        let batches =
+            (0..).step_by(BATCH).zip(have_changed.chunks_mut(BATCH)).map(|(first, have_changed)| {
+                let part = || first..first + have_changed.len();
+                Batch {
+                    offsets: &offsets[part()],
+                    shown: &shown[part()],
+                    granules: &granules[part()],
+                    have_changed,
+                }
+            });
         // A page that changes entirely costs as much as three others. The last epoch tells how many will.
         let work = offsets.len() + 2 * offsets.len().min(self.outbox.last_size / PAGE as usize);
-        let handed_in = Mutex::new((&mut self.outbox, Vec::new()));
-        let outcomes = self.contents.with_granules(object, &firsts, |granules| {
-            let threads = (work / WORTH_A_THREAD).min(granules.len());
-            let (mut shown, mut have_changed) = (shown, &mut have_changed[..]);
-            let tasks =
-                Granules(granules).deal(offsets, |offset| offset / PAGE).map_while(|(offsets, granules)| {
-                    let part = ..offsets.len();
-                    Some(Task {
-                        offsets,
-                        shown: shown.split_off(part)?,
-                        have_changed: have_changed.split_off_mut(part)?,
-                        granules,
-                    })
-                });
-            on_cores(threads, tasks, |mut tasks| {
-                SCRATCH.with_borrow_mut(|Scratch { copies, encoded }| {
-                    let mut shipper =
-                        Shipper { object, arena: &arena, stamp, encoding, handed_in: &handed_in, encoded };
-                    let outcome = (&mut tasks).try_for_each(|task| shipper.work(task, &read, copies));
-                    shipper.hand_in();
-                    outcome
-                })
+        let parts = on_cores(work / WORTH_A_THREAD, batches, |mut batches| {
+            SCRATCH.with_borrow_mut(|Scratch { copies, ops }| {
+                let piece = Piece::new(object, std::mem::take(ops));
+                let mut shipper = Shipper { encoding, piece, done: Vec::new() };
+                let outcome = (&mut batches).try_for_each(|batch| shipper.work(batch, &read, copies));
+                (shipper.finish(ops), outcome)
             })
         });
-        let (outbox, new_pages) = handed_in.into_inner().expect(NO_PANIC);
-        for run in new_pages.chunk_by(|(page, _), (next, _)| page + 1 == *next) {
-            outbox.undo.push(Undo::Zero { object, pages: run[0].0..run[0].0 + run.len() as u64 });
+        let mut outcome = Ok(());
+        for (pieces, read) in parts {
+            pieces.into_iter().for_each(|piece| self.outbox.add_piece(piece));
+            outcome = outcome.and(read);
         }
-        let patches = new_pages.into_iter().map(|(page, runs)| (page, Runs(&outbox.ops()[runs])));
-        self.contents.add_pages(object, patches.collect());
-        Ok(outcomes.into_iter().collect::<io::Result<()>>().map(|()| have_changed))
+        Ok(outcome.map(|()| have_changed))
+    }
+
+    /// Brings the pages that have been shipped up to date. It goes by the epoch, whatever has been written since.
+    pub fn patch_shipped(&mut self) {
+        self.outbox.patch(&mut self.contents);
+    }
+
+    /// At most how much that will add to [`touched_bytes`](Self::touched_bytes).
+    pub fn unpatched_bytes(&self) -> u64 {
+        self.outbox.unpatched_pages * PAGE
     }
 }
 
-const NO_PANIC: &str = "nothing panics with the outbox locked";
-
-impl Shipper<'_, '_> {
-    fn hand_in(&mut self) {
-        let Encoded { ops, undo, new_pages } = &mut *self.encoded;
-        let patches = undo.clone();
-        let (outbox, all_new_pages) = &mut *self.handed_in.lock().expect(NO_PANIC);
-        let before = outbox.len();
-        all_new_pages
-            .extend(new_pages.drain(..).map(|(page, runs)| (page, before + runs.start..before + runs.end)));
-        outbox.append(ops);
-        outbox.undo.push_patches(patches);
-        ops.clear();
-        undo.clear();
-    }
-
+impl Shipper {
     fn work(
         &mut self,
-        Task { offsets, shown, have_changed, mut granules }: Task,
+        Batch { offsets, shown, granules, have_changed }: Batch,
         read: impl Fn(&[u64], &mut [Page]) -> io::Result<()>,
         copies: &mut Vec<Page>,
     ) -> io::Result<()> {
-        let batches = offsets.chunks(BATCH).zip(shown.chunks(BATCH));
-        for ((batch, shown), have_changed) in batches.zip(have_changed.chunks_mut(BATCH)) {
-            // Each page is a miss of the TLB too, and these overlap.
-            shown.iter().flatten().for_each(|&page| Version::from(page).prefetch(0));
-            granules.fetch(batch.iter().map(|offset| (offset / PAGE, 0)));
-            let new = new_versions(batch, shown, &read, copies)?;
-            for (index, has_changed) in have_changed.iter_mut().enumerate() {
-                let (page, next) = (batch[index] / PAGE, (index + 1).min(batch.len() - 1));
-                let [old, next_old] =
-                    [page, batch[next] / PAGE].map(|it| granules.bytes(it).unwrap_or(&ZERO_PAGE));
-                let words = new[index].differing_words(old.into(), [new[next], next_old.into()]);
-                *has_changed = !words.is_empty();
-                if *has_changed {
-                    self.ship(&mut granules, page, new[index], words);
-                }
-            }
-            if self.encoded.ops.len() >= HANDED_IN_AT {
-                self.hand_in();
+        let place = |index: usize| Some((granules[index]?, locate(offsets[index] / PAGE).1));
+        let old = |index| {
+            let frame = place(index).and_then(|(granule, page)| granule.table().frame(page));
+            Version::from(frame.map_or(&ZERO_PAGE, |frame| frame.bytes()))
+        };
+        // Each page is a miss of the TLB too, and these overlap.
+        shown.iter().flatten().for_each(|&page| Version::from(page).prefetch(0));
+        fetch((0..offsets.len()).filter_map(place).map(|(granule, page)| (granule, page, 0)));
+        let new = new_versions(offsets, shown, &read, copies)?;
+        for (index, has_changed) in have_changed.iter_mut().enumerate() {
+            let next = (index + 1).min(offsets.len() - 1);
+            let words = new[index].differing_words(old(index), [new[next], old(next)]);
+            *has_changed = !words.is_empty();
+            if *has_changed {
+                self.ship(offsets[index] / PAGE, new[index], words);
             }
         }
         Ok(())
     }
 
-    /// A new page is left for the caller to add, together with all the others.
-    fn ship(&mut self, granules: &mut Granules, page: u64, new: Version, words: Bitmap) {
-        let (name, Encoded { ops, undo, new_pages }) = ((self.object, page), &mut *self.encoded);
+    fn ship(&mut self, page: u64, new: Version, words: Bitmap) {
         let words = if self.encoding == Encoding::WholePages { Bitmap::FULL } else { words };
-        let (before, runs) = (ops.len(), new.push_patch(ops, name, &words));
-        let Some(old) = granules.bytes(page) else { return new_pages.push((page, runs)) };
-        Version::from(old).push_patch(undo, name, &words);
-        granules.of(page).patch(self.arena, locate(page).1, self.stamp, Runs(&ops[runs]));
         if sabotage::strikes_now_and_then(Bug::SkipDirtyPage) {
-            ops.truncate(before);
+            let mut skipped = Piece { is_skipped: true, ..Piece::new(self.piece.object, Vec::new()) };
+            skipped.push(page, new, &words);
+            return self.done.push(skipped);
         }
+        self.piece.push(page, new, &words);
+        if self.piece.ops.len() >= FULL_PIECE {
+            let next = Piece::new(self.piece.object, Vec::with_capacity(FULL_PIECE + 2 * PAGE as usize));
+            self.done.push(std::mem::replace(&mut self.piece, next));
+        }
+    }
+
+    /// Gives the pieces, and leaves the last one's room for the next time.
+    fn finish(mut self, room: &mut Vec<u8>) -> Vec<Piece> {
+        let fitting = self.piece.ops.clone();
+        *room = std::mem::replace(&mut self.piece.ops, fitting);
+        room.clear();
+        self.done.extend((!self.piece.ops.is_empty()).then_some(self.piece));
+        self.done
     }
 }
 

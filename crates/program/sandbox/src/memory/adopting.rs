@@ -96,6 +96,7 @@ impl Memory {
             return Ok(());
         }
         self.adoptions.next = None;
+        self.image.patch_shipped();
         let heat = self.spaces.get_mut(&id).and_then(|space| space.heat.granules.remove(&start));
         let holes = GRANULE - self.image.count_pages(id.object(), start) * PAGE;
         let shared =

@@ -53,10 +53,18 @@ impl Memory {
             });
             shipped.map_or_else(|refusal| Ok(Err(refusal)), |read| read.map(Ok))
         };
-        let have_changed = match process {
-            Some(process) => self.platform.with_reader(process, |reader| ship(Some(reader)))??,
-            None => ship(None).map_err(image::Error::from)??,
+        let shipped: Result<_, Error> = match process {
+            Some(process) => {
+                self.platform.with_reader(process, |reader| ship(Some(reader))).map_err(Into::into)
+            }
+            None => ship(None).map_err(|cause| image::Error::from(cause).into()),
         };
+        // Only patching shows who has passed the limit.
+        let has_room = self.image.touched_bytes() + self.image.unpatched_bytes() <= self.page_limit;
+        if !(self.is_collecting && has_room) {
+            self.image.patch_shipped();
+        }
+        let have_changed = shipped??;
         self.blame(writer.unwrap_or(SpaceId::owning(object)), charged);
         owner.into_iter().for_each(|space| self.note_drafts_read(space, &drafts));
 

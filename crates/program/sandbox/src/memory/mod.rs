@@ -80,6 +80,8 @@ pub(crate) struct Memory {
     leftovers: FxHashMap<ProcessId, Leftovers>,
     survey: Survey,
 
+    /// While this is so, what is shipped need not be patched into the image yet.
+    is_collecting: bool,
     /// The carriers that have run since the last cut.
     stirred: FxHashSet<CarrierId>,
     to_glance_at: VecDeque<CarrierId>,
@@ -126,6 +128,7 @@ impl Memory {
                 .map(|it| (it.id, Leftovers { all: it.mapped, are_new: true }))
                 .collect(),
             survey: Survey::default(),
+            is_collecting: false,
             stirred: FxHashSet::default(),
             to_glance_at: VecDeque::new(),
             dirty: BTreeSet::new(),

@@ -28,6 +28,7 @@ impl Memory {
     pub fn scrub(&mut self, mut budget: u64) -> Result<(u64, bool), Error> {
         let mut differences = 0;
         while budget > 0 {
+            self.image.patch_shipped();
             let (found, next) = match self.next_to_scrub {
                 Cursor::Live(object, offset) => self.scrub_live((object, offset), &mut budget)?,
                 Cursor::Private(space, address) => match self.scrub_private((space, address), &mut budget)? {

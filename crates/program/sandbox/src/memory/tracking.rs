@@ -149,7 +149,15 @@ impl Memory {
     }
 
     /// Ships all that has changed, just before a cut. No thread may be running.
+    /// The image's pages are then of no use until [`patch_shipped`](image::Image::patch_shipped).
     pub fn collect(&mut self) -> Result<(), Error> {
+        self.is_collecting = true;
+        let outcome = self.collect_all();
+        self.is_collecting = false;
+        outcome
+    }
+
+    fn collect_all(&mut self) -> Result<(), Error> {
         let mut spaces =
             Vec::from_iter(self.stirred.drain().filter_map(|it| self.space_in.get(&it.process())).copied());
         self.to_glance_at.clear();
