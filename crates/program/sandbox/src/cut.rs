@@ -34,7 +34,8 @@ impl Sandbox {
     pub fn dirty_bytes(&self) -> u64 {
         let records =
             self.memory.platform.status().from_kernel.unsaved_bytes.load(Relaxed).min(self.most_memory);
-        self.memory.image.dirty_bytes() + self.memory.unshipped_bytes() + records + self.output.console_bytes
+        let shipped = if self.is_ending_epoch { 0 } else { self.memory.image.dirty_bytes() };
+        shipped + self.memory.unshipped_bytes() + records + self.output.console_bytes
     }
 
     /// Has the threads stop, and says whether they have. If not, `run` returns when they have. A caller that
@@ -69,7 +70,9 @@ impl Sandbox {
     /// As `cut`. `finish` sees the epoch's output, and may put records of it in the same epoch.
     pub fn cut_with(&mut self, index: u64, finish: impl FnOnce(&mut Image, &Output)) -> Result<Cut, Error> {
         self.stop()?;
+        self.is_ending_epoch = true;
         let collected = self.collect_and_go_on();
+        self.is_ending_epoch = false;
         self.memory.image.patch_shipped();
         let mut cut = collected?;
         self.show_memory_used();

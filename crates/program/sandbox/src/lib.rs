@@ -105,6 +105,8 @@ pub struct Sandbox {
     is_paused: bool,
     round: Round,
     is_stopping: bool,
+    /// What the image has of its open epoch then takes no room in the next.
+    is_ending_epoch: bool,
     /// Whether the kernel has saved its state since it was last woken.
     is_saved: bool,
     has_gone_idle: bool,

@@ -306,6 +306,7 @@ impl Sandbox {
             is_paused: false,
             round: Default::default(),
             is_stopping: false,
+            is_ending_epoch: false,
             is_saved: false,
             has_gone_idle: false,
             output: Default::default(),
