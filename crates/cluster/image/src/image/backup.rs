@@ -7,6 +7,7 @@ use state::ObjectId;
 use super::Image;
 use crate::epoch::{self, Op, is_valid};
 use crate::files::Base;
+use crate::lines::prefetch_all;
 use crate::{ALL_PAGES, Error, PAGE, envelope, packing};
 
 /// As many operations as have their records fetched into the processor's cache at once.
@@ -37,7 +38,7 @@ impl Image {
         }
         self.require_no_changes()?;
         let body = packing::unpack(body)?;
-        let ops = envelope::items(&body).collect::<Result<Vec<Op>, _>>()?;
+        let ops = envelope::items(&body).inspect(fetch_runs).collect::<Result<Vec<Op>, _>>()?;
         self.check(&ops)?;
 
         let mut ops = ops.into_iter();
@@ -158,5 +159,12 @@ impl Image {
             Op::Packed { .. } => unreachable!("`check` refuses it"),
         }
         Ok(())
+    }
+}
+
+/// Checking them would wait for one line after another.
+fn fetch_runs(op: &Result<Op, Error>) {
+    if let Ok(Op::Patch { runs, .. }) = op {
+        prefetch_all(runs.0);
     }
 }
