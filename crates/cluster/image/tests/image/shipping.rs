@@ -94,3 +94,34 @@ fn those_that_were_shipped_before_a_read_failed_can_be_rolled_back() {
     assert_holds(&image, HEAP, &before);
     assert_eq!(image.touched_bytes(), before.len() as u64 * PAGE);
 }
+
+#[test]
+fn those_that_are_yet_to_be_patched_are_cut_in_their_order_or_rolled_back() {
+    let (mut image, mut backup) = (Image::new().unwrap(), Image::new().unwrap());
+    let (random, objects) = (&mut StdRng::seed_from_u64(3), [HEAP, ObjectId(2)]);
+    let mut lives = [Live::new(), Live::new()];
+    objects.iter().for_each(|object| image.create(*object).unwrap());
+    for (index, is_lost) in [(1, false), (2, true), (3, false)] {
+        let before = lives.clone();
+        for (step, which) in [0, 1, 0, 1].into_iter().enumerate() {
+            let (suspects, have_changed) = scribble(&mut lives[which], random);
+            let (shown, live) = (vec![None; suspects.len()], &lives[which]);
+            let shipped =
+                image.ship_in_place(objects[which], &suspects, &shown, |at, into| read(live, at, into));
+            assert_eq!(shipped.unwrap().unwrap(), have_changed);
+            image.create(ObjectId(10 * index + step as u64)).unwrap();
+        }
+        assert!(image.unpatched_bytes() > 0);
+        if is_lost {
+            image.roll_back();
+            lives = before;
+        } else {
+            backup.apply(index, &image.cut(index)).unwrap();
+            image.settle(index);
+        }
+        for (object, live) in objects.into_iter().zip(&lives) {
+            [&image, &backup].into_iter().for_each(|image| assert_holds(image, object, live));
+        }
+        assert!(image.objects().eq(backup.objects()));
+    }
+}
