@@ -13,13 +13,16 @@ use crate::text_file::place;
 
 #[derive(Parser)]
 #[command(no_binary_name = true, disable_help_flag = true, mut_arg("command", only_after_dashes))]
-struct Line {
+pub struct Line {
+    /// Those that the service has, or had before its last update: see [`files_id`].
+    #[arg(long, value_name = "ID", conflicts_with_all = ["image", "copy"])]
+    pub files: Option<String>,
     #[command(flatten)]
-    service: ServiceOptions,
+    pub service: ServiceOptions,
 }
 
 /// Each service, with the file and line at which it begins.
-pub fn parse(lines: &[String], file: &Path) -> Result<Vec<(String, ServiceOptions)>> {
+pub fn parse(lines: &[String], file: &Path) -> Result<Vec<(String, Line)>> {
     let (mut services, mut lines_by_name) = (Vec::new(), BTreeMap::new());
     let mut unfinished = None;
     for (index, line) in lines.iter().enumerate() {
@@ -30,11 +33,12 @@ pub fn parse(lines: &[String], file: &Path) -> Result<Vec<(String, ServiceOption
             continue;
         }
         let place = place(file, first);
-        let Some(options) = parse_line(&text).with_context(|| place.clone())? else { continue };
-        if let Some(earlier) = lines_by_name.insert(options.name, first + 1) {
-            bail!("{place}: {} is on line {earlier} too: give one of them another name", options.name);
+        let Some(line) = parse_line(&text).with_context(|| place.clone())? else { continue };
+        let name = line.service.name;
+        if let Some(earlier) = lines_by_name.insert(name, first + 1) {
+            bail!("{place}: {name} is on line {earlier} too: give one of them another name");
         }
-        services.push((place, options));
+        services.push((place, line));
     }
     ensure!(unfinished.is_none(), "{}: no line follows its backslash", place(file, lines.len() - 1));
     Ok(services)
@@ -47,12 +51,37 @@ fn continued(text: &str) -> Option<&str> {
     shlex::split(start).or_else(|| shlex::split(&format!("{start}\""))).map(|_| start)
 }
 
-fn parse_line(line: &str) -> Result<Option<ServiceOptions>> {
-    let words = shlex::split(line).context("a quotation is not closed")?;
-    if words.is_empty() {
-        return Ok(None);
+/// What `--files` calls a program's image and copies.
+pub fn files_id(program: &model::ProgramSpec) -> Option<String> {
+    program.listing.map(|listing| format!("{:.16}", listing.to_string()))
+}
+
+/// A shell's quotation would go on over several lines, and so would one that was left open by mistake. So words
+/// with line breaks are written as an array of JSON.
+pub fn line_of(words: &[String]) -> Result<String> {
+    if words.iter().any(|word| word.contains(char::is_control)) {
+        return Ok(serde_json::to_string(words)?);
     }
-    Line::try_parse_from(words).map(|line| Some(line.service)).map_err(|error| {
+    let is_plain = |word: &str| {
+        !word.is_empty() && word.chars().all(|it| it.is_alphanumeric() || "-_./:=,@+".contains(it))
+    };
+    let quoted =
+        words.iter().map(|word| if is_plain(word) { Ok(word.into()) } else { shlex::try_quote(word) });
+    Ok(quoted.collect::<Result<Vec<_>, _>>()?.join(" "))
+}
+
+fn parse_line(line: &str) -> Result<Option<Line>> {
+    let words: Vec<String> = match line.trim_start().starts_with('[') {
+        true => serde_json::from_str(line)
+            .ok()
+            .context("a line that begins with [ must be a JSON array of words")?,
+        false => shlex::split(line).context("a quotation is not closed")?,
+    };
+    (!words.is_empty()).then(|| parse_words(words)).transpose()
+}
+
+pub fn parse_words(words: Vec<String>) -> Result<Line> {
+    Line::try_parse_from(words).map_err(|error| {
         let message = error.to_string();
         let gist = message.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
         let advice = match error.kind() {
@@ -72,7 +101,11 @@ mod tests {
     fn programs(bytes: impl AsRef<[u8]>) -> Result<Vec<ProgramOptions>, String> {
         let file = Path::new("fleet");
         let services = lines_of(bytes.as_ref(), file).and_then(|lines| parse(&lines, file));
-        Ok(services.map_err(|error| format!("{error:#}"))?.into_iter().map(|(_, it)| it.program).collect())
+        Ok(services
+            .map_err(|error| format!("{error:#}"))?
+            .into_iter()
+            .map(|(_, it)| it.service.program)
+            .collect())
     }
 
     #[test]
@@ -86,6 +119,20 @@ mod tests {
         let ends = ["\n", "\r\n", "\r"].map(|end| continued.replace('\n', end).into_bytes());
         for bytes in ends.into_iter().chain([marked.into_bytes(), wide]) {
             assert_eq!(programs(&bytes).as_ref(), Ok(&expected), "{}", bytes.escape_ascii());
+        }
+    }
+
+    #[test]
+    fn any_words_are_written_on_one_line_that_reads_the_same() {
+        for word in ["", "a b", "it's \"$HOME\" \\", "#", "two\nlines\r", "\x1b[0m", "Nörth\u{a0}", "[", "!^"]
+        {
+            let words = ["a", "--", "echo", word].map(String::from);
+            let line = line_of(&words).unwrap();
+            assert_eq!(
+                programs(&line),
+                Ok(vec![parse_words(words.into()).unwrap().service.program]),
+                "{line}"
+            );
         }
     }
 

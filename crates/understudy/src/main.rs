@@ -42,10 +42,12 @@ mod renew;
 mod restore;
 mod revoke;
 mod rm;
+mod rollout;
 mod route;
 mod run;
 mod sandbox;
 mod selector;
+mod spec;
 mod status;
 mod system_files;
 mod text_file;
@@ -93,6 +95,7 @@ impl Arguments {
 enum Command {
     Run(run::Arguments),
     Apply(apply::Arguments),
+    Spec(spec::Arguments),
     /// End services' programs, with SIGTERM and then SIGKILL; their addresses and files are kept
     #[command(after_help = "Example:\n  understudy stop --grace 1m db")]
     Stop(lifecycle::Arguments),
@@ -199,6 +202,7 @@ fn dispatch(Arguments { home, command }: Arguments) -> Result<ExitCode> {
         Command::Exec(arguments) => return exec::main(&home()?, arguments),
         Command::Run(arguments) => run::main(&home()?, arguments),
         Command::Apply(arguments) => apply::main(&home()?, arguments),
+        Command::Spec(arguments) => spec::main(&home()?, arguments),
         Command::Status(arguments) => status::main(&home()?, arguments),
         Command::Top(arguments) => top::main(&home()?, arguments),
         Command::Events(arguments) => events::main(&home()?, arguments),

@@ -1,5 +1,6 @@
 //! The options that say what a program is and what it sees, which `sandbox`, `run` and `update` share.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -7,14 +8,14 @@ use control::size::parse_size;
 use image::BlobStore;
 use model::{MacAddress, Sysctl};
 use sandbox::Signal;
-use sandbox::base::{self, CopySpec, OciImage, Owners};
+use sandbox::base::{self, CopySpec, OciImage, Originals, Owners};
 use tempfile::TempDir;
 use wire::ProgramSpec;
 
 use crate::images::Images;
 use crate::text_file::{place, read_lines};
 
-const DEFAULT_MEMORY: u64 = 4 << 30;
+pub const DEFAULT_MEMORY: u64 = 4 << 30;
 
 #[derive(clap::Args, Clone, Debug, PartialEq)]
 #[command(next_help_heading = "Program options")]
@@ -88,22 +89,123 @@ pub struct ProgramOptions {
     command: Vec<String>,
 }
 
+/// What a command has read from this machine into one store of blobs.
+#[derive(Default)]
+pub struct Inputs {
+    images: Images,
+    originals: Originals,
+    variables: BTreeMap<PathBuf, Vec<String>>,
+    /// Programs that have nothing but their files, by the options that gave those.
+    bases: BTreeMap<String, ProgramSpec>,
+}
+
 impl ProgramOptions {
     /// Puts the contents of the image and of the copies in `blobs`.
-    pub fn into_spec(self, images: &mut Images, blobs: &BlobStore) -> Result<ProgramSpec> {
-        let mut spec = ProgramSpec { memory: DEFAULT_MEMORY, ..ProgramSpec::default() };
-        let image = self.read_image(images, blobs)?;
-        self.apply_to(&mut spec, image, blobs)?;
+    pub fn into_spec(self, inputs: &mut Inputs, blobs: &BlobStore) -> Result<ProgramSpec> {
+        self.complete(self.base(inputs, blobs)?, inputs)
+    }
+
+    /// The same, and the list of them too.
+    pub fn to_stowed_spec(&self, inputs: &mut Inputs, blobs: &BlobStore) -> Result<ProgramSpec> {
+        let key = format!("{:?}", (&self.image, &self.copy, self.keep_owners, &self.user, &self.workdir));
+        if !inputs.bases.contains_key(&key) {
+            let base = image::listing::stow(self.base(inputs, blobs)?, blobs)?;
+            inputs.bases.insert(key.clone(), base);
+        }
+        self.complete(inputs.bases[&key].clone(), inputs)
+    }
+
+    /// A program with these options, and the files and user of another.
+    pub fn with_files_of(&self, other: &ProgramSpec, inputs: &mut Inputs) -> Result<ProgramSpec> {
+        ensure!(
+            self.user == user_option(other),
+            "its files belong to its user, so --user can't change beside --files: name them with --image or --copy"
+        );
+        let ProgramSpec { user, hard_links, listing, whole_base, image, origins, mut env, .. } =
+            other.clone();
+        let asked = image.clone().unwrap_or_default();
+        env.retain(|pair| asked.env.contains(pair));
+        let (command, workdir) =
+            ([asked.entrypoint, asked.arguments].concat(), self.workdir.clone().or(asked.workdir));
+        let base = ProgramSpec {
+            command,
+            env,
+            workdir,
+            user,
+            hard_links,
+            listing,
+            whole_base,
+            image,
+            origins,
+            ..ProgramSpec::default()
+        };
+        self.complete(base, inputs)
+    }
+
+    fn base(&self, inputs: &mut Inputs, blobs: &BlobStore) -> Result<ProgramSpec> {
+        let mut spec = ProgramSpec::default();
+        self.apply_files(&mut spec, self.read_image(inputs, blobs)?, inputs, blobs)?;
+        Ok(spec)
+    }
+
+    fn complete(&self, base: ProgramSpec, inputs: &mut Inputs) -> Result<ProgramSpec> {
+        let mut spec = ProgramSpec { memory: DEFAULT_MEMORY, ..base };
+        self.apply_settings(&mut spec, inputs)?;
         ensure!(!spec.command.is_empty(), "there is nothing to run: end with -- COMMAND");
         Ok(spec)
     }
 
-    pub fn read_image(&self, images: &mut Images, blobs: &BlobStore) -> Result<Option<OciImage>> {
-        self.image.as_ref().map(|name| images.read(name, blobs)).transpose()
+    pub fn read_image(&self, inputs: &mut Inputs, blobs: &BlobStore) -> Result<Option<OciImage>> {
+        self.image.as_ref().map(|name| inputs.images.read(name, blobs)).transpose()
     }
 
     /// Changes what these options name, and nothing else. `image` is from [`Self::read_image`].
-    pub fn apply_to(self, spec: &mut ProgramSpec, image: Option<OciImage>, blobs: &BlobStore) -> Result<()> {
+    pub fn apply_to(
+        &self,
+        spec: &mut ProgramSpec,
+        image: Option<OciImage>,
+        inputs: &mut Inputs,
+        blobs: &BlobStore,
+    ) -> Result<()> {
+        self.apply_files(spec, image, inputs, blobs)?;
+        self.apply_settings(spec, inputs)
+    }
+
+    /// With the user and the folder, which decide whose the copies are, and where.
+    fn apply_files(
+        &self,
+        spec: &mut ProgramSpec,
+        image: Option<OciImage>,
+        inputs: &mut Inputs,
+        blobs: &BlobStore,
+    ) -> Result<()> {
+        if let Some(image) = image {
+            image.lay_under(spec);
+            base::find_account_again(spec, blobs)?;
+            spec.origins.image = self.image.as_deref().map(crate::images::lasting_name);
+        }
+        let named = self.user.as_ref().map(|name| base::find_user(spec, name, blobs)).transpose()?;
+        let user = named.as_ref().map(|(user, _)| *user);
+        spec.image.iter_mut().for_each(|image| image.yield_to(&[], &[], self.workdir.as_deref(), user));
+        spec.workdir = self.workdir.clone().or(spec.workdir.take());
+        named.into_iter().for_each(|named| spec.set_user(named));
+        let owners = if self.keep_owners { Owners::Kept } else { Owners::Program };
+        for copy in &self.copy {
+            inputs.originals.add_copy(owners, spec, copy, blobs)?;
+            let origin = format!("{}:{}", std::path::absolute(&copy.host)?.display(), copy.guest);
+            spec.origins.copies.retain(|earlier| *earlier != origin);
+            spec.origins.copies.push(origin);
+            spec.origins.keeps_owners = self.keep_owners;
+        }
+        // Each release of a server may come from a folder of its own.
+        let is_replaced =
+            |origin: &String| self.copy.iter().any(|it| origin.ends_with(&format!(":{}", it.guest)));
+        let earlier = spec.origins.copies.len().saturating_sub(self.copy.len());
+        spec.origins.copies.extract_if(..earlier, |origin| is_replaced(origin)).for_each(drop);
+        Ok(())
+    }
+
+    fn apply_settings(&self, spec: &mut ProgramSpec, inputs: &mut Inputs) -> Result<()> {
         let Self {
             env,
             env_file,
@@ -112,33 +214,30 @@ impl ProgramOptions {
             hostname,
             mac_address,
             sysctl,
-            copy,
-            keep_owners,
-            user,
-            workdir,
-            image: _,
             memory,
             disk,
             millicores,
             no_patching,
             cpu_features,
             command,
-        } = self;
-        let from_files = env_file.iter().map(|file| read_variables(file)).collect::<Result<Vec<_>>>()?;
-        let env = [from_files.concat(), env].concat();
-        if let Some(image) = image {
-            image.lay_under(spec);
-            base::find_account_again(spec, blobs)?;
+            copy: _,
+            keep_owners: _,
+            user: _,
+            workdir: _,
+            image: _,
+        } = self.clone();
+        for file in &env_file {
+            if !inputs.variables.contains_key(file) {
+                inputs.variables.insert(file.clone(), read_variables(file)?);
+            }
         }
-        let named = user.map(|name| base::find_user(spec, &name, blobs)).transpose()?;
-        let user = named.as_ref().map(|(user, _)| *user);
-        spec.image.iter_mut().for_each(|image| image.yield_to(&command, &env, workdir.as_deref(), user));
+        let env = Vec::from_iter(env_file.iter().flat_map(|file| inputs.variables[file].clone()).chain(env));
+        spec.image.iter_mut().for_each(|image| image.yield_to(&command, &env, None, None));
         if !command.is_empty() {
             spec.command =
                 spec.image.iter().flat_map(|image| image.entrypoint.clone()).chain(command).collect();
         }
         env.into_iter().for_each(|pair| spec.set_variable(pair));
-        spec.workdir = workdir.or(spec.workdir.take());
         spec.cpu_features = cpu_features.or(spec.cpu_features.take());
         spec.pid_file = pid_file.or(spec.pid_file.take()).filter(|path| !path.is_empty());
         spec.stop_signal = stop_signal.map(|signal| signal.number() as u8).or(spec.stop_signal);
@@ -150,9 +249,17 @@ impl ProgramOptions {
         spec.memory = memory.unwrap_or(spec.memory);
         spec.cpus = millicores.map(|millicores| millicores.div_ceil(1000)).or(spec.cpus);
         spec.forbids_patches |= no_patching;
-        named.into_iter().for_each(|named| spec.set_user(named));
-        let owners = if keep_owners { Owners::Kept } else { Owners::Program };
-        Ok(copy.iter().try_for_each(|copy| base::add_copy_as(owners, spec, copy, blobs))?)
+        Ok(())
+    }
+}
+
+/// The `--user` that gives a program its user, if it needs one. With an image, a bare number brings the account's groups.
+pub fn user_option(program: &ProgramSpec) -> Option<String> {
+    let user @ model::User { uid, gid } = program.user;
+    match &program.image {
+        image if user == image.as_ref().map(|it| it.user).unwrap_or_default() => None,
+        Some(image) if !image.account.has_named_group => Some(uid.to_string()),
+        _ => Some(format!("{uid}:{gid}")),
     }
 }
 
@@ -251,7 +358,10 @@ mod tests {
         let after_three_images = |options: &str| {
             let mut spec = ProgramSpec::default();
             for (line, number) in [(options, 1), ("update", 1), ("update", 2)] {
-                Line::parse_from(line.split(' ')).program.apply_to(&mut spec, image(number), &blobs).unwrap();
+                Line::parse_from(line.split(' '))
+                    .program
+                    .apply_to(&mut spec, image(number), &mut Inputs::default(), &blobs)
+                    .unwrap();
             }
             format!("{:?} {:?} {} {}", spec.command, spec.env, spec.workdir.unwrap(), spec.user.uid)
         };

@@ -11,9 +11,8 @@ use image::BlobStore;
 use wire::{Durability, ProgramSpec, RestartPolicy, ServiceName, ServiceSpec};
 
 use crate::health_options::HealthArguments;
-use crate::images::Images;
 use crate::operator::{cell, with_cluster};
-use crate::program::{ProgramOptions, scratch_blobs};
+use crate::program::{Inputs, ProgramOptions, scratch_blobs};
 use crate::publish::{self, Ports};
 
 /// Run a program as a service, and return once all of its replicas hold it
@@ -105,11 +104,11 @@ impl Policies {
 
 impl ServiceOptions {
     /// Puts the program's files in `blobs`, and the list of them too.
-    pub fn program_spec(&self, images: &mut Images, blobs: &BlobStore) -> Result<ProgramSpec> {
-        image::listing::stow(self.program.clone().into_spec(images, blobs)?, blobs)
+    pub fn to_spec(&self, inputs: &mut Inputs, blobs: &BlobStore) -> Result<ServiceSpec> {
+        self.spec_around(self.program.to_stowed_spec(inputs, blobs)?)
     }
 
-    pub fn to_spec(&self, program: ProgramSpec) -> Result<ServiceSpec> {
+    pub fn spec_around(&self, program: ProgramSpec) -> Result<ServiceSpec> {
         let mut spec =
             ServiceSpec { program, epoch: self.epoch, durability: self.durability, ..ServiceSpec::default() };
         self.policies.apply_to(&mut spec)?;
@@ -125,7 +124,7 @@ impl ServiceOptions {
 pub fn main(home: &Home, Arguments { publish, service }: Arguments) -> Result<()> {
     let listeners = publish.iter().map(Ports::listen).collect::<Result<Vec<_>>>()?;
     let (blobs, _folder) = scratch_blobs()?;
-    let spec = service.to_spec(service.program_spec(&mut Images::default(), &blobs)?)?;
+    let spec = service.to_spec(&mut Inputs::default(), &blobs)?;
     let launch = service.to_launch(&spec);
     let status = with_cluster(home, async |cluster| {
         let mut outcome = None;

@@ -1,20 +1,24 @@
 //! `understudy update`
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use control::api::{Change, check_fixed_options};
-use control::client::Cluster;
-use control::fleet::{Fleet, Service};
+use control::client::{Cluster, Survey};
+use control::fleet::{Fleet, Scope, Service};
 use control::home::Home;
+use futures::{StreamExt, stream};
 use image::{BlobStore, listing};
 use model::{Overrides, ProgramSpec, ProgramState, ServiceName, ServiceSpec};
 
 use crate::lifecycle::Grace;
 use crate::operator::with_cluster;
-use crate::program::{ProgramOptions, only_after_dashes, parse_path, scratch_blobs};
+use crate::program::{Inputs, ProgramOptions, only_after_dashes, parse_path, scratch_blobs};
+use crate::rollout::{CALLS_AT_ONCE, Pace, Rollout, Step};
 use crate::run::Policies;
+use crate::selector::Selector;
 use crate::system_files;
 
 /// Change a service's limits, command, environment, image or copies; it keeps its address and its files
@@ -24,15 +28,20 @@ use crate::system_files;
 What is not named stays as it is. Limits change at once. Anything else restarts the program.
 A new image or copy replaces the files that the old one brought. But in a folder where the program has written, only
 executables and libraries change without --overwrite.
+With -l, services are updated as by `apply`: a canary first, and then growing batches that must stay healthy.
 
 Examples:
   understudy update kv --memory 8G
   understudy update db -- mariadbd --user=mysql --max-connections=500
-  understudy update db --undo")]
+  understudy update db --undo
+  understudy update -l region=west --copy release2:/app")]
 pub struct Arguments {
-    name: ServiceName,
+    #[arg(required_unless_present = "selector", conflicts_with = "selector")]
+    name: Option<ServiceName>,
+    #[command(flatten)]
+    selector: Selector,
     /// Go back to the options that it had before the last update
-    #[arg(long, conflicts_with_all = ["unset", "refresh_system", "Policies", "HealthArguments", "ProgramOptions"])]
+    #[arg(long, conflicts_with_all = ["selector", "unset", "refresh_system", "Policies", "HealthArguments", "ProgramOptions"])]
     undo: bool,
     /// Give it the system files that its primary's machine has now, with their patches
     #[arg(long)]
@@ -47,10 +56,12 @@ pub struct Arguments {
     #[command(flatten)]
     policies: Policies,
     #[command(flatten)]
+    pace: Pace,
+    #[command(flatten)]
     program: ProgramOptions,
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct OverrideOptions {
     /// Change this file, or those in this folder, though the program has written there; repeatable
     #[arg(long, value_name = "PATH", value_parser = parse_absolute)]
@@ -68,18 +79,89 @@ fn parse_absolute(text: &str) -> Result<String, &'static str> {
     }
 }
 
-pub fn main(
-    home: &Home,
-    Arguments { name, undo, refresh_system, unset, overrides, grace, policies, program }: Arguments,
-) -> Result<()> {
-    let (blobs, _folder) = scratch_blobs()?;
+pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
+    let ((blobs, _folder), mut inputs) = (scratch_blobs()?, Inputs::default());
+    let Arguments { name, grace, pace, .. } = arguments;
     // Before `with_cluster`, which may leave the registry's network.
-    let image = program.read_image(&mut Default::default(), &blobs)?;
+    arguments.program.read_image(&mut inputs, &blobs)?;
     with_cluster(home, async |cluster| {
-        let survey = cluster.survey_with_record(name).await?;
-        let (fleet, service) = (&survey.fleet, survey.service(name)?);
-        fleet.require_latest(service)?;
-        let old = cluster.spec(&service.spec).await?;
+        let survey = match name {
+            Some(name) => cluster.survey_with_record(name).await?,
+            None => Survey { fleet: cluster.fleet(Scope::All).await?, control_plane_trouble: None },
+        };
+        let fleet = &survey.fleet;
+        let services =
+            name.map_or_else(|| arguments.selector.services(fleet), |name| Ok(vec![survey.service(name)?]))?;
+        services.iter().try_for_each(|service| fleet.require_latest(service))?;
+        let (specs, mut revised) = (cluster.specs(services.iter().copied()).await?, Vec::new());
+        let mut reviser =
+            Reviser { arguments: &arguments, cluster, fleet, inputs, blobs: &blobs, began: Instant::now() };
+        for service in &services {
+            revised.push(reviser.revise(service, &specs[&service.spec]).await?);
+        }
+        let steps = services.iter().zip(&revised).map(|(service, new)| {
+            let reserve =
+                if arguments.undo { service.history.previous_reserve } else { arguments.policies.reserve };
+            Step {
+                place: "update",
+                service,
+                old: &specs[&service.spec],
+                new,
+                reserve: reserve.unwrap_or(service.reserve),
+            }
+        });
+        let steps = Vec::from_iter(steps);
+        if name.is_some() && !pace.is_given() {
+            return update_one(cluster, fleet, &steps[0], grace, &blobs).await;
+        }
+        let (unchanged, steps): &(Vec<_>, Vec<_>) = &steps.into_iter().partition(|step| step.is_done(fleet));
+        let rollout =
+            Rollout { cluster, fleet, steps, unchanged, pace, grace, allows_restart: true, blobs: &blobs };
+        rollout.rehearse().await?;
+        rollout.run("").await?;
+        println!("{} updated, {} unchanged", steps.len(), unchanged.len());
+        Ok(())
+    })
+}
+
+async fn update_one(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    step: &Step<'_>,
+    grace: Grace,
+    blobs: &BlobStore,
+) -> Result<()> {
+    let Step { service, old, new, reserve, .. } = *step;
+    let outcome = match () {
+        () if (new, reserve) == (old, service.reserve) => "has those options already",
+        () if new.same_program(old) => "is updated",
+        () if service.intent.stopped => "is updated, and still stopped",
+        () => "is updated and restarted",
+    };
+    // Even with nothing new, it finishes an update that was waiting for its files.
+    update(cluster, fleet, service, new.clone(), reserve, grace, blobs).await?;
+    println!("{} {outcome}", service.name);
+    Ok(())
+}
+
+struct Reviser<'a> {
+    arguments: &'a Arguments,
+    cluster: &'a Cluster,
+    fleet: &'a Fleet,
+    inputs: Inputs,
+    blobs: &'a BlobStore,
+    began: Instant,
+}
+
+impl Reviser<'_> {
+    /// The spec that a service is to have in the place of `old`.
+    async fn revise(
+        &mut self,
+        service @ Service { name, .. }: &Service,
+        old: &ServiceSpec,
+    ) -> Result<ServiceSpec> {
+        let &mut Self { arguments, cluster, fleet, ref mut inputs, blobs, began } = self;
+        let Arguments { undo, refresh_system, unset, overrides, policies, program, .. } = arguments;
         let mut spec = match &service.history.previous_spec {
             _ if !undo => old.clone(),
             previous => {
@@ -88,7 +170,7 @@ pub fn main(
                     .await?
             }
         };
-        spec.program = match with_files(cluster, fleet, service, &spec.program, &blobs).await {
+        spec.program = match with_files(cluster, fleet, service, &spec.program, blobs).await {
             Err(error) if is_unfinished(fleet, service) => bail!(
                 "the last update of {name} is unfinished, and no node gives its files ({error:#}). If a recovery has \
                  lost them, give up that update with `understudy update {name} --undo`, or with `understudy apply`"
@@ -96,32 +178,40 @@ pub fn main(
             program => program?,
         };
         spec.millicores = program.millicores.or(spec.millicores);
-        program.apply_to(&mut spec.program, image, &blobs)?;
+        program.apply_to(&mut spec.program, program.read_image(inputs, blobs)?, inputs, blobs)?;
         spec.program.env.retain(|pair| unset.iter().all(|key| pair.split('=').next() != Some(key)));
-        spec.program = listing::stow(spec.program, &blobs)?;
+        spec.program = listing::stow(spec.program, blobs)?;
         policies.apply_to(&mut spec)?;
-        if refresh_system {
+        if *refresh_system {
             ensure!(
                 !spec.program.whole_base,
                 "{name} sees no machine's system files: give it a newer --image"
             );
-            system_files::refresh(cluster, fleet, service, &mut spec.program, Instant::now()).await?;
+            system_files::refresh(cluster, fleet, service, &mut spec.program, began).await?;
         }
-        keep_unchanged_files(cluster, fleet, service, &old, &mut spec, &blobs).await?;
-        keep_unchanged_options(fleet, service, &old, &mut spec, &overrides);
-        let reserve = if undo { service.history.previous_reserve } else { policies.reserve };
-        let reserve = reserve.unwrap_or(service.reserve);
-        let outcome = match () {
-            () if (&spec, reserve) == (&old, service.reserve) => "has those options already",
-            () if spec.same_program(&old) => "is updated",
-            () if service.intent.stopped => "is updated, and still stopped",
-            () => "is updated and restarted",
-        };
-        // Even with nothing new, it finishes an update that was waiting for its files.
-        update(cluster, fleet, service, spec, reserve, grace, &blobs).await?;
-        println!("{name} {outcome}");
-        Ok(())
-    })
+        keep_unchanged_files(cluster, fleet, service, old, &mut spec, blobs).await?;
+        keep_unchanged_options(fleet, service, old, &mut spec, overrides);
+        Ok(spec)
+    }
+}
+
+/// Fetches side by side what [`keep_unchanged_files`] would fetch in turn, for each service with its old and new spec.
+/// That reports what fails.
+pub async fn fetch_listings(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    changes: impl Iterator<Item = (&Service, &ServiceSpec, &ServiceSpec)>,
+    blobs: &BlobStore,
+) {
+    let holders = BTreeMap::from_iter(changes.filter_map(|(it, old, new)| {
+        Some((old.program.listing.filter(|_| has_other_listing(old, new))?, it))
+    }));
+    let fetch = async |(listing, service)| drop(cluster.fetch_blob(fleet, service, listing, blobs).await);
+    stream::iter(holders).for_each_concurrent(CALLS_AT_ONCE, fetch).await;
+}
+
+fn has_other_listing(old: &ServiceSpec, new: &ServiceSpec) -> bool {
+    new.program.listing.is_some() && new.program.listing != old.program.listing
 }
 
 /// Gives `new` the old list of files if only their times differ. Another list would restart the program,
@@ -134,8 +224,7 @@ pub async fn keep_unchanged_files(
     new: &mut ServiceSpec,
     blobs: &BlobStore,
 ) -> Result<()> {
-    let Some(held) = old.program.listing.filter(|held| new.program.listing.is_some_and(|it| it != *held))
-    else {
+    let Some(held) = old.program.listing.filter(|_| has_other_listing(old, new)) else {
         return Ok(());
     };
     let fetched = cluster.fetch_blob(fleet, service, held, blobs).await;
@@ -150,7 +239,8 @@ pub async fn keep_unchanged_files(
     Ok(())
 }
 
-/// Keeps a spec from differing in the order of its variables, in a default that is spelt out, or in overrides that no file needs.
+/// Keeps a spec from differing in the order of its variables, in a default that is spelt out, in where the same files
+/// came from, or in overrides that no file needs.
 pub fn keep_unchanged_options(
     fleet: &Fleet,
     service: &Service,
@@ -163,6 +253,9 @@ pub fn keep_unchanged_options(
     }
     if new.program.workdir.as_deref().unwrap_or("/") == old.program.workdir.as_deref().unwrap_or("/") {
         new.program.workdir.clone_from(&old.program.workdir);
+    }
+    if new.program.listing == old.program.listing {
+        new.program.origins.clone_from(&old.program.origins);
     }
     let given = Overrides { overwrite: overwrite.clone(), keep: keep.clone() };
     let are_needed =

@@ -23,16 +23,27 @@ impl Images {
     }
 }
 
-fn unpack(name: &Path, blobs: &BlobStore) -> Result<OciImage> {
-    let text = name.to_string_lossy();
-    let refusal = || format!("can't use the image {text}");
+/// What means the same image in any folder.
+pub fn lasting_name(name: &Path) -> String {
+    let absolute = std::path::absolute(name).ok().filter(|_| split_tag(name).0.exists());
+    absolute.as_deref().unwrap_or(name).display().to_string()
+}
+
+fn split_tag(name: &Path) -> (&Path, Option<&str>) {
+    let text = name.to_str().unwrap_or_default();
     // A folder that is called `redis` must not get in the way of `redis:7`.
     let is_an_image = |path: &Path| {
         path.join("index.json").exists()
             || path.is_file() && (text.contains('/') || path.extension().is_some())
     };
     let mut splits = text.match_indices(':').map(|(at, _)| (Path::new(&text[..at]), Some(&text[at + 1..])));
-    let (path, tag) = splits.find(|(path, _)| !name.exists() && is_an_image(path)).unwrap_or((name, None));
+    splits.find(|(path, _)| !name.exists() && is_an_image(path)).unwrap_or((name, None))
+}
+
+fn unpack(name: &Path, blobs: &BlobStore) -> Result<OciImage> {
+    let text = name.to_string_lossy();
+    let refusal = || format!("can't use the image {text}");
+    let (path, tag) = split_tag(name);
     let is_a_path = path.exists()
         || text.starts_with(['/', '.'])
         || [".tar", ".tar.gz", ".tgz", ".tar.zst"].iter().any(|suffix| text.ends_with(suffix));

@@ -119,7 +119,10 @@ fn a_file_of_services_is_applied_whole_and_only_once() {
     write("c -- sleep 600");
     assert_eq!(cluster.ok("apply -f fleet"), "1 started, 2 unchanged\n");
     write("c -- sleep 601");
-    assert_eq!(cluster.ok("apply -f fleet --allow-restart"), "0 started, 1 updated, 2 unchanged\n");
+    assert_eq!(
+        cluster.ok("apply -f fleet --allow-restart --healthy-for 0"),
+        "0 started, 1 updated, 2 unchanged\n"
+    );
     assert_eq!(cluster.services().iter().filter(|service| service.state == State::Protected).count(), 3);
 }
 

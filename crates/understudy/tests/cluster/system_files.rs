@@ -213,7 +213,9 @@ fn an_update_brings_the_newer_tree_only_when_asked_and_can_be_undone() {
 
     fs::write(cluster.scratch("fleet"), "reader --env A=1 -- busybox sleep 600").unwrap();
     cluster.refused("apply -f fleet --refresh-system", "--allow-restart");
-    assert!(cluster.ok("apply -f fleet --refresh-system --allow-restart").contains("1 updated"));
+    assert!(
+        cluster.ok("apply -f fleet --refresh-system --allow-restart --healthy-for 0").contains("1 updated")
+    );
     assert!(cluster.ok("apply -f fleet").contains("1 unchanged"));
     cluster.ok(&format!("dev fault kill {first}"));
     machines.assert_sees("d", first, "new");

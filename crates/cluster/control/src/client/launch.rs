@@ -23,7 +23,7 @@ use crate::status::ServiceStatus;
 
 const NODES_AT_ONCE: usize = 16;
 /// How long a program must have run before it counts as started. One with a bad flag is gone by then.
-pub const PROBATION: Duration = Duration::from_millis(500);
+pub(super) const PROBATION: Duration = Duration::from_millis(500);
 /// Or this long, if it has not waited for anything yet: a server listens before it first waits.
 pub(super) const LONGEST_WARM_UP: Duration = Duration::from_secs(3);
 pub(super) const STUCK_AFTER: Duration = Duration::from_secs(120);

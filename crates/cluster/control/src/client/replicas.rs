@@ -46,6 +46,12 @@ impl Cluster {
         from_best_replica(fleet, service, async |node| self.details_from(fleet, service, node).await).await
     }
 
+    /// Whether nobody can have heard from the program since it last started. Only its primary knows.
+    pub async fn is_silent(&self, fleet: &Fleet, service: &Service) -> bool {
+        let Some(primary) = fleet.health(service).primary() else { return false };
+        self.details_from(fleet, service, primary).await.is_ok_and(|(_, details)| details.is_silent)
+    }
+
     pub(super) async fn details_from(
         &self,
         fleet: &Fleet,

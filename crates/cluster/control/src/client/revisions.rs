@@ -1,17 +1,19 @@
 //! Stopping, starting, updating and removing services: record the change, and wait for the primary to make it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use axum::http::Method;
+use futures::{StreamExt, TryStreamExt, stream};
 use image::BlobStore;
 use model::{Exit, ProgramState, ServiceSpec};
 use tokio::time::{Instant, sleep};
 
 use super::launch::{LONGEST_WARM_UP, PROBATION};
 use super::rehearsal::files_of;
-use super::{Cluster, POLL, Stock};
+use super::{CALL_TIMEOUT, Cluster, POLL, Stock, persist, within};
 use crate::api::{Change, Revision, may_go};
 use crate::fleet::ahead::ADVICE;
 use crate::fleet::{Fleet, Scope, Service, SpecDigest};
@@ -22,10 +24,45 @@ const UPDATE_TIMEOUT: Duration = Duration::from_secs(60);
 const USUAL_GRACE: Duration = Duration::from_secs(10);
 const PAST_ANY_LOG: u64 = 1 << 56;
 const LINES_SHOWN: usize = 15;
+const SPECS_ON_A_CONNECTION: usize = 64;
+const CONNECTIONS_AT_ONCE: usize = 8;
+
+/// The error of a change that was made, and whose program then failed at once.
+#[derive(Debug)]
+pub struct FailedStart {
+    pub reason: String,
+    message: String,
+}
+
+impl fmt::Display for FailedStart {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(&self.message)
+    }
+}
 
 impl Cluster {
     pub async fn spec(&self, digest: &SpecDigest) -> Result<ServiceSpec> {
         self.decide(Method::POST, "/v1/specs", digest).await
+    }
+
+    pub async fn specs(
+        &self,
+        services: impl IntoIterator<Item = &Service>,
+    ) -> Result<BTreeMap<SpecDigest, ServiceSpec>> {
+        let digests = Vec::from_iter(BTreeSet::from_iter(services.into_iter().map(|service| &service.spec)));
+        let fetch = async |digests: &[&SpecDigest]| {
+            let (mut control, mut specs) = (self.control().await?, BTreeMap::new());
+            for &digest in digests {
+                specs.insert(
+                    digest.clone(),
+                    within(CALL_TIMEOUT, control.call(Method::POST, "/v1/specs", digest)).await?,
+                );
+            }
+            Ok(specs)
+        };
+        let fetches =
+            stream::iter(digests.chunks(SPECS_ON_A_CONNECTION)).map(|digests| persist(|| fetch(digests)));
+        fetches.buffer_unordered(CONNECTIONS_AT_ONCE).try_concat().await
     }
 
     /// Returns once the change is made, and a program that it has started has not failed at once. From when
@@ -235,14 +272,20 @@ impl Cluster {
                 "Mend that with `understudy update` or `understudy cp`, and then `understudy start {name}`."
             ),
         };
+        let message = format!("{name} {reason}. {advice}{}", self.last_words(fleet, service, log_from).await);
+        anyhow!(FailedStart { reason: reason.to_owned(), message })
+    }
+
+    /// A sentence with the end of what the program has written since an operator last started it, if there is any.
+    pub async fn last_words(&self, fleet: &Fleet, service: &Service, log_from: u64) -> String {
         let output = self.logs(fleet, service, log_from).await.map(|logs| logs.bytes).unwrap_or_default();
         let output = String::from_utf8_lossy(&output);
         // What comes before the node's own line about the start is the old program's farewell.
-        let lines = output.lines().skip_while(|line| !line.ends_with("understudy: the program starts again"));
-        let lines = Vec::from_iter(lines.filter(|line| !line.contains("understudy: ")));
+        let (_, output) = output.rsplit_once("understudy: the program starts again\n").unwrap_or_default();
+        let lines = Vec::from_iter(output.lines().filter(|line| !line.contains("understudy: ")));
         match &lines[lines.len().saturating_sub(LINES_SHOWN)..] {
-            [] => anyhow!("{name} {reason}. {advice}"),
-            last => anyhow!("{name} {reason}. {advice} Its output was:\n  {}", last.join("\n  ")),
+            [] => String::new(),
+            last => format!(" Its output was:\n  {}", last.join("\n  ")),
         }
     }
 }

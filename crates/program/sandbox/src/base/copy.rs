@@ -1,5 +1,6 @@
 //! `--copy`: files of the caller's machine, laid over the base.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
@@ -64,24 +65,36 @@ impl Owners {
 ///
 /// As with `cp`, a file whose destination is a folder goes inside it.
 pub fn add_copy(program: &mut ProgramSpec, copy: &CopySpec, blobs: &BlobStore) -> Result<(), CopyError> {
-    add_copy_as(Owners::Program, program, copy, blobs)
+    Originals::default().add_copy(Owners::Program, program, copy, blobs)
 }
 
-pub fn add_copy_as(
-    owners: Owners,
-    program: &mut ProgramSpec,
-    copy: &CopySpec,
-    blobs: &BlobStore,
-) -> Result<(), CopyError> {
-    let mut manifest = Manifest::new(&program.copies);
-    let guest = destination(program, &manifest, copy, copy.host.is_dir());
-    let guest = guest.map_err(|cause| CopyError { path: copy.host.clone(), cause })?;
-    for file in list_files(owners, program, &copy.host, blobs)? {
-        let path = if file.path.is_empty() { guest.clone() } else { join(&guest, &file.path) };
-        manifest.insert(CopiedFile { path, ..file });
+/// The files and folders that a command has read into one store. A fleet file names the same few on thousands of lines.
+#[derive(Default)]
+pub struct Originals(BTreeMap<PathBuf, Vec<CopiedFile>>);
+
+impl Originals {
+    /// As [`add_copy`].
+    pub fn add_copy(
+        &mut self,
+        owners: Owners,
+        program: &mut ProgramSpec,
+        copy: &CopySpec,
+        blobs: &BlobStore,
+    ) -> Result<(), CopyError> {
+        let mut manifest = Manifest::new(&program.copies);
+        let guest = destination(program, &manifest, copy, copy.host.is_dir());
+        let guest = guest.map_err(|cause| CopyError { path: copy.host.clone(), cause })?;
+        if !self.0.contains_key(&copy.host) {
+            self.0.insert(copy.host.clone(), list_files(Owners::Kept, program, &copy.host, blobs)?);
+        }
+        for mut file in self.0[&copy.host].iter().cloned() {
+            owners.assign(program, &mut file);
+            let path = if file.path.is_empty() { guest.clone() } else { join(&guest, &file.path) };
+            manifest.insert(CopiedFile { path, ..file });
+        }
+        program.copies = manifest.into_files();
+        Ok(())
     }
-    program.copies = manifest.into_files();
-    Ok(())
 }
 
 /// A file, or a folder and all that is in it, parents first, with paths relative to it. Contents go in `blobs`.

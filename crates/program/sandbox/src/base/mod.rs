@@ -25,7 +25,7 @@ use trees::{Contents, SystemFolders};
 
 pub use self::accounts::{account_files, find_account_again, find_user};
 pub use self::changes::changes;
-pub use self::copy::{CopyError, CopySpec, Owners, add_copy, add_copy_as, list_files};
+pub use self::copy::{CopyError, CopySpec, Originals, Owners, add_copy, list_files};
 pub use self::large::LargeFile;
 use self::large::{LargeFiles, Origin};
 use self::manifest::Manifest;

@@ -11,6 +11,7 @@ mod joining;
 mod out_of_touch;
 mod overlapping;
 mod restores;
+mod rollouts;
 mod slips;
 mod stopping;
 mod unasked;

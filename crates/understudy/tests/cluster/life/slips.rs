@@ -71,7 +71,10 @@ new would start
 "#;
     assert_eq!(cluster.ok("apply -f fleet --dry-run --allow-restart"), expected);
     assert_eq!((ask(&cluster, "get key").as_str(), cluster.services().len()), ("remembered", 1));
-    assert_eq!(cluster.ok("apply -f fleet --allow-restart"), "1 started, 1 updated, 0 unchanged\n");
+    assert_eq!(
+        cluster.ok("apply -f fleet --allow-restart --healthy-for 0"),
+        "1 started, 1 updated, 0 unchanged\n"
+    );
     assert_eq!(cluster.ok("exec kv -- sh -c 'echo $A $B $(cat /note)'"), "3 2\n");
 }
 

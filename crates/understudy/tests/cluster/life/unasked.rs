@@ -55,7 +55,10 @@ fn files_with_only_new_times_restart_nothing() {
     save(&client, "still connected");
 
     prepare(&cluster, "echo '# new' >> scribe.py");
-    assert_eq!(cluster.ok("apply -f fleet --allow-restart"), "0 started, 1 updated, 0 unchanged\n");
+    assert_eq!(
+        cluster.ok("apply -f fleet --allow-restart --healthy-for 0"),
+        "0 started, 1 updated, 0 unchanged\n"
+    );
     assert_eq!(cluster.ok("exec scribe -- tail -n 1 /scribe.py"), "# new\n");
 }
 

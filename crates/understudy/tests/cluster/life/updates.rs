@@ -598,12 +598,15 @@ fn apply_updates_in_order_and_stops_at_the_first_failure() {
     cluster.ok("apply --allow-restart -f fleet");
     write(["sleep 601", "sleep 600", "false", "sleep 601"]);
     cluster.refused(
-        "apply --allow-restart --parallel 1 -f fleet",
+        "apply --allow-restart --parallel 1 --healthy-for 0 -f fleet",
         "1 of 3 updated, and none started. fleet, line 3: s2 exited",
     );
     assert!(argument("s0").contains("601") && argument("s3").contains("600"));
     write(["sleep 601", "sleep 600", "sleep 601", "sleep 601"]);
-    assert_eq!(cluster.ok("apply --allow-restart -f fleet"), "0 started, 2 updated, 2 unchanged\n");
+    assert_eq!(
+        cluster.ok("apply --allow-restart --healthy-for 0 -f fleet"),
+        "0 started, 2 updated, 2 unchanged\n"
+    );
 }
 
 #[test]
@@ -614,14 +617,19 @@ fn an_apply_that_has_failed_takes_down_no_more_when_it_is_run_again() {
     write("sleep 600");
     cluster.ok("apply --allow-restart -f fleet");
     write("false");
-    cluster.refused("apply --allow-restart -f fleet", "a exited");
-    cluster.refused("apply --allow-restart -f fleet", "a has failed since");
-    cluster.ok("exec b -- true");
+    for _ in 0..2 {
+        cluster.refused("apply --allow-restart -f fleet", "a exited with status 1. Its update is undone");
+    }
+    assert!(cluster.ok("exec a -- cat /proc/2/cmdline").contains("600"));
+    assert_eq!(cluster.ok("logs b"), "");
     write("sleep 601");
-    assert_eq!(cluster.ok("apply --allow-restart -f fleet"), "0 started, 2 updated, 0 unchanged\n");
+    assert_eq!(
+        cluster.ok("apply --allow-restart --healthy-for 0 -f fleet"),
+        "0 started, 2 updated, 0 unchanged\n"
+    );
 
     fs::write(cluster.scratch("fleet"), "a -- false 1\nb -- false 2\n").unwrap();
-    cluster.refused("apply --allow-restart -f fleet", "a exited");
+    cluster.refused("update a -- false 1", "a exited");
     // Until etcd has heard of that, the update passes for unfinished, and `apply` stops there.
     let has_exited = |it: &ProgramState| matches!(it, ProgramState::Exited(_));
     await_value(
@@ -661,6 +669,8 @@ fn nor_does_one_whose_first_service_keeps_being_restarted() {
     cluster.ok("apply --allow-restart -f fleet");
     write("false");
     cluster.refused("apply --allow-restart -f fleet", "line 1");
+    cluster.command("update a -- false").output().unwrap();
+    await_value(|| cluster.status("a").restarts, |restarts| *restarts > 0);
     cluster.refused("apply --allow-restart -f fleet", "a has failed since");
 }
 
@@ -719,7 +729,7 @@ fn an_update_leaves_all_files_of_a_database_that_is_in_use() {
     assert_eq!(files(), before);
     let keep = ["PG_15_202209061", "logged.db", "written.db", "written.db-wal", "pg"]
         .map(|it| format!("--keep /app/{it}"));
-    let apply = format!("apply --allow-restart -f fleet --overwrite /app {}", keep.join(" "));
+    let apply = format!("apply --allow-restart --healthy-for 0 -f fleet --overwrite /app {}", keep.join(" "));
     cluster.ok(&format!("{apply} --overwrite /app/pg/hba.conf"));
     let spaces = "PG_15_202209061/table:1 PG_16_202307071/table:2";
     let kept = "logged.db-wal:own logged.db:1 pg/base/table:1 pg/global/pg_control:own pg/gone/table:1";

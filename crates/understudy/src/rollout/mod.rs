@@ -1,0 +1,367 @@
+//! Updating many services so that a bad change reaches few: canaries first, then growing batches, each of which must
+//! stay healthy for a while.
+//!
+//! Nothing records a rollout. One that is run again finds out from the services themselves where the last one got to.
+
+mod trial;
+mod undo;
+
+use std::cell::Cell;
+use std::num::NonZeroUsize;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use control::client::{Cluster, FailedStart};
+use control::fleet::{Fleet, Scope, Service, SpecDigest};
+use futures::{StreamExt, TryStreamExt, stream};
+use humantime::format_duration;
+use image::BlobStore;
+use model::{Condition, ServiceSpec};
+
+use self::trial::{Failure, Sighting, Trial};
+use crate::lifecycle::{Grace, parse_duration};
+use crate::operator::progress_bar;
+use crate::update::{check_options, lacks_its_files, update};
+
+pub const CALLS_AT_ONCE: usize = 16;
+const HEALTHY_FOR: Duration = Duration::from_secs(10);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(250);
+/// A program that was restarted, and has run for this long since, is not failing over and over.
+const SETTLED: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args, Clone, Copy, Default)]
+#[command(next_help_heading = "Rollout")]
+pub struct Pace {
+    /// How many services to update first. Each later batch is twice the last [default: 1]
+    #[arg(long, value_name = "N")]
+    canary: Option<usize>,
+    /// How long each batch must stay healthy before the next begins [default: 10s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub healthy_for: Option<Duration>,
+    /// How long a program may take to become healthy [default: 1m, and its check's start period]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    healthy_within: Option<Duration>,
+    /// After a failure, undo all that this command has updated, though those programs lose their memory again
+    // Leaves the whole fleet on one version. Off because a program that has answered clients forgets what it told
+    // them. Turn it on for programs that recover from their files. See journal/rollouts.md.
+    #[arg(long)]
+    undo_on_failure: bool,
+    /// The largest batch [default: a tenth of the updates, and at least 4]
+    #[arg(long, value_name = "COUNT")]
+    parallel: Option<NonZeroUsize>,
+}
+
+impl Pace {
+    /// Whether the operator has asked for any watching.
+    pub fn is_given(&self) -> bool {
+        self.canary.is_some() || self.healthy_for.or(self.healthy_within).is_some() || self.undo_on_failure
+    }
+
+    fn length(&self) -> Duration {
+        self.healthy_for.unwrap_or(HEALTHY_FOR)
+    }
+
+    fn patience(&self, spec: &ServiceSpec) -> Duration {
+        self.healthy_within.unwrap_or(SETTLED + spec.health_in_force().start_period.unwrap_or_default())
+    }
+
+    /// The length of each batch. Only updates that are watched fill one, so a new label can't pass for the canary.
+    fn batches(&self, mut are_watched: &[bool]) -> Vec<usize> {
+        let most = self.parallel.map_or((are_watched.len() / 10).max(4), NonZeroUsize::get);
+        let (mut size, mut lengths) =
+            (self.canary.map_or(1, |count| if count == 0 { most } else { count }), Vec::new());
+        while !are_watched.is_empty() {
+            let last = (0..are_watched.len()).filter(|place| are_watched[*place]).nth(size - 1);
+            let length = last.map_or(are_watched.len(), |place| place + 1);
+            lengths.push(length);
+            (are_watched, size) = (&are_watched[length..], size.saturating_mul(2).min(most));
+        }
+        lengths
+    }
+}
+
+/// One service's update.
+pub struct Step<'a> {
+    /// What a message about it begins with.
+    pub place: &'a str,
+    /// As it was when the update was planned.
+    pub service: &'a Service,
+    pub old: &'a ServiceSpec,
+    pub new: &'a ServiceSpec,
+    pub reserve: u64,
+}
+
+impl Step<'_> {
+    /// Whether it ends a program that runs.
+    pub fn restarts(&self, fleet: &Fleet) -> bool {
+        self.starts_program() && fleet.may_be_running(self.service)
+    }
+
+    pub fn is_done(&self, fleet: &Fleet) -> bool {
+        let is_made = fleet.health(self.service).revision() >= self.service.intent.revision;
+        self.is_recorded() && is_made && !lacks_its_files(fleet, self.service)
+    }
+
+    fn starts_program(&self) -> bool {
+        !self.old.same_program(self.new) && !self.service.intent.stopped
+    }
+
+    /// Whether an earlier command has asked for it.
+    fn is_recorded(&self) -> bool {
+        (&self.service.spec, self.service.reserve) == (&SpecDigest::of(self.new), self.reserve)
+    }
+
+    fn changes_checks(&self) -> bool {
+        (self.old.health_in_force(), self.old.on_unhealthy)
+            != (self.new.health_in_force(), self.new.on_unhealthy)
+    }
+}
+
+pub struct Rollout<'a> {
+    pub cluster: &'a Cluster,
+    /// As it was when the steps were planned.
+    pub fleet: &'a Fleet,
+    pub steps: &'a [Step<'a>],
+    /// The services that have their new options already.
+    pub unchanged: &'a [Step<'a>],
+    pub pace: Pace,
+    pub grace: Grace,
+    pub allows_restart: bool,
+    pub blobs: &'a BlobStore,
+}
+
+/// A step that has been taken.
+struct Taken<'a> {
+    step: &'a Step<'a>,
+    /// That of the intent which it brought.
+    revision: u64,
+    trial: Option<Trial>,
+    failure: Option<Failure>,
+}
+
+impl<'a> Rollout<'a> {
+    /// Refuses all that can be known to be wrong, before anything changes.
+    pub async fn rehearse(&self) -> Result<()> {
+        for Step { place, service, old, new, .. } in self.steps {
+            check_options(self.fleet, service, old, new).with_context(|| place.to_string())?;
+        }
+        self.earlier_trials(false).await?;
+        let replaced = Vec::from_iter(self.steps.iter().filter(|it| !it.old.same_program(it.new)));
+        let progress = progress_bar("checking".to_owned(), replaced.len() as u64);
+        let rehearse = async |Step { place, service, new, .. }: &Step| {
+            let objections = self.cluster.rehearse(self.fleet, service, new, self.blobs).await;
+            progress.inc(1);
+            let Some(objections) = objections.with_context(|| place.to_string())? else { return Ok(()) };
+            bail!("{place}: nothing is changed, since the update of {} is refused:{objections}", service.name)
+        };
+        let outcome = stream::iter(replaced).map(rehearse).buffered(CALLS_AT_ONCE).try_collect().await;
+        progress.finish_and_clear();
+        outcome
+    }
+
+    /// `remark` follows the count in the message of a failure.
+    pub async fn run(&self, remark: &str) -> Result<()> {
+        let mut taken = self.earlier_trials(true).await?;
+        let mut complaints = self.watch(&mut taken).await?;
+        let (earlier, mut rest) = (taken.len(), self.steps);
+        for length in self.pace.batches(&Vec::from_iter(self.steps.iter().map(|step| self.is_watched(step))))
+        {
+            if !complaints.is_empty() {
+                break;
+            }
+            complaints = self.take_all(rest.split_off(..length).unwrap_or_default(), &mut taken).await;
+            complaints.extend(self.watch(&mut taken).await?);
+        }
+        if complaints.is_empty() {
+            return Ok(());
+        }
+        let sound = Vec::from_iter(taken.drain(earlier..).filter(|it| it.failure.is_none()));
+        let (done, advice) = self.undo_sound(&sound, &mut complaints).await;
+        bail!(
+            "stopped with {done} of {} updated{remark}. {}{advice}",
+            self.steps.len(),
+            complaints.join("\n")
+        )
+    }
+
+    /// A higher limit or a label can't harm a program, and one that was unwell before proves nothing.
+    fn is_watched(&self, step @ Step { service, old, new, .. }: &Step) -> bool {
+        let may_harm = old.connect_to != new.connect_to
+            || new.program.memory < old.program.memory
+            || new.program.disk_limit() < old.program.disk_limit()
+            || new.millicores.unwrap_or(u32::MAX) < old.millicores.unwrap_or(u32::MAX);
+        let is_well =
+            matches!(self.fleet.health(service).condition(), Condition::Healthy | Condition::Unknown);
+        step.starts_program()
+            || !service.intent.stopped && step.is_recorded()
+            || self.fleet.may_be_running(service)
+                && (step.changes_checks() || is_well && (may_harm || self.pace.is_given()))
+    }
+
+    /// Fails while a service that has been updated already lies failed. What is wrong with one is likely to be wrong
+    /// with the next, so each repeat of a failed rollout would take down one more. If `are_wanted`, gives those that
+    /// an interrupted one may not have watched to the end.
+    async fn earlier_trials(&self, are_wanted: bool) -> Result<Vec<Taken<'a>>> {
+        let is_updated =
+            |it: &&Step| it.service.history.previous_spec.is_some() && !it.service.intent.stopped;
+        let updated = Vec::from_iter(self.unchanged.iter().filter(is_updated));
+        if updated.is_empty() || !self.steps.iter().any(|it| it.restarts(self.fleet) || it.changes_checks()) {
+            return Ok(Vec::new());
+        }
+        let all = self.cluster.survey(Scope::All).await?.fleet;
+        let look = async |step: &'a Step<'a>| {
+            let (service, revision) = (step.service, step.service.intent.revision);
+            // Its nodes may only have lost etcd.
+            let fleet = match all.health(service).is_serving() {
+                true => &all,
+                false => &self.cluster.survey_patiently(service.name).await?,
+            };
+            let seen = Sighting::of(fleet, service, revision);
+            let age = if are_wanted || seen.restarts() > 0 {
+                self.age(fleet, service).await
+            } else {
+                Duration::MAX
+            };
+            let forgiven = if age > SETTLED { seen.restarts() } else { 0 };
+            let mut trial =
+                Trial::new(step.new, self.pace.length(), self.pace.patience(step.new), forgiven, true);
+            if let Some(failure) = trial.judge(&seen, Duration::ZERO) {
+                bail!(undo::explain_casualty(step, &failure));
+            }
+            let is_recent = age < self.pace.length() + self.pace.patience(step.new);
+            let is_open = is_recent || matches!(seen.condition, Condition::Unproven(_) | Condition::Doubtful);
+            Ok(is_open.then_some(Taken { step, revision, trial: Some(trial), failure: None }))
+        };
+        let looks: Vec<_> = stream::iter(updated).map(look).buffered(CALLS_AT_ONCE).try_collect().await?;
+        Ok(looks.into_iter().flatten().collect())
+    }
+
+    /// Of its program. It is zero if no replica tells.
+    async fn age(&self, fleet: &Fleet, service: &Service) -> Duration {
+        let started =
+            self.cluster.details(fleet, service).await.ok().and_then(|(_, details)| details.started);
+        started
+            .and_then(|it| (SystemTime::UNIX_EPOCH + Duration::from_secs(it)).elapsed().ok())
+            .unwrap_or_default()
+    }
+
+    /// Updates that are under way when one fails are seen through, and no other is begun. Gives what went wrong,
+    /// other than with a program.
+    async fn take_all(&self, batch: &'a [Step<'a>], taken: &mut Vec<Taken<'a>>) -> Vec<String> {
+        let (has_failed, mut complaints) = (Cell::new(false), Vec::new());
+        let steps = stream::iter(batch.iter().take_while(|_| !has_failed.get()));
+        let at_once = self.pace.parallel.map_or(CALLS_AT_ONCE, |count| count.get().min(CALLS_AT_ONCE));
+        let mut outcomes = steps.map(async |step| (step.place, self.take(step).await)).buffered(at_once);
+        while let Some((place, outcome)) = outcomes.next().await {
+            has_failed.update(|before| before || !outcome.as_ref().is_ok_and(|it| it.failure.is_none()));
+            taken.extend(outcome.map_err(|error| complaints.push(format!("{place}: {error:#}"))));
+        }
+        complaints
+    }
+
+    async fn take(&self, step: &'a Step<'a>) -> Result<Taken<'a>> {
+        let (cluster, name) = (self.cluster, step.service.name);
+        let survey = cluster.survey_with_record(name).await?;
+        let (fleet, service) = (&survey.fleet, survey.service(name)?);
+        // An undo would go back past that change.
+        ensure!(
+            service.spec == step.service.spec,
+            "{name} has just been changed by another command: try again"
+        );
+        ensure!(
+            self.allows_restart || !Step { service, ..*step }.restarts(fleet),
+            "{name} would restart by now, which takes --allow-restart"
+        );
+        let is_afresh = step.starts_program() || step.is_recorded();
+        let was_server =
+            is_afresh && cluster.details(fleet, service).await.is_ok_and(|it| !it.1.ports.is_empty());
+        let revision = service.intent.revision + 1;
+        let forgiven = if is_afresh { 0 } else { Sighting::of(fleet, service, 0).restarts() };
+        let mut patience = self.pace.patience(step.new);
+        if !is_afresh && step.changes_checks() {
+            // A wrong check must be taken back before it can have the program restarted.
+            patience = patience
+                .min(step.new.health_in_force().schedule().start_period.mul_f32(0.8).max(8 * BETWEEN_LOOKS));
+        }
+        let trial = Trial::new(step.new, self.pace.length(), patience, forgiven, !was_server);
+        if let Some(listing) = step.new.program.listing {
+            cluster.fetch_blob(fleet, service, listing, self.blobs).await?;
+        }
+        let updated =
+            update(cluster, fleet, service, step.new.clone(), step.reserve, self.grace, self.blobs).await;
+        let failure = updated.err().map(anyhow::Error::downcast::<FailedStart>).transpose()?;
+        let trial = (self.is_watched(step) || failure.is_some()).then_some(trial);
+        Ok(Taken { step, revision, trial, failure: failure.map(|it| Failure::Ended(it.reason)) })
+    }
+
+    /// Returns once each trial has passed or failed, with what became of those that failed. Those that have passed before
+    /// are watched too, so that a late failure stops the rest.
+    async fn watch(&self, taken: &mut [Taken<'a>]) -> Result<Vec<String>> {
+        let is_open = |it: &Taken| it.trial.as_ref().is_some_and(|trial| !trial.has_passed());
+        self.announce(&Vec::from_iter(taken.iter().filter(|it| is_open(it) && it.failure.is_none())));
+        let (mut complaints, mut last_look) = (Vec::new(), Instant::now());
+        while taken.iter().any(is_open) {
+            let scope = if let [only] = taken { Scope::Service(only.step.service.name) } else { Scope::All };
+            let survey = self.cluster.survey(scope).await;
+            let fleet = survey.context("the rollout has stopped, and goes on if it is run again")?.fleet;
+            let passed = std::mem::replace(&mut last_look, Instant::now()).elapsed();
+            let mut failed = Vec::new();
+            for it in taken.iter_mut() {
+                let Some(trial) = &mut it.trial else { continue };
+                let seen = Sighting::of(&fleet, it.step.service, it.revision);
+                it.failure = it.failure.take().or_else(|| trial.judge(&seen, passed));
+                if it.trial.take_if(|_| it.failure.is_some()).is_some() {
+                    failed.push(&*it);
+                }
+            }
+            complaints.extend(self.settle(&fleet, &failed, complaints.is_empty()).await);
+            if taken.iter().any(is_open) {
+                tokio::time::sleep(BETWEEN_LOOKS.max(passed / 2)).await;
+            }
+        }
+        Ok(complaints)
+    }
+
+    fn announce(&self, watched: &[&Taken]) {
+        let length = format_duration(self.pace.length());
+        match watched {
+            [] => {}
+            [only] => eprintln!("waiting until {} has been healthy for {length}", only.step.service.name),
+            [first, rest @ ..] => {
+                eprintln!(
+                    "waiting until {} and {} more have been healthy for {length}",
+                    first.step.service.name,
+                    rest.len()
+                )
+            }
+        }
+    }
+
+    /// For services that have just been started, and so have nothing to go back to.
+    pub async fn await_health(&self, started: &'a [Step<'a>]) -> Result<()> {
+        let mut taken = Vec::from_iter(started.iter().map(|step| {
+            let trial = Trial::new(step.new, self.pace.length(), self.pace.patience(step.new), 0, true);
+            Taken { step, revision: step.service.intent.revision, trial: Some(trial), failure: None }
+        }));
+        let complaints = self.watch(&mut taken).await?;
+        if complaints.is_empty() { Ok(()) } else { bail!(complaints.join("\n")) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_double_from_the_canaries_up_to_a_tenth() {
+        let batches = |canary, parallel, are_watched: &[bool]| {
+            Pace { canary, parallel: NonZeroUsize::new(parallel), ..Pace::default() }.batches(are_watched)
+        };
+        assert_eq!(batches(None, 0, &[true; 13]), [1, 2, 4, 4, 2]);
+        assert_eq!(batches(Some(5), 0, &[true; 2400])[..8], [5, 10, 20, 40, 80, 160, 240, 240]);
+        assert_eq!(batches(Some(3), 1, &[true; 5]), [3, 1, 1]);
+        assert_eq!(batches(Some(0), 0, &[true; 5]), [4, 1]);
+        assert_eq!(batches(Some(usize::MAX), 0, &[true; 5]), [5]);
+        assert_eq!(batches(None, 0, &[false, false, true, true, false]), [3, 2]);
+    }
+}

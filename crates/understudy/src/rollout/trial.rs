@@ -1,0 +1,199 @@
+//! Whether one service has come through its update, judged from one look after another.
+
+use std::fmt;
+use std::time::Duration;
+
+use control::fleet::{Fleet, Service};
+use humantime::format_duration;
+use model::{Check, Condition, ProgramState, ServiceSpec};
+
+/// Longer than any failover.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(60);
+/// A command that has stood still has seen nothing meanwhile.
+const LONGEST_GAP: Duration = Duration::from_secs(3);
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Failure {
+    /// It has lost its memory by itself.
+    Ended(String),
+    Unwell(String),
+    /// It has not become healthy in time.
+    Late(String),
+    /// It says nothing of the update.
+    Unseen(String),
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let (Self::Ended(why) | Self::Unwell(why) | Self::Late(why) | Self::Unseen(why)) = self;
+        out.write_str(why)
+    }
+}
+
+pub(super) struct Sighting<'a> {
+    /// Whether another command has removed or stopped it, or has changed it again.
+    is_superseded: bool,
+    is_serving: bool,
+    /// Nothing until its replicas tell of the update.
+    program: Option<&'a ProgramState>,
+    pub condition: &'a Condition,
+}
+
+impl<'a> Sighting<'a> {
+    pub fn of(fleet: &'a Fleet, service: &'a Service, revision: u64) -> Self {
+        let now = fleet.services.get(&service.id);
+        let health = fleet.health(now.unwrap_or(service));
+        Self {
+            is_superseded: now.map_or(fleet.was_removed(service.id), |it| it.intent.revision > revision),
+            is_serving: health.is_serving(),
+            program: Some(health.program()).filter(|_| health.revision() >= revision),
+            condition: health.condition(),
+        }
+    }
+
+    pub fn restarts(&self) -> u32 {
+        if let Some(ProgramState::Running { restarts }) = self.program { *restarts } else { 0 }
+    }
+}
+
+pub(super) struct Trial {
+    length: Duration,
+    patience: Duration,
+    forgiven_restarts: u32,
+    /// A job may, and a server may not.
+    may_finish: bool,
+    is_unchecked: bool,
+    /// Without a break, so far.
+    healthy_for: Option<Duration>,
+    unwell_for: Duration,
+    unseen_for: Duration,
+    has_passed: bool,
+}
+
+impl Trial {
+    pub fn new(
+        spec: &ServiceSpec,
+        length: Duration,
+        patience: Duration,
+        forgiven_restarts: u32,
+        may_finish: bool,
+    ) -> Self {
+        let is_unchecked = spec.health.check == Some(Check::Off);
+        let (healthy_for, unwell_for, unseen_for, has_passed) = Default::default();
+        Self {
+            length,
+            patience,
+            forgiven_restarts,
+            may_finish,
+            is_unchecked,
+            healthy_for,
+            unwell_for,
+            unseen_for,
+            has_passed,
+        }
+    }
+
+    /// It may still fail.
+    pub fn has_passed(&self) -> bool {
+        self.has_passed
+    }
+
+    /// `passed` is the time since the last look.
+    pub fn judge(&mut self, seen: &Sighting, passed: Duration) -> Option<Failure> {
+        let (passed, healthy_for) = (passed.min(LONGEST_GAP), self.healthy_for.take());
+        let why = match (seen.program, seen.condition) {
+            _ if seen.is_superseded => {
+                return (!self.has_passed)
+                    .then(|| Failure::Unseen("was changed by another command".to_owned()));
+            }
+            (Some(ProgramState::Exited(exit)), _) if exit.status == 0 && self.may_finish => {
+                self.has_passed = true;
+                return None;
+            }
+            (Some(ProgramState::Exited(exit)), _) => return Some(Failure::Ended(exit.reason.clone())),
+            _ if seen.restarts() > self.forgiven_restarts => {
+                return Some(Failure::Ended("exited, and was started again".to_owned()));
+            }
+            _ if seen.program.is_none() || !seen.is_serving => {
+                self.unseen_for += passed;
+                let why = || Failure::Unseen("is not serving, so its update can't be judged".to_owned());
+                return (!self.has_passed && self.unseen_for > LONGEST_OUTAGE).then(why);
+            }
+            (_, Condition::Unhealthy(why)) => return Some(Failure::Unwell(why.clone())),
+            (_, condition) if *condition == Condition::Healthy || self.is_unchecked => {
+                self.healthy_for = Some(healthy_for.map_or(Duration::ZERO, |so_far| so_far + passed));
+                self.has_passed |= self.healthy_for >= Some(self.length);
+                return None;
+            }
+            (_, Condition::Unproven(why)) => why,
+            _ => "is not steadily healthy",
+        };
+        self.unwell_for += passed;
+        let patience = format_duration(Duration::from_secs(self.patience.as_secs()));
+        (!self.has_passed && self.unwell_for > self.patience)
+            .then(|| Failure::Late(format!("{why}, after {patience}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RUNNING: &ProgramState = &ProgramState::Running { restarts: 0 };
+
+    /// A letter for each second: healthy, doubtful, unhealthy, held, restarted, finished, or an old report.
+    fn outcome(story: &str, may_finish: bool) -> Result<bool, Failure> {
+        let [length, patience, second] = [3, 5, 1].map(Duration::from_secs);
+        let mut trial = Trial::new(&ServiceSpec::default(), length, patience, 0, may_finish);
+        let well = || Sighting {
+            is_superseded: false,
+            is_serving: true,
+            program: Some(RUNNING),
+            condition: &Condition::Healthy,
+        };
+        let finished = ProgramState::Exited(model::Exit { status: 0, reason: "finished".into() });
+        let unhealthy = Condition::Unhealthy("hangs".into());
+        for letter in story.chars() {
+            let seen = match letter {
+                'd' => Sighting { condition: &Condition::Doubtful, ..well() },
+                'u' => Sighting { condition: &unhealthy, ..well() },
+                '-' => Sighting { is_serving: false, ..well() },
+                'r' => Sighting { program: Some(&ProgramState::Running { restarts: 1 }), ..well() },
+                'f' => Sighting { program: Some(&finished), ..well() },
+                'o' => Sighting { program: None, ..well() },
+                _ => well(),
+            };
+            trial.judge(&seen, second).map_or(Ok(()), Err)?;
+        }
+        Ok(trial.has_passed())
+    }
+
+    #[test]
+    fn only_health_without_a_break_passes() {
+        assert_eq!(
+            ["hhhh", "ddhhhh", "hhhhddddddd"].map(|it| outcome(it, false)),
+            [Ok(true), Ok(true), Ok(true)]
+        );
+        assert_eq!(
+            ["hhhdhhh", "hhh-hhh", "ooooooh"].map(|it| outcome(it, false)),
+            [Ok(false), Ok(false), Ok(false)]
+        );
+        assert!(matches!(outcome("ddhddhdd", false), Err(Failure::Late(_))));
+    }
+
+    #[test]
+    fn a_failure_counts_after_the_pass_too_and_only_a_job_may_finish() {
+        assert_eq!(outcome("hhhhhu", false), Err(Failure::Unwell("hangs".into())));
+        assert!(matches!(outcome("hhhhhr", false), Err(Failure::Ended(_))));
+        assert_eq!(
+            [true, false].map(|it| outcome("hf", it)),
+            [Ok(true), Err(Failure::Ended("finished".into()))]
+        );
+    }
+
+    #[test]
+    fn an_outage_is_never_taken_for_the_updates_failure() {
+        assert_eq!(outcome(&format!("d{}dhhhh", "-".repeat(50)), false), Ok(true));
+        assert!(matches!(outcome(&"-".repeat(70), false), Err(Failure::Unseen(_))));
+    }
+}

@@ -1,0 +1,117 @@
+//! What becomes of services once a rollout has failed.
+//!
+//! An undo is a restart. Unless the operator asks for more, it is made only where no client can miss what is lost.
+
+use anyhow::{Result, ensure};
+use control::fleet::Fleet;
+use futures::{StreamExt, stream};
+use model::ServiceSpec;
+
+use super::trial::Failure;
+use super::{CALLS_AT_ONCE, Rollout, Step, Taken};
+use crate::update::update;
+
+impl Rollout<'_> {
+    /// Undoes those that may be, and says of each what happened. With `quotes_output`, the first has its program's last lines.
+    pub(super) async fn settle(
+        &self,
+        fleet: &Fleet,
+        failed: &[&Taken<'_>],
+        quotes_output: bool,
+    ) -> Vec<String> {
+        let settle = async |(place, taken): (usize, &&Taken)| {
+            let (step @ Step { service, .. }, failure) = (taken.step, taken.failure.as_ref()?);
+            let output = match quotes_output && place == 0 && step.starts_program() {
+                true => self.cluster.last_words(fleet, service, 0).await,
+                false => String::new(),
+            };
+            let name = service.name;
+            let outcome = match failure {
+                Failure::Unseen(_) => format!("See `understudy status {name}`."),
+                _ if step.is_recorded() && service.history.previous_spec.is_none() => {
+                    format!("See `understudy logs {name}`.")
+                }
+                // Its last update may be months old, and have nothing to do with this.
+                _ if step.is_recorded() => return Some(explain_casualty(step, failure)),
+                _ if !self.fleet.may_be_running(service) => "It was not running before either.".to_owned(),
+                Failure::Unwell(_) | Failure::Late(_)
+                    if !self.pace.undo_on_failure && self.has_memory_to_lose(fleet, step).await =>
+                {
+                    format!(
+                        "It has had clients since, and is left running. To go back, which loses its memory: \
+                     `understudy update {name} --undo`."
+                    )
+                }
+                _ => match self.undo(taken).await {
+                    Ok(()) => "Its update is undone.".to_owned(),
+                    Err(error) => format!("Its update could not be undone: {error:#}"),
+                },
+            };
+            Some(format!("{}: {name} {failure}. {outcome}{}{output}", step.place, advice(failure)))
+        };
+        let outcomes: Vec<_> =
+            stream::iter(failed.iter().enumerate()).map(settle).buffered(CALLS_AT_ONCE).collect().await;
+        outcomes.into_iter().flatten().collect()
+    }
+
+    async fn has_memory_to_lose(&self, fleet: &Fleet, step: &Step<'_>) -> bool {
+        step.starts_program() && !self.cluster.is_silent(fleet, step.service).await
+    }
+
+    /// Undoes the updates that have not failed, if that is asked for. Gives how many remain, and a last sentence.
+    pub(super) async fn undo_sound(
+        &self,
+        sound: &[Taken<'_>],
+        complaints: &mut Vec<String>,
+    ) -> (usize, String) {
+        let chosen = sound.iter().filter(|it| self.pace.undo_on_failure && !it.step.is_recorded());
+        let mut outcomes =
+            stream::iter(chosen).map(async |it| (it.step, self.undo(it).await)).buffered(CALLS_AT_ONCE);
+        let mut undone = 0;
+        while let Some((Step { place, service, .. }, outcome)) = outcomes.next().await {
+            match outcome {
+                Ok(()) => undone += 1,
+                Err(error) => {
+                    complaints.push(format!("{place}: {} could not be undone: {error:#}", service.name))
+                }
+            }
+        }
+        let remark =
+            (undone > 0).then(|| format!("\nUpdates that had not failed, and are undone too: {undone}"));
+        (sound.len() - undone, remark.unwrap_or_default())
+    }
+
+    async fn undo(&self, &Taken { step, revision, .. }: &Taken<'_>) -> Result<()> {
+        let survey = self.cluster.survey_with_record(step.service.name).await?;
+        let (fleet, service) = (&survey.fleet, survey.service(step.service.name)?);
+        ensure!(
+            (service.id, service.intent.revision) == (step.service.id, revision),
+            "another command has changed it"
+        );
+        if let Some(listing) = step.old.program.listing {
+            self.cluster.fetch_blob(fleet, service, listing, self.blobs).await?;
+        }
+        // What --keep has left must be left on the way back too.
+        let spec = ServiceSpec { overrides: step.new.overrides.clone(), ..step.old.clone() };
+        update(self.cluster, fleet, service, spec, step.service.reserve, self.grace, self.blobs).await
+    }
+}
+
+/// For a service that an earlier command has updated.
+pub(super) fn explain_casualty(Step { place, service, .. }: &Step, failure: &Failure) -> String {
+    let name = service.name;
+    format!(
+        "{place}: {name} has failed since its update (it {failure}), so no other is restarted: mend its line, or \
+         restart or stop it, or `understudy update {name} --undo`.{}",
+        advice(failure)
+    )
+}
+
+fn advice(failure: &Failure) -> &'static str {
+    match failure {
+        Failure::Late(_) => {
+            " If it is only slow, raise --healthy-within. If its ports were meant to change, give it --health tcp:PORT."
+        }
+        _ => "",
+    }
+}

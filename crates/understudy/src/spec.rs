@@ -1,0 +1,202 @@
+//! `understudy spec`
+
+use std::io::{self, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use control::fleet::{Scope, Service};
+use control::home::Home;
+use image::BlobStore;
+use model::{Check, HealthOptions, MachineIdentity, Origins, ProgramSpec, ServiceName, ServiceSpec};
+
+use crate::fleet_file::{self, files_id};
+use crate::operator::with_cluster;
+use crate::program::{DEFAULT_MEMORY, Inputs, scratch_blobs, user_option};
+use crate::selector::Selector;
+use crate::update::{OverrideOptions, fetch_listings, keep_unchanged_files, keep_unchanged_options};
+
+/// Print a service's options, or those of all, as lines that `apply` reads
+#[derive(clap::Args)]
+#[command(after_help = "\
+Applying the output changes nothing. It has each program's environment, and so may have secrets.
+If the image or the copies are no longer on this machine as the service got them, `--files ID` stands in their place.
+
+Example:
+  understudy spec > fleet")]
+pub struct Arguments {
+    #[arg(conflicts_with = "selector")]
+    name: Option<ServiceName>,
+    #[command(flatten)]
+    selector: Selector,
+}
+
+pub fn main(home: &Home, Arguments { name, selector }: Arguments) -> Result<()> {
+    let read = || {
+        with_cluster(home, async |cluster| {
+            let fleet = cluster.fleet(name.map_or(Scope::All, Scope::Service)).await?;
+            if let Some(name) = name {
+                let missing = || format!("there is no service named {name}: `understudy status` lists them");
+                fleet.service_named(name).with_context(missing)?;
+            }
+            let services = selector.services(&fleet)?;
+            services.iter().try_for_each(|service| fleet.require_latest(service))?;
+            Ok((cluster.specs(services).await?, fleet))
+        })
+    };
+    // That thread may leave the registry's network.
+    let (specs, fleet) = std::thread::scope(|scope| scope.spawn(read).join().expect("it does not panic"))?;
+    let services = selector.services(&fleet)?;
+    let ((blobs, _folder), mut inputs) = (scratch_blobs()?, Inputs::default());
+    let rebuilt =
+        Vec::from_iter(services.iter().map(|it| rebuild(it, &specs[&it.spec], &mut inputs, &blobs)));
+
+    with_cluster(home, async |cluster| {
+        let pairs = services
+            .iter()
+            .zip(&rebuilt)
+            .filter_map(|(it, new)| Some((*it, &specs[&it.spec], new.as_ref()?)));
+        fetch_listings(cluster, &fleet, pairs, &blobs).await;
+        for (service, mut new) in services.iter().zip(rebuilt) {
+            let held = &specs[&service.spec];
+            if let Some(new) = &mut new
+                && keep_unchanged_files(cluster, &fleet, service, held, new, &blobs).await.is_ok()
+            {
+                new.program.tree = held.program.tree;
+                keep_unchanged_options(&fleet, service, held, new, &OverrideOptions::default());
+            }
+            let words = words(service, held, new.as_ref() == Some(held));
+            writeln!(io::stdout(), "{}", fleet_file::line_of(&words)?)?;
+        }
+        Ok(())
+    })
+}
+
+/// What `apply` would make of a line that names the origins of the service's files.
+fn rebuild(
+    service: &Service,
+    spec: &ServiceSpec,
+    inputs: &mut Inputs,
+    blobs: &BlobStore,
+) -> Option<ServiceSpec> {
+    // A pipe has been read already.
+    let is_stream =
+        |name: &&Path| name.starts_with("/dev/fd") || name.exists() && !name.is_file() && !name.is_dir();
+    if spec.program.origins.image.as_ref().map(Path::new).filter(is_stream).is_some() {
+        return None;
+    }
+    fleet_file::parse_words(words(service, spec, true)).ok()?.service.to_spec(inputs, blobs).ok()
+}
+
+/// What would follow `understudy run`. Each field is named, so that a new one can't be forgotten.
+fn words(service: &Service, spec: &ServiceSpec, names_origins: bool) -> Vec<String> {
+    let ServiceSpec {
+        program,
+        epoch,
+        durability,
+        replicas,
+        restart,
+        millicores,
+        connect_to,
+        overrides: _,
+        health,
+        on_unhealthy,
+        labels,
+    } = spec;
+    let HealthOptions { check, interval, timeout, retries, start_period } = health;
+    let mut line = Line(vec![service.name.to_string()]);
+    line.add("address", [service.address]);
+    line.add("label", labels.pairs());
+    line.add("epoch", epoch.map(length));
+    line.add("durability", unusual(*durability));
+    line.add("replicas", unusual(*replicas).map(|it| it as usize));
+    line.add("restart", unusual(*restart));
+    line.add("reserve", unusual(service.reserve).map(size));
+    line.add("cpus", millicores.map(|it| f64::from(it) / 1000.0));
+    line.add("connect-to", connect_to);
+    line.add(if matches!(check, Some(Check::Shell(_))) { "health-cmd" } else { "health" }, check);
+    line.add("health-interval", interval.map(length));
+    line.add("health-timeout", timeout.map(length));
+    line.add("health-retries", retries);
+    line.add("health-start-period", start_period.map(length));
+    line.add("on-unhealthy", unusual(*on_unhealthy));
+    line.add_program(program, names_origins);
+    line.0
+}
+
+struct Line(Vec<String>);
+
+impl Line {
+    fn add(&mut self, option: &str, values: impl IntoIterator<Item = impl ToString>) {
+        for value in values.into_iter().map(|value| value.to_string()) {
+            match value.starts_with('-') {
+                true => self.0.push(format!("--{option}={value}")),
+                false => self.0.extend([format!("--{option}"), value]),
+            }
+        }
+    }
+
+    /// What the image asks for is left to it, so that the line can be given a newer one.
+    fn add_program(&mut self, program: &ProgramSpec, names_origins: bool) {
+        let ProgramSpec {
+            command,
+            env,
+            workdir,
+            image,
+            memory,
+            disk,
+            cpu_features,
+            forbids_patches,
+            stop_signal,
+            pid_file,
+            identity: MachineIdentity { hostname, mac_address, sysctls },
+            origins: Origins { image: image_name, copies, keeps_owners },
+            user: _,
+            copies: _,
+            hard_links: _,
+            listing: _,
+            whole_base: _,
+            tree: _,
+            cpus: _,
+        } = program;
+        let image = image.clone().unwrap_or_default();
+        self.add("memory", Some(*memory).filter(|it| *it != DEFAULT_MEMORY).map(size));
+        self.add("disk", disk.map(size));
+        self.add("cpu-features", cpu_features.as_ref().map(|names| names.join(",")));
+        self.0.extend(forbids_patches.then(|| "--no-patching".to_owned()));
+        self.add("stop-signal", stop_signal);
+        self.add("pid-file", pid_file);
+        self.add("hostname", hostname);
+        self.add("mac-address", mac_address);
+        self.add("sysctl", sysctls.iter().map(|(key, value)| format!("{key}={value}")));
+        if names_origins {
+            self.add("image", image_name);
+            self.add("copy", copies);
+            self.0.extend(keeps_owners.then(|| "--keep-owners".to_owned()));
+        } else {
+            self.add("files", files_id(program));
+        }
+        self.add("user", user_option(program));
+        self.add("workdir", workdir.as_ref().filter(|_| *workdir != image.workdir));
+        self.add("env", env.iter().filter(|pair| !image.env.contains(pair)));
+        let arguments = command.strip_prefix(&image.entrypoint[..]).unwrap_or(command);
+        if arguments != image.arguments {
+            self.0.extend(["--".to_owned()].iter().chain(arguments).cloned());
+        }
+    }
+}
+
+fn unusual<T: Default + PartialEq>(value: T) -> Option<T> {
+    Some(value).filter(|value| *value != T::default())
+}
+
+fn length(duration: Duration) -> String {
+    humantime::format_duration(duration).to_string().replace(' ', "")
+}
+
+/// Exactly.
+fn size(bytes: u64) -> String {
+    let whole =
+        [(30, "G"), (20, "M"), (10, "K")].into_iter().find(|(shift, _)| bytes.is_multiple_of(1 << shift));
+    whole.map_or(bytes.to_string(), |(shift, unit)| format!("{}{unit}", bytes >> shift))
+}
