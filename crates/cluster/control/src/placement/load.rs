@@ -55,6 +55,8 @@ pub struct Load<'a> {
     /// A number that stands for its rack.
     pub rack: usize,
     pub alive: bool,
+    /// Others stand in for it, and it will soon be either back or down.
+    pub is_absent: bool,
     pub draining: bool,
     /// It keeps its replicas, and takes no more.
     pub cordoned: bool,
@@ -77,6 +79,7 @@ impl<'a> Load<'a> {
             node,
             rack,
             alive,
+            is_absent: false,
             draining,
             cordoned: fleet.cordoned.contains(&id) || fleet.maintained.contains_key(&id),
             memory: 0,

@@ -478,6 +478,7 @@ impl Pass<'_> {
             Ration::TakenPartIn(most) => (&self.copying, most),
         };
         counts.get(&node).is_none_or(|copies| *copies < most)
+            && self.planner.loads.get(&node).is_none_or(|load| !load.is_absent)
     }
 
     fn count_copy(&mut self, members: &[NodeId], receives: impl Fn(NodeId) -> bool) {

@@ -31,9 +31,9 @@ impl Planner<'_> {
         (service.stand_in.is_none() && !health.has_all_copies()).then_some(member)
     }
 
-    /// Its lease may not have run out yet, and it looks empty.
+    /// Its lease may not have run out yet, and it looks empty. A copy that would go there waits.
     pub(super) fn note_absent(&mut self, node: NodeId) {
-        self.loads.entry(node).and_modify(|load| load.alive = false);
+        self.loads.entry(node).and_modify(|load| load.is_absent = true);
     }
 
     /// Gives the seat back, or leaves it to the stand-in for good, once it is clear which.

@@ -114,3 +114,16 @@ fn a_replica_that_returns_empty_does_not_get_its_seat_back() {
     let decided = world.decide().remove(0);
     assert!(!decided.is_held_by(member) && decided.stand_in.is_none());
 }
+
+#[test]
+fn a_drain_waits_for_an_absent_node_that_is_its_only_place() {
+    let mut world = settled(4, 4, 4);
+    world.silent.insert(node(1));
+    world.pass(2);
+    assert_eq!(Planner::new(&world.fleet).check_drain(&[node(2)]), Ok(()));
+    world.fleet.draining.insert(node(2));
+    world.pass(2);
+    world.silent.clear();
+    world.pass(10);
+    assert!(world.fleet.replicas_on(node(2)) == 0 && world.all_are_protected_in(3));
+}
