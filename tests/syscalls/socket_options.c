@@ -121,3 +121,14 @@ TEST(every_member_of_a_group_hears_it) {
     expect(ends[1], "one");
     CHECK_EQ(events_now(ends[0]), POLLOUT);
 }
+
+/* NSD and Unbound don't start without the first. */
+TEST(hints_about_packets_and_retransmissions_are_taken) {
+    int datagrams = socket(AF_INET6, SOCK_DGRAM, 0), stream = socket(AF_INET, SOCK_STREAM, 0);
+    set_option(datagrams, SOL_IPV6, IPV6_MTU, 1280);
+    CHECK_ERRNO(getsockopt(datagrams, SOL_IPV6, IPV6_MTU, &(int){0}, &(socklen_t){sizeof(int)}), ENOTCONN);
+    set_option(datagrams, SOL_IPV6, IPV6_MINHOPCOUNT, 1);
+    set_option(stream, SOL_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+    CHECK_EQ(get_option(datagrams, SOL_IPV6, IPV6_MINHOPCOUNT), 1);
+    CHECK_EQ(get_option(stream, SOL_TCP, TCP_THIN_LINEAR_TIMEOUTS), 1);
+}

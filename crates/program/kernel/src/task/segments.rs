@@ -157,7 +157,7 @@ impl Kernel {
         tables.copy_to_stand_in(local, (tid, entry));
         if old.is_none() && self.tasks.threads_of(self.tasks.threads[tid].pid).nth(1).is_some() {
             self.tasks.note_unsupported(
-                "modify_ldt with threads: fs and gs read back valid only in their own".into(),
+                "modify_ldt with threads (they can't pass on selectors that they have read)".into(),
             );
         }
         Some((entry as u16) << 3 | selector & USERS_PRIVILEGE)
