@@ -31,6 +31,8 @@ const QUICK_ROUNDS: Duration = Duration::from_millis(50);
 const SLOW_ROUNDS: Duration = Duration::from_secs(1);
 /// When no more nodes have answered for this long, the rest are taken to be down.
 const STRAGGLERS: Duration = Duration::from_millis(500);
+/// After anything but a probe's answer, such as a handshake's first message.
+const ATTENTIVE_FOR: Duration = Duration::from_millis(100);
 const PROBES_IN_A_ROUND: usize = 4;
 /// After this many rounds with no answer, the gateway is cut off.
 const SILENT_ROUNDS: u32 = 10;
@@ -87,6 +89,9 @@ pub(super) struct Handshakes {
     /// While it probes: in how many rounds no node has answered.
     silent_rounds: Option<u32>,
     garbled: u64,
+    /// Whether each datagram wakes it, and until when.
+    is_attentive: bool,
+    attentive_until: Instant,
     /// Each with its next round. A gateway that serves only its own machine has no survey, and needs neither.
     survey: Option<(Survey, Instant)>,
     hearing: (Hearing, Instant),
@@ -112,6 +117,8 @@ impl Handshakes {
             has_met_nodes: false,
             silent_rounds: Some(SILENT_ROUNDS),
             garbled: 0,
+            is_attentive: true,
+            attentive_until: now,
             survey: is_shared.then(|| (Survey::default(), now)),
             hearing: (Hearing::default(), now),
         })
@@ -123,7 +130,8 @@ impl Handshakes {
             let now = Instant::now();
             self.follow_table(now);
             // Daemons have nothing to say to a gateway.
-            let has_more = (0..BURST).all(|_| self.tunnel.receive(now, |_, _| self.garbled += 1));
+            let received =
+                (0..BURST).take_while(|_| self.tunnel.receive(now, |_, _| self.garbled += 1)).count();
             // Before the node hears that the session is made, and its replicas begin to use it.
             while let Some(master) = self.tunnel.poll_master() {
                 self.common.masters.insert(master);
@@ -143,13 +151,15 @@ impl Handshakes {
             if now >= self.next_round {
                 self.greet_nodes(now);
             }
-            self.keep_survey(now);
+            if received > self.keep_survey(now) || !self.is_at_ease() || self.survey.is_none() {
+                self.attentive_until = now + ATTENTIVE_FOR;
+            }
+            self.set_attentive(now < self.attentive_until)?;
             self.tunnel.flush();
-            let next = self
-                .survey
-                .iter()
-                .fold(self.next_round, |next, (_, round)| next.min(*round).min(self.hearing.1));
-            let timeout = if has_more { Duration::ZERO } else { next.saturating_duration_since(now) };
+            let next =
+                if self.survey.is_some() { self.next_round.min(self.hearing.1) } else { self.next_round };
+            let timeout =
+                if received == BURST { Duration::ZERO } else { next.saturating_duration_since(now) };
             match self.inbox.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
                 _ => {}
@@ -167,7 +177,7 @@ impl Handshakes {
             let nodes = nodes_of(false);
             self.former_nodes = &nodes_of(true) - &nodes;
             if self.nodes.as_ref().is_none_or(|known| !nodes.is_subset(known)) {
-                (self.last_progress, self.next_round) = (now, now);
+                (self.last_progress, self.next_round, self.attentive_until) = (now, now, now + ATTENTIVE_FOR);
             }
             self.nodes = Some(nodes);
             if let Some((survey, _)) = &mut self.survey {
@@ -177,29 +187,43 @@ impl Handshakes {
         }
     }
 
-    fn keep_survey(&mut self, now: Instant) {
-        let mut reach = [Reach::All; 2];
+    /// Probes' answers can wait for the next round, and waking for each would be most of this thread's work.
+    fn set_attentive(&mut self, is_attentive: bool) -> io::Result<()> {
+        match (std::mem::replace(&mut self.is_attentive, is_attentive), is_attentive) {
+            (false, true) => self.tunnel.register(self.inbox.poll.registry(), TUNNEL),
+            (true, false) => self.tunnel.deregister(self.inbox.poll.registry()),
+            _ => Ok(()),
+        }
+    }
+
+    fn is_at_ease(&self) -> bool {
+        self.has_met_nodes && self.silent_rounds.is_none()
+    }
+
+    /// Returns how many probes have been answered.
+    fn keep_survey(&mut self, now: Instant) -> usize {
+        let (mut reach, mut answers) = ([Reach::All; 2], 0);
         if let Some((survey, next_round)) = &mut self.survey {
             let (hearing, next_listening) = &mut self.hearing;
             while let Some(node) = self.tunnel.poll_full_answer() {
                 survey.note_answer(node);
                 hearing.note_answer(node);
+                answers += 1;
             }
             if now >= *next_listening {
                 *next_listening = now + hearing::ROUND;
-                hearing
-                    .next_round(survey.groups())
-                    .into_iter()
-                    .for_each(|node| self.tunnel.probe_in_full(node));
-            }
-            if now >= *next_round {
-                *next_round = now + survey::ROUND;
-                survey.next_round().into_iter().for_each(|node| self.tunnel.probe_in_full(node));
+                let mut probed = hearing.next_round(survey.groups());
+                if now >= *next_round {
+                    *next_round = (*next_round).max(now - hearing::ROUND) + survey::ROUND;
+                    probed.extend(survey.next_round());
+                }
+                probed.into_iter().for_each(|node| self.tunnel.probe_in_full(node));
             }
             let (surveyed, heard) = (survey.reach(), hearing.reach());
             reach = [0, 1].map(|it| surveyed[it].max(heard[it]));
         }
         self.common.standing.set_reach(if self.has_met_nodes { reach } else { [Reach::NoNode; 2] });
+        answers
     }
 
     fn greet_nodes(&mut self, now: Instant) {
@@ -217,7 +241,6 @@ impl Handshakes {
         }
         let is_cut_off = self.silent_rounds.is_some_and(|rounds| rounds > SILENT_ROUNDS);
         self.common.reaches_nodes.store(self.has_met_nodes && !is_cut_off, Ordering::Relaxed);
-        let is_at_ease = self.has_met_nodes && self.silent_rounds.is_none();
-        self.next_round = now + if is_at_ease { SLOW_ROUNDS } else { QUICK_ROUNDS };
+        self.next_round = now + if self.is_at_ease() { SLOW_ROUNDS } else { QUICK_ROUNDS };
     }
 }

@@ -44,6 +44,10 @@ impl Socket {
         registry.register(&mut self.socket, token, Interest::READABLE)
     }
 
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.socket)
+    }
+
     pub fn port(&self) -> io::Result<u16> {
         Ok(self.socket.local_addr()?.port())
     }
