@@ -12,7 +12,7 @@ use crate::peers::{Cause, Peer, Peers};
 use crate::settings::cores::TRIAL_COUNTS_FOR;
 use crate::settings::heartbeats::{FEW_REPLICAS, QUIET_EPOCHS, SLOW_EVERY};
 use crate::settings::link::PRESSURE_COUNTS_FOR;
-use crate::settings::pulses::BRISK_EPOCHS;
+use crate::settings::pulses::{BRISK_EPOCHS, BRISK_PACKETS};
 use crate::slowness::{Shedding, Shortage, Slowdown};
 
 /// One run of one replica process. Chosen at random.
@@ -68,9 +68,10 @@ pub enum Activity {
 }
 
 impl Activity {
-    pub fn of(replicas_on_node: usize, epochs_a_second: f64) -> Self {
+    pub fn of(replicas_on_node: usize, epochs_a_second: f64, packets_a_second: f64) -> Self {
         match epochs_a_second {
             BRISK_EPOCHS.. => Self::Brisk,
+            QUIET_EPOCHS.. if packets_a_second >= BRISK_PACKETS => Self::Brisk,
             ..QUIET_EPOCHS if replicas_on_node > FEW_REPLICAS => Self::Quiet,
             _ => Self::Usual,
         }

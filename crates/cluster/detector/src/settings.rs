@@ -28,8 +28,9 @@ pub mod pulses {
 
     pub const PULSE: Duration = ms(10);
     pub const IN_AN_INTERVAL: u32 = (heartbeats::INTERVAL.as_millis() / PULSE.as_millis()) as u32;
-    /// Such a primary cuts this many epochs a second.
+    /// Such a primary cuts this many epochs a second, or gets this many packets. The busiest cut the fewest epochs.
     pub const BRISK_EPOCHS: f64 = 50.0;
+    pub const BRISK_PACKETS: f64 = 500.0;
     /// Its machine is *late* after this long, or after this many times the longest that its pulses were lately delayed.
     pub const SOONEST: Duration = ms(50);
     pub const MARGIN: u32 = 4;

@@ -221,6 +221,13 @@ impl Nodes {
 }
 
 #[test]
+fn a_primary_stays_brisk_when_its_load_makes_its_epochs_long() {
+    let loads = [(150.0, 4000.0), (16.0, 4000.0), (16.0, 40.0), (1.0, 4000.0)];
+    let activities = loads.map(|(epochs, packets)| Activity::of(24, epochs, packets));
+    assert_eq!(activities, [Activity::Brisk, Activity::Brisk, Activity::Usual, Activity::Quiet]);
+}
+
+#[test]
 fn a_brisk_primary_is_late_after_50_ms_once_it_has_a_record() {
     assert!(Nodes::with_a_brisk_primary_for(2200).is_late_after(50));
     assert!(!Nodes::with_a_brisk_primary_for(2200).is_late_after(40));

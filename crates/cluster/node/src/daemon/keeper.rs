@@ -311,9 +311,14 @@ impl Keeper {
         let replicas = self.daemon.replicas.lock().len();
         let mut status = self.hosted.status();
         let epochs = counters.epochs.saturating_sub(status.counters.epochs) as f64;
+        let packets = counters.packets_in.saturating_sub(status.counters.packets_in) as f64;
         let seconds = counters.age.saturating_sub(status.counters.age).as_secs_f64();
         let is_primary = status.report.role == ReplicaRole::Primary;
-        status.activity = if is_primary { Activity::of(replicas, epochs / seconds) } else { Activity::Usual };
+        status.activity = if is_primary {
+            Activity::of(replicas, epochs / seconds, packets / seconds)
+        } else {
+            Activity::Usual
+        };
         status.is_in_use = epochs > 0.0;
         status.counters = counters;
     }
