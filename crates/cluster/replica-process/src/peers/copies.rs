@@ -142,6 +142,7 @@ pub(super) struct Copies {
     credentials: Credentials,
     route: Route,
     uplink: Uplink,
+    machine: SharedTimes,
     waker: Arc<Waker>,
     pub sending: Arc<Allowance>,
     pub receiving: Arc<Allowance>,
@@ -164,6 +165,7 @@ impl Copies {
             credentials,
             route: Route::Replica(service),
             uplink,
+            machine: times,
             waker,
             sending,
             receiving,
@@ -175,7 +177,8 @@ impl Copies {
 
     /// `copies` is how many the service has meanwhile.
     pub fn review(&self, copies: u8) -> Copying {
-        [&self.sending, &self.receiving].into_iter().for_each(|it| it.set_can_wait(copies > 1));
+        let idle_share = self.machine.idle_share();
+        [&self.sending, &self.receiving].into_iter().for_each(|it| it.review(copies, idle_share));
         let (sending, receiving) = (self.sending.is_in_use(), self.receiving.is_in_use());
         if sending || receiving { Copying { sending, receiving, copies } } else { Copying::default() }
     }
