@@ -241,9 +241,6 @@ pub mod copies {
     pub const QUEUE_FACTOR: u32 = 4;
     /// That slows a node's copies to no less than this many bytes a second, for about an eighth of a core.
     pub const LEAST_RATE: f64 = 64e6;
-    /// While a service has all of its copies, one more goes at that rate with the first share of the machine idle, and at
-    /// the full rate from the second.
-    pub const IDLE_FOR_A_MOVE: std::ops::Range<f64> = 0.05..0.2;
     /// A program that would outrun a copy may fill what is left of the log in no less than this time.
     pub const LOG_LASTS: Duration = ms(4000);
     /// It keeps this many bytes a second, well above a busy server's, until it has outrun one.

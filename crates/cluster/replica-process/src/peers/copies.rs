@@ -142,7 +142,6 @@ pub(super) struct Copies {
     credentials: Credentials,
     route: Route,
     uplink: Uplink,
-    machine: SharedTimes,
     waker: Arc<Waker>,
     pub sending: Arc<Allowance>,
     pub receiving: Arc<Allowance>,
@@ -165,7 +164,6 @@ impl Copies {
             credentials,
             route: Route::Replica(service),
             uplink,
-            machine: times,
             waker,
             sending,
             receiving,
@@ -177,8 +175,7 @@ impl Copies {
 
     /// `copies` is how many the service has meanwhile.
     pub fn review(&self, copies: u8) -> Copying {
-        let idle_share = self.machine.idle_share();
-        [&self.sending, &self.receiving].into_iter().for_each(|it| it.review(copies, idle_share));
+        [&self.sending, &self.receiving].into_iter().for_each(|it| it.set_can_wait(copies > 1));
         let (sending, receiving) = (self.sending.is_in_use(), self.receiving.is_in_use());
         if sending || receiving { Copying { sending, receiving, copies } } else { Copying::default() }
     }

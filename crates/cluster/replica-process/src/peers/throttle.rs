@@ -5,16 +5,13 @@
 //! what one copy can't use, because its other end is slow, goes to the rest.
 //!
 //! A copy that has had to wait for a core books more, since primaries on this machine have had to wait too.
-//! One that only moves a replica also books more the less of the machine is idle.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use budget::settings::copies::{
-    FREE_BYTES, IDLE_FOR_A_MOVE, LEAD, LEAST_RATE, LONGEST_WAIT, QUEUE_FACTOR, RECHECK,
-};
+use budget::settings::copies::{FREE_BYTES, LEAD, LEAST_RATE, LONGEST_WAIT, QUEUE_FACTOR, RECHECK};
 use hosting::shared_times::SharedInstant;
 
 use crate::sharing::RunQueue;
@@ -24,32 +21,23 @@ pub(super) struct Allowance {
     booked_until: SharedInstant,
     bytes_per_second: f64,
     is_favoured: AtomicBool,
-    /// How many the service has meanwhile. With two, no client waits for this one.
-    copies: AtomicU8,
-    idle_percent: AtomicU8,
+    /// Whether the service has two copies meanwhile, so that no client waits for this one.
+    can_wait: AtomicBool,
     users: AtomicU64,
 }
 
 impl Allowance {
     pub fn new(booked_until: SharedInstant, bytes_per_second: u64) -> Self {
-        let (is_favoured, copies, idle_percent, users) = Default::default();
-        Self {
-            booked_until,
-            bytes_per_second: bytes_per_second.max(1) as f64,
-            is_favoured,
-            copies,
-            idle_percent,
-            users,
-        }
+        let (is_favoured, can_wait, users) = Default::default();
+        Self { booked_until, bytes_per_second: bytes_per_second.max(1) as f64, is_favoured, can_wait, users }
     }
 
     pub fn set_favoured(&self, is_favoured: bool) {
         self.is_favoured.store(is_favoured, Ordering::Relaxed);
     }
 
-    pub fn review(&self, copies: u8, idle_share: f64) {
-        self.copies.store(copies, Ordering::Relaxed);
-        self.idle_percent.store((idle_share * 100.0) as u8, Ordering::Relaxed);
+    pub fn set_can_wait(&self, can_wait: bool) {
+        self.can_wait.store(can_wait, Ordering::Relaxed);
     }
 
     pub fn is_in_use(&self) -> bool {
@@ -64,21 +52,11 @@ impl Allowance {
         self.booked_until.get().min(since + LONGEST_WAIT).saturating_duration_since(now)
     }
 
-    fn rate_of_a_move(&self) -> f64 {
-        let idle = f64::from(self.idle_percent.load(Ordering::Relaxed)) / 100.0;
-        let share = (idle - IDLE_FOR_A_MOVE.start) / (IDLE_FOR_A_MOVE.end - IDLE_FOR_A_MOVE.start);
-        LEAST_RATE.max(self.bytes_per_second * share)
-    }
-
-    /// Books a chunk, and returns when the next may follow. One that yields says how long it has waited for a core.
-    fn book(&self, now: Instant, bytes: usize, queued: Option<Duration>) -> Instant {
+    /// Books a chunk whose thread has waited `queued` for a core, and returns when the next may follow.
+    fn book(&self, now: Instant, bytes: usize, queued: Duration) -> Instant {
         let at_rate = |rate: f64| Duration::from_secs_f64(bytes as f64 / rate);
-        let gently = match (queued, self.copies.load(Ordering::Relaxed)) {
-            (None, _) | (_, ..=1) => Duration::ZERO,
-            (Some(queued), 2) => queued * QUEUE_FACTOR,
-            (Some(queued), _) => (queued * QUEUE_FACTOR).max(at_rate(self.rate_of_a_move())),
-        };
-        let length = gently.min(at_rate(LEAST_RATE)).max(at_rate(self.bytes_per_second));
+        let queued = if self.can_wait.load(Ordering::Relaxed) { queued } else { Duration::ZERO };
+        let length = (queued * QUEUE_FACTOR).min(at_rate(LEAST_RATE)).max(at_rate(self.bytes_per_second));
         // Any replica can write this time, so it is believed only so far.
         self.booked_until.update(|booked| booked.clamp(now, now + LONGEST_WAIT) + length) - LEAD
     }
@@ -114,7 +92,7 @@ impl Throttle {
         }
         let queued =
             self.is_whole.then(|| self.run_queue.get_or_insert_with(RunQueue::of_this_thread).take_waited());
-        let next = self.allowance.book(Instant::now(), bytes, queued);
+        let next = self.allowance.book(Instant::now(), bytes, queued.unwrap_or_default());
         thread::sleep(next.saturating_duration_since(Instant::now()));
     }
 }
@@ -152,7 +130,7 @@ mod tests {
         for now in (0..20_000).map(|step| start + MS / 10 * step) {
             for (index, gap) in [gap, Duration::ZERO].into_iter().enumerate() {
                 if now >= ready[index] && pair[index].wait_for_room(ready[index], now).is_zero() {
-                    ready[index] = pair[index].book(now, CHUNK, None).max(now + gap);
+                    ready[index] = pair[index].book(now, CHUNK, Duration::ZERO).max(now + gap);
                     counts[index] += 1;
                 }
             }
@@ -169,21 +147,11 @@ mod tests {
     }
 
     #[test]
-    fn a_move_goes_by_how_much_of_the_machine_is_idle() {
-        let booked = |idle_share| {
-            let ([copy, _], now) = (pair(), Instant::now());
-            copy.review(3, idle_share);
-            (copy.book(now, CHUNK, Some(Duration::ZERO)) + LEAD - now).as_micros()
-        };
-        assert_eq!([0.0, 0.15, 0.5].map(booked), [3906, 1500, 1000]);
-    }
-
-    #[test]
     fn a_copy_slows_while_cores_are_short_but_not_to_a_halt_nor_while_clients_wait_for_it() {
         let booked = |can_wait, queued| {
             let ([copy, _], now) = (pair(), Instant::now());
-            copy.review(if can_wait { 2 } else { 1 }, 0.0);
-            copy.book(now, CHUNK, Some(queued)) + LEAD - now
+            copy.set_can_wait(can_wait);
+            copy.book(now, CHUNK, queued) + LEAD - now
         };
         assert_eq!(booked(true, MS / 2), MS / 2 * QUEUE_FACTOR);
         assert_eq!(booked(true, 1000 * MS), Duration::from_secs_f64(CHUNK as f64 / LEAST_RATE));
