@@ -12,7 +12,7 @@ use crate::peers::{Cause, Peer, Peers};
 use crate::settings::cores::TRIAL_COUNTS_FOR;
 use crate::settings::heartbeats::{FEW_REPLICAS, QUIET_EPOCHS, SLOW_EVERY};
 use crate::settings::link::PRESSURE_COUNTS_FOR;
-use crate::settings::pulses::{BRISK_EPOCHS, BRISK_PACKETS};
+use crate::settings::pulses::{BRISK_EPOCHS, BRISK_PACKETS, OUTLAST_BY};
 use crate::slowness::{Shedding, Shortage, Slowdown};
 
 /// One run of one replica process. Chosen at random.
@@ -124,8 +124,6 @@ struct Hosted {
     health: Option<Health>,
     /// Whether its peers have yet to be told of that.
     is_news: bool,
-    /// For how many more ticks they get pulses. Those outlast the need, since the word of its end may be lost.
-    pulsed_for: u32,
     peers: Vec<NodeId>,
 }
 
@@ -143,6 +141,9 @@ pub struct Detector {
     hosted: BTreeMap<ServiceId, Hosted>,
     placements_changed: bool,
     serials: BTreeMap<NodeId, u8>,
+    /// For how many more ticks each node gets pulses. One that still expects them would take their end for a pause, and
+    /// remember that for minutes. The word of their end may be lost, and a node that has lost its seat gets none.
+    pulsed: BTreeMap<NodeId, u32>,
     ticks: u32,
     pressed_until: Option<Moment>,
     /// The last trial of this machine's cores, and until when it counts.
@@ -160,6 +161,7 @@ impl Detector {
             hosted,
             placements_changed,
             serials,
+            pulsed: BTreeMap::new(),
             ticks,
             pressed_until: None,
             cores: None,
@@ -204,7 +206,7 @@ impl Detector {
 
     /// Whether it sends or expects any.
     pub fn has_pulses(&self) -> bool {
-        self.hosted.values().any(|hosted| hosted.pulsed_for > 0) || self.peers.pulsing().next().is_some()
+        !self.pulsed.is_empty() || self.peers.pulsing().next().is_some()
     }
 
     pub fn hear_pulse(&mut self, from: NodeId) {
@@ -214,7 +216,7 @@ impl Detector {
     /// Returns the nodes to send one to.
     pub fn pulse(&mut self) -> BTreeSet<NodeId> {
         self.peers.count_pulses();
-        self.hosted.values().filter(|it| it.pulsed_for > 0).flat_map(|it| &it.peers).copied().collect()
+        self.pulsed.keys().copied().collect()
     }
 
     /// `arrived` is when it reached this machine, if that is known.
@@ -242,9 +244,8 @@ impl Detector {
         self.cores.take_if(|(_, until)| now >= *until);
         let short = self.hosted.iter().filter(|(_, it)| it.is_short()).map(|(service, _)| *service);
         self.shedding.tick(now, self.cores.map(|(it, _)| it), short.collect());
-        for hosted in self.hosted.values_mut() {
-            hosted.pulsed_for = hosted.pulsed_for.saturating_sub(1);
-        }
+        self.pulsed.values_mut().for_each(|ticks| *ticks -= 1);
+        self.pulsed.retain(|_, ticks| *ticks > 0);
         self.ticks = (self.ticks + 1) % SLOW_EVERY;
         self.heartbeats(now, if self.ticks == 1 { Scope::All } else { Scope::Urgent }, link_is_full)
     }
@@ -285,7 +286,7 @@ impl Detector {
         for (service, hosted) in &mut self.hosted {
             let is_news = std::mem::take(&mut hosted.is_news);
             if hosted.health.is_some_and(Health::has_pulses) {
-                hosted.pulsed_for = SLOW_EVERY;
+                self.pulsed.extend(hosted.peers.iter().map(|peer| (*peer, OUTLAST_BY)));
             }
             for peer in &hosted.peers {
                 let due = hosted.health.filter(|health| {

@@ -31,6 +31,8 @@ pub mod pulses {
     /// Such a primary cuts this many epochs a second, or gets this many packets. The busiest cut the fewest epochs.
     pub const BRISK_EPOCHS: f64 = 50.0;
     pub const BRISK_PACKETS: f64 = 500.0;
+    /// They go on for so many intervals after the need, by when a silent replica is suspected and none are expected.
+    pub const OUTLAST_BY: u32 = 15;
     /// Its machine is *late* after this long, or after this many times the longest that its pulses were lately delayed.
     pub const SOONEST: Duration = ms(50);
     pub const MARGIN: u32 = 4;

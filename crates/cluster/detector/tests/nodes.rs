@@ -29,6 +29,8 @@ struct Nodes {
     primary: Health,
     /// Further services, with primaries like that one.
     others: Vec<ServiceId>,
+    /// A node that the primary's takes to have no seat in the first of them. The others are then not brisk.
+    unseated: Option<usize>,
     /// How often the primary has been found late.
     late: usize,
     steps: u32,
@@ -51,6 +53,7 @@ impl Nodes {
             slowdowns: [1; 3],
             primary: Health::new(ALIVE, true),
             others: Vec::new(),
+            unseated: None,
             late: 0,
             steps: 0,
         };
@@ -85,7 +88,10 @@ impl Nodes {
         let (now, detector) = (self.read(index, self.now), &mut self.detectors[index]);
         let health = if index == 0 { self.primary } else { Health::new(ALIVE, false) };
         for service in self.others.iter().chain([&SERVICE]) {
-            detector.host(*service, Some(health), (0..3).filter(|other| *other != index).map(node));
+            let unseated = self.unseated.filter(|_| index == 0 && *service == SERVICE);
+            let activity = if unseated == self.unseated { health.activity } else { Activity::Usual };
+            let peers = (0..3).filter(|other| *other != index && Some(*other) != unseated);
+            detector.host(*service, Some(Health { activity, ..health }), peers.map(node));
         }
         if self.pressed == Some(index) {
             detector.note_pressure(now);
@@ -245,6 +251,19 @@ fn a_machine_that_has_paused_gets_longer_for_minutes_and_one_that_has_failed_doe
         nodes.suspicions_within(calm);
         assert_eq!(nodes.is_late_after(100), is_late, "{silence} {calm}");
     }
+}
+
+#[test]
+fn a_node_that_loses_its_seat_does_not_take_the_end_of_its_pulses_for_a_pause() {
+    let mut nodes = Nodes::with_a_brisk_primary_for(3000);
+    (nodes.others, nodes.unseated) = (vec![ServiceId(2)], Some(2));
+    nodes.suspicions_within(2000);
+    nodes.others.clear();
+    nodes.detectors.iter_mut().for_each(|it| it.host_only(|service| service == SERVICE));
+    nodes.unseated = None;
+    nodes.suspicions_within(15_000);
+    nodes.late = 0;
+    assert!(nodes.is_late_after(50));
 }
 
 #[test]
