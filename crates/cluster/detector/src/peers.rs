@@ -20,7 +20,7 @@ use crate::echo::Stamp;
 use crate::link::{Arrival, Link, Quality};
 use crate::pulses::Pulses;
 use crate::settings::heartbeats::INTERVAL;
-use crate::settings::timeout::{ABSENT, LONGEST, SHORTEST};
+use crate::settings::timeout::{ABSENT, BESIDE_A_SURVIVOR, LONGEST, SHORTEST};
 use crate::slowness::{Evacuations, Machine, Shortage, Slowdown};
 use crate::timeout::Timeouts;
 use crate::{Health, Verdict};
@@ -61,6 +61,7 @@ struct Watch {
     verdict: Option<Verdict>,
     last: Option<Health>,
     heard: Moment,
+    first_heard: Option<Moment>,
 }
 
 #[derive(Default)]
@@ -143,6 +144,7 @@ impl Peers {
             self.timeouts.note_silence(self.awake, peer.1, last, self.awake - watch.heard);
         }
         watch.heard = self.awake;
+        watch.first_heard.get_or_insert(self.awake);
         if watch.verdict.replace(health.verdict) != Some(health.verdict) {
             self.changes.push((peer, health.verdict));
         }
@@ -216,6 +218,14 @@ impl Peers {
         }
     }
 
+    /// After a reboot beside a lost machine, clients wait until that is suspected.
+    fn services_with_survivors(&self) -> BTreeSet<ServiceId> {
+        let has_survived =
+            |watch: &Watch| watch.first_heard.is_some_and(|at| self.awake >= at + BESIDE_A_SURVIVOR);
+        let watches = self.watches.iter().take_while(|_| self.awake < Moment(0) + LONGEST);
+        watches.filter(|(_, watch)| has_survived(watch)).map(|((service, _), _)| *service).collect()
+    }
+
     pub fn tick(&mut self, now: Moment) {
         let elapsed = self.last_tick.replace(now).map_or(INTERVAL, |last| now - last);
         self.awake = self.awake + elapsed.min(INTERVAL);
@@ -224,8 +234,10 @@ impl Peers {
         let urgent = self.watches.iter().filter(|(_, watch)| watch.last.is_some_and(Health::is_urgent));
         self.urgent = urgent.map(|((_, node), _)| *node).collect();
         self.count_pulses();
+        let with_survivors = self.services_with_survivors();
         for (peer, watch) in &mut self.watches {
-            if self.awake >= watch.heard + self.timeouts.after(peer.1, watch.last)
+            let was_lost_before = watch.last.is_none() && with_survivors.contains(&peer.0);
+            if (was_lost_before || self.awake >= watch.heard + self.timeouts.after(peer.1, watch.last))
                 && watch.verdict.replace(Verdict::Suspected) != Some(Verdict::Suspected)
             {
                 watch.cause = Some(Cause::Silent(self.awake - watch.heard));
@@ -317,6 +329,22 @@ mod tests {
         assert_eq!([&mut peers, &mut newcomer].map(ticks_until_absent), [Some(50), None]);
         peers.hear(peer(), BACKUP);
         assert_eq!(peers.absent(), []);
+    }
+
+    #[test]
+    fn only_a_daemon_that_has_just_started_gives_up_sooner_beside_a_survivor() {
+        let times = [0, 100].map(|ticks_before| {
+            let (mut peers, survivor) = (Peers::default(), (ServiceId(1), "n3".parse().unwrap()));
+            (0..ticks_before).for_each(|_| tick(&mut peers));
+            peers.watch_only([peer(), survivor]);
+            let is_suspected = |_: &u32| {
+                peers.hear(survivor, BACKUP);
+                peers.changes.clear();
+                suspects_at_next_tick(&mut peers)
+            };
+            (INTERVAL * (1..100).find(is_suspected).unwrap()).as_millis()
+        });
+        assert_eq!(times, [480, 1000]);
     }
 
     #[test]

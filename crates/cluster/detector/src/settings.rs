@@ -68,6 +68,9 @@ pub mod timeout {
     pub const SHORTEST: Duration = ms(200);
     /// It leaves time to fail over within the promised stall. Backups always get this long.
     pub const LONGEST: Duration = ms(1000);
+    /// A daemon that has just started gives up on a replica that has said nothing once another of its service has been
+    /// heard for this long, which is three times.
+    pub const BESIDE_A_SURVIVOR: Duration = ms(480);
     /// A silence of this many intervals that ends by itself is a *lapse*, and earns this many times its length.
     pub const MARGIN: u32 = 3;
     /// A longer silence was a failure, and says nothing about the next.
