@@ -24,6 +24,8 @@ use crate::time::{Time, stretched};
 const BETWEEN_PASSES: Duration = Duration::from_millis(50);
 /// How often the timers are looked at when nothing changes. A pass that decides nothing writes nothing.
 const TICK: Duration = Duration::from_secs(1);
+/// In one pass. Each may look through all services for another with its spec.
+const MOST_REMOVALS: usize = 100;
 
 pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infallible> {
     let (session, mut mirror) = (&view.session, view.mirror.clone());
@@ -43,38 +45,10 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
         let mut attempts = Attempts::default();
         while is_elected(&mirror.borrow_and_update()) {
             let decided = view.change(Some(session.holds(keys::CONTROLLER)), |mirror, changes| {
-                timers.observe(&mirror.fleet, Instant::now());
-                // One at a time: a spec is deleted by whichever of its services goes last.
-                let mut all = mirror.fleet.services.values();
-                if let Some(service) = all.find(|it| is_elected(mirror) && may_go(&mirror.fleet, it)) {
-                    changes.remove_service(&mirror.fleet, service);
-                    return Ok(Vec::new());
-                }
-                attempts.observe(&mirror.fleet);
-                if is_elected(mirror) {
-                    found_and_recover(mirror, &attempts, changes);
-                }
-                let mut services = Vec::new();
-                if is_elected(mirror) {
-                    mirror.spent_keys().iter().for_each(|key| changes.delete(key));
-                    for (node, maintenance) in review_maintenance(&mirror.fleet, &timers, Time::now()) {
-                        changes.set_maintenance(node, maintenance);
-                    }
-                    services = reconcile(&mirror.fleet, &timers);
-                    // A generation that the nodes have used already would hide that they are ahead.
-                    services.retain(|service| !mirror.awaits_answers_on(service.id));
-                    services.extend(super::reclaiming::outbidding(mirror));
-                    services.truncate(MOST_CHANGES);
-                }
-                services.iter().for_each(|service| changes.put_service(&mirror.fleet, service));
-                // Its generation stays, since nothing moves.
-                for service in due_a_signature(&mirror.fleet, &view.credentials)
-                    .filter(|it| is_elected(mirror) && services.iter().all(|new| new.id != it.id))
-                    .take(MOST_CHANGES - services.len())
-                {
-                    changes.put_service(&mirror.fleet, service);
-                }
-                Ok(services)
+                Ok(match is_elected(mirror) {
+                    true => decide(mirror, (&mut timers, &mut attempts), &view.credentials, changes),
+                    false => Vec::new(),
+                })
             });
             for service in decided.await? {
                 let placement = service.placement;
@@ -85,6 +59,36 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
             timeout(TICK, mirror.changed()).await.unwrap_or(Ok(()))?;
         }
     }
+}
+
+/// One pass. Returns the services whose placements change.
+fn decide(
+    mirror @ Mirror { fleet, .. }: &Mirror,
+    (timers, attempts): (&mut Timers, &mut Attempts),
+    own: &Credentials,
+    changes: &mut Changes,
+) -> Vec<Service> {
+    timers.observe(fleet, Instant::now());
+    let ended = Vec::from_iter(fleet.services.values().filter(|it| may_go(fleet, it)).take(MOST_REMOVALS));
+    if !ended.is_empty() {
+        ended.into_iter().for_each(|service| changes.remove_service(fleet, service));
+        return Vec::new();
+    }
+    attempts.observe(fleet);
+    found_and_recover(mirror, attempts, changes);
+    mirror.spent_keys().iter().for_each(|key| changes.delete(key));
+    for (node, maintenance) in review_maintenance(fleet, timers, Time::now()) {
+        changes.set_maintenance(node, maintenance);
+    }
+    let mut placed = reconcile(fleet, timers);
+    // A generation that the nodes have used already would hide that they are ahead.
+    placed.retain(|service| !mirror.awaits_answers_on(service.id));
+    placed.extend(super::reclaiming::outbidding(mirror));
+    placed.truncate(MOST_CHANGES);
+    // Their generations stay, since nothing moves.
+    let unsigned = due_a_signature(fleet, own).filter(|it| placed.iter().all(|new| new.id != it.id));
+    placed.iter().chain(unsigned).take(MOST_CHANGES).for_each(|service| changes.put_service(fleet, service));
+    placed
 }
 
 /// Takes the next step for each service that is not live, unless etcd may be behind on it.
