@@ -128,6 +128,8 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Eight machines at the reference load](eight-machines.md). A drain and a lost rack over a real network.
 - [Three hundred machines](three-hundred-machines.md). The whole count of nodes and services, at a low rate.
 - [Copysets, one wave of repairs, and a bounded pass](copysets.md). Keep a node to 16 partners, ration repairs by their receivers, and bound the controller's searches.
+- [Stand-ins](stand-ins.md). Replace a silent replica after two seconds, and give it its seat back if it returns.
+- [A thousand mock nodes](thousand-nodes.md). Share listings at the front, compress reports, and do the work that grows with the fleet less often.
 - [Pending services, and recovery by a successor](successors.md). Run nothing until there are copies, and recover under a new id once a fence has saved the suspension.
 - [Watching a fleet without writing to etcd](observation.md). Keep counters on the nodes, ask for them only while someone looks, and find events by comparing two looks.
 - [Logs, lasting events and viewers](seeing.md). Every replica writes to its journal, the controller stores events in etcd, and a viewer gets a list of calls.

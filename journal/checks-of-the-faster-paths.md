@@ -13,7 +13,7 @@ A model that wrote none of this code read the changes and attacked them on real 
 | [Old Java code ran after an update](bug-update-keeps-a-files-time.md), with two jars of one name, or with a time that went back. A `.war` and a linked jar did not start with `-Xshare:on` | Mended in 940a132b. All four pass at ae071718. |
 | A 32-bit thread that [saved and reloaded a selector](bug-reloaded-selector.md) read the wrong segment, or crashed | Mended in 427bd15d. |
 | From ae071718, an endless sleep stopped every other timer. Random calls found it, with seed 1100092 | Mended in 34ce9387. |
-| After `rm` during a restore of etcd, `reclaim` says to bring back another node, though all are up. Seed 6102 | Not known to be mended. |
+| After `rm` during a restore of etcd, `reclaim` says to bring back another node, though all are up. Seed 6102 | It now names only nodes that are down. A unit test has the message, and the seed was not run again. |
 
 ## The 56 forgotten writes
 

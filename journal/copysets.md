@@ -23,7 +23,7 @@ The price is that two failures which do stop something stop about three services
 ## One wave
 
 A repair used to wait until all three members took part in fewer than four copies. The first wave had 332 of a rack's 912 repairs. Senders share their node's budget anyway, so now only the receiver counts, up to five, and all 912 begin at once.
-Copies still begin 15 s after the loss. To begin after 2 s, and drop them if the rack returns, was not built.
+Copies then still began 15 s after the loss. [Stand-ins](stand-ins.md) came later.
 
 ## The pass
 
