@@ -183,6 +183,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [What an independent check of the second design found](failures-second-design.md). Three checks: the long stalls, mended and not, and answers lost to a rolled-back disk.
 - [An independent check of the third design](checks-of-the-third-design.md). The known losses, and attacks on each change to the protocol and to write tracking.
 - [An independent check of the faster paths](checks-of-the-faster-paths.md). Two narrow wrong answers and a hang, the promises under fresh seeds, and how the checker can report a forgotten write in a sound history.
+- [An independent check of quick failovers, backups and rollouts](checks-of-backups-and-rollouts.md). No loss or wrong answer; a restore that held its service for minutes, and a core that held a worker for seconds.
 
 ## Single bugs
 

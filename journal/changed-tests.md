@@ -151,3 +151,6 @@ Each difference was read by a model that had not made it. A test is as strict as
 | `segments::a_user_timeout_ends_*`, in `tcp` | It asserts what it had marked as a known bug. | Stricter. |
 | `security::doors`, `security::front` | They know the viewer's role. | Two doors admit it, as they should. `a_viewer_changes_nothing_*` checks what it gets there. |
 | `routing::a_gateway_that_is_cut_off_with_its_rack_*`, `unlogged::*` | A few lines moved into helpers. | The same faults and assertions. |
+| `detector`'s `nodes` | It counts the new verdict `Starved` as a suspicion, and can host further services. | That verdict was `Suspected` before, and still starts an election. |
+| `life::updates::an_apply_that_has_failed_*`, `nor_does_one_*` | `update` now makes the failed service, since `apply` undoes its own. | The refusals are the same. The first also demands that the second service's log is empty. |
+| Seven calls of `apply` | They pass `--healthy-for 0`. | They only don't wait for the new default of 10 s. |
