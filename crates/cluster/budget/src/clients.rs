@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use state::Moment;
 
-use crate::settings::clients::{ACTIVE_FOR, AWAITED_SHARE};
+use crate::settings::clients::{ACTIVE_FOR, AWAITED_SHARE, CROWD, ROUNDS_FOR_A_CROWD};
 
 /// A number for each client, by hash. A crowd that fills it is worth a round whatever it is doing.
 struct Tally([u8; 256]);
@@ -37,6 +37,7 @@ struct Traffic {
 #[derive(Default)]
 pub(crate) struct Clients {
     in_epoch: Tally,
+    requests_in_epoch: u32,
     counted: Traffic,
     counts_until: Moment,
     /// These two are from the last whole count, unless a silence has followed it.
@@ -50,6 +51,7 @@ impl Clients {
         let (in_epoch, most) = (self.in_epoch.of(client), self.counted.most_at_once.of(client));
         *in_epoch = in_epoch.saturating_add(1);
         *most = (*most).max(*in_epoch);
+        self.requests_in_epoch = self.requests_in_epoch.saturating_add(1);
         self.counted.requests = self.counted.requests.saturating_add(1);
     }
 
@@ -59,7 +61,7 @@ impl Clients {
 
     pub fn note_cut(&mut self, now: Moment, packets: usize) {
         self.age(now);
-        self.in_epoch = Tally::default();
+        (self.in_epoch, self.requests_in_epoch) = Default::default();
         self.counted.packets_out = self.counted.packets_out.saturating_add(packets as u32);
     }
 
@@ -71,6 +73,12 @@ impl Clients {
     /// How long a round may wait, should the clients all be waiting for their answers. Two had better not share one.
     pub fn worth_waiting(&self) -> Duration {
         self.gap().mul_f64(AWAITED_SHARE * f64::from(self.can_be_outstanding.saturating_sub(2)))
+    }
+
+    /// Whether the open epoch has so much of a crowd that the rest had better be served while it commits.
+    pub fn fill_a_round(&self) -> bool {
+        self.can_be_outstanding >= CROWD
+            && self.requests_in_epoch >= self.can_be_outstanding / ROUNDS_FOR_A_CROWD
     }
 
     /// Whether requests keep coming while others wait.

@@ -69,7 +69,7 @@ impl Rounds {
         self.fixed.is_some()
     }
 
-    pub fn steps(&mut self, now: Moment, open: Open, period: Duration) -> Steps {
+    pub fn steps(&mut self, now: Moment, open: Open, period: Duration, has_enough: bool) -> Steps {
         self.output_since = self.output_since.or(open.has_output.then_some(now));
         self.dirty_since = self.dirty_since.or((open.dirty_bytes >= WORTH_SHIPPING).then_some(now));
         let since = std::mem::replace(&mut self.serves_since, open.is_busy.then_some(now));
@@ -86,7 +86,7 @@ impl Rounds {
             self.note_finished(now);
         }
 
-        let expects_more_input = self.expects_more_input();
+        let expects_more_input = !has_enough && self.expects_more_input();
         let next_round = self.began + period;
         let (input_at, ready) = match self.intake {
             // Output does not wait long for a host that misses its moment to take input.

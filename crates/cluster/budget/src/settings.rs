@@ -57,6 +57,9 @@ pub mod clients {
     pub const ACTIVE_FOR: Duration = ms(100);
     /// A round waits no longer than this share of them takes to ask. Under a half, one round is served while another commits.
     pub const AWAITED_SHARE: f64 = 0.3;
+    /// Nor does it take further input once it has one part in so many of a crowd. Fewer are not worth two commits.
+    pub const ROUNDS_FOR_A_CROWD: u32 = 3;
+    pub const CROWD: u32 = 128;
     /// While requests keep coming, an epoch is full with this much in written pages, which takes a few ms to compare.
     pub const LARGEST_EPOCH: u64 = 16 << 20;
 }

@@ -131,6 +131,20 @@ fn clients_that_wait_for_each_answer_do_not_wait_for_the_period() {
 }
 
 #[test]
+fn a_round_that_has_much_of_a_crowd_leaves_the_rest_to_the_next() {
+    let (at, busy) = (|ms: u32| Moment(0) + ms * MS, Open { is_busy: true, ..ANSWERED });
+    let takes_more = |crowd: u16, in_round: u16| {
+        let mut budget = Budget::new(at(0), None);
+        (0..crowd).for_each(|number| budget.note_request(at(90), client(number)));
+        budget.plan(at(98), ANSWERED, WILLING);
+        budget.note_cut(Cut { began: at(98), ..Cut::default() });
+        (0..in_round).for_each(|number| budget.note_request(at(200), client(number)));
+        budget.plan(at(200), busy, WILLING).expects_more_input
+    };
+    assert_eq!([takes_more(256, 60), takes_more(256, 100), takes_more(64, 60)], [true, false, true]);
+}
+
+#[test]
 fn a_program_that_never_finishes_is_soon_not_waited_for() {
     let (mut budget, busy) = (Budget::new(Moment(0), None), Open { is_busy: true, ..ANSWERED });
     let mut now = Moment(0);
