@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 use super::Memory;
 use super::live::{granule_start, position};
 use super::paging::MAX_GRANULES;
+use super::runs::LONGEST_RUN;
 use super::windows::Window;
 use crate::Error;
 
@@ -69,15 +70,31 @@ impl Memory {
     /// Whether a fault in a space's own memory is served with live pages.
     pub(super) fn is_adopted(&mut self, fault: &PageIn) -> Result<bool, Error> {
         let (object, start) = (fault.space.object(), granule_start(fault.address));
-        let is_new = fault.is_write
-            && self.spaces.get(&fault.space).is_some_and(|space| space.heat.total >= MUCH)
-            && self.may_adopt(fault.space, start)
-            && self.image.count_pages(object, start) == 0
-            && !self.windows.overlapping(fault.space, &(start..start + GRANULE)).any(Window::is_private);
-        if is_new {
-            self.live.adopt(object, start)?;
+        if fault.is_write && self.spaces.get(&fault.space).is_some_and(|space| space.heat.total >= MUCH) {
+            let end = fault.mapping.range.end.0.min(start + GRANULE + self.filled_below(fault.space, start));
+            for start in (start..end).step_by(GRANULE as usize) {
+                if !self.is_new(fault.space, start) {
+                    break;
+                }
+                self.live.adopt(object, start)?;
+            }
         }
         Ok(self.live.get(object, start).is_some())
+    }
+
+    /// How much of the memory just below a granule is adopted and mostly in use. A program that is filling its heap
+    /// gets as much ahead of it in one mapping, since it waits for each while an epoch is sent.
+    fn filled_below(&self, space: SpaceId, start: u64) -> u64 {
+        let below = (start.saturating_sub(LONGEST_RUN)..start).step_by(GRANULE as usize);
+        let filled =
+            below.filter_map(|start| self.live.get(space.object(), start)).map(|it| it.filled.count());
+        filled.filter(|pages| *pages as u64 * PAGE > GRANULE / 2).count() as u64 * GRANULE
+    }
+
+    fn is_new(&self, space: SpaceId, start: u64) -> bool {
+        self.may_adopt(space, start)
+            && self.image.count_pages(space.object(), start) == 0
+            && !self.windows.overlapping(space, &(start..start + GRANULE)).any(Window::is_private)
     }
 
     fn may_adopt(&self, space: SpaceId, start: u64) -> bool {
