@@ -52,6 +52,8 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Programs that write many pages](many-pages.md). Compare, encode and patch each page in one pass, on several cores. Comparing ahead of the cut gained nothing.
 - [The cut](cut-in-place.md). Hot memory is compared where it lies, a program that is behind is cut less often, and busy links get threads.
 - [Cheaper cuts](cheaper-cuts.md). Each page is read once, and crowds of them are protected by two scans. Fills got hardly quicker.
+- [Patching late](patching-late.md). The pause only compares and encodes, and the program no longer waits while its epoch is sent.
+- [How long the log may grow](log-length.md). A large image is checkpointed sooner, and a heavy writer's later.
 - [The replicas' allocator](allocator.md). `mimalloc`, with huge pages only while a replica serves many requests.
 - [The image](image-shared-frames.md). Use one mechanism for all four: pages with reference counts, in tables that are shared too.
 - [Finding a record without a search](finding-records.md). One array, with short values in place, and a table of hints before the tree.

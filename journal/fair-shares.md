@@ -52,6 +52,14 @@ offenders together shipped 60 MB/s in place of 250, since a small write books al
 one in the median runs, and the target is 2.** We have not found the rest. It is not a lack of cores: beside random offenders
 four of 32 were busy. All three nodes share one disk there, so heavy replicas together may have three quarters of its time.
 
+## Beside rounds
+
+With [rounds](rounds.md), `bench alone --test neighbours` went from 3.6 times the quiet p99 to 5.5. The period follows the machine's busy share, and offenders fill their half of the cores
+however long their neighbour's rounds are. A home could also lie in that half. So while any replica gives way, both go by the other half.
+On a machine with more busy primaries than that half has cores, some then have no home.
+
+**The gain was not measured.** The only machine at hand was full of compilers, and its quiet p99 was 16 to 60 ms. One pair of runs there gave 502 ms without this, and 129 with it.
+
 ## What went wrong on the way
 
 - **Drafts undid it.** Once writes no longer trapped, an offender ran on until the supervisor got a core, and epochs meant to be 32 KiB
