@@ -47,6 +47,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Processes that hand over to each other](relays.md). A forking server's brief turns share one CPU, on the supervisor's core.
 - [A home core for each primary](home-core.md). On a busy machine a primary and its program keep to one core, which a lock makes theirs.
 - [Rounds](rounds.md). Take the input, let the program finish, and cut, as often as the idle cores allow. It traces where a request waits.
+- [What a round's fixed cost is made of](cold-rounds.md). The profile behind the missed half core. Fetching code ahead and other scheduling gained too little.
 - [A promoted program's first requests](cold-start.md). Map a heap in runs of up to 32 MB.
 - [Private pages over the image](private-pages.md). Map the image privately, keep the host's copies of written pages, and compare them on several cores.
 - [Programs that write many pages](many-pages.md). Compare, encode and patch each page in one pass, on several cores. Comparing ahead of the cut gained nothing.

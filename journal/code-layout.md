@@ -24,4 +24,4 @@ A release build shows no warnings: `make lint` does.
 
 **Tried.** Prefetching the hot functions in each epoch gave no clear result. The program went from 74.9 to 65.7 µs in one run, and from 53.1 to 65.9 in the other. The primary gained in neither.
 
-**Not measured.** Moving cold blocks out of hot functions (`-enable-split-machine-functions`), and huge pages for code.
+[Later trials](cold-rounds.md) moved cold blocks out of hot functions, and tried plain loads and huge pages for code.

@@ -41,7 +41,7 @@ So a commit costs its requests to the disk, and not its bytes. This ext4 has no 
 | LZ4 only for epochs that shrink by a third | Built. It saves 2 µs a request, and the log grows 28% faster. Side by side, the primary took 123 and 112 µs a request with it, and 124 and 121 without. |
 
 **A wrong guess: that filling new segments makes a lone service's tail,** where a commit takes 0.55 ms at the median and 1.9 for the slowest requests.
-In a probe two threads flushed 16 kB every 1.3 ms, beside 16 MB/s of zeros whose way changed every 250 ms. The differences in p99 are within its noise, so the cheapest stays. That tail is not explained.
+In a probe two threads flushed 16 kB every 1.3 ms, beside 16 MB/s of zeros whose way changed every 250 ms. The differences in p99 are within its noise, so the cheapest stays. That tail is [the disk's own](cold-rounds.md#the-tail-of-a-commit-is-the-disk).
 
 | The zeros | A flush's p99, µs | CPU for each MB |
 |---|---|---|

@@ -33,3 +33,6 @@ On a quiet machine the gain is **within the noise**. c6af1ba and f37d830 took tu
 It is kept for what it does when the host is busy, and for the one bad run in three that it may have spared.
 
 **A run in which the host withheld a third of the CPU** had p99 of 2.8 s with homes, and a kill then cost 3.0 s. No floating run met as much, so whether homes made that worse is not known.
+
+**A starved primary gave its home up,** since it ran for under 7% of the time, as a light one does. Its test showed that beside spinning threads, at idle priority on saturated cores.
+Time that it waits for a core now counts towards keeping a home, though not towards getting one: on a crowded machine every light primary waits.

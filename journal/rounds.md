@@ -64,7 +64,7 @@ The second column has other work's savings too. Native on one core is 3 to 5 tim
 
 ## Event loops
 
-nginx lost by rounds. A worker that runs for 1 ms counts as computing, so it was cut in the middle of its batch. Two mends were built, and took turns. **Neither is in the product:** the better one has not been through the fault tests.
+nginx lost by rounds. A worker that runs for 1 ms counts as computing, so it was cut in the middle of its batch. Two mends were built, and took turns. The better one is in the product.
 
 | | Requests a second |
 |---|---|
@@ -72,6 +72,21 @@ nginx lost by rounds. A worker that runs for 1 ms counts as computing, so it was
 | The kernel shows which running threads use the network | 3,769 |
 | **A program that is awake with unread input has not finished** | 4,281 |
 | Both | 4,240 |
+
+## A crowd that waits for each answer
+
+Further intakes joined 256 such clients into one convoy, so the program stood idle from each cut until their next requests came. A round now takes no further input once it has a third of at least 128.
+Two runs of 3 s each, on eight cores of a quiet machine, in requests a second:
+
+| | Redis | nginx | MariaDB |
+|---|---|---|---|
+| Native, on one core | 51,472, 46,304 | 11,999, 14,189 | 11,095, 9,149 |
+| Further intakes as before | 19,728, 16,931 | 5,718, 6,512 | 4,153, 4,125 |
+| **None beyond about a third** | 23,457, 23,438 | 6,463, 5,095 | 4,874, 4,917 |
+| That, and an intake leaves what exceeds half of the crowd for the next round | 19,605, 17,434 | 4,959, 5,138 | 4,248, 4,390 |
+
+Smaller rounds cost more for each request, since fewer share a page's fault. On three crowded cores, under our own load, Redis lost by it: 18,900 against 20,400.
+Tomcat had 3,900 and 4,600 there after 10 s of warming up, against 26,600 natively. Its carriers took 0.7 cores, and its replicas about as much.
 
 ## A backlog, and the busiest connection
 
