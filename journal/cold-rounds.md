@@ -84,7 +84,7 @@ Four services on three cores at 3,800 a second, which is about ten on eight, wit
 | p50; median of each second's p99 | 5.5; 17.7 | 6.4; 15.9 | 7.7; 16.5 | 7.8; 16.8 |
 | µs a request, in all | 152 | 145 | 138 | 137 |
 
-The optimum is wide, and the rule's 5.3 ms lies in it. A period near 9 ms would bring a full machine to about 0.5 cores, but p99 is more than the period, so the two targets exclude each other at today's costs. We kept the latency.
+The optimum is wide, and the rule's 5.3 ms lies in it. A period near 9 ms would bring a full machine to about 0.5 cores, but p99 is about 5 ms more than the period, so the two targets exclude each other at today's costs. We kept the latency.
 For the same reason a light service now gathers for 6 ms and not 7, which by arithmetic costs it an eighth more CPU.
 
 ## The tail of a commit is the disk
