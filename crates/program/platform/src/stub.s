@@ -31,15 +31,13 @@ understudy_stub:
 .Lcpu_time_read:
     ret
 
-// The host offers this only as a 32-bit call. It loads fs anew if that names the entry, and the base is the kernel's.
+// The host offers this only as a 32-bit call.
 .Lset_segment:
     push    rbx
-    rdfsbase rsi
     mov     ebx, edi
     mov     eax, {SET_THREAD_AREA}
     int     0x80
 .Lsegment_set:
-    wrfsbase rsi
     pop     rbx
     ret
 

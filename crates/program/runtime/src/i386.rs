@@ -30,7 +30,7 @@ impl Host {
             if on_host.get() == wanted {
                 continue;
             }
-            // A register would keep the limit that it was loaded with.
+            // A register would keep the old limit, or else the host would load it anew, and so change the kernel's fs base.
             load_selectors([0; 4]);
             let is_set = self.store(space, DESCRIPTOR_PAGE, SegmentDescriptor { entry, ..wanted }.as_bytes())
                 && set_segment(DESCRIPTOR_PAGE.0) == 0;
