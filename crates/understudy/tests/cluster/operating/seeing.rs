@@ -39,13 +39,14 @@ impl Journal {
         Self(entries)
     }
 
-    /// The offset and the text of each line that a node has written for a service.
+    /// The offset and the text of each line that a node has written for a service. A replica that restarts may repeat some.
     fn lines(&self, node: NodeId, service: &str) -> Vec<(u64, String)> {
         let entries = self.0.lock().unwrap();
         let own = entries
             .iter()
             .filter(|it| it["UNDERSTUDY_NODE"] == node.as_str() && it["UNDERSTUDY_SERVICE"] == service);
-        own.map(|it| (it["UNDERSTUDY_OFFSET"].parse().unwrap(), it["MESSAGE"].clone())).collect()
+        let lines = own.map(|it| (it["UNDERSTUDY_OFFSET"].parse().unwrap(), it["MESSAGE"].clone()));
+        Vec::from_iter(BTreeSet::from_iter(lines))
     }
 }
 
@@ -63,10 +64,12 @@ fn logs_reach_the_journal_through_a_failover_whose_event_outlasts_the_control_da
     await_value(|| cluster.ok("logs count").lines().count(), |lines| *lines > 20);
     let journal = Journal::at(UnixDatagram::bind(&socket).unwrap());
 
+    for node in cluster.status("count").members {
+        await_value(|| journal.lines(node, "count").len(), |lines| *lines > 20);
+    }
+    await_value(|| stored_events(&cluster), |kinds| kinds.contains("protected"));
     let before = cluster.await_state("count", State::Protected);
     let lost = before.primary.unwrap();
-    await_value(|| journal.lines(lost, "count").len(), |lines| *lines > 20);
-    await_value(|| stored_events(&cluster), |kinds| kinds.contains("protected"));
     cluster.ok(&format!("dev fault kill {lost}"));
     let written = journal.lines(lost, "count").len();
     await_value(|| journal.lines(before.backups[0], "count").len(), |lines| *lines > written + 40);
