@@ -27,25 +27,29 @@ A first probe kept these behind fs, which some programs use themselves. A thread
 The earlier build differs in other ways too, so its row shows only that nothing was plainly lost. `getppid` by `int 0x80` takes 4,906 natively, 483 once patched, and 11,093 if it traps.
 The 32-bit clock takes the kernel's lock, which the 64-bit one does not. That is the next thing to mend.
 
-A release build ran one service on three cores, with 20 MB and 4,000 requests a second, three times for 5 s. Other work shared the machine.
+Those figures are from before segments were the host's, which adds 4.7 µs there to each change of thread.
+
+With that, a release build without its profile ran the reference load on four cores, in `memory` mode, each size in turn, three times for 8 to 10 s. Other work filled the rest of the machine.
 
 | Program | p50, ms | p99, ms | Cores in all |
 |---|---|---|---|
-| `c-threads` | 5.0, 5.5, 5.2 | 13.4, 15.5, 14.5 | 1.22, 1.31, 1.28 |
-| `c-threads32` | 5.4, 4.6, 4.4 | 18.6, 18.0, 11.7 | 1.27, 1.17, 1.12 |
-| `c-forks` | 5.3, 12.2, 9.8 | 39, 93, 45 | 1.18, 1.62, 1.50 |
-| `c-forks32` | 8.5, 6.5, 6.8 | 38, 25, 74 | 1.50, 1.39, 1.40 |
-| `go`, once | 5.1 | 21.3 | 1.33 |
-| `go32`, once | 3.7 | 9.9 | 1.05 |
+| `c-threads` | 6.2, 6.2, 5.8 | 15.4, 14.0, 13.7 | 0.97, 0.89, 0.83 |
+| `c-threads32` | 5.5, 6.6, 6.8 | 13.4, 15.6, 17.5 | 1.04, 0.94, 0.91 |
+| `c-forks` | 6.4, 6.0, 6.0 | 17.3, 12.8, 13.1 | 0.88, 0.86, 0.82 |
+| `c-forks32` | 7.1, 5.6, 5.5 | 19.4, 12.4, 12.9 | 0.87, 0.89, 0.90 |
 
+The aim was 1.2 times the 64-bit figures. The medians meet it, and one pair's p99 does not (1.28). In `disk` mode, on a shared disk, the threaded servers' p99 ranged from 13 to 225 ms, and told nothing.
 In one run of a development build that filled its two cores, `c-threads32` had a p99 of 356 ms against 134.
 
 **Tests.** All of `tests/syscalls` is also built with `-m32`, but for three cases about x86-64 itself. `tests/syscalls/i386` has the calls and layouts that only old C libraries use.
 These 1,161 runs take 350 s of CPU, beside 450 s for the 1,122 of 64 bits.
-Built for i386, libuv's tests gave 398 of 398, sandboxed and with restores. The Open POSIX Test Suite gave 1,354 and 1,358 of 1,360, at idle priority on a loaded machine.
-Three of those failures were not expected: `mq_send.5-1` and `mq_timedsend.5-1`, whose source shows a race of their own, and `timer_settime.6-1`, which depends on timing. Run once more, on cores of their own, all three passed.
+libuv's tests give 398 of 398 in both sizes, sandboxed and with restores. Of the Open POSIX Test Suite's cases that pass natively, 1,359 of 1,361 pass both ways on i386, and 1,360 and 1,358 of 1,362 on x86-64.
+That was at idle priority on a loaded machine, and each failure is among the known ones.
 Fuzzing found no failure in 14,628 guided runs of calls, 192,036 of executables, 300 seeds of random calls and 3,000 of random machine code.
 
 An independent check by a model ran 12,400 children of junk code, which harmed nothing, and took a 32-bit server through 13 faults with the answers that Linux gives. It found the bug with segments.
+
+Debian's i386 builds of 28 servers each served four clients, with a restore every 100 ms, in an image that had nothing of 64 bits. NSD and Unbound would not start without `IPV6_MTU`, which is now taken.
+Four others passed a limit of two minutes at idle priority, and ended rightly in 45 to 85 s on cores of their own.
 
 **Not tried:** an Intel processor, a host that really lacks 32-bit calls, and an old 32-bit glibc itself.

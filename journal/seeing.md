@@ -14,6 +14,8 @@ And the help desk needed the certificate that can export or remove everything. T
 The daemon writes, since a jailed replica may open no local socket. One thread asks each replica twice a second, and waits while the journal's queue is full. The log's own 8 MiB are the only buffer.
 journald counts the entries as the node's unit's, so the unit lifts its rate limit, and the audit log is told from them by its transport.
 
+The tests use a socket of their own. Once, by a script, systemd 252's journald took a log with binary bytes and a line of 70 kB, whole, up to the last words before `rm`. The unit's rate limit has not been tried.
+
 ## Where events are kept
 
 | Option | Verdict |
