@@ -39,14 +39,13 @@ impl Journal {
         Self(entries)
     }
 
-    /// The offset and the text of each line that a node has written for a service. A replica that restarts may repeat some.
+    /// The offset and the text of each line that a node has written for a service.
     fn lines(&self, node: NodeId, service: &str) -> Vec<(u64, String)> {
         let entries = self.0.lock().unwrap();
         let own = entries
             .iter()
             .filter(|it| it["UNDERSTUDY_NODE"] == node.as_str() && it["UNDERSTUDY_SERVICE"] == service);
-        let lines = own.map(|it| (it["UNDERSTUDY_OFFSET"].parse().unwrap(), it["MESSAGE"].clone()));
-        Vec::from_iter(BTreeSet::from_iter(lines))
+        own.map(|it| (it["UNDERSTUDY_OFFSET"].parse().unwrap(), it["MESSAGE"].clone())).collect()
     }
 }
 
