@@ -150,6 +150,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 ## Testing and measuring
 
 - [Figures of earlier builds](earlier-figures.md). The benchmarks up to the first release.
+- [Checks of earlier builds](earlier-checks.md). Each promise's verdict from outside, and every run up to a5222ff.
 - [Checking every answer](load-generator.md). Use each key on one connection, so that every request has exactly one right answer.
 - [The local cluster](local-cluster.md). Give each machine a control group and a nameless network namespace, and keep no other record.
 - [Test equipment in an executable of its own](second-executable.md). Move benchmarks, campaigns and local clusters to `understudy-lab`, to which `understudy` hands over.

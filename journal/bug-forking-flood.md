@@ -48,7 +48,7 @@
   Untried: keeping shared mappings for the next child.
 - **After a power cut** of 15 s it still waits 6.2 s, with [its backlog](bug-backlog-after-outage.md). In one timed run the 290 connections that had come meanwhile took 2.5 s of that.
   Their children and the old ones were given a process 750 times, and lost it 450 times, perhaps while they waited for the lock. To spare those that wait for it [made no clear difference](bug-backlog-after-outage.md).
-- **With no crowd.** In [one check from outside](../docs/promise-checks.md#the-runs), with 200 MB at 4,000 requests a second, it waited 3.4 s after its primary's crash, on cores that were 77% busy.
+- **With no crowd.** In [one check from outside](earlier-checks.md#the-runs), with 200 MB at 4,000 requests a second, it waited 3.4 s after its primary's crash, on cores that were 77% busy.
   It also waited 3.1 s beside a starved gateway. Each was seen once, before this fix, and no test of their own shows them.
 - **Test.** `open_bugs::a_forking_server_takes_and_ends_a_thousand_connections_in_time` now mostly passes, but not with a margin of two.
   In the sandbox, `turns::a_crowd_of_children_*` counts host processes: 400 children had 402, and now have 70. `racing::children_that_pass_host_processes_on_*` checks their memory across cuts and failovers.
