@@ -5,7 +5,7 @@
 - **Result.** The fleet runs on one machine: [the figures](../docs/capacity.md).
 
 The control plane had been run at this size with idle `sleep` services only. `understudy bench scale` adds real heaps, a checked
-connection to every service, and faults. The results are in `docs/capacity.md`; this is what stood in the way.
+connection to every service, and faults. The results are at the end; this is what stood in the way.
 
 **Room.** A replica of a 4 MB service took 4.3 MB for its image, 4-11 MB of heap and 10.6 MB of disk. For 7,200 that is about 150 GB on a machine
 with 128, with the disks in memory. Both extras were left over from the program's start.
@@ -68,3 +68,23 @@ that compilers also used, 15 drains and 14 pauses stalled at least nine of the b
 
 **A flaw in one test.** On the 40 machines the rack was paused first and killed 30 s after it woke, before it had been given primaries again. So that kill lost only backups. In the
 benchmark a killed rack gets its share back before anything else happens, and each phase shows how many primaries changed.
+
+## The figures
+
+`understudy bench scale --events kill,pause,drain`, on 32 AMD cores, with the nodes' disks in memory: about 118 GB in all. There are 2,400 services of 4 MB and
+2,782 requests a second, 100 to the busiest and at least one to each. The rack that is struck has 38 nodes, a gateway and etcd's leader.
+These are three runs, of three successive builds. They checked 2.2 million answers, with no wrong one and no reset. The second paused a rack four times.
+
+| | longest stall, s | all protected again, s | slowest `status`, s |
+|---|---|---|---|
+| the rack is killed | 0.9, 1.9, 1.0 | 40, 42, 43 | 3.7, 4.1, 3.9, while etcd elects |
+| it restarts, and gets its share back | 1.9, 2.2, 1.7 | even after 79, 91, 80 | 1.0, 0.9, 0.9 |
+| it is paused for 10 s | **6.8**, 1.0, 1.8 | within 3 of waking | 3.8, 3.9, 3.8, while etcd elects |
+| 20 nodes are drained at once | 0.4, 0.6, **4.5** | drained in 16, 18, 18 | **1.1, 1.7, 1.2** |
+
+**Two of the three runs broke the promise of 3 s,** each for one service, and the cause is not known.
+
+`status` of the fleet at rest takes 0.12-0.15 s. `apply` takes 97-109 s, filling the heaps, and failed no service over in the two runs that counted.
+An idle node with 24 replicas takes 1.2-1.4% of a core and receives 24-27 kB/s.
+
+In the first design, a machine that was far too small didn't recover. With 1,300 services on eight cores, twice this density, clients stalled for minutes and thousands of primaries changed.
