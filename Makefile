@@ -34,9 +34,9 @@ test: packages
 	@mkdir -p target && rm -f $(OTHER_BUILDS)
 	@$(MAKE) --no-print-directory --jobs run-tests other-builds
 
-.PHONY: prepare-tests run-tests other-builds last-release check doc
+.PHONY: prepare-tests run-tests other-builds quicker-builds last-release check doc
 
-# Their exit status. Until it is there, only tests that judge no wait run, and these builds get what CPU those leave.
+# Their exit status. Until it is there, only tests that judge no wait run, ahead of these builds.
 OTHER_BUILDS = target/other-builds
 
 run-tests: prepare-tests
@@ -44,8 +44,12 @@ run-tests: prepare-tests
 
 # Without the sync, the first timed tests would share the disk with what the builds have written.
 other-builds:
-	@chrt --idle 0 $(MAKE) --no-print-directory --output-sync lint build last-release; status=$$?; \
+	@nice -n 5 $(MAKE) --no-print-directory --output-sync build quicker-builds; status=$$?; \
 	sync --file-system target; echo $$status >$(OTHER_BUILDS); exit $$status
+
+# The release build is the last to end, so these give way to it.
+quicker-builds:
+	@chrt --idle 0 $(MAKE) --no-print-directory --output-sync lint last-release
 
 last-release:
 	scripts/build-last-release
