@@ -2,7 +2,7 @@
 
 - **Problem.** The control plane's figures for a large fleet came from pure functions of made-up fleets. With the real daemons, a restart of etcd kept 1,000 nodes out for 52 s, and a lost rack's placements took 35 s to write.
 - **Choice.** Have etcd's front share listings, compress the nodes' reports, and do the work that grows with the fleet less often in a large one.
-- **Result.** 12 s, with no node connecting twice, and 14 to 16 s. Reports are still in etcd.
+- **Result.** 10 to 13 s, with hardly a node connecting twice, and 13 to 16 s. Reports are still in etcd.
 
 `understudy bench control` runs etcd, the control daemons, a gateway and the command as they are. Its nodes hold leases, watch and report through the real code, and host nothing.
 
@@ -21,6 +21,7 @@ These are single runs with 1,000 nodes and 10,000 services. All daemons and the 
 
 The first column flatters the changes: that run did not yet wait for the fleet to even out, so moves for balance went on throughout. The changes of one column were not measured apart.
 Only the first touches listings, and a rack's loss makes none.
+A second run of the last column, with the machine less busy, had 7.0 s and 1,116 sessions for the start, 10.4 s and 1,012 for the restart, and 15.3 s for the rack. Its longest pass of all was 299 ms, where the first run's was 472.
 
 1. **Shared listings.** Each node lists the roster when it connects, 2 MB here. Those listings delayed the renewals of leases, so nodes gave up and listed again. A front now puts one such question
    at a time, and gives the answer to all who had asked before it was put.
