@@ -2,6 +2,7 @@
 
 Why each part is as it is. An entry opens with its problem, its choice and the result, and goes on with the options, the figures and what went wrong.
 It tells of the commits that it names, and a later one may overtake it. [`docs/`](../docs) says how things are now.
+Models did all of this work, including each review and independent check. "By hand" means outside the test suite, or without a tool.
 
 Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [replication](replication.md).
 

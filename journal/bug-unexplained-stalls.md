@@ -5,7 +5,7 @@
   | | |
   |---|---|
   | Redis with 200 MB, which was saving, after a failover | 3.1 to 4.5 s, in [four rounds](failures-second-design.md#the-third-check) |
-  | One service [among 2,400](../docs/capacity.md) on one machine | 4.5 and 6.8 s |
+  | One service [among 2,400](scale.md#the-figures) on one machine | 4.5 and 6.8 s |
   | Gigabytes of shared memory after a failover, whose [pages are cold](live-pages.md) | 3.3 s |
   | A Python server whose 1,000 threads' connections [closed at once](crowds.md) | 6.6 s, once |
   | A gateway that was relaying through a backup, under hostile packets | 6.5 s, once |

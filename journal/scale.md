@@ -2,7 +2,7 @@
 
 - **Problem.** The first run of 300 nodes and 2,400 real services collapsed.
 - **Choice.** Cut what an idle replica costs in memory, disk and wake-ups.
-- **Result.** The fleet runs on one machine: [the figures](../docs/capacity.md).
+- **Result.** The fleet runs on one machine: [the figures](#the-figures).
 
 The control plane had been run at this size with idle `sleep` services only. `understudy bench scale` adds real heaps, a checked
 connection to every service, and faults. The results are at the end; this is what stood in the way.
@@ -55,7 +55,7 @@ greet 250 services a second before it reports itself healthy. That could be trie
 
 **Rebuilds took the small services first,** so a 2 GB copy began 11 s late and finished 50 s after the rest. The largest now go first.
 
-**Three runs of the second design** are in [the figures](../docs/capacity.md). In two of them one service of the 2,400 stalled for too long, and **the cause is not known:** for 6.8 s while the rack was paused,
+**Three runs of the second design** are in [the figures](#the-figures). In two of them one service of the 2,400 stalled for too long, and **the cause is not known:** for 6.8 s while the rack was paused,
 and for 4.5 s during or just after the drains. The second had one request a second, and none of its replicas logged anything from a second before the stall until a second after. Fourteen pauses of a rack among 192 services showed nothing like it. With 320 services on five cores
 that compilers also used, 15 drains and 14 pauses stalled at least nine of the busiest for 3 to 8.6 s. Those that were looked at had replicas that were plainly starved, and logged as busy.
 `status` took over a second during the drains because some service was always in a handover, which made it look at the whole fleet again. It now looks again only at those services, and still took 1.2 s.

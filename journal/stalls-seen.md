@@ -11,7 +11,7 @@ at the bursty 4,000 requests a second. They were listed beside the promise, as i
 - The reference load, with one copy out and another's disk 400 ms slow: [up to 4.2 s, and more on a crowded machine](bug-slow-disk-window.md). Once 4.4 s, with jitter of 30 ms on one machine.
 - A forking server during a flood of 400 to 1,000 connections: 3.2 to 31 s for the last of them, and [now about 3 s](bug-forking-flood.md) on idle cores.
 - A heap of 2 GB that must be [loaded from disk](restart-and-copy-stalls.md): 6.1 to 7.7 s for three replicas that share a disk. One alone takes about 3 s, and more with a long log.
-- One service [among 2,400 on one machine](../docs/capacity.md), for no known cause: 6.8 s while a rack was paused, and 4.5 s around drains, in two runs of three.
+- One service [among 2,400 on one machine](scale.md#the-figures), for no known cause: 6.8 s while a rack was paused, and 4.5 s around drains, in two runs of three.
 - Over a thousand processes that wake at once. Others go on, but the last of them waits: 1,000 children of a forking server [took up to 2.9 s to end](crowds.md).
   It is far slower with more than there are host processes: 1,023, or about 900 where locked memory is limited. 450 on 150 took 9 s.
 - A Python server with a thread for each connection, when 1,000 of them closed at once: 14 and 27 s in an earlier campaign. [Two causes are mended](crowds.md), and it took 0.8 s in a test of its own, but 6.6 s once in the last check.
