@@ -219,7 +219,8 @@ impl Progress {
     /// `gap` gives the time since the last checkpoint began.
     fn need(&self, gap: impl Fn() -> Duration, are_files_wasteful: bool) -> Need {
         let excess = self.excess();
-        let long = if excess > LONG_LOG && gap() < BRIEF_GAP { FAST_LOG } else { LONG_LOG };
+        let is_just_saved = || self.checkpoint_size.load(Ordering::Relaxed) > 0 && gap() < BRIEF_GAP;
+        let long = if excess > LONG_LOG && is_just_saved() { FAST_LOG } else { LONG_LOG };
         let enough = self.worthwhile(SHORT_LOG);
         let is_of_use = are_files_wasteful || excess > SLOW_TO_APPLY.clamp(enough / MOST_SOONER, enough);
         if excess > self.worthwhile(long) * 3 / 2 {
