@@ -5,11 +5,13 @@
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
 use std::{fs, io};
 
 use ahash::HashMap;
 use anyhow::{Context, Result, ensure};
 use libc::*;
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::netlink::{NETFILTER, XFRM};
 
 use crate::netlink::{Message, Netlink};
@@ -71,6 +73,12 @@ impl Host {
     /// These become readable when something changes.
     pub fn news(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
         self.news.iter().chain([&self.news_of_neighbours]).map(AsFd::as_fd)
+    }
+
+    /// Says whether the firewall or IPsec has news that is yet to be taken. Routes may have some all the time.
+    pub fn await_news_of_filters(&self, timeout: Duration) -> bool {
+        let mut sources = Vec::from_iter(self.news[1..].iter().map(|it| PollFd::new(it, PollFlags::IN)));
+        poll(&mut sources, timeout.try_into().ok().as_ref()) != Ok(0)
     }
 
     /// Whether anything but neighbours has changed since the last call.

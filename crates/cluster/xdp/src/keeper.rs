@@ -24,7 +24,7 @@ use crate::rings::{Hop, Party, View};
 const MOST_PARTIES: usize = 65_536;
 /// Linux tells of most changes, but not of all.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// After each review it rests for this many times as long.
+/// After each review it rests for this many times as long, unless the firewall changes.
 const REST: u32 = 10;
 
 /// The names of the cards that clients' packets are taken from, or why there are none.
@@ -108,7 +108,7 @@ impl Keeper {
             let _ = rustix::io::read(&self.shortcut.bell, &mut [0; 8]);
             let began = Instant::now();
             self.review();
-            std::thread::sleep((began.elapsed() * REST).min(LOOK_EVERY / 10));
+            self.host.await_news_of_filters((began.elapsed() * REST).min(LOOK_EVERY / 10));
         }
     }
 
@@ -149,6 +149,10 @@ impl Keeper {
             self.routes.insert(party, route.map_err(|error| error.to_string()));
         }
         self.attach_cards(&links);
+        // That may have taken long.
+        if self.host.await_news_of_filters(Duration::ZERO) {
+            self.host.filters_own_packets()?;
+        }
         self.publish(&links)?;
 
         let in_use =
