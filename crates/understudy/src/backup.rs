@@ -104,8 +104,9 @@ impl Round<'_> {
         let saves =
             stream::iter(&names).map(|name| round.save(*name)).buffer_unordered(arguments.parallel.get());
         let failures = saves.filter_map(async |outcome| outcome.err()).collect().await;
+        let noted = round.vault.note_latest();
         let swept = arguments.keep.map(|_| round.vault.sweep());
-        fail_for(failures, names.len(), "backed up")?;
+        fail_for(failures, names.len(), "backed up").and(noted)?;
         if swept.transpose().context("the backups are made, but the room of older ones is not freed")?
             == Some(false)
         {

@@ -98,6 +98,9 @@ fn choose(
 ) -> Result<BTreeMap<ServiceName, Time>> {
     let (mut chosen, folder) = (BTreeMap::new(), arguments.from.display());
     let is_early_enough = |time: &Time| arguments.at.is_none_or(|at| *time <= at);
+    vault.require_latest(|name, time| {
+        (arguments.all || names.contains(&name)) && is_early_enough(&time.into())
+    })?;
     for name in names {
         let times = Vec::from_iter(vault.times(name)?.into_iter().map(Time::from));
         let first = times

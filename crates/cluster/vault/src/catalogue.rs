@@ -1,5 +1,6 @@
 //! Which backups there are. Each is a small file, named for its time.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -15,6 +16,7 @@ use crate::{Backup, Vault};
 
 /// The end of the name of a file which says that the service had been removed by then.
 const REMOVED: &str = ".removed";
+const LATEST: &str = "latest";
 
 impl Vault {
     /// Those that have any backup, in order.
@@ -44,6 +46,39 @@ impl Vault {
 
     pub fn note_removal(&self, name: ServiceName) -> Result<()> {
         self.write_for(name, &(format_time(self.next_time(name)?) + REMOVED), &[]).map(drop)
+    }
+
+    /// Removed services are left out, since an operator may delete their backups.
+    pub fn note_latest(&self) -> Result<()> {
+        let mut latest = BTreeMap::new();
+        for name in self.services()? {
+            if let Some(time) = self.times(name)?.pop()
+                && self.removal_after(name, time)?.is_none()
+            {
+                latest.insert(name, time);
+            }
+        }
+        self.0.write(&self.0.path.join(LATEST), &postcard::to_stdvec(&latest)?).map(drop)
+    }
+
+    /// Fails if a backup that was [noted](Self::note_latest) and `is_wanted` has gone, with no later one in its place.
+    pub fn require_latest(&self, is_wanted: impl Fn(ServiceName, SystemTime) -> bool) -> Result<()> {
+        let path = self.0.path.join(LATEST);
+        let check = || {
+            let latest: BTreeMap<_, _> =
+                postcard::from_bytes(&self.0.read(&path)?).with_context(|| damaged(&path))?;
+            latest.into_iter().filter(|(name, time)| is_wanted(*name, *time)).try_for_each(|(name, time)| {
+                ensure!(
+                    self.times(name)?.pop() >= Some(time),
+                    "{} is missing",
+                    self.file_of(name, time).display()
+                );
+                Ok(())
+            })
+        };
+        let advice =
+            || format!("the folder is not whole (to do with what it has, delete {})", path.display());
+        if path.exists() { check().with_context(advice) } else { Ok(()) }
     }
 
     /// Their chunks stay until the next [sweep](Self::sweep).

@@ -14,6 +14,7 @@ use state::ContentHash;
 const LONGEST_KEY: u64 = 64 << 10;
 /// A key may be a passphrase.
 const ROUNDS: NonZeroU32 = NonZeroU32::new(if cfg!(test) { 1 } else { 600_000 }).unwrap();
+const LARGEST_FILE: u64 = 64 << 20;
 const COMPRESSION: i32 = 1;
 
 type Secret = [u8; 32];
@@ -127,7 +128,9 @@ impl Sealer {
                 key.open_in_place(nonce, Aad::empty(), bytes).ok()?
             }
         };
-        zstd::bulk::decompress(packed, crate::streams::LARGEST_CHUNK).ok()
+        let length =
+            zstd::zstd_safe::get_frame_content_size(packed).ok()?.filter(|it| *it <= LARGEST_FILE)?;
+        zstd::bulk::decompress(packed, length as usize).ok()
     }
 }
 

@@ -17,7 +17,7 @@ use crate::folder::{self, CHUNKS, Folder};
 
 const SMALLEST_CHUNK: usize = 32 << 10;
 const USUAL_CHUNK: usize = 128 << 10;
-pub const LARGEST_CHUNK: usize = 512 << 10;
+const LARGEST_CHUNK: usize = 512 << 10;
 const USUAL_NAMES: u8 = 64;
 const CUT_AT_ONCE: usize = 8 << 20;
 /// They mostly wait for the disk, which syncs their files together.

@@ -220,3 +220,17 @@ fn a_new_backup_is_the_latest_though_the_clock_was_ahead() {
     vault.forget_all_but(name(), 1).unwrap();
     assert_eq!(vault.times(name()).unwrap(), [second]);
 }
+
+#[test]
+fn a_copy_of_the_folder_that_lacks_a_services_last_backup_is_not_whole() {
+    let (rig, image) = (Rig::new(None), image_of(1));
+    let (_, vault) = (rig.save(&image), rig.open());
+    vault.note_latest().unwrap();
+    let [_, last] = [(); 2].map(|()| rig.save(&image).time);
+    vault.forget_all_but(name(), 2).and_then(|()| vault.require_latest(|_, _| true)).unwrap();
+    vault.note_latest().unwrap();
+    fs::remove_file(vault.file_of(name(), last)).unwrap();
+    assert!(
+        vault.require_latest(|_, _| true).is_err() && vault.require_latest(|_, time| time < last).is_ok()
+    );
+}
