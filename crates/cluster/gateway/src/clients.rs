@@ -73,6 +73,16 @@ impl Clients {
         ClientPacket { bytes, came, scope, is_stranger, ends_handshake, was_delivered: false }
     }
 
+    /// A reset has no position, and must not overtake its connection's bytes.
+    pub fn preview(&mut self, service: ServiceId, headers: &Headers) -> bool {
+        let key = (service, headers.inbound_flow());
+        let is_known = headers.tcp.is_some() && self.flows.get(&key).is_some_and(|it| it.answered.is_some());
+        if let Some(position) = Position::of_inbound(headers).filter(|_| is_known) {
+            self.flows.entry(key, Standing::default).heard = Some(position);
+        }
+        is_known
+    }
+
     pub fn note_answer(&mut self, service: ServiceId, headers: &Headers) {
         if let Some((segment, position)) = headers.tcp.zip(Position::of_outbound(headers)) {
             let standing = self.flows.entry((service, headers.outbound_flow()), Standing::default);

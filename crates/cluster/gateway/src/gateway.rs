@@ -269,6 +269,15 @@ impl Gateway {
         self.handle_queued_client(now, now, packet);
     }
 
+    /// Says whether a client's packet is of a connection that has been answered here. If so, it counts as showing what
+    /// the client has, though it is handled later.
+    pub fn preview(&mut self, packet: &[u8]) -> bool {
+        Headers::of(packet).is_some_and(|headers| {
+            let service = self.shared.addresses.get(headers.destination.ip());
+            service.is_some_and(|service| self.shared.clients.preview(*service, &headers))
+        })
+    }
+
     /// `came` is the earliest that the packet can have reached this gateway.
     pub fn handle_queued_client(&mut self, now: Moment, came: Moment, packet: Bytes) {
         let Some(headers) = Headers::of(&packet).filter(|_| packet.len() <= MTU.into()) else {

@@ -772,6 +772,16 @@ fn a_gateway_that_is_behind_makes_no_more_work_for_itself() {
 }
 
 #[test]
+fn a_segment_that_is_kept_back_already_spares_its_client_a_copy() {
+    let (mut bench, request) = (Bench::new(1), segment(CLIENT, SERVICE, ACK, 1, 6, b"request"));
+    let stamp = bench.stamp(1);
+    bench.gateway.note_behind(bench.now);
+    assert!(!bench.gateway.preview(&request), "a stranger's is not kept back");
+    assert!(bench.output(1, stamp, 1) && bench.gateway.preview(&request));
+    assert!(!bench.output(1, stamp, 2));
+}
+
+#[test]
 fn a_packet_that_expires_in_the_middle_of_a_write_lets_no_other_take_its_place() {
     let mut bench = Bench::new(1);
     bench.wait_ms(1999);

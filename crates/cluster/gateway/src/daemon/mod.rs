@@ -5,6 +5,7 @@
 
 mod backlog;
 mod containers;
+mod deferral;
 mod device;
 mod handshakes;
 mod hearing;

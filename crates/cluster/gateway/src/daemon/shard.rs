@@ -21,6 +21,7 @@ use state::Moment;
 use wire::traffic::{Outbound, OutboundBody};
 
 use super::backlog::{Backlog, LOOK_EVERY};
+use super::deferral::Deferral;
 use super::device::{Kind, QUEUE_LENGTH};
 use super::moderation::{Gathering, Moderation};
 use super::offload::{self, Train};
@@ -39,6 +40,8 @@ pub(super) const RINGS: Token = Token(4);
 const DATAGRAMS: Token = Token(5);
 /// How many packets are taken from one side before the other has its turn.
 const BATCH: usize = 256;
+/// So many deferred segments count as one of those.
+const DEFERRED_FOR_ONE: usize = 16;
 /// Linux counts at least this for each train in a socket, beside its bytes.
 const TRAIN_OVERHEAD: usize = 256;
 
@@ -71,6 +74,7 @@ pub(super) struct Shard {
     /// What never got as far as the gateway's own counters.
     counters: Counters,
     moderation: Moderation,
+    deferral: Deferral,
     /// When clients' packets were last read.
     last_intake: Moment,
     /// For each [`Kind`].
@@ -112,6 +116,7 @@ impl Shard {
             timer_fires,
             counters,
             moderation,
+            deferral: Deferral::default(),
             last_intake: now(),
             in_device: [(); 2].map(|()| Backlog::new(now(), QUEUE_LENGTH as usize)),
             in_rings: Backlog::new(now(), xdp::CAPACITY),
@@ -154,6 +159,7 @@ impl Shard {
         if sources.datagrams && !left.tunnel || is_neglected {
             left.datagrams = self.read_device(Kind::Datagrams)?;
         }
+        self.pass_deferred(if left.tunnel { began - self.in_tunnel.since() } else { Duration::ZERO });
         let segments = self.in_device[Kind::Segments as usize].since().min(self.in_rings.since());
         let lag = began - segments.min(self.in_tunnel.since());
         if self.starvation.is_starved(began, lag, cpu_time) {
@@ -166,6 +172,13 @@ impl Shard {
         self.write_to_clients();
         self.write_tunnel();
         Ok(left)
+    }
+
+    fn pass_deferred(&mut self, lag_of_answers: Duration) {
+        let now = now();
+        for (came, segment) in self.deferral.take_due(now, lag_of_answers) {
+            self.gateway.handle_queued_client(now, came, segment);
+        }
     }
 
     /// Sleeps where no client can wake it. Afterwards, looking costs less than asking first.
@@ -285,10 +298,12 @@ impl Shard {
     fn read_device(&mut self, kind: Kind) -> anyhow::Result<bool> {
         let (now, came, mut count, mut reads) = (now(), self.in_device[kind as usize].since(), 0, 0);
         let (outlet, mut take) = self.intake(now, came);
-        while count < BATCH {
-            match outlet.device.read(kind, &mut take) {
+        while count < BATCH * DEFERRED_FOR_ONE {
+            let mut is_deferred = false;
+            match outlet.device.read(kind, |packet| is_deferred = take(packet)) {
                 Ok(packets) => {
-                    (count, reads) = (count + packets.max(1), reads + 1);
+                    let work = packets.max(1) * if is_deferred { 1 } else { DEFERRED_FOR_ONE };
+                    (count, reads) = (count + work, reads + 1);
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 // The second is a packet whose offload the device can't describe.
@@ -298,8 +313,8 @@ impl Shard {
             }
         }
         drop(take);
-        self.in_device[kind as usize].note_read(now, reads, count < BATCH);
-        Ok(count >= BATCH)
+        self.in_device[kind as usize].note_read(now, reads, count < BATCH * DEFERRED_FOR_ONE);
+        Ok(count >= BATCH * DEFERRED_FOR_ONE)
     }
 
     /// Returns whether there is more.
@@ -307,29 +322,42 @@ impl Shard {
         let now = now();
         self.last_intake = now;
         let (outlet, mut take) = self.intake(now, self.in_rings.since());
-        let mut packets = 0;
-        let has_more = outlet.rings.as_mut().is_some_and(|rings| {
-            rings.receive(BATCH, |frame| {
-                offload::split_unnoted(frame, |packet| {
-                    packets += 1;
-                    take(packet)
-                });
-            })
-        });
+        let (mut packets, mut work, mut frames, mut has_more) = (0, 0, 0, true);
+        while has_more && work < BATCH * DEFERRED_FOR_ONE {
+            has_more = outlet.rings.as_mut().is_some_and(|rings| {
+                rings.receive(BATCH, |frame| {
+                    let mut is_deferred = false;
+                    offload::split_unnoted(frame, |packet| {
+                        packets += 1;
+                        is_deferred = take(packet)
+                    });
+                    work += if is_deferred { 1 } else { DEFERRED_FOR_ONE };
+                })
+            });
+            frames += BATCH;
+        }
         drop(take);
         self.counters.xdp_in += packets;
-        self.in_rings.note_read(now, BATCH, !has_more);
+        self.in_rings.note_read(now, frames, !has_more);
         has_more
     }
 
-    /// Where clients' packets are read, and what takes each.
-    fn intake(&mut self, now: Moment, came: Moment) -> (&mut Outlet, impl FnMut(Bytes)) {
-        let Self { index, gateway, outlet, common, served, moderation, .. } = self;
+    /// Where clients' packets are read, and what takes each. That says whether it is deferred.
+    fn intake(&mut self, now: Moment, came: Moment) -> (&mut Outlet, impl FnMut(Bytes) -> bool) {
+        let Self { index, gateway, outlet, common, served, moderation, deferral, .. } = self;
         let take = move |packet: Bytes| match owner(common, served, &packet) {
-            Some(shard) if shard != *index => common.shards[shard].pass((came, packet)),
+            Some(shard) if shard != *index => {
+                common.shards[shard].pass((came, packet));
+                false
+            }
             _ => {
                 destination(&packet).inspect(|service| moderation.note_request(*service));
-                gateway.handle_queued_client(now, came, packet);
+                let is_deferred = deferral.is_on() && gateway.preview(&packet);
+                match is_deferred {
+                    true => deferral.push(came, packet),
+                    false => gateway.handle_queued_client(now, came, packet),
+                }
+                is_deferred
             }
         };
         (outlet, take)
