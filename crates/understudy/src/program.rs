@@ -95,7 +95,8 @@ pub struct Inputs {
     images: Images,
     originals: Originals,
     variables: BTreeMap<PathBuf, Vec<String>>,
-    /// Programs that have nothing but their files, by the options that gave those.
+    /// Programs that have nothing but their image and user, and then their copies too, by the options that gave those.
+    uncopied: BTreeMap<String, ProgramSpec>,
     bases: BTreeMap<String, ProgramSpec>,
 }
 
@@ -143,8 +144,14 @@ impl ProgramOptions {
     }
 
     fn base(&self, inputs: &mut Inputs, blobs: &BlobStore) -> Result<ProgramSpec> {
-        let mut spec = ProgramSpec::default();
-        self.apply_files(&mut spec, self.read_image(inputs, blobs)?, inputs, blobs)?;
+        let key = format!("{:?}", (&self.image, &self.user, &self.workdir));
+        if !inputs.uncopied.contains_key(&key) {
+            let mut spec = ProgramSpec::default();
+            self.apply_image(&mut spec, self.read_image(inputs, blobs)?, blobs)?;
+            inputs.uncopied.insert(key.clone(), spec);
+        }
+        let mut spec = inputs.uncopied[&key].clone();
+        self.apply_copies(&mut spec, inputs, blobs)?;
         Ok(spec)
     }
 
@@ -167,18 +174,13 @@ impl ProgramOptions {
         inputs: &mut Inputs,
         blobs: &BlobStore,
     ) -> Result<()> {
-        self.apply_files(spec, image, inputs, blobs)?;
+        self.apply_image(spec, image, blobs)?;
+        self.apply_copies(spec, inputs, blobs)?;
         self.apply_settings(spec, inputs)
     }
 
     /// With the user and the folder, which decide whose the copies are, and where.
-    fn apply_files(
-        &self,
-        spec: &mut ProgramSpec,
-        image: Option<OciImage>,
-        inputs: &mut Inputs,
-        blobs: &BlobStore,
-    ) -> Result<()> {
+    fn apply_image(&self, spec: &mut ProgramSpec, image: Option<OciImage>, blobs: &BlobStore) -> Result<()> {
         if let Some(image) = image {
             image.lay_under(spec);
             base::find_account_again(spec, blobs)?;
@@ -189,19 +191,20 @@ impl ProgramOptions {
         spec.image.iter_mut().for_each(|image| image.yield_to(&[], &[], self.workdir.as_deref(), user));
         spec.workdir = self.workdir.clone().or(spec.workdir.take());
         named.into_iter().for_each(|named| spec.set_user(named));
+        Ok(())
+    }
+
+    fn apply_copies(&self, spec: &mut ProgramSpec, inputs: &mut Inputs, blobs: &BlobStore) -> Result<()> {
         let owners = if self.keep_owners { Owners::Kept } else { Owners::Program };
-        for copy in &self.copy {
-            inputs.originals.add_copy(owners, spec, copy, blobs)?;
-            let origin = format!("{}:{}", std::path::absolute(&copy.host)?.display(), copy.guest);
-            spec.origins.copies.retain(|earlier| *earlier != origin);
-            spec.origins.copies.push(origin);
+        inputs.originals.add_copies(owners, spec, &self.copy, blobs)?;
+        // Each release of a server may come from a folder of its own.
+        spec.origins
+            .copies
+            .retain(|origin| self.copy.iter().all(|it| !origin.ends_with(&format!(":{}", it.guest))));
+        for CopySpec { host, guest } in &self.copy {
+            spec.origins.copies.push(format!("{}:{guest}", std::path::absolute(host)?.display()));
             spec.origins.keeps_owners = self.keep_owners;
         }
-        // Each release of a server may come from a folder of its own.
-        let is_replaced =
-            |origin: &String| self.copy.iter().any(|it| origin.ends_with(&format!(":{}", it.guest)));
-        let earlier = spec.origins.copies.len().saturating_sub(self.copy.len());
-        spec.origins.copies.extract_if(..earlier, |origin| is_replaced(origin)).for_each(drop);
         Ok(())
     }
 

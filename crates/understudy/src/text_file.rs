@@ -27,5 +27,6 @@ pub fn lines_of(bytes: &[u8], file: &Path) -> Result<Vec<String>> {
 
 /// For a message about the line with this index.
 pub fn place(file: &Path, index: usize) -> String {
+    let file = if file == "-" { Path::new("standard input") } else { file };
     format!("{}, line {}", file.display(), index + 1)
 }

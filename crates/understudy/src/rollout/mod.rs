@@ -148,13 +148,15 @@ impl<'a> Rollout<'a> {
         self.earlier_trials(false).await?;
         let replaced = Vec::from_iter(self.steps.iter().filter(|it| !it.old.same_program(it.new)));
         let progress = progress_bar("checking".to_owned(), replaced.len() as u64);
-        let rehearse = async |Step { place, service, new, .. }: &Step| {
-            let objections = self.cluster.rehearse(self.fleet, service, new, self.blobs).await;
+        let rehearse = async |Step { place, service, old, new, .. }: &Step| {
+            let objections = self.cluster.rehearse(self.fleet, service, (old, new), self.blobs).await;
             progress.inc(1);
             let Some(objections) = objections.with_context(|| place.to_string())? else { return Ok(()) };
             bail!("{place}: nothing is changed, since the update of {} is refused:{objections}", service.name)
         };
-        let outcome = stream::iter(replaced).map(rehearse).buffered(CALLS_AT_ONCE).try_collect().await;
+        // The nodes do most of the work.
+        let at_once = self.fleet.nodes.len().clamp(CALLS_AT_ONCE, 8 * CALLS_AT_ONCE);
+        let outcome = stream::iter(replaced).map(rehearse).buffered(at_once).try_collect().await;
         progress.finish_and_clear();
         outcome
     }

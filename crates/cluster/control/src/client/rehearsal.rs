@@ -27,13 +27,13 @@ impl Cluster {
         &self,
         fleet: &Fleet,
         service: &Service,
-        spec: &ServiceSpec,
+        (old, spec): (&ServiceSpec, &ServiceSpec),
         blobs: &BlobStore,
     ) -> Result<Option<String>> {
-        let needed = files_of(spec, blobs)?;
-        let old = self.spec(&service.spec).await?;
-        if !needed.is_empty() && old.program.files() != spec.program.files() {
-            self.spread_tree(fleet, service, &old, spec).await?;
+        let are_new = old.program.files() != spec.program.files();
+        let needed = if are_new { files_of(spec, blobs)? } else { BTreeSet::new() };
+        if !needed.is_empty() {
+            self.spread_tree(fleet, service, old, spec).await?;
             self.stock(fleet, service, &needed, blobs).await?;
         }
         self.objections(fleet, service, spec).await

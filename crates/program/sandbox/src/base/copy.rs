@@ -65,7 +65,7 @@ impl Owners {
 ///
 /// As with `cp`, a file whose destination is a folder goes inside it.
 pub fn add_copy(program: &mut ProgramSpec, copy: &CopySpec, blobs: &BlobStore) -> Result<(), CopyError> {
-    Originals::default().add_copy(Owners::Program, program, copy, blobs)
+    Originals::default().add_copies(Owners::Program, program, std::slice::from_ref(copy), blobs)
 }
 
 /// The files and folders that a command has read into one store. A fleet file names the same few on thousands of lines.
@@ -73,27 +73,30 @@ pub fn add_copy(program: &mut ProgramSpec, copy: &CopySpec, blobs: &BlobStore) -
 pub struct Originals(BTreeMap<PathBuf, Vec<CopiedFile>>);
 
 impl Originals {
-    /// As [`add_copy`].
-    pub fn add_copy(
+    /// As [`add_copy`], for each in turn.
+    pub fn add_copies(
         &mut self,
         owners: Owners,
         program: &mut ProgramSpec,
-        copy: &CopySpec,
+        copies: &[CopySpec],
         blobs: &BlobStore,
     ) -> Result<(), CopyError> {
-        let mut manifest = Manifest::new(&program.copies);
-        let guest = destination(program, &manifest, copy, copy.host.is_dir());
-        let guest = guest.map_err(|cause| CopyError { path: copy.host.clone(), cause })?;
-        if !self.0.contains_key(&copy.host) {
-            self.0.insert(copy.host.clone(), list_files(Owners::Kept, program, &copy.host, blobs)?);
-        }
-        for mut file in self.0[&copy.host].iter().cloned() {
-            owners.assign(program, &mut file);
-            let path = if file.path.is_empty() { guest.clone() } else { join(&guest, &file.path) };
-            manifest.insert(CopiedFile { path, ..file });
-        }
+        let mut manifest = Manifest::again(std::mem::take(&mut program.copies));
+        let outcome = copies.iter().try_for_each(|copy| {
+            let guest = destination(program, &manifest, copy, copy.host.is_dir());
+            let guest = guest.map_err(|cause| CopyError { path: copy.host.clone(), cause })?;
+            if !self.0.contains_key(&copy.host) {
+                self.0.insert(copy.host.clone(), list_files(Owners::Kept, program, &copy.host, blobs)?);
+            }
+            for mut file in self.0[&copy.host].iter().cloned() {
+                owners.assign(program, &mut file);
+                let path = if file.path.is_empty() { guest.clone() } else { join(&guest, &file.path) };
+                manifest.insert(CopiedFile { path, ..file });
+            }
+            Ok(())
+        });
         program.copies = manifest.into_files();
-        Ok(())
+        outcome
     }
 }
 

@@ -20,6 +20,11 @@ impl Manifest {
         manifest
     }
 
+    /// Much quicker than `new`, for what [`Self::into_files`] gave.
+    pub fn again(files: Vec<CopiedFile>) -> Self {
+        Self(files.into_iter().map(|file| (file.path.clone(), file)).collect())
+    }
+
     pub fn into_files(self) -> Vec<CopiedFile> {
         self.0.into_values().collect()
     }
