@@ -16,7 +16,7 @@ use crate::fleet_file::{self, Line, files_id};
 use crate::lifecycle::Grace;
 use crate::operator::{progress_bar, with_cluster};
 use crate::program::{Inputs, scratch_blobs};
-use crate::rollout::{Pace, Rollout, Step};
+use crate::rollout::{Pace, Place, Rollout, Step};
 use crate::run::ServiceOptions;
 use crate::system_files;
 use crate::text_file::read_lines;
@@ -68,7 +68,7 @@ struct Entry {
 impl Entry {
     fn step<'a>(&'a self, service: &'a Service, old: &'a ServiceSpec) -> Step<'a> {
         Step {
-            place: &self.place,
+            place: Place(Some(&self.place)),
             service,
             old,
             new: &self.spec,
@@ -277,7 +277,7 @@ fn require_no_restart(fleet: &Fleet, outdated: &[Step]) -> Result<()> {
         count => format!(" and {count} more"),
     };
     bail!(
-        "{place}: nothing is changed, since {}{others} would restart, and lose all that is in memory. \
+        "{place}nothing is changed, since {}{others} would restart, and lose all that is in memory. \
          --dry-run shows why, and --allow-restart goes ahead",
         service.name
     )

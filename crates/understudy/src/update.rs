@@ -16,7 +16,7 @@ use model::{Overrides, ProgramSpec, ProgramState, ServiceName, ServiceSpec};
 use crate::lifecycle::Grace;
 use crate::operator::with_cluster;
 use crate::program::{Inputs, ProgramOptions, only_after_dashes, parse_path, scratch_blobs};
-use crate::rollout::{CALLS_AT_ONCE, Pace, Rollout, Step};
+use crate::rollout::{CALLS_AT_ONCE, Pace, Place, Rollout, Step};
 use crate::run::Policies;
 use crate::selector::Selector;
 use crate::system_files;
@@ -103,7 +103,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
             let reserve =
                 if arguments.undo { service.history.previous_reserve } else { arguments.policies.reserve };
             Step {
-                place: "update",
+                place: Place(None),
                 service,
                 old: &specs[&service.spec],
                 new,

@@ -7,16 +7,17 @@ mod trial;
 mod undo;
 
 use std::cell::Cell;
+use std::fmt;
 use std::num::NonZeroUsize;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use control::client::{Cluster, FailedStart};
 use control::fleet::{Fleet, Scope, Service, SpecDigest};
 use futures::{StreamExt, TryStreamExt, stream};
 use humantime::format_duration;
 use image::BlobStore;
-use model::{Condition, ServiceSpec};
+use model::{Condition, OnUnhealthy, ServiceSpec};
 
 use self::trial::{Failure, Sighting, Trial};
 use crate::lifecycle::{Grace, parse_duration};
@@ -80,10 +81,19 @@ impl Pace {
     }
 }
 
+/// The file and line that ask for an update, if any do. A message about it begins with them.
+#[derive(Clone, Copy)]
+pub struct Place<'a>(pub Option<&'a str>);
+
+impl fmt::Display for Place<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.0.map_or(Ok(()), |place| write!(out, "{place}: "))
+    }
+}
+
 /// One service's update.
 pub struct Step<'a> {
-    /// What a message about it begins with.
-    pub place: &'a str,
+    pub place: Place<'a>,
     /// As it was when the update was planned.
     pub service: &'a Service,
     pub old: &'a ServiceSpec,
@@ -143,7 +153,7 @@ impl<'a> Rollout<'a> {
     /// Refuses all that can be known to be wrong, before anything changes.
     pub async fn rehearse(&self) -> Result<()> {
         for Step { place, service, old, new, .. } in self.steps {
-            check_options(self.fleet, service, old, new).with_context(|| place.to_string())?;
+            check_options(self.fleet, service, old, new).map_err(|error| anyhow!("{place}{error:#}"))?;
         }
         self.earlier_trials(false).await?;
         let replaced = Vec::from_iter(self.steps.iter().filter(|it| !it.old.same_program(it.new)));
@@ -151,8 +161,10 @@ impl<'a> Rollout<'a> {
         let rehearse = async |Step { place, service, old, new, .. }: &Step| {
             let objections = self.cluster.rehearse(self.fleet, service, (old, new), self.blobs).await;
             progress.inc(1);
-            let Some(objections) = objections.with_context(|| place.to_string())? else { return Ok(()) };
-            bail!("{place}: nothing is changed, since the update of {} is refused:{objections}", service.name)
+            let Some(objections) = objections.map_err(|error| anyhow!("{place}{error:#}"))? else {
+                return Ok(());
+            };
+            bail!("{place}nothing is changed, since the update of {} is refused:{objections}", service.name)
         };
         // The nodes do most of the work.
         let at_once = self.fleet.nodes.len().clamp(CALLS_AT_ONCE, 8 * CALLS_AT_ONCE);
@@ -256,7 +268,7 @@ impl<'a> Rollout<'a> {
         let mut outcomes = steps.map(async |step| (step.place, self.take(step).await)).buffered(at_once);
         while let Some((place, outcome)) = outcomes.next().await {
             has_failed.update(|before| before || !outcome.as_ref().is_ok_and(|it| it.failure.is_none()));
-            taken.extend(outcome.map_err(|error| complaints.push(format!("{place}: {error:#}"))));
+            taken.extend(outcome.map_err(|error| complaints.push(format!("{place}{error:#}"))));
         }
         complaints
     }
@@ -280,7 +292,7 @@ impl<'a> Rollout<'a> {
         let revision = service.intent.revision + 1;
         let forgiven = if is_afresh { 0 } else { Sighting::of(fleet, service, 0).restarts() };
         let mut patience = self.pace.patience(step.new);
-        if !is_afresh && step.changes_checks() {
+        if !is_afresh && step.changes_checks() && step.new.on_unhealthy == OnUnhealthy::Restart {
             // A wrong check must be taken back before it can have the program restarted.
             patience = patience
                 .min(step.new.health_in_force().schedule().start_period.mul_f32(0.8).max(8 * BETWEEN_LOOKS));
@@ -304,7 +316,9 @@ impl<'a> Rollout<'a> {
         let (mut complaints, mut last_look) = (Vec::new(), Instant::now());
         while taken.iter().any(is_open) {
             let scope = if let [only] = taken { Scope::Service(only.step.service.name) } else { Scope::All };
-            let survey = self.cluster.survey(scope).await;
+            let (asked, survey) = (Instant::now(), self.cluster.survey(scope).await);
+            // A look at a large fleet is work for the control plane.
+            let pause = (4 * asked.elapsed()).clamp(BETWEEN_LOOKS, 4 * BETWEEN_LOOKS);
             let fleet = survey.context("the rollout has stopped, and goes on if it is run again")?.fleet;
             let passed = std::mem::replace(&mut last_look, Instant::now()).elapsed();
             let mut failed = Vec::new();
@@ -318,7 +332,7 @@ impl<'a> Rollout<'a> {
             }
             complaints.extend(self.settle(&fleet, &failed, complaints.is_empty()).await);
             if taken.iter().any(is_open) {
-                tokio::time::sleep(BETWEEN_LOOKS.max(passed / 2)).await;
+                tokio::time::sleep(pause).await;
             }
         }
         Ok(complaints)

@@ -47,7 +47,7 @@ impl Rollout<'_> {
                     Err(error) => format!("Its update could not be undone: {error:#}"),
                 },
             };
-            Some(format!("{}: {name} {failure}. {outcome}{}{output}", step.place, advice(failure)))
+            Some(format!("{}{name} {failure}. {outcome}{}{output}", step.place, advice(step, failure)))
         };
         let outcomes: Vec<_> =
             stream::iter(failed.iter().enumerate()).map(settle).buffered(CALLS_AT_ONCE).collect().await;
@@ -72,7 +72,7 @@ impl Rollout<'_> {
             match outcome {
                 Ok(()) => undone += 1,
                 Err(error) => {
-                    complaints.push(format!("{place}: {} could not be undone: {error:#}", service.name))
+                    complaints.push(format!("{place}{} could not be undone: {error:#}", service.name))
                 }
             }
         }
@@ -98,18 +98,19 @@ impl Rollout<'_> {
 }
 
 /// For a service that an earlier command has updated.
-pub(super) fn explain_casualty(Step { place, service, .. }: &Step, failure: &Failure) -> String {
+pub(super) fn explain_casualty(step @ Step { place, service, .. }: &Step, failure: &Failure) -> String {
     let name = service.name;
     format!(
-        "{place}: {name} has failed since its update (it {failure}), so no other is restarted: mend its line, or \
+        "{place}{name} has failed since its update (it {failure}), so no other is restarted: mend its line, or \
          restart or stop it, or `understudy update {name} --undo`.{}",
-        advice(failure)
+        advice(step, failure)
     )
 }
 
-fn advice(failure: &Failure) -> &'static str {
-    match failure {
-        Failure::Late(_) => {
+fn advice(step: &Step, failure: &Failure) -> &'static str {
+    match (failure, step.new.health_in_force().check) {
+        (Failure::Late(_), Some(_)) => " If it is only slow, raise --health-start-period.",
+        (Failure::Late(_), None) => {
             " If it is only slow, raise --healthy-within. If its ports were meant to change, give it --health tcp:PORT."
         }
         _ => "",

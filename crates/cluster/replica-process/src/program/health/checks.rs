@@ -96,8 +96,8 @@ impl Checks {
             }
             Some(_) if self.has_passed => Condition::Doubtful,
             None if self.has_passed => Condition::Healthy,
-            // A reason that changed with each try would be a report each second.
-            _ => Condition::Unproven("has yet to pass its check".to_owned()),
+            Some(why) => Condition::Unproven(format!("has yet to pass its check ({})", why.reason)),
+            None => Condition::Unproven("has yet to pass its check".to_owned()),
         }
     }
 }

@@ -210,7 +210,7 @@ impl Answer {
             (Some(status), _) if matches!(self.wanted, Wanted::HttpStatus) => {
                 format!("it answered with status {status}")
             }
-            _ if self.length > 0 => "it gave another answer, which its log has".to_owned(),
+            _ if self.length > 0 => "its answer was not the one expected".to_owned(),
             (_, Some(Ok(()))) => "it closed the connection with no answer".to_owned(),
             (_, Some(Err(error))) => error.to_string(),
             (_, None) => "no answer came in time".to_owned(),
