@@ -124,6 +124,8 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 ## Operating, and security
 
 - [The control plane](control-plane.md). Guard every change with one key in etcd, let the controller only state wishes, and never delete because a record is missing.
+- [Health](health.md). The kernel checks the program from inside, with no epoch, and its sockets show a hang with no setting.
+- [Rollouts](rollouts.md). The command keeps no record of its own, and undoes only what no client can miss.
 - [A warm sandbox on each backup](warm-sandbox.md). Make and map the host processes beforehand, and check each mapping at the promotion.
 - [Noticing a crash in 50 ms](pulses.md). Pulses between the heartbeats of busy primaries, which count only when epochs stop too.
 - [Leaving a machine that is slow](slow-machines.md). Backups compare machines, and try their cores.
