@@ -58,7 +58,12 @@ With [rounds](rounds.md), `bench alone --test neighbours` went from 3.6 times th
 however long their neighbour's rounds are. A home could also lie in that half. So while any replica gives way, both go by the other half.
 On a machine with more busy primaries than that half has cores, some then have no home.
 
-**The gain was not measured.** The only machine at hand was full of compilers, and its quiet p99 was 16 to 60 ms. One pair of runs there gave 502 ms without this, and 129 with it.
+**That was not the main cause, or not the only one.** On a quiet machine p99 was then 5.3, 8.0 and 12.1 times the quiet one, in runs of 8 s: 26 to 60 ms, where a period is at most 7.
+7ba0775 had 24 and 38 ms there, and once 4 s. The change was measured by itself only on a machine full of compilers, where one pair of runs gave 502 ms without it and 129 with it.
+
+The disk is the next suspect. All three nodes share one, and each grants its heavy replicas a quarter of its time. With disks in memory, one run on a busy machine gave 24 ms, which was 2.1 times its quiet p99.
+The run on its real disk never ended: before their neighbour's load began, the offenders saturated that disk until etcd stopped answering, and then filled it, with 470 MB for each replica of 17 MB.
+Why they took that much was not examined. The neighbour's backups and gateways may also still run in the heavy half.
 
 ## What went wrong on the way
 

@@ -42,6 +42,11 @@ The link allows a fill 500 MB/s, so 2 GB can't take under 4.3 s. What is left is
 A collection writes about 20,000 pages, and is cut 5 to 13 times. Before the late patching it stood still for about a third of its 60 to 130 ms. Working off the requests that came meanwhile takes nearly as long again,
 since each makes 13 kB of garbage. The longest cut in 2,000 took 28 ms until it was sent.
 
+## On a quiet machine
+
+[Three runs there](../docs/performance.md#heavy-programs) shipped nearly all that the link allows, at 40 to 53 µs of CPU a page. Java with 300 MB at 10,000 requests a second had p99 of 104, 93 and 157 ms, and its collections took 34 to 89.
+They took turns with 7ba0775, and not with the build from just before these changes, so they don't say how much is due to those.
+
 ## What lost
 
 | | |
