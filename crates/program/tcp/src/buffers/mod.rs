@@ -195,3 +195,20 @@ impl Buffers {
         self.take_early(id, i64::MAX);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_socket_with_much_unread_and_far_more_than_most_has_a_backlog() {
+        let has_backlog = |own: usize, each_other: usize| {
+            let mut buffers = Buffers::default();
+            (1..64).for_each(|id| buffers.push_incoming(SocketId(id), &vec![0; each_other]));
+            buffers.push_incoming(SocketId(64), &vec![0; own]);
+            buffers.consume_incoming(SocketId(64), 1);
+            buffers.take_last_read().unwrap()
+        };
+        assert!(has_backlog(5000, 1000) && !has_backlog(1500, 1000) && !has_backlog(400, 1));
+    }
+}
