@@ -46,6 +46,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Live pages, with the image as their twin](live-pages.md). The program maps a cache of the image, a cut compares the pages that faulted, and a large heap is warmed in bulk.
 - [Spending idle cores on latency](idle-cores.md). The emptier a machine, the shorter its epochs; and what else was tried for the full one.
 - [Processes that hand over to each other](relays.md). A forking server's brief turns share one CPU, on the supervisor's core.
+- [Starting a thousand processes](many-processes.md). Make room for descriptors beforehand, put the kernel's heap in huge pages, and start a crowd on one core.
 - [A home core for each primary](home-core.md). On a busy machine a primary and its program keep to one core, which a lock makes theirs.
 - [Rounds](rounds.md). Take the input, let the program finish, and cut, as often as the idle cores allow. It traces where a request waits.
 - [What a round's fixed cost is made of](cold-rounds.md). The profile behind the missed half core. Fetching code ahead and other scheduling gained too little.
@@ -129,6 +130,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [A warm sandbox on each backup](warm-sandbox.md). Make and map the host processes beforehand, and check each mapping at the promotion.
 - [Noticing a crash in 50 ms](pulses.md). Pulses between the heartbeats of busy primaries, which count only when epochs stop too.
 - [Leaving a machine that is slow](slow-machines.md). Backups compare machines, and try their cores.
+- [Where a failover's time goes on a full machine](stall-timelines.md). Give the busiest connection more turns, and keep pulses on.
 - [A drain hands over first, and a reboot keeps its seats](hand-over-first.md). Hand primaries to their backups one at a time, copy afterwards, and for `maintain` copy nothing.
 - [Five replicas](five-replicas.md). The number is in the spec, and a group changes by one seat at a time.
 - [Eight machines at the reference load](eight-machines.md). A drain and a lost rack over a real network.

@@ -12,6 +12,9 @@
   `open_bugs::the_backlog_of_a_power_cut_is_served_in_time` has 200 MB, and the requests of a minute's outage, which it sends in 6 s. It excuses 60 s more, and sees 5 to 12.
 - **After one crash.** The check of the promises saw the same on cores that were 96 to 100% busy. Beside three heavy writers a threaded server was promoted in 0.37 s, and then answered at half the offered rate: 5.8 s. Redis once took 10.6 s.
   No fix has been tried. `open_bugs::a_busy_service_catches_up_*` fills its cores for 6 s around a crash, excuses 60 s, and sees about 6. Its clients share those cores, so not all of that is the service's.
+- **Later,** with [quicker crowds](many-processes.md) among other changes, in one run of the promise check each on eight cores. After two machines' power cut Redis, the forking server and the threaded one waited 2.8, 2.5 and 2.0 s, where it had been 3.6, 2.6 and 2.0.
+  After all three's it was 4.0, 4.0 and 2.9 s, against 3.7, 4.9 and 2.7. In a trace, loading took 1.2 to 1.6 s and applying the logs half a second more. That leaves one second for 60,000 requests and 300 new children.
+  The test on full cores saw 0.6 s in one run, and that of a minute's backlog 8.3.
 - **Cost.** Time only: no connection or answer is lost.
 - **Tried in vain.** Until 79a46fd a new primary gave the program its backlog in slices, oldest first. That was put back, and switched on and off in one build, on four cores.
   With its outage, the second test waited 21.4 and 15.0 s with it, and 17.2 and 15.9 s without. Four plain failovers at the reference load took 0.37 to 0.55 s with it, and 0.40 to 0.85 s without. So it stays out.

@@ -5,3 +5,4 @@
 - **Cause.** From outside, it looks like a large restore or a crowded moment. Another replica would have the same work, and a failover adds to it.
 - **Fix,** for the first: [the machines are compared](slow-machines.md). Its test is `a_process_that_gets_no_core_*`, in `detector`.
 - **Open,** for the second. A shorter patience would depose a primary in the middle of a large restore, and then its successor.
+  Sparing only new primaries would not do either. To keep 3 s the limit must be about 2, and work of 2.5 s that the program's state causes, such as the end of a very large process, would then be done twice. No endless work has been seen in any run.

@@ -19,6 +19,7 @@
 
   In one pair of runs of the development build on eight cores, the longest close took 2.8 s before and 2.4 s after; across a crash 3.8 and 2.3 s. Linux took 2.1 and 1.8 s.
 - **Open.** The child still stands still for about a fifth of the time, so a save that takes Linux over 2 s can take over 3. A new primary doesn't see a held close that the server began.
+  The promise check's latest runs, across a crash, saw 4.1 and 4.5 s, where Linux took 2.1 and 2.0.
 - **Test.** `open_bugs::a_connection_that_a_saving_child_holds_ends_in_time`. For the fix, the sandbox's `turns::a_program_is_behind_*`.
   For the second, `turns::a_close_that_the_server_began_*` and `turns::a_new_primary_sees_*`. Its last part has no test of its own.
 - **Cost.** While such a close waits and some thread runs, other clients wait up to 120 ms longer, so one that waits for each answer gets about ten a second. That [ends after 10 s](bug-behind-for-good.md).

@@ -43,6 +43,7 @@
   | Before | 5.1, 4.2, 5.5 | 1.5, 2.9, 2.1 |
   | After, with other changes since | 2.5, 2.5, 2.7 | 1.2, 1.4, 2.4 |
 
+- **Fourth fix.** [Starting the crowd on one core](many-processes.md), and four smaller things, halved that again.
 - **Open.** That is mostly under 3 s, but not on a machine that is half as fast. A child still costs 1 to 2 ms in series to start, and as much to end, with a flat profile. A client that comes just behind the crowd waits as long as its last.
   On a virtual machine whose host took a third of its time, an earlier form of this fix still took 18 s, and the server fell behind with no crowd: a scan of a process that had run on another core then took 1 ms.
   Untried: keeping shared mappings for the next child.

@@ -7,8 +7,9 @@
 - **Later.** A suspended primary cuts no epoch, and the controller starts over by itself, so that cause has gone with [timelines](no-timelines.md). Those seeds now play other runs, so their passing shows nothing about the other causes.
 - **One more cause.** In 2002774 and 2011173 a primary in `memory` mode handed over during a change of members, and a reboot left its successor unable to win. Only the old primary could rally, and it waited out the successor's candidacy, which had doubled to 4.8 s.
   It no longer waits for a candidate that has asked about a later term. Test: `seeds::a_service_is_protected_again_*`, which is no longer marked.
-- **Open.** In 3 of 10,000 runs of `slow-syncs`, a client that only listens waits just over 3 s after a reboot beside a lost machine. In the one that was traced, syncs took 399 ms, and its next message needed a fifth.
-  The rebooted node also takes a second to suspect the lost one. Taking the other survivor's word for that would save most of it, and has not been tried. Test: `seeds::a_client_that_only_listens_*`.
+- **Slow syncs.** In 3 of 10,000 runs of `slow-syncs`, a client that only listens waited just over 3 s after a reboot beside a lost machine. In the one that was traced, syncs took 399 ms, and its next message needed a fifth.
+  The rebooted node also took a second to suspect the lost one, and could not rally before. It now does so once it has heard the survivor for 480 ms.
+- **Open.** None of 10,000 runs then passed 3 s, but the longest wait was still 2.89 s. That is too few runs, and too near, to call it mended. Test: `seeds::a_client_that_only_listens_*`.
 - **Another cause.** In 1 of 30,000 runs of `lost-etcd` (3029191), a client waited over 3 s after a suspension of about 11 s was lifted. The primary released 50 packets by way of a backup, with a grant from before the suspension,
   and the gateway refused them all as too old. It reports on its last 32 packets only, and the primary took the earlier ones to have arrived, since a later one had by the same way. The program's own timer had backed off beyond 3 s.
   A packet that is relayed with a stale grant, or kept from a gateway that is not enrolled, now counts as lost until the gateway says otherwise. That alone makes the seed pass. Test: `a_burst_that_a_backup_passes_on_*`, in `replica`.

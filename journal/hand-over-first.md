@@ -46,4 +46,4 @@ A node that was away for a minute, from a service of 128 MiB that took 200 reque
 
 One busy connection magnifies a backlog. The threaded server passes each request through two futexes, and each wake goes to the back of one queue. So a connection with 8% of the requests
 gets a 64th of the turns. Letting a woken thread inherit its waker's slice would help only until a round takes about twelve slices. Beyond that, threads would have to run in the order of their oldest unread input.
-Neither was built.
+[A faster line](stall-timelines.md#the-busiest-connections-share) was built instead, later.

@@ -47,5 +47,5 @@ Three costs grew with the number of processes, and are gone. Each was 2 to 6% of
 - Finding a host process to share went through all processes, all ready spaces and all threads. It now looks at 64.
 - Whichever carrier was last saved the state and read the mail, so in time the host mapped all of the kernel's heap in every process. Beyond 100 processes, one of them does that.
 
-**Missed.** The first 5 to 9 s, and as long after a crash, go to making host processes in series, at about 100 to 500 answers a second. A quarter of that is the host mapping pages around each first fault,
+**Missed then,** and [mostly mended since](many-processes.md). The first 5 to 9 s, and as long after a crash, go to making host processes in series, at about 100 to 500 answers a second. A quarter of that is the host mapping pages around each first fault,
 a quarter is switches between the supervisor and control threads, and the rest is flat. Collecting several processes at once on spare cores would take most of the primary's part off the relay's core. It was not built.
