@@ -56,6 +56,9 @@ One real delay of 25 ms still doubles the time for five minutes. That is kept, s
 
 In the second run with the changes, one connection was silent for 492 ms before the kill. That was not traced.
 
+One service of 200 MB, by `bench failover --program threaded`, as the median and the worst of three: a drain's longest silence went from 170 and 340 ms to 50 and 68, and a kill's from 199 and 258 to 236 and 240.
+In two of those three kills, one backup never found the primary late. It had been restarted just before, so it probably had no record of pulses yet.
+
 ## What lost
 
 | The longest wait, ms | Without | With |
