@@ -11,6 +11,9 @@ use crate::health::State;
 use crate::status::{NodeStatus, ProgramHealth, ServiceStatus};
 use crate::time::Time;
 
+/// During a failover, and until its reports have all come, a service seems to hold.
+const LONGEST_ELECTION_MS: u64 = 1500;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Event {
     pub time: Time,
@@ -68,6 +71,7 @@ struct Seen {
     status: ServiceStatus,
     /// A state is announced at the second look that finds it: a handover passes through others for a moment.
     announced: State,
+    state_since: Time,
     last_primary: Option<(NodeId, Term)>,
     /// Only a primary knows the count, so it dips at a failover.
     disk_warnings: u32,
@@ -132,6 +136,7 @@ impl EventTracker {
                 Seen {
                     created: service.history.created,
                     announced: status.state,
+                    state_since: time,
                     last_primary: None,
                     disk_warnings: 0,
                     is_unhealthy: false,
@@ -150,7 +155,7 @@ impl EventTracker {
             } else if is_started_afresh {
                 tell(Kind::Restarted, "by an operator".to_owned());
             }
-            seen.compare(status, fleet.health(service).was_handed_over(), tell);
+            seen.compare(status, time, fleet.health(service).was_handed_over(), tell);
         }
         for (_, seen) in self.services.extract_if(.., |id, _| !fleet.services.contains_key(id)) {
             tell(seen.status.name.as_str(), Kind::Removed, String::new());
@@ -160,7 +165,13 @@ impl EventTracker {
 }
 
 impl Seen {
-    fn compare(&mut self, status: ServiceStatus, handed_over: bool, mut tell: impl FnMut(Kind, String)) {
+    fn compare(
+        &mut self,
+        status: ServiceStatus,
+        time: Time,
+        handed_over: bool,
+        mut tell: impl FnMut(Kind, String),
+    ) {
         let before = std::mem::replace(&mut self.status, status);
         let now = &self.status;
         if now.members.iter().any(|node| !before.members.contains(node)) {
@@ -184,7 +195,15 @@ impl Seen {
             };
             tell(kind, format!("{change}, term {}", now.term));
         }
-        if now.state == before.state && std::mem::replace(&mut self.announced, now.state) != now.state {
+        if now.state != before.state {
+            self.state_since = time;
+        }
+        let may_be_election =
+            now.state == State::Holding && time.0 < self.state_since.0 + LONGEST_ELECTION_MS;
+        if now.state == before.state
+            && !may_be_election
+            && std::mem::replace(&mut self.announced, now.state) != now.state
+        {
             let copies = || format!("on {}", list(now.primary.iter().chain(&now.backups)));
             tell(Kind::Service(now.state), now.reason.clone().unwrap_or_else(copies));
         }

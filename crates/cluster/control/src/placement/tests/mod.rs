@@ -744,6 +744,17 @@ fn a_node_that_joins_is_not_announced_as_down() {
 }
 
 #[test]
+fn a_service_is_said_to_hold_only_once_that_has_outlasted_an_election() {
+    let mut world = World::new(3, 3).with_services(1);
+    let mut tracker = EventTracker::begin(&world.fleet);
+    for report in world.fleet.reports.values_mut().flat_map(Reports::values_mut) {
+        (report.replica.role, report.replica.primary) = (model::ReplicaRole::Backup, None);
+    }
+    let told = [0, 200, 1000, 1600, 1800].map(|millis| tracker.observe(&world.fleet, Time(millis)).len());
+    assert_eq!(told, [0, 0, 0, 1, 0]);
+}
+
+#[test]
 fn a_node_is_given_no_more_replicas_than_it_can_report() {
     let mut world = World::new(3, 3);
     for node in world.fleet.nodes.values_mut() {
