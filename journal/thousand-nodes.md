@@ -31,6 +31,8 @@ A second run of the last column, with the machine less busy, had 7.0 s and 1,116
 5. **A pass changes at most 1,200 records,** which is a rack of the reference fleet. Commands wait while they are written.
 6. **The planner finds nodes by hash,** and skips searches that can find nothing. At rest this gained nothing that the noise let us see.
 
+[Three runs on a quieter machine](../docs/capacity.md#the-control-plane) had longest passes of 309, 304 and 259 ms, so the target of 0.3 s is just missed.
+
 ## Not built
 
 - **Resuming a watch from a revision.** A restored etcd gives old revisions out again, and restores leases too, so a node could not tell that its copy was of another history. It would also not help when a whole fleet starts.

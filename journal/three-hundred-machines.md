@@ -20,3 +20,11 @@ At e2ee374 without its profile. Each service was the threaded server with 16 MB,
 - **Machines that were short of cores dropped all of their primaries at once,** onto others that then did the same: 151 in the four seconds after the copies began.
 - **The longest stall was such a move.** Both backups gave the primary up while one was still copying from it.
 - **All but 24 services had three copies after 100 s.** Those waited another 45 s for one machine's slow copy of the system files, so the first load began late on some machines.
+
+## What it showed of control
+
+- **191 ordinary failovers and handovers were announced as `holding`,** since their reports came at different times. That event now waits 1.5 s.
+- **Open: balance made 760 handovers in the minute after 356 failovers,** 266 of them while the repairs ran, and some to replicas that had just been copied. It counts primaries, and does not wait for repairs, because a node that has
+  inherited many needs relief then. To wait unless the node is hot was not tried.
+- **Open: a new service waits for a member that copies system files slowly,** though other nodes have room. Founding takes any such copy for progress.
+- **etcd logged about 9,700 calls of over 100 ms,** among them the read with which a front checks each caller for revocation. [Shared listings and compressed reports](thousand-nodes.md) came after this run.
