@@ -8,6 +8,7 @@
 //! | a packet finds its gateway | `router`, `routes`, `hosts` |
 //! | one that has none gets one | `search` |
 //! | a dead gateway is noticed | `link` |
+//! | copies are bounded | `tries` |
 //! | the age of a client's packet is bounded | `age` |
 
 #![forbid(unsafe_code)]
@@ -19,6 +20,9 @@ mod packet;
 mod router;
 mod routes;
 mod search;
+#[cfg(test)]
+mod tests;
+mod tries;
 
 pub use link::{LinkId, Way};
 pub use packet::Packet;

@@ -14,6 +14,7 @@ use crate::link::{Link, Step};
 use crate::packet::takes_back;
 use crate::routes::{Choice, ROUTES, Routes, Via, is_bare_reset};
 use crate::search::Unrouted;
+use crate::tries::Tried;
 use crate::{LinkId, Packet, Way, age};
 
 /// A new primary's first ACKs draw resets from peers that have just closed. Those may take another gateway, and get here
@@ -32,10 +33,10 @@ pub enum Event<P> {
 /// It lasts for one term.
 pub struct Router<P> {
     began: Moment,
-    links: Vec<Link<P>>,
+    links: Vec<Link<Tried<P>>>,
     link_ids: FxHashMap<GatewayId, LinkId>,
     routes: Routes,
-    unrouted: Unrouted<P>,
+    unrouted: Unrouted<Tried<P>>,
     /// The resets that wait for [`TIME_TO_REPLAY`], and since when.
     early_resets: Vec<(Moment, Via, Bytes, Journey)>,
     events: VecDeque<Event<P>>,
@@ -123,7 +124,7 @@ impl<P: Packet> Router<P> {
             self.unrouted.take(flow);
             self.links.iter_mut().for_each(|link| link.take_back(flow));
         }
-        self.route(now, packet);
+        self.route(now, Tried::new(packet));
     }
 
     fn on_packet(&mut self, now: Moment, via: Via, packet: Bytes, journey: Journey) {
@@ -173,7 +174,11 @@ impl<P: Packet> Router<P> {
                 return;
             }
             let packets = self.unrouted.guess(flow, via);
-            return packets.into_iter().for_each(|packet| self.send_packet(now, id, packet));
+            // One packet shows whether this gateway is the way, and TCP then sends the rest. After a reset it won't.
+            let owed = if packets.last().is_some_and(Tried::is_reset) { packets.len() } else { 1 };
+            let due =
+                packets.into_iter().enumerate().filter(|(place, it)| *place < owed || it.has_tries_left());
+            return due.for_each(|(_, packet)| self.send_packet(now, id, packet));
         } else {
             self.routes.claim_host(now, *flow.client.ip(), via);
         }
@@ -193,15 +198,15 @@ impl<P: Packet> Router<P> {
     }
 
     /// An obsolete packet would make the carrier look like another connection's, and so hold up all behind it.
-    fn route_again(&mut self, now: Moment, packets: Vec<P>) {
+    fn route_again(&mut self, now: Moment, packets: Vec<Tried<P>>) {
         for packet in packets {
-            if !self.routes.is_obsolete(packet.headers()) {
+            if packet.has_tries_left() && !self.routes.is_obsolete(packet.headers()) {
                 self.route(now, packet);
             }
         }
     }
 
-    fn route(&mut self, now: Moment, packet: P) {
+    fn route(&mut self, now: Moment, packet: Tried<P>) {
         let Choice { via: chosen, is_doubtful, too_late, wants_ping } =
             self.routes.choose(now, packet.headers());
         if let Some(opener) = too_late {
@@ -226,14 +231,17 @@ impl<P: Packet> Router<P> {
             None => self.unrouted.push(now, packet.clone()),
         };
         for id in chosen.map(|via| via.link).into_iter().chain(guesses) {
-            self.send_packet(now, id, packet.clone());
+            if packet.has_tries_left() || packet.is_reset() {
+                self.send_packet(now, id, packet.clone());
+            }
         }
     }
 
-    fn send_packet(&mut self, now: Moment, id: LinkId, packet: P) {
+    fn send_packet(&mut self, now: Moment, id: LinkId, packet: Tried<P>) {
+        packet.count();
         let link = &mut self.links[id.0];
         let serial = link.number(now, packet.clone());
-        self.events.push_back(Event::Send { link: id, way: link.way, serial, packet });
+        self.events.push_back(Event::Send { link: id, way: link.way, serial, packet: packet.packet });
     }
 
     /// The packet may well be refused, so it has arrived only if its gateway says so.
