@@ -392,6 +392,7 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [A path MTU under 576 hung a download](bug-small-path-mtu.md).
 - [A gateway that kept crashing stalled clients for up to 112 s](bug-crashing-gateway.md).
 - [A gateway that was short of CPU collapsed](bug-starved-gateway.md).
+- [Copies for slow gateways bred further copies](bug-storm-of-copies.md).
 - [A client that paused its reading waited 22 s if a gateway died](bug-closed-window.md).
 - [After a long outage, one lost datagram cost 18 s](bug-lost-replay.md).
 - [Junk from many ports crowded out a client's lost segment](bug-junk-crowds-replay.md).

@@ -42,3 +42,21 @@ These were measured before a segment that opens the window was exempted. After t
 Reading the tunnel first moves a lasting backlog to the device, which overflows. Replay can't mend that loss, and it seems to leave clients backed off by the long round trips that they have seen.
 After eight seconds at 10% and then 6%, the longest stall was 8.9 and 13.1 s, where it had been 7.7 and 8.8 s. With sixteen turns for the tunnel, and nothing else, it was over 20 s.
 A window of unconfirmed packets for each gateway would keep the queue at the primary, where copies cost nothing. That was not built. None of this has run on separate machines.
+
+## Larger batches while it is behind
+
+A thread with half of the CPU that it needed still overflowed its tunnel, and some connections were silent for 4 s. Its work goes by segments, and a program answers requests that come together in one.
+So while answers pile up, it now reads known connections' segments quickly, keeps them for up to 0.2 s, and passes them on at once (`gateway/src/daemon/deferral.rs`).
+
+Six `dispatch` services had a bursty 4,000 requests a second each, for which their gateway took 0.4 of a core. A real-time loop then left it 0.2 for 6 s.
+
+| | Longest wait, s | p50, s | Datagrams dropped |
+|---|---|---|---|
+| as it was | 5.3, 5.6, 5.6 | 0.77, 0.84, 0.60 | 1,108, 900, 629 |
+| segments kept back, one run | 3.7 | 0.45 | 344 |
+| that, for 0.1 s, and for 0.5 s after it has caught up, one run | 5.4 | 0.63 | 764 |
+| **kept back, with their ACKs noted at once,** so that copies are dropped | 0.78, 1.3, 0.92 | 0.10, 0.15, 0.20 | 0 |
+
+With 0.1 of a core nothing helped: the longest wait was 6.1 s without this, and 7.4 s with it, in one run each.
+
+**Wrong turns.** Keeping segments back gained nothing while the rings were read no faster than the tunnel. And stopping the process to starve it measured the signals, which took half of its time.

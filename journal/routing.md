@@ -55,6 +55,10 @@ That doubles the probes. With `bench routing --with-rack`:
 | the primary's node | 383, 385, 339 | 354, 377, 1,232 |
 | a backup's node | 199, 340, 346 | 182, 281, 171 |
 
+The one wait of 1.2 s was not traced.
+
+Probes' answers now wait in the socket for the next round, so that the thread wakes once for each. With `bench gateways --gateways 32 --services 12`, that only made up for the further probes: 37, 35 and 43 thousand answers for each core, against 36, 38 and 38 before both changes.
+
 If the rack has some service's majority, as with only two racks, the gateway may find that one, and is then lowered only by the survey.
 
 ## Options, by reasoning
