@@ -154,3 +154,4 @@ Each difference was read by a model that had not made it. A test is as strict as
 | `detector`'s `nodes` | It counts the new verdict `Starved` as a suspicion, and can host further services. | That verdict was `Suspected` before, and still starts an election. |
 | `life::updates::an_apply_that_has_failed_*`, `nor_does_one_*` | `update` now makes the failed service, since `apply` undoes its own. | The refusals are the same. The first also demands that the second service's log is empty. |
 | Seven calls of `apply` | They pass `--healthy-for 0`. | They only don't wait for the new default of 10 s. |
+| `operating::seeing::logs_reach_the_journal_*` | It picks its victim later. 4e2397d2 also let repeats and disorder pass. | **That was weaker,** and ad10be0e undoes it. |

@@ -13,7 +13,7 @@ Unless a row says otherwise, a run had four cores of its own, 60 to 90% busy. Th
 | `restore --accept-loss` of one service never uploaded if the successor's first node had no old replica. Clients waited until it was killed, after 120 and 180 s. In a large fleet nearly every such restore would have done so. | Mended in d9bb953c. |
 | A crashed worker ended only once [250 MB of its core](core-dumps.md) were written, which took 3.7 and 5.8 s. | Mended in 2021e6fb. The same seed then waited 1.5 s at most. |
 | An interrupted `dump` left part of the process's memory in a hidden file, and a restore that was called off said that its service was removed. | Mended in d9bb953c. |
-| For a moment after a firewall is added to a gateway, AF_XDP still goes round it. A reproducer that cuts a gateway off in that way could not set itself up in two runs of four. Cut off at the nodes, it passed. | [Documented](../docs/routing.md). |
+| For a moment after a firewall is added to a gateway, AF_XDP still goes round it. A reproducer that cuts a gateway off in that way could not set itself up in two runs of four. Cut off at the nodes, it passed. | Shortened in d53397cd. It then passed three times of three. |
 
 ## The changes
 
@@ -33,6 +33,11 @@ Unless a row says otherwise, a run had four cores of its own, 60 to 90% busy. Th
 | 60b6a5fe | Checks every 200 ms that restart, through six faults, two holds, and slow and full disks, 9015 | 12 | 92,000 | 1.4 s |
 | 523e8014 | Three twins, now that the image is patched late, 9016 | 34 | 34,000 | 3.3 s after a power cut |
 | 523e8014 | Crashes, at half size, 9018 | 4 | 201,000 | 0.5 s |
+| 471bac55 | A twin of 500 MB, 9020 | 12 | 8,000 | 1.1 s |
+| 471bac55 | Gateways that lose up to 40%, stutter or die, 9021 | 12 | 91,000 | 1.4 s |
+| Just before e8d4f2be, with its bound on copies | The same, with a test build on shared cores | 12 | 96,000 | 1.7 s |
+| The same | A starved gateway, at 20 MB on shared cores, 73519 | 1 | 105,000 | 2.7 s |
+| c7c6d139 | Twins, on shared cores, 73519 | 13 | 11,000 | 2.7 s |
 
 The upgrade's wait is [the clients' back-off](bug-client-back-off.md): the connection that we traced sent nothing again until 4.3 s after the service was back.
 No sound program was restarted or shown as unhealthy. A stopped one was restarted just once, twice over, though its machine rebooted meanwhile.
@@ -52,3 +57,23 @@ Each was killed, interrupted, stopped for up to 7 s or left alone, while its pri
 | `restore` with a file cut, emptied, swapped or deleted | 18 | It was refused, and no service changed. |
 | `dump`, 9008 and 9010 | 4 | The file was whole or absent. |
 | `apply`, run again afterwards, 9017 | 10 | A good change started each service exactly once. A bad one reached only the canary, in three runs each. |
+
+At 90a21dbb, `restore` also brought back a stopped service, an exited one and one with five replicas, and replaced one whose disks were all wiped, and one with two dead nodes.
+
+**Not tried:** `backup --every` through faults, a restore beside an etcd that is restored, an interrupted rollout of a program that hangs, and journald.
+
+## The standard scenarios
+
+| Build and seeds | Conditions | Result |
+|---|---|---|
+| 471bac55, 90421 and 90422 | Eight cores of their own, and the real disk. The 15 small scenarios, and five of the 12 at full size | 18 held. Clients waited 6.9 s after a time with no gateway, and 5.1 s after a power cut at 1 GB. |
+| c7c6d139, 73519 | At idle priority, beside the whole test suite. The 15 small ones, and crashes at 50 MB | 13 held. The time with no gateway cost 7.0 s. Two more waited 4.6 and 3.4 s from their first second, before any fault. In the one that we traced, requests were acknowledged and not answered, as when the program gets no core. |
+
+Neither had a reset, a loss or a wrong answer. **No whole run was made, and none at 2 GB.** The machine's disk filled up during a first try at the full-sized ones, which then had no verdict.
+
+## The simulator
+
+It ran 206,100 fresh seeds from 4,108,000,000 on, over thirteen builds: about 29,400 of each mix. A fifth each had five replicas, a changing number, or troubled files. 43,500 were at 471bac55, and 3,600 had the bound on copies.
+
+One failed, with a stall: seed 4108037216 of `recoveries`, which replays at e2ee374b. A gateway was cut off through a recovery, and kept a new connection's request for the old service, which must not reach the successor.
+The client had [backed off](bug-client-back-off.md), and sent it again 3.1 s after the network healed.
