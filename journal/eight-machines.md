@@ -59,3 +59,5 @@ We count that time twice: those machines were overloaded with three primaries, w
 **One thread of each gateway had all the work.** To bring back the earlier stalls, real-time loops took 50, 70 and 85% of three clients' machines for 8 s. Their longest waits were 0.9, 7.1 and 8.4 s, and the last two gateways' sockets dropped 100,000 datagrams each, beside idle cores.
 In the one that we looked into, one forwarding thread had used 216 s, and the other three 1 s each. A service's thread was its address modulo four, and each machine's clients called every fourth service.
 The address is now multiplied by the golden ratio first. That thread needed 0.6 of a core, so a host that halved its speed would overflow it. We infer that this caused the three earlier stalls, whose records had no such counts.
+
+**The next question.** With copies after 2 s, primaries that are shed one at a time, and all of a gateway's threads in use: how soon are three copies back, and what do bystanders feel?
