@@ -28,3 +28,5 @@ At e2ee374 without its profile. Each service was the threaded server with 16 MB,
   inherited many needs relief then. To wait unless the node is hot was not tried.
 - **Open: a new service waits for a member that copies system files slowly,** though other nodes have room. Founding takes any such copy for progress.
 - **etcd logged about 9,700 calls of over 100 ms,** among them the read with which a front checks each caller for revocation. [Shared listings and compressed reports](thousand-nodes.md) came after this run.
+
+**The next question.** Copies now begin after 2 s, all at once, primaries are shed one at a time, and etcd's listings are shared. None of that has met more than a few real nodes. The same machines and plan will show it.
