@@ -61,3 +61,8 @@ In the one that we looked into, one forwarding thread had used 216 s, and the ot
 The address is now multiplied by the golden ratio first. That thread needed 0.6 of a core, so a host that halved its speed would overflow it. We infer that this caused the three earlier stalls, whose records had no such counts.
 
 **The next question.** With copies after 2 s, primaries that are shed one at a time, and all of a gateway's threads in use: how soon are three copies back, and what do bystanders feel?
+
+## Three more, with those changes
+
+At 90a21db, 35 million answers had no wrong one and no reset. [Capacity](../docs/capacity.md) has the figures. Copies began 2.0 s after the first loss, and ran near their budget.
+The same real-time loops now cost 0.13, 0.29 and 4.1 s, and the four threads of a gateway had used 35 to 46 s each. The hosts were others, so no change's own gain is known but that one's, roughly.

@@ -30,3 +30,15 @@ At e2ee374 without its profile. Each service was the threaded server with 16 MB,
 - **etcd logged about 9,700 calls of over 100 ms,** among them the read with which a front checks each caller for revocation. [Shared listings and compressed reports](thousand-nodes.md) came after this run.
 
 **The next question.** Copies now begin after 2 s, all at once, primaries are shed one at a time, and etcd's listings are shared. None of that has met more than a few real nodes. The same machines and plan will show it.
+
+## The second run
+
+At 90a21db. It **failed:** the fleet fell into [a storm](bug-storm-of-copies.md) from which it had not recovered three minutes later, when we ended the run.
+
+The drain took 19 s, with 105 failovers from machines that lived, and no wait passed 3 s meanwhile. One machine's slow copy of the system files had again made that load late.
+So its last step, which reads all data back on all connections at once, met the next load's start. That overfilled the tunnels into the clients' machines.
+Forty services then stalled for 1 to 108 s, and 1,310 connections were never answered. None of 5.5 million answers was wrong, and no client was reset. Hosts withheld 0.09 cores from a server, and 0.50 from a clients' machine.
+
+The rack was lost 20 s into the storm. A minute later all services but one had three copies again. But five of its twelve loads could not begin and the others never ended, so it has no verdict on waits or answers.
+
+Our first guess was that gateways without etcd were asking replicas for records over and over. We kept only the datagrams' sizes, so that is not excluded as a part of it.
