@@ -1,6 +1,8 @@
 //! Programs that dirty far more than the link can carry are slowed, and harm nobody.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::thread;
 
 use control::health::State;
 use lab::dev::{Action, Layout, Machine};
@@ -87,6 +89,15 @@ fn a_busy_primary_has_a_core_of_its_own_only_while_it_is_busy_and_its_program_ma
     let load = cluster.load(&[target], Plan { rate: 4000, ..light_load() });
     await_flow(&load, 1);
     await_value(cores, |cores| *cores == [1, all].into());
+    let crowd = Arc::new(());
+    for _ in 0..all - 1 {
+        let crowd = Arc::downgrade(&crowd);
+        thread::spawn(move || while crowd.strong_count() > 0 {});
+    }
+    // Long enough for the daemon to find the machine busy, and for the primary to act on that.
+    await_flow(&load, 2);
+    await_value(cores, |cores| *cores == [1, all].into());
+    drop(crowd);
     assert_unharmed(load);
     await_value(cores, |cores| *cores == [all].into());
 }

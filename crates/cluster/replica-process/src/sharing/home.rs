@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 
 use budget::settings::home::{BETTER_ELSEWHERE, LEAST_WORK, PERIOD, SERVING};
 
-/// How long the primary's thread has run so far, and how long its program has had requests in hand.
+/// How long the primary's thread has run and has waited for a core so far, and how long its program has had requests in hand.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Spent {
     pub running: Duration,
+    pub queued: Duration,
     pub serving: Duration,
 }
 
@@ -51,7 +52,9 @@ impl Home {
         };
         let has_room = idle_share > BETTER_ELSEWHERE;
         let is_crowded = self.is_wanted && is_overloaded && has_room;
-        self.is_wanted = share(|it| it.running) >= LEAST_WORK && !is_crowded;
+        // One that others keep from running has no less to do.
+        let denied = if self.is_wanted { share(|it| it.queued) } else { 0.0 };
+        self.is_wanted = share(|it| it.running) + denied >= LEAST_WORK && !is_crowded;
         let enough = if self.is_outgrown { SERVING.start } else { SERVING.end };
         self.is_outgrown = has_room && share(|it| it.serving) >= enough;
         true
@@ -83,7 +86,8 @@ mod tests {
         /// The primary and its program each take this share of a period.
         fn serve(&mut self, share: f64, idle_share: f64, is_overloaded: bool) -> &Home {
             let spent = self.spent.running + PERIOD.mul_f64(share);
-            (self.now, self.spent) = (self.now + PERIOD, Spent { running: spent, serving: spent });
+            (self.now, self.spent) =
+                (self.now + PERIOD, Spent { running: spent, serving: spent, ..self.spent });
             self.home.note_output();
             assert!(self.home.review(self.now, idle_share, is_overloaded, || self.spent));
             &self.home
@@ -99,6 +103,16 @@ mod tests {
                 "{share} {idle_share}"
             );
         }
+    }
+
+    #[test]
+    fn waiting_for_a_core_keeps_a_home_but_earns_none() {
+        let mut bench = Bench::settled();
+        let stays = [0.9, 0.0, 0.9].map(|queued| {
+            bench.spent.queued += PERIOD.mul_f64(queued);
+            bench.serve(0.02, 0.0, false).is_wanted
+        });
+        assert_eq!(stays, [true, false, false]);
     }
 
     #[test]

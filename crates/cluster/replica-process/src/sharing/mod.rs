@@ -91,7 +91,10 @@ impl Sharing {
     pub fn review(&mut self, now: Instant, standing: Standing, serving: Duration) -> Result<bool> {
         self.standing = standing;
         self.heard_at.take_if(|at| now >= *at + BELIEVED_FOR);
-        let spent = || Spent { running: self.run_queue.run_time(), serving };
+        let spent = || {
+            let (running, queued) = self.run_queue.times().unwrap_or_default();
+            Spent { running, queued, serving }
+        };
         let is_new_period = self.home.review(now, self.machine.idle_share(), standing.is_overloaded, spent);
         self.give_way(self.is_heavy() && now < self.machine.light_busy_until().get(), is_new_period)?;
         let is_due = standing.is_heavy && self.told_at.is_none_or(|at| now >= at + REMINDER);

@@ -18,19 +18,16 @@ impl RunQueue {
     /// Since the last call.
     pub fn take_waited(&mut self) -> Duration {
         let before = self.waited;
-        self.waited = self.read(1).unwrap_or(before);
+        self.waited = self.times().map_or(before, |(_, waited)| waited);
         self.waited.saturating_sub(before)
     }
 
-    pub fn run_time(&self) -> Duration {
-        self.read(0).unwrap_or_default()
-    }
-
-    fn read(&self, column: usize) -> Option<Duration> {
+    /// How long it has run, and has waited, in all.
+    pub fn times(&self) -> Option<(Duration, Duration)> {
         let mut text = [0; 64];
         let length = self.statistics.as_ref()?.read_at(&mut text, 0).ok()?;
-        Some(Duration::from_nanos(
-            str::from_utf8(&text[..length]).ok()?.split(' ').nth(column)?.parse().ok()?,
-        ))
+        let columns = str::from_utf8(&text[..length]).ok()?.split(' ');
+        let mut times = columns.map_while(|it| it.parse().ok()).map(Duration::from_nanos);
+        times.next().zip(times.next())
     }
 }
