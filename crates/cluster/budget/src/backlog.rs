@@ -10,7 +10,7 @@ use std::time::Duration;
 use state::Moment;
 
 use crate::Cut;
-use crate::settings::backlog::{LONGEST, PAUSES};
+use crate::settings::backlog::{BATCH, LONGEST, PAUSES};
 
 /// How far a program has got with what the network has brought, in bytes since it started here.
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,6 +47,11 @@ impl Backlog {
     /// Whether the last cut left input that the program has yet to read, and seems to want.
     pub fn is_there(&self) -> bool {
         !self.unread.is_empty()
+    }
+
+    /// Whether it is awake, and has yet to read several requests that it seems to want.
+    pub fn has_batch(&self, reading: Reading) -> bool {
+        reading.read.saturating_add(self.unwanted).saturating_add(BATCH) <= reading.received
     }
 
     pub fn note_cut(&mut self, cut: &Cut) {

@@ -140,6 +140,8 @@ impl Budget {
         let is_full = open.dirty_bytes >= full_epoch;
         let period =
             rounds::period(1.0 - self.path.idle_share, &self.clients, self.window.epochs_in_flight());
+        // An event loop that has a long batch looks as if it only computed.
+        let open = Open { is_busy: open.is_busy || self.backlog.has_batch(open.reading), ..open };
         let Steps { input_at, cut_at: wanted, expects_more_input } = self.rounds.steps(now, open, period);
         let wanted = wanted.map(|at| at.max(spared_until.unwrap_or(at)));
         let cut_at = is_full.then_some(now).or(wanted);

@@ -43,6 +43,8 @@ pub mod backlog {
     /// It runs for as long as its input has waited, up to this, and up to this many times as long as a cut stops it.
     pub const LONGEST: Duration = ms(50);
     pub const PAUSES: u32 = 16;
+    /// With this many bytes unread, a program that is awake has not finished its round.
+    pub const BATCH: u64 = 512;
 }
 
 /// Telling clients that wait for each answer from those that don't.

@@ -221,6 +221,14 @@ fn neither_a_spinning_thread_nor_input_that_a_program_does_not_want_makes_epochs
 }
 
 #[test]
+fn an_event_loop_gets_to_finish_its_batch() {
+    let (now, mut budget) = (Moment(0) + 3 * MS, Budget::new(Moment(0), None));
+    let having_read = |read| Open { reading: Reading { is_awake: true, read, received: 4000 }, ..ANSWERED };
+    assert!(!plan_after_request(&mut budget, now, having_read(2000)).cuts);
+    assert!(budget.plan(now, having_read(4000), WILLING).cuts);
+}
+
+#[test]
 fn a_silent_program_gets_an_epoch_only_when_it_has_dirtied_much() {
     let (now, mut budget) = (Moment(0) + LONGEST, Budget::new(Moment(0), None));
     let silent = |dirty_bytes| Open { dirty_bytes, ..Open::default() };
