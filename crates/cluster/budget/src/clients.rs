@@ -41,7 +41,7 @@ pub(crate) struct Clients {
     counts_until: Moment,
     /// These two are from the last whole count, unless a silence has followed it.
     packets: u32,
-    can_be_outstanding: u32,
+    pub can_be_outstanding: u32,
 }
 
 impl Clients {

@@ -69,6 +69,7 @@ pub struct Path {
     pub bottleneck: Bottleneck,
     /// The part of the primary's machine that has nothing to do.
     pub idle_share: f64,
+    pub knobs: [u32; 4],
 }
 
 impl Path {
@@ -135,6 +136,8 @@ impl Budget {
 
     pub fn plan(&mut self, now: Moment, open: Open, group: Group) -> Plan {
         self.window.note_path(self.path);
+        self.rounds.knobs = self.path.knobs;
+        self.rounds.outstanding = self.clients.can_be_outstanding;
         let spared_until = self.backlog.spared_until(open.reading).filter(|_| !self.rounds.is_fixed());
         let full_epoch = if spared_until.is_some() { self.window.full_epoch() } else { self.full_epoch(now) };
         let is_full = open.dirty_bytes >= full_epoch;
@@ -200,6 +203,7 @@ impl Budget {
         while self.window.commit_next(now, index, self.path).is_some() {}
     }
 
+    pub fn can_be_outstanding(&self) -> usize { self.clients.can_be_outstanding as usize }
     /// How long the program has had requests in hand, so far.
     pub fn serving_time(&self) -> Duration {
         self.rounds.serving_time

@@ -41,6 +41,11 @@ pub(crate) struct Rounds {
     /// Where the grid of fixed epochs starts, and their length.
     fixed: Option<(Moment, Duration)>,
     pub last_cut: Moment,
+    pub knobs: [u32; 4],
+    pub outstanding: u32,
+    in_round: u32,
+    last_intake: Moment,
+    usual_span: Duration,
     /// When the latest round began, and its last intake while it is open.
     began: Moment,
     intake: Option<Intake>,
@@ -87,7 +92,7 @@ impl Rounds {
         }
 
         let expects_more_input = self.expects_more_input();
-        let next_round = self.began + period;
+        let next_round = if self.knobs[0] == 1 { self.last_intake + period.saturating_sub(self.usual_span) } else { self.began + period };
         let (input_at, ready) = match self.intake {
             // Output does not wait long for a host that misses its moment to take input.
             None => (next_round, next_round.max(self.output_since.unwrap_or(now)) + SHORTEST),
@@ -116,7 +121,8 @@ impl Rounds {
         let (time, served) = self.served;
         self.intake.is_some_and(|Intake { at, requests, earlier_requests, .. }| {
             requests >= SEVERAL_REQUESTS
-                && time * requests > LONG_RUN.mul_f64(served)
+                && time * requests > (if self.knobs[1] > 0 { Duration::from_micros(self.knobs[1].into()) } else { LONG_RUN }).mul_f64(served)
+ && (self.knobs[2] == 0 || self.in_round * 100 < self.outstanding * self.knobs[2])
                 && earlier_requests.is_none_or(|earlier| requests < earlier)
                 && at < self.began + self.patience / 2
         })
@@ -138,17 +144,21 @@ impl Rounds {
         if self.intake.is_none() {
             self.begin_intake(now);
         }
+        self.in_round += 1;
         self.intake.iter_mut().for_each(|intake| intake.requests = intake.requests.saturating_add(1));
     }
 
     fn begin_intake(&mut self, at: Moment) {
+        self.last_intake = at;
         let earlier_requests = self.intake.map(|it| it.requests);
         if self.intake.replace(Intake { at, earlier_requests, ..Intake::default() }).is_none() {
             self.began = at;
+            self.in_round = 0;
         }
     }
 
     pub fn note_cut(&mut self, cut: &Cut, has_unread_input: bool) {
+        self.usual_span = (self.usual_span * 3 + (self.last_intake - self.began).min(LONGEST)) / 4;
         if !cut.was_serving || has_unread_input {
             self.patience = (self.patience * 2).min(MOST_PATIENCE);
         } else if cut.began >= self.began + self.patience {
@@ -164,7 +174,7 @@ impl Rounds {
 /// The time from the beginning of one round to that of the next.
 pub(crate) fn period(busy_share: f64, clients: &Clients, epochs_in_flight: usize) -> Duration {
     let on_a_full_machine = LONGEST.max(clients.gap() * WORTH_A_ROUND);
-    let period = on_a_full_machine.mul_f64(busy_share).clamp(SHORTEST, LONGEST);
+    let period = on_a_full_machine.mul_f64(busy_share).clamp(SHORTEST, LONGEST.max(LONGEST.mul_f64(busy_share)));
     if epochs_in_flight <= 1 {
         return period.min(clients.worth_waiting());
     }

@@ -92,6 +92,7 @@ impl Process {
             self.peers.links.flush(now);
             self.sharing.note_work(now);
             epochs.drain(..).try_for_each(|(index, epoch)| image.apply_checked(index, &epoch))?;
+            if sandbox::knobs::knob(4) == 1 { std::thread::yield_now(); }
             self.disk.tell_backlog(image, &mut self.replica);
             let asked = self.replica.clock.moment(now);
             if self.timekeeper.is_time_to_ask(asked) {

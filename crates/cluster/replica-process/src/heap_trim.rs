@@ -51,7 +51,7 @@ impl HeapTrim {
             Load::Heavy => Heap::release_free_memory(),
             Load::Quiet if is_due => Heap::release_free_memory(),
             // One busy period may be only a program's start.
-            Load::Busy if is_due && periods > 1 => {
+            Load::Busy if is_due && periods > 1 && sandbox::knobs::knob(2) == 0 => {
                 // It does without them if there is no thread to be had.
                 let _ = std::thread::Builder::new().name("huge-pages".into()).spawn(|| {
                     image::move_to_spare_cores();

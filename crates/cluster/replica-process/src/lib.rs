@@ -54,7 +54,7 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
 use model::{Assignment, Counters, RecordState};
 use replica::{Holding, Input, Limits, Replica, ReplicaId};
-use sandbox::Attention;
+use sandbox::{Attention, WorkingSet};
 use state::Moment;
 use wire::traffic::{Inbound, InboundBody, OutboundBody};
 use wire::{Credentials, Revoked, ServiceId};
@@ -82,6 +82,8 @@ const LINKS: Token = Token(3);
 
 struct Process {
     poll: Poll,
+    warmed: Instant,
+    put_off: Vec<(wire::GatewayId, Inbound)>,
     daemon: Daemon,
     gateways: Gateways,
     intake: Intake,
@@ -97,6 +99,7 @@ struct Process {
     sharing: Sharing,
     timekeeper: Timekeeper,
     heap_trim: HeapTrim,
+    working_set: WorkingSet,
     counters: Counters,
     trace: Trace,
 }
@@ -217,6 +220,8 @@ impl Process {
         let own = Own { node: name, incarnation, service, credentials: credentials.clone(), uplink };
         Ok(Self {
             daemon: Daemon::new(daemon, load_turns::take_orders(&load)),
+            warmed: origin,
+            put_off: Vec::new(),
             gateways,
             intake: Intake::new(origin),
             has_input_left: false,
@@ -235,6 +240,7 @@ impl Process {
             sharing,
             timekeeper: Timekeeper::default(),
             heap_trim: HeapTrim::new(Instant::now()),
+            working_set: WorkingSet::default(),
             counters: Counters::default(),
             trace,
             poll,
@@ -243,7 +249,9 @@ impl Process {
 
     /// Takes in what has arrived, a bounded amount from each source, and sends what follows from it.
     fn turn(&mut self) -> Result<()> {
+        self.working_set.fetch_if_cold();
         let now = Instant::now();
+        if now > self.warmed + Duration::from_micros(1000 + u64::from(sandbox::knobs::knob(1))) { self.warmed = now; sandbox::knobs::warm(if self.service.program().is_some() {2} else {3}); }
         self.obey_daemon(now)?;
         self.hear_peers(now)?;
         self.service.found_if_due(&mut self.replica);
@@ -413,7 +421,8 @@ impl Process {
             repair: self.peers.links.repair(),
             slow_flush: self.peers.links.slow_flush(self.disk.slow_flush()),
             bottleneck: self.sharing.bottleneck(self.peers.links.is_contended()),
-            idle_share: self.sharing.machine.idle_share(),
+            knobs: std::array::from_fn(|n| sandbox::knobs::knob(20 + n)),
+            idle_share: match sandbox::knobs::knob(0) { 0 => self.sharing.machine.idle_share(), us => 1.0 - f64::from(us) / 7000.0 },
         }
     }
 
@@ -422,7 +431,16 @@ impl Process {
         if self.plan().is_some_and(|plan| !plan.takes_input) {
             return self.gather_replay();
         }
-        let messages = self.gateways.receive();
+        let mut messages = std::mem::take(&mut self.put_off);
+        messages.extend(self.gateways.receive());
+        let most = self.service.program().map_or(0, |it| it.budget.can_be_outstanding());
+        let count = |it: &(wire::GatewayId, Inbound)| match &it.1.body { InboundBody::Packets(b) => b.packets().count(), b => usize::from(b.has_packets()) };
+        let share = most * sandbox::knobs::knob(8) as usize / 100;
+        if share >= 12 && (share * 5 / 4..most * 2).contains(&messages.iter().map(count).sum()) {
+            let mut sum = 0;
+            let at = messages.iter().take_while(|it| { sum += count(it); sum <= share }).count();
+            self.put_off = messages.split_off(at.max(1));
+        }
         self.has_input_left = self.gateways.readable;
         for master in self.gateways.stale.drain(..) {
             // If the daemon is gone, this process is about to be.
@@ -543,7 +561,7 @@ impl Process {
         let busy = has_synced
             || plan.is_some_and(|plan| plan.cuts)
                 && !self.service.program().is_some_and(|it| it.is_stopping())
-            || (takes_input && self.gateways.readable)
+            || (takes_input && (self.gateways.readable || !self.put_off.is_empty()))
             || self.peers.is_busy();
         let replica = self.replica.wake_at();
         let primary = self.service.program_mut().zip(plan);

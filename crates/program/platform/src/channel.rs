@@ -7,6 +7,8 @@
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
+use rustix::process::Pid;
+
 use crate::error::{Error, Result};
 use crate::layout::{ANSWER, INBOX, MAX_CPUS, REQUEST, STATUS};
 use crate::listener::{Notification, Ticket};
@@ -85,6 +87,7 @@ unsafe impl Atomics for Status {}
 #[derive(Clone, Copy)]
 pub(crate) struct Asked {
     ticket: Ticket,
+    thread: i32,
     number: u64,
     /// Nothing once it has been taken.
     length: Option<u64>,
@@ -95,6 +98,13 @@ pub(crate) struct Channel {
     asked: Option<Asked>,
     answered: u64,
     posted: u64,
+}
+
+impl Channel {
+    /// The thread that waits for an answer.
+    pub fn asker(&self) -> Option<Pid> {
+        Pid::from_raw(self.asked?.thread.max(0))
+    }
 }
 
 /// Where a thread goes on, once it has its answer.
@@ -155,7 +165,7 @@ impl Platform {
             _ if number == self.channel.answered => self.listener.wake(heard.ticket)?,
             Some(asked) if asked.number == number => asked.ticket = heard.ticket,
             Some(_) => return Err(Error::Corrupt("it made two requests at once")),
-            none => *none = Some(Asked { ticket: heard.ticket, number, length: Some(length) }),
+            none => *none = Some(Asked { ticket: heard.ticket, thread: heard.thread, number, length: Some(length) }),
         }
         Ok(())
     }

@@ -98,7 +98,7 @@ impl Platform {
         match deadline {
             Deadline::Never => {}
             Deadline::Exact(at) => self.watcher.wake_by(now, at)?,
-            Deadline::Loose(at) => self.watcher.wake_by(now, at.max(now + BACKSTOP))?,
+            Deadline::Loose(at) => self.watcher.wake_by(now, at.max(now + BACKSTOP + 1000 * u64::from(crate::knobs::knob(7))))?,
         }
         self.poll(interrupt, None)
     }

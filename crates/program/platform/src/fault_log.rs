@@ -7,6 +7,7 @@
 //! in no log can be [counted](crate::unlogged).
 
 use std::io;
+use std::marker::PhantomData;
 use std::os::fd::{FromRawFd, OwnedFd};
 use std::ptr::{self, NonNull};
 use std::sync::atomic::{Ordering, fence};
@@ -17,25 +18,29 @@ use perf_event_open_sys::bindings::{
 };
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::process::Pid;
+use zerocopy::FromBytes;
 
 use crate::layout::PAGE;
 
 /// A small ring holds 256 faults. An overrun costs a scan of the whole process, and loses nothing.
 pub(crate) const LARGE_RING: u64 = 16 * PAGE;
 pub(crate) const SMALL_RING: u64 = PAGE;
-const RECORD: u64 = size_of::<Record>() as u64;
 
 #[repr(C)]
-struct Record {
+struct Record<T> {
     header: perf_event_header,
-    address: u64,
+    sample: T,
 }
 
-pub struct FaultLog {
+/// Its samples are addresses.
+pub type FaultLog = SampleLog<u64>;
+
+pub struct SampleLog<T> {
     start: NonNull<perf_event_mmap_page>,
     pub(crate) ring: u64,
     /// How many bytes of records have been read, ever.
     tail: u64,
+    samples: PhantomData<T>,
 }
 
 /// How many logs a sandbox can surely have. They count as locked memory, of which large ones get a quarter.
@@ -71,9 +76,9 @@ pub(crate) struct Overrun {
 }
 
 // SAFETY: the mapping is the log's own, and is tied to no thread of ours.
-unsafe impl Send for FaultLog {}
+unsafe impl<T> Send for SampleLog<T> {}
 // SAFETY: a shared reference only reads it.
-unsafe impl Sync for FaultLog {}
+unsafe impl<T> Sync for SampleLog<T> {}
 
 impl FaultLog {
     /// The first log on a machine takes the host many milliseconds to set up. A node holds one of these
@@ -87,36 +92,45 @@ impl FaultLog {
             event.config = PERF_COUNT_SW_PAGE_FAULTS_MIN.into();
             event.sample_type = PERF_SAMPLE_ADDR.into();
         })?;
+        Self::of_event(file, ring)
+    }
+}
+
+impl<T: FromBytes> SampleLog<T> {
+    const RECORD: u64 = size_of::<Record<T>>() as u64;
+
+    pub(crate) fn of_event(file: OwnedFd, ring: u64) -> io::Result<Self> {
+        const { assert!(PAGE.is_multiple_of(Self::RECORD)) };
         let length = (PAGE + ring) as usize;
         // SAFETY: the host chooses the address, so the mapping replaces nothing. It keeps the event alive.
         let start =
             unsafe { rustix::mm::mmap(ptr::null_mut(), length, ProtFlags::READ, MapFlags::SHARED, file, 0)? };
-        Ok(Self { start: NonNull::new(start.cast()).expect("mmap never returns null"), ring, tail: 0 })
+        Ok(Self { start: NonNull::new(start.cast()).expect("mmap never returns null"), ring, tail: 0, samples: PhantomData })
     }
 
-    /// Reports each fault since the last call. The thread may be running.
-    pub(crate) fn read(&mut self, mut report: impl FnMut(u64)) -> Result<(), Overrun> {
+    /// Reports each sample since the last call. The thread may be running.
+    pub(crate) fn read(&mut self, mut report: impl FnMut(T)) -> Result<(), Overrun> {
         let (from, to) = (self.tail, self.head());
         self.tail = to;
         // One more record may be half written.
-        let fits = |head: u64| head - from < self.ring - RECORD;
+        let fits = |head: u64| head - from < self.ring - Self::RECORD;
         let mut is_whole = fits(to);
-        for position in (from..to).step_by(RECORD as usize).take_while(|_| fits(to)) {
+        for position in (from..to).step_by(Self::RECORD as usize).take_while(|_| fits(to)) {
             // SAFETY: the position is aligned and inside the ring, and any bytes are a valid record.
-            let Record { header, address } = unsafe {
-                let within = PAGE + position % self.ring / RECORD * RECORD;
-                self.start.byte_add(within as usize).cast::<Record>().read_volatile()
+            let Record { header, sample } = unsafe {
+                let within = PAGE + position % self.ring / Self::RECORD * Self::RECORD;
+                self.start.byte_add(within as usize).cast::<Record<T>>().read_volatile()
             };
-            is_whole &= position % RECORD == 0 && header.type_ == PERF_RECORD_SAMPLE;
-            report(address);
+            is_whole &= position % Self::RECORD == 0 && header.type_ == PERF_RECORD_SAMPLE;
+            report(sample);
         }
         fence(Ordering::Acquire);
-        if is_whole && fits(self.head()) { Ok(()) } else { Err(Overrun { faults: (to - from) / RECORD }) }
+        if is_whole && fits(self.head()) { Ok(()) } else { Err(Overrun { faults: (to - from) / Self::RECORD }) }
     }
 
     /// How many faults it has recorded, ever.
     pub(crate) fn count(&self) -> u64 {
-        self.head() / RECORD
+        self.head() / Self::RECORD
     }
 
     fn head(&self) -> u64 {
@@ -153,7 +167,7 @@ pub(crate) fn open_event(
     }
 }
 
-impl Drop for FaultLog {
+impl<T> Drop for SampleLog<T> {
     fn drop(&mut self) {
         // SAFETY: this is the mapping that `open` made, and nothing refers to it.
         let _ = unsafe { rustix::mm::munmap(self.start.as_ptr().cast(), (PAGE + self.ring) as usize) };

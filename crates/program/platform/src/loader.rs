@@ -58,10 +58,21 @@ pub(crate) struct Executable {
     thread_locals: (Range<u64>, u64),
 }
 
+static LOADED: OnceLock<Executable> = OnceLock::new();
+
 impl Executable {
+    pub fn loaded() -> Option<&'static Self> {
+        LOADED.get()
+    }
+
+    /// The addresses that a copy takes.
+    pub fn parts_at(&self, base: u64) -> impl Iterator<Item = Range<u64>> {
+        let parts = self.read_only.iter().map(|part| &part.addresses).chain([&self.statics]);
+        parts.map(move |part| base + part.start..base + part.end)
+    }
+
     /// The first call opens the file, which an upgrade or a jail may later put out of reach.
     pub fn of_this_process(entry_points: fn() -> EntryPoints) -> Result<&'static Self> {
-        static LOADED: OnceLock<Executable> = OnceLock::new();
         if let Some(loaded) = LOADED.get() {
             return Ok(loaded);
         }

@@ -25,6 +25,7 @@ use crate::memory::LentFile;
 use crate::shared::SharedMemory;
 use crate::stillness::Stillness;
 use crate::template::{self, Plan};
+use crate::working_set::WorkingSet;
 use crate::tracking::{Tracker, Tracking};
 use crate::userfault::{self, Userfault};
 
@@ -78,6 +79,8 @@ pub struct Platform {
     /// The processes whose control threads are not parked, least recently used first.
     pub(crate) awake: VecDeque<ProcessId>,
     pub(crate) gathering: Gathering,
+    pub(crate) working_set: WorkingSet,
+    pub(crate) trial: Vec<u8>,
     pub(crate) allowance: Allowance,
     pub(crate) tracking: Tracking,
     pub(crate) stillness: Stillness,
@@ -126,6 +129,8 @@ impl Platform {
             early: None,
             awake: VecDeque::new(),
             gathering: Gathering::default(),
+            working_set: WorkingSet::default(),
+            trial: Vec::new(),
             allowance: make_room_for_processes(),
             tracking,
             features,

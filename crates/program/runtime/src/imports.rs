@@ -57,6 +57,7 @@ unsafe extern "C" fn describe_error(errno: i32, into: *mut u8, room: usize) -> i
     0
 }
 
+pub static USED: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
 /// Hands out the heap's addresses from the bottom up.
 struct Heap {
     used: Cell<u64>,
@@ -70,6 +71,7 @@ unsafe impl Allocator for Heap {
             return (null_mut(), 0, 0);
         }
         self.used.set(self.used.get() + size as u64);
+        USED.store(self.used.get(), std::sync::atomic::Ordering::Relaxed);
         ((executable_base() + start) as *mut u8, size, 0)
     }
 

@@ -58,6 +58,11 @@ pub(crate) fn flush() {
 pub(crate) fn ask_for_bytes<T>(message: &Message, read: impl FnOnce(&[u8]) -> T) -> T {
     tell(message);
     flush();
+    read_answer(read)
+}
+
+/// That of the last request. `read` must not use the link.
+pub(crate) fn read_answer<T>(read: impl FnOnce(&[u8]) -> T) -> T {
     let length = status().to_kernel.answer_length.load(Relaxed) as usize;
     // SAFETY: the supervisor has written that much, and writes no more before the next request.
     read(unsafe { std::slice::from_raw_parts((executable_base() + ANSWER.start) as *const u8, length) })

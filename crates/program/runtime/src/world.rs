@@ -243,7 +243,14 @@ impl World {
         let has_ready_threads = self.host.scheduler.has_ready_threads() || self.kernel.has_woken();
         link::tell(&Message::Parked { has_ready_threads });
         self.host.flush();
+        // SAFETY: the supervisor names only parts of the kernel's executable and heap.
+        link::read_answer(|lines| unsafe { platform::fetch_lines(lines) });
         self.host.clock.forget();
+        let before = self.host.clock.latest();
+        if self.host.clock.now() - before > std::time::Duration::from_micros(700) { platform::knobs::warm(1);
+            let used = crate::imports::USED.load(Relaxed).min(u64::from(platform::knobs::knob(9)) << 10);
+            for at in (0..used).step_by(64) { unsafe { ((platform::executable_base() + platform::layout::HEAP.start + at) as *const u8).read_volatile() }; }
+        }
         self.host.take_cpu_back();
         status().to_kernel.attention.fetch_or(LOOK, Relaxed);
         None

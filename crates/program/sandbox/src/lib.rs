@@ -32,7 +32,7 @@ pub use abi::Signal;
 use image::Image;
 pub use kernel::fs::DiskUse;
 pub use kernel::{ExitStatus, LAST_CORE, LaunchError, SpaceId, Stream};
-pub use platform::{CpuFeatures, FaultLog, Heap, XsaveLayout, host_wall_clock, run_in_real_time};
+pub use platform::{CpuFeatures, FaultLog, Heap, WorkingSet, XsaveLayout, host_wall_clock, run_in_real_time};
 use platform::{Platform, Tracking};
 use runtime::protocol::{Boot, Mail};
 use state::Format;
@@ -276,3 +276,4 @@ impl Sandbox {
         self.base.prepare_large_files(Box::new(prepare));
     }
 }
+pub use platform::knobs;

@@ -307,6 +307,7 @@ impl Sandbox {
             let shown = &self.memory.platform.status().from_kernel;
             shown.busy_until.fetch_max(if is_wanted { (now + TICK).0 } else { 0 }, Relaxed);
             self.answer.clear();
+            self.answer.extend_from_slice(self.memory.platform.cold_lines());
             self.give_answer(core)?;
         }
         Ok(())

@@ -51,7 +51,7 @@ impl HotPages {
                 }
             };
             let has_room = open.len() + opened.len() < self.most_open;
-            let opens = history.count_ones() >= HOT && has_room && may_open(page);
+            let opens = history.count_ones() >= HOT + platform::knobs::knob(12) - platform::knobs::knob(13) && has_room && may_open(page);
             if opens {
                 opened.push((page, history >> 1))
             } else {
@@ -94,7 +94,7 @@ impl HotPages {
             while verdicts.next_if(|(other, _)| other < page).is_some() {}
             let Some((_, has_changed)) = verdicts.next_if(|(other, _)| other == page) else { return false };
             *history = *history << 1 | History::from(*has_changed);
-            let cools = history.count_ones() <= COLD || excess > 0;
+            let cools = history.count_ones() <= COLD + platform::knobs::knob(14) || excess > 0;
             excess = excess.saturating_sub(cools.into());
             cools
         });
