@@ -22,6 +22,8 @@ use crate::allowance::Allowance;
 const MEASURE_EVERY: Duration = Duration::from_secs(2);
 /// etcd keeps every version until it is compacted, so no one replica may have its node write all the time.
 const CHANGES: Allowance = Allowance::new(60, MEASURE_EVERY);
+/// A change of less is not reported. A node of two cores may lead dozens of services.
+const LEAST_MILLICORES: u64 = 10;
 const PROGRESS_STEP_PERCENT: u8 = 10;
 /// What is left of a report that takes more than its share.
 const FEW_LETTERS: usize = 60;
@@ -82,7 +84,8 @@ fn drop_small_changes(reports: &mut Reports, published: &Reports) {
                 (steady(earlier.memory, report.memory), steady(earlier.disk, report.disk));
         }
         let earlier = published.get(service).and_then(|it| it.millicores);
-        let is_close = |now: u64| earlier.unwrap_or(0).abs_diff(now) < (earlier.unwrap_or(0) / 4).max(100);
+        let is_close =
+            |now: u64| earlier.unwrap_or(0).abs_diff(now) < (earlier.unwrap_or(0) / 4).max(LEAST_MILLICORES);
         if report.millicores.is_none_or(is_close) {
             report.millicores = earlier;
         }
@@ -167,6 +170,16 @@ mod tests {
         fit(&mut reports);
         assert!(serde_json::to_vec(&reports).unwrap().len() <= LARGEST_REPORTS);
         assert!(reports[&ServiceId(0)] == plain && reports[&ServiceId(1)].replica.holding.is_some());
+    }
+
+    #[test]
+    fn a_light_services_use_of_cpu_is_reported_and_its_ripples_are_not() {
+        let with = |millicores| Reports::from([(ServiceId(1), Report { millicores, ..Report::default() })]);
+        for (earlier, now) in [(None, 40), (Some(40), 47)] {
+            let mut reports = with(Some(now));
+            drop_small_changes(&mut reports, &with(earlier));
+            assert_eq!(reports, with(Some(40)));
+        }
     }
 
     #[test]
