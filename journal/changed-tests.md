@@ -155,3 +155,6 @@ Each difference was read by a model that had not made it. A test is as strict as
 | `life::updates::an_apply_that_has_failed_*`, `nor_does_one_*` | `update` now makes the failed service, since `apply` undoes its own. | The refusals are the same. The first also demands that the second service's log is empty. |
 | Seven calls of `apply` | They pass `--healthy-for 0`. | They only don't wait for the new default of 10 s. |
 | `operating::seeing::logs_reach_the_journal_*` | It picks its victim later. 4e2397d2 also let repeats and disorder pass. | **That was weaker,** and ad10be0e undoes it. |
+
+**Not yet checked independently.** `scrub::a_write_that_tracking_missed_*` failed in a whole run, when Redis hung as it was being filled. By the code, its planted bug can take bytes from the running program: a page that it skips may then be unmapped.
+It now strikes only in a cut, and leaves the page suspect. The test is unchanged. With the second change alone, Redis aborted in one run of 70. With both, two of 261 runs still failed, two at a time on three cores.

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use image::{GRANULE, Image, PAGE};
+use image::{GRANULE, PAGE};
 use kernel::SpaceId;
 use platform::{Reader, SharedMemory};
 use sabotage::Bug;
@@ -33,8 +33,9 @@ impl Memory {
     ) -> Result<Vec<bool>, Error> {
         let owner = writer.filter(|space| space.object() == object);
         let (offsets, sources) = self.find_sources(object, pages, owner.is_some());
+        let if_skipped = sabotage::is(Bug::MissWrite);
         if offsets.is_empty() {
-            return Ok(vec![false; pages.len()]);
+            return Ok(vec![if_skipped; pages.len()]);
         }
         let drafts = offsets.iter().zip(&sources).filter(|(_, source)| **source == Source::Draft);
         let drafts = Vec::from_iter(drafts.map(|(offset, _)| *offset));
@@ -76,7 +77,10 @@ impl Memory {
             }
         }
         let mut verdicts = offsets.iter().zip(have_changed).peekable();
-        Ok(pages.iter().map(|page| verdicts.next_if(|it| it.0 == page).is_some_and(|it| it.1)).collect())
+        Ok(pages
+            .iter()
+            .map(|page| verdicts.next_if(|it| it.0 == page).map_or(if_skipped, |it| it.1))
+            .collect())
     }
 
     fn find_sources(&self, object: ObjectId, pages: &[u64], has_drafts: bool) -> (Vec<u64>, Vec<Source>) {
@@ -89,7 +93,7 @@ impl Memory {
                 Some(it) if it.filled.get(position(page)) => Some(Source::Filled(it.place(page))),
                 Some(it) => Some(Source::Sparse(it.place(page))),
             };
-            let noticed = near.iter().filter(|_| !is_missed(&self.image));
+            let noticed = near.iter().filter(|_| !is_missed(self));
             found.extend(noticed.filter_map(|&page| Some((page, source_of(page)?))));
         }
         found
@@ -120,8 +124,9 @@ fn read_batch(
 }
 
 /// A deliberate bug. Any sooner, it would end most programs as they start.
-pub(super) fn is_missed(image: &Image) -> bool {
-    image.index() > 200 && sabotage::strikes_now_and_then(Bug::MissWrite)
+/// It strikes only in a cut, and the page stays suspect. Else an unmapping would take the bytes from the program too.
+pub(super) fn is_missed(memory: &Memory) -> bool {
+    memory.is_collecting && memory.image.index() > 200 && sabotage::strikes_now_and_then(Bug::MissWrite)
 }
 
 pub(super) fn read_pages(reader: &Reader, pages: &[u64], into: &mut [[u8; PAGE as usize]]) -> io::Result<()> {
