@@ -36,20 +36,22 @@ test: packages
 
 .PHONY: prepare-tests run-tests other-builds quicker-builds last-release check doc
 
-# Their exit status. Until it is there, only tests that judge no wait run, ahead of these builds.
+# Their shell's id, by which the runner keeps them off the cores of timed tests, and then their exit status.
 OTHER_BUILDS = target/other-builds
 
 run-tests: prepare-tests
 	scripts/as-root target/debug/run-tests --other-builds $(OTHER_BUILDS) $(ONLY)
 
-# Without the sync, the first timed tests would share the disk with what the builds have written.
+# Without the sync, the tests on the real disk would share it with what the builds have written.
 other-builds:
-	@nice -n 5 $(MAKE) --no-print-directory --output-sync build quicker-builds; status=$$?; \
-	sync --file-system target; echo $$status >$(OTHER_BUILDS); exit $$status
+	@echo $$$$ >$(OTHER_BUILDS); \
+	nice -n 15 $(MAKE) --no-print-directory --output-sync build quicker-builds; status=$$?; \
+	sync --file-system target; echo $$status >>$(OTHER_BUILDS); exit $$status
 
 # The release build is the last to end, so these give way to it.
 quicker-builds:
 	@chrt --idle 0 $(MAKE) --no-print-directory --output-sync lint last-release
+	cargo test --locked --workspace --doc $(SKIPS) --quiet >target/doc-tests.txt || { cat target/doc-tests.txt; exit 1; }
 
 last-release:
 	scripts/build-last-release
@@ -57,7 +59,6 @@ last-release:
 prepare-tests:
 	cargo build --locked --workspace --bins --tests $(SKIPS) --quiet --message-format json-render-diagnostics >target/tests.json
 	scripts/as-root target/debug/understudy-lab dev prepare
-	cargo test --locked --workspace --doc $(SKIPS) --quiet >target/doc-tests.txt || { cat target/doc-tests.txt; exit 1; }
 
 # The quick part of `make test`, which needs no root.
 check: lint doc
@@ -172,11 +173,15 @@ licences:
 	@cargo deny --version >/dev/null 2>&1 || cargo install --locked cargo-deny
 	cargo deny --locked check licenses sources bans
 
+MIXES = usual one-disk old-and-empty old-disks slow-syncs recoveries lost-etcd
+SIMULATE = target/simulation/simulator --from $(SEED)
+
 simulate: packages
-	for mix in usual one-disk old-and-empty old-disks slow-syncs recoveries lost-etcd; do \
-	simulate="cargo run --locked -p simulator -- --mix $$mix --seeds"; \
+	@scripts/install-packages scripts/packages-to-profile.txt
+	scripts/build-simulator $(MIXES)
+	for mix in $(MIXES); do simulate="$(SIMULATE) --mix $$mix --seeds"; \
 	$$simulate 100000 && $$simulate 15000 --replicas 5 && $$simulate 15000 --replicas changing || exit; done
-	cargo run --locked -p simulator -- --seeds 20000 --files
+	$(SIMULATE) --seeds 20000 --files
 	cargo test --locked -p simulator --test model -- --ignored
 
 soak: packages build

@@ -50,10 +50,12 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [A home core for each primary](home-core.md). On a busy machine a primary and its program keep to one core, which a lock makes theirs.
 - [Rounds](rounds.md). Take the input, let the program finish, and cut, as often as the idle cores allow. It traces where a request waits.
 - [What a round's fixed cost is made of](cold-rounds.md). The profile behind the missed half core. Fetching code ahead and other scheduling gained too little.
+- [The last milliseconds of a full machine's p99](tail-of-a-full-machine.md). Huge pages on a new machine, and not the large service. Whole runs show no gain.
 - [A promoted program's first requests](cold-start.md). Map a heap in runs of up to 32 MB.
 - [Private pages over the image](private-pages.md). Map the image privately, keep the host's copies of written pages, and compare them on several cores.
 - [Programs that write many pages](many-pages.md). Compare, encode and patch each page in one pass, on several cores. Comparing ahead of the cut gained nothing.
 - [The cut](cut-in-place.md). Hot memory is compared where it lies, a program that is behind is cut less often, and busy links get threads.
+- [Tomcat, and two servers that nothing was tuned for](stock-servers.md). Tomcat is slow to warm up, and PostgreSQL pays a cut's price for each process.
 - [Cheaper cuts](cheaper-cuts.md). Each page is read once, and crowds of them are protected by two scans. Fills got hardly quicker.
 - [Patching late](patching-late.md). The pause only compares and encodes, and the program no longer waits while its epoch is sent.
 - [How long the log may grow](log-length.md). A large image is checkpointed sooner, and a heavy writer's later.
@@ -131,6 +133,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Noticing a crash in 50 ms](pulses.md). Pulses between the heartbeats of busy primaries, which count only when epochs stop too.
 - [Leaving a machine that is slow](slow-machines.md). Backups compare machines, and try their cores.
 - [Where a failover's time goes on a full machine](stall-timelines.md). Give the busiest connection more turns, and keep pulses on.
+- [What is left of a failover's stall](stalls-at-peak.md). Neither an earlier opening of the backups' link nor giving the backlog oldest first was kept.
 - [A drain hands over first, and a reboot keeps its seats](hand-over-first.md). Hand primaries to their backups one at a time, copy afterwards, and for `maintain` copy nothing.
 - [Five replicas](five-replicas.md). The number is in the spec, and a group changes by one seat at a time.
 - [Eight machines at the reference load](eight-machines.md). A drain and a lost rack over a real network.
@@ -149,6 +152,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [The replica's jail](jail.md). Have each replica confine itself before it hears anyone, with a key and base files for its one service.
 - [One tree for each service](one-tree.md). Copy a machine's system files once, name them in a manifest, and give a replica that only when its node has them all.
 - [Where a service may connect to](egress.md). Gateways judge each SYN and datagram by `--connect-to`, with no table of connections, and refuse with ICMP.
+- [Switches that are off by default](defaults.md). A default loses nothing, and needs nothing that only the operator knows.
 - [Trying it as a newcomer](first-use.md). Follow the README and the operator's guide on fresh machines, word for word.
 - [The package, under systemd](packaged.md). Run the guide's commands as they are written, under both versions of cgroups.
 
@@ -172,6 +176,8 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Testing zombies](zombie-tests.md). Trace a primary until it enters the call that sends answers, and pause it there.
 - [The stalls that the first release was known to have](stalls-seen.md). They were listed as limits of the promise, and are bugs.
 - [Packets outside their stream](port-reuse-in-a-check.md). They were late repeats of an earlier connection on the same port.
+- [What the redesigns had left unused](unused-code.md). Little, by the compiler's account. Also how users' files are read.
+- [Long runs of the campaign, the simulator and the soak](long-runs.md). Each run with its commit, and a simulator that takes half the CPU.
 - [The cluster tests on two cores](two-cores.md). Mend a starved lock. Shrinking the tests' load with the cores was a mistake, and was undone.
 - [On separate virtual machines](separate-machines.md). Run the faults on three servers and a client, under the reference load.
 
@@ -187,12 +193,13 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Failures found by the failover tests](failures-failover.md). Copy large system files on another thread, before the call that opens them returns.
 - [What the tests of power cuts and disks found](failures-durability.md). What bugs put in by hand showed of the tests, and what reading found beside them.
 - [What real programs found](failures-programs.md). Run Go, Redis's own suite and Debian's servers, and mend what they meet.
-- [What other people's tests found in the new sandbox](failures-conformance.md). An `epoll_wait` that reported too little, and a fault that only a release build repeated.
+- [What other projects' tests found in the new sandbox](failures-conformance.md). An `epoll_wait` that reported too little, and a fault that only a release build repeated.
 - [Failures found by reading](failures-review.md). State that was missing from an epoch, and a machine's faults that passed for the program's.
 - [What an independent check of the second design found](failures-second-design.md). Three checks: the long stalls, mended and not, and answers lost to a rolled-back disk.
 - [An independent check of the third design](checks-of-the-third-design.md). The known losses, and attacks on each change to the protocol and to write tracking.
 - [An independent check of the faster paths](checks-of-the-faster-paths.md). Two narrow wrong answers and a hang, the promises under fresh seeds, and how the checker can report a forgotten write in a sound history.
 - [An independent check of quick failovers, backups and rollouts](checks-of-backups-and-rollouts.md). No loss or wrong answer; a restore that held its service for minutes, and a core that held a worker for seconds.
+- [An independent check before the release](checks-before-the-release.md). A hung canary that passed after a failover, a restore beside an old etcd, and the promises on the final code.
 
 ## Single bugs
 
@@ -203,29 +210,15 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 Many of these are mended in part, and a title tells of what first showed. The [known issues](../docs/known-issues.md) say what is left.
 
 - [A primary whose disk hung stayed `protected`](bug-hung-disk.md).
-- [A stopped node left while its successor needed it, since a vote waited behind a backlog](bug-vote-behind-a-backlog.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
-- [`run` can pick the address of a service that the control plane has not heard of](bug-address-of-an-unheard-service.md).
-- [Commands believed a node that had left a service, where nothing later was known](bug-former-nodes-word.md).
-- [Images were misread, and ordinary ones refused](bug-misread-images.md).
-- [A system file that is first opened after a move came from the new machine](bug-late-system-file.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).
 - [After failures on every machine, clients wait for the next try](bug-long-back-off.md).
-- [One client's fatal input holds the service for all](bug-fatal-input.md).
-- [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
 - [After a drain in a crowd, clients that waited to be greeted hung for good](bug-crowd-is-never-greeted.md).
 - [After `rm`, a client that had yet to read its answer waited for good](bug-reader-outlasts-removal.md).
-- [A stop overtook the replay, and a client was reset](bug-stop-before-the-replay.md).
-- [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
-- [A gateway that was out of touch took clients to a program that had been replaced](bug-unaware-gateway.md).
-- [A gateway without etcd keeps the old `--connect-to`](bug-old-connect-to.md).
 - [Without etcd and one node, quiet services' calls failed or stalled](bug-quiet-chain.md).
-- [A gateway's stolen key could hold any service](bug-false-witness.md).
-- [With `--connect-to`, a new gateway forbids datagrams to a client that has subscribed](bug-forgotten-subscriber.md).
 - [A failover beside a far backup that is copying takes over 3 s](bug-far-backup-that-copies.md).
 - [After a power cut, a busy service needs over 3 s for what has piled up](bug-backlog-after-outage.md).
 - [A little loss on a long path stalls a busy service](bug-long-lossy-path.md).
-- [After seconds with no gateway, a client waits about as long again](bug-client-back-off.md).
 - [A slow disk beside a lost copy stalled Redis for 14 s](bug-slow-disk-window.md).
 - [A scan of a sparse mapped file takes seconds, every time](bug-too-many-windows.md).
 - [A large mapped file comes back one page at a time](bug-cold-mapped-file.md).
@@ -235,19 +228,25 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [A Java server that has just started falls behind](bug-young-java.md).
 - [New clients once waited 60 s for a service that was protected](bug-late-second-load.md).
 - [After an outage, a connection that has just moved gigabytes waits for its own timer](bug-replay-after-gigabytes.md).
-- [A `run` or `import` whose first node failed never finished](bug-import-cut-short.md).
 - [A `cp` of very many files holds up clients](bug-copy-of-many-files.md).
-- [A recovery that had come to nothing wiped out the service later](bug-recovery-that-strikes-later.md).
-- [Commands went to a removed service that had the same name](bug-removed-namesake.md).
 - [Two empty members of etcd and an old one keep different records](bug-split-etcd.md).
-- [Clients wait for a primary whose large packets are lost](bug-primary-loses-large-packets.md).
 - [Clients wait for a primary that has no core, or works without end](bug-busy-replica-is-kept.md).
-- [`TCP_USER_TIMEOUT` did not drop a peer that never reads](bug-stuck-reader-outlasts-user-timeout.md).
 - [A 32-bit program that saved gs and loaded it again got the wrong segment](bug-reloaded-selector.md).
 - [A few simulated storms end in a wait, or in a recovery that is given up](bug-rare-holds.md).
+- [Copies for slow gateways bred further copies](bug-storm-of-copies.md).
+
+### Mended as far as they can be
+
+What is left of each is a limit in the [fault model](../docs/fault-model.md#waits-that-nothing-can-end) or the [threat model](../docs/threat-model.md#signed-records).
+
+- [One client's fatal input holds the service for all](bug-fatal-input.md).
+- [A gateway's stolen key could hold any service](bug-false-witness.md).
+- [After seconds with no gateway, a client waits about as long again](bug-client-back-off.md).
+- [Commands believed a node that had left a service, where nothing later was known](bug-former-nodes-word.md).
 
 ### Replication, and going on after a loss
 
+- [A stopped node left while its successor needed it, since a vote waited behind a backlog](bug-vote-behind-a-backlog.md).
 - [Two old disks passed for sound once they had been fed](bug-old-disks-that-were-fed.md)
 - [Three old disks did not believe a gateway that spoke of a group with another secret](bug-seal-of-another-group.md).
 - [One rolled-back disk and two drains lost confirmed saves](bug-one-old-disk-and-drains.md).
@@ -281,9 +280,14 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [A replica that began before its volume was mounted disowned that volume](bug-empty-replica-disowns-its-disk.md).
 - [The only machine that could run the program never got its vote back](bug-no-seat-from-a-failing-leader.md).
 - [A restarted backup with a slow disk never caught up](bug-image-never-stored.md).
+- [A recovery that had come to nothing wiped out the service later](bug-recovery-that-strikes-later.md).
+- [Clients wait for a primary whose large packets are lost](bug-primary-loses-large-packets.md).
+- [After a rally had come to nothing, the next was two seconds late](bug-slow-second-rally.md).
+- [A primary without a majority used up its packets' tries](bug-tries-spent-without-a-lease.md).
 
 ### Disks and files
 
+- [On a saturated disk, a replica's folder had no bound](bug-folder-without-bound.md).
 - [One unreadable sector held clients for over 3 s after a power cut](bug-unreadable-sector-stall.md).
 - [Sound replicas could not load their own logs](bug-long-replay.md).
 - [Damage to a log's last batch passed for a torn write](bug-last-batch.md).
@@ -309,6 +313,7 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [A log that waited for a lost base file never got on](bug-log-waits-for-a-lost-base-file.md).
 - [One bad disk held a service whose program had just opened a system file](bug-unfetched-base-file.md).
 - [`run` chose a node whose disk was full](bug-run-on-a-full-disk.md).
+- [A system file that is first opened after a move came from the new machine](bug-late-system-file.md).
 
 ### Commands and control
 
@@ -371,6 +376,11 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [`update --no-patching` left the patches](bug-no-patching-restarts-nothing.md).
 - [`etcd --rejoin` did nothing once the unit had tried to start](bug-rejoin-after-a-refused-start.md).
 - [A lower memory limit was not refused during an outage](bug-memory-lowered-in-an-outage.md).
+- [`run` can pick the address of a service that the control plane has not heard of](bug-address-of-an-unheard-service.md).
+- [Images were misread, and ordinary ones refused](bug-misread-images.md).
+- [A `run` or `import` whose first node failed never finished](bug-import-cut-short.md).
+- [Commands went to a removed service that had the same name](bug-removed-namesake.md).
+- [A stop overtook the replay, and a client was reset](bug-stop-before-the-replay.md).
 
 ### TCP and gateways
 
@@ -392,7 +402,7 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [A path MTU under 576 hung a download](bug-small-path-mtu.md).
 - [A gateway that kept crashing stalled clients for up to 112 s](bug-crashing-gateway.md).
 - [A gateway that was short of CPU collapsed](bug-starved-gateway.md).
-- [Copies for slow gateways bred further copies](bug-storm-of-copies.md).
+- [A reset outlasted the answer before it](bug-reset-after-spent-tries.md).
 - [A client that paused its reading waited 22 s if a gateway died](bug-closed-window.md).
 - [After a long outage, one lost datagram cost 18 s](bug-lost-replay.md).
 - [Junk from many ports crowded out a client's lost segment](bug-junk-crowds-replay.md).
@@ -417,12 +427,19 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [A gateway that came back brought requests that their clients had long given up](bug-abandoned-request-comes-late.md).
 - [A quiet service never committed a peer's reset](bug-uncommitted-reset.md).
 - [The primary delivered a request that the program had aborted, after its successor](bug-aborted-request-waits-for-a-gateway.md).
+- [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
+- [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
+- [A gateway that was out of touch took clients to a program that had been replaced](bug-unaware-gateway.md).
+- [A gateway without etcd keeps the old `--connect-to`](bug-old-connect-to.md).
+- [With `--connect-to`, a new gateway forbids datagrams to a client that has subscribed](bug-forgotten-subscriber.md).
+- [`TCP_USER_TIMEOUT` did not drop a peer that never reads](bug-stuck-reader-outlasts-user-timeout.md).
 
 ### The kernel and memory
 
 - [Answered updates were lost in a failover after Linux had moved a page](bug-moved-page.md).
 - [A write could be missed if its page's fault was logged after its window had closed](bug-fault-logged-late.md).
 - [A store that the host made for the program ended the tracking of its page](bug-host-store-ends-tracking.md).
+- [An adoption hid a missed write from the scrub](bug-adoption-hid-a-missed-write.md).
 - [A program is charged for time that it waited for a core](bug-throttled-time-is-charged.md).
 - [Terminals and sockets accepted requests, and ignored them](bug-accepted-and-ignored.md).
 - [A call that slept went on with whatever file had got its number](bug-reused-descriptors.md).
@@ -474,6 +491,7 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [A child that was forked as its parent was killed lived on](bug-fork-escapes-a-kill.md).
 - [A lower `--cpus` left a pinned thread with no CPU](bug-empty-affinity.md).
 - [A thread with its own descriptors ended its process's locks](bug-unshared-thread-ends-locks.md).
+- [A `ppoll` with no time left let no signal in](bug-timeout-before-signal.md).
 
 ### Security
 

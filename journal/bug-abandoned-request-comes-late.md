@@ -16,4 +16,4 @@
   The fix stays, since it keeps updates from being lost. To have TCP keep what it turns away has not been tried. `a_crowd_that_has_answered_*`, in `gateway`, is expected to fail.
 - **After a move,** 20 keys of 20 still went back for an independent check of clients, if the newer writes' connections had been closed. A new primary looked only at open connections to learn until when the service went on.
   Now it also looks at the last that has ended. That costs the same round trip in more cases. Newer requests over UDP are still missed. Test: `provenance::a_new_primary_knows_that_*`, in `tcp`.
-- **Since then,** [one rule](old-bytes.md) has replaced these thresholds and their tests. What it leaves is a [limit](../docs/replication.md#limits).
+- **Since then,** [one rule](old-bytes.md) has replaced these thresholds and their tests. What it leaves is a [limit](../docs/delivery.md#limits).

@@ -28,4 +28,4 @@
   The fix stays, since Linux too may drop what is aborted, and the bug undid newer writes.
 - **Open, after a failover.** The second case is unchanged. A new primary sends it again, and the 0.1 s begin anew. It can't tell a timeout from a close that the failover itself has parted from its write, and to reset both would lose that write.
   `a_request_that_is_aborted_just_after_a_failover_*` is expected to fail.
-- **Since then,** [the successor's SYN waits](old-bytes.md#the-other-direction) for the aborted request, which mends that case. The rest is what a network could do, and is a [limit](../docs/replication.md#limits).
+- **Since then,** [the successor's SYN waits](old-bytes.md#the-other-direction) for the aborted request, which mends that case. The rest is what a network could do, and is a [limit](../docs/delivery.md#limits).

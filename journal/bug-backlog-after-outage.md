@@ -34,3 +34,21 @@ Each row adds to the one above.
 The rule for locks gained nothing that could be told from noise. Being behind gained 0.1 to 0.2 s, but after any handover one unread upload would cost every other client up to 120 ms for each answer.
 Applying early gained nothing, and changes the image before the log has been checked. On cores that builds shared, the unchanged build's forking server waited anything from 3.2 to 21 s.
 - **Drains of a full machine** waited 3.1 to 4.3 s in three runs of three, where 803c1e8 took 0.4 to 2.4 s. That follows from [what the fixes cost](cost-of-the-fixes.md), and is open too.
+
+## Two small gains, and the profile
+
+The promise check's power cut of 15 s. Each figure is one run's longest wait in seconds, on eight cores that compilers filled whenever they were idle. In the second run before, the host was short of memory too.
+
+| | Redis | Forking server | Threads |
+|---|---|---|---|
+| Before | 3.58, 4.13 | 3.07, 3.77 | 2.32, 2.78 |
+| [Long work leaves the supervisor's core](bug-close-behind-a-child.md#the-child-on-its-supervisors-core) | 3.08 | 3.25 | 2.17 |
+| **And one of the threads that add pages writes them through the file** | 3.23, 2.81 | 3.17, 2.25 | 2.32, 2.04 |
+
+So it held in one run of two. The second change took the CPU for adding pages from 3.1 to 2.1 s, but the profile before it is the one that was short of memory, and promotions came no sooner.
+With both, two machines' power cut cost 2.2 s, and that of 1 GB 1.9 s.
+
+- **Until 1.3 s** nine replicas read and apply their logs, with the cores full. Well over half of that is the host's finding memory, for the image and for the logs' buffers. The election then takes 30 ms.
+  A replica answers no ping while it applies, so the log shows suspicions, which delay nothing.
+- **Redis** answers nothing for 0.5 s, and then 40,000 to 50,000 a second, beside a child that saves. It runs for 45% of the time, and nearly half of that is page faults. Cuts stop it for 22%.
+- **The forking server** starts and ends 250 children on one core, beside its requests. Its profile is flat.

@@ -18,9 +18,28 @@
   - Each time that the parent fell idle the kernel told the supervisor, and the child waited until that had sent its epoch. A program that is behind no longer says so. This was not measured alone.
 
   In one pair of runs of the development build on eight cores, the longest close took 2.8 s before and 2.4 s after; across a crash 3.8 and 2.3 s. Linux took 2.1 and 1.8 s.
-- **Open.** The child still stands still for about a fifth of the time, so a save that takes Linux over 2 s can take over 3. A new primary doesn't see a held close that the server began.
-  The promise check's latest runs, across a crash, saw 4.1 and 4.5 s, where Linux took 2.1 and 2.0.
+- **Open.** The child still stands still for about a fifth of the time, so a save that takes Linux over 2 s can take over 3.
+  The promise check's runs then, across a crash, saw 4.1 and 4.5 s, where Linux took 2.1 and 2.0.
 - **Test.** `open_bugs::a_connection_that_a_saving_child_holds_ends_in_time`. For the fix, the sandbox's `turns::a_program_is_behind_*`.
   For the second, `turns::a_close_that_the_server_began_*` and `turns::a_new_primary_sees_*`. Its last part has no test of its own.
 - **Cost.** While such a close waits and some thread runs, other clients wait up to 120 ms longer, so one that waits for each answer gets about ten a second. That [ends after 10 s](bug-behind-for-good.md).
   They may also wait for nothing: after a failover, if a server whose processes share a connection neglects one that its client has closed, or until a process that was sent a connection first uses it.
+
+## The child on its supervisor's core
+
+A trace of a power cut showed Redis, its saving child and the supervisor on one core, with 40, 40 and 20% of it. A thread that asks the supervisor goes on where it is answered, and a supervisor with a [home](home-core.md) can't make way.
+Such a one now has the host choose a core for a thread that computes, or that runs beside another. That has no test, since it changes only speed.
+
+A new primary now also guesses at closes that the server began. If a child is at work, and shares most of its connections with its parent, the rest count as held until it uses them.
+Test: `turns::a_new_primary_sees_a_close_that_the_server_began_*`.
+
+The promise check's longest close behind each of five saves, in seconds. Each row is one run, on eight cores that compilers filled whenever they were idle.
+
+| | Without a crash | Across one | Linux, longest |
+|---|---|---|---|
+| Before | 3.42, 3.34, 2.85, 3.19 | 3.53 | 1.99 |
+| Another core, with or without a home | 2.97, 2.83, 2.85, 2.92 | 3.80 | 2.46 |
+| **Only with a home, and the guess** | 2.90, 2.81, 2.76, 2.88 | 2.99 | 1.83 |
+| The same, as committed | 2.95, 3.23, 2.92, 2.96 | 3.45 | 1.94 |
+
+So the scenario held once and broke once, and **the bug stays open.** On four cores the second row's build took 3.4 to 4.2 s. There the child's own code took 2.2 s, where Linux's longest close took 1.7, and it ran for 62% of the time.

@@ -13,3 +13,4 @@
 - **Another cause.** In 1 of 30,000 runs of `lost-etcd` (3029191), a client waited over 3 s after a suspension of about 11 s was lifted. The primary released 50 packets by way of a backup, with a grant from before the suspension,
   and the gateway refused them all as too old. It reports on its last 32 packets only, and the primary took the earlier ones to have arrived, since a later one had by the same way. The program's own timer had backed off beyond 3 s.
   A packet that is relayed with a stale grant, or kept from a gateway that is not enrolled, now counts as lost until the gateway says otherwise. That alone makes the seed pass. Test: `a_burst_that_a_backup_passes_on_*`, in `replica`.
+- **A split vote, open.** In 830003100 of `slow-syncs` all three processes were killed, with syncs of 398 ms. Two stood in the same instant, and each outbid the other once, at two syncs a term. A client that only listens waited over 3 s.

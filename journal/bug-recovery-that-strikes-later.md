@@ -39,3 +39,4 @@
 - **What an independent check of the saved record found.** One flipped bit in that file shut a sound service out of its gateway, so it now has a checksum. Test: `a_file_that_is_damaged_*`, in `control`.
   And a gateway whose disk is full or hangs makes the moment between the first record and the commit last as long as the command. An operator who gives up then has a service that holds until the order is given again.
   That is open, as above. To go on without that gateway would bring the loss back; a trial write before any gateway is asked would narrow it, and needs a new message.
+- **Mended since** by [successors](successors.md).

@@ -20,5 +20,8 @@
 - **Open.** A selector of `modify_ldt` that is read from fs or gs names the reader's copy. In another thread it faults, or names what that thread has in the same entry.
   Three entries can't give a name to each of a process's segments, and refusing a fourth would refuse LinuxThreads. Only the host's local table would end it.
   For that the replica's jail would have to allow `modify_ldt` with any descriptor, code and 16-bit stacks too, which have been behind escalations of privilege in Linux. We know of no program that does this, so the wall stays.
+- **So the call is refused by default,** with `ENOSYS`, and `status` names `--sysctl kernel.modify_ldt=1`. At first it was on, with a note in `status`, but a note doesn't stop a wrong read.
+  The price is that a program with LinuxThreads of glibc 2.2 fails at its start until that is set. We considered giving each of a process's first three segments the same entry in all threads, and refusing the fourth.
+  That is exact for passed selectors, but such a server would then start well and die at its fourth thread, perhaps days later.
 - **Not tried** on an Intel processor. Nothing depends on what the two makers' processors do differently, which is the base after a null selector.
-- **Tests.** `tests/syscalls/i386/segments.c`. The sandbox's `open_bugs::a_local_selector_that_is_read_*` is expected to fail.
+- **Tests.** `tests/syscalls/i386/segments.c`. The sandbox's `open_bugs::a_local_selector_that_is_read_*` is expected to fail, with the setting. `local_segments_are_refused_*` has the default.

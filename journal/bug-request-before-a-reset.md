@@ -20,4 +20,4 @@
   Now it counts from when it read them (`gateway/src/replay.rs`), so only a wait that has surely passed. Test: `the_silence_before_a_request_*`.
 - **240 calls of 800** lost their answers when the crash came 2 s after them. Bytes with a reset behind them get no ACK, so if the program wrote nothing either, no epoch was cut, and after a second the gateway took them for safe.
   Now they have one cut (`Stack::wants_cut`), which costs an epoch. Test: `takeover::what_a_peer_sent_before_its_reset_*`, in `tcp`.
-- **Since then,** [one rule](old-bytes.md) has replaced these thresholds and their tests. What it leaves is a [limit](../docs/replication.md#limits).
+- **Since then,** [one rule](old-bytes.md) has replaced these thresholds and their tests. What it leaves is a [limit](../docs/delivery.md#limits).

@@ -15,8 +15,9 @@
   An independent check of the fix cut one node off for a second. The stopping node then took itself to be of no use, and left. Now one that has been needed for a second leaves only 4 s after it last was.
   Test: `machines::a_node_that_stays_*`.
 - **Left.** If the successor's node is stopped as well, it finds nobody to hand over to, and both leave. With two of three down, a service in memory then needs `recover`, as the guide says. Stop one node at a time.
-- **Open.** A cut of 5 s still ends the stay. So does, with `disk` durability, a backup that sleeps in one sync for over 1.5 s: an independent check of the core saw that in 5 runs of 5. It is then suspected, as a dead one is.
-  The service waits for that disk, as it would after a crash. `*_stays_for_a_voter_that_its_disk_*` is expected to fail. To stay for any suspected voter would make each stop beside a dead machine take a minute. To tell the two apart was not tried.
+- **A backup that sleeps.** With `disk` durability, a backup that slept in one sync for over 1.5 s was suspected, as a dead one is, and that ended the stay: an independent check of the core saw it in 5 runs of 5.
+  To stay for any suspected voter would make each stop beside a dead machine take a minute. So what a node says of its own process is now a verdict of its own, *stuck*. It counts as a suspicion everywhere but here.
+  Tests: `*_stays_for_a_voter_that_its_disk_*` in `replica`, and `machines::*_stays_for_a_backup_that_sleeps_*`. A cut of 5 s still ends the stay, since it looks like a death.
 - **Tests.** `the_backlog_before_a_vote_is_one_batch` in `image`, and `machines::a_node_that_is_stopped_outstays_*`. The test that showed it is unchanged.
 - **Cost.** Beside a disk whose syncs take seconds, stopping a node takes up to a minute and not 10 s, unless that replica is replaced sooner. Its unit allows 70 s. A slow backup's peak memory rose from about 320 MB to 430 MB.
   If the disk hangs for longer, the service then holds, as it would after a crash.

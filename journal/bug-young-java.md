@@ -8,3 +8,13 @@
 - **Open.** It could not be reproduced: on four cores of an AMD EPYC the longest waits were 0.16 and 0.18 s. So nothing was changed for it.
 - **Test.** `open_bugs::a_java_server_that_has_just_started_keeps_up` has that server and load. In its few runs so far it fell behind by less than 3 s. So it is a plain test, and excuses nothing.
 - **Cost.** None.
+- **Measured again,** with `bench alone --program java --warm-up 0s`, in one run each on a crowded AMD EPYC. It never fell behind. The target from a cold start is a p99 of 250 ms, and 100 when warm, which the last row misses.
+
+  | Heap, and garbage a second | Cores | p99, ms | Longest |
+  |---|---|---|---|
+  | 1 MB, so that no fill has warmed it; 50 MB | 4 | 32 | 55 |
+  | 600 MB; 16 MB | 6 | 38 | 117 |
+  | 1 GB; 50 MB | 6 | 89 | 198 |
+  | The next 10 s of that | 6 | 164 | 258 |
+
+  With 600 MB, cuts stopped it for 20 to 27% of each of its first three seconds, and for 12 to 21% later.

@@ -194,9 +194,9 @@ three runs of 4 s, with 1 GB of data unless it says otherwise. Times are in ms, 
 | `dispatch`, `disk`, 2 GB | 1.25 | 1.86 | 2.1 | 2.6 | 2.11 | 4.6 | 1.18 |
 | `dispatch`, [the baseline commit](baseline.md), on another day | 16.7 | 29.1 | 30.2 | 32.7 | 30.2 | 17.7 | 1.00 |
 
-![Redis's latency against load: native, now, and with 25 ms epochs](../docs/latency-redis.svg)
+![Redis's latency against load: native, now, and with 25 ms epochs](latency-redis.svg)
 
-Each point is one run, and [`dispatch`'s curve](../docs/latency-dispatch.svg) is alike. The upper line has the baseline's 25 ms epochs, but today's deltas.
+Each point is one run, and [`dispatch`'s curve](latency-dispatch.svg) is alike. The upper line has the baseline's 25 ms epochs, but today's deltas.
 
 **Stalls at 2 GB,** of any connection, new ones included. Median and worst of three, in ms; the two programs ran side by side.
 
@@ -335,3 +335,49 @@ Java's collections, stock servers, streams and overload have been measured only 
 
 `bench machine --duration 12s --test steady,kill,drain` was given 150 s a run, which was too little for 7ba0775. The runs that were ended probably left the disk full: our second did not finish, and the last two failed at once.
 In the one that finished, the host withheld 105 s of CPU. It had p99 of 22 ms on 0.70 cores a service, a kill of 353 ms and a drain of 216 ms.
+
+## From 17f8707 to 781d7e1
+
+These are from after the fixes named at the top, and each names its own command.
+
+### The full machine at 781d7e1
+
+In `disk` mode, on a virtual machine with 32 idle cores of an AMD EPYC, and a disk that flushed in 0.2 to 0.3 ms. 781d7e1 and 7ba0775 took turns, and all runs are given. Latency is the worst service's, and no answer was wrong.
+The steady rows are `bench machine --duration 60s`. The faults are `bench machine --heap 200M --test kill,drain --duration 6s`, which lacks the reference's heap of 2 GB.
+
+| | Then | 7ba0775 | The target |
+|---|---|---|---|
+| p99, ms | **13.9, 15.1, 13.5** | 155, 15.4, 129 | 10: **missed** |
+| p99.9, ms | 25.3, 20, 18 | 643, 21, 330 | 25: **missed once** |
+| Cores a service | **0.65, 0.69, 0.65** | 0.84, 0.72, 0.85 | 0.5: **missed** |
+| A node is killed: longest wait, ms | **248, 190, 159** | 356, 730, 817 | 250 |
+| A node is drained: longest wait, ms | **37, 128, 77** | 343, 501, 255 | 100: **missed once** |
+| The drain takes, s | 8, 14, 10 | 13, 15, 13 | no more |
+| CPU that the host withheld in both commands, s | 7, 83, 14 | 9, 46, 70 | |
+
+In the last run a request took 47 µs in the program and its kernel, 57 in the primary, 26 in both backups and 20 in the gateways ([what is left](cold-rounds.md)). Unprotected, the same servers have p99 of about 0.4 ms on 0.4 cores.
+
+At 500 a second, with `--heap 200M --duration 10s`, 17f8707 had p99 of 12.0, 10.2 and 10.3 ms on 0.36, 0.28 and 0.28 cores. 7ba0775 had 10.0, 9.6 and 9.5 ms on 0.34, 0.31 and 0.31. The target, half the cores with no worse p99, is **missed.**
+
+### One service alone at 1fe0b50
+
+At 1fe0b50, on the same kind of machine: `bench alone --heap 200M --test steady,kill --duration 5s`. The host withheld 50 s of CPU in the second run.
+
+| | Then | The target |
+|---|---|---|
+| p99 at 4,000 a second, ms | 4.7, 7.7, 4.8 | 3: **missed** |
+| Its cores | 1.4, 1.6, 1.4 | |
+| Its node is killed: longest wait, ms | 206, 274, 218 | 120: **missed** |
+
+### Heavy programs and overload
+
+| | `bench alone` with | bf39552 | 7ba0775 | The target |
+|---|---|---|---|---|
+| Filling 2 GB, s | `--test fill --heap 2G` | 7.1, 7.6, 7.2 | 23.6, 12.7, 14.8 | a third: **missed** |
+
+In one or two runs beside other work:
+
+| | Then | The target |
+|---|---|---|
+| Redis, nginx, MariaDB and Tomcat under their own tools | 48, 44, 48 and 16% of native | half, and none under a quarter: **missed** ([the runs](rounds.md#a-crowd-that-waits-for-each-answer)) |
+| Offered twice its most, a machine answers | 84% of that, and a quiet service has p99 of 27 ms | 90% and 25 ms: **missed** |

@@ -66,3 +66,16 @@ The address is now multiplied by the golden ratio first. That thread needed 0.6 
 
 At 90a21db, 35 million answers had no wrong one and no reset. [Capacity](../docs/capacity.md) has the figures. Copies began 2.0 s after the first loss, and ran near their budget.
 The same real-time loops now cost 0.13, 0.29 and 4.1 s, and the four threads of a gateway had used 35 to 46 s each. The hosts were others, so no change's own gain is known but that one's, roughly.
+
+**Why two targets were missed,** by reading and arithmetic. A repair has about 3.5 s that no byte explains: 2 s until copies begin, and then the reports and a look at the fleet each second. With 5.4 s of bytes, that alone passes the target.
+The rest is [copies' yielding](rebuild-bandwidth.md) to cores and disks, which is what spares the bystanders. p99 rose with the time withheld, and with the evening out after the loss before.
+
+**The next question.** What are p99 and the repair's time on the final build, if the fleet is at rest before each loss? It needs a real network and disks of their own, so the same twelve machines.
+
+## Two more, from rest
+
+At 1f2ad3c8, 21 million answers had no wrong one and no reset, and the longest waits were 0.57 and 0.78 s. p99, the bystanders and the repair's time all **missed**: [capacity](../docs/capacity.md) has the figures.
+
+- **p99 can't be judged well on these hosts.** The same servers without Understudy had 41 ms, and a stall of 1.9 s. We added 17 and 21 ms to that, and 8 to 10 ms to p50. So it was not only the evening out.
+- **Repairs took 19 and 16 s,** and the median service's 11 and 9. The survivors used 6.2 and 5.4 of their 8 cores, so we infer that copies were yielding. Letting them take more was not tried: the bystanders miss already.
+- **Bystanders did worse than before,** 16 and 21 of 25. The first loss also had two failovers from machines that lived.

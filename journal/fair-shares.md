@@ -63,7 +63,11 @@ On a machine with more busy primaries than that half has cores, some then have n
 
 The disk is the next suspect. All three nodes share one, and each grants its heavy replicas a quarter of its time. With disks in memory, one run on a busy machine gave 24 ms, which was 2.1 times its quiet p99.
 The run on its real disk never ended: before their neighbour's load began, the offenders saturated that disk until etcd stopped answering, and then filled it, with 470 MB for each replica of 17 MB.
-Why they took that much was not examined. The neighbour's backups and gateways may also still run in the heavy half.
+[That is mended](bug-folder-without-bound.md). The neighbour's backups and gateways may also still run in the heavy half.
+
+With disks in memory, on six crowded cores, later runs of 6 to 8 s had 3.8 and 1.4 times the quiet p99 before that mend, and 1.2, 1.3, 10.8 and 3.2 times after it, the last three with other changes too. The quiet one was 5 to 12 ms.
+So the target is still missed, the disk is not the only cause, and these runs can't tell the builds apart. None was profiled.
+Terms changed with no fault: for 8 and 0 services before, and for 7, 0, 3 and 0 after. In the run with three, the logs showed a machine that was judged short of cores, and missed heartbeats. Those of the runs with 8 and 7 were not kept.
 
 ## What went wrong on the way
 

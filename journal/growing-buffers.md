@@ -24,3 +24,13 @@ Growing when the peer reaches our window's edge never fires on a long path, wher
 `SO_RCVLOWAT` makes room for itself. Chosen sizes are doubled, so an odd one stands for "not chosen". Sockets in an older snapshot keep their 4 MB.
 
 Connections within a service keep large buffers, since their bytes are shipped on whichever side they wait.
+
+## What is left of an overload
+
+With eight services on eight cores and a real disk, e60a440 answered 84, 96 and 88% of its most, and the quiet service had p99 of 39, 55 and 64 ms. In turn with it, 7ba0775 had 57, 89 and 83%, and 51, 36 and 49 ms, for a third as many answers.
+
+In 2 s of an overload on six cores, every thread on a request's way waited 0.2 to 0.9 ms for a core each time that it was woken, and a request takes about ten such steps. The gateways ran for 0.6 to 0.8 s each.
+Each busy program also had all four of its carriers going, probably because a thread that the host holds up for 1 ms passes for one that computes.
+
+**Wrong guess:** that those carriers are what the quiet service waits for. With `--cpus 1` the machine answered 111,000 a second instead of 90,000, but the quiet service's p99 was 117 ms instead of 35. That is one run of each, beside builds.
+So no limit on the carriers of a saturated machine was built. It would also slow a collector that has the cores to itself.

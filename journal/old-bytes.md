@@ -3,7 +3,7 @@
 Two bugs were opposite mistakes. A gateway [brought requests that their clients had long given up](bug-abandoned-request-comes-late.md), and a failover [lost what clients had sent before a reset](bug-request-before-a-reset.md).
 Their first fixes guessed what the client meant: from 50 ms between bytes and reset, 2.5 s of waiting, 5 s of keeping, and gaps of 1 s in other traffic. Each guess left a known issue, and an idle service looked like one that held.
 
-[The rule](../docs/replication.md#a-clients-old-bytes) asks the client, and asks the replica whether it has held.
+[The rule](../docs/delivery.md#a-clients-old-bytes) asks the client, and asks the replica whether it has held.
 
 ## What was chosen, and what was not
 
@@ -64,7 +64,7 @@ A model that wrote none of this tried 27 cases on real daemons, and had five fin
 
 A request that the program had aborted could [come after its successor](bug-aborted-write-comes-late.md), whose new connection found a gateway sooner. That SYN now waits for the earlier connection's ACK or reset, a second at most (`tcp/src/aborted_calls.rs`).
 With 40 threads that abort after 0.06 or 0.3 s, 66 writes went back in six deaths of a gateway on 7ba0775, four of them with the primary's. None does now.
-To reset the request at once would lose a write that a failover has parted from its close. What is left is a [limit](../docs/replication.md#limits).
+To reset the request at once would lose a write that a failover has parted from its close. What is left is a [limit](../docs/delivery.md#limits).
 
 ## Tests
 

@@ -29,7 +29,7 @@ failover. We found this by reading, not on hardware. Now a node says whether it 
 gets only services whose set is exactly its own. A new service gets the set that the most nodes can show. The cost is
 that in a mixed fleet the smaller kind may stand idle unless `--cpu-features` names its set.
 
-## Other people's suites
+## Other projects' suites
 
 Cases run in batches of 40, so that one that hangs costs only itself, and as `nobody` both natively and inside: as
 root, CPython's `test_time` sets the machine's clock. A suite's result is a set of cases that passed, and only the

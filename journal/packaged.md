@@ -35,3 +35,26 @@ cores busy. Services went on, and failed over. They now [wait longer for a slow 
 ## The page
 
 Chromium drew the overview of 300 nodes and 2,400 services, with a rack down, in 85 ms from 1.6 MB of JSON. That was a small cluster's answer, multiplied.
+
+## Again, before the second release
+
+**The guide,** with the packages of e60a440 and of 28dbb62. Five fresh, minimal Debian 12 systems ran under their own systemd, in namespaces of one machine, with disks in memory: three servers, a gateway, and a client behind `understudy route`.
+They went through setting up, all of a service's life, `maintain`, `cordon`, `spec`, `restore --accept-loss`, `dump` and `renew`. The primary's machine was then killed amid 400 increments on one connection, and all were right.
+The steps for the kernel and its perf events were left out, and so were BGP, Prometheus and the page.
+
+Nothing needed mending. In the first run `doctor` could make no jail, since the trial had put its shell outside that system's control groups; in the second it could.
+In the second, MariaDB was not yet listening when `run` returned, as the guide warns.
+
+**The upgrade from 7ba0775,** under 400 requests a second (`operating::last_release`), passed in `make test` at 1f2ad3c, and with the release build of 28dbb62.
+There the steps took 14.8 s, and the longest wait was 17.3 s. Of 14,184 answers none was wrong, and no connection was reset.
+
+**The demo,** on four cores, had no reset, wrong answer or unanswered request in any run. Its times say little: the machine was full of other checks, and its host withheld CPU.
+The last four runs took turns, to see whether the later code was slower. They vary too much to tell, and e60a440's build had no profile.
+
+| Commit | p50, ms | Longest stall, ms | CPU withheld |
+|---|---|---|---|
+| e60a440 | 6 | 110 | not noted |
+| 1f2ad3c, by `make demo` in a fresh clone | 37 | 938 | not noted |
+| 28dbb62 | 26 | 958 | 21% |
+| e60a440, in turn | 16, 141 | 330, 1,697 | 13, 22% |
+| 28dbb62, in turn | 57, 66 | 540, 919 | 14, 22% |

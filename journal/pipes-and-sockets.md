@@ -30,7 +30,7 @@ the bound and the recursion, now builds from the near end, in a second.
 **Bounds.** Buffered bytes live in the supervisor, outside `--memory`. Pipes and unix sockets together may hold an
 eighth of that limit (16 MiB at least); TCP has its own bound.
 
-**Checked against other people's tests.**
+**Checked against other projects' tests.**
 
 | suite | sandboxed | what fails |
 |---|---|---|

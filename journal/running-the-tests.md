@@ -45,4 +45,34 @@ Both are harsher than four, and these tests must pass on a machine with two core
 ## Beside the builds
 
 The lints, the release build and that of the last release took three minutes in which no test ran, and the 258 tests that judge no wait left most of their cores idle.
-Those now run together, with the builds at idle priority. No timed test starts before the builds have ended. Optimizing the command and its tests took 105 s of the test build's units, and `control` 92, so they are now optimized less.
+Those now run together, with the builds at idle priority. No timed test started before the builds had ended. Optimizing the command and its tests took 105 s of the test build's units, and `control` 92, so they are now optimized less.
+
+## Towards 18 minutes
+
+From a fresh clone it then took 1,140 to 1,200 s. Untimed tests ended at about 315 s, the release build at 345 to 390, and the timed tests took 750 s more.
+By the timetable those hold their cores for 746 s of the whole machine, so a better order gains nothing. A second in every cluster test is worth 50 s.
+
+| Change | By itself | In a whole run (inferred) |
+|---|---|---|
+| Once the last untimed test has started, the runner moves the builds' threads to four cores, and timed tests get the rest | seen with a stand-in for the build | 40 to 80 s |
+| etcd's members start one after another | 22 clusters were ready after 1.69 s on average, and 2.1 at worst; before, 2.63 and 4.0 | 45 s |
+| The documentation's tests run beside the others, and not before them | they take 13 s of one core | 13 s |
+| The release build has niceness 15, and not 5, beside the tests' own build | not measured | |
+
+The starts took 1.5, 2.2 or over 3 s. A new member of etcd asks each other one whether it is already known, and waits a second for one that listens but is itself still asking.
+The members' logs showed those steps of a second; the cause is inferred from them, and from the cure.
+
+The whole run then took 1,095 s, with 105 s of CPU time stolen, and missed the 1,080. The first tests began after 126 s, and the timed ones after 368 s, which took 727.
+The builds had ended after 306 s, before the untimed tests, so confining them gained nothing in that run. Two tests failed: `scale::a_small_fleet_*` sampled no unprotected service, and
+[`a_recovery_drops_the_unread_input_*`](changed-tests.md#since-e60a4401) waited out its 90 s.
+
+Looked at, and left:
+
+- Mounting a test's disk takes 0.18 s, and taking the cluster down 0.23 s.
+- `run` takes 1.7 s. Half a second is the program's probation, and about as much the survey of the system's files. A user waits for both, so the tests should too.
+- The sandbox's tests use 1,010 s of CPU time, mostly for a restore at every call, and kept six of eight cores busy.
+- Fewer cores for timed tests would take their margin.
+
+## A freeze inside a marked test
+
+At 22fe8d47, all nodes were paused for 40 s in the middle of `shortages::a_service_goes_on_with_200_ms_*::small`, which is marked for another bug. It failed: "a client waited 41.8s, which is not the known bug's doing".

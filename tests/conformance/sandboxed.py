@@ -22,7 +22,9 @@ BATCH = 40
 PATIENCE = 120
 NOBODY = 65534
 AS_NOBODY = f"setpriv --reuid {NOBODY} --regid {NOBODY} --clear-groups".split()
-ENVIRONMENT = "env -i PATH=/usr/bin:/bin LANG=C.UTF-8 HOME=/nonexistent UV_TEST_TIMEOUT_MULTIPLIER=4".split()
+VARIABLES = "PATH=/usr/bin:/bin LANG=C.UTF-8 HOME=/nonexistent UV_TEST_TIMEOUT_MULTIPLIER=4"
+# A shell's background job ignores SIGINT, and native cases that wait for one would hang.
+ENVIRONMENT = f"env -i --default-signal {VARIABLES}".split()
 # Its processes end with it, and it has a /tmp of its own.
 APART = "unshare --net --ipc --pid --fork --kill-child --mount-proc sh -c".split() + [
     'ip link set lo up && mount -t tmpfs none /tmp && mount -t tmpfs none /dev/shm && cp -a . /tmp/suite && cd /tmp/suite && "$@"',

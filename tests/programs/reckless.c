@@ -17,14 +17,31 @@ static void *way_out(void) {
     return memmem(stub, PAGE, "\xb8\xe7\x00\x00\x00\x0f\x05", 7);
 }
 
-/* Once a call site is patched, the gs base is at a fixed distance from the kernel's heap. */
+/* Once a call site is patched, the gs base points into this. Each sandbox has it at a random address. */
+static unsigned long carriers_area(void) {
+    unsigned long base;
+    __asm__ volatile("rdgsbase %0" : "=r"(base));
+    return base & -(1ul << 20);
+}
+
+static unsigned long await_carriers_area(void) {
+    unsigned long area;
+    do close(-1);
+    while (!(area = carriers_area()));
+    return area;
+}
+
 static char *kernels_heap(void) {
-    unsigned long base = 0;
-    while (!base) {
-        close(-1);
-        __asm__ volatile("rdgsbase %0" : "=r"(base));
+    return (char *)await_carriers_area() + (272 << 20) + (1 << 30);
+}
+
+/* Fails on an `f`, and leaves it unread. A cut can come just after any call, so what an earlier sandbox saw doesn't count. */
+static void fail_at_sight(int client, void (*end_the_host_process)(void)) {
+    for (char letter;;) {
+        unsigned long area = await_carriers_area();
+        if (recv(client, &letter, 1, MSG_PEEK) != 1 || letter != 'f') return;
+        if (carriers_area() == area) end_the_host_process();
     }
-    return (char *)(base & -(1ul << 20)) + (272 << 20) + (1 << 30);
 }
 
 /* Changes the first letter of a text, wherever the kernel has it, unless that faults. */
@@ -63,7 +80,7 @@ static int serve_alone(const char *how, void (*end_the_host_process)(void)) {
     for (char letter; poll(clients, 2, -1) > 0;) {
         int client = clients[!clients[0].revents].fd;
         /* By then the input is committed. */
-        if (!strcmp(how, "late")) usleep(200000);
+        if (!strcmp(how, "late")) usleep(200000), fail_at_sight(client, end_the_host_process);
         if (read(client, &letter, 1) != 1) break;
         if (letter == 'f') end_the_host_process();
         write(client, &letter, 1);

@@ -7,7 +7,7 @@
 
 static void load_new_segment(int entry, const char *const *base) {
     struct user_desc segment = {entry, (unsigned)base, sizeof *base, .seg_32bit = 1};
-    if (syscall(SYS_modify_ldt, 1, &segment, sizeof segment)) _exit(1);
+    if (syscall(SYS_modify_ldt, 1, &segment, sizeof segment)) perror("no segment"), _exit(1);
     __asm__ volatile("mov %0, %%fs" : : "r"(entry << 3 | 7));
 }
 

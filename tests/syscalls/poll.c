@@ -94,6 +94,27 @@ TEST(a_temporary_mask_lasts_for_the_call) {
     CHECK_EQ(signals_caught, 3);
 }
 
+TEST(a_signal_comes_before_a_timeout_that_has_run_out) {
+    struct timespec no_time = {0, 0}, an_instant = {0, 1};
+    sigset_t none, blocked;
+    sigemptyset(&none);
+    sigfillset(&blocked);
+    catch_signal(SIGUSR1, 0);
+    sigprocmask(SIG_BLOCK, &blocked, NULL);
+    raise(SIGUSR1);
+    CHECK_ERRNO(ppoll(NULL, 0, &no_time, &none), EINTR);
+    raise(SIGUSR1);
+    CHECK_ERRNO(pselect(0, NULL, NULL, NULL, &no_time, &none), EINTR);
+    raise(SIGUSR1);
+    CHECK_EQ(epoll_pwait(epoll_create(1), found, 1, 0, &none), 0);
+    CHECK_EQ(signals_caught, 2);
+    CHECK_ERRNO(epoll_pwait2(epoll_create(1), found, 1, &an_instant, &none), EINTR);
+    CHECK_EQ(signals_caught, 3);
+    raise(SIGWINCH);
+    CHECK_EQ(ppoll(NULL, 0, &no_time, &none), 0);
+    CHECK_EQ(outcome_of(IN_CHILD(raise(SIGTERM); ppoll(NULL, 0, &no_time, &none))), -SIGTERM);
+}
+
 TEST(a_level_is_reported_while_it_lasts) {
     tcp_pair(ends);
     int epoll = epoll_of(ends[1], EPOLLIN);

@@ -34,15 +34,14 @@ Examples:
   understudy backup kv --to /mnt/backups
   understudy backup --all --to /mnt/backups --key backups.key --every 1h --keep 48")]
 pub struct Arguments {
-    #[arg(value_name = "NAME", required_unless_present = "all")]
-    names: Vec<ServiceName>,
-    /// Every service that there is at the time
-    #[arg(long, conflicts_with = "names")]
-    all: bool,
+    #[command(flatten)]
+    services: Services,
     /// It is made if need be
     #[arg(long, value_name = "FOLDER")]
     to: PathBuf,
     /// Encrypt with the passphrase or random bytes in this file. Nothing can be restored without it
+    // Keeps the programs' secrets from whoever can read the folder. Off because a lost key loses every backup.
+    // Turn it on if you have a safe place for the key. See journal/backups.md.
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
     /// Go on until interrupted, and begin again this often
@@ -56,6 +55,16 @@ pub struct Arguments {
     parallel: NonZeroUsize,
 }
 
+#[derive(clap::Args)]
+pub struct Services {
+    /// The services
+    #[arg(value_name = "NAME", required_unless_present = "all")]
+    pub names: Vec<ServiceName>,
+    /// Every service that there is at the time
+    #[arg(long, conflicts_with = "names")]
+    pub all: bool,
+}
+
 fn parse_interval(text: &str) -> Result<Duration, &'static str> {
     let interval = humantime::parse_duration(text).ok().filter(|it| !it.is_zero());
     interval.ok_or("give the time between backups, such as 15m or 1h")
@@ -65,7 +74,8 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let key = arguments.key.as_deref().map(Key::read).transpose()?;
     with_cluster(home, async |cluster| {
         let fleet = cluster.fleet(Scope::All).await?;
-        if let Some(name) = arguments.names.iter().find(|name| fleet.service_named(**name).is_none()) {
+        if let Some(name) = arguments.services.names.iter().find(|name| fleet.service_named(**name).is_none())
+        {
             bail!("there is no service named {name}: `understudy status` lists them");
         }
         let mut vault = Ok(Vault::open_or_create(&arguments.to, key.as_ref())?);
@@ -93,8 +103,8 @@ impl Round<'_> {
     /// A service that fails keeps no other from being saved, and keeps all its earlier backups.
     async fn make(cluster: &Cluster, vault: Vault, arguments: &Arguments) -> Result<()> {
         let round = Round { cluster, vault, arguments, networks: cluster.networks().await? };
-        let mut names = BTreeSet::from_iter(arguments.names.iter().copied());
-        if arguments.all {
+        let mut names = BTreeSet::from_iter(arguments.services.names.iter().copied());
+        if arguments.services.all {
             names = names_in(&cluster.fleet(Scope::All).await?);
             round.note_removals(&names).await?;
         }
@@ -122,7 +132,7 @@ impl Round<'_> {
         let (node, Saved { time, size, stored }) = loop {
             match self.try_to_save(name).await {
                 Ok(saved) => break saved,
-                Err(_) if self.arguments.all && self.has_gone(name).await => return Ok(()),
+                Err(_) if self.arguments.services.all && self.has_gone(name).await => return Ok(()),
                 Err(error) if first_failure.get_or_insert_with(Instant::now).elapsed() > RETRY_FOR => {
                     return Err(error.context(format!("can't back up {name}")));
                 }

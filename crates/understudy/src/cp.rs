@@ -31,8 +31,8 @@ Examples:
 pub struct Arguments {
     /// Leave the copies to their owners' numbers
     // Keeps who may use each file; there is nothing to measure. Off because a number may mean another account
-    // on the other side. Turn it on for a tree with several owners whose numbers agree. The journal has no
-    // entry on it.
+    // on the other side. Turn it on for a tree with several owners whose numbers agree. See
+    // journal/defaults.md.
     #[arg(long, short = 'a', visible_alias = "archive")]
     keep_owners: bool,
     #[command(flatten)]

@@ -17,8 +17,9 @@ use tokio::time::{sleep, timeout};
 use wire::ServiceName;
 
 use crate::operator::with_cluster;
-use crate::program::{parse_variable, scratch_blobs};
+use crate::program::scratch_blobs;
 use crate::update::with_files;
+use crate::variables::parse_variable;
 
 /// A session that is not closed in this time is closed by its service, later.
 const FAREWELL: Duration = Duration::from_secs(2);

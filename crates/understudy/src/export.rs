@@ -46,10 +46,12 @@ Example:
 pub struct ImportArguments {
     name: ServiceName,
     file: PathBuf,
-    /// The service's address, in the cluster's service network [default: the next that is free]
+    /// The service's address, in the cluster's service network or an added one [default: the next that is free]
     #[arg(long, value_name = "IPV4")]
     address: Option<Ipv4Addr>,
     /// Go on with the system files that this cluster's machines have now, but for those that the program has opened
+    // Lets a service go on where its system files are missing. Off because the program may then mix old and
+    // new libraries. Turn it on if the command is refused for such a file. See journal/one-tree.md.
     #[arg(long)]
     refresh_system: bool,
     #[command(flatten)]

@@ -30,8 +30,8 @@ pub struct Arguments {
     daemon: DaemonOptions,
     /// The networks of the clients that route through this gateway [default: all]
     // Output for other networks is then left to other gateways; the gain was not measured. Off because only
-    // the operator knows the routes. Set it if this gateway reaches only some clients. The journal has no
-    // entry on it; journal/one-address.md says how a gateway is chosen.
+    // the operator knows the routes. Set it if this gateway reaches only some clients. See
+    // journal/defaults.md.
     #[arg(long, value_name = "NETWORK", value_delimiter = ',')]
     clients: Option<Vec<Ipv4Net>>,
     /// Serve only the clients on this machine

@@ -54,6 +54,7 @@ mod text_file;
 mod top;
 mod unpack;
 mod update;
+mod variables;
 mod web;
 
 use std::path::PathBuf;

@@ -1,7 +1,7 @@
 //! The options that say what a program is and what it sees, which `sandbox`, `run` and `update` share.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use control::size::parse_size;
@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use wire::ProgramSpec;
 
 use crate::images::Images;
-use crate::text_file::{place, read_lines};
+use crate::variables::{parse_variable, read_variables};
 
 pub const DEFAULT_MEMORY: u64 = 4 << 30;
 
@@ -32,7 +32,7 @@ pub struct ProgramOptions {
     /// Leave the copies to their owners' numbers, and not to the program's user
     // Keeps who may use each file; there is nothing to measure. Off because the program's user could not
     // write what the operator owns. Turn it on for a tree with several owners whose numbers the program
-    // knows. The journal has no entry on it.
+    // knows. See journal/defaults.md.
     #[arg(long, requires = "copy")]
     keep_owners: bool,
     /// Who the program starts as [default: root, or the image's user]
@@ -74,8 +74,8 @@ pub struct ProgramOptions {
     pub millicores: Option<u32>,
     /// Never turn the program's busy system calls into jumps: slower, but its code stays exactly as it is
     // A program that reads its own code or gs base then sees what it expects. Off because a null call takes
-    // 2.4 µs with it, and 0.33 without (docs/performance.md). Turn it on for such a program, or to rule
-    // patches out of a failure. See journal/kernel-in-place.md.
+    // 2.4 µs with it, and 0.33 without. Turn it on for such a program, or to rule patches out of a failure.
+    // See journal/kernel-in-place.md and journal/earlier-figures.md.
     #[arg(long)]
     no_patching: bool,
     /// Hide every processor feature but these, named as in /proc/cpuinfo. `ia32` alone keeps to nodes that run 32-bit programs
@@ -279,37 +279,8 @@ pub fn only_after_dashes(command: clap::Arg) -> clap::Arg {
     command.trailing_var_arg(false).last(true)
 }
 
-/// As Docker reads one: a value is all that follows the first `=`, quotes included.
-fn read_variables(file: &Path) -> Result<Vec<String>> {
-    let mut variables = Vec::new();
-    for (index, line) in read_lines(file)?.iter().map(|line| line.trim_start()).enumerate() {
-        if !line.is_empty() && !line.starts_with('#') {
-            let is_pair = line
-                .split_once('=')
-                .is_some_and(|(key, _)| !key.is_empty() && !key.contains(char::is_whitespace));
-            ensure!(is_pair, "{}: write it as KEY=VALUE, with no space in the key", place(file, index));
-            if line.contains(" #") || line.split_once('=').is_some_and(|(_, it)| it.starts_with(['"', '\'']))
-            {
-                eprintln!(
-                    "warning: {}: its quotes or its # are taken as a part of the value",
-                    place(file, index)
-                );
-            }
-            variables.push(line.to_owned());
-        }
-    }
-    Ok(variables)
-}
-
 pub fn parse_path(text: &str) -> Result<String, &'static str> {
     if text.len() < 4096 { Ok(text.into()) } else { Err("a path can have at most 4095 bytes") }
-}
-
-pub fn parse_variable(text: &str) -> Result<String, &'static str> {
-    match text.split_once('=') {
-        Some((key, _)) if !key.is_empty() => Ok(text.into()),
-        _ => Err("write it as KEY=VALUE"),
-    }
 }
 
 fn parse_hostname(text: &str) -> Result<String, &'static str> {

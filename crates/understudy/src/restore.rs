@@ -18,7 +18,7 @@ use tokio::time::{Duration, Instant, sleep};
 use vault::{Key, Vault};
 use wire::ServiceName;
 
-use crate::backup::fail_for;
+use crate::backup::{Services, fail_for};
 use crate::operator::{parse_time, with_cluster};
 use crate::program::scratch_blobs;
 use crate::system_files::settle_import;
@@ -39,12 +39,12 @@ Examples:
   understudy restore --all --from /mnt/backups --key backups.key
   understudy restore kv --from /mnt/backups --list
   understudy restore kv --from /mnt/backups --at 2h --accept-loss")]
+#[command(mut_arg("all", |all| {
+    all.help("Every service in the folder, but for those that `backup --all` had found removed by then")
+}))]
 pub struct Arguments {
-    #[arg(value_name = "NAME", required_unless_present = "all")]
-    names: Vec<ServiceName>,
-    /// Every service in the folder, but for those that `backup --all` had found removed by then
-    #[arg(long, conflicts_with = "names")]
-    all: bool,
+    #[command(flatten)]
+    services: Services,
     #[arg(long, value_name = "FOLDER")]
     from: PathBuf,
     /// The file that `backup` was given
@@ -59,6 +59,8 @@ pub struct Arguments {
     #[arg(long)]
     accept_loss: bool,
     /// Go on with the system files that this cluster's machines have now, but for those that a program has opened
+    // Lets a service go on where its system files are missing. Off because the program may then mix old and
+    // new libraries. Turn it on if the command is refused for such a file. See journal/one-tree.md.
     #[arg(long)]
     refresh_system: bool,
     /// Print the time of each of their backups, and change nothing
@@ -69,7 +71,7 @@ pub struct Arguments {
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let key = arguments.key.as_deref().map(Key::read).transpose()?;
     let vault = Vault::open(&arguments.from, key.as_ref())?;
-    let names = if arguments.all { vault.services()? } else { arguments.names.clone() };
+    let names = if arguments.services.all { vault.services()? } else { arguments.services.names.clone() };
     if arguments.list {
         let mut rows = Vec::new();
         for name in names {
@@ -99,7 +101,7 @@ fn choose(
     let (mut chosen, folder) = (BTreeMap::new(), arguments.from.display());
     let is_early_enough = |time: &Time| arguments.at.is_none_or(|at| *time <= at);
     vault.require_latest(|name, time| {
-        (arguments.all || names.contains(&name)) && is_early_enough(&time.into())
+        (arguments.services.all || names.contains(&name)) && is_early_enough(&time.into())
     })?;
     for name in names {
         let times = Vec::from_iter(vault.times(name)?.into_iter().map(Time::from));
@@ -108,7 +110,7 @@ fn choose(
             .with_context(|| format!("{folder} has no backup of {name}: --all --list shows what it has"))?;
         let Some(&time) = times.iter().rfind(|time| is_early_enough(time)) else {
             ensure!(
-                arguments.all,
+                arguments.services.all,
                 "{folder} has no backup of {name} from that early: its first is of {first}"
             );
             eprintln!("note: {name} is left out, since its first backup is of {first}");
@@ -117,7 +119,7 @@ fn choose(
         match vault
             .removal_after(name, time.into())?
             .map(Time::from)
-            .filter(|it| arguments.all && is_early_enough(it))
+            .filter(|it| arguments.services.all && is_early_enough(it))
         {
             Some(removal) => {
                 eprintln!("note: {name} is left out unless you name it, since it was removed by {removal}")

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use control::home::second_port;
 use ipnet::Ipv4Net;
 use routing::{bgp, kernel};
@@ -16,6 +16,7 @@ use wire::Role;
 
 use crate::daemon::start_logging;
 use crate::issue::Address;
+use crate::text_file::read_lines;
 
 /// Keep this machine's route to the services on the gateways that can serve
 #[derive(clap::Args)]
@@ -54,6 +55,8 @@ pub struct AnnounceArguments {
     #[arg(long, value_name = "DURATION", default_value = "50ms", value_parser = parse_interval)]
     bfd_interval: Duration,
     /// A file with the sessions' password, for TCP MD5 signatures
+    // Keeps others on the link from forging a session. Off because the routers need the same password. Turn
+    // it on if they have one. See journal/defaults.md.
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
 }
@@ -71,10 +74,8 @@ pub fn route(RouteArguments { networks, via, follow, interval }: RouteArguments)
 
 pub fn announce(arguments: AnnounceArguments) -> Result<()> {
     let AnnounceArguments { gateway, system, peers, bfd_interval: interval, password_file } = arguments;
-    let read = |file: PathBuf| {
-        std::fs::read_to_string(&file).with_context(|| format!("can't read {}", file.display()))
-    };
-    let password = password_file.map(read).transpose()?.map(|it| it.trim().to_owned());
+    let lines = password_file.as_deref().map(read_lines).transpose()?;
+    let password = lines.map(|lines| lines.join("\n").trim().to_owned());
     start_logging();
     let must_stop = Arc::new(AtomicBool::new(false));
     for signal in [SIGTERM, SIGINT] {

@@ -37,8 +37,8 @@ pub struct ServiceOptions {
     pub name: ServiceName,
     /// Fix the length of an epoch, such as 25ms; without it, epochs adapt
     // Saves CPU and bandwidth: at 25 ms Redis took 0.70 cores and 1.9 MB/s, against 1.20 and 3.6. Off because
-    // its p99 was then 28.6 ms, against 2.2 (docs/performance.md). Set it where latency matters less, or to
-    // compare with the baseline. See journal/epochs.md and journal/baseline.md.
+    // its p99 was then 28.6 ms, against 2.2. Set it where latency matters less, or to compare with the
+    // baseline. See journal/epochs.md and journal/earlier-figures.md.
     #[arg(long, value_name = "DURATION", value_parser = parse_epoch)]
     epoch: Option<Duration>,
     /// Where an epoch must be before its output is released: in two machines' `memory`, or on their `disk`
@@ -47,7 +47,7 @@ pub struct ServiceOptions {
     // bearable. See journal/default-durability.md.
     #[arg(long, default_value_t)]
     durability: Durability,
-    /// The service's address, in the cluster's service network [default: the next that is free]
+    /// The service's address, in the cluster's service network or an added one [default: the next that is free]
     #[arg(long, value_name = "IPV4")]
     pub address: Option<std::net::Ipv4Addr>,
     #[command(flatten)]
@@ -63,7 +63,7 @@ pub struct Policies {
     /// What to do when the program ends by itself: never, on-failure or always [default: never]
     // Brings back a program that has ended, with no operator; how soon was not measured. Off because the new
     // run has lost the memory and connections, which should not pass unnoticed. Turn it on for a program that
-    // recovers from its files. The journal has no entry on it.
+    // recovers from its files. See journal/defaults.md.
     #[arg(long, value_name = "POLICY")]
     restart: Option<RestartPolicy>,
     /// Let it connect only to these, such as 192.0.2.7:5432, 10.1.0.0/16, any:443 or none; repeatable
@@ -79,8 +79,8 @@ pub struct Policies {
     replicas: Option<model::Replicas>,
     /// Set this much memory aside for each replica; without it, placement goes by measured use
     // Keeps room for a program that has yet to grow; the gain was not measured. Off because room that is
-    // never used is lost to other services. Set it for one that starts small and grows large. The journal has
-    // no entry on it.
+    // never used is lost to other services. Set it for one that starts small and grows large. See
+    // journal/defaults.md.
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub reserve: Option<u64>,
     /// Give it a label, by which -l picks it out; repeatable. KEY= takes one away

@@ -24,8 +24,8 @@ const PARTS_TIMEOUT: Duration = Duration::from_millis(500);
 #[command(after_help = "\
 States:
   starting    its program has not served yet
-  protected   three current copies
-  degraded    two: it serves, and a third is made if the missing one stays away
+  protected   all of its copies are current
+  degraded    only a majority is: it serves, and a copy that stays away is replaced
   holding     no majority: its output is held, and its clients wait
   exited      its program has ended or is stopped; its logs and files remain
 While no gateway is up, the table says `unreachable`, and JSON has \"reachable\": false.

@@ -44,6 +44,8 @@ pub struct Arguments {
     #[arg(long, conflicts_with_all = ["selector", "unset", "refresh_system", "Policies", "HealthArguments", "ProgramOptions"])]
     undo: bool,
     /// Give it the system files that its primary's machine has now, with their patches
+    // Brings in patches and new packages. Off because it restarts the program on other libraries. Turn it on
+    // after the nodes were patched. See journal/one-tree.md.
     #[arg(long)]
     refresh_system: bool,
     /// Take a variable out of the environment

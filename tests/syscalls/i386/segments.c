@@ -15,6 +15,13 @@ static struct user_desc segment_at(int entry, const int *base) {
     return (struct user_desc){entry, (uintptr_t)base, 0xfffff, .seg_32bit = 1, .limit_in_pages = 1, .useable = 1};
 }
 
+/* Linux has no such setting, and needs none. */
+static int set_local_segment(struct user_desc segment) {
+    FILE *setting = fopen("/proc/sys/kernel/modify_ldt", "r+");
+    CHECK(!setting || (fputs("1", setting) >= 0 && !fclose(setting)));
+    return syscall(SYS_modify_ldt, 1, &segment, sizeof segment);
+}
+
 #define READ_BY_FS(load, ...)                                                              \
     ({                                                                                     \
         int found;                                                                         \
@@ -25,7 +32,7 @@ static struct user_desc segment_at(int entry, const int *base) {
 TEST(segments_of_both_tables_can_be_loaded_in_every_way) {
     static const int numbers[] = {10, 11, 12, 13};
     struct user_desc global = segment_at(-1, numbers + 1), local = segment_at(300, numbers + 2), found;
-    CHECK(!syscall(SYS_set_thread_area, &global) && !syscall(SYS_modify_ldt, 1, &local, sizeof local));
+    CHECK(!syscall(SYS_set_thread_area, &global) && !set_local_segment(local));
     unsigned selectors[] = {global.entry_number << 3 | 3, 300 << 3 | 7};
     CHECK_EQ(READ_BY_FS("mov %1, %%fs", "r"(selectors[0])), 10);
     CHECK_EQ(READ_BY_FS("mov %1, %%fs", "m"(selectors[1])), 11);
@@ -61,7 +68,7 @@ static unsigned global_segment(int entry, int place) {
 
 static unsigned local_segment(int entry, int place) {
     struct user_desc segment = segment_at(entry, (int *)(place * sizeof(int)));
-    CHECK_EQ(syscall(SYS_modify_ldt, 1, &segment, sizeof segment), 0);
+    CHECK_EQ(set_local_segment(segment), 0);
     return entry << 3 | 7;
 }
 

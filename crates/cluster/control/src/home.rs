@@ -72,8 +72,8 @@ pub struct MachineConfig {
     pub service_logs: Option<String>,
     /// The networks that a gateway delivers to, besides its own machine. By default, all.
     // Output for other networks is then left to other gateways; the gain was not measured. Off because only
-    // the operator knows the routes. Set it if this gateway reaches only some clients. The journal has no
-    // entry on it; journal/one-address.md says how a gateway is chosen.
+    // the operator knows the routes. Set it if this gateway reaches only some clients. See
+    // journal/defaults.md.
     pub clients: Option<Vec<Ipv4Net>>,
     /// The realm of those clients, in which an address means one machine. By default, the one that all gateways share.
     pub realm: Option<model::RealmName>,

@@ -8,7 +8,7 @@
 //! | a packet finds its gateway | `router`, `routes`, `hosts` |
 //! | one that has none gets one | `search` |
 //! | a dead gateway is noticed | `link` |
-//! | copies are bounded | `tries` |
+//! | copies are bounded | `tries`, `spent` |
 //! | the age of a client's packet is bounded | `age` |
 
 #![forbid(unsafe_code)]
@@ -17,9 +17,11 @@ mod age;
 mod hosts;
 mod link;
 mod packet;
+mod resets;
 mod router;
 mod routes;
 mod search;
+mod spent;
 #[cfg(test)]
 mod tests;
 mod tries;

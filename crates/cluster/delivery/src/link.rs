@@ -18,6 +18,12 @@ const ESCALATION: [(Step, Duration); 3] = [
     (Step::ProbeThroughBackups, Duration::from_millis(250)),
     (Step::GiveUp, Duration::from_millis(500)),
 ];
+/// One that keeps claiming its clients, and lets out nothing in so many rounds of copies, lies behind a queue.
+const ROUNDS_IF_JAMMED: u32 = 6;
+/// From the last such round. It lets output through before that queue is gone, and then has its clients' backlog to carry.
+const JAMMED_FOR: Duration = Duration::from_secs(5);
+/// Enough for the answer to a first probe.
+const IN_GOOD_TIME: Duration = ESCALATION[1].1;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Step {
@@ -48,6 +54,8 @@ pub(crate) struct Link<P> {
     pub way: Way,
     /// As of the last search.
     pub is_forgotten: bool,
+    /// Whether it has brought or claimed any client in this term.
+    pub has_clients: bool,
     pub clock: GatewayClock,
     /// Of the clients on its own machine.
     private: Realm,
@@ -57,6 +65,11 @@ pub(crate) struct Link<P> {
     steps_taken: usize,
     /// The highest serial that it has let out, and when that last rose.
     progress: (u64, Moment),
+    /// How often its unconfirmed packets have been taken since then.
+    vain_rounds: u32,
+    jammed_until: Moment,
+    /// From such a round until it has let a packet out in good time.
+    pub is_stuck: bool,
 }
 
 impl<P: Packet> Link<P> {
@@ -65,12 +78,16 @@ impl<P: Packet> Link<P> {
             gateway,
             way: None,
             is_forgotten: false,
+            has_clients: false,
             clock: GatewayClock::default(),
             private: Realm::Private(name_hash(gateway)),
             serial: 0,
             unconfirmed: VecDeque::new(),
             steps_taken: 0,
             progress: Default::default(),
+            vain_rounds: 0,
+            is_stuck: false,
+            jammed_until: Moment::default(),
         }
     }
 
@@ -101,12 +118,13 @@ impl<P: Packet> Link<P> {
     /// Returns when the latest of them was sent, if that is still known.
     pub fn note_admitted(&mut self, now: Moment, admitted: Admitted) -> Option<Moment> {
         if admitted.latest > self.progress.0 {
-            self.progress = (admitted.latest, now);
+            (self.progress, self.vain_rounds) = ((admitted.latest, now), 0);
         }
         // A packet that is too old to tell of has arrived, presumably, if it took the same way as the latest.
         let latest = self.unconfirmed.binary_search_by_key(&admitted.latest, |sent| sent.serial);
         let good_way = latest.ok().map(|place| self.unconfirmed[place].way);
         let sent_at = latest.ok().map(|place| self.unconfirmed[place].at);
+        self.is_stuck &= sent_at.is_none_or(|at| now >= at + IN_GOOD_TIME);
         let mut place = 0;
         while let Some(sent) = self.unconfirmed.get_mut(place).filter(|sent| sent.serial <= admitted.latest) {
             let is_doubtful = sent.skipped || good_way.is_some_and(|way| way != sent.way);
@@ -133,6 +151,11 @@ impl<P: Packet> Link<P> {
         self.unconfirmed.iter().any(|sent| sent.packet.headers().outbound_flow() == flow)
     }
 
+    pub fn may_lack_reset(&self, flow: Flow) -> bool {
+        let mut sent = self.unconfirmed.iter().map(|sent| sent.packet.headers());
+        sent.any(|it| it.outbound_flow() == flow && it.tcp.is_some_and(|segment| segment.reset))
+    }
+
     /// What it has been given of the flow is not sent again. It may still show that the gateway is gone.
     pub fn take_back(&mut self, flow: Flow) {
         for sent in &mut self.unconfirmed {
@@ -144,8 +167,16 @@ impl<P: Packet> Link<P> {
         self.steps_taken > 0
     }
 
-    pub fn take_unconfirmed(&mut self) -> Vec<P> {
-        self.steps_taken = 0;
+    pub fn is_jammed(&self, now: Moment) -> bool {
+        now < self.jammed_until
+    }
+
+    pub fn take_unconfirmed(&mut self, now: Moment) -> Vec<P> {
+        (self.steps_taken, self.vain_rounds) = (0, self.vain_rounds.saturating_add(1));
+        self.is_stuck = true;
+        if self.vain_rounds >= ROUNDS_IF_JAMMED {
+            self.jammed_until = now + JAMMED_FOR;
+        }
         self.unconfirmed.drain(..).filter(|sent| !sent.is_taken_back).map(|sent| sent.packet).collect()
     }
 

@@ -11,9 +11,11 @@ use wire::traffic::{Inbound, InboundBody, MAX_SOUGHT, OutboundBody, Sought};
 use wire::{GatewayId, NodeId};
 
 use crate::link::{Link, Step};
-use crate::packet::takes_back;
+use crate::packet::{place_in_stream, takes_back, without_repeats};
+use crate::resets::Resets;
 use crate::routes::{Choice, ROUTES, Routes, Via, is_bare_reset};
 use crate::search::Unrouted;
+use crate::spent::Spent;
 use crate::tries::Tried;
 use crate::{LinkId, Packet, Way, age};
 
@@ -37,6 +39,9 @@ pub struct Router<P> {
     link_ids: FxHashMap<GatewayId, LinkId>,
     routes: Routes,
     unrouted: Unrouted<Tried<P>>,
+    spent: Spent<Tried<P>>,
+    resets: Resets,
+    given: u64,
     /// The resets that wait for [`TIME_TO_REPLAY`], and since when.
     early_resets: Vec<(Moment, Via, Bytes, Journey)>,
     events: VecDeque<Event<P>>,
@@ -51,6 +56,9 @@ impl<P: Packet> Router<P> {
             routes: Routes::default(),
             early_resets: Vec::new(),
             unrouted: Unrouted::new(),
+            spent: Spent::new(),
+            resets: Resets::default(),
+            given: 0,
             events: VecDeque::new(),
         }
     }
@@ -85,6 +93,7 @@ impl<P: Packet> Router<P> {
     /// `is_current` says that the gateway knew of this term when it made the message.
     pub fn on_gateway(&mut self, now: Moment, id: LinkId, way: Way, is_current: bool, message: Inbound) {
         let link = &mut self.links[id.0];
+        let was_stuck = link.is_stuck;
         let delay = link.clock.least_delay(now, message.stamp);
         // Nothing bounds the age of an earlier term's message.
         let mut age = Duration::MAX;
@@ -101,6 +110,10 @@ impl<P: Packet> Router<P> {
         let age = age.saturating_add(age::at_most(waited));
         let (elapsed, was_delivered) = (waited.saturating_add(delay), message.source.was_delivered());
         let journey = Journey { waited, age, elapsed, was_delivered, realm: via.realm, is_stale: false };
+        link.has_clients |= match &message.body {
+            InboundBody::Claim(claimed) => !claimed.is_empty(),
+            body => matches!(body, InboundBody::Packet(_) | InboundBody::Packets(_)),
+        };
         match message.body {
             InboundBody::Packet(packet) => self.on_packet(now, via, packet, journey),
             InboundBody::Packets(packets) => {
@@ -109,12 +122,17 @@ impl<P: Packet> Router<P> {
             InboundBody::Claim(claimed) => {
                 // It is there, and yet lacks these: they were lost on the way.
                 if link.is_probed() {
-                    let packets = link.take_unconfirmed();
-                    self.route_again(now, packets);
+                    self.repeat_unconfirmed(now, id);
                 }
                 claimed.into_iter().for_each(|sought| self.on_claim(now, via, sought));
             }
             _ => {}
+        }
+        // TCP has backed off meanwhile, and would be long in repeating them.
+        if was_stuck && !self.links[id.0].is_stuck {
+            let wanted = self.spent.iter_mut().filter(|it| !self.resets.may_have_followed(it));
+            let revived = wanted.filter_map(Tried::revive).collect();
+            self.route_again(now, revived);
         }
     }
 
@@ -122,9 +140,16 @@ impl<P: Packet> Router<P> {
         if takes_back(&packet) {
             let flow = packet.headers().outbound_flow();
             self.unrouted.take(flow);
+            self.spent.forget(flow);
             self.links.iter_mut().for_each(|link| link.take_back(flow));
         }
-        self.route(now, Tried::new(packet));
+        self.given += 1;
+        let packet = Tried::new(packet, self.given);
+        if packet.is_reset() {
+            self.resets.note(&packet);
+            self.spent.note_new_reset(now, packet.headers().outbound_flow());
+        }
+        self.route(now, packet);
     }
 
     fn on_packet(&mut self, now: Moment, via: Via, packet: Bytes, journey: Journey) {
@@ -139,6 +164,7 @@ impl<P: Packet> Router<P> {
             let reset = (now, via, Bytes::copy_from_slice(&packet), journey);
             return self.early_resets.extend((self.early_resets.len() < ROUTES).then_some(reset));
         }
+        self.spent.heard(&headers);
         // What has lain in a gateway says nothing of the way to its client now.
         if !(journey.is_late() && self.routes.has_other_carrier(&headers, id)) {
             if !self.routes.heard(now, &headers, via) {
@@ -173,12 +199,10 @@ impl<P: Packet> Router<P> {
             {
                 return;
             }
-            let packets = self.unrouted.guess(flow, via);
-            // One packet shows whether this gateway is the way, and TCP then sends the rest. After a reset it won't.
-            let owed = if packets.last().is_some_and(Tried::is_reset) { packets.len() } else { 1 };
-            let due =
-                packets.into_iter().enumerate().filter(|(place, it)| *place < owed || it.has_tries_left());
-            return due.for_each(|(_, packet)| self.send_packet(now, id, packet));
+            let mut packets = self.unrouted.guess(flow, via).into_iter();
+            // One packet shows whether this gateway is the way, so that goes even without a try left.
+            packets.next().into_iter().for_each(|first| self.send_packet(now, id, first));
+            return packets.for_each(|packet| self.send_or_keep(now, id, packet));
         } else {
             self.routes.claim_host(now, *flow.client.ip(), via);
         }
@@ -197,11 +221,25 @@ impl<P: Packet> Router<P> {
         }
     }
 
+    /// Copies would only lengthen a jammed gateway's queue, so what TCP repeats is left to that.
+    fn repeat_unconfirmed(&mut self, now: Moment, id: LinkId) {
+        let link = &mut self.links[id.0];
+        let mut packets = link.take_unconfirmed(now);
+        if link.is_jammed(now) {
+            packets
+                .extract_if(.., |it| place_in_stream(it).is_some())
+                .for_each(|it| self.spent.keep(now, it));
+        }
+        self.route_again(now, packets);
+    }
+
     /// An obsolete packet would make the carrier look like another connection's, and so hold up all behind it.
     fn route_again(&mut self, now: Moment, packets: Vec<Tried<P>>) {
-        for packet in packets {
-            if packet.has_tries_left() && !self.routes.is_obsolete(packet.headers()) {
-                self.route(now, packet);
+        for packet in without_repeats(packets) {
+            match packet.has_tries_left() {
+                _ if self.routes.is_obsolete(packet.headers()) => {}
+                true => self.route(now, packet),
+                false => self.spent.keep(now, packet),
             }
         }
     }
@@ -231,13 +269,30 @@ impl<P: Packet> Router<P> {
             None => self.unrouted.push(now, packet.clone()),
         };
         for id in chosen.map(|via| via.link).into_iter().chain(guesses) {
-            if packet.has_tries_left() || packet.is_reset() {
-                self.send_packet(now, id, packet.clone());
-            }
+            self.send_or_keep(now, id, packet.clone());
+        }
+    }
+
+    fn send_or_keep(&mut self, now: Moment, id: LinkId, packet: Tried<P>) {
+        match packet.has_tries_left() || packet.is_reset() {
+            true => self.send_packet(now, id, packet),
+            false => self.spent.keep(now, packet),
+        }
+    }
+
+    /// Unless they are on their way there already, ahead of an earlier reset.
+    fn send_spent(&mut self, now: Moment, id: LinkId, flow: Flow) {
+        let mut spent = self.spent.ahead_of_reset(now, flow);
+        spent.retain(|it| it.may_go_with_reset() && !self.routes.is_obsolete(it.headers()));
+        if !spent.is_empty() && !self.links[id.0].may_lack_reset(flow) {
+            spent.into_iter().for_each(|packet| self.send_packet(now, id, packet));
         }
     }
 
     fn send_packet(&mut self, now: Moment, id: LinkId, packet: Tried<P>) {
+        if packet.is_reset() {
+            self.send_spent(now, id, packet.headers().outbound_flow());
+        }
         packet.count();
         let link = &mut self.links[id.0];
         let serial = link.number(now, packet.clone());
@@ -251,6 +306,7 @@ impl<P: Packet> Router<P> {
 
     /// Follows up output that a gateway hasn't confirmed, and in the end sends it through another. `backups` can relay.
     pub fn watch(&mut self, now: Moment, backups: impl Iterator<Item = NodeId> + Clone) {
+        self.spent.trim(now);
         if now >= self.began + TIME_TO_REPLAY {
             for (came, via, reset, journey) in std::mem::take(&mut self.early_resets) {
                 self.on_packet(now, via, reset, journey.after(now - came));
@@ -269,8 +325,7 @@ impl<P: Packet> Router<P> {
                 Some(Step::GiveUp) => {
                     link.way = None;
                     self.routes.forget(id);
-                    let packets = link.take_unconfirmed();
-                    self.route_again(now, packets);
+                    self.repeat_unconfirmed(now, id);
                 }
             }
         }
@@ -290,8 +345,9 @@ impl<P: Packet> Router<P> {
         }
         self.events
             .extend(search.refusals.into_iter().map(|refusal| Event::Deliver(refusal, Journey::default())));
-        let mut gateways = listed.to_vec();
-        gateways.extend(self.links.iter().map(|link| link.gateway));
+        let mut gateways = if search.is_narrow { Vec::new() } else { listed.to_vec() };
+        let links = self.links.iter().filter(|link| link.has_clients || !search.is_narrow);
+        gateways.extend(links.map(|link| link.gateway));
         gateways.sort();
         gateways.dedup();
         for way in [None].into_iter().chain(backups.filter(|_| search.through_backups).map(Some)) {

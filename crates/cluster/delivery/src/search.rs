@@ -20,12 +20,19 @@ use crate::{LinkId, Packet};
 
 /// Beyond this, flows that have been sought for long give way: TCP sends again what still matters. It doesn't send
 /// resets again, so all 65,536 that a new primary may repeat must fit.
-const MAX_BYTES: usize = 16 << 20;
+pub(crate) const MAX_BYTES: usize = 16 << 20;
 const PACKET_OVERHEAD: usize = 128;
 /// Longer than any wait between two of TCP's tries.
-const GIVE_UP: Duration = Duration::from_secs(130);
+pub(crate) const GIVE_UP: Duration = Duration::from_secs(130);
 /// Flows are gathered for this long after a search, so that a burst shares a few broadcasts.
 const SEARCH_GAP: Duration = Duration::from_millis(5);
+/// So many searches may follow each other that closely, and then one in each [`LASTING_GAP`]. A slow gateway's services
+/// would otherwise swamp it.
+const SEARCHES_IN_A_BURST: u32 = 40;
+const LASTING_GAP: Duration = Duration::from_millis(100);
+/// Beyond so many, gateways with no sign of the service's clients are asked only at each [`LAST_RETRY`]. They would be
+/// swamped next.
+const BROADCASTS_IN_A_BURST: u32 = 8;
 /// A carrier that answers later than this loses nothing, but another machine may see a packet of its client's.
 const GUESS_AFTER: Duration = Duration::from_millis(20);
 /// Longer than a client that is there takes to answer.
@@ -49,10 +56,17 @@ pub(crate) struct Waiting<P> {
     searches: u32,
 }
 
-impl<P> Waiting<P> {
+impl<P: Packet> Waiting<P> {
     fn new(since: Moment, due: Moment, searches: u32) -> Self {
         let (packets, guesses, doubted, refusal, tries_all) = Default::default();
         Self { packets, guesses, doubted, refusal, tries_all, since, due, searches }
+    }
+
+    fn sought(&self, flow: Flow) -> impl Iterator<Item = Sought> {
+        let latest = self.packets.last().map(P::headers).filter(|it| needs_carrier(it));
+        let position = latest.and_then(Position::of_outbound).filter(|_| self.doubted.is_none());
+        let carrier = position.map(|position| Sought { flow, position: Some(position) });
+        carrier.into_iter().chain((self.searches > 0).then_some(Sought { flow, position: None }))
     }
 }
 
@@ -61,24 +75,33 @@ pub(crate) struct Unrouted<P> {
     by_due: BTreeSet<(Moment, Flow)>,
     bytes: usize,
     last_search: Moment,
+    /// When the searches so far would have ended, each taking a [`LASTING_GAP`].
+    booked_until: Moment,
+    /// When every gateway was last asked, and the flows that only some have been asked about since.
+    last_broadcast: Option<Moment>,
+    sought_from_some: BTreeSet<Flow>,
 }
 
 #[derive(Default)]
 pub(crate) struct Search {
     pub sought: Vec<Sought>,
+    /// Whether it is only for the gateways that have had the service's clients.
+    pub is_narrow: bool,
     /// Every second retry takes that way too.
     pub through_backups: bool,
     /// For the program, about its calls and its queries to name servers that no gateway can deliver.
     pub refusals: Vec<bytes::Bytes>,
 }
 
-fn cost(packet: &impl Packet) -> usize {
+pub(crate) fn cost(packet: &impl Packet) -> usize {
     packet.bytes().len() + PACKET_OVERHEAD
 }
 
 impl<P: Packet> Unrouted<P> {
     pub fn new() -> Self {
-        Self { flows: BTreeMap::new(), by_due: BTreeSet::new(), bytes: 0, last_search: Moment::default() }
+        let (flows, by_due, bytes, last_search, booked_until, last_broadcast, sought_from_some) =
+            Default::default();
+        Self { flows, by_due, bytes, last_search, booked_until, last_broadcast, sought_from_some }
     }
 
     /// Returns the gateways that are being tried for its flow.
@@ -179,13 +202,16 @@ impl<P: Packet> Unrouted<P> {
     }
 
     pub fn next_search(&self) -> Option<Moment> {
-        self.by_due.first().map(|(due, _)| (*due).max(self.last_search + SEARCH_GAP))
+        let gap = (self.booked_until - self.last_search).saturating_sub(LASTING_GAP * SEARCHES_IN_A_BURST);
+        self.by_due.first().map(|(due, _)| (*due).max(self.last_search + gap.max(SEARCH_GAP)))
     }
 
     pub fn search(&mut self, now: Moment) -> Option<Search> {
         self.next_search().filter(|due| now >= *due)?;
         self.last_search = now;
-        let mut search = Search::default();
+        let (mut search, mut is_for_trouble) = (Search::default(), false);
+        search.is_narrow = self.booked_until > now + LASTING_GAP * BROADCASTS_IN_A_BURST
+            && self.last_broadcast.is_some_and(|at| now < at + LAST_RETRY);
         while let Some(&(due, flow)) = self.by_due.first().filter(|(due, _)| now >= *due) {
             let waiting = self.flows.get_mut(&flow).expect("what is due is waiting");
             // By now it has been sought both directly and through the backups.
@@ -206,15 +232,30 @@ impl<P: Packet> Unrouted<P> {
             }
             waiting.tries_all = !waiting.guesses.is_empty();
             let latest = waiting.packets.last().map(P::headers).filter(|it| needs_carrier(it));
-            let position = latest.and_then(Position::of_outbound).filter(|_| waiting.doubted.is_none());
-            search.sought.extend(position.map(|position| Sought { flow, position: Some(position) }));
-            search.sought.extend((waiting.searches > 0).then_some(Sought { flow, position: None }));
+            search.sought.extend(waiting.sought(flow));
+            // Only what TCP repeats is sure to be sought again.
+            search.is_narrow &= latest.and_then(|it| it.tcp).is_some_and(|segment| !segment.reset);
+            self.sought_from_some.remove(&flow);
             search.through_backups |= waiting.searches > 0 && waiting.searches.is_multiple_of(2);
+            // The first packet for a new address is no sign of any.
+            is_for_trouble |= latest.is_some() || waiting.doubted.is_some() || waiting.searches > 1;
 
             waiting.due = now + (FIRST_RETRY * waiting.searches).clamp(GUESS_AFTER, LAST_RETRY);
             waiting.searches += 1;
             self.by_due.remove(&(due, flow));
             self.by_due.insert((waiting.due, flow));
+        }
+        self.booked_until = self.booked_until.max(now) + LASTING_GAP * u32::from(is_for_trouble);
+        if search.is_narrow {
+            self.sought_from_some.extend(search.sought.iter().map(|it| it.flow));
+        } else {
+            self.last_broadcast = Some(now);
+            for flow in std::mem::take(&mut self.sought_from_some) {
+                let is_sought = |it: &&Waiting<P>| it.searches > u32::from(it.doubted.is_some());
+                search.sought.extend(
+                    self.flows.get(&flow).filter(is_sought).into_iter().flat_map(|it| it.sought(flow)),
+                );
+            }
         }
         Some(search)
     }

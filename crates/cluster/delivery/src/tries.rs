@@ -15,17 +15,28 @@ use crate::Packet;
 const IF_TCP_REPEATS_IT: u32 = 4;
 /// Nothing else brings a reset or a datagram again.
 const OTHERWISE: u32 = 16;
+/// A [spent](crate::spent) segment outlasts the tries of several resets.
+const AHEAD_OF_RESETS: u32 = 4 * OTHERWISE;
 
 /// Its clones share the count.
 #[derive(Clone)]
 pub(crate) struct Tried<P> {
     pub packet: P,
+    /// Its place among all that the router was given, from 1.
+    pub order: u64,
     times: Arc<AtomicU32>,
+    is_revived: bool,
 }
 
 impl<P: Packet> Tried<P> {
-    pub fn new(packet: P) -> Self {
-        Self { packet, times: Arc::default() }
+    pub fn new(packet: P, order: u64) -> Self {
+        Self { packet, order, times: Arc::default(), is_revived: false }
+    }
+
+    /// A copy of a spent segment with one try, for when its way has mended. It gives only one, and that gives none.
+    pub fn revive(&mut self) -> Option<Self> {
+        let is_first = !std::mem::replace(&mut self.is_revived, true);
+        is_first.then(|| Self { times: Arc::new((IF_TCP_REPEATS_IT - 1).into()), ..self.clone() })
     }
 
     pub fn count(&self) {
@@ -35,6 +46,10 @@ impl<P: Packet> Tried<P> {
     pub fn has_tries_left(&self) -> bool {
         let is_repeated = self.headers().tcp.is_some_and(|it| it.start != it.end && !it.reset);
         self.times.load(Ordering::Relaxed) < if is_repeated { IF_TCP_REPEATS_IT } else { OTHERWISE }
+    }
+
+    pub fn may_go_with_reset(&self) -> bool {
+        self.times.load(Ordering::Relaxed) < AHEAD_OF_RESETS
     }
 
     pub fn is_reset(&self) -> bool {
@@ -52,6 +67,6 @@ impl<P: Packet> Packet for Tried<P> {
     }
 
     fn ping(&self) -> Option<Self> {
-        self.packet.ping().map(Self::new)
+        self.packet.ping().map(|ping| Self::new(ping, self.order))
     }
 }

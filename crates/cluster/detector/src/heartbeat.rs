@@ -22,7 +22,7 @@ pub struct Incarnation(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     Alive(Incarnation),
-    /// Its machine is silent, or its process is stopped or stuck.
+    /// Its machine is silent, or of no more use than if it were.
     Suspected,
     /// Its process has ended.
     Gone(Incarnation),
@@ -32,19 +32,21 @@ pub enum Verdict {
     Late(Incarnation),
     /// A primary that should leave its machine for want of cores. Until it has, it is still good to copy from.
     Starved(Incarnation),
+    /// Its machine is heard, and says that the process is stopped, blocked or ending, or has worked for too long.
+    Stuck,
 }
 
 impl Verdict {
     /// Whether it has a [`Cause`].
     pub fn is_suspicion(self) -> bool {
-        matches!(self, Self::Suspected | Self::Starved(_))
+        matches!(self, Self::Suspected | Self::Stuck | Self::Starved(_))
     }
 
     /// Of a process that is alive, busy or not.
     pub fn incarnation(self) -> Option<Incarnation> {
         match self {
             Self::Alive(it) | Self::Busy(it) | Self::Late(it) | Self::Starved(it) => Some(it),
-            Self::Suspected | Self::Gone(_) => None,
+            Self::Suspected | Self::Stuck | Self::Gone(_) => None,
         }
     }
 }

@@ -117,6 +117,8 @@ pub mod process {
     pub const BLOCKED: Duration = ms(1500);
     /// If it has waited this long for a core and got none at all, no trial of its machine is needed.
     pub const STARVED: Duration = ms(1000);
+    /// A primary that has led for [`ENDLESS`] is given up after so much work without an answer. Its successor is not.
+    pub const LONG_WORK: Duration = ms(10_000);
     /// It may hold the only other current copy in its memory, so it gets long to come back before it is killed.
     pub const KILLED: Duration = ms(30_000);
     /// So much work without an answer is taken for an endless loop. Each process that is killed for that

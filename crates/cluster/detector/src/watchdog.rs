@@ -2,6 +2,7 @@
 //!
 //! A process that is late with an answer is judged by what its main thread does. One that is working, as on
 //! a large restore, or waiting for a core, is busy: another would have the same work, and a failover adds to it.
+//! Only a primary that has led for long is given up for long work, so work that the program's state causes is done twice at most.
 //! Whether another machine has the cores that this one [lacks](crate::slowness) is for the backups to say.
 //! Time counts look by look, so a pause of the whole machine, or of the watchdog, is no evidence.
 
@@ -10,7 +11,7 @@ use std::time::Duration;
 use state::Moment;
 
 use crate::settings::cores::WAITED;
-use crate::settings::process::{BLOCKED, ENDLESS, KILLED, LOOK, PING, STARVED};
+use crate::settings::process::{BLOCKED, ENDLESS, KILLED, LONG_WORK, LOOK, PING, STARVED};
 use crate::{Incarnation, Shortage, Verdict};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +54,8 @@ struct Lateness {
     /// In which it did not lack a core.
     working: Duration,
     is_stopped: bool,
+    /// Whether it had been primary for so long that this can't be its predecessor's work again.
+    is_settled: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -76,6 +79,7 @@ pub struct Watchdog {
     /// When an answer is, or was, expected.
     expected: Moment,
     endless_loops: u32,
+    primary_since: Option<Moment>,
     pub usage: Usage,
 }
 
@@ -87,12 +91,16 @@ impl Watchdog {
         (self.phase, self.due, self.expected) = (Phase::Answered(incarnation), due, due);
     }
 
+    pub fn note_role(&mut self, now: Moment, is_primary: bool) {
+        self.primary_since = is_primary.then(|| self.primary_since.unwrap_or(now));
+    }
+
     pub fn note_ending(&mut self) {
         self.phase = Phase::Ending;
     }
 
     pub fn note_ended(&mut self, incarnation: Incarnation) {
-        (self.phase, self.last_incarnation) = (Phase::Absent, Some(incarnation));
+        (self.phase, self.last_incarnation, self.primary_since) = (Phase::Absent, Some(incarnation), None);
     }
 
     pub fn owes_answer(&self) -> bool {
@@ -111,7 +119,8 @@ impl Watchdog {
         let (late, sample) = match &mut self.phase {
             Phase::Asked(_, late) => (late, sample?),
             Phase::Answered(incarnation) => {
-                self.phase = Phase::Asked(*incarnation, Lateness::default());
+                let is_settled = self.primary_since.is_some_and(|since| now >= since + ENDLESS);
+                self.phase = Phase::Asked(*incarnation, Lateness { is_settled, ..Lateness::default() });
                 return Some(Duty::Ping);
             }
             Phase::Absent | Phase::Ending => return None,
@@ -147,8 +156,9 @@ impl Watchdog {
     pub fn verdict(&self, now: Moment) -> Option<Verdict> {
         Some(match self.phase {
             Phase::Absent => Verdict::Gone(self.last_incarnation?),
-            Phase::Ending => Verdict::Suspected,
-            Phase::Asked(_, late) if late.is_stopped || late.asleep >= BLOCKED => Verdict::Suspected,
+            Phase::Ending => Verdict::Stuck,
+            Phase::Asked(_, late) if late.is_stopped || late.asleep >= BLOCKED => Verdict::Stuck,
+            Phase::Asked(_, late) if late.is_settled && late.working >= LONG_WORK => Verdict::Stuck,
             Phase::Answered(incarnation) | Phase::Asked(incarnation, _)
                 if now >= self.expected + 2 * LOOK =>
             {
@@ -177,7 +187,7 @@ mod tests {
             let verdict = watchdog.verdict(now);
             let events = [
                 verdict == Some(Verdict::Busy(INCARNATION)),
-                verdict == Some(Verdict::Suspected),
+                verdict == Some(Verdict::Stuck),
                 duty.is_some(),
             ];
             for (first, is_now) in fate.iter_mut().zip(events) {

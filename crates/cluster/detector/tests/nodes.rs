@@ -331,3 +331,34 @@ fn a_process_that_gets_no_core_is_given_up_within_the_promised_stall() {
     });
     assert_eq!(Vec::from_iter(suspicions), [1, 2].map(|observer| (observer, node(0), Cause::Starved)));
 }
+
+/// How many seconds pass until both backups suspect a primary that has led for so many, and then works without answering.
+fn seconds_of_work_allowed_after(has_led: u64) -> Option<u64> {
+    let (mut nodes, mut watchdog) = (Nodes::new([1.0; 3]), Watchdog::default());
+    watchdog.note_role(nodes.now, true);
+    nodes.suspicions_within(1000 * has_led);
+    let (began, mut suspicions) = (nodes.now, 0);
+    watchdog.note_role(began, true);
+    watchdog.note_answer(began, Incarnation(1), true);
+    (0..590).find_map(|_| {
+        watchdog
+            .advance(nodes.now, Some(Sample { state: ThreadState::Runnable, has_run: nodes.now - began }));
+        nodes.primary.verdict = watchdog.verdict(nodes.now).unwrap();
+        suspicions += nodes.suspicions_within(100).len();
+        (suspicions == 2).then(|| (nodes.now - began).as_secs())
+    })
+}
+
+#[test]
+fn a_primary_that_works_without_answering_is_given_up_and_a_successor_with_the_same_work_is_not() {
+    assert_eq!([60, 0, 30].map(seconds_of_work_allowed_after), [Some(10), None, None]);
+}
+
+#[test]
+fn a_primary_that_works_without_answering_is_given_up_within_the_promised_stall() {
+    let seconds = seconds_of_work_allowed_after(60).unwrap();
+    known_bug::shows(
+        "busy-replica-is-kept",
+        (seconds < 3).then_some(()).ok_or(format!("it took {seconds} s")),
+    );
+}

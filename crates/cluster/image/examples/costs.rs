@@ -25,7 +25,6 @@ fn main() {
     let size = std::env::args().nth(1).map_or(2048, |size| size.parse().expect("a size in MB")) * MB;
     let mut pair = Pair { primary: Image::new().unwrap(), backup: Image::new().unwrap(), size };
     pair.load();
-    pair.epochs("whole pages", Encoding::WholePages);
     pair.epochs("deltas", Encoding::Deltas);
     let export = timed("take an export", || pair.primary.export(0));
     pair.epochs("deltas, under an export", Encoding::Deltas);

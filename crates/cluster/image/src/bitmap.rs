@@ -8,8 +8,6 @@ const BITS: usize = crate::GRANULE_PAGES as usize;
 pub struct Bitmap([u64; BITS / 64]);
 
 impl Bitmap {
-    pub(crate) const FULL: Self = Self([u64::MAX; BITS / 64]);
-
     pub(crate) fn from_words(words: [u64; BITS / 64]) -> Self {
         Self(words)
     }

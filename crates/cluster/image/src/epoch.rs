@@ -18,8 +18,6 @@ pub const WITHOUT_BLOBS: Envelope<2> = Envelope(b'e');
 /// How a primary describes what changed. A backup applies either.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Encoding {
-    /// Each changed page and record whole.
-    WholePages,
     /// Only the words that changed.
     #[default]
     Deltas,

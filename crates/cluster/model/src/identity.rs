@@ -87,6 +87,9 @@ sysctls! {
     LargestSegment: "kernel.shmmax" = ADDRESS_SPACE, 0..=u64::MAX;
     MostSharedPages: "kernel.shmall" = ADDRESS_SPACE >> 12, 0..=u64::MAX;
     MostSegments: "kernel.shmmni" = 4096, 0..=32768;
+    // It lets the threads of glibc 2.2 for i686 run, so turn it on for those. It is off because the emulation is
+    // not exact: a selector that one thread reads means something else in another. See journal/bug-reloaded-selector.md.
+    LocalSegments: "kernel.modify_ldt" = 0, 0..=1;
 }
 
 impl Sysctl {

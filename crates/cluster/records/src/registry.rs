@@ -20,7 +20,7 @@ pub enum Tombstone {
     UpTo {
         generation: u64,
     },
-    /// As earlier builds wrote it.
+    /// An older form, which the last release's etcd may still hold. It covers every generation.
     Named(ServiceName),
 }
 

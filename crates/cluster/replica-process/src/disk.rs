@@ -48,6 +48,8 @@ pub(super) struct Disk {
     /// For how long one of those has waited with none finishing, and as of when.
     sync_wait: Option<(Duration, Instant)>,
     was_hanging: bool,
+    /// What the replica was last told.
+    image_size: u64,
     /// Whether files wait for a disk that takes no writes, or takes them too slowly.
     is_hampered: bool,
     is_backlogged: bool,
@@ -104,6 +106,7 @@ impl Disk {
                 syncs: VecDeque::new(),
                 sync_wait: None,
                 was_hanging: false,
+                image_size: 0,
                 is_hampered: false,
                 is_backlogged: false,
                 backlogged_since: None,
@@ -149,16 +152,24 @@ impl Disk {
     }
 
     /// `rank` is this replica's place in an order that all agree on.
-    pub fn is_due_a_checkpoint(
+    pub fn checkpoint_if_due(
         &mut self,
         now: Instant,
-        image: &Image,
+        (image, replica): (&Image, &TimedReplica),
         peer_is_writing: bool,
         rank: usize,
-    ) -> bool {
+    ) {
         self.store.note_image(image);
         let need = self.store.checkpoint_need();
-        self.turns.has_come(now, need == Need::Due, peer_is_writing, rank) || need == Need::Overdue
+        if !self.turns.has_come(now, need == Need::Due, peer_is_writing, rank) && need != Need::Overdue {
+            return;
+        }
+        if let Some(mark) = replica.checkpoint_mark() {
+            self.turns.note_begun(now);
+            self.store.checkpoint(stored(mark), image);
+        } else if let Some(mark) = replica.mark().filter(|_| need == Need::Overdue) {
+            self.store.checkpoint_ahead(stored(mark), image);
+        }
     }
 
     /// See [`budget::Path::slow_flush`].
@@ -168,11 +179,6 @@ impl Disk {
 
     pub fn is_checkpointing(&self) -> bool {
         self.store.is_checkpointing()
-    }
-
-    pub fn checkpoint(&mut self, now: Instant, mark: Mark, image: &Image) {
-        self.turns.note_begun(now);
-        self.store.checkpoint(stored(mark), image);
     }
 
     /// The replica has its vote again.
@@ -240,6 +246,11 @@ impl Disk {
             || service.missing_files.should_make_way(now);
         if std::mem::replace(&mut self.is_hampered, is_hampered) != is_hampered {
             replica.tell(Input::Hampered(is_hampered));
+        }
+        let image = service.image();
+        let size = (image.touched_bytes() + image.metadata_bytes() + image.file_bytes()).next_power_of_two();
+        if std::mem::replace(&mut self.image_size, size) != size {
+            replica.tell(Input::ImageSize(size));
         }
         let hangs = self.hangs();
         if std::mem::replace(&mut self.was_hanging, hangs) != hangs {

@@ -505,17 +505,19 @@ impl Process {
         self.peers.links.heavy = self.sharing.gets_fewer_turns();
         if let Some(sandbox) = self.service.program_mut().and_then(|program| program.sandbox()) {
             sandbox.set_short_of_cores(self.sharing.is_short_of_cores());
+            sandbox.set_bound_to_core(self.sharing.has_home());
         }
         Ok(())
     }
 
     fn checkpoint_if_due(&mut self, now: Instant) {
         let (image, links) = (self.service.image(), &mut self.peers.links);
-        if self.disk.is_due_a_checkpoint(now, image, links.is_a_peer_checkpointing(), links.rank())
-            && let Some(mark) = self.replica.checkpoint_mark()
-        {
-            self.disk.checkpoint(now, mark, image);
-        }
+        self.disk.checkpoint_if_due(
+            now,
+            (image, &self.replica),
+            links.is_a_peer_checkpointing(),
+            links.rank(),
+        );
         links.announce_checkpointing(self.disk.is_checkpointing());
     }
 

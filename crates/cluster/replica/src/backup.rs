@@ -138,7 +138,8 @@ impl Replica {
             self.word_of(now, node).map_or(!have_all_answered, |(_, its)| its.cannot_save || !can_all_tell)
         };
         let others = local.membership().nodes().into_iter().filter(|node| *node != local.config.node);
-        others.clone().all(|node| !local.suspects(node)) && others.clone().any(is_saving)
+        let may_yet_save = |node| !local.suspects(node) || local.stuck.contains(&node);
+        others.clone().all(may_yet_save) && others.clone().any(is_saving)
     }
 
     /// Takes in what every message from a primary says. `None` if the sender is not to be followed.

@@ -55,6 +55,7 @@ struct PendingSync {
 pub(crate) struct Disk {
     durability: Durability,
     backlog_limit: u64,
+    pub image_size: u64,
     written: u64,
     durable: u64,
     written_hard_state: HardState,
@@ -98,6 +99,7 @@ impl Disk {
             is_blank,
             durability: config.durability,
             backlog_limit: config.limits.disk_backlog,
+            image_size: u64::MAX,
             written: last,
             durable: 0,
             written_hard_state: hard_state,
@@ -246,8 +248,10 @@ impl Disk {
             actions.push_back(Action::Install { mark: image.to_mark(), basis });
             (self.written, self.basis, self.needs_sync) = (image.position.index, None, true);
         }
+        // A checkpoint waits behind the backlog, so this bounds the log on the disk too.
+        let most_backlog = self.image_size.clamp(self.backlog_limit / 8, self.backlog_limit);
         while let Some(entry) = log.get(self.written + 1) {
-            if self.basis.is_some() || self.backlog >= self.backlog_limit {
+            if self.basis.is_some() || self.backlog >= most_backlog {
                 break;
             }
             let bytes = log.bytes_between(self.written, entry.index);

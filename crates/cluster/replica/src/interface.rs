@@ -39,7 +39,7 @@ pub struct Limits {
     pub log: u64,
     /// The same, while a backup is there and catching up.
     pub log_for_catch_up: u64,
-    /// Handed to the disk and not yet synced.
+    /// Handed to the disk and not yet synced. A small [image](Input::ImageSize) has as little as an eighth of it.
     pub disk_backlog: u64,
 }
 
@@ -121,6 +121,8 @@ pub enum Input {
     Linked(NodeId),
     /// The machine has fallen silent.
     Suspected(NodeId),
+    /// As `Suspected`, of a process that hangs on a machine which is heard. It may only be waiting for its disk.
+    Stuck(NodeId),
     /// Its pulses have stopped. A primary there is suspected once it is as silent itself, and only until it speaks.
     Late(NodeId),
     /// As `Suspected`, of one that is still heard. A copy from it goes on, since an election may need that.
@@ -148,6 +150,8 @@ pub enum Input {
     DiskHangs(bool),
     /// Whether too many of the image's files wait for the disk. Meanwhile no epoch is applied or acknowledged.
     Backlogged(bool),
+    /// About how many bytes the image has. A disk that falls further behind than that had better get the image.
+    ImageSize(u64),
     /// Whether a blob that the image or the log needs is lost. Until it is back this replica is no copy: it
     /// acknowledges nothing more, and runs no program.
     LacksFiles(bool),

@@ -64,6 +64,8 @@ pub(crate) struct Local {
     pub lacks_files: bool,
     pub busy: Vec<NodeId>,
     pub suspected: Vec<NodeId>,
+    /// Those of them whose machines are heard.
+    pub stuck: Vec<NodeId>,
     /// The node of the primary that this replica follows or last followed, if it is late, and whether that counts yet.
     pub late: Option<(NodeId, bool)>,
     pub gateways: Vec<GatewayId>,
@@ -139,6 +141,7 @@ impl Local {
             lacks_files: false,
             busy: Vec::new(),
             suspected: Vec::new(),
+            stuck: Vec::new(),
             late: None,
             gateways: Vec::new(),
             spare_witnesses: Vec::new(),

@@ -297,9 +297,10 @@ impl Replica {
         let is_outdone = self.heirs(now).any(|(_, its)| its.last > self.last())
             || self.local.evidence.knows_better(self.last()).is_some();
         let has_better_proof = rally.proof != Proof::AllDisks && self.has_all_disks(now);
-        // One that has gone on to a later term can never pledge.
-        let is_in_vain =
-            self.heirs(now).any(|(heir, its)| its.term > rally.term && rally.awaited.contains(&heir));
+        // One that has gone on to a later term can never pledge, and nor can one that has restarted.
+        let is_in_vain = rally.awaited.iter().any(|heir| {
+            self.state_of(now, heir.node).is_some_and(|(id, its)| its.term > rally.term || id != heir.id)
+        });
         rally.term == self.local.term() && now < rally.ends && !is_outdone && !has_better_proof && !is_in_vain
     }
 

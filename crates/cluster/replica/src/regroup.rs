@@ -30,6 +30,8 @@ pub(crate) struct Regroup {
     corrected: BTreeMap<NodeId, Moment>,
     pub next_hello: Option<Moment>,
     leaderless_since: Option<Moment>,
+    /// Unlike that, it does not start anew with each candidate that this replica waits for.
+    without_primary_since: Option<Moment>,
     /// Runs while no election can succeed.
     pub inquiry: Option<Inquiry>,
     /// An operator vouches for the disks until then, or until there is a primary.
@@ -51,6 +53,7 @@ impl Regroup {
             corrected: BTreeMap::new(),
             next_hello: Some(now),
             leaderless_since: None,
+            without_primary_since: None,
             inquiry: None,
             trusted_until: None,
             skipped_to: None,
@@ -73,7 +76,7 @@ impl Regroup {
 
     /// It may still be suspected, and must have its time before anyone rallies without it.
     pub fn note_new_leader(&mut self) {
-        self.leaderless_since = None;
+        (self.leaderless_since, self.without_primary_since) = (None, None);
     }
 
     /// From when a rally may start that not all disks take part in.
@@ -151,6 +154,8 @@ impl Replica {
     pub(crate) fn advance_regroup(&mut self, now: Moment) {
         self.regroup.leaderless_since =
             self.is_leaderless(now).then(|| self.regroup.leaderless_since.unwrap_or(now));
+        self.regroup.without_primary_since =
+            (!self.has_primary(now)).then(|| self.regroup.without_primary_since.unwrap_or(now));
         if self.has_primary(now) {
             self.regroup.trusted_until.iter_mut().for_each(|(_, until)| *until = now.min(*until));
             self.regroup.hasty_rallies = 0;
@@ -213,8 +218,10 @@ impl Replica {
 
     fn is_electable(&self, now: Moment) -> bool {
         let (is_hopeful, last) = (self.is_hopeful(now), self.last());
-        let may_vote = |voter: &Member| {
-            self.state_of(now, voter.node).map_or(is_hopeful, |(id, its)| id == voter.id && its.last <= last)
+        let is_recent = self.regroup.without_primary_since.is_none_or(|since| now < since + HOPE);
+        let may_vote = |voter: &Member| match self.state_of(now, voter.node) {
+            Some((id, its)) => id == voter.id && its.last <= last,
+            None => is_hopeful && (is_recent || !self.local.suspects(voter.node)),
         };
         self.local.is_voter() && self.local.could_lead() && self.local.membership().is_quorum(may_vote)
     }

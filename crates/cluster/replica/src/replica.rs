@@ -66,14 +66,17 @@ impl Replica {
         }
         self.stirred = true;
         if let Input::Suspected(node)
+        | Input::Stuck(node)
         | Input::Starved(node)
         | Input::Alive(node)
         | Input::Busy(node)
         | Input::Gone(node) = input
-            && self.local.busy.contains(&node)
         {
-            self.local.busy.retain(|other| *other != node);
-            self.wait_afresh(now, |other| other == node);
+            self.local.stuck.retain(|other| *other != node);
+            if self.local.busy.contains(&node) {
+                self.local.busy.retain(|other| *other != node);
+                self.wait_afresh(now, |other| other == node);
+            }
         }
         match input {
             Input::Peer { from, message } => self.on_message(now, from, message),
@@ -85,7 +88,8 @@ impl Replica {
             }
             Input::Linked(node) => self.repeat_hello(now, node),
             Input::Starved(node) => self.local.suspect(node),
-            Input::Suspected(node) => {
+            Input::Suspected(node) | Input::Stuck(node) => {
+                self.local.stuck.extend(matches!(input, Input::Stuck(_)).then_some(node));
                 self.local.suspect(node);
                 self.regroup.forget(node);
                 self.abort_copy_from(node);
@@ -125,6 +129,7 @@ impl Replica {
             Input::Hampered(hampered) => self.local.hampered = hampered,
             Input::DiskHangs(hangs) => self.local.disk_hangs_since = hangs.then_some(now),
             Input::Backlogged(backlogged) => self.local.backlogged = backlogged,
+            Input::ImageSize(bytes) => self.local.disk.image_size = bytes,
             Input::LacksFiles(lacks_files) => self.local.lacks_files = lacks_files,
             Input::ProgramFailed => self.on_program_failed(now),
             Input::Resign => {
@@ -241,11 +246,6 @@ impl Replica {
     /// How far this copy's log goes.
     pub fn last(&self) -> Position {
         self.local.log().last()
-    }
-
-    /// Whether a gateway or a replica has told of a commit beyond this copy's log.
-    pub fn is_known_to_be_behind(&self) -> bool {
-        self.local.evidence.knows_better(self.last()).is_some()
     }
 
     /// The epochs in the log that come after [`mark`](Self::mark), with their indexes. Some may be committed.

@@ -31,6 +31,8 @@ struct Group {
     messages: usize,
     /// Of the entries that were sent to each.
     fed_bytes: [usize; 3],
+    /// The same for those that each has handed to its disk.
+    logged_bytes: [usize; 3],
     settled: u64,
 }
 
@@ -81,6 +83,7 @@ impl Group {
             copied_from: Vec::new(),
             messages: 0,
             fed_bytes: [0; 3],
+            logged_bytes: [0; 3],
             settled: 0,
         }
     }
@@ -115,7 +118,8 @@ impl Group {
                         (Action::Sync(id), None) => {
                             disk.syncs.push_back((disk.busy_until.max(self.now + disk.per_sync), id))
                         }
-                        (Action::Append(_), _) => {
+                        (Action::Append(entry), _) => {
+                            self.logged_bytes[index] += entry.bytes.len();
                             disk.busy_until = disk.busy_until.max(self.now) + disk.per_entry
                         }
                         (Action::Copy { source, .. }, _) => {
@@ -226,6 +230,27 @@ fn a_disk_that_sticks_under_load_delays_one_commit_until_the_next_epoch() {
         group.stick_disk(stuck);
         let delayed: Vec<_> = (0..100).filter(|_| group.propose(false) != group.settled).collect();
         assert!(matches!(delayed[..], [] | [0]), "{stuck}: {delayed:?}");
+    }
+}
+
+#[test]
+fn a_disk_is_handed_no_more_of_a_backlog_than_the_image_that_can_stand_for_it() {
+    for (image_mib, logged_mib) in [(1, 32), (40, 40), (100, 60)] {
+        let mut group = Group::new(Durability::Disk);
+        group.replicas[0].handle(group.now, Input::ImageSize(image_mib << 20));
+        group.stick_disk(0);
+        for _ in 0..60 {
+            let (payload, output) = (vec![7; 1 << 20], Vec::new());
+            group.replicas[0].propose(Epoch { payload, synced: false, is_reported: false, output });
+            group.wait(Duration::from_millis(20));
+        }
+        assert_eq!(group.logged_bytes[0] >> 20, logged_mib);
+
+        group.free_disk(0);
+        group.stick_disk(1);
+        let last = group.propose(false);
+        group.wait(Duration::from_millis(100));
+        assert_eq!(group.settled, last);
     }
 }
 
@@ -735,12 +760,13 @@ fn a_primary_that_has_resigned_stays_for_a_voter_that_its_disk_has_put_to_sleep(
     let mut group = Group::new(Durability::Disk);
     group.cut_off[2] = true;
     group.work(Duration::from_secs(2));
-    group.replicas[0].handle(group.now, Input::Suspected(node(2)));
+    group.replicas[0].handle(group.now, Input::Stuck(node(2)));
     group.replicas[0].handle(group.now, Input::Resign);
     group.wait(Duration::from_secs(20));
     let status = group.replicas[0].status();
-    assert_eq!(status.primary, Some(node(1)));
-    known_bug::shows("vote-behind-a-backlog", status.is_changing.then_some(()).ok_or("it may leave".into()));
+    assert!(status.primary == Some(node(1)) && status.is_changing, "{status:?}");
+    group.replicas[0].handle(group.now, Input::Suspected(node(2)));
+    assert!(!group.replicas[0].status().is_changing, "it stays for a dead machine");
 }
 
 #[test]

@@ -103,6 +103,7 @@ pub struct Sandbox {
     /// would have every life end so, and the next return is therefore no step.
     follows_return: bool,
     is_paused: bool,
+    is_bound_to_core: bool,
     round: Round,
     is_stopping: bool,
     /// What the image has of its open epoch then takes no room in the next.

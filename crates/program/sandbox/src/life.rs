@@ -304,6 +304,7 @@ impl Sandbox {
             has_begun: false,
             follows_return: false,
             is_paused: false,
+            is_bound_to_core: false,
             round: Default::default(),
             is_stopping: false,
             is_ending_epoch: false,

@@ -68,9 +68,21 @@ impl Sandbox {
         }
         self.base.take_failure().map_or(Ok(()), |cause| Err(Error::SystemFile(cause)))?;
         if self.parked.is_none() {
-            self.give_answer(Core::Ours)?;
+            self.give_answer(self.core_for_asker())?;
         }
         Ok(())
+    }
+
+    /// Whether the caller's thread may use only one core.
+    pub fn set_bound_to_core(&mut self, is_bound: bool) {
+        self.is_bound_to_core = is_bound;
+    }
+
+    /// A thread stays on the core where it was answered. So if we can't leave ours, all that run for long or side by
+    /// side would gather there with us, while other cores are idle.
+    fn core_for_asker(&self) -> Core {
+        let has_company = || self.memory.platform.awake_carriers(self.most_cpus).nth(1).is_some();
+        if self.is_bound_to_core && (has_company() || !self.is_serving()) { Core::Any } else { Core::Ours }
     }
 
     pub(crate) fn give_answer(&mut self, core: Core) -> Result<(), Error> {

@@ -123,11 +123,6 @@ impl Warmer {
         Some(spaces)
     }
 
-    /// It is for a service that has lately been busy.
-    pub fn is_in_use(&self) -> bool {
-        self.is_in_use
-    }
-
     /// For [`Sandbox::restore_in`](crate::Sandbox::restore_in).
     pub fn take(&mut self) -> Option<EmptySandbox> {
         (self.remaining, self.next_pass, self.wanted_until) = Default::default();

@@ -48,11 +48,6 @@ impl Sample {
             }
         }
     }
-
-    pub fn cost(&self) -> u64 {
-        let bytes: usize = self.records.iter().map(|(_, value)| value.len()).sum();
-        bytes as u64 + (self.records.len() + self.unloaded.len()) as u64 * RECORD_COST
-    }
 }
 
 impl Sampler {

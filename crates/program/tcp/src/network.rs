@@ -31,9 +31,6 @@ pub struct Mark(pub u64);
 pub struct Counters {
     /// Packets that were damaged, or had an impossible address.
     pub malformed: u64,
-    /// SYNs and datagrams for which there was no room.
-    pub overflowed: u64,
-    pub resent: u64,
     pub resets_sent: u64,
 }
 

@@ -82,7 +82,7 @@ impl Stack {
         // The service's own connections are not kept out by a flood, and need no cookies.
         let is_full = half_open >= MAX_HALF_OPEN && !route.is_internal();
         if ready > backlog {
-            self.counters.overflowed += 1;
+            // The client will send its SYN again.
         } else if !route.is_internal() && self.saved.cookies.are_given(now, is_full, self.last_mark) {
             let (cookie, agreed) = self.saved.cookies.make(&self.saved.config.secret, route, syn);
             let connection = self.connection_from_cookie(now, listener, route, cookie, &agreed);

@@ -296,7 +296,6 @@ impl Stack {
             connection: *before,
             unsaved: self.unsaved.get_mut(&id)?,
             buffers: &mut self.saved.buffers,
-            counters: &mut self.counters,
             news: Ready::empty(),
             ending: None,
         };

@@ -115,7 +115,6 @@ impl Stack {
         let buffers = &mut self.saved.buffers;
         if buffers.incoming(id).len() >= buffers.incoming_limit(self.saved.sockets[id].options.receive_buffer)
         {
-            self.counters.overflowed += 1;
             return;
         }
         let (length, sender) = (bytes.len() as u16, as_v6(from.ip()).octets());

@@ -10,6 +10,8 @@ use serde_json::Value;
 
 /// The executable whose tests each get a process, and cores, of their own.
 const CLUSTER: &str = "understudy/cluster";
+/// Its modules that run the release build, or the last release.
+const OF_OTHER_BUILDS: [&str; 2] = ["shipped::", "operating::last_release::"];
 const EXECUTABLE: Needs = Needs { disk: Disk::Shared, ..Needs::CLUSTER };
 /// For a job that has not been timed. It is long, so that such a job isn't left for the end.
 const UNKNOWN_SECONDS: f64 = 30.0;
@@ -30,6 +32,11 @@ impl Job {
     /// A test that judges a wait insists on more cores than this has.
     pub fn is_untimed(&self) -> bool {
         self.needs.cores < Needs::TIMED.cores && self.needs.disk == Disk::Memory
+    }
+
+    /// Whether it needs what the other builds make, or the disk that they write to.
+    pub fn follows_the_builds(&self) -> bool {
+        self.needs.disk == Disk::Whole || OF_OTHER_BUILDS.iter().any(|module| self.name.starts_with(module))
     }
 }
 

@@ -4,7 +4,7 @@ mod room;
 
 use std::sync::LazyLock;
 
-pub use room::{Disk, Needs, Room, Share, confine};
+pub use room::{Disk, Needs, Room, Share, confine, set_of};
 use serde::{Deserialize, Serialize};
 
 /// Holds a [`Grant`], in a process that `run-tests` has started.

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail};
 use clap::Parser;
-use runner::Room;
+use runner::{Room, Share};
 
 use crate::builds::OtherBuilds;
 use crate::host::Times;
@@ -25,6 +25,7 @@ use crate::running::{End, Outcome, Running};
 use crate::timetable::Timetable;
 
 const GLANCE: Duration = Duration::from_millis(20);
+const GLANCES_IN_A_ROW: usize = 50;
 
 /// Runs the tests side by side, each on cores of its own.
 #[derive(Parser)]
@@ -41,7 +42,7 @@ struct Arguments {
     /// Each run leaves a folder here, with its tests' output and its failed clusters' logs
     #[arg(long, value_name = "FOLDER", default_value = "target/test-logs")]
     logs: PathBuf,
-    /// Builds are still going on, and will leave their exit status here. Until then only untimed tests start
+    /// Builds are still going on. This has a line with their shell's id, and will get one with their exit status
     #[arg(long, value_name = "FILE")]
     other_builds: Option<PathBuf>,
     /// Run only tests with one of these in their names, or in their executables', such as `drains::` or `tcp/`
@@ -56,14 +57,16 @@ fn main() -> Result<ExitCode> {
     if arguments.filters.is_empty() {
         timetable.keep_only(&jobs);
     }
-    let run = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().to_string();
+    let run = format!("{}-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_secs(), std::process::id());
     let logs = std::path::absolute(arguments.logs.join(run))?;
     fs::create_dir_all(&logs)?;
 
     let room = Room::of_this_machine();
     let cores = room.free_cores().to_vec();
     let (began, before) = (Instant::now(), Times::of(&cores));
-    let outcomes = run_all(jobs, room, &OtherBuilds(arguments.other_builds), &logs)?;
+    let builds = OtherBuilds(arguments.other_builds);
+    let outcomes = run_all(jobs, room, &builds, &logs)?;
+    builds.confine(&cores);
     let (seconds, times) = (began.elapsed().as_secs_f64(), Times::of(&cores).since(before));
     if arguments.record {
         let passed = outcomes.iter().filter(|it| it.verdicts.failures.is_empty() && it.verdicts.passed > 0);
@@ -74,15 +77,30 @@ fn main() -> Result<ExitCode> {
     Ok(if went_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
+/// Untimed jobs share their cores with the builds. The others start once those are confined to cores of their own.
 fn run_all(jobs: Vec<Job>, mut room: Room, builds: &OtherBuilds, logs: &Path) -> Result<Vec<Outcome>> {
     let (all, mut running, mut outcomes) = (jobs.len(), Vec::<Running>::new(), Vec::new());
-    let (mut waiting, mut after_the_builds): (Vec<_>, _) = jobs.into_iter().partition(Job::is_untimed);
+    let (mut after_the_builds, others): (Vec<_>, Vec<_>) =
+        jobs.into_iter().partition(Job::follows_the_builds);
+    let (mut waiting, mut timed): (Vec<_>, _) = others.into_iter().partition(Job::is_untimed);
+    let mut builds_share = None;
     while outcomes.len() < all {
         match builds.have_succeeded() {
-            Some(true) => waiting.append(&mut after_the_builds),
+            Some(true) => {
+                builds_share.take().inspect(|share| room.give_back(share));
+                waiting.extend(timed.drain(..).chain(after_the_builds.drain(..)));
+            }
             Some(false) if running.is_empty() => bail!("a lint or a build has failed: see above"),
             Some(false) => waiting.clear(),
-            None => {}
+            None if !waiting.is_empty() || !builds.have_begun() => {}
+            None => {
+                builds_share = builds_share.or_else(|| room.take(OtherBuilds::NEEDS));
+                if let Some(Share { cores, .. }) = &builds_share {
+                    let unwanted = if timed.is_empty() { room.free_cores() } else { &[] };
+                    builds.confine(&[cores, unwanted].concat());
+                    waiting.append(&mut timed);
+                }
+            }
         }
         order::sort(&mut waiting);
         while let Some(next) =
@@ -92,8 +110,7 @@ fn run_all(jobs: Vec<Job>, mut room: Room, builds: &OtherBuilds, logs: &Path) ->
             let share = room.take(job.needs).expect("it was chosen because it has room");
             running.push(Running::start(job, share, room.machine(), logs)?);
         }
-        let is_news = || !after_the_builds.is_empty() && builds.have_succeeded().is_some();
-        let Some((ended, status)) = await_any(&mut running, is_news)? else { continue };
+        let Some((ended, status)) = await_any(&mut running)? else { continue };
         room.give_back(&ended.share);
         match ended.end(status)? {
             End::PutOff(job) => after_the_builds.push(job),
@@ -106,20 +123,15 @@ fn run_all(jobs: Vec<Job>, mut room: Room, builds: &OtherBuilds, logs: &Path) ->
     Ok(outcomes)
 }
 
-/// The next job to end, unless there is other news first.
-fn await_any(
-    running: &mut Vec<Running>,
-    is_news: impl Fn() -> bool,
-) -> Result<Option<(Running, ExitStatus)>> {
-    loop {
+/// The next job to end, unless it is time to look at the builds first.
+fn await_any(running: &mut Vec<Running>) -> Result<Option<(Running, ExitStatus)>> {
+    for _ in 0..GLANCES_IN_A_ROW {
         for index in 0..running.len() {
             if let Some(status) = running[index].status()? {
                 return Ok(Some((running.swap_remove(index), status)));
             }
         }
         std::thread::sleep(GLANCE);
-        if is_news() {
-            return Ok(None);
-        }
     }
+    Ok(None)
 }

@@ -103,7 +103,11 @@ impl Room {
 
 /// Confines the calling thread, with every thread and process that it starts from now on.
 pub fn confine(cores: &[usize]) {
+    sched_setaffinity(None, &set_of(cores)).expect("these cores were allowed before");
+}
+
+pub fn set_of(cores: &[usize]) -> CpuSet {
     let mut set = CpuSet::new();
     cores.iter().for_each(|core| set.set(*core));
-    sched_setaffinity(None, &set).expect("these cores were allowed before");
+    set
 }

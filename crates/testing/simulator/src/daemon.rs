@@ -58,6 +58,7 @@ pub fn input(node: NodeId, verdict: Verdict) -> Input {
         Verdict::Late(_) => Input::Late(node),
         Verdict::Starved(_) => Input::Starved(node),
         Verdict::Suspected => Input::Suspected(node),
+        Verdict::Stuck => Input::Stuck(node),
         Verdict::Gone(_) => Input::Gone(node),
     }
 }
@@ -103,6 +104,7 @@ impl World {
             None => daemon.watchdog.note_ended(Incarnation(incarnation)),
         }
         daemon.has_primary = has_primary == Some(true);
+        daemon.watchdog.note_role(now, daemon.has_primary);
         if self.is_awake(index) {
             self.beat(index, Detector::news);
         }

@@ -31,7 +31,7 @@ pub struct Edge {
     pub is_listed: bool,
     /// Whether a log may list another in its place.
     pub is_replacement: bool,
-    pub gateway: Option<Gateway>,
+    pub gateway: Option<Box<Gateway>>,
     pub stopped_since: Option<Moment>,
     /// On its disk.
     pub records: Table<Record>,
@@ -96,7 +96,7 @@ impl World {
         };
         let scope = if shared { wire::traffic::Scope::Shared } else { wire::traffic::Scope::Private };
         let gateway = Gateway::new(self.random.random(), is_own).with_scopes(move |_| scope);
-        self.edges[index].gateway = Some(gateway);
+        self.edges[index].gateway = Some(gateway.into());
         self.edges[index].clock = Clock::boot(self.now, &mut self.random);
         self.edges[index].stopped_since = None;
         let edge = &mut self.edges[index];

@@ -18,7 +18,7 @@ use crate::world::World;
 pub struct Seat {
     disk: Disk,
     marker: Option<Marker>,
-    process: Option<Process>,
+    process: Option<Box<Process>>,
     is_assigned: bool,
     daemon: Daemon,
     incarnation: u32,

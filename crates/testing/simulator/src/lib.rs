@@ -46,8 +46,7 @@ pub struct Options {
     pub garble: bool,
     /// Play only the faults that leave an old disk's marker as the one guard. At random they seldom come together.
     // Shows that the marker is needed; the gain was not measured. Off because no other fault is then played.
-    // Only the test of that guard turns it on. The journal has no entry on it; journal/keeping-the-vote.md
-    // has the marker.
+    // Only the test of that guard turns it on. See journal/defaults.md.
     pub tries_markers: bool,
     /// Storms also bring backlogs of files, and losses of base files.
     pub troubles_files: bool,

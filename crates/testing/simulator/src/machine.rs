@@ -38,7 +38,8 @@ pub struct Machine {
     pub file_trouble: Option<FileTrouble>,
     /// Lost with the power.
     pub marker: Option<Marker>,
-    pub process: Option<Process>,
+    /// Boxed, since it is taken out and put back for every event.
+    pub process: Option<Box<Process>>,
     pub records: Table<Record>,
     pub gateways: Vec<GatewayId>,
     /// Those two, as they were when its disk was backed up.
@@ -226,7 +227,7 @@ impl World {
             wake_at: None,
             status: None,
         };
-        self.machines[index].process = Some(process);
+        self.machines[index].process = Some(process.into());
         self.report(index, self.machines[index].incarnation, Some(false));
         self.drive(index);
     }

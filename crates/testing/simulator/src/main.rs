@@ -6,6 +6,9 @@ use std::process::ExitCode;
 use clap::Parser;
 use simulator::{Mix, Options, Replicas, Summary};
 
+#[global_allocator]
+static HEAP: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const FAILURES_SHOWN: usize = 30;
 
 /// Runs the real replica and gateway logic under a fake network, disk and clock.
@@ -22,7 +25,7 @@ struct Arguments {
     replay: Option<u64>,
     /// Damage messages, and look only for panics.
     // Finds panics that a peer could cause; the gain was not measured. Off because no promise can then be
-    // checked. Turn it on after a change to how messages are handled. The journal has no entry on it.
+    // checked. Turn it on after a change to how messages are handled. See journal/defaults.md.
     #[arg(long)]
     garble: bool,
     /// Add backlogs of files, and losses of base files, to the storms.

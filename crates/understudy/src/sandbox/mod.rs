@@ -40,7 +40,7 @@ pub struct Arguments {
     restore_every: Option<Restores>,
     /// Make a TUN device, through which this network namespace reaches the program
     // Lets clients reach the program; its cost was not measured. Off because making a device takes
-    // privileges. Turn it on to try a server. The journal has no entry on it.
+    // privileges. Turn it on to try a server. See journal/defaults.md.
     #[arg(long, value_name = "NAME")]
     tun: Option<String>,
     /// The program's own address
@@ -48,7 +48,7 @@ pub struct Arguments {
     address: Ipv4Addr,
     /// Print each system call
     // Shows which call a program fails at. Off because each call then costs a line of output; that was not
-    // measured. Turn it on to debug a program. The journal has no entry on it.
+    // measured. Turn it on to debug a program. See journal/defaults.md.
     #[arg(long)]
     trace: bool,
     #[command(flatten)]

@@ -54,7 +54,7 @@ fn the_document_has_the_current_call_table() {
     let document = fs::read_to_string(&path).unwrap();
     let current = [document.split_once(HEADING).unwrap().0, HEADING, &call_table()].concat();
     // Rewrites the table; there is nothing to measure. Off because the test would then pass a stale one.
-    // `make compatibility` turns it on, after a call has changed. The journal has no entry on it.
+    // `make compatibility` turns it on, after a call has changed. See journal/defaults.md.
     if std::env::var_os("UNDERSTUDY_UPDATE_DOCS").is_some() {
         return fs::write(path, current).unwrap();
     }

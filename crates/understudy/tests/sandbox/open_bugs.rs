@@ -1,4 +1,4 @@
-//! Tests that are expected to fail, for the README's known issues.
+//! Tests that are expected to fail, for the known issues, and what keeps those from other programs.
 
 use std::process::Command;
 
@@ -7,13 +7,26 @@ use libtest_mimic::Trial;
 use crate::programs::{Running, compile_for_i386, folder, sandbox_with};
 
 pub fn all() -> Vec<Trial> {
-    crate::trials![a_local_selector_that_is_read_means_the_same_in_another_thread]
+    crate::trials![
+        a_local_selector_that_is_read_means_the_same_in_another_thread,
+        local_segments_are_refused_unless_asked_for
+    ]
 }
 
 fn a_local_selector_that_is_read_means_the_same_in_another_thread() {
     let program = compile_for_i386(&folder("sandbox/passed_selector.c"));
-    let [native, sandboxed] = [Command::new(&program), sandbox_with(&[], &program)]
-        .map(|mut command| Running::start(&mut command).finish().expect_success());
+    let [native, sandboxed] =
+        [Command::new(&program), sandbox_with(&["--sysctl=kernel.modify_ldt=1"], &program)]
+            .map(|mut command| Running::start(&mut command).finish().expect_success());
     assert_eq!(native, "the reader's\n");
     known_bug::shows("reloaded-selector", (sandboxed == native).then_some(()).ok_or(sandboxed));
+}
+
+fn local_segments_are_refused_unless_asked_for() {
+    let program = compile_for_i386(&folder("sandbox/passed_selector.c"));
+    let run = Running::start(&mut sandbox_with(&[], &program)).finish();
+    assert_eq!((run.status.code(), run.stdout.as_str()), (Some(1), ""));
+    for words in ["no segment: Function not implemented", "--sysctl kernel.modify_ldt=1"] {
+        assert!(run.stderr.contains(words), "{}", run.stderr);
+    }
 }

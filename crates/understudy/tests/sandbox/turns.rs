@@ -38,6 +38,7 @@ pub fn all() -> Vec<Trial> {
         a_program_is_behind_only_while_a_crowd_or_a_close_waits_for_it,
         a_close_that_the_server_began_waits_for_a_child_too,
         a_new_primary_sees_that_a_close_waits_for_a_child,
+        a_new_primary_sees_a_close_that_the_server_began_beside_a_working_child,
         a_program_is_not_behind_for_good,
         a_pinned_thread_keeps_its_cpu_or_gets_all_that_are_left
     ]);
@@ -129,6 +130,16 @@ def connect(): return socket.create_connection(('127.0.0.1', 7000))
         assert_eq!(self.sandbox.is_behind(), is_behind);
     }
 
+    fn reach_across_failovers(mut self, stages: [bool; 2]) {
+        for is_behind in stages {
+            self.reach(is_behind);
+            self = self.fail_over();
+            self.go_on();
+            self.reach(is_behind);
+            self.go_on();
+        }
+    }
+
     fn go_on(&mut self) {
         self.sandbox.signal(abi::Signal::SIGUSR1);
     }
@@ -169,7 +180,7 @@ wait()",
 }
 
 fn a_new_primary_sees_that_a_close_waits_for_a_child() {
-    let mut steps = Steps::start(
+    let steps = Steps::start(
         "os.fork() or signal.pause()
 pairs = [(connect(), listener.accept()[0]) for _ in range(2)]
 pairs[0][0].shutdown(socket.SHUT_WR)
@@ -183,13 +194,32 @@ wait()
 wait()",
     );
     // A connection that its only holder neglects waits for no child.
-    for is_behind in [false, true] {
-        steps.reach(is_behind);
-        steps = steps.fail_over();
-        steps.go_on();
-        steps.reach(is_behind);
-        steps.go_on();
-    }
+    steps.reach_across_failovers([false, true]);
+}
+
+fn a_new_primary_sees_a_close_that_the_server_began_beside_a_working_child() {
+    let steps = Steps::start(
+        "def fork():
+    if not (child := os.fork()):
+        while True: pass
+    return child
+pairs = [(connect(), listener.accept()[0])]
+child = fork()
+pairs[0][1].close()
+wait()
+time.sleep(0.3)
+wait()
+os.kill(child, signal.SIGKILL)
+os.wait()
+pairs = [(connect(), listener.accept()[0]) for _ in range(2)]
+fork()
+pairs[0][1].send(b'hello')
+pairs[0][1].close()
+wait()
+wait()",
+    );
+    // The first child has been handed its connection.
+    steps.reach_across_failovers([false, true]);
 }
 
 fn a_program_is_behind_only_while_a_crowd_or_a_close_waits_for_it() {

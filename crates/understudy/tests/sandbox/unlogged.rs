@@ -15,6 +15,7 @@ pub fn all() -> Vec<Trial> {
     crate::trials![
         no_answer_is_forgotten_after_the_host_has_stored_for_the_program,
         a_page_that_the_scrub_has_repaired_is_tracked_again,
+        a_missed_first_write_outlasts_the_adoption_of_its_granule,
         a_write_that_no_log_shows_yet_outlasts_its_window,
     ]
 }
@@ -40,6 +41,21 @@ fn a_page_that_the_scrub_has_repaired_is_tracked_again() {
         assert_eq!(counter.commit().differences, 1);
         assert_eq!(counter.ask(b"."), "3");
         assert_eq!(counter.fail_over().ask(b"."), "4");
+    });
+    on_its_own_thread.join().unwrap();
+}
+
+/// The image has no such page, so only the process can give it to the scrub.
+fn a_missed_first_write_outlasts_the_adoption_of_its_granule() {
+    let on_its_own_thread = std::thread::spawn(|| {
+        let mut counter = Counter::start("sandbox/busy_neighbour.c", &["/counter"]);
+        assert_eq!([(); 2].map(|()| counter.ask(b".")), ["-", "-"]);
+        counter.let_fall_asleep();
+        scribble();
+        (0..10).for_each(|_| assert_eq!(counter.ask(b"w"), "!"));
+        counter.sandbox.scrub(u64::MAX);
+        counter.commit();
+        assert_eq!(counter.fail_over().ask(b"."), "!");
     });
     on_its_own_thread.join().unwrap();
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
 
 use super::blobs::upload_missing;
-use super::{CALL_TIMEOUT, Cluster, POLL, Survey, within};
+use super::{CALL_TIMEOUT, Cluster, POLL, RETRY_FOR, Survey, persist_for, within};
 use crate::api::{Admission, Wanted};
 use crate::fleet::ahead::ADVICE;
 use crate::fleet::{Fleet, Scope, Service, SpecDigest};
@@ -22,6 +22,8 @@ use crate::https::{Connection, Failure};
 use crate::status::ServiceStatus;
 
 const NODES_AT_ONCE: usize = 16;
+/// For each service. Thousands take a busy etcd longer than one call may, and each try goes on from the last.
+const TIME_TO_ADMIT: Duration = Duration::from_millis(50);
 /// How long a program must have run before it counts as started. One with a bad flag is gone by then.
 pub(super) const PROBATION: Duration = Duration::from_millis(500);
 /// Or this long, if it has not waited for anything yet: a server listens before it first waits.
@@ -109,7 +111,9 @@ impl Cluster {
         admission: &Admission,
         watch: impl AsyncFnOnce(Vec<Service>) -> Result<()>,
     ) -> Result<()> {
-        let work = async { watch(self.decide(Method::POST, "/v1/services", admission).await?).await };
+        let time = RETRY_FOR + TIME_TO_ADMIT * admission.services.len() as u32;
+        let admitted = persist_for(time, || self.call(Method::POST, "/v1/services", admission));
+        let work = async { watch(admitted.await?).await };
         self.attend(admission.command, work).await
     }
 
@@ -199,7 +203,10 @@ impl Cluster {
                                 "this command stood still or was out of touch, or `understudy rm` has come";
                             done((
                                 name,
-                                Err(anyhow!("{name} is not restored, and goes on as it was: {cause}")),
+                                Err(anyhow!(
+                                    "{name} is not restored, and goes on as it was: {cause}. \
+                                    But if etcd has been put back meanwhile, it waits for `understudy reclaim`"
+                                )),
                             ))
                         }
                         None => done((

@@ -273,12 +273,19 @@ impl Cluster {
 
 /// Tries until there is an answer or a refusal, for [`RETRY_FOR`] after the first failure.
 async fn persist<T, F: Future<Output = Result<T, Failure>>>(attempt: impl Fn() -> F) -> Result<T> {
+    persist_for(RETRY_FOR, attempt).await
+}
+
+async fn persist_for<T, F: Future<Output = Result<T, Failure>>>(
+    time: Duration,
+    attempt: impl Fn() -> F,
+) -> Result<T> {
     let mut deadline = None;
     loop {
         match attempt().await {
             Ok(answer) => return Ok(answer),
             Err(Failure::Refused(reason)) => return Err(anyhow!(reason)),
-            Err(error) if Instant::now() > *deadline.get_or_insert(Instant::now() + RETRY_FOR) => {
+            Err(error) if Instant::now() > *deadline.get_or_insert(Instant::now() + time) => {
                 return Err(unreachable(error));
             }
             Err(_) => sleep(POLL).await,

@@ -5,18 +5,20 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use model::{RecordState, ReplicaRole};
-use records::founding::{self, Progress, Step};
+use records::founding::{self, Command, Progress, Step};
 use wire::{NodeId, ServiceId, ServiceName};
 
 use super::changes::Changes;
 use super::mirror::Mirror;
 use crate::fleet::{Fleet, Placement, Service};
-use crate::placement::Planner;
+use crate::placement::{Planner, stragglers};
 
 /// For replicas that all run to form their group.
 const TIME_TO_FORM: Duration = Duration::from_secs(10);
 /// The same, while one has yet to start, or to load an image.
 const TIME_TO_START: Duration = Duration::from_secs(45);
+/// For the last members to copy their system files, once most have theirs.
+const TIME_TO_FOLLOW: Duration = Duration::from_secs(20);
 
 /// Since when each pending service has got no further. Each new id gets twice the time, so slow machines do get done.
 #[derive(Default)]
@@ -27,6 +29,13 @@ struct Attempt {
     earlier: u32,
     idle_since: Instant,
     have_all_started: bool,
+    has_stragglers_since: Option<Instant>,
+}
+
+impl Attempt {
+    fn has_had(&self, time: Duration, since: Instant) -> bool {
+        since.elapsed() >= time * (1 << self.earlier.min(8))
+    }
 }
 
 impl Attempts {
@@ -38,7 +47,16 @@ impl Attempts {
                 |node| health.of(node).is_some_and(|it| it.generation > 0 || it.holding.is_some());
             let have_all_started =
                 fit_members(fleet, service).all(has_started) && !fleet.awaits_upload(service);
-            let fresh = |earlier| Attempt { id: service.id, earlier, idle_since: now, have_all_started };
+            let last = before.get(&service.name).filter(|it| it.id == service.id);
+            let has_stragglers_since = (!stragglers(service, &health).is_empty())
+                .then(|| last.and_then(|it| it.has_stragglers_since).unwrap_or(now));
+            let fresh = |earlier| Attempt {
+                id: service.id,
+                earlier,
+                idle_since: now,
+                have_all_started,
+                has_stragglers_since,
+            };
             let attempt = match before.remove(&service.name) {
                 Some(last) if last.id != service.id => fresh(last.earlier + 1),
                 Some(last) if is_busy(fleet, service) || have_all_started && !last.have_all_started => {
@@ -46,7 +64,7 @@ impl Attempts {
                 }
                 last => last.unwrap_or(fresh(0)),
             };
-            self.0.insert(service.name, attempt);
+            self.0.insert(service.name, Attempt { has_stragglers_since, ..attempt });
         }
         let suspended = fleet.services.values().filter(|it| it.state() == RecordState::Suspended);
         self.0.extend(suspended.filter_map(|it| before.remove_entry(&it.name)));
@@ -55,8 +73,15 @@ impl Attempts {
     fn is_overdue(&self, service: &Service) -> bool {
         self.0.get(&service.name).is_some_and(|attempt| {
             let time = if attempt.have_all_started { TIME_TO_FORM } else { TIME_TO_START };
-            attempt.idle_since.elapsed() >= time * (1 << attempt.earlier.min(8))
+            attempt.has_had(time, attempt.idle_since)
         })
+    }
+
+    /// A place without the members whose system files it has awaited for too long, if there is one.
+    fn place_without_stragglers(&self, planner: &Planner, service: &Service) -> Option<Placement> {
+        let attempt = self.0.get(&service.name)?;
+        let is_due = attempt.has_had(TIME_TO_FOLLOW, attempt.has_stragglers_since?);
+        is_due.then(|| planner.place_without_stragglers(service))?
     }
 
     pub fn progress(&self, fleet: &Fleet, planner: &Planner, service: &Service) -> Progress {
@@ -102,10 +127,12 @@ pub fn advance(
     changes: &mut Changes,
 ) {
     let fleet = &mirror.fleet;
-    let step = founding::next(
-        attempts.progress(fleet, planner, service),
-        mirror.commands.state_of(service.history.command),
-    );
+    let (progress, command) =
+        (attempts.progress(fleet, planner, service), mirror.commands.state_of(service.history.command));
+    // Without its command it could not start over, and does better to wait.
+    let may_move = (progress, command) == (Progress::Forming, Command::Running);
+    let quicker = may_move.then(|| attempts.place_without_stragglers(planner, service)).flatten();
+    let step = founding::next(if quicker.is_some() { Progress::Stuck } else { progress }, command);
     match step {
         Step::Wait => return,
         Step::GoLive => {
@@ -113,7 +140,7 @@ pub fn advance(
         }
         Step::Discard => changes.remove_service(fleet, service),
         Step::StartOver => {
-            let placement = attempts.place_anew(fleet, planner, service);
+            let placement = quicker.unwrap_or_else(|| attempts.place_anew(fleet, planner, service));
             planner.expect(service, &placement);
             changes.replace_service(
                 fleet,

@@ -109,6 +109,11 @@ impl<'a> Load<'a> {
         self.millicores * 100 > self.capacity() * HOT_PERCENT
     }
 
+    /// Whether its services' use is known, and leaves it cores to spare.
+    pub fn is_at_ease(&self) -> bool {
+        self.millicores > 0 && self.millicores * 100 <= self.capacity() * COOL_PERCENT
+    }
+
     /// Whether it could become the primary of a service that uses this much.
     pub fn stays_cool(&self, millicores: u64) -> bool {
         millicores == 0 || (self.millicores + millicores) * 100 <= self.capacity() * COOL_PERCENT

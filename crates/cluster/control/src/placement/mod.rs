@@ -12,6 +12,7 @@ mod reconcile;
 mod resizing;
 mod room;
 mod stand_ins;
+mod stragglers;
 #[cfg(test)]
 mod tests;
 mod timers;
@@ -33,6 +34,7 @@ pub use headroom::Headroom;
 use load::{Demand, Load};
 pub use maintenance::{check_maintenance, review_maintenance};
 pub use reconcile::{MOST_CHANGES, reconcile};
+pub use stragglers::stragglers;
 pub use timers::{Timeouts, Timers};
 
 /// On one node. Their reports are one value in etcd, and so many fit there.

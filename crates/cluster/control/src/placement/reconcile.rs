@@ -57,6 +57,7 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
         copying: BTreeMap::new(),
         receiving: BTreeMap::new(),
         moves: 0,
+        is_repairing: false,
         handovers: Handovers::new(timers),
     };
     let state_version = fleet.state_version();
@@ -112,6 +113,9 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
         cases[index].0.to_mut().no_room.clone_from(&no_room);
     }
     let fair_share = pass.fair_share().filter(|_| !urgent_moves_wait);
+    let is_under_repair =
+        |(it, health): &(Cow<Service>, Health)| !it.placement.leaving.is_empty() && !health.has_all_copies();
+    pass.is_repairing = timers.misses_a_node() || cases.iter().any(is_under_repair);
     let mut at_rest = Vec::from_iter(cases.iter_mut().filter(|(it, health)| is_at_rest(it, health)));
     at_rest.retain(|(it, _)| it.placement.members.iter().all(|node| !fleet.maintained.contains_key(node)));
     // Any replica evens out a count as well as another, and a small one is the cheapest to copy.
@@ -214,6 +218,8 @@ struct Pass<'a> {
     /// And how many of those it receives.
     receiving: BTreeMap<NodeId, usize>,
     moves: usize,
+    /// Whether lost copies are being replaced, or are about to be.
+    is_repairing: bool,
     handovers: Handovers<'a>,
 }
 
@@ -315,7 +321,7 @@ impl Pass<'_> {
     }
 
     /// Makes at most one change for the better: to more racks, off a full node, off a hot one, or towards even load.
-    /// With no `fair_share` it copies nothing. A handover needn't wait for repairs, and is needed most after failovers.
+    /// With no `fair_share` it copies nothing. During repairs, a node that is at ease keeps its primaries.
     fn balance(&mut self, service: &mut Cow<Service>, health: &Health, fair_share: Option<i32>) {
         let (mut members, timers) = (service.placement.members, self.timers);
         // The fullest node gives first, and among equals a backup, whose move no client notices.
@@ -340,6 +346,9 @@ impl Pass<'_> {
         let heir = self.planner.least_busy(&members, is_fit).filter(|heir| *heir != primary);
         let loads = &self.planner.loads;
         let Some(source) = loads.get(&primary) else { return };
+        if self.is_repairing && source.is_at_ease() {
+            return;
+        }
         // Moving a service that does little would cool nothing.
         let is_a_cause_of_heat =
             source.is_hot() && millicores * source.primaries.max(1) as u64 * 2 >= source.millicores;

@@ -176,6 +176,11 @@ impl Timers {
         self.silences.get(&node).is_some_and(|it| it.ended.is_none())
     }
 
+    /// Whether one is silent, and has not been given up yet.
+    pub(super) fn misses_a_node(&self) -> bool {
+        self.silences.keys().any(|node| self.is_silent(*node) && !self.is_gone(*node))
+    }
+
     pub(super) fn flaps(&self, node: NodeId) -> bool {
         self.silences.get(&node).is_some_and(|it| it.came_soon)
     }

@@ -14,7 +14,6 @@ use crate::https;
 pub struct Watch {
     at_first: Option<Vec<Change>>,
     stream: WatchStream,
-    revision: Revision,
 }
 
 impl Session {
@@ -25,16 +24,11 @@ impl Session {
         let mut watches = self.client.watch_client().max_decoding_message_size(usize::MAX);
         let stream = watches.watch(prefix, Some(options)).await?;
         let at_first = listing.take_kvs().into_iter().map(|entry| Change { entry, deleted: false }).collect();
-        Ok(Watch { at_first: Some(at_first), stream, revision: listed_at })
+        Ok(Watch { at_first: Some(at_first), stream })
     }
 }
 
 impl Watch {
-    /// Up to which all has been given, once `next` has returned.
-    pub fn revision(&self) -> Revision {
-        self.revision
-    }
-
     /// Everything under the prefix the first time, and after that whole transactions. Safe to cancel.
     pub async fn next(&mut self) -> Result<Vec<Change>> {
         if let Some(everything) = self.at_first.take() {
@@ -47,9 +41,7 @@ impl Watch {
                 Some(Change { entry: event.kv()?.clone(), deleted: event.event_type() == EventType::Delete })
             });
             if !response.events().is_empty() {
-                let changes = Vec::from_iter(changes);
-                self.revision = changes.iter().map(Change::revision).fold(self.revision, Revision::max);
-                return Ok(changes);
+                return Ok(changes.collect());
             }
         }
     }

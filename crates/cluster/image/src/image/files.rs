@@ -11,7 +11,7 @@ use crate::checksum;
 use crate::diff::{self, Runs};
 use crate::epoch::Op;
 use crate::files::{Base, Files, PageFile, padded, trimmed};
-use crate::{ALL_PAGES, BlobStore, Encoding, Error, PAGE, Page, Pages, ZERO_PAGE};
+use crate::{ALL_PAGES, BlobStore, Error, PAGE, Page, Pages, ZERO_PAGE};
 
 /// A program is paused long before this. One that writes on all the same fails, rather than exhaust its machine.
 const MOST_DIRTY: u64 = 768 << 20;
@@ -224,7 +224,6 @@ impl Image {
     pub(super) fn ship_files(&mut self) {
         let mut runs = Vec::new();
         for ((file, page), Written { before, now }) in std::mem::take(&mut self.files.written) {
-            let before = before.filter(|_| self.outbox.encoding != Encoding::WholePages);
             runs.clear();
             before
                 .iter()

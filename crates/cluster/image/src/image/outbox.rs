@@ -146,7 +146,7 @@ impl Outbox {
         });
         if !runs.is_empty() {
             self.keep_runs(name, twin.as_deref(), Runs(&runs));
-            self.ship_runs(name, Runs(&runs), contents);
+            self.ship_runs(name, Runs(&runs));
             let stamp = contents.stamp;
             let (granule, page, _) = contents.granule(object, page);
             granule.stamp(page, stamp);
@@ -164,15 +164,11 @@ impl Outbox {
         self.undo.push(Undo::Patch { object, page, runs });
     }
 
-    /// For runs that the page in `contents` has been given.
-    fn ship_runs(&mut self, (object, page): PageName, runs: Runs, contents: &Contents) {
+    fn ship_runs(&mut self, (object, page): PageName, runs: Runs) {
         if sabotage::strikes_now_and_then(Bug::SkipDirtyPage) {
             return;
         }
-        match (self.encoding == Encoding::WholePages).then(|| contents.frame(object, page)).flatten() {
-            Some(frame) => self.ship_whole((object, page), frame.bytes()),
-            None => self.push(Op::Patch { object, page, runs }),
-        }
+        self.push(Op::Patch { object, page, runs });
     }
 
     /// Ships a page that has not changed here, onto zeros.
@@ -187,8 +183,7 @@ impl Outbox {
             return;
         }
         self.names_blob |= records::as_blob(key, value).is_some();
-        let patchable = self.encoding != Encoding::WholePages && value.len() <= diff::LONGEST;
-        if let Some(before) = before.filter(|_| patchable) {
+        if let Some(before) = before.filter(|_| value.len() <= diff::LONGEST) {
             self.runs.clear();
             diff::changes(before, value, |range| diff::push_run(&mut self.runs, value, range));
             if self.runs.len() < value.len() {

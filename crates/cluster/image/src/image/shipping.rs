@@ -13,7 +13,6 @@ use state::ObjectId;
 use super::Image;
 use super::outbox::Piece;
 use crate::contents::locate;
-use crate::epoch::Encoding;
 use crate::granule::Granule;
 use crate::page_diff::Version;
 use crate::patching::{BATCH, fetch};
@@ -46,7 +45,6 @@ struct Batch<'a> {
 
 /// One thread's part of the work.
 struct Shipper {
-    encoding: Encoding,
     piece: Piece,
     done: Vec<Piece>,
 }
@@ -100,7 +98,7 @@ impl Image {
         self.close_pages(object, &(first / PAGE..last / PAGE + 1));
 
         let granules = self.contents.granules_of(object, offsets.iter().map(|offset| offset / PAGE));
-        let (mut have_changed, encoding) = (vec![false; offsets.len()], self.outbox.encoding);
+        let mut have_changed = vec![false; offsets.len()];
         let batches =
             (0..).step_by(BATCH).zip(have_changed.chunks_mut(BATCH)).map(|(first, have_changed)| {
                 let part = || first..first + have_changed.len();
@@ -116,7 +114,7 @@ impl Image {
         let parts = on_cores(work / WORTH_A_THREAD, batches, |mut batches| {
             SCRATCH.with_borrow_mut(|Scratch { copies, ops }| {
                 let piece = Piece::new(object, std::mem::take(ops));
-                let mut shipper = Shipper { encoding, piece, done: Vec::new() };
+                let mut shipper = Shipper { piece, done: Vec::new() };
                 let outcome = (&mut batches).try_for_each(|batch| shipper.work(batch, &read, copies));
                 (shipper.finish(ops), outcome)
             })
@@ -168,7 +166,6 @@ impl Shipper {
     }
 
     fn ship(&mut self, page: u64, new: Version, words: Bitmap) {
-        let words = if self.encoding == Encoding::WholePages { Bitmap::FULL } else { words };
         if sabotage::strikes_now_and_then(Bug::SkipDirtyPage) {
             let mut skipped = Piece { is_skipped: true, ..Piece::new(self.piece.object, Vec::new()) };
             skipped.push(page, new, &words);

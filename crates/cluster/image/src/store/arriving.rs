@@ -125,7 +125,7 @@ impl Outlet {
             let chunk = match self.pieces.recv() {
                 Ok(Piece::Chunk(chunk)) => chunk,
                 Ok(Piece::End(reaches)) if has_all => {
-                    return Ok(Some(Chain { last: link, bytes: out.finish()?, reaches }));
+                    return Ok(Some(Chain { last: link, bytes: out.finish(|| false)?, reaches }));
                 }
                 _ => break,
             };

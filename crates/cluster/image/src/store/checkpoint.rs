@@ -73,7 +73,8 @@ pub fn write(
         }
     }
     export.finish().map_err(io::Error::other)?;
-    let bytes = out.finish()? + chain.map_or(0, |chain| chain.bytes);
+    let is_hurried = || pace(0) == Pace::Hurried;
+    let bytes = out.finish(is_hurried)? + chain.map_or(0, |chain| chain.bytes);
     disk.keep_places(files.clone(), false);
     disk.publish(name, &link.name())?;
     if !link.is_whole() && matches!(basis, Some(Basis::Copy(_))) {
@@ -81,7 +82,7 @@ pub fn write(
     }
     disk.keep_places(files, true);
     if bytes < WORTH_A_SPARE && disk.path(SPARE).exists() {
-        disk.remove(SPARE)?;
+        disk.remove(SPARE, is_hurried)?;
     }
     Ok(Some(Chain { last: link, bytes, reaches: unsaved.reaches }))
 }
@@ -119,9 +120,9 @@ impl<Save: Fn(&mut DiskFile, u64, &[u8]) -> io::Result<()>> Output<Save> {
     }
 
     /// Returns the file's size.
-    pub fn finish(mut self) -> io::Result<u64> {
+    pub fn finish(mut self, is_hurried: impl Fn() -> bool) -> io::Result<u64> {
         self.flush(self.waiting())?;
-        self.file.trim(self.offset)?;
+        self.file.trim(self.offset, is_hurried)?;
         Ok(self.offset)
     }
 

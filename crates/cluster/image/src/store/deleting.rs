@@ -9,7 +9,7 @@ use super::disk::{FREED_AT_ONCE, gently};
 
 /// Deletes a folder and all that is in it, slowly enough not to hold up other stores on the same disk.
 pub fn delete_gently(folder: &Path) -> io::Result<()> {
-    delete_with(folder, |file| shorten(&OpenOptions::new().write(true).open(file)?, FREED_AT_ONCE))
+    delete_with(folder, |file| shorten(&OpenOptions::new().write(true).open(file)?, FREED_AT_ONCE, || false))
 }
 
 pub fn delete_at_once(folder: &Path) -> io::Result<()> {
@@ -45,12 +45,14 @@ fn delete_with(top: &Path, prepare: impl Fn(&Path) -> io::Result<()>) -> io::Res
 }
 
 /// Frees a file's blocks beyond `len` in steps: all other writes wait while the disk discards them.
-pub(super) fn shorten(file: &File, len: u64) -> io::Result<()> {
+/// Once it `is_hurried`, the next step is the last.
+pub(super) fn shorten(file: &File, len: u64, is_hurried: impl Fn() -> bool) -> io::Result<()> {
     let about = file.metadata()?;
     let Some(excess) = about.len().checked_sub(len).filter(|excess| *excess > 0) else { return Ok(()) };
     // Holes cost nothing to free.
     let steps = excess.min(about.blocks().saturating_mul(512)).div_ceil(FREED_AT_ONCE).max(1);
-    (0..steps).rev().try_for_each(|step| gently(|| file.set_len(len + excess / steps * step)))
+    let early_steps = (1..steps).rev().take_while(|_| !is_hurried());
+    early_steps.chain([0]).try_for_each(|step| gently(|| file.set_len(len + excess / steps * step)))
 }
 
 #[cfg(test)]
@@ -58,6 +60,19 @@ mod tests {
     use rustix::fs::{Mode, OFlags};
 
     use super::*;
+
+    #[test]
+    fn a_file_is_shortened_in_steps_until_there_is_a_hurry() {
+        let (mut file, seen) = (tempfile::tempfile().unwrap(), std::cell::RefCell::new(Vec::new()));
+        io::Write::write_all(&mut file, &vec![1; 10 * FREED_AT_ONCE as usize]).unwrap();
+        let steps_left = || file.metadata().unwrap().len() / FREED_AT_ONCE;
+        let is_hurried = || {
+            seen.borrow_mut().push(steps_left());
+            steps_left() == 8
+        };
+        shorten(&file, FREED_AT_ONCE, is_hurried).unwrap();
+        assert_eq!((seen.take(), steps_left()), (vec![10, 9, 8], 1));
+    }
 
     #[test]
     fn a_folder_is_deleted_however_deep_it_is_and_however_long_its_files() {

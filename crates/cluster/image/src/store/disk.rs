@@ -164,10 +164,10 @@ impl Disk {
         self.retries.until_done(|| folder.sync_all())
     }
 
-    /// Takes its time over a large file.
-    pub fn remove(&self, name: &str) -> io::Result<()> {
+    /// Takes its time over a large file, until it `is_hurried`.
+    pub fn remove(&self, name: &str, is_hurried: impl Fn() -> bool) -> io::Result<()> {
         self.retries.until_done(|| {
-            shorten(&OpenOptions::new().write(true).open(self.path(name))?, FREED_AT_ONCE)?;
+            shorten(&OpenOptions::new().write(true).open(self.path(name))?, FREED_AT_ONCE, &is_hurried)?;
             fs::remove_file(self.path(name))
         })
     }
@@ -272,10 +272,10 @@ impl DiskFile {
     }
 
     /// Gives back the room beyond `len`, if that is much.
-    pub fn trim(&mut self, len: u64) -> io::Result<()> {
+    pub fn trim(&mut self, len: u64, is_hurried: impl Fn() -> bool) -> io::Result<()> {
         let len = len.next_multiple_of(BLOCK as u64);
         if self.file.metadata()?.len() > len + len / 4 {
-            self.disk.retries.until_done(|| shorten(&self.file, len))?;
+            self.disk.retries.until_done(|| shorten(&self.file, len, &is_hurried))?;
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -40,6 +41,8 @@ const MODEST_RATE: f64 = 100e6;
 const SLACK: usize = 2;
 /// A log with fewer batches a second than this gains too little from spare segments to pay for their room.
 const QUIET_RATE: f64 = 5.0;
+/// Unless they take one part in this many of its time.
+const BUSY_PART: u32 = 4;
 
 #[derive(Default)]
 pub struct Segment {
@@ -76,6 +79,38 @@ pub struct End {
     pub is_exposed: bool,
 }
 
+/// The time since batches were last freed.
+struct Round {
+    began: Instant,
+    first_batch: u64,
+    spent_writing: Duration,
+}
+
+impl Round {
+    fn new(first_batch: u64) -> Self {
+        Self { began: Instant::now(), first_batch, spent_writing: Duration::ZERO }
+    }
+
+    /// A busy log has few batches too, if its disk is saturated.
+    fn was_quiet(&self, now: Instant, next_batch: u64) -> bool {
+        let length = now - self.began;
+        ((next_batch - self.first_batch) as f64) < QUIET_RATE * length.as_secs_f64()
+            && self.spent_writing < length / BUSY_PART
+    }
+}
+
+/// Files that another thread is removing.
+struct Removal {
+    is_hurried: Arc<AtomicBool>,
+    thread: JoinHandle<io::Result<()>>,
+}
+
+impl Removal {
+    fn end(self) -> io::Result<()> {
+        self.thread.join().expect("removing files doesn't panic")
+    }
+}
+
 pub struct Log {
     disk: Arc<Disk>,
     salt: Salt,
@@ -94,9 +129,8 @@ pub struct Log {
     writing: Option<DiskFile>,
     spare: VecDeque<Segment>,
     preparing: Option<JoinHandle<io::Result<Segment>>>,
-    removing: Option<JoinHandle<io::Result<()>>>,
-    /// When batches were last freed, and the next batch then.
-    round: (Instant, u64),
+    removing: Option<Removal>,
+    round: Round,
 }
 
 impl Log {
@@ -109,7 +143,6 @@ impl Log {
         let mut writing = live.back().map(|segment| disk.reopen(&segment_name(segment.file))).transpose()?;
         // The last process may have died between its last write and the sync.
         writing.iter_mut().try_for_each(DiskFile::sync)?;
-        let round = (Instant::now(), next_batch);
         Ok(Self {
             disk,
             salt,
@@ -125,7 +158,7 @@ impl Log {
             spare,
             preparing: None,
             removing: None,
-            round,
+            round: Round::new(next_batch),
         })
     }
 
@@ -178,8 +211,12 @@ impl Log {
             batch.double();
         }
         let (room, needed) = (room as u64, batch.room() as u64);
+        let mut left_empty = 0;
         // An empty segment was started for this very batch, and grows to fit it.
         if !self.fits(needed) && self.live.back().is_none_or(|segment| segment.used > 0) {
+            // Large batches and their doubles may leave most of each segment unused.
+            left_empty =
+                self.live.back().filter(|_| is_doubled).map_or(0, |it| it.size.saturating_sub(it.used));
             self.start_segment()?;
         }
         let (segment, file) = self.live.back_mut().zip(self.writing.as_mut()).expect("a segment was started");
@@ -191,6 +228,7 @@ impl Log {
         let offset = if is_in_front { segment.gap.start } else { segment.gap.end - needed };
         file.save_runs(&batch.runs_from(offset))?;
         let (took, [before, last]) = (began.elapsed(), self.least_flushes);
+        self.round.spent_writing += took;
         self.least_flushes = if is_small { [last, took] } else { [before, last.min(took)] };
         self.latency = match took {
             took if is_small => took,
@@ -206,7 +244,7 @@ impl Log {
         segment.used += room;
         segment.note_entries(records);
         (self.next_batch, self.is_exposed) = (self.next_batch + 1, !is_doubled);
-        Ok(room)
+        Ok(room + left_empty)
     }
 
     /// A batch before which there is no entry above `index`.
@@ -215,10 +253,14 @@ impl Log {
         needed.map_or(self.next_batch, |segment| segment.first_batch)
     }
 
-    /// Lets the batches before `first_batch` be overwritten.
-    pub fn free_before(&mut self, first_batch: u64) -> io::Result<()> {
-        let (began, batch) = std::mem::replace(&mut self.round, (Instant::now(), self.next_batch));
-        let is_quiet = ((self.next_batch - batch) as f64) < QUIET_RATE * began.elapsed().as_secs_f64();
+    /// Lets the batches before `first_batch` be overwritten. The `obsolete` files go with any unused segments.
+    pub fn free_before(
+        &mut self,
+        first_batch: u64,
+        obsolete: impl Iterator<Item = String>,
+    ) -> io::Result<()> {
+        let round = std::mem::replace(&mut self.round, Round::new(self.next_batch));
+        let is_quiet = round.was_quiet(Instant::now(), self.next_batch);
         let mut unused: Vec<_> = self.spare.drain(..self.spare.len().saturating_sub(SLACK)).collect();
         while self.live.get(1).is_some_and(|next| next.first_batch <= first_batch) {
             self.spare.extend(self.live.pop_front());
@@ -234,20 +276,24 @@ impl Log {
         if is_quiet {
             unused.extend(self.spare.drain(..));
         }
-        self.remove_files(unused.iter().map(|segment| segment_name(segment.file)).collect())
+        self.remove_files(obsolete.chain(unused.iter().map(|segment| segment_name(segment.file))).collect())
     }
 
     /// Leaves that to another thread, and learns how the last one did if it has ended.
+    /// If not, that one stops being gentle, or files could be made faster than they go.
     pub fn remove_files(&mut self, names: Vec<String>) -> io::Result<()> {
-        let end = |thread: JoinHandle<io::Result<()>>| thread.join().expect("removing files doesn't panic");
-        self.removing.take_if(|thread| thread.is_finished()).map(end).transpose()?;
+        self.removing.take_if(|it| it.thread.is_finished()).map(Removal::end).transpose()?;
         if !names.is_empty() {
             let (disk, earlier) = (Arc::clone(&self.disk), self.removing.take());
+            earlier.iter().for_each(|it| it.is_hurried.store(true, Ordering::Relaxed));
+            let is_hurried = Arc::new(AtomicBool::new(false));
+            let hurried = Arc::clone(&is_hurried);
             let remove = move || {
-                earlier.map(end).transpose()?;
-                names.iter().try_for_each(|name| disk.remove(name))
+                earlier.map(Removal::end).transpose()?;
+                names.iter().try_for_each(|name| disk.remove(name, || hurried.load(Ordering::Relaxed)))
             };
-            self.removing = Some(std::thread::Builder::new().name("store-remove".into()).spawn(remove)?);
+            let thread = std::thread::Builder::new().name("store-remove".into()).spawn(remove)?;
+            self.removing = Some(Removal { is_hurried, thread });
         }
         Ok(())
     }
@@ -299,7 +345,7 @@ impl Drop for Log {
         if let Some(thread) = self.preparing.take() {
             let _ = thread.join();
         }
-        if let Some(thread) = self.removing.take() {
+        if let Some(Removal { thread, .. }) = self.removing.take() {
             let _ = thread.join();
         }
     }
@@ -314,4 +360,18 @@ fn fill_with_zeros(disk: &Arc<Disk>, segment: &Segment) -> io::Result<()> {
     let runs = Vec::from_iter((0..segment.size).step_by(zeros.len()).map(run));
     runs.chunks(WRITES_TO_A_FLUSH)
         .try_for_each(|runs| gently(|| disk.retries.until_done(|| file.save_runs(runs))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_is_not_quiet_if_its_batches_are_few_because_each_takes_long() {
+        let was_quiet = |(batches, each_ms)| {
+            let round = Round { spent_writing: Duration::from_millis(batches * each_ms), ..Round::new(0) };
+            round.was_quiet(round.began + Duration::from_secs(10), batches)
+        };
+        assert_eq!([(20, 1), (20, 400), (200, 1)].map(was_quiet), [true, false, false]);
+    }
 }

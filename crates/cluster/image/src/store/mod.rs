@@ -8,6 +8,7 @@
 //! A whole copy is saved while it is `arriving`.
 //!
 //! The folder levels off at two whole images, a chain and a log of about half that size each, and the files.
+//! However slow a checkpoint is, the log can't outrun it.
 
 mod arriving;
 mod batch;
@@ -45,6 +46,7 @@ pub(crate) use self::disk::{blocks_for, bypass_cache};
 pub use self::recovery::salvage;
 use self::retry::Retries;
 use self::writer::{Job, Writer};
+use crate::image::Unsaved;
 use crate::{BlobStore, Image, export};
 
 /// Entries that nobody waits for are written once there are this many bytes of them.
@@ -212,6 +214,11 @@ impl Progress {
         least.max((self.checkpoint_size.load(Ordering::Relaxed) + self.growth.load(Ordering::Relaxed)) / 2)
     }
 
+    /// The excess at which a checkpoint should wait no longer.
+    fn overdue(&self, least: u64) -> u64 {
+        self.worthwhile(least) * 3 / 2
+    }
+
     fn log_exceeds(&self, least: u64) -> bool {
         self.excess() > self.worthwhile(least)
     }
@@ -223,7 +230,7 @@ impl Progress {
         let long = if excess > LONG_LOG && is_just_saved() { FAST_LOG } else { LONG_LOG };
         let enough = self.worthwhile(SHORT_LOG);
         let is_of_use = are_files_wasteful || excess > SLOW_TO_APPLY.clamp(enough / MOST_SOONER, enough);
-        if excess > self.worthwhile(long) * 3 / 2 {
+        if excess > self.overdue(long) {
             Need::Overdue
         } else if is_of_use && (self.log_exceeds(long) || gap() > CHECKPOINT_GAP) {
             Need::Due
@@ -243,6 +250,8 @@ pub struct Store {
     progress: Arc<Progress>,
     wake: Wake,
     arriving: Option<Inlet>,
+    /// A checkpoint that begins once the log has come to its mark.
+    ahead: Option<(Mark, Unsaved)>,
     unsent: Vec<Record>,
     /// Bytes of records taken from the caller, and passed on to the writer.
     taken: u64,
@@ -295,6 +304,7 @@ impl Store {
             jobs,
             wake: wake.clone(),
             arriving: None,
+            ahead: None,
             writer: Arc::clone(&writer),
             thread: Some(thread.spawn(move || Writer::run(&writer, &queue, &*wake))?),
             progress,
@@ -312,7 +322,10 @@ impl Store {
 
     /// Replaces any entries from `entry.index` on.
     pub fn append(&mut self, entry: Entry) {
+        let reached = self.ahead.take_if(|(mark, _)| (mark.index, mark.term) == (entry.index, entry.term));
+        self.ahead.take_if(|(mark, _)| mark.index <= entry.index);
         self.push(Record::Entry(entry));
+        reached.into_iter().for_each(|(mark, unsaved)| self.begin_checkpoint(mark, unsaved));
     }
 
     pub fn set_meta(&mut self, meta: &[u8]) {
@@ -417,7 +430,7 @@ impl Store {
 
     /// Cheap: ask after every apply or settle.
     pub fn checkpoint_need(&self) -> Need {
-        if self.is_checkpointing() {
+        if self.is_checkpointing() || self.ahead.is_some() {
             return Need::BeingMet;
         }
         let files_to_replay = self.disk.pages.saved_bytes() - self.files_checkpointed;
@@ -434,20 +447,33 @@ impl Store {
     /// Saves the image's settled state, which is that of `mark`, in the background, and then frees the
     /// log before it. Does nothing while an earlier checkpoint is being saved.
     pub fn checkpoint(&mut self, mark: Mark, image: &Image) {
-        if !self.progress.checkpointing.swap(true, Ordering::AcqRel) {
-            (self.last_checkpoint, self.files_checkpointed) = (Instant::now(), self.disk.pages.saved_bytes());
-            self.progress.growth.store(0, Ordering::Relaxed);
-            self.arriving = None;
-            self.send_records(None);
-            self.send(Job::Checkpoint(mark, Box::new(image.export_for_disk(0))));
+        if !self.is_checkpointing() {
+            self.begin_checkpoint(mark, image.export_for_disk(0));
         }
+    }
+
+    /// As `checkpoint`, for a log that is behind the image, and may stay so. The present state is saved once the mark's
+    /// entry has been appended, unless another image comes first.
+    pub fn checkpoint_ahead(&mut self, mark: Mark, image: &Image) {
+        if !self.is_checkpointing() && self.ahead.is_none() {
+            self.ahead = Some((mark, image.export_for_disk(0)));
+        }
+    }
+
+    fn begin_checkpoint(&mut self, mark: Mark, unsaved: Unsaved) {
+        self.progress.checkpointing.store(true, Ordering::Release);
+        (self.last_checkpoint, self.files_checkpointed) = (Instant::now(), self.disk.pages.saved_bytes());
+        self.progress.growth.store(0, Ordering::Relaxed);
+        (self.arriving, self.ahead) = (None, None);
+        self.send_records(None);
+        self.send(Job::Checkpoint(mark, Box::new(unsaved)));
     }
 
     /// For each chunk that the image has just imported, of about `size` bytes in all. The next `install` then has
     /// little left to write.
     pub fn save_imported(&mut self, chunk: Bytes, size: u64, image: &Image) {
         if let Some(is_whole) = export::begins_whole(&chunk) {
-            self.arriving = None;
+            (self.arriving, self.ahead) = (None, None);
             if is_whole && size >= LARGE_COPY {
                 let (inlet, outlet) = arriving::channel(self.wake.clone());
                 self.send(Job::SaveCopy(outlet));
@@ -468,7 +494,7 @@ impl Store {
     /// Ends the log with an image that it doesn't lead to. Later syncs wait for it. The entries up to `basis`
     /// are part of that image's past, so it costs what changed after them.
     pub fn install(&mut self, mark: Mark, basis: u64, image: &Image) {
-        self.arriving = None;
+        (self.arriving, self.ahead) = (None, None);
         self.send_records(None);
         self.progress.forgone().retain(|blob| !image.needs_blob(*blob));
         let changes = Box::new(image.export_for_disk(image.since_for(basis)));

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::io;
 use std::ops::ControlFlow;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
@@ -32,6 +32,9 @@ const CHECKPOINT_SPEED: u64 = 8;
 /// For a quiet service: bytes a second, and bytes that need not wait at all.
 const LEAST_RATE: f64 = 16e6;
 const HEAD_START: u64 = 4 << 20;
+/// A log that is overdue for the next checkpoint grows by at most this many bytes for each that the present one writes.
+const MOST_LEAD: u64 = 2;
+const GLANCE: Duration = Duration::from_millis(1);
 /// An image that is installed for much longer than this would have its replica replaced as one that lags.
 const GENTLE_FOR: Duration = Duration::from_secs(15);
 /// The event loop may write a small batch itself, once several flushes in a row have been quick.
@@ -58,6 +61,7 @@ pub enum Job {
 struct Background {
     number: u64,
     abandon: Arc<AtomicBool>,
+    written: Arc<AtomicU64>,
     thread: JoinHandle<io::Result<Option<Saved>>>,
 }
 
@@ -143,6 +147,18 @@ impl Writer {
             && self.quick_flushes >= TRUSTED_AFTER
             && bytes <= SMALL_BATCH
             && self.log.has_room(bytes)
+            && !self.outruns_checkpoint()
+    }
+
+    /// Whether the log must wait. The disk then seems as slow as it is for both, and that is what bounds the folder.
+    /// A vote doesn't wait: the backlog before it is bounded too.
+    fn outruns_checkpoint(&self) -> bool {
+        self.background.as_ref().is_some_and(|Background { written, thread, .. }| {
+            let allowed = self.progress.overdue(LONG_LOG) + MOST_LEAD * written.load(Ordering::Relaxed);
+            self.progress.excess() > allowed
+                && !thread.is_finished()
+                && !self.progress.awaits_vote.load(Ordering::Relaxed)
+        })
     }
 
     /// For the event loop, while the writer's thread has nothing to do. If this fails, that thread must be woken.
@@ -182,6 +198,14 @@ impl Writer {
             }
             match job {
                 Job::Write(records, ticket) => {
+                    while !records.is_empty() && self.outruns_checkpoint() {
+                        std::thread::sleep(GLANCE);
+                    }
+                    // Its own job is behind the backlog, which could use the segments that it frees.
+                    if let Some(background) = self.background.take_if(|it| it.thread.is_finished()) {
+                        self.flush(wake)?;
+                        self.end_checkpoint(background)?;
+                    }
                     self.gather(records, ticket);
                     // A large entry sets out ahead of its sync, which must not then wait for the next batch too.
                     if self.gathered.is_empty() {
@@ -287,11 +311,17 @@ impl Writer {
         let began = Instant::now();
         let allowed =
             move |log: u64| (log * CHECKPOINT_SPEED).max((began.elapsed().as_secs_f64() * LEAST_RATE) as u64);
-        let pace = move |written| match abandoned.load(Ordering::Relaxed) {
+        let pace_after = move |written| match abandoned.load(Ordering::Relaxed) {
             true => Pace::Abandon,
             false if written > HEAD_START + allowed(progress.log_size.load(Ordering::Relaxed)) => Pace::Wait,
             false if progress.log_exceeds(LONG_LOG) => Pace::Hurried,
             false => Pace::Gentle,
+        };
+        let written = Arc::new(AtomicU64::new(0));
+        let shown = Arc::clone(&written);
+        let pace = move |written| {
+            shown.fetch_max(written, Ordering::Relaxed);
+            pace_after(written)
         };
         let first_batch = self.log.first_batch_after(mark.index);
         let work = self.plan_checkpoint(mark, (unsaved, None), first_batch, pace);
@@ -303,7 +333,7 @@ impl Writer {
             let _ = jobs.send(Job::CheckpointEnded(number));
             outcome
         })?;
-        self.background = Some(Background { number, abandon, thread });
+        self.background = Some(Background { number, abandon, written, thread });
         Ok(())
     }
 
@@ -367,7 +397,6 @@ impl Writer {
         let Some(Saved { chain, whole_size, first_batch }) = saved else { return Ok(()) };
         self.progress.note_checkpoint(&chain, whole_size);
         let replaced = self.chain.replace(chain).filter(|earlier| !earlier.is_of_one_series_with(&chain));
-        self.log.remove_files(replaced.into_iter().flat_map(Chain::increments).collect())?;
-        self.log.free_before(first_batch)
+        self.log.free_before(first_batch, replaced.into_iter().flat_map(Chain::increments))
     }
 }

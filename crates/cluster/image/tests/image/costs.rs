@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use image::{Encoding, GRANULE, Image, PAGE};
+use image::{GRANULE, Image, PAGE};
 use rand::prelude::*;
 use state::{Kind, ObjectId, RecordKey, RecordSink};
 
@@ -40,18 +40,15 @@ fn wait_until_resident_is_at_most(image: &Image, bytes: u64) {
 }
 
 #[test]
-fn a_small_change_makes_a_small_epoch_unless_pages_go_whole() {
+fn a_small_change_makes_a_small_epoch() {
     let mut image = with_heap(MB);
     let (key, mut record) = (RecordKey { kind: Kind(1), id: 1, part: 0 }, [1; 1000]);
     image.put(key, &record);
     commit(&mut image);
-    for (byte, encoding, sizes) in [(2, Encoding::Deltas, 0..100), (3, Encoding::WholePages, 5096..5200)] {
-        image.set_encoding(encoding);
-        image.write(HEAP, 5000, &[byte; 8]).unwrap();
-        record[500] = byte;
-        image.put(key, &record);
-        assert!(sizes.contains(&commit(&mut image)));
-    }
+    image.write(HEAP, 5000, &[2; 8]).unwrap();
+    record[500] = 2;
+    image.put(key, &record);
+    assert!(commit(&mut image) < 100);
 }
 
 #[test]

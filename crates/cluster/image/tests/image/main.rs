@@ -7,6 +7,7 @@ mod hostile;
 mod increments;
 mod model;
 mod replication;
+mod room;
 mod scrub;
 mod shipping;
 mod store;

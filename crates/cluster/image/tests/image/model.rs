@@ -143,11 +143,9 @@ impl Primary {
                 self.image.need_blob(blob);
                 self.model.blobs.insert(blob);
             }
-            51 => self.image.set_encoding(
-                *[Encoding::WholePages, Encoding::Deltas, Encoding::PackedDeltas]
-                    .choose(&mut self.random)
-                    .unwrap(),
-            ),
+            51 => self
+                .image
+                .set_encoding(*[Encoding::Deltas, Encoding::PackedDeltas].choose(&mut self.random).unwrap()),
             52..70 => self.load(object, offset - offset % PAGE),
             _ => self.store(object, offset),
         }

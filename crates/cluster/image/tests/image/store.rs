@@ -97,7 +97,7 @@ pub fn mark(index: u64) -> Mark {
     Mark { index, term: 1, note: index.to_le_bytes().to_vec() }
 }
 
-fn entry(index: u64, len: usize) -> Entry {
+pub fn entry(index: u64, len: usize) -> Entry {
     Entry { index, term: 1, bytes: vec![index as u8 | 1; len].into() }
 }
 

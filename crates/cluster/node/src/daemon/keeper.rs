@@ -167,7 +167,9 @@ impl Keeper {
     fn note_answer(&self, notice: &Notice) {
         let status = &mut *self.hosted.status();
         let report = if let Notice::Report(report) = notice { report } else { &status.report };
-        let is_urgent = report.role == ReplicaRole::Primary && status.activity != Activity::Quiet;
+        let is_primary = report.role == ReplicaRole::Primary;
+        let is_urgent = is_primary && status.activity != Activity::Quiet;
+        status.watchdog.note_role(uptime(), is_primary);
         if let Some(process) = &status.process {
             status.watchdog.note_answer(uptime(), process.incarnation, is_urgent);
         }

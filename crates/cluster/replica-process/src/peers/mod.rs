@@ -102,6 +102,7 @@ impl Peers {
             Verdict::Late(_) => replica.tell(Input::Late(node)),
             Verdict::Starved(_) => replica.tell(Input::Starved(node)),
             Verdict::Suspected => replica.tell(Input::Suspected(node)),
+            Verdict::Stuck => replica.tell(Input::Stuck(node)),
             // Its successor has been quicker than the news.
             Verdict::Gone(incarnation)
                 if self.links.incarnation_of(node).is_some_and(|linked| linked != incarnation) =>

@@ -35,6 +35,10 @@ pub(super) struct Cores {
 }
 
 impl Cores {
+    pub fn has_home(&self) -> bool {
+        self.home.is_some()
+    }
+
     pub fn move_to(&mut self, place: Place) -> io::Result<()> {
         let bystander = *self.bystander.insert(self.bystander.map_or_else(start_bystander, Ok)?);
         let usual = sched_getaffinity(Some(bystander))?;

@@ -78,6 +78,10 @@ impl Sharing {
         self.cores.place == Place::Home && !self.home.is_outgrown
     }
 
+    pub fn has_home(&self) -> bool {
+        self.cores.has_home()
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         self.home.deadline()
     }

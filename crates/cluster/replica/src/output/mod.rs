@@ -153,6 +153,7 @@ impl Output {
         now: Moment,
         local: &mut Local,
         confirmed: u64,
+        has_majority: bool,
         backups: impl Iterator<Item = NodeId> + Clone,
     ) {
         self.announce(now, local);
@@ -167,9 +168,15 @@ impl Output {
         if !local.is_due(now, self.fence.passes_at()) && !sabotage::is(Bug::IgnoreOldLeases) {
             return self.probe_lease_holders(now, local);
         }
-        self.router.watch(now, backups.clone());
+        if has_majority {
+            self.router.watch(now, backups.clone());
+        }
         while let Some(packet) = self.held.release(&local.consensus) {
             self.router.send(now, packet);
+        }
+        // No gateway can get a lease then, so following packets up would only spend their tries.
+        if !has_majority {
+            return self.follow_router(now, local);
         }
         self.router.search(now, &local.gateways, &local.forgotten_gateways, backups);
         self.follow_router(now, local);

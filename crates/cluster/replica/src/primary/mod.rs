@@ -284,7 +284,9 @@ impl Primary {
         let successor = if is_overtaken { None } else { self.reconcile(now, local) };
         if self.serves(local) {
             let confirmed = self.confirmed_round(local, |feed| feed.lease_round);
-            self.output.advance(now, local, confirmed, reachable(&self.feeds));
+            let has_majority =
+                local.membership().is_quorum(|member| self.of(local, member.id, true, |feed| feed.reachable));
+            self.output.advance(now, local, confirmed, has_majority, reachable(&self.feeds));
         }
         let floor = self.floor(local);
         local.compact(floor);

@@ -48,10 +48,6 @@ impl Socket {
         registry.deregister(&mut self.socket)
     }
 
-    pub fn port(&self) -> io::Result<u16> {
-        Ok(self.socket.local_addr()?.port())
-    }
-
     /// See [`Tunnel::rejected`].
     pub fn rejected(&self) -> u64 {
         self.tunnel.rejected()

@@ -77,9 +77,9 @@ impl Survey {
         Ok(ready)
     }
 
-    /// Returns `count`, unless it is zero and there is time left to wait.
+    /// Returns `count`, unless it is zero and there is time left to wait, or a signal to take.
     fn conclude(self, cx: &Call, count: usize) -> Outcome {
-        if count > 0 || self.deadline.is_some_and(|deadline| deadline <= cx.now()) {
+        if count > 0 || self.deadline.is_some_and(|deadline| deadline <= cx.now()) && !cx.has_signal() {
             return Ok(count as u64);
         }
         self.wait.until(self.deadline).on_signal(OnSignal::Interrupt).block()
@@ -306,6 +306,8 @@ fn await_events(
             timeout.inspect(|&timeout| _ = cx.deadline_after(timeout));
             cx.pause(0)
         }
+        // Unlike `poll` and `select`, it then looks for no signal.
+        0 if timeout == Some(Duration::ZERO) => Ok(0),
         0 => Survey { wait: Wait::on(epoll.changes()), ..Survey::new(cx, timeout) }.conclude(cx, 0),
         count => Ok(count as u64),
     }

@@ -4,14 +4,14 @@
 
 use std::collections::BTreeMap;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use state::Moment;
 use tcp::{Protocol, SocketId, State};
 
 use super::Socket;
-use crate::Kernel;
 use crate::call::Call;
 use crate::file::{Body, Descriptors, FileId, TableId};
+use crate::{Kernel, Tid};
 
 #[derive(Default)]
 pub(crate) struct HeldCloses {
@@ -84,6 +84,24 @@ impl Kernel {
         if !closed.is_empty() && descriptors.tables().any(shares_one) {
             self.net.held_closes.since.extend(closed.into_iter().map(|id| (id, now)));
         }
+        let left = Vec::from_iter(self.tasks.threads.keys().filter_map(|&tid| self.left_with(tid)).flatten());
+        self.net.held_closes.since.extend(left.into_iter().map(|id| (id, now)));
+    }
+
+    /// A child that is at work, and shares most of its connections with its parent, probably has the rest because its
+    /// parent has closed them.
+    fn left_with(&self, tid: Tid) -> Option<Vec<SocketId>> {
+        let open_in = |table| {
+            let all = self.files.descriptors.list(table, Descriptors::ALL);
+            all.filter_map(|(_, it)| self.connection_of(it.file))
+                .filter(|&id| self.net.stack.info(id).state == State::Established)
+        };
+        let child = self.tasks.threads.get(&tid).filter(|_| !self.waits.is_asleep(tid))?;
+        let parent = self.tasks.leader(self.tasks.visible_process(child.pid)?.parent)?;
+        self.tasks.threads_of(child.pid).nth(1).is_none().then_some(())?;
+        let mut own = FxHashSet::from_iter(open_in(child.files));
+        let shared = open_in(parent.files).filter(|id| own.remove(id)).count();
+        (shared > own.len()).then(|| Vec::from_iter(own))
     }
 
     fn connection_of(&self, file: FileId) -> Option<SocketId> {

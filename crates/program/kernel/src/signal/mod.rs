@@ -346,6 +346,11 @@ impl Call<'_> {
         self.kernel.pending_signals(self.tid) & !self.thread().mask
     }
 
+    /// Whether one is pending and not blocked, with a handler or without.
+    pub fn has_signal(&self) -> bool {
+        !self.deliverable().is_empty()
+    }
+
     /// Whether a handler would interrupt this call if it blocked now.
     pub fn is_interrupted(&self) -> bool {
         let deliverable = self.deliverable();

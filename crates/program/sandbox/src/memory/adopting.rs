@@ -8,16 +8,18 @@
 
 use std::time::Instant;
 
-use image::{GRANULE, PAGE};
+use image::{Bitmap, GRANULE, PAGE};
 use kernel::SpaceId;
 use platform::Tracking;
 use runtime::protocol::PageIn;
 use rustc_hash::FxHashMap;
 
 use super::Memory;
+use super::comparing::read_pages;
 use super::live::{granule_start, position};
 use super::paging::MAX_GRANULES;
 use super::runs::LONGEST_RUN;
+use super::scrub::BATCH;
 use super::windows::Window;
 use crate::Error;
 
@@ -127,13 +129,13 @@ impl Memory {
 
     fn adopt(&mut self, space: SpaceId, start: u64) -> Result<(), Error> {
         let (object, whole) = (space.object(), start..start + GRANULE);
-        let held = self.image.pages_held(object, start);
+        let held = self.pages_in_use(space, start)?;
         let pages =
             Vec::from_iter(whole.clone().step_by(PAGE as usize).filter(|&page| held.get(position(page))));
         let slot = self.live.adopt(object, start)?;
         // From the process, so that the scrub can still find a write that tracking has missed.
         let mut bytes = Vec::new();
-        for run in pages.chunk_by(|page, next| page + PAGE == *next).flat_map(|run| run.chunks(16)) {
+        for run in pages.chunk_by(|page, next| page + PAGE == *next).flat_map(|run| run.chunks(BATCH)) {
             bytes.resize(run.len() * PAGE as usize, 0);
             self.image.read(object, run[0], &mut bytes)?;
             for window in
@@ -148,5 +150,24 @@ impl Memory {
         self.unmeasured += pages.len() as u64 * PAGE;
         let windows = self.windows_within(space, &whole, Window::is_private);
         windows.into_iter().try_for_each(|window| self.unmap(space, window.range))
+    }
+
+    /// A granule's pages that the image holds, and any other that is not zeros in the process. Tracking has missed
+    /// such a page's first write. Without it the program would go on with zeros, and the scrub see no difference.
+    fn pages_in_use(&mut self, space: SpaceId, start: u64) -> Result<Bitmap, Error> {
+        let (mut used, process) = (self.image.pages_held(space.object(), start), self.process_of(space)?);
+        let present = self.platform.present_pages(process, start..start + GRANULE)?;
+        let windows = self.windows_within(space, &(start..start + GRANULE), Window::may_have_drafts);
+        let pages = windows.into_iter().flat_map(|window| window.range.step_by(PAGE as usize));
+        let others = Vec::from_iter(pages.filter(|&it| present[position(it)] && !used.get(position(it))));
+        for batch in others.chunks(BATCH) {
+            let mut copies = vec![[0; PAGE as usize]; batch.len()];
+            self.platform.with_reader(process, |reader| read_pages(reader, batch, &mut copies))?;
+            batch
+                .iter()
+                .zip(&copies)
+                .for_each(|(&page, it)| used.set(position(page), *it != [0; PAGE as usize]));
+        }
+        Ok(used)
     }
 }

@@ -33,9 +33,8 @@ impl Memory {
     ) -> Result<Vec<bool>, Error> {
         let owner = writer.filter(|space| space.object() == object);
         let (offsets, sources) = self.find_sources(object, pages, owner.is_some());
-        let if_skipped = sabotage::is(Bug::MissWrite);
         if offsets.is_empty() {
-            return Ok(vec![if_skipped; pages.len()]);
+            return Ok(vec![false; pages.len()]);
         }
         let drafts = offsets.iter().zip(&sources).filter(|(_, source)| **source == Source::Draft);
         let drafts = Vec::from_iter(drafts.map(|(offset, _)| *offset));
@@ -77,10 +76,7 @@ impl Memory {
             }
         }
         let mut verdicts = offsets.iter().zip(have_changed).peekable();
-        Ok(pages
-            .iter()
-            .map(|page| verdicts.next_if(|it| it.0 == page).map_or(if_skipped, |it| it.1))
-            .collect())
+        Ok(pages.iter().map(|page| verdicts.next_if(|it| it.0 == page).is_some_and(|it| it.1)).collect())
     }
 
     fn find_sources(&self, object: ObjectId, pages: &[u64], has_drafts: bool) -> (Vec<u64>, Vec<Source>) {
@@ -124,7 +120,8 @@ fn read_batch(
 }
 
 /// A deliberate bug. Any sooner, it would end most programs as they start.
-/// It strikes only in a cut, and the page stays suspect. Else an unmapping would take the bytes from the program too.
+/// The page is forgotten, so the program loses the write too if its window closes before the scrub has come by.
+/// Outside a cut that would mostly follow at once, so it strikes only in one.
 pub(super) fn is_missed(memory: &Memory) -> bool {
     memory.is_collecting && memory.image.index() > 200 && sabotage::strikes_now_and_then(Bug::MissWrite)
 }

@@ -11,7 +11,7 @@ use super::live::{granule_start, position};
 use crate::Error;
 
 /// As many pages as are read at once.
-const BATCH: usize = 16;
+pub(super) const BATCH: usize = 16;
 
 /// Live pages come first.
 #[derive(Clone, Copy)]

@@ -291,8 +291,9 @@ impl Memory {
 
     fn ship_live(&mut self, (object, offset): PageName, writer: SpaceId) -> Result<bool, Error> {
         let (charged, mut bytes) = (self.image.touched_bytes(), [0; PAGE as usize]);
-        let has_changed = is_missed(self)
-            || self.read_live(object, offset, &mut bytes)? && self.ship_page(object, offset, &bytes)?;
+        let has_changed = !is_missed(self)
+            && self.read_live(object, offset, &mut bytes)?
+            && self.ship_page(object, offset, &bytes)?;
         self.blame(writer, charged);
         Ok(has_changed)
     }

@@ -29,7 +29,7 @@ use self::timers::Retries;
 use crate::buffers::Buffers;
 use crate::packet::{Control, Route, Segment};
 use crate::socket::Socket;
-use crate::{Counters, Error, Ready, SocketId, State};
+use crate::{Error, Ready, SocketId, State};
 
 /// Our window scale, which is enough for the largest buffer.
 const WINDOW_SHIFT: u8 = 7;
@@ -288,7 +288,6 @@ pub(crate) struct Stream<'a> {
     pub connection: Connection,
     pub unsaved: &'a mut Unsaved,
     pub buffers: &'a mut Buffers,
-    pub counters: &'a mut Counters,
     /// What the program's waiters should hear.
     pub news: Ready,
     pub ending: Option<Ending>,

@@ -33,7 +33,6 @@ impl Stream<'_> {
         let mut from = 0;
         while let Some(range) = self.unsaved.flight.resend(from, mark) {
             from = range.end;
-            self.counters.resent += 1;
             self.unsaved.history.resent = self.unsaved.history.resent.wrapping_add(1);
             self.emit_range(range, window, emit);
             asked = true;

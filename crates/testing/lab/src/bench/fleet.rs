@@ -67,19 +67,22 @@ impl Fleet {
     }
 
     /// Waits until each service has three current copies on machines that run, and none on the move.
-    pub fn await_protection(&self) -> Result<()> {
+    /// Returns the most that were short of a copy meanwhile.
+    pub fn await_protection(&self) -> Result<usize> {
+        let mut most = 0;
         await_none("services are not protected", || {
             let mut dead = self.layout().machines();
             dead.retain(|machine| !self.is_running(*machine));
             let dead: Vec<_> = dead.iter().map(Machine::to_string).collect();
-            let mut services = self.services()?;
-            services.retain(|service| {
+            let (mut short, others): (Vec<_>, Vec<_>) = self.services()?.into_iter().partition(|service| {
                 service.state != State::Protected
-                    || !service.leaving.is_empty()
                     || service.members.iter().any(|member| dead.iter().any(|name| name == member.as_str()))
             });
-            Ok(services)
-        })
+            most = most.max(short.len());
+            short.extend(others.into_iter().filter(|service| !service.leaving.is_empty()));
+            Ok(short)
+        })?;
+        Ok(most)
     }
 
     /// Waits until no node is more than two below the mean, in replicas or in primaries.
@@ -102,7 +105,7 @@ impl Deref for Fleet {
     }
 }
 
-fn await_none<T: std::fmt::Debug>(complaint: &str, left: impl Fn() -> Result<Vec<T>>) -> Result<()> {
+fn await_none<T: std::fmt::Debug>(complaint: &str, mut left: impl FnMut() -> Result<Vec<T>>) -> Result<()> {
     let (mut fewest, mut since) = (usize::MAX, Instant::now());
     loop {
         let left = left()?;

@@ -14,7 +14,7 @@ use rustix::process::{Pid, setpriority_process};
 use wire::{Identity, Role};
 
 use super::cgroup::allow_missing;
-use super::namespace::Tool;
+use super::namespace::{Namespace, Tool};
 use super::switch::Switch;
 use super::{Lab, Machine, Target, router};
 use crate::parallel::some_at_once;
@@ -29,6 +29,8 @@ const BGP_PATHS: usize = 64;
 const NICENESS: i32 = -15;
 /// So many can't crowd etcd and control out. Those would only hold up a new primary, with each report of it.
 const FEW_NODES: u16 = 12;
+/// To wait longer for a member of etcd would cost more than it saves.
+const FOUNDING: Duration = Duration::from_secs(2);
 const READY_TIMEOUT: Duration = Duration::from_secs(180);
 
 impl Lab {
@@ -48,19 +50,35 @@ impl Lab {
         let machines = [vec![Machine::Clients], self.layout().machines()].concat();
         for_each_at_once(&machines, |machine| {
             self.issue(machine)?;
-            self.boot(&switch, machine)
+            let network = self.plug_in(&switch, machine)?;
+            if let Machine::Etcd(number @ 2..) = machine {
+                self.await_founding_of(Machine::Etcd(number - 1));
+            }
+            self.start_daemon(&network, machine)
         })?;
         self.network(Machine::Clients)?.block_on(self.await_ready(&machines))
     }
 
+    /// A new member first asks the others who they are, and answers nobody meanwhile. So those that start together
+    /// wait a second for each other. One that has begun its log is past that.
+    fn await_founding_of(&self, member: Machine) {
+        let (logs, deadline) = (["member/wal.tmp", "member/wal"], Instant::now() + FOUNDING);
+        while !logs.iter().any(|log| self.disk(member).join(log).exists()) && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
     /// Starts a machine that is off and unplugged.
     pub(super) fn boot(&self, switch: &Switch, machine: Machine) -> Result<()> {
+        self.start_daemon(&self.plug_in(switch, machine)?, machine)
+    }
+
+    fn plug_in(&self, switch: &Switch, machine: Machine) -> Result<Namespace> {
         let is_capped = matches!(machine, Machine::Node(_) | Machine::Gateway(_));
-        let network = switch.plug_in(
-            machine,
-            &self.layout().machines(),
-            self.layout().link_mbit.filter(|_| is_capped),
-        )?;
+        switch.plug_in(machine, &self.layout().machines(), self.layout().link_mbit.filter(|_| is_capped))
+    }
+
+    fn start_daemon(&self, network: &Namespace, machine: Machine) -> Result<()> {
         let mut daemon = Command::new(&self.settings.program);
         daemon.args(role(machine).map(Role::as_str));
         if let Some(oddity) = self.layout().oddities.get(&machine) {
@@ -69,7 +87,7 @@ impl Lab {
         daemon.env("UNDERSTUDY_HOME", self.folder(machine));
         match machine {
             Machine::Clients => {
-                let router = self.router(&network)?;
+                let router = self.router(network)?;
                 daemon = Command::new("sh");
                 daemon.arg("-c").arg(format!(r#"exec "$0" "$@" {HELD_NETWORK}</proc/self/ns/net"#));
                 daemon.arg(router.get_program()).args(router.get_args());

@@ -1,4 +1,4 @@
-//! How long a new primary waits for the leases of the last.
+//! How long a new primary waits for the leases of the last, and what becomes of output while no lease can be had.
 
 use std::time::Duration;
 
@@ -40,4 +40,19 @@ fn a_dead_gateway_that_holds_no_lease_is_not_waited_for() {
         world.run_for(2 * SECOND).unwrap();
     });
     assert!(times.iter().all(|it| *it < SHORTEST_LEASE / 2), "{times:?}");
+}
+
+#[test]
+fn released_output_keeps_its_tries_while_no_gateway_can_get_a_lease() {
+    for mut world in prepared_worlds(|world| world.setup.reported_share = 0.0, Fault::PowerCut(2)) {
+        // The program's own timer backs off meanwhile.
+        let gateways = world.strike([MACHINES, MACHINES + 1].map(Fault::Pause));
+        world.run_for(8 * SECOND).unwrap();
+        let backup = world.strike([Fault::Pause(1 - world.primary().unwrap())]);
+        world.run_for(SECOND).unwrap();
+        gateways.into_iter().for_each(|pause| world.repair(pause));
+        world.run_for(10 * SECOND).unwrap();
+        backup.into_iter().for_each(|pause| world.repair(pause));
+        world.expect_service("the majority's return").unwrap();
+    }
 }

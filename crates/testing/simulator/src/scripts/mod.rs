@@ -2,6 +2,7 @@
 
 mod detection;
 mod leases;
+mod rallies;
 mod recoveries;
 mod witnesses;
 
@@ -455,6 +456,8 @@ fn outgrow_a_record(world: &mut World, all @ [primary, backup, _]: [usize; 3]) {
     world.run_for(SECOND / 2).unwrap();
     world.strike([Fault::RollBack(primary), Fault::RollBack(backup)]);
     let cuts = world.strike([isolation(MACHINES, true, true)]);
+    // Or the primary's last packets could tell the second gateway, after its restart, what it is to forget.
+    world.run_for(SECOND / 100).unwrap();
     world.strike([Fault::KillGateway(1)]).into_iter().for_each(|down| world.repair(down));
     // Nothing can notice the loss until the first gateway is back.
     world.heeds_oracle = false;

@@ -62,6 +62,25 @@ fn a_node_that_is_stopped_outstays_the_time_for_handovers_while_its_successor_ne
 }
 
 #[test]
+fn a_node_that_is_stopped_stays_for_a_backup_that_sleeps_in_a_sync() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let load = cluster.load(&[cluster.run_dispatch("jobs", "", "")], light_load());
+    let status = cluster.await_state("jobs", State::Protected);
+    let (leaver, stuck) = (machine(status.primary.unwrap()), machine(status.backups[1]));
+    cluster.lab.set_disk_fault(stuck, Some(DiskFault::Slow(600_000))).unwrap();
+    cluster.await_state("jobs", State::Degraded);
+    thread::scope(|scope| {
+        let stopping = scope.spawn(|| stop(&cluster, leaver));
+        // Longer than it takes to find that backup stuck, and then to linger.
+        let has_stayed =
+            load.wait_for_answers(8 * u64::from(light_load().rate)).is_ok() && !stopping.is_finished();
+        cluster.lab.set_disk_fault(stuck, None).unwrap();
+        assert!(has_stayed);
+    });
+    assert_unharmed(load);
+}
+
+#[test]
 fn a_node_that_stays_for_its_successor_does_not_leave_when_a_backup_is_silent_for_a_moment() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     cluster.run_dispatch("jobs", "--durability memory", "");

@@ -398,6 +398,45 @@ fn even_a_new_controller_evens_out_primaries_while_repairs_wait_for_their_turn()
 }
 
 #[test]
+fn during_repairs_only_nodes_that_are_short_of_cores_hand_primaries_over() {
+    let handovers_during_repairs = |millicores| {
+        let mut world = World::new(40, 8).with_services(320);
+        world.pass(60);
+        world.millicores = world.fleet.services.keys().map(|id| (*id, millicores)).collect();
+        world.silence("r1");
+        world.obey();
+        let handovers = world.decide().iter().filter(|it| it.placement.hand_to.is_some()).count();
+        let (_, most) = world.range(|load| load.primaries);
+        world.set_rack("r1", false);
+        world.pass(60);
+        let (_, in_the_end) = world.range(|load| load.primaries);
+        println!("{handovers} handovers at once; the most primaries went from {most} to {in_the_end}");
+        assert!(in_the_end < most);
+        handovers
+    };
+    assert_eq!(handovers_during_repairs(100), 0);
+    assert!(handovers_during_repairs(420) > 0);
+}
+
+#[test]
+fn a_new_service_leaves_a_lone_slow_copy_of_system_files_only_for_a_node_that_has_none() {
+    let moves_while_copying = |seats: &[usize]| {
+        let mut world = World::new(4, 4).with_services(4);
+        let members = world.members();
+        let spare = (1..=4).map(node).find(|it| !members.contains(it)).unwrap();
+        for slow in seats.iter().map(|seat| members.get(*seat).unwrap_or(&spare)) {
+            let reports = world.fleet.reports.get_mut(slow).unwrap();
+            reports.values_mut().for_each(|it| it.replica.system_files_percent = Some(10));
+        }
+        let placed =
+            Planner::new(&world.fleet).place_without_stragglers(&world.fleet.services[&ServiceId(0)]);
+        placed.map(|it| it.members.iter().position(|node| *node == spare).unwrap())
+    };
+    assert_eq!([&[0][..], &[2]].map(moves_while_copying), [Some(0), Some(2)]);
+    assert_eq!([&[][..], &[1, 2], &[0, 1, 2], &[2, 3]].map(moves_while_copying), [None; 4]);
+}
+
+#[test]
 fn a_node_that_joins_is_filled_with_small_replicas() {
     let mut world = World::new(12, 12);
     world.fleet.draining.insert(node(1));

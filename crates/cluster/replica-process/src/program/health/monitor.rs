@@ -21,6 +21,7 @@ const AFTERMATH: Duration = Duration::from_secs(30);
 #[serde(default)]
 pub(super) struct Past {
     pub complaint: Option<String>,
+    clients_wait: bool,
     missing_ports: MissingPorts,
     restarts: Restarts,
 }
@@ -46,14 +47,14 @@ pub(super) struct Monitor {
 impl Monitor {
     /// For a program that is taken over as it runs. Time begins at zero.
     pub fn new(address: Ipv4Addr, spec: &ServiceSpec, open: Vec<u16>, past: Past) -> Self {
-        let Past { complaint, missing_ports, restarts } = past;
+        let Past { complaint, clients_wait, missing_ports, restarts } = past;
         let mut monitor = Self {
             address,
             options: HealthOptions::default(),
             action: spec.on_unhealthy,
             checks: None,
             ports: Ports::new(open, missing_ports),
-            clients: Clients::after_takeover(complaint.is_some()),
+            clients: Clients::after_takeover(complaint.is_some(), clients_wait),
             restarts,
             started: Moment(0),
             is_running: true,
@@ -68,6 +69,7 @@ impl Monitor {
     pub fn past(&self) -> Past {
         Past {
             complaint: self.complaint.clone(),
+            clients_wait: self.clients.is_doubted && self.watches_clients(),
             missing_ports: self.ports.missing.clone(),
             restarts: self.restarts,
         }

@@ -101,14 +101,20 @@ pub(super) struct Clients {
     looks_until: Moment,
     /// Since when it has lasted. It is kept as first found, so that reports don't follow the load.
     neglect: Option<(Moment, Neglect)>,
-    is_doubted: bool,
+    pub is_doubted: bool,
     is_proven: bool,
 }
 
 impl Clients {
     /// Unless the last primary had complained, the program may have answered just before.
-    pub fn after_takeover(was_unhealthy: bool) -> Self {
-        Self { had_answered: !was_unhealthy, is_doubted: was_unhealthy, ..Self::default() }
+    /// It is looked at in any case, since clients that already wait send nothing more.
+    pub fn after_takeover(was_unhealthy: bool, was_doubted: bool) -> Self {
+        Self {
+            had_answered: !was_unhealthy,
+            is_doubted: was_unhealthy || was_doubted,
+            looks_until: Moment(0) + DOUBTED_AFTER,
+            ..Self::default()
+        }
     }
 
     pub fn is_watching(&self, now: Moment) -> bool {

@@ -144,6 +144,16 @@ fn neither_an_outage_nor_a_failover_brings_a_restart_nearer_or_clears_a_verdict(
 }
 
 #[test]
+fn clients_that_waited_before_a_failover_are_not_forgotten() {
+    for (seconds, story) in [(1, "healthy 0, doubtful 2, unhealthy 20"), (9, "doubtful 0, unhealthy 20")] {
+        let mut trial = Trial::new(None);
+        trial.run(seconds, HUNG);
+        trial.fail_over(&[7]);
+        assert_eq!(trial.run(25, Behaviour { has_clients: false, ..HUNG }), story);
+    }
+}
+
+#[test]
 fn time_counts_only_while_the_program_can_run_and_be_heard() {
     let (start, spec) = (Instant::now(), ServiceSpec::default());
     let mut health = Health::load(start, &Image::new().unwrap(), Ipv4Addr::UNSPECIFIED, &spec);

@@ -3,6 +3,7 @@
 use abi::i386::SegmentDescriptor;
 use abi::{Errno, GuestAddr, SigAction, SigSet, UserPtr};
 use linux_raw_sys::general::{PRIO_PROCESS, SA_NODEFER, SA_RESETHAND};
+use model::Sysctl;
 use syscalls::x86::Sysno as Narrow;
 
 use crate::call::{Call, Outcome, Stop, fail, require};
@@ -108,6 +109,9 @@ fn get_thread_area(cx: &mut Call, at: UserPtr<SegmentDescriptor>) -> Outcome {
 
 fn modify_ldt(cx: &mut Call, action: i32, at: UserPtr<SegmentDescriptor>, size: usize) -> Outcome {
     const WRITES: [i32; 2] = [1, 0x11];
+    if cx.kernel.sysctl(Sysctl::LocalSegments) == 0 {
+        return fail(cx.refuse_call("modify_ldt without --sysctl kernel.modify_ldt=1".into()));
+    }
     if !WRITES.contains(&action) {
         return fail(cx.refuse_call("modify_ldt to read".into()));
     }

@@ -165,6 +165,7 @@ pub(super) const ITEMS: &[(&str, Item)] = &[
     ("/sys/class/net/eth0/mtu", MTU),
     ("/sys/class/net/eth0/operstate", Text("up\n")),
     ("/sys/class/net/eth0/type", HARDWARE_TYPE),
+    ("/proc/sys/kernel/modify_ldt", Setting),
 ];
 
 /// A time in the unit of `USER_HZ`.

@@ -23,6 +23,8 @@ const GLANCE: Duration = Duration::from_millis(100);
 const OFFENDERS: usize = 20;
 /// Each goes round 16 MB, which is too much for its pages to stay in a cache.
 const OFFENCE: [&str; 3] = ["--dirty-rate=400M", "--dirty-pattern=random", "--dirty-region=16M"];
+/// What their replicas may take of a saturated disk. On a full one every service would hold, and etcd too.
+const OFFENDERS_ROOM: u64 = 3 * OFFENDERS as u64 * (300 << 20);
 
 #[derive(Serialize)]
 struct Overloaded {
@@ -118,6 +120,11 @@ impl Machine<'_> {
     }
 
     pub(super) fn neighbours(&self) -> Result<()> {
+        ensure!(
+            self.rig.disk.free_bytes()? >= OFFENDERS_ROOM,
+            "the neighbours need {} GiB of free disk: set TMPDIR to a folder that has it",
+            OFFENDERS_ROOM.div_ceil(1 << 30)
+        );
         let measure = || self.measure(&self.plan(self.rate()), self.arguments.duration);
         let quiet = measure()?;
         let line =

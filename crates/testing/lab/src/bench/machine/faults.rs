@@ -1,4 +1,4 @@
-//! What clients see when one of the machine's nodes is killed or drained.
+//! What clients see when one of the machine's nodes is killed, frozen, maintained or drained.
 
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
@@ -38,17 +38,15 @@ impl Machine<'_> {
         let services = self.rig.await_protection()?;
         let first = services.iter().find(|service| service.address == self.targets[0].address.ip());
         let victim = first.and_then(|service| service.primary.as_ref()).context("it has no primary")?;
+        let [fault, repair] = commands(test, victim);
         let load = self.load(&self.targets, &Plan { keep_waits: true, ..self.plan(self.rate()) })?;
-        thread::sleep(BEFORE);
+        let before = BEFORE.min(self.arguments.duration);
+        thread::sleep(before);
 
         let struck = Instant::now();
-        if test == Test::Drain {
-            self.move_replicas(victim, SPARE)?;
-        } else {
-            self.rig.order(&format!("dev fault kill {victim}"))?;
-        }
+        self.order_all(&fault)?;
         let ended = Instant::now();
-        thread::sleep(AFTER);
+        thread::sleep(AFTER.min(2 * before));
         let report = checked(load)?;
 
         let worst = |figure: &dyn Fn(&ServiceReport) -> f64| greatest(report.services.iter().map(figure));
@@ -67,22 +65,30 @@ impl Machine<'_> {
             command_seconds: (ended - struck).as_secs_f64(),
             failovers: self.failovers_since(&services)?,
             p99_before_ms,
-            median_p99_ms: [struck - BEFORE..struck, struck..ended]
+            median_p99_ms: [struck - before..struck, struck..ended]
                 .map(|span| median(report.services.iter().map(|it| p99_ms(&it.waits, span.clone())))),
             longest_wait_ms: worst(&|service| Latency::of(&since(service)).max_ms),
             longest_silence_ms: report.total.longest_stall_ms,
             seconds_to_recover: worst(&|service| seconds_to_recover(&service.waits, struck, p99_before_ms)),
             p99_after_ms: worst(&p99_after),
         })?;
-        match test {
-            Test::Drain => self.move_replicas(SPARE, victim),
-            _ => self.rig.order(&format!("dev fault restart {victim}")).map(drop),
-        }
+        self.order_all(&repair)
     }
 
-    fn move_replicas(&self, from: &str, to: &str) -> Result<()> {
-        self.rig.order(&format!("undrain {to}"))?;
-        self.rig.order(&format!("drain {from}")).map(drop)
+    fn order_all(&self, commands: &[String]) -> Result<()> {
+        commands.iter().try_for_each(|command| self.rig.order(command).map(drop))
+    }
+}
+
+/// Those that strike a node, and those that bring it back.
+fn commands(test: Test, node: &str) -> [Vec<String>; 2] {
+    let fault = |action| vec![format!("dev fault {action} {node}")];
+    let move_replicas = |(from, to)| vec![format!("undrain {to}"), format!("drain {from}")];
+    match test {
+        Test::Drain => [(node, SPARE), (SPARE, node)].map(move_replicas),
+        Test::Handover => ["", "--done"].map(|option| vec![format!("maintain {node} {option}")]),
+        Test::Freeze => ["pause", "resume"].map(fault),
+        _ => ["kill", "restart"].map(fault),
     }
 }
 

@@ -51,7 +51,7 @@ pub struct Arguments {
     /// What Java allocates in a second at 4,000 requests a second, beyond its needs
     #[arg(long, value_name = "SIZE", default_value = "0", value_parser = dispatch::parse_size)]
     garbage: u64,
-    /// How long each run is measured. Checkpoints begin after about 40 s
+    /// How long each run is measured. Checkpoints begin after about 40 s. A fault has up to 6 s before it, and 10 after
     #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
     duration: Duration,
     /// How long the load runs before that
@@ -84,6 +84,10 @@ enum Test {
     Highest,
     /// The first service's node is killed
     Kill,
+    /// It is frozen
+    Freeze,
+    /// It hands its primaries over, for `maintain`, and nothing is copied
+    Handover,
     /// It is drained, to a fourth node, which has cores of its own if there are sixteen
     Drain,
     /// Twice the most is offered, while the last service stays at 500 a second
@@ -102,7 +106,7 @@ struct Machine<'a> {
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let needs_nodes =
-        |test: &Test| matches!(test, Test::Kill | Test::Drain | Test::Neighbours | Test::Backup);
+        |test: &Test| !matches!(test, Test::Fill | Test::Steady | Test::Highest | Test::Overload);
     ensure!(
         arguments.setup == Setup::Protected || !arguments.test.iter().any(needs_nodes),
         "faults, neighbours and backups need --setup protected"
@@ -115,7 +119,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             Test::Fill => {}
             Test::Steady => machine.steady()?,
             Test::Highest => runs.try_for_each(|_| machine.highest())?,
-            Test::Kill | Test::Drain => runs.try_for_each(|_| machine.strike(test))?,
+            Test::Kill | Test::Freeze | Test::Handover | Test::Drain => {
+                runs.try_for_each(|_| machine.strike(test))?
+            }
             Test::Overload => runs.try_for_each(|_| machine.overload())?,
             Test::Backup => runs.try_for_each(|_| machine.back_up())?,
             Test::Neighbours => runs.try_for_each(|_| machine.neighbours())?,

@@ -37,6 +37,11 @@ impl Disk {
             .env("UNDERSTUDY_FLUSHES", self.folder.join("flushes"));
     }
 
+    pub fn free_bytes(&self) -> Result<u64> {
+        let about = rustix::fs::statvfs(&self.folder)?;
+        Ok(about.f_bavail * about.f_frsize)
+    }
+
     pub fn flushes(&self) -> Result<u64> {
         let mut count = [0; 8];
         File::open(self.folder.join("flushes"))?.read_exact_at(&mut count, 0)?;

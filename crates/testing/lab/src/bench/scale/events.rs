@@ -33,6 +33,8 @@ pub struct Phase {
     pub name: &'static str,
     pub start: f64,
     pub end: f64,
+    /// From the moment of the cause. A quick repair may fall between two of the observer's looks.
+    pub most_unprotected: usize,
 }
 
 pub struct Stage<'a> {
@@ -87,7 +89,7 @@ impl<'a> Stage<'a> {
         let outcome = act().and_then(|()| self.fleet.await_protection());
         let end = unix_seconds();
         eprintln!("{name}: {:.1} s", end - start);
-        self.phases.push(Phase { name, start, end });
-        outcome.and_then(|()| self.load.wait_for_answers(2)).context(name)
+        self.phases.push(Phase { name, start, end, most_unprotected: *outcome.as_ref().unwrap_or(&0) });
+        outcome.and_then(|_| self.load.wait_for_answers(2)).context(name)
     }
 }

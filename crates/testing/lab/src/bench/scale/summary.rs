@@ -89,7 +89,9 @@ impl PhaseFigures {
             median_stall_ms: if stalls.is_empty() { 0.0 } else { median(stalls.iter().copied()) },
             longest_stall_ms: greatest(stalls.into_iter()),
             slowest_status_ms: greatest(within.clone().map(|sample| sample.status_ms)),
-            most_unprotected: within.map(|sample| sample.unprotected).max().unwrap_or(0),
+            most_unprotected: within
+                .map(|sample| sample.unprotected)
+                .fold(phase.most_unprotected, usize::max),
             new_primaries: last.new_primaries - first.new_primaries,
             failovers: last.failovers - first.failovers,
             moves: last.moves - first.moves,

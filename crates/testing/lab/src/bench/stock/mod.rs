@@ -20,7 +20,7 @@ const MEMORY: u64 = 4 << 30;
 /// Stock servers' rates: natively on one core, in the sandbox alone on two, and protected on eight
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    #[arg(long, default_value = "redis,nginx,tomcat,mariadb", value_delimiter = ',')]
+    #[arg(long, default_value = "redis,nginx,tomcat,mariadb,memcached,postgres", value_delimiter = ',')]
     server: Vec<Server>,
     /// `--cores` counts for the protected one
     #[arg(long, default_value = "native,sandbox,protected", value_delimiter = ',')]

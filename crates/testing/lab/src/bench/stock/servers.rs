@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
+use super::tools::run;
 use crate::bench::program::{CommandLine, succeed};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -26,6 +27,8 @@ pub enum Server {
     Nginx,
     Tomcat,
     Mariadb,
+    Memcached,
+    Postgres,
 }
 
 impl Server {
@@ -34,6 +37,8 @@ impl Server {
             Self::Redis => 6379,
             Self::Nginx | Self::Tomcat => 8080,
             Self::Mariadb => 3306,
+            Self::Memcached => 11211,
+            Self::Postgres => 5432,
         }
     }
 
@@ -69,6 +74,11 @@ impl Server {
                     "exec /usr/sbin/mariadbd {SETTINGS} --socket=socket --skip-grant-tables --skip-name-resolve --max-connections=2000"
                 )
             }
+            Self::Memcached => "exec memcached --user=root",
+            Self::Postgres => {
+                write("start", include_str!("postgres.sh"))?;
+                "chown postgres . && exec su postgres -c 'sh start'"
+            }
         };
         Ok(CommandLine::new(&["sh", "-c", &format!("cd {}; {script}", folder.display())], Some(&folder)))
     }
@@ -77,13 +87,9 @@ impl Server {
         let (request, expected) = match self {
             Self::Redis => ("PING\r\nQUIT\r\n", "+PONG\r\n+OK\r\n".to_owned()),
             Self::Nginx | Self::Tomcat => ("GET /index.html HTTP/1.0\r\n\r\n", PAGE_LINE.repeat(PAGE_LINES)),
-            Self::Mariadb => {
-                let ask = ["--no-defaults", "-N", "-h", &address.to_string(), "-e", "select 6 * 7"];
-                let answer = succeed(Command::new("mariadb").args(ask))?;
-                return (answer == "42\n")
-                    .then_some(())
-                    .ok_or_else(|| anyhow::anyhow!("it answered {answer:?}"));
-            }
+            Self::Memcached => ("get absent\r\nquit\r\n", "END\r\n".to_owned()),
+            Self::Mariadb => return check_database(&format!("mariadb --no-defaults -N -h {address} -e")),
+            Self::Postgres => return check_database(&format!("psql -XAt -U postgres -h {address} -c")),
         };
         let (mut stream, mut answer) =
             (TcpStream::connect_timeout(&(address, self.port()).into(), TIMEOUT)?, String::new());
@@ -93,6 +99,13 @@ impl Server {
         ensure!(answer.ends_with(&expected), "it answered {answer:?}");
         Ok(())
     }
+}
+
+/// `client` is a command that takes a query next.
+fn check_database(client: &str) -> Result<()> {
+    let answer = run(&format!("{client} select(6*7)"))?;
+    ensure!(answer == "42\n", "it answered {answer:?}");
+    Ok(())
 }
 
 impl std::fmt::Display for Server {

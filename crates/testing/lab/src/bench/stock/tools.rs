@@ -1,5 +1,5 @@
-//! The usual load tool for each stock server: `redis-benchmark`, `wrk` and `sysbench`. Any error that
-//! one reports fails the run.
+//! The usual load tool for each stock server: `redis-benchmark`, `wrk`, `sysbench`, `memcaslap` and `pgbench`.
+//! Any error that one reports fails the run.
 
 use std::net::Ipv4Addr;
 use std::process::Command;
@@ -12,6 +12,8 @@ use crate::bench::program::succeed;
 
 /// A rate that no Redis falls far below.
 const FIRST_PACE: f64 = 5000.0;
+/// `pgbench` connects its clients one by one. That counts towards its time, though not against its rate.
+const TO_CONNECT: Duration = Duration::from_millis(60);
 
 pub struct Tool {
     pub server: Server,
@@ -22,10 +24,11 @@ pub struct Tool {
 
 impl Tool {
     pub fn prepare(&self) -> Result<()> {
-        if self.server == Server::Mariadb {
-            self.sysbench("prepare")?;
+        match self.server {
+            Server::Mariadb => self.sysbench("prepare").map(drop),
+            Server::Postgres => self.pgbench("--initialize").map(drop),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     /// Returns the rate that it reached.
@@ -57,11 +60,31 @@ impl Tool {
                 ensure!(!report.contains("Socket errors") && !report.contains("Non-2xx"), "{report}");
                 number_after(&report, "Requests/sec:")
             }
+            Server::Memcached => {
+                // It wants as many for each thread.
+                let threads = (1..=*threads).rfind(|it| usize::from(*connections) % it == 0).unwrap_or(1);
+                let load = format!("-T {threads} -c {connections} -t {seconds}s -X 256 --verify=1");
+                let report = run(&format!("memcaslap -s {address}:{} {load}", self.server.port()))?;
+                ensure!(
+                    number_after(&report, "verify_failed:")? == 0.0 && !report.contains("ERROR"),
+                    "{report}"
+                );
+                number_after(&report, "TPS:")
+            }
+            Server::Postgres => {
+                let seconds = seconds + (TO_CONNECT * u32::from(*connections)).as_secs();
+                let load = format!("--select-only --no-vacuum -c {connections} -j {threads} -T {seconds}");
+                number_after(&self.pgbench(&load)?, "tps =")
+            }
             Server::Mariadb => {
                 let report = self.sysbench(&format!("--threads={connections} --time={seconds} run"))?;
                 Ok(number_after(&report, "queries:  ")? / number_after(&report, "total time:")?)
             }
         }
+    }
+
+    fn pgbench(&self, words: &str) -> Result<String> {
+        run(&format!("pgbench -U postgres -h {} {words} postgres", self.address))
     }
 
     fn sysbench(&self, words: &str) -> Result<String> {
@@ -70,7 +93,7 @@ impl Tool {
     }
 }
 
-fn run(line: &str) -> Result<String> {
+pub fn run(line: &str) -> Result<String> {
     let mut words = line.split(' ');
     succeed(Command::new(words.next().expect("there is always one")).args(words))
 }

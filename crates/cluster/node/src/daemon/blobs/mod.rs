@@ -1,61 +1,39 @@
 //! Base files on their way between nodes. Replicas that need the same blob share one fetch.
-//!
-//! The fetcher sends one frame, a [`FetchRequest`]. Each blob comes back as a frame that says whether it is public,
-//! frames of bytes, and an empty frame. Only a node of that service is answered, and only with its blobs.
+
+mod frames;
+mod serving;
+mod upkeep;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::io::{self, Read};
-use std::net::{Shutdown, TcpStream};
+use std::io;
+use std::net::TcpStream;
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bytes::{Buf, Bytes};
 use hosting::uplink::{Turns, Uplink};
 use image::{BlobStore, BlobWriter, Pool, Portion};
 use parking_lot::{Condvar, Mutex};
-use serde::{Deserialize, Serialize};
 use state::ContentHash;
-use wire::tls::{Connection, Route};
-use wire::{Credentials, NodeId, ProgramSpec, Role, ServiceId, ServiceSpec};
+use wire::tls::Connection;
+use wire::{Credentials, NodeId, ProgramSpec, ServiceId, ServiceSpec};
 
+pub use self::frames::FetchRequest;
+pub(super) use self::frames::{Incoming, PEER_TIMEOUT, send_pieces};
+pub(super) use self::serving::serve;
+pub(super) use self::upkeep::{rest_after_reading, start_collecting, start_scrubbing};
 use super::Daemon;
 use super::hosted::Hosted;
 use super::system_files::is_manifest;
 use crate::NodeAddress;
 use crate::allowance::Allowance;
 
-pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A fetch that has waited this long for its source holds up no fetch from another source.
 const STALLED_AFTER: Duration = Duration::from_millis(300);
-const PIECE: u64 = 256 << 10;
-/// Connections that have not proved who they are. The oldest gives way, so strangers block nobody.
-const MAX_UNPROVEN: usize = 128;
-/// The scrub reads this many bytes a second, and counts no read as smaller than this.
-const SCRUB_RATE: f64 = 16e6;
-const LEAST_READ: usize = 64 << 10;
-const SCRUB_PAUSE: Duration = Duration::from_secs(120);
 /// Each looks at every base file of the node, and most fetches fail for other reasons.
 const LOOKS_FOR_DAMAGE: Allowance = Allowance::new(1, Duration::from_secs(2));
 const TIME_TO_VERIFY: Duration = Duration::from_secs(3);
 const LARGEST_VERIFIED: u64 = 512 << 20;
-
-#[derive(Serialize, Deserialize)]
-pub enum FetchRequest {
-    Blobs(ServiceId, Vec<ContentHash>),
-    /// It comes back as one frame of JSON.
-    Spec(ServiceId),
-    SystemFiles(Vec<ContentHash>),
-}
-
-impl FetchRequest {
-    pub(super) fn send(&self, credentials: &Credentials, to: NodeAddress) -> Result<Connection> {
-        let mut connection = Connection::connect(credentials, to.address, to.node.into(), Route::Daemon)?;
-        connection.send(postcard::to_stdvec(self)?.into());
-        Ok(connection)
-    }
-}
 
 pub(super) struct Blobs {
     pub pool: Pool,
@@ -244,150 +222,8 @@ impl Blobs {
     }
 }
 
-/// Returns the hash of what it has sent.
-pub(super) fn send_pieces(
-    connection: &mut Connection,
-    turns: &mut Turns,
-    mut file: impl Read,
-) -> Result<ContentHash> {
-    let mut hasher = blake3::Hasher::new();
-    loop {
-        let mut piece = Vec::with_capacity(PIECE as usize);
-        let length = (&mut file).take(PIECE).read_to_end(&mut piece)?;
-        hasher.update(&piece);
-        connection.send(piece.into());
-        turns.flush_blocking(connection, PEER_TIMEOUT)?;
-        if length == 0 {
-            return Ok(ContentHash(hasher.finalize().into()));
-        }
-    }
-}
-
-pub(super) fn rest_after_reading(bytes: usize) {
-    thread::sleep(Duration::from_secs_f64(bytes.max(LEAST_READ) as f64 / SCRUB_RATE));
-}
-
-/// Removes, now and then, the base files that only replicas which have left this node used.
-pub(super) fn start_collecting(daemon: Arc<Daemon>) -> io::Result<()> {
-    let grace = daemon.config.blob_grace;
-    let collect = move || {
-        let changing = daemon.changing.lock();
-        daemon.blobs.pool.keep_only(&daemon.folder.services()?.iter().map(ToString::to_string).collect())?;
-        drop(changing);
-        daemon.blobs.pool.collect_garbage(grace)
-    };
-    let keep_collecting = move || {
-        loop {
-            thread::sleep(grace);
-            match collect() {
-                Ok(0) => {}
-                Ok(bytes) => tracing::info!(bytes, "removed unused base files"),
-                Err(error) => tracing::warn!("can't remove unused base files: {error}"),
-            }
-        }
-    };
-    thread::Builder::new().name("collector".into()).spawn(keep_collecting).map(drop)
-}
-
-/// Reads the replicas' base files from the disk, over and over. A replica soon misses one that this removes.
-pub(super) fn start_scrubbing(pool: Pool) -> io::Result<()> {
-    let keep_scrubbing = move || {
-        loop {
-            thread::sleep(SCRUB_PAUSE);
-            match pool.scrub(rest_after_reading) {
-                Ok(damaged) => damaged.iter().for_each(|blob| tracing::warn!("base file {blob} was damaged")),
-                Err(error) => tracing::warn!("can't check base files: {error}"),
-            }
-        }
-    };
-    thread::Builder::new().name("blob-scrub".into()).spawn(keep_scrubbing).map(drop)
-}
-
 /// Only a node that knows the service to be placed on this one answers.
 pub(super) fn fetch_spec(daemon: &Daemon, service: ServiceId, from: NodeAddress) -> Result<ServiceSpec> {
     let mut connection = FetchRequest::Spec(service).send(&daemon.credentials, from)?;
     Ok(serde_json::from_slice(&connection.receive_blocking(PEER_TIMEOUT)?)?)
-}
-
-fn send_spec(daemon: &Daemon, connection: &mut Connection, service: ServiceId) -> Result<()> {
-    connection.send(serde_json::to_vec(&daemon.hosted(service)?.assignment().spec)?.into());
-    Ok(connection.flush_blocking(PEER_TIMEOUT)?)
-}
-
-/// Answers one fetch, on a thread of its own.
-pub(super) fn serve(daemon: Arc<Daemon>, socket: TcpStream) {
-    let Ok(handle) = socket.try_clone().map(Arc::new) else { return };
-    let mut unproven = daemon.blobs.unproven.lock();
-    unproven.push_back(handle.clone());
-    if unproven.len() > MAX_UNPROVEN {
-        let _ = unproven.pop_front().map(|oldest| oldest.shutdown(Shutdown::Both));
-    }
-    drop(unproven);
-
-    let serve = move || {
-        let request = read_request(&daemon, socket);
-        daemon.blobs.unproven.lock().retain(|other| !Arc::ptr_eq(other, &handle));
-        match request {
-            Ok((mut connection, FetchRequest::SystemFiles(files))) => {
-                if let Err(error) = daemon.upload_system_files(&mut connection, &files) {
-                    tracing::warn!(peer = ?connection.peer(), "can't send system files: {error:#}");
-                }
-            }
-            Ok((mut connection, FetchRequest::Spec(service))) => {
-                if let Err(error) = send_spec(&daemon, &mut connection, service) {
-                    tracing::warn!(peer = ?connection.peer(), "can't send a spec: {error:#}");
-                }
-            }
-            Ok((mut connection, FetchRequest::Blobs(service, blobs))) => {
-                if let Err(error) = daemon.blobs.upload(&mut connection, service, blobs) {
-                    tracing::warn!(peer = ?connection.peer(), "can't send base files: {error:#}");
-                }
-            }
-            Err(error) => {
-                tracing::debug!("turned a connection away: {error}");
-                daemon.count_rejections(1);
-            }
-        }
-    };
-    // Without a thread the socket closes, and the fetcher tries again.
-    let _ = thread::Builder::new().name("blobs".into()).spawn(serve);
-}
-
-fn read_request(daemon: &Daemon, socket: TcpStream) -> Result<(Connection, FetchRequest)> {
-    let mut connection = Connection::accept(&daemon.credentials, socket, Route::Daemon, &[Role::Node])?;
-    let request = postcard::from_bytes(&connection.receive_blocking(PEER_TIMEOUT)?)?;
-    if let FetchRequest::Blobs(service, _) | FetchRequest::Spec(service) = request {
-        let asker = connection.peer().and_then(|peer| peer.node());
-        let is_placed = daemon.hosted(service)?.nodes().iter().any(|it| Some(it.node) == asker);
-        ensure!(is_placed, "{asker:?} is no node of the service {service}");
-    }
-    Ok((connection, request))
-}
-
-/// One blob, as it arrives.
-pub(super) struct Incoming<'a, F> {
-    connection: &'a mut Connection,
-    note_wait: F,
-    piece: Bytes,
-    ended: bool,
-}
-
-impl<'a, F: Fn(bool)> Incoming<'a, F> {
-    pub fn new(connection: &'a mut Connection, note_wait: F) -> Self {
-        Self { connection, note_wait, piece: Bytes::new(), ended: false }
-    }
-}
-
-impl<F: Fn(bool)> Read for Incoming<'_, F> {
-    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        if self.piece.is_empty() && !self.ended {
-            (self.note_wait)(true);
-            self.piece = self.connection.receive_blocking(PEER_TIMEOUT).map_err(io::Error::other)?;
-            (self.note_wait)(false);
-            self.ended = self.piece.is_empty();
-        }
-        let count = into.len().min(self.piece.len());
-        self.piece.copy_to_slice(&mut into[..count]);
-        Ok(count)
-    }
 }

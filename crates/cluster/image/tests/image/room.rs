@@ -1,0 +1,122 @@
+//! What bounds a store's folder when its disk is saturated.
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::{Duration, Instant};
+
+use image::store::{DirectWrites, Entry, Need, Options, Store, Writes};
+use tempfile::TempDir;
+
+use crate::model::{Model, Primary};
+use crate::store::{Machine, entry, mark};
+
+fn await_that(mut condition: impl FnMut() -> bool) {
+    let give_up = Instant::now() + Duration::from_secs(90);
+    while !condition() {
+        assert!(Instant::now() < give_up);
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+fn settled_epoch(primary: &mut Primary, index: u64) -> Entry {
+    (0..20).for_each(|_| primary.act());
+    let bytes = primary.image.cut(index).into();
+    primary.image.settle(index);
+    Entry { index, term: 1, bytes }
+}
+
+#[test]
+fn a_log_that_stays_behind_its_image_is_checkpointed_all_the_same() {
+    const LAG: usize = 4;
+    for (logged, checkpointed) in [(7, 0), (8, 8), (15, 8), (18, 16)] {
+        let machine = Machine::new();
+        let (mut running, recovered) = machine.start();
+        let mut primary = Primary::take_over(recovered.image, Model::default(), logged);
+        let mut past = Vec::new();
+        for index in 1..=logged + LAG as u64 {
+            past.push((settled_epoch(&mut primary, index), primary.model.clone()));
+            past.iter().nth_back(LAG).into_iter().for_each(|(entry, _)| running.store.append(entry.clone()));
+            if index % 8 == 0 {
+                running.store.checkpoint_ahead(mark(index), &primary.image);
+                assert_eq!(running.store.checkpoint_need(), Need::BeingMet);
+            }
+            running.sync().unwrap();
+            await_that(|| !running.store.is_checkpointing());
+        }
+        drop((running, primary));
+
+        let mut recovered = machine.start().1;
+        assert_eq!(
+            (recovered.mark.index, recovered.entries.len() as u64),
+            (checkpointed, logged - checkpointed)
+        );
+        recovered.entries.iter().for_each(|entry| recovered.image.apply(entry.index, &entry.bytes).unwrap());
+        past[logged as usize - 1].1.assert_matches(&recovered.image);
+    }
+}
+
+#[test]
+fn an_installed_image_ends_a_checkpoint_that_waits_for_the_log() {
+    let machine = Machine::new();
+    let (mut running, recovered) = machine.start();
+    let mut primary = Primary::take_over(recovered.image, Model::default(), 1);
+    running.store.append(settled_epoch(&mut primary, 1));
+    running.checkpoint(1, &primary.image);
+    settled_epoch(&mut primary, 2);
+    running.store.checkpoint_ahead(mark(2), &primary.image);
+    settled_epoch(&mut primary, 3);
+    running.store.install(mark(3), 1, &primary.image);
+    running.store.append(settled_epoch(&mut primary, 4));
+    running.sync().unwrap();
+    assert_eq!(running.store.checkpoint_need(), Need::None);
+    running.checkpoint(4, &primary.image);
+    drop(running);
+    primary.model.assert_matches(&machine.start().1.image);
+}
+
+/// A disk on which a checkpoint's writes wait until the sender is dropped.
+struct Starving(Arc<Mutex<mpsc::Receiver<()>>>, DirectWrites);
+
+impl Writes for Starving {
+    fn write(&mut self, file: &File, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+        if fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?.ends_with("checkpoint.spare") {
+            let _ = self.0.lock().unwrap().recv();
+        }
+        self.1.write(file, offset, bytes)
+    }
+
+    fn sync(&mut self, file: &File) -> std::io::Result<()> {
+        self.1.sync(file)
+    }
+}
+
+#[test]
+fn a_log_waits_for_a_checkpoint_that_it_has_outrun_but_a_vote_does_not() {
+    let (folder, (feed, fed)) = (TempDir::new_in("/dev/shm").unwrap(), mpsc::channel());
+    let fed = Arc::new(Mutex::new(fed));
+    let device = move || Box::new(Starving(fed.clone(), DirectWrites::default())) as _;
+    let options = Options { device: Some(Arc::new(device)), ..Options::default() };
+    let (mut store, recovered) = Store::open(folder.path(), options, |_| None, || {}).unwrap();
+    // After a failure it must go before the store, which waits for its threads.
+    let feed = feed;
+    let megabyte = entry(0, 1 << 20);
+    let save = |store: &mut Store, index| {
+        store.append(Entry { index, ..megabyte.clone() });
+        store.sync()
+    };
+
+    store.checkpoint(mark(0), &recovered.image);
+    let tickets = Vec::from_iter((1..=120).map(|index| save(&mut store, index)));
+    // Slow flushes would leave parts of segments empty, which count too.
+    await_that(|| store.durable().unwrap() >= tickets[16]);
+    std::thread::sleep(Duration::from_millis(200));
+    assert!(store.durable().unwrap() < tickets[105]);
+
+    store.await_vote(true);
+    await_that(|| store.durable().unwrap() == tickets[119]);
+    store.await_vote(false);
+    let last = save(&mut store, 121);
+    drop(feed);
+    await_that(|| store.durable().unwrap() == last);
+}
