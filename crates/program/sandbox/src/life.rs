@@ -352,7 +352,7 @@ fn machine(setup: &Setup, records: &Records) -> Machine {
 /// The sandbox's records, as the kernel asks for them, with the last run first.
 fn runs_of(saved: &dyn RecordSource) -> Vec<Vec<u8>> {
     let (mut runs, mut run) = (Vec::new(), Vec::new());
-    for kind in KERNEL_KINDS.map(Kind) {
+    for kind in KERNEL_KINDS.into_iter().flatten().map(Kind) {
         for (key, value) in saved.records(kind) {
             let record = Record { key, value: (!state::is_deferred(kind)).then_some(value) };
             run = postcard::to_extend(&record, run).expect("records are plain data");

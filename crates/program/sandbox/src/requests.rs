@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use state::{ObjectId, RecordKey};
 use tcp::Mark;
 
-use crate::records::KERNEL_KINDS;
+use crate::records::is_the_kernels;
 use crate::run::Parked;
 use crate::{Error, Sandbox};
 
@@ -267,7 +267,7 @@ impl Sandbox {
             run.push(next);
             *request = rest;
         }
-        if !run.iter().all(|record| KERNEL_KINDS.contains(&record.key.kind.0)) {
+        if !run.iter().all(|record| is_the_kernels(record.key)) {
             return Err(Error::lie("it wrote a record that is not its own"));
         }
         self.memory.image.fetch_records(run.iter().map(|record| record.key));
@@ -313,7 +313,7 @@ impl Sandbox {
     }
 
     fn fetch(&mut self, key: RecordKey) -> Result<(), Error> {
-        let stored = self.memory.image.record(key).filter(|_| KERNEL_KINDS.contains(&key.kind.0));
+        let stored = self.memory.image.record(key).filter(|_| is_the_kernels(key));
         self.answer =
             self.format.read_record(key, stored.ok_or(Error::lie("it asked for a record that there isn't"))?);
         Ok(())

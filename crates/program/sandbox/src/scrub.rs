@@ -6,10 +6,10 @@
 use runtime::protocol::Mail;
 use state::{Kind, MemoryRecords, RecordKey, Sample};
 
-use crate::records::KERNEL_KINDS;
+use crate::records::{KERNEL_KINDS, is_the_kernels};
 use crate::{Error, Sandbox};
 
-const FIRST_RECORD: RecordKey = RecordKey::first(Kind(KERNEL_KINDS.start));
+const FIRST_RECORD: RecordKey = RecordKey::first(Kind(KERNEL_KINDS[0].start));
 
 /// A pass takes the pages, and then the records.
 #[derive(Default)]
@@ -52,18 +52,24 @@ impl Sandbox {
     /// The kernel has just saved its changes.
     pub(crate) fn compare_records(&mut self, sample: Sample) -> Result<(), Error> {
         let Sample { keys, records, unloaded, is_last } = sample;
-        let all = FIRST_RECORD..RecordKey::first(Kind(KERNEL_KINDS.end));
-        if !all.contains(&keys.start)
+        let [low, high] =
+            KERNEL_KINDS.map(|it| RecordKey::first(Kind(it.start))..RecordKey::first(Kind(it.end)));
+        if !is_the_kernels(keys.start)
             || keys.end < keys.start
-            || keys.end > all.end
-            || records.iter().any(|it| !keys.contains(&it.0))
+            || !(is_the_kernels(keys.end) || [low.end, high.end].contains(&keys.end))
+            || records.iter().any(|it| !keys.contains(&it.0) || !is_the_kernels(it.0))
         {
             return Err(Error::lie("it sampled records that are not its own"));
         }
-        let mut live = MemoryRecords::default();
-        self.format.write(&mut live, |sink| records.iter().for_each(|(key, value)| sink.put(*key, value)));
         self.scrub.next_record = (!is_last).then_some(keys.end);
-        self.scrub.differences += self.memory.image.reconcile_records(keys, &live, &unloaded);
+        // The records between the two stretches are the sandbox's and the node's.
+        let parts = [low, high].map(|own| keys.start.max(own.start)..keys.end.min(own.end));
+        for keys in parts.into_iter().filter(|part| !part.is_empty()) {
+            let (mut live, within) =
+                (MemoryRecords::default(), records.iter().filter(|it| keys.contains(&it.0)));
+            self.format.write(&mut live, |sink| within.for_each(|(key, value)| sink.put(*key, value)));
+            self.scrub.differences += self.memory.image.reconcile_records(keys, &live, &unloaded);
+        }
         Ok(())
     }
 }
