@@ -27,14 +27,14 @@ demo: build
 SKIPS = $(shell [ "$$(nproc)" -ge 4 ] || echo --features understudy/few-cores)
 SKIPS += $(shell [ "$$(nproc)" -ge 16 ] || echo --features understudy/under-16-cores)
 SKIPS += $(shell grep -qw cpuid_fault /proc/cpuinfo || echo --features understudy/no-cpuid-faults)
-SKIPS += $(shell scripts/build-last-release --is-possible || echo --features understudy/no-history)
+SKIPS += $(shell scripts/build-releases --is-possible || echo --features understudy/no-history)
 
 # For some of them: make test ONLY='drains:: tcp/'
 test: packages
 	@mkdir -p target && rm -f $(OTHER_BUILDS)
 	@$(MAKE) --no-print-directory --jobs run-tests other-builds
 
-.PHONY: prepare-tests run-tests other-builds quicker-builds last-release check doc
+.PHONY: prepare-tests run-tests other-builds quicker-builds releases check doc
 
 # Their shell's id, by which the runner keeps them off the cores of timed tests, and then their exit status.
 OTHER_BUILDS = target/other-builds
@@ -50,11 +50,11 @@ other-builds:
 
 # The release build is the last to end, so these give way to it.
 quicker-builds:
-	@chrt --idle 0 $(MAKE) --no-print-directory --output-sync lint last-release
+	@chrt --idle 0 $(MAKE) --no-print-directory --output-sync lint releases
 	cargo test --locked --workspace --doc $(SKIPS) --quiet >target/doc-tests.txt || { cat target/doc-tests.txt; exit 1; }
 
-last-release:
-	scripts/build-last-release
+releases:
+	scripts/build-releases
 
 prepare-tests:
 	cargo build --locked --workspace --bins --tests $(SKIPS) --quiet --message-format json-render-diagnostics >target/tests.json

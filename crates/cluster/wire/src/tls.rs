@@ -175,6 +175,11 @@ impl Connection {
         self.peer
     }
 
+    /// What the two ends speak, once both have been admitted.
+    pub fn protocol(&self) -> Option<Protocol> {
+        self.protocol
+    }
+
     /// For a [`quic`](crate::quic) link to the same peer, whose socket is at `address`.
     pub fn introduce(&self, address: SocketAddr) -> Option<Introduction> {
         let mtu =

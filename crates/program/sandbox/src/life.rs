@@ -127,19 +127,24 @@ impl Sandbox {
 
     /// The program sees the machine's system files as they are when it looks.
     pub fn start(setup: Setup, image: Image) -> Result<Self, NotStarted> {
-        Self::start_on(None, setup, image)
+        Self::start_on(None, Format::newest(), setup, image)
     }
 
     /// With a tree from [`BlobStore::take_tree`], the program sees that wherever it goes.
-    pub fn start_on(tree: Option<ContentHash>, setup: Setup, mut image: Image) -> Result<Self, NotStarted> {
+    pub fn start_on(
+        tree: Option<ContentHash>,
+        format: Format,
+        setup: Setup,
+        mut image: Image,
+    ) -> Result<Self, NotStarted> {
         let mut records = Records::for_launch(&setup);
         tree.into_iter().for_each(|tree| _ = records.tree.insert(0, tree));
         tree.into_iter().chain(setup.program.tree).for_each(|tree| image.need_blob(tree));
-        let parts = Parts::new(None, &image, records, Format::oldest_written());
+        let parts = Parts::new(None, &image, records, format);
         let (launch, unsent) = (Some(setup.launch()), Vec::new());
         Self::boot(setup, image, parts.map(|parts| (parts, unsent)), launch)?.unless_failed(|sandbox| {
             sandbox.await_launch()?;
-            Format::oldest_written().stamp(&mut sandbox.memory.image);
+            format.stamp(&mut sandbox.memory.image);
             Ok(())
         })
     }

@@ -6,23 +6,30 @@
 //!
 //! Version 1 is the exception: it is only read, and an image is migrated when its program is next restored.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Kind, LoadError, MemoryRecords, RecordKey, RecordSink, RecordSource, migration};
+use crate::{Fetch, Kind, LoadError, MemoryRecords, RecordKey, RecordSink, RecordSource, migration};
 
 /// Oldest first. The last is how the saved types encode themselves, and so has no translation.
 const FORMATS: &[Format] = &[
     Format {
         version: StateVersion(1),
         translation: Some(Translation { read: migration::from_version_1, write: None }),
+        later_kinds: migration::ADDED_IN_3,
     },
-    Format { version: StateVersion(2), translation: None },
+    Format { version: StateVersion(2), translation: None, later_kinds: migration::ADDED_IN_3 },
+    Format { version: StateVersion(3), translation: None, later_kinds: &[] },
 ];
 
 /// The one record whose encoding never changes.
 const STAMP: RecordKey = RecordKey { kind: Kind(0), id: 0, part: 0 };
-/// Later kinds are the node's. Backups read them too, whatever their release, so they never change.
-const VERSIONED_KINDS: std::ops::Range<u8> = 1..160;
+
+/// All but the node's. Backups read those too, whatever their release, so they never change.
+fn versioned_kinds() -> impl Iterator<Item = u8> {
+    (1..160).chain(192..255)
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StateVersion(pub u32);
@@ -37,6 +44,9 @@ impl std::fmt::Display for StateVersion {
 pub struct Format {
     pub version: StateVersion,
     translation: Option<Translation>,
+    /// A primary of this version's release carries their records along, and doesn't keep them true. So they are
+    /// saved, to be there when the image is upgraded, but never loaded.
+    later_kinds: &'static [Range<u8>],
 }
 
 /// Turns a stored record into what this build's types expect, and back.
@@ -54,8 +64,12 @@ impl Format {
         known()[0]
     }
 
-    /// What a new image begins in.
-    pub fn oldest_written() -> Self {
+    /// What a new image begins in, where every machine reads `version`.
+    pub fn to_begin_with(version: StateVersion) -> Self {
+        Self::numbered(version).filter(|format| format.is_written()).unwrap_or_else(Self::oldest_written)
+    }
+
+    fn oldest_written() -> Self {
         known().iter().copied().find(|format| format.is_written()).expect("the newest is written")
     }
 
@@ -66,10 +80,12 @@ impl Format {
     /// The format in which to go on saving `stored`. Records of one that is only read are migrated first.
     pub fn to_go_on_with(stored: &mut (impl RecordSource + RecordSink)) -> Result<Self, LoadError> {
         let found = Self::of(stored)?;
+        let later = found.later_kinds.iter().cloned().flatten().flat_map(|kind| stored.records(Kind(kind)));
+        Vec::from_iter(later.map(|(key, _)| key)).into_iter().for_each(|key| stored.delete(key));
         if found.is_written() {
             return Ok(found);
         }
-        let kinds = VERSIONED_KINDS.filter(|kind| migration::changes(Kind(*kind)));
+        let kinds = versioned_kinds().filter(|kind| migration::changes(Kind(*kind)));
         found.convert_kinds(kinds, stored, Self::oldest_written());
         Ok(Self::oldest_written())
     }
@@ -101,8 +117,8 @@ impl Format {
     /// Lets `load` see records of this format as this build's own.
     pub fn read<T>(self, stored: &dyn RecordSource, load: impl FnOnce(&dyn RecordSource) -> T) -> T {
         match self.translation {
-            None => load(stored),
-            Some(_) => load(&self.read_kinds(VERSIONED_KINDS, stored)),
+            None => load(&Without { kinds: self.later_kinds, stored }),
+            Some(_) => load(&self.read_kinds(versioned_kinds(), stored)),
         }
     }
 
@@ -121,7 +137,10 @@ impl Format {
 
     /// Rewrites every record of this format in another.
     pub fn convert(self, stored: &mut (impl RecordSource + RecordSink), into: Self) {
-        self.convert_kinds(VERSIONED_KINDS, stored, into);
+        match self.translation.or(into.translation) {
+            Some(_) => self.convert_kinds(versioned_kinds(), stored, into),
+            None => into.stamp(stored),
+        }
     }
 
     fn convert_kinds(
@@ -138,6 +157,24 @@ impl Format {
     fn read_kinds(self, kinds: impl Iterator<Item = u8>, stored: &dyn RecordSource) -> MemoryRecords {
         let records = kinds.flat_map(|kind| stored.records(Kind(kind)));
         MemoryRecords(records.map(|(key, value)| (key, self.read_record(key, value))).collect())
+    }
+}
+
+struct Without<'a> {
+    kinds: &'static [Range<u8>],
+    stored: &'a dyn RecordSource,
+}
+
+impl RecordSource for Without<'_> {
+    fn records(&self, kind: Kind) -> Box<dyn Iterator<Item = (RecordKey, &[u8])> + '_> {
+        match self.kinds.iter().any(|kinds| kinds.contains(&kind.0)) {
+            true => Box::new(std::iter::empty()),
+            false => self.stored.records(kind),
+        }
+    }
+
+    fn defer(&self, kind: Kind) -> (Vec<RecordKey>, Box<dyn Fetch>) {
+        self.stored.defer(kind)
     }
 }
 
@@ -167,7 +204,8 @@ fn known() -> &'static [Format] {
     const fn later<const AHEAD: u8>() -> Format {
         let scramble = |_, value: &[u8]| value.iter().map(|byte| !byte ^ AHEAD).collect();
         let version = StateVersion(FORMATS[FORMATS.len() - 1].version.0 + AHEAD as u32);
-        Format { version, translation: Some(Translation { read: scramble, write: Some(scramble) }) }
+        let translation = Some(Translation { read: scramble, write: Some(scramble) });
+        Format { version, translation, later_kinds: &[] }
     }
     static FUTURE: [Format; 3] = [FORMATS[FORMATS.len() - 1], later::<1>(), later::<2>()];
     rehearsed(FORMATS, &FUTURE)
@@ -183,5 +221,40 @@ pub fn rehearsed<T>(real: &'static [T], future: &'static [T; 3]) -> &'static [T]
         Ok("1") => &future[..2],
         Ok("2") => &future[1..],
         _ => real,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEYS: [RecordKey; 2] = [RecordKey::first(Kind(1)), RecordKey::first(Kind(192))];
+
+    fn stored_in(version: u32) -> (Format, MemoryRecords) {
+        let (format, mut stored) = (Format::to_begin_with(StateVersion(version)), MemoryRecords::default());
+        format.stamp(&mut stored);
+        format.write(&mut stored, |sink| KEYS.into_iter().for_each(|key| sink.put(key, b"value")));
+        (format, stored)
+    }
+
+    fn loaded(stored: &MemoryRecords) -> [usize; 2] {
+        Format::of(stored).unwrap().read(stored, |source| KEYS.map(|key| source.records(key.kind).count()))
+    }
+
+    #[test]
+    fn records_that_an_older_primary_may_have_left_stale_are_never_loaded() {
+        let (format, mut stored) = stored_in(2);
+        assert_eq!(loaded(&stored), [1, 0]);
+        Format::to_go_on_with(&mut stored).unwrap();
+        format.convert(&mut stored, Format::newest());
+        assert_eq!(loaded(&stored), [1, 0]);
+    }
+
+    #[test]
+    fn those_of_the_running_program_count_from_the_upgrade_on() {
+        let (format, mut stored) = stored_in(2);
+        format.convert(&mut stored, Format::newest());
+        Format::to_go_on_with(&mut stored).unwrap();
+        assert_eq!(loaded(&stored), [1, 1]);
     }
 }

@@ -1,8 +1,15 @@
-//! How a record of state version 1 becomes one of version 2. There is no way back.
+//! What each state version has changed. A record of version 1 becomes one of version 2, with no way back.
+//! Version 3 only adds kinds.
 //!
-//! A kind that version 2 has added needs no step here, if having no records of it means what version 1 did.
+//! A new kind needs no step here, if having no records of it means what the version before did.
+
+use std::ops::Range;
 
 use crate::{Kind, RecordKey};
+
+const KERNELS_SECOND_STRETCH: Range<u8> = 192..255;
+/// None may be under 128: version 2's kernel would take those records for its own.
+pub(crate) const ADDED_IN_3: &[Range<u8>] = &[KERNELS_SECOND_STRETCH];
 
 type Step = fn(&[u8]) -> Vec<u8>;
 

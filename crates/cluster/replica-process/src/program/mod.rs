@@ -19,7 +19,7 @@ use image::{Encoding, Image};
 use model::{Counters, Exit, ProgramState};
 use replica::{Epoch, Start};
 use sandbox::{Attention, DiskUse, EmptySandbox, ExitStatus, NotStarted, Purpose, Sandbox, Setup};
-use state::StateVersion;
+use state::{Format, StateVersion};
 use wire::packet::Headers;
 use wire::{RestartPolicy, ServiceSpec};
 
@@ -156,7 +156,7 @@ impl Program {
             Run::Sandbox(Box::new(sandbox))
         } else if ledger.state == ProgramState::Starting {
             ledger.record.run = ledger.record.run.max(assignment.intent.run);
-            launch(setup, image, &mut ledger)?
+            launch(setup, Format::to_begin_with(assignment.placement.state_version), image, &mut ledger)?
         } else {
             Run::Stillborn(Box::new(image))
         };
@@ -430,7 +430,7 @@ impl Program {
 }
 
 /// Fails if this machine is at fault, so that another gets its turn.
-fn launch(setup: Setup, mut image: Image, ledger: &mut Ledger) -> Result<Run, NotStarted> {
+fn launch(setup: Setup, format: Format, mut image: Image, ledger: &mut Ledger) -> Result<Run, NotStarted> {
     // Every replica needs the copied files, also those that the program has yet to open.
     setup.program.blobs().for_each(|blob| image.need_blob(blob));
     let tree = match (!setup.program.whole_base).then(|| setup.blobs.take_tree()).transpose() {
@@ -444,7 +444,7 @@ fn launch(setup: Setup, mut image: Image, ledger: &mut Ledger) -> Result<Run, No
             return Err(NotStarted { error: sandbox::Error::SystemFile(cause), image: Box::new(image) });
         }
     };
-    match Sandbox::start_on(tree, setup, image) {
+    match Sandbox::start_on(tree, format, setup, image) {
         Ok(sandbox) => {
             ledger.set(ProgramState::Running { restarts: 0 });
             ledger.note_start(Cause::NewProgram);

@@ -93,7 +93,6 @@ fn store_program(folder: &Path) {
     let scratch = tempfile::tempdir().unwrap();
     let started = Sandbox::start(setup(folder, scratch.path()), Image::new().unwrap());
     let mut sandbox = started.map_err(|failure| failure.error).unwrap();
-    sandbox.upgrade_state(Format::newest().version);
     // The checkpoint is of the program before it has run, so all that it does is in the log.
     let (mut store, _) =
         Store::open(&folder.join("store"), store::Options::default(), |entry| Some(entry.bytes), || {})

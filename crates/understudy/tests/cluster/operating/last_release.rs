@@ -15,7 +15,7 @@ use crate::harness::{TestCluster, Turn, UNDERSTUDY, assert_unharmed, await_value
 const REDIS: &str = "redis-server --protected-mode no --save ''";
 
 fn cluster_of_the_last_release() -> TestCluster {
-    let program = Path::new(UNDERSTUDY).ancestors().nth(2).unwrap().join("last-release/understudy");
+    let program = Path::new(UNDERSTUDY).ancestors().nth(2).unwrap().join("releases/7ba0775/understudy");
     assert!(program.exists(), "build it first: scripts/build-last-release");
     TestCluster::made_by(&program, Turn::wait(), &["--nodes", "4", "--racks", "4"])
 }
