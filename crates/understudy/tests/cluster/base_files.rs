@@ -297,3 +297,26 @@ fn an_export_that_succeeds_has_no_damaged_base_file() {
     await_value(export, |has_succeeded| *has_succeeded);
     scene.cluster.ok("import again saved");
 }
+
+#[test]
+fn a_shared_file_goes_on_at_its_offset_from_another_node_when_its_source_stands_still() {
+    const SIZE: u64 = 64 << 20;
+    let layout = Layout { nodes: 4, racks: 4, link_mbit: Some(200), ..Layout::default() };
+    let (cluster, mut shared) = (TestCluster::with(layout), vec![0; SIZE as usize]);
+    seeded_random().fill_bytes(&mut shared);
+    fs::write(cluster.scratch("shared"), shared).unwrap();
+    let lines = (0..9).map(|number| format!("s{number} --copy shared:/shared -- sleep 600\n"));
+    fs::write(cluster.scratch("fleet"), String::from_iter(lines)).unwrap();
+    ["drain n4", "apply -f fleet", "undrain n4"].into_iter().for_each(|command| drop(cluster.ok(command)));
+
+    let received = || cluster.bytes_received(Machine::Node(4));
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.ok("drain n1"));
+        await_value(received, |bytes| *bytes > SIZE / 2);
+        let sources = [1, 2, 3].map(|number| Machine::Node(number).into());
+        cluster.lab.fault(Action::Pause, &sources).unwrap();
+        std::thread::sleep(Duration::from_millis(600));
+        cluster.lab.fault(Action::Resume, &sources).unwrap();
+    });
+    assert!(received() < SIZE * 3 / 2, "n4 received {} bytes", received());
+}

@@ -29,6 +29,10 @@ impl Blob {
         self.sums.len
     }
 
+    pub fn starting_at(self, position: u64) -> Self {
+        Self { position, ..self }
+    }
+
     /// Stops short only at the blob's end.
     pub fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<usize> {
         let count = self.size().saturating_sub(offset).min(into.len() as u64) as usize;

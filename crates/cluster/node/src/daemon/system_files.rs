@@ -148,7 +148,7 @@ impl Daemon {
         let outcome = (0..files.len()).try_for_each(|done| {
             *self.system_files.percent.lock() = Some((100 * done / files.len()) as u8);
             if postcard::from_bytes(&connection.receive_blocking(PEER_TIMEOUT)?)? {
-                let (hash, _) = batch.add(Incoming::new(&mut connection, |_| {}))?;
+                let (hash, _) = batch.add(Incoming::new(&mut connection))?;
                 ensure!(hash == files[done], "its copy of {} is damaged", files[done]);
             }
             Ok(())

@@ -1,7 +1,7 @@
 //! What nodes say to each other in a fetch.
 //!
-//! The fetcher sends one frame, a [`FetchRequest`]. Each blob comes back as a frame that says whether it is public,
-//! frames of bytes, and an empty frame.
+//! The fetcher sends one frame: a [`FetchRequest`], and the offset at which the first blob is to begin. Each blob comes
+//! back as a frame that says whether it is public, frames of bytes, and an empty frame.
 
 use std::io::{self, Read};
 use std::time::Duration;
@@ -29,10 +29,30 @@ pub enum FetchRequest {
 
 impl FetchRequest {
     pub fn send(&self, credentials: &Credentials, to: NodeAddress) -> Result<Connection> {
+        self.send_from(0, credentials, to)
+    }
+
+    pub(super) fn send_from(
+        &self,
+        offset: u64,
+        credentials: &Credentials,
+        to: NodeAddress,
+    ) -> Result<Connection> {
         let mut connection = Connection::connect(credentials, to.address, to.node.into(), Route::Daemon)?;
-        connection.send(postcard::to_stdvec(self)?.into());
+        connection.send(postcard::to_stdvec(&(self, offset))?.into());
         Ok(connection)
     }
+
+    /// With its offset. Protocol 5 has none.
+    pub(super) fn decode(frame: &[u8]) -> postcard::Result<(Self, u64)> {
+        let (request, rest) = postcard::take_from_bytes(frame)?;
+        Ok((request, if rest.is_empty() { 0 } else { postcard::from_bytes(rest)? }))
+    }
+}
+
+/// A source of protocol 5 overlooks the offset, and sends the whole blob.
+pub fn heeds_offsets(connection: &Connection) -> bool {
+    connection.protocol().is_some_and(|protocol| protocol.version > 5)
 }
 
 /// Returns the hash of what it has sent.
@@ -54,26 +74,23 @@ pub fn send_pieces(
     }
 }
 
-/// One blob, as it arrives.
-pub struct Incoming<'a, F> {
+/// One file of those that a single source sends.
+pub struct Incoming<'a> {
     connection: &'a mut Connection,
-    note_wait: F,
     piece: Bytes,
     ended: bool,
 }
 
-impl<'a, F: Fn(bool)> Incoming<'a, F> {
-    pub fn new(connection: &'a mut Connection, note_wait: F) -> Self {
-        Self { connection, note_wait, piece: Bytes::new(), ended: false }
+impl<'a> Incoming<'a> {
+    pub fn new(connection: &'a mut Connection) -> Self {
+        Self { connection, piece: Bytes::new(), ended: false }
     }
 }
 
-impl<F: Fn(bool)> Read for Incoming<'_, F> {
+impl Read for Incoming<'_> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if self.piece.is_empty() && !self.ended {
-            (self.note_wait)(true);
             self.piece = self.connection.receive_blocking(PEER_TIMEOUT).map_err(io::Error::other)?;
-            (self.note_wait)(false);
             self.ended = self.piece.is_empty();
         }
         let count = into.len().min(self.piece.len());

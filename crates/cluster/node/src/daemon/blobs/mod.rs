@@ -1,7 +1,9 @@
-//! Base files on their way between nodes. Replicas that need the same blob share one fetch.
+//! Base files on their way between nodes. Replicas that need the same blob share one transfer.
 
+mod fetches;
 mod frames;
 mod serving;
+mod transfer;
 mod upkeep;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -16,11 +18,13 @@ use image::{BlobStore, BlobWriter, Pool, Portion};
 use parking_lot::{Condvar, Mutex};
 use state::ContentHash;
 use wire::tls::Connection;
-use wire::{Credentials, NodeId, ProgramSpec, ServiceId, ServiceSpec};
+use wire::{Credentials, ProgramSpec, ServiceId, ServiceSpec};
 
+use self::fetches::{FetchId, Fetches, Source};
 pub use self::frames::FetchRequest;
 pub(super) use self::frames::{Incoming, PEER_TIMEOUT, send_pieces};
 pub(super) use self::serving::serve;
+use self::transfer::Transfer;
 pub(super) use self::upkeep::{rest_after_reading, start_collecting, start_scrubbing};
 use super::Daemon;
 use super::hosted::Hosted;
@@ -28,8 +32,8 @@ use super::system_files::is_manifest;
 use crate::NodeAddress;
 use crate::allowance::Allowance;
 
-/// A fetch that has waited this long for its source holds up no fetch from another source.
-const STALLED_AFTER: Duration = Duration::from_millis(300);
+/// How often a fetch looks whether the blobs that it waits for have got behind others.
+const LOOK_EVERY: Duration = Duration::from_millis(75);
 /// Each looks at every base file of the node, and most fetches fail for other reasons.
 const LOOKS_FOR_DAMAGE: Allowance = Allowance::new(1, Duration::from_secs(2));
 const TIME_TO_VERIFY: Duration = Duration::from_secs(3);
@@ -39,26 +43,10 @@ pub(super) struct Blobs {
     pub pool: Pool,
     store: BlobStore,
     uplink: Uplink,
-    fetching: Mutex<Vec<Arc<Fetch>>>,
+    fetches: Mutex<Fetches>,
     fetched: Condvar,
     unproven: Mutex<VecDeque<Arc<TcpStream>>>,
     looks_for_damage: Mutex<Allowance>,
-}
-
-struct Fetch {
-    source: NodeId,
-    blobs: BTreeSet<ContentHash>,
-    /// `None` while it waits for this node's own disk, as any other would too.
-    awaits_source_since: Mutex<Option<Instant>>,
-}
-
-impl Fetch {
-    /// Replicas of one program have their primaries all over the fleet, and each asks its own for the same files.
-    fn is_worth_awaiting(&self, source: NodeId, needed: &BTreeSet<ContentHash>, store: &BlobStore) -> bool {
-        let brings_nothing_else = || self.blobs.difference(needed).all(|blob| store.contains(*blob));
-        let is_moving = || self.awaits_source_since.lock().is_none_or(|it| it.elapsed() < STALLED_AFTER);
-        !self.blobs.is_disjoint(needed) && (source == self.source || (is_moving() && brings_nothing_else()))
-    }
 }
 
 impl Blobs {
@@ -67,7 +55,7 @@ impl Blobs {
             store: pool.whole().store(),
             pool,
             uplink,
-            fetching: Mutex::default(),
+            fetches: Mutex::default(),
             fetched: Condvar::new(),
             unproven: Mutex::default(),
             looks_for_damage: LOOKS_FOR_DAMAGE.into(),
@@ -129,28 +117,7 @@ impl Blobs {
         from: NodeAddress,
         blobs: &[ContentHash],
     ) -> Result<()> {
-        let mut needed = self.still_needed(daemon, hosted, blobs)?;
-        let mut fetching = self.fetching.lock();
-        while fetching.iter().any(|other| other.is_worth_awaiting(from.node, &needed, &self.store)) {
-            self.fetched.wait_for(&mut fetching, STALLED_AFTER / 4);
-        }
-        if needed.iter().any(|blob| self.store.contains(*blob)) {
-            needed = self.still_needed(daemon, hosted, blobs)?;
-        }
-        if needed.is_empty() {
-            return Ok(());
-        }
-        let fetch = Arc::new(Fetch {
-            source: from.node,
-            blobs: needed,
-            awaits_source_since: Some(Instant::now()).into(),
-        });
-        fetching.push(fetch.clone());
-        drop(fetching);
-
-        let outcome = self.download(&daemon.credentials, hosted.service, from, &fetch);
-        self.fetching.lock().retain(|other| !Arc::ptr_eq(other, &fetch));
-        self.fetched.notify_all();
+        let outcome = self.bring(daemon, hosted, Source { service: hosted.service, from }, blobs);
         let others = hosted.nodes().into_iter().filter(|peer| peer.node != from.node);
         let sources = Vec::from_iter([from].into_iter().chain(others));
         for tree in outcome.with_context(|| format!("can't fetch base files from {}", from.node))? {
@@ -185,38 +152,108 @@ impl Blobs {
     }
 
     /// Returns the manifests among them, which the service does not have yet.
+    fn bring(
+        &self,
+        daemon: &Daemon,
+        hosted: &Hosted,
+        source: Source,
+        blobs: &[ContentHash],
+    ) -> Result<Vec<ContentHash>> {
+        let (credentials, mut manifests) = (&daemon.credentials, Vec::new());
+        // It begins before the look into the pool, so that no arrival is missed.
+        let id = self.fetches.lock().begin(source, blobs.iter().copied().collect());
+        let shared = self.still_needed(daemon, hosted, blobs).map_err(Into::into).and_then(|mut absent| {
+            absent.retain(|blob| !self.store.contains(*blob));
+            self.fetches.lock().keep_only(id, &absent);
+            while let Some(claimed) = self.await_claim(id) {
+                manifests.extend(self.download(credentials, source, &claimed, Some(id))?);
+                self.change_fetches(|fetches| fetches.release(id));
+            }
+            anyhow::Ok(())
+        });
+        self.change_fetches(|fetches| fetches.end(id));
+        shared?;
+        let unproven = self.still_needed(daemon, hosted, blobs)?.into_iter();
+        let unproven = Vec::from_iter(unproven.filter(|blob| !manifests.contains(blob)));
+        if !unproven.is_empty() {
+            manifests.extend(self.download(credentials, source, &unproven, None)?);
+        }
+        Ok(manifests)
+    }
+
+    /// What a fetch is to ask its source for, unless all that it lacked has come.
+    fn await_claim(&self, id: FetchId) -> Option<Vec<ContentHash>> {
+        let mut fetches = self.fetches.lock();
+        while !fetches.is_done(id) {
+            match fetches.claim(id) {
+                none if none.is_empty() => _ = self.fetched.wait_for(&mut fetches, LOOK_EVERY),
+                claimed => return Some(claimed),
+            }
+        }
+        None
+    }
+
+    fn change_fetches(&self, change: impl FnOnce(&mut Fetches)) {
+        change(&mut self.fetches.lock());
+        self.fetched.notify_all();
+    }
+
+    /// Gives the service each blob that its own nodes have sent whole, but for the manifests, which it returns.
+    /// A `carrier` ends early if it has changed its source, or if another has taken its next blob.
     fn download(
         &self,
         credentials: &Credentials,
-        service: ServiceId,
-        from: NodeAddress,
-        fetch: &Fetch,
+        source: Source,
+        blobs: &[ContentHash],
+        carrier: Option<FetchId>,
     ) -> Result<Vec<ContentHash>> {
-        let request = FetchRequest::Blobs(service, fetch.blobs.iter().copied().collect());
-        let (mut connection, mut manifests) = (request.send(credentials, from)?, Vec::new());
-        let (whole, portion) = (self.pool.whole(), self.portion(service)?);
-        let note_wait = |waits: bool| *fetch.awaits_source_since.lock() = waits.then(Instant::now);
-        for &blob in &fetch.blobs {
-            note_wait(true);
-            let is_public: bool = postcard::from_bytes(&connection.receive_blocking(PEER_TIMEOUT)?)?;
-            whole.ingest(&mut Incoming::new(&mut connection, note_wait), Some(blob))?;
-            if is_public {
+        let request = FetchRequest::Blobs(source.service, blobs.to_vec());
+        let (mut connection, mut manifests) = (request.send(credentials, source.from)?, Vec::new());
+        let (whole, portion) = (self.pool.whole(), self.portion(source.service)?);
+        for &blob in
+            blobs.iter().take_while(|it| carrier.is_none_or(|id| self.fetches.lock().turn_to(id, **it)))
+        {
+            let others = || {
+                let Some(id) = carrier else { return Vec::new() };
+                let sources = Vec::from_iter(self.fetches.lock().sources_of(blob));
+                if sources.iter().any(|it| it.from.node != source.from.node) {
+                    self.change_fetches(|fetches| fetches.release_queued(id));
+                }
+                sources
+            };
+            let mut transfer = Transfer::new(credentials, blob, (source, &mut connection), &others);
+            whole.ingest(&mut transfer, Some(blob))?;
+            if transfer.is_public() {
                 self.pool.publish(blob)?;
             }
             match is_manifest(&whole, blob) {
+                _ if transfer.sources().iter().any(|it| it.service != source.service) => {}
                 true => manifests.push(blob),
                 false => ensure!(portion.grant(blob), "base file {blob} can't be linked"),
+            }
+            if carrier.is_some_and(|id| self.fetches.lock().note_arrival(id, blob)) {
+                self.fetched.notify_all();
+            }
+            if transfer.sources() != [source] {
+                break;
             }
         }
         Ok(manifests)
     }
 
-    fn upload(&self, connection: &mut Connection, service: ServiceId, blobs: Vec<ContentHash>) -> Result<()> {
+    /// The first begins at `offset`.
+    fn upload(
+        &self,
+        connection: &mut Connection,
+        service: ServiceId,
+        blobs: Vec<ContentHash>,
+        mut offset: u64,
+    ) -> Result<()> {
         let (mut turns, store) = (Turns::new(self.uplink), self.portion(service)?.store());
         for blob in blobs {
             let file = store.open_blob(blob).with_context(|| format!("blob {blob}"))?;
             connection.send(postcard::to_stdvec(&self.pool.is_public(blob))?.into());
-            send_pieces(connection, &mut turns, file)?;
+            send_pieces(connection, &mut turns, file.starting_at(std::mem::take(&mut offset)))?;
         }
         Ok(())
     }

@@ -33,18 +33,18 @@ pub fn serve(daemon: Arc<Daemon>, socket: TcpStream) {
         let request = read_request(&daemon, socket);
         daemon.blobs.unproven.lock().retain(|other| !Arc::ptr_eq(other, &handle));
         match request {
-            Ok((mut connection, FetchRequest::SystemFiles(files))) => {
+            Ok((mut connection, FetchRequest::SystemFiles(files), _)) => {
                 if let Err(error) = daemon.upload_system_files(&mut connection, &files) {
                     tracing::warn!(peer = ?connection.peer(), "can't send system files: {error:#}");
                 }
             }
-            Ok((mut connection, FetchRequest::Spec(service))) => {
+            Ok((mut connection, FetchRequest::Spec(service), _)) => {
                 if let Err(error) = send_spec(&daemon, &mut connection, service) {
                     tracing::warn!(peer = ?connection.peer(), "can't send a spec: {error:#}");
                 }
             }
-            Ok((mut connection, FetchRequest::Blobs(service, blobs))) => {
-                if let Err(error) = daemon.blobs.upload(&mut connection, service, blobs) {
+            Ok((mut connection, FetchRequest::Blobs(service, blobs), offset)) => {
+                if let Err(error) = daemon.blobs.upload(&mut connection, service, blobs, offset) {
                     tracing::warn!(peer = ?connection.peer(), "can't send base files: {error:#}");
                 }
             }
@@ -58,13 +58,13 @@ pub fn serve(daemon: Arc<Daemon>, socket: TcpStream) {
     let _ = thread::Builder::new().name("blobs".into()).spawn(serve);
 }
 
-fn read_request(daemon: &Daemon, socket: TcpStream) -> Result<(Connection, FetchRequest)> {
+fn read_request(daemon: &Daemon, socket: TcpStream) -> Result<(Connection, FetchRequest, u64)> {
     let mut connection = Connection::accept(&daemon.credentials, socket, Route::Daemon, &[Role::Node])?;
-    let request = postcard::from_bytes(&connection.receive_blocking(PEER_TIMEOUT)?)?;
+    let (request, offset) = FetchRequest::decode(&connection.receive_blocking(PEER_TIMEOUT)?)?;
     if let FetchRequest::Blobs(service, _) | FetchRequest::Spec(service) = request {
         let asker = connection.peer().and_then(|peer| peer.node());
         let is_placed = daemon.hosted(service)?.nodes().iter().any(|it| Some(it.node) == asker);
         ensure!(is_placed, "{asker:?} is no node of the service {service}");
     }
-    Ok((connection, request))
+    Ok((connection, request, offset))
 }
