@@ -138,7 +138,13 @@ impl Session {
                 io::stdout().write_all(&streams[0]).and_then(|()| io::stdout().flush())?;
                 io::stderr().write_all(&streams[1])
             };
-            spawn_blocking(show).await??;
+            match spawn_blocking(show).await? {
+                // The command is hung up on, perhaps with its work half done.
+                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+                    return Ok(exit.unwrap_or(128 + SignalKind::pipe().as_raw_value() as u8));
+                }
+                shown => shown?,
+            }
             if let Some(status) = exit {
                 return Ok(status);
             }

@@ -152,6 +152,10 @@ impl Pipe {
         kernel.pipes.shared[self.0].readers > 0
     }
 
+    pub fn has_writer(self, kernel: &Kernel) -> bool {
+        kernel.pipes.shared[self.0].writers > 0
+    }
+
     pub fn room(self, kernel: &Kernel) -> usize {
         kernel.pipes.shared[self.0].capacity - kernel.pipes.bytes.get(self.0).len()
     }

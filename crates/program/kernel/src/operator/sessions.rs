@@ -24,6 +24,11 @@ const MAX_SESSIONS: usize = 64;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// An operator who stays away for this long has gone.
 const ABANDONED_AFTER: Duration = Duration::from_secs(120);
+/// What a command has left with its output, such as a filter, is waited for until so many calls in a row have found it
+/// silent and asleep. It is then taken for a daemon.
+const IDLE_LOOKS: u8 = 4;
+const LEFT_OPEN: &[u8] =
+    b"understudy: the command has left a process that has its output open, and no more of that is read\n";
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Session {
@@ -55,6 +60,7 @@ state::saved! {
         /// When each session is to be taken for abandoned. A new primary starts counting again.
         expiry: BTreeMap<OperationId, Moment>,
         is_overdue: bool,
+        idle_looks: BTreeMap<OperationId, u8>,
     }
 }
 
@@ -125,7 +131,8 @@ impl Kernel {
                     let signal = Signal::new(signal.into());
                     signal.into_iter().for_each(|it| self.signal_group(pid, SigInfo::from_kernel(it)));
                 }
-                SessionCall::Signal { .. } => {}
+                SessionCall::Signal { .. } if is_running => {}
+                SessionCall::Signal { .. } => _ = sessions.idle_looks.insert(id, IDLE_LOOKS),
                 SessionCall::Close => self.close_session(host, id),
             }
         }
@@ -231,6 +238,7 @@ impl Kernel {
 
     fn close_session(&mut self, host: &mut dyn Host, id: OperationId) {
         self.operator.sessions.expiry.remove(&id);
+        self.operator.sessions.idle_looks.remove(&id);
         let Some(mut session) = self.operator.sessions.open.remove(&id) else { return };
         if session.exit.is_none() {
             self.signal_group(session.pid, SigInfo::from_kernel(Signal::SIGHUP));
@@ -242,7 +250,7 @@ impl Kernel {
         let Some(session) = self.operator.sessions.open.get(id) else { return true };
         match call {
             SessionCall::Read { .. } => {
-                session.exit.is_some() || session.outputs.iter().any(|end| !self.peek(*end, 1).is_empty())
+                self.is_over(*id) || session.outputs.iter().any(|end| !self.peek(*end, 1).is_empty())
             }
             SessionCall::Write { offset, bytes, .. } => {
                 session.taken != *offset || bytes.is_empty() || self.room(session.input) != Some(0)
@@ -251,9 +259,34 @@ impl Kernel {
         }
     }
 
+    fn has_writer(&self, session: &Session) -> bool {
+        session.outputs.iter().filter_map(|end| self.body(*end)?.as_pipe()).any(|pipe| pipe.has_writer(self))
+    }
+
+    fn is_over(&self, id: OperationId) -> bool {
+        let Sessions { open, idle_looks, .. } = &self.operator.sessions;
+        open[id].exit.is_some() && (!self.has_writer(&open[id]) || idle_looks.get(&id) >= Some(&IDLE_LOOKS))
+    }
+
+    fn look_at_leftovers(&mut self, id: OperationId, has_output: bool) {
+        let Some(&Session { pid: leader, exit: Some(_), .. }) = self.operator.sessions.open.get(&id) else {
+            return;
+        };
+        let is_at_work = self.tasks.threads.iter().any(|(tid, thread)| {
+            self.tasks.processes[thread.pid].session == leader && !self.waits.is_asleep(*tid)
+        });
+        let looks = self.operator.sessions.idle_looks.entry(id).or_default();
+        if *looks < IDLE_LOOKS {
+            *looks = if has_output || is_at_work { 0 } else { *looks + 1 };
+        }
+    }
+
     fn answer(&mut self, host: &mut dyn Host, waiting: &Waiting, is_due: bool) -> Option<Outcome> {
-        if !is_due && !self.has_news(waiting) {
+        let has_news = self.has_news(waiting);
+        if !is_due && !has_news {
             return None;
+        } else if matches!(waiting.call, SessionCall::Read { .. }) {
+            self.look_at_leftovers(waiting.id, has_news);
         }
         Some(match (&waiting.call, self.operator.sessions.open.get(&waiting.id)) {
             (SessionCall::Close, _) => Outcome::Done,
@@ -265,8 +298,13 @@ impl Kernel {
                 refusal("the session has lost its place in the command's output")
             }
             (SessionCall::Read { .. }, Some(session)) => {
-                let streams = session.outputs.map(|end| self.peek(end, MAX_PIECE));
-                let exit = session.exit.filter(|_| streams.iter().all(|bytes| bytes.len() < MAX_PIECE));
+                let mut streams = session.outputs.map(|end| self.peek(end, MAX_PIECE));
+                let is_last = self.is_over(waiting.id)
+                    && streams.iter().all(|bytes| bytes.len() + LEFT_OPEN.len() < MAX_PIECE);
+                if is_last && self.has_writer(session) {
+                    streams[1].extend(LEFT_OPEN);
+                }
+                let exit = session.exit.filter(|_| is_last);
                 Outcome::Output { streams, exit }
             }
             (SessionCall::Write { offset, .. }, Some(session)) if *offset > session.taken => {

@@ -282,3 +282,18 @@ fn a_link_that_is_copied_out_keeps_every_byte_of_its_target() {
         assert_eq!(fs::read_link(cluster.scratch(&format!("tmp/{number}"))).unwrap().as_os_str(), target);
     }
 }
+
+#[test]
+fn a_command_has_not_succeeded_until_its_filters_have_ended_nor_if_its_reader_leaves() {
+    let cluster = three_nodes();
+    cluster.ok("run box -- sleep infinity");
+    let sorted = cluster.ok("exec box -- bash -c 'exec > >(sleep 0.2; sort -n); seq 1000'");
+    assert_eq!(sorted.lines().count(), 1000);
+    let daemon = cluster.command("exec box -- sh -c 'sleep 600 &'").output().unwrap();
+    assert!(
+        daemon.status.success() && String::from_utf8_lossy(&daemon.stderr).contains("has left a process")
+    );
+    let (_, unread) = std::io::pipe().unwrap();
+    let cut_short = cluster.command("exec box -- sh -c 'echo begun; sleep 600'").stdout(unread).status();
+    assert_eq!(cut_short.unwrap().code(), Some(141));
+}
