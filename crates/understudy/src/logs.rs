@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use control::client::{Cluster, LogReader, POLL, Survey};
 use control::fleet::{Fleet, Scope, Service};
@@ -129,7 +129,7 @@ pub fn main(
             let readers = service.holders().map(|node| follow_node(cluster, fleet, service, node, printer));
             let next = tokio::select! {
                 Err(error) = try_join_all(readers) => return Err(error.into()),
-                next = await_change(cluster, fleet, service) => next,
+                next = await_change(cluster, fleet, service) => next?,
             };
             let Some(next) = next else { return Ok(()) };
             survey = next;
@@ -205,34 +205,43 @@ async fn follow_node(
 }
 
 /// Returns once the program has ended or its replicas are elsewhere, or with nothing once it has been removed.
-async fn await_change(cluster: &Cluster, fleet: &Fleet, service: &Service) -> Option<Survey> {
+async fn await_change(cluster: &Cluster, fleet: &Fleet, service: &Service) -> Result<Option<Survey>> {
     let places = |fleet: &Fleet, service: &Service| {
         Vec::from_iter(service.holders().map(|node| (node, fleet.nodes.get(&node).map(|it| it.agent))))
     };
     loop {
         sleep(LOOK_EVERY).await;
-        let survey = find_again(cluster, service).await?;
+        let Some(survey) = find_again(cluster, service).await? else { return Ok(None) };
         let now = &survey.fleet.services[&service.id];
         if has_exited(&survey.fleet, now) || places(&survey.fleet, now) != places(fleet, service) {
-            return Some(survey);
+            return Ok(Some(survey));
         }
     }
 }
 
 /// Gives nothing if the service has been removed. That takes the control plane's word, and that of one of the
 /// service's nodes, since etcd may have lost it.
-async fn find_again(cluster: &Cluster, service: &Service) -> Option<Survey> {
+async fn find_again(cluster: &Cluster, service: &Service) -> Result<Option<Survey>> {
+    let is_successor = |it: &Service| {
+        let replaces = !it.is_pending() && it.placement.standing.replaces.contains_key(&service.id);
+        replaces && (it.is_same_to_users(service) || it.history.restored_from.is_some())
+    };
     let mut looks = 0;
     loop {
         if let Ok(survey) = cluster.survey(Scope::Service(service.name)).await {
             if survey.service(service.name).is_ok_and(|found| found.id == service.id) {
-                return Some(survey);
+                return Ok(Some(survey));
+            } else if survey.service(service.name).is_ok_and(is_successor) {
+                bail!(
+                    "{} has been recovered or restored, and its log may have gone back: follow it again",
+                    service.name
+                );
             } else if survey.control_plane_trouble.is_none()
                 && !survey.fleet.services.contains_key(&service.id)
                 && let Ok(fleet) = cluster.fleet(Scope::Service(service.name)).await
                 && cluster.is_hosted(&fleet, service).await == Some(false)
             {
-                return None;
+                return Ok(None);
             }
         }
         looks += 1;

@@ -40,3 +40,17 @@ fn a_follower_gets_each_line_once_through_a_failover() {
     assert!(numbers.iter().copied().eq(0..LINES), "{} of {LINES} lines came", numbers.len());
     assert!(cluster.ok("logs app") == followed);
 }
+
+#[test]
+fn a_follower_does_not_take_a_restore_for_the_programs_end() {
+    let cluster = three_nodes();
+    cluster.ok("run app -- sh -c 'echo ready; sleep 600'");
+    cluster.ok("backup app --to vault");
+    let output = File::create(cluster.scratch("followed")).unwrap();
+    let mut follower =
+        cluster.command("logs -f app").stdout(output.try_clone().unwrap()).stderr(output).spawn().unwrap();
+    let followed = || fs::read_to_string(cluster.scratch("followed")).unwrap();
+    await_value(followed, |it| it.contains("ready"));
+    cluster.ok("restore app --from vault --accept-loss");
+    assert!(!follower.wait().unwrap().success() && followed().contains("follow it again"), "{}", followed());
+}
