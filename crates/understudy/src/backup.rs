@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
@@ -19,9 +20,11 @@ use vault::{Key, Saved, Vault};
 use wire::{NodeId, ServiceName};
 
 use crate::operator::with_cluster;
+use crate::retention::superfluous;
 
-/// For so long after a service's first failure, it is tried again. That outlasts a failover, or an update's grace.
+/// For so long after a service's first failure, it is tried again. That outlasts a failover.
 const RETRY_FOR: Duration = Duration::from_secs(15);
+const USUAL_SKEW: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 /// Save services in a folder, storing only what it lacks
@@ -47,7 +50,7 @@ pub struct Arguments {
     /// Go on until interrupted, and begin again this often
     #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
     every: Option<Duration>,
-    /// Once a service is saved, delete all but its latest so many backups [default: keep all]
+    /// Once a service is saved, delete all but its latest so many backups, and the last in which it ran [default: keep all]
     #[arg(long, value_name = "N")]
     keep: Option<NonZeroUsize>,
     /// How many services to save at once
@@ -129,7 +132,7 @@ impl Round<'_> {
 
     async fn save(&self, name: ServiceName) -> Result<()> {
         let mut first_failure = None;
-        let (node, Saved { time, size, stored }) = loop {
+        let (node, Saved { time: saved, dated, size, stored }) = loop {
             match self.try_to_save(name).await {
                 Ok(saved) => break saved,
                 Err(_) if self.arguments.services.all && self.has_gone(name).await => return Ok(()),
@@ -139,17 +142,30 @@ impl Round<'_> {
                 Err(_) => sleep(RETRY_AFTER).await,
             }
         };
-        let (time, size, stored) = (Time::from(time), ByteSize(size), ByteSize(stored));
+        let (time, size, stored) = (Time::from(dated), ByteSize(size), ByteSize(stored));
         // Backups go on though nobody reads this any more.
         let _ =
             writeln!(io::stdout(), "{name} is backed up as of {time} ({size} from {node}, {stored} stored)");
-        self.arguments.keep.map_or(Ok(()), |keep| self.vault.forget_all_but(name, keep.get()))?;
+        if saved > dated + USUAL_SKEW {
+            eprintln!(
+                "warning: an earlier backup of {name} is dated {}: one of the two clocks is wrong",
+                Time::from(saved)
+            );
+        }
+        self.arguments.keep.map_or(Ok(()), |keep| self.prune(name, saved, keep.get()))?;
         if let Err(error) =
             self.cluster.note_backup(name, LastBackup { time, every: self.arguments.every }).await
         {
             eprintln!("warning: the metrics won't show this backup of {name}: {error:#}");
         }
         Ok(())
+    }
+
+    /// One that can't be read may be anyone's, and stays.
+    fn prune(&self, name: ServiceName, saved: SystemTime, keep: usize) -> Result<()> {
+        let read = |time| Some((time, self.vault.about(name, time).ok()?));
+        let all = self.vault.times(name)?.into_iter().filter_map(read).collect();
+        superfluous(all, saved, keep).into_iter().try_for_each(|time| self.vault.forget(name, time))
     }
 
     async fn try_to_save(&self, name: ServiceName) -> Result<(NodeId, Saved)> {

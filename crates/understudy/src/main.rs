@@ -40,6 +40,7 @@ mod reclaim;
 mod recover;
 mod renew;
 mod restore;
+mod retention;
 mod revoke;
 mod rm;
 mod rollout;

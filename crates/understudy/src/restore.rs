@@ -76,7 +76,10 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         let mut rows = Vec::new();
         for name in names {
             rows.extend(
-                vault.times(name)?.into_iter().map(|it| [name.to_string(), Time::from(it).to_string()]),
+                vault
+                    .times(name)?
+                    .into_iter()
+                    .map(|it| [name.to_string(), Time::from(vault.date_of(name, it)).to_string()]),
             );
         }
         return crate::operator::print_table(["NAME", "TIME"], rows);
@@ -108,7 +111,9 @@ fn choose(
         let first = times
             .first()
             .with_context(|| format!("{folder} has no backup of {name}: --all --list shows what it has"))?;
-        let Some(&time) = times.iter().rfind(|time| is_early_enough(time)) else {
+        let date = |time: Time| arguments.at.map_or(time, |_| vault.date_of(name, time.into()).into());
+        let dated = times.iter().map(|time| (date(*time), *time));
+        let Some((_, time)) = dated.filter(|(date, _)| is_early_enough(date)).max() else {
             ensure!(
                 arguments.services.all,
                 "{folder} has no backup of {name} from that early: its first is of {first}"
@@ -147,7 +152,7 @@ async fn prepare(
     let check = async |(name, time): (ServiceName, Time)| {
         let (vault, store) = (vault.clone(), blobs.clone());
         let checked = spawn_blocking(move || vault.check(name, time.into(), &store)).await?;
-        let (Particulars { address, network, reserve, asked_cpu, is_stopped, id: _ }, header, snapshot) =
+        let (Particulars { address, network, reserve, asked_cpu, is_stopped, .. }, header, snapshot) =
             checked.with_context(|| {
                 format!("can't read the backup of {name} of {time} (--at takes an earlier one)")
             })?;

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use model::ServiceName;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::folder::{SERVICES, damaged, names_in, sync};
 use crate::{Backup, Vault};
@@ -38,14 +38,18 @@ impl Vault {
         Ok(self.backup(name, time)?.about)
     }
 
+    /// When a backup was made, by the clock of that moment. A damaged one goes by its name, and is refused when it is read.
+    pub fn date_of(&self, name: ServiceName, time: SystemTime) -> SystemTime {
+        self.backup::<IgnoredAny>(name, time).ok().and_then(|backup| backup.dated).unwrap_or(time)
+    }
+
     /// The first time after that backup at which its service was found removed.
     pub fn removal_after(&self, name: ServiceName, time: SystemTime) -> Result<Option<SystemTime>> {
-        let removals = names_in(&self.folder_of(name), |file| parse_time(file.strip_suffix(REMOVED)?))?;
-        Ok(removals.into_iter().filter(|removal| *removal > time).min())
+        Ok(self.removals(name)?.into_iter().filter(|removal| *removal > time).min())
     }
 
     pub fn note_removal(&self, name: ServiceName) -> Result<()> {
-        self.write_for(name, &(format_time(self.next_time(name)?) + REMOVED), &[]).map(drop)
+        self.write_for(name, &(format_time(self.next_time(name, now()?)?) + REMOVED), &[]).map(drop)
     }
 
     /// Removed services are left out, since an operator may delete their backups.
@@ -82,8 +86,8 @@ impl Vault {
     }
 
     /// Their chunks stay until the next [sweep](Self::sweep).
-    pub fn forget_all_but(&self, name: ServiceName, latest: usize) -> Result<()> {
-        self.times(name)?.iter().rev().skip(latest).try_for_each(|time| remove(&self.file_of(name, *time)))
+    pub fn forget(&self, name: ServiceName, time: SystemTime) -> Result<()> {
+        remove(&self.file_of(name, time))
     }
 
     pub(crate) fn backup<About: DeserializeOwned>(
@@ -103,9 +107,13 @@ impl Vault {
     }
 
     /// After a clock has been set back, the newest backup must not pass for the oldest, and be pruned.
-    pub(crate) fn next_time(&self, name: ServiceName) -> Result<SystemTime> {
-        let now = parse_time(&format_time(SystemTime::now())).context("the clock is wrong")?;
-        Ok(self.times(name)?.last().map_or(now, |latest| now.max(*latest + Duration::from_millis(1))))
+    pub(crate) fn next_time(&self, name: ServiceName, now: SystemTime) -> Result<SystemTime> {
+        let latest = self.times(name)?.into_iter().chain(self.removals(name)?).max();
+        Ok(latest.map_or(now, |latest| now.max(latest + Duration::from_millis(1))))
+    }
+
+    fn removals(&self, name: ServiceName) -> Result<Vec<SystemTime>> {
+        names_in(&self.folder_of(name), |file| parse_time(file.strip_suffix(REMOVED)?))
     }
 
     pub(crate) fn folder_of(&self, name: ServiceName) -> PathBuf {
@@ -130,6 +138,11 @@ pub fn remove(file: &Path) -> Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         outcome => outcome.with_context(|| format!("can't delete {}", file.display())),
     }
+}
+
+/// No finer than a file's name has it.
+pub fn now() -> Result<SystemTime> {
+    parse_time(&format_time(SystemTime::now())).context("the clock is wrong")
 }
 
 /// Some file systems take no colon.

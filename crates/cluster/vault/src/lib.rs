@@ -46,7 +46,11 @@ pub struct Vault(Arc<Folder>);
 #[derive(Clone, Serialize, Deserialize)]
 struct Backup<About> {
     name: ServiceName,
+    /// It names the backup, and orders it among the service's others.
     time: SystemTime,
+    /// What the clock showed. That is earlier if some other backup's clock was ahead.
+    #[serde(default)]
+    dated: Option<SystemTime>,
     about: About,
     /// The export's header and base files.
     head: Stream,
@@ -57,6 +61,7 @@ struct Backup<About> {
 
 pub struct Saved {
     pub time: SystemTime,
+    pub dated: SystemTime,
     pub size: u64,
     /// How much the folder has grown by.
     pub stored: u64,
@@ -75,13 +80,14 @@ impl Vault {
 
     /// The `export` has been begun, so its instant lies before the time that it is given here.
     pub fn save(&self, name: ServiceName, about: impl Serialize, export: &mut dyn Read) -> Result<Saved> {
-        let (time, saving) = (self.next_time(name)?, Saving::new(&self.0)?);
+        let dated = catalogue::now()?;
+        let (time, saving) = (self.next_time(name, dated)?, Saving::new(&self.0)?);
         let [mut head, mut state, mut seams] = [(); 3].map(|()| saving.stream());
         seams.write_all(&postcard::to_stdvec(&bundle::take_apart(export, &mut head, &mut state)?)?)?;
         let (head, state, seams) = (head.finish()?, state.finish()?, seams.finish()?);
         let (size, in_chunks) = (head.length + state.length, saving.finish()?);
-        let in_catalogue = self.add(&Backup { name, time, about, head, state, seams })?;
-        Ok(Saved { time, size, stored: in_chunks + in_catalogue })
+        let in_catalogue = self.add(&Backup { name, time, dated: Some(dated), about, head, state, seams })?;
+        Ok(Saved { time, dated, size, stored: in_chunks + in_catalogue })
     }
 
     /// Reads all of a backup, and fails unless it is just what was written. Its base files go into `blobs`.

@@ -219,6 +219,7 @@ fn a_new_backup_is_the_latest_though_the_clock_was_ahead() {
     let second = rig.save(&image_of(2)).time;
     vault.forget_all_but(name(), 1).unwrap();
     assert_eq!(vault.times(name()).unwrap(), [second]);
+    assert!((first..=SystemTime::now()).contains(&vault.date_of(name(), second)));
 }
 
 #[test]
@@ -233,4 +234,10 @@ fn a_copy_of_the_folder_that_lacks_a_services_last_backup_is_not_whole() {
     assert!(
         vault.require_latest(|_, _| true).is_err() && vault.require_latest(|_, time| time < last).is_ok()
     );
+}
+
+impl Vault {
+    fn forget_all_but(&self, name: ServiceName, latest: usize) -> anyhow::Result<()> {
+        self.times(name)?.into_iter().rev().skip(latest).try_for_each(|time| self.forget(name, time))
+    }
 }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use axum::http::Method;
 use futures::TryStreamExt;
 use ipnet::Ipv4Net;
+use model::ProgramState;
 use serde::{Deserialize, Serialize};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 use wire::{NodeId, ServiceId, ServiceName};
@@ -15,6 +16,7 @@ use super::Cluster;
 use super::exports::{pieces, request};
 use crate::api::{LastBackup, Network};
 use crate::fleet::Service;
+use crate::time::Time;
 
 /// All that an operator has chosen for a service, and that its export lacks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +29,14 @@ pub struct Particulars {
     /// An export has the processor features that were granted in the place of these.
     pub asked_cpu: Option<Vec<String>>,
     pub is_stopped: bool,
+    /// Whether its program may have ended by then, by itself or not.
+    #[serde(default)]
+    pub has_ended: bool,
+    /// These two tell a service that has had several ids from its namesakes.
+    #[serde(default)]
+    pub created: Option<Time>,
+    #[serde(default)]
+    pub restored_from: Option<Time>,
 }
 
 impl Cluster {
@@ -36,9 +46,11 @@ impl Cluster {
         name: ServiceName,
         networks: &[Network],
     ) -> Result<(Particulars, NodeId, impl Read + Send + use<>)> {
+        self.await_revision(name).await?;
         let survey = self.survey_with_record(name).await?;
         let service @ &Service { id, address, reserve, intent, .. } = survey.service(name)?;
         survey.fleet.require_latest(service)?;
+        ensure!(service.history.remove_by.is_none(), "it is being removed");
         let asked_cpu = self.spec(&service.spec).await?.program.cpu_features;
         let is_stopped = intent.stopped && survey.fleet.health(service).revision() == intent.revision;
         let network =
@@ -53,10 +65,32 @@ impl Cluster {
         let opened = self
             .open_instant(name, |at_least| Ok(request(Some(at_least.with_context(no_majority)?))))
             .await?;
-        ensure!((opened.service.id, opened.service.intent) == (id, intent), "it keeps being changed");
+        // The instant lies between the two surveys.
+        let later = self.survey_with_record(name).await?;
+        let is_unchanged = |it: &Service| (it.id, it.intent) == (id, intent);
+        ensure!(
+            is_unchanged(&opened.service) && is_unchanged(later.service(name)?),
+            "it keeps being changed"
+        );
+        let has_ended = [&survey, &later]
+            .iter()
+            .any(|it| !matches!(it.fleet.health(service).program(), ProgramState::Running { .. }));
+        // A record that was reclaimed from the nodes has no time.
+        let created = Some(service.history.created).filter(|time| *time != Time::default());
+        let restored_from = service.history.restored_from;
         let node = opened.node;
         let pieces = Box::pin(pieces(opened).map_err(|error| std::io::Error::other(format!("{error:#}"))));
-        let particulars = Particulars { id, address, network, reserve, asked_cpu, is_stopped };
+        let particulars = Particulars {
+            id,
+            address,
+            network,
+            reserve,
+            asked_cpu,
+            is_stopped,
+            has_ended,
+            created,
+            restored_from,
+        };
         Ok((particulars, node, SyncIoBridge::new(StreamReader::new(pieces))))
     }
 

@@ -81,7 +81,24 @@ impl Cluster {
     /// Writes a service as it was at one instant since this was called, or if it has no majority, as far as the
     /// best copy has it. Returns whose copy that was. The caller checks what was written.
     pub async fn export(&self, name: ServiceName, into: &mut impl Write) -> Result<(NodeId, Source)> {
+        self.await_revision(name).await?;
         write_all(self.open_instant(name, |at_least| Ok(request(at_least))).await?, into).await
+    }
+
+    /// No replica exports a program that has been told to end, and has yet to start again. This waits out its grace.
+    pub(super) async fn await_revision(&self, name: ServiceName) -> Result<()> {
+        let began = tokio::time::Instant::now();
+        loop {
+            let survey = self.survey_to_read(name).await?;
+            let service @ Service { intent, .. } = survey.service(name)?;
+            let health = survey.fleet.health(service);
+            let is_under_way =
+                health.is_serving() && health.revision() < intent.revision && !intent.is_removal;
+            if !is_under_way || began.elapsed() > intent.grace.saturating_add(super::RETRY_FOR) {
+                return Ok(());
+            }
+            tokio::time::sleep(super::POLL).await;
+        }
     }
 
     /// The same for a tar archive of one of its files or folders.

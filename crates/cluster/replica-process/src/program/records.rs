@@ -94,6 +94,11 @@ pub(super) fn stop(records: &dyn RecordSource) -> Option<Stopping> {
     serde_json::from_slice(records.records(STOP.kind).next()?.1).ok()
 }
 
+/// Whether an operator has had the program told to end, and what is to follow has yet to be done.
+pub(crate) fn is_stopping(records: &dyn RecordSource) -> bool {
+    records.records(STOP.kind).next().is_some()
+}
+
 pub(super) fn set_stop(records: &mut dyn RecordSink, stop: Option<&Stopping>) {
     match stop {
         Some(stop) => records.put(STOP, &serde_json::to_vec(stop).expect("plain data serializes")),

@@ -73,7 +73,11 @@ impl Service {
             });
         }
         // A primary's spec is that of its open epoch.
-        let is_settled = self.program().is_none_or(|program| !program.is_changing());
+        let is_settled = match self.program() {
+            Some(program) => !program.is_changing(),
+            // With no majority a stop never ends, and its files are still worth having.
+            None => at_least.is_none() || !records::is_stopping(image),
+        };
         let spec = records::spec(image).filter(|_| is_settled).context("it is starting, or being updated")?;
         let export = image.export(0);
         self.write_aside(into, || Ok((None, spec, export)))

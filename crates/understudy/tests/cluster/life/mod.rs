@@ -1,6 +1,7 @@
 //! A service's life: changing it, looking inside it, and backing it up.
 
 mod daemons;
+mod dying_programs;
 mod exports;
 mod false_starts;
 mod following;
