@@ -1,22 +1,33 @@
-//! A cluster that the last release has made and run, upgraded by the steps in `docs/operations.md`.
+//! Clusters that earlier releases have made and run, upgraded by the steps in `docs/operations.md`.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Instant;
 
+use control::fleet::NodeState;
 use control::health::State;
 use lab::dev::Machine;
 use lab::load::Plan;
+use state::{Format, StateVersion};
 
 use super::stop;
-use crate::harness::{TestCluster, Turn, UNDERSTUDY, assert_unharmed, await_value, light_load};
+use crate::harness::{TestCluster, Turn, UNDERSTUDY, assert_unharmed, await_value, light_load, machine};
 
 const REDIS: &str = "redis-server --protected-mode no --save ''";
 
-fn cluster_of_the_last_release() -> TestCluster {
-    let program = Path::new(UNDERSTUDY).ancestors().nth(2).unwrap().join("releases/7ba0775/understudy");
-    assert!(program.exists(), "build it first: scripts/build-last-release");
+const OF_PROTOCOL_3: &str = "7ba0775";
+const LAST: &str = "e60a440";
+
+fn build_of(release: &str) -> PathBuf {
+    let program =
+        Path::new(UNDERSTUDY).ancestors().nth(2).unwrap().join(format!("releases/{release}/understudy"));
+    assert!(program.exists(), "build it first: scripts/build-releases");
+    program
+}
+
+fn cluster_of(release: &str) -> TestCluster {
+    let program = build_of(release);
     TestCluster::made_by(&program, Turn::wait(), &["--nodes", "4", "--racks", "4"])
 }
 
@@ -55,7 +66,7 @@ fn redis(cluster: &TestCluster, name: &str, request: &str) -> String {
 #[test]
 #[cfg_attr(feature = "no-history", ignore = "needs the last release's commit")]
 fn its_services_keep_their_answers_and_connections_through_the_upgrade() {
-    let mut cluster = cluster_of_the_last_release();
+    let mut cluster = cluster_of(OF_PROTOCOL_3);
     let targets = [
         cluster.run_dispatch("jobs", "", "--heap 16M --journal /tmp/journal"),
         cluster.run_redis("cache", "--durability memory"),
@@ -85,7 +96,7 @@ fn its_services_keep_their_answers_and_connections_through_the_upgrade() {
 #[test]
 #[cfg_attr(feature = "no-history", ignore = "needs the last release's commit")]
 fn all_else_that_it_stored_opens_whole() {
-    let mut cluster = cluster_of_the_last_release();
+    let mut cluster = cluster_of(OF_PROTOCOL_3);
     fs::write(cluster.scratch("note"), "copied\n").unwrap();
     fs::write(cluster.scratch("fleet"), format!("kv --copy note:/note --env A=1 -- {REDIS}\n")).unwrap();
     cluster.ok("apply -f fleet");
@@ -127,4 +138,60 @@ fn all_else_that_it_stored_opens_whole() {
     assert_eq!(cluster.ok("exec stopped -- cat /tmp/file"), "written\n");
     cluster.ok("update stopped --env B=2");
     assert_eq!(cluster.ok("exec stopped -- sh -c 'echo $B; cat /tmp/file'"), "2\nwritten\n");
+}
+
+#[test]
+#[cfg_attr(feature = "no-history", ignore = "needs the last release's commit")]
+fn the_upgrade_from_protocol_5_goes_node_by_node_under_load_and_all_that_was_stored_opens() {
+    let mut cluster = cluster_of(LAST);
+    fs::write(cluster.scratch("note"), "copied\n").unwrap();
+    cluster.run_redis("kv", "--copy note:/note");
+    assert_eq!(redis(&cluster, "kv", "set key saved"), "OK\n");
+    let before = ["export kv exported", "backup kv --to vault", "stop kv"];
+    before.into_iter().for_each(|command| drop(cluster.ok(command)));
+    let targets = [
+        cluster.run_dispatch("jobs", "", "--heap 16M --journal /tmp/journal"),
+        cluster.run_redis("cache", "--durability memory"),
+    ];
+    let load = cluster.load(&targets, Plan { idle: 2, saves: 0.02, ..light_load() });
+    let await_protection = |cluster: &TestCluster| {
+        load.wait_for_answers(100).unwrap();
+        ["jobs", "cache"].map(|name| cluster.await_state(name, State::Protected))
+    };
+    let fail_over = |cluster: &TestCluster| {
+        let [before, _] = await_protection(cluster);
+        let primary = before.primary.unwrap();
+        cluster.ok(&format!("dev fault pause {primary}"));
+        await_value(|| cluster.status("jobs").term, |term| *term > before.term);
+        cluster.ok(&format!("dev fault resume {primary}"));
+        await_protection(cluster);
+    };
+
+    cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
+    for daemon in (1..=3).map(Machine::Control).chain((1..=2).map(Machine::Gateway)) {
+        stop(&cluster, daemon);
+        cluster.ok(&format!("dev fault restart {daemon}"));
+        cluster.await_route_via(&[1, 2]);
+    }
+    for node in cluster.fleet().nodes.into_keys() {
+        fail_over(&cluster);
+        assert_eq!(cluster.status("jobs").state_version, StateVersion(2));
+        cluster.ok(&format!("drain {node}"));
+        stop(&cluster, machine(node));
+        cluster.ok(&format!("dev fault restart {node}"));
+        let newest = Format::newest().version;
+        await_value(|| cluster.node(node), |it| it.state == NodeState::Drained && it.versions.reads(newest));
+        cluster.ok(&format!("undrain {node}"));
+    }
+    await_value(|| cluster.status("jobs").state_version, |it| *it == Format::newest().version);
+    fail_over(&cluster);
+    assert_unharmed(load);
+
+    cluster.ok("start kv");
+    assert_eq!(cluster.ok("exec kv -- cat /note"), "copied\n");
+    for (name, command) in [("twin", "import twin exported"), ("kv", "restore kv --from vault --accept-loss")]
+    {
+        cluster.ok(command);
+        assert_eq!(redis(&cluster, name, "get key"), "saved\n");
+    }
 }
