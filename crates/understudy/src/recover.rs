@@ -22,7 +22,7 @@ const ROLLBACK_WARNING: &str =
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 const SERVICES_AT_ONCE: usize = 32;
 const REPEAT_EVERY: Duration = Duration::from_millis(250);
-/// After this long the command says what it waits for.
+/// This often the command says what it waits for, if that has changed.
 const SILENT_FOR: Duration = Duration::from_secs(15);
 /// How long an order may be refused before the command gives up.
 const REFUSED_FOR: Duration = Duration::from_secs(10);
@@ -255,7 +255,7 @@ async fn await_serving(
     name: ServiceName,
     mut meanwhile: impl AsyncFnMut(&Service) -> Result<()>,
 ) -> Result<(Service, State)> {
-    let (mut seen, mut since, mut has_said) = (BTreeSet::new(), Instant::now(), false);
+    let (mut seen, mut since, mut said) = (BTreeSet::new(), Instant::now(), (String::new(), Instant::now()));
     loop {
         let survey = cluster.survey(Scope::Service(name)).await?;
         let (fleet, service) = (&survey.fleet, survey.service_to_show(name)?);
@@ -264,12 +264,13 @@ async fn await_serving(
         }
         meanwhile(service).await?;
         if seen.insert(fleet.recoveries.get(&service.id).cloned()) {
-            (since, has_said) = (Instant::now(), false);
+            since = Instant::now();
         }
         let reason = ServiceStatus::of(fleet, service).reason.unwrap_or_default();
         ensure!(since.elapsed() < RECOVERY_TIMEOUT, "{name} still holds: {reason}");
-        if since.elapsed() >= SILENT_FOR && !std::mem::replace(&mut has_said, true) {
+        if said.1.elapsed() >= SILENT_FOR && said.0 != reason {
             eprintln!("understudy: {name} holds so far: {reason}");
+            said = (reason, Instant::now());
         }
         sleep(POLL).await;
     }

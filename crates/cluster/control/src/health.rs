@@ -37,6 +37,9 @@ pub struct Report {
     /// The same of its files.
     #[serde(default)]
     pub disk: u64,
+    /// While its record is not live: what its node has read and written for it, or for its successor.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub moved_mib: u64,
     /// What it has lately used as a primary, roughly, in thousandths of a core.
     #[serde(default)]
     pub millicores: Option<u64>,
@@ -47,15 +50,19 @@ pub struct Report {
     pub absent: Vec<NodeId>,
 }
 
+fn is_zero(figure: &u64) -> bool {
+    *figure == 0
+}
+
 impl Bounded for Report {
     fn bound(&mut self, cuts: &mut Cuts) {
-        let Self { replica, memory, disk, millicores, held, absent } = self;
+        let Self { replica, memory, disk, moved_mib, millicores, held, absent } = self;
         cuts.list(absent, MOST_ABSENT);
         if let Some(Held { generation, revision, name: _, address: _, digest: _, is_pending: _ }) = held {
             [generation, revision].into_iter().for_each(|figure| cuts.figure(figure));
         }
         replica.bound(cuts);
-        [memory, disk].into_iter().chain(millicores).for_each(|figure| cuts.figure(figure));
+        [memory, disk, moved_mib].into_iter().chain(millicores).for_each(|figure| cuts.figure(figure));
     }
 }
 
@@ -121,7 +128,7 @@ impl<'a> Health<'a> {
     pub fn member(&self, node: NodeId) -> Option<&'a MemberReport> {
         self.primarys_report()
             .map(|(_, it)| it)
-            .or_else(|| self.waiting_leader())?
+            .or_else(|| self.forming_leader())?
             .members
             .iter()
             .find(|member| member.node == node)
@@ -165,6 +172,11 @@ impl<'a> Health<'a> {
         self.replicas().any(|(from, replica)| from == node && replica.disk_error.is_some())
     }
 
+    /// Whether it is no use waiting for a copy there.
+    pub fn is_out_of_order(&self, node: NodeId) -> bool {
+        self.of(node).is_some_and(|it| it.disk_error.is_some() || it.keeps_ending)
+    }
+
     /// The current copies: those that the primary vouches for, and that answer for themselves too.
     pub fn copies(&self) -> Vec<NodeId> {
         self.current_voters().filter(|node| !self.has_disk_error(*node)).collect()
@@ -198,6 +210,19 @@ impl<'a> Health<'a> {
     /// The report of the replica that would be the primary, if the record were live.
     pub fn waiting_leader(&self) -> Option<&'a model::Report> {
         self.replicas().map(|(_, replica)| replica).filter(|it| it.could_serve).max_by_key(|it| it.term)
+    }
+
+    /// The same, though it may have yet to commit its first entry.
+    pub fn forming_leader(&self) -> Option<&'a model::Report> {
+        let leads =
+            |it: &&model::Report| it.could_serve || it.role != ReplicaRole::Primary && !it.members.is_empty();
+        self.replicas().map(|(_, replica)| replica).filter(leads).max_by_key(|it| it.term)
+    }
+
+    /// A disk that fails is given the same bytes again and again.
+    pub fn moved_mib(&self) -> u64 {
+        let sound = self.reports.iter().filter(|(node, _)| !self.is_out_of_order(*node));
+        sound.map(|(_, report)| report.moved_mib).fold(0, u64::saturating_add)
     }
 
     pub fn is_forked(&self, node: NodeId) -> bool {

@@ -88,6 +88,8 @@ pub enum Order {
     Enclosed,
     /// The machine is about to stop.
     Resign,
+    /// It stops once this replica has left.
+    Leave,
     Ping,
     Ask {
         id: u64,

@@ -40,9 +40,28 @@ pub fn members(first: Pid) -> impl Iterator<Item = Member> {
 
 /// Of a process and all its descendants.
 pub fn cpu_time(pidfd: BorrowedFd) -> Duration {
+    pid_of(pidfd).into_iter().flat_map(members).map(|member| member.cpu_time()).sum()
+}
+
+/// To and from files and pipes.
+pub fn bytes_moved_by_process(pidfd: BorrowedFd) -> u64 {
+    pid_of(pidfd).map_or(0, |pid| bytes_moved(&format!("/proc/{pid}/io")))
+}
+
+pub fn bytes_moved_by_own_thread(thread: Pid) -> u64 {
+    bytes_moved(&format!("/proc/self/task/{thread}/io"))
+}
+
+fn bytes_moved(counters: &str) -> u64 {
+    let text = fs::read_to_string(counters).unwrap_or_default();
+    let counts =
+        text.lines().filter_map(|line| line.strip_prefix("rchar: ").or(line.strip_prefix("wchar: ")));
+    counts.filter_map(|count| count.parse::<u64>().ok()).sum()
+}
+
+fn pid_of(pidfd: BorrowedFd) -> Option<Pid> {
     let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", pidfd.as_raw_fd())).unwrap_or_default();
-    let pid = info.lines().find_map(|line| parse_pid(line.strip_prefix("Pid:")?.trim()));
-    pid.into_iter().flat_map(members).map(|member| member.cpu_time()).sum()
+    info.lines().find_map(|line| parse_pid(line.strip_prefix("Pid:")?.trim()))
 }
 
 /// One that has ended is shown as -1.

@@ -119,6 +119,8 @@ impl Bounded for Report {
             handed_over: _,
             awaits_upload: _,
             could_serve: _,
+            keeps_ending: _,
+            has_left: _,
             is_empty: _,
             stopped: _,
             forked: _,

@@ -17,7 +17,7 @@ pub struct Report {
     pub term: Term,
     /// The primary of `term`, as far as this replica knows.
     pub primary: Option<NodeId>,
-    /// The whole group, the primary included. Only a primary fills this in.
+    /// The whole group, the primary included. Only a primary fills this in, and a leader whose record is not live.
     pub members: Vec<MemberReport>,
     /// From committed state.
     pub program: ProgramState,
@@ -29,7 +29,7 @@ pub struct Report {
     /// Whether it is to found the group, and lacks the files or the export that a command uploads.
     #[serde(default)]
     pub awaits_upload: bool,
-    /// Whether it leads a majority, and would serve if its record were live. It then fills in `members`.
+    /// Whether it leads a majority, and would serve if its record were live.
     #[serde(default)]
     pub could_serve: bool,
     /// Set while its record is suspended, once every lease that it has backed has run out.
@@ -42,12 +42,18 @@ pub struct Report {
     /// On one whose node stops: the same of its successor's first entry, or whether it is itself about to lead.
     #[serde(default)]
     pub changing: bool,
+    /// Whether its node is stopping, and it has saved all that only its memory had.
+    #[serde(default)]
+    pub has_left: bool,
     /// Why its disk takes no writes. The replica keeps what it has in memory, and can't vote meanwhile.
     #[serde(default)]
     pub disk_error: Option<String>,
     /// Whether its process was killed for want of memory, and no later one has loaded a copy. The daemon says this.
     #[serde(default)]
     pub lacks_memory: bool,
+    /// Whether its process has failed several times in a row, as on a disk that gives it no store. The daemon says this.
+    #[serde(default)]
+    pub keeps_ending: bool,
     /// Whether it has loaded its store, and has nothing of a program.
     #[serde(default)]
     pub is_empty: bool,

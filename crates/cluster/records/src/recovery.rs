@@ -30,6 +30,8 @@ pub struct Case<'a> {
     pub copies: BTreeMap<NodeId, Option<Surviving>>,
     /// The holders that are up. Each is waited for, since it may have the best copy.
     pub in_touch: BTreeSet<NodeId>,
+    /// Those whose disks take no writes. A source has to save its copy anew.
+    pub failing: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -143,6 +145,7 @@ impl Case<'_> {
                 && it
                     .source
                     .map_or(source.is_none(), |source| self.copies.get(&source) == Some(&Some(it.copy)))
+                && (it.source == source || it.source.is_none_or(|its| !self.failing.contains(&its)))
                 && (it.copy.term, it.copy.index) == (copy.term, copy.index)
         };
         match (standing.recovery.as_deref().filter(is_still_best), progress) {
@@ -158,7 +161,14 @@ impl Case<'_> {
         let has_saved = |node| self.acknowledgements.has_saved(Machine::Node(node), self.old.digest());
         let usable = self.copies.iter().filter_map(|(node, copy)| Some((*node, (*copy)?)));
         usable.max_by_key(|(node, copy)| {
-            (copy.term, copy.index, has_saved(*node), !copy.was_set_aside, copy.keeps_failing)
+            (
+                copy.term,
+                copy.index,
+                has_saved(*node),
+                !self.failing.contains(node),
+                !copy.was_set_aside,
+                copy.keeps_failing,
+            )
         })
     }
 

@@ -108,6 +108,7 @@ fn a_restore_waits_for_the_fence_and_neither_for_a_copy_nor_for_the_majority_to_
             acknowledgements,
             copies,
             in_touch,
+            failing: Default::default(),
         })
     };
     assert!(matches!(step(Command::Running, false), Step::Wait(_)));

@@ -307,6 +307,7 @@ impl Process {
             Order::Uploaded => service.note_upload(replica),
             Order::Renew(delegation) => _ = delegation.succeed(&self.credentials),
             Order::Resign => replica.tell(Input::Resign),
+            Order::Leave => replica.tell(Input::Leave),
             Order::Reload => service.reload_assignment(file.context("no assignment")?.into())?,
             Order::Place(placement) => {
                 replica.tell(Input::Suspended(placement.standing.state != RecordState::Live));

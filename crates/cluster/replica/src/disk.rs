@@ -23,17 +23,28 @@ pub(crate) struct HardState {
     pub term: Term,
     pub vote: Option<ReplicaId>,
     pub store: StoreIdentity,
+    /// The last entry of a term that it led, if it [left](crate::leaving) with no successor. It is saved after the
+    /// evidence, where a release that knows nothing of it doesn't look.
+    #[serde(skip)]
+    pub end_of_own_term: Option<Position>,
 }
 
 impl HardState {
     pub fn encode(self, evidence: &Evidence) -> Vec<u8> {
-        [&BALLOT[..], &encode(&(self, evidence))].concat()
+        let end = self.end_of_own_term.map(|end| encode(&end)).unwrap_or_default();
+        [&BALLOT[..], &encode(&(self, evidence)), &end].concat()
+    }
+
+    fn decode(bytes: &[u8]) -> postcard::Result<(Self, Evidence)> {
+        let ((ballot, evidence), rest) = postcard::take_from_bytes(bytes)?;
+        let end_of_own_term = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?;
+        Ok((Self { end_of_own_term, ..ballot }, evidence))
     }
 
     pub fn read(saved: &mut Saved, node: NodeId) -> Result<(Self, Evidence), Malformed> {
         let Some(meta) = &saved.meta else { return Ok(Default::default()) };
         let read = match meta.strip_prefix(&BALLOT) {
-            Some(rest) => postcard::from_bytes::<(Self, Evidence)>(rest).ok(),
+            Some(rest) => Self::decode(rest).ok(),
             None => migration::open_version_1(saved, node),
         };
         let (hard_state, evidence) = read.ok_or(Malformed("term and vote"))?;
@@ -159,6 +170,11 @@ impl Disk {
         if entry.needs_disk() {
             self.demanded = Some((self.demanded.map_or(entry.index, |(first, _)| first), entry.index));
         }
+    }
+
+    /// From now on nothing up to `index` counts as stored until it is durable.
+    pub fn demand_through(&mut self, index: u64) {
+        (self.demanded, self.needs_sync) = (Some((1, index)), true);
     }
 
     /// Entries after `kept` that a later primary replaces can never commit, so the marker may let them go.

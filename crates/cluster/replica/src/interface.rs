@@ -144,6 +144,8 @@ pub enum Input {
     Suspended(bool),
     /// This machine is about to stop. From now on a primary hands over as soon as a backup is fit.
     Resign,
+    /// It stops as soon as its status says that it has left.
+    Leave,
     /// Whether this machine's disk keeps the program from running. Meanwhile a primary acts as after `Resign`.
     Hampered(bool),
     /// Whether this machine's disk has long finished no sync. A primary hands over once the others do without that disk.

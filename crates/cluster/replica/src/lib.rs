@@ -28,6 +28,7 @@ mod founding;
 mod gone;
 mod inquiry;
 mod interface;
+mod leaving;
 mod local;
 mod log;
 mod marker;

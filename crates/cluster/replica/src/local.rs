@@ -58,6 +58,9 @@ pub(crate) struct Local {
     pub desired: Option<Desired>,
     pub suspended: bool,
     pub resigning: bool,
+    /// Its machine stops at any moment, so it must not lead again.
+    pub is_leaving: bool,
+    pub end_of_own_term: Option<Position>,
     pub hampered: bool,
     pub disk_hangs_since: Option<Moment>,
     pub backlogged: bool,
@@ -135,6 +138,8 @@ impl Local {
             desired: None,
             suspended: false,
             resigning: false,
+            is_leaving: false,
+            end_of_own_term: hard_state.end_of_own_term,
             hampered: false,
             disk_hangs_since: None,
             backlogged: false,
@@ -234,6 +239,7 @@ impl Local {
     /// A log that lacks a commit may have an overtaken membership, whose voters would elect it.
     pub fn could_lead(&self) -> bool {
         self.is_whole()
+            && !self.is_leaving
             && (self.evidence.latest_commit().term <= self.log().last().term
                 || sabotage::is(Bug::PromoteStale))
     }
@@ -259,7 +265,7 @@ impl Local {
             reported: self.log().reported(),
             store: self.store,
             whole: self.is_whole(),
-            author: self.authored == Some(last.term),
+            author: self.authored == Some(last.term) || self.end_of_own_term == Some(last),
             electable: self.electable,
             cannot_save: self.cannot_save,
             leads: self.consensus.role() == RaftRole::Leader,
@@ -376,7 +382,12 @@ impl Local {
     }
 
     fn hard_state(&self) -> HardState {
-        HardState { term: self.term(), vote: self.consensus.vote(), store: self.store }
+        HardState {
+            term: self.term(),
+            vote: self.consensus.vote(),
+            store: self.store,
+            end_of_own_term: self.end_of_own_term,
+        }
     }
 
     pub fn send(&mut self, to: Member, body: Body) {

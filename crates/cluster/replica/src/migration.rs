@@ -36,7 +36,7 @@ fn is_of_recovery(term: Term) -> bool {
 }
 
 /// A trial's founder voted for itself, and its followers for a vacant seat.
-fn is_vote_of_trial(HardState { term, vote, store }: HardState, last: Position) -> bool {
+fn is_vote_of_trial(HardState { term, vote, store, .. }: HardState, last: Position) -> bool {
     is_of_recovery(term) && term > last.term && vote.is_some_and(|it| store.was_of(it) || it.is_vacant())
 }
 
@@ -54,8 +54,10 @@ pub(crate) fn drop_entry_of_trial(saved: &mut Saved, was_on_trial: impl Fn(Term,
 pub(crate) fn open_version_1(saved: &mut Saved, node: NodeId) -> Option<(HardState, Evidence)> {
     let ((term, vote, _), (name, old)): ((Term, Option<ReplicaId>, bool), (_, OldEvidence)) =
         decode_with_tail(saved.meta.as_deref()?)?;
-    let (mut ballot, found_last) =
-        (HardState { term, vote, store: StoreIdentity { name, has_gone_back: false } }, saved.last());
+    let (mut ballot, found_last) = (
+        HardState { term, vote, store: StoreIdentity { name, has_gone_back: false }, end_of_own_term: None },
+        saved.last(),
+    );
     drop_entry_of_trial(saved, |its_term, previous| term < its_term || is_vote_of_trial(ballot, previous));
 
     let last = saved.last();

@@ -252,7 +252,7 @@ impl Replica {
         }
         if let Some(Ok(Some(Plan { leader, proof }))) = plan
             && leader == self.local.config.node
-            && self.part.rally().is_none()
+            && self.part.rally().is_none() && !self.local.is_leaving
             && self.local.is_vote_saved()
             && self.regroup.inquiry.as_ref().is_some_and(|inquiry| inquiry.is_done(now, &self.local))
             // A candidate that is still suspected has its time too, or the two would outbid each other at once.

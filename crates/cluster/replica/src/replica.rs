@@ -137,6 +137,7 @@ impl Replica {
                 // Its primary must hear that it would only hand the role on.
                 self.part.following_mut().into_iter().for_each(|following| following.ack_due = true);
             }
+            Input::Leave => self.leave(),
             Input::Gateways(gateways) => {
                 self.local.spare_witnesses = spare_witnesses(self.local.config.service, &gateways);
                 self.local.gateways = gateways;
@@ -305,6 +306,8 @@ impl Replica {
             }
         };
         let leading = self.part.primary().filter(|it| it.is_established(local) && !it.is_caretaker());
+        // No gateway witnesses its first entry, which so waits for every copy.
+        let forming = self.part.primary().filter(|it| local.suspended && !it.is_established(local));
         let awaited_witnesses = match (&holding, self.part.primary()) {
             (Some(Holding::NoWitness), Some(primary)) => primary.awaited_witnesses(local),
             (Some(Holding::AwaitingReturn(_) | Holding::DisksLost(_)), _) => {
@@ -322,9 +325,10 @@ impl Replica {
             term: local.term(),
             primary: running.map(|_| local.config.node).or(leader.map(|following| following.leader.node)),
             generation: local.desired.as_ref().map_or(0, |desired| desired.generation),
-            members: leading.map_or_else(Vec::new, |primary| primary.members(local)),
+            members: leading.or(forming).map_or_else(Vec::new, |primary| primary.members(local)),
             holding,
             handed_over: running.is_some() && local.handed_over,
+            has_left: self.has_left(),
             is_quiet: local.suspended && self.latest >= self.leases_end(),
             is_changing: leading.map_or_else(
                 || {

@@ -11,7 +11,7 @@ pub struct Status {
     pub primary: Option<NodeId>,
     /// That of the latest desired placement seen.
     pub generation: u64,
-    /// On a primary, and on a leader that would be one if it were not suspended: itself, the voters, and every replica that it feeds.
+    /// On a primary, and on a leader that is suspended: itself, the voters, and every replica that it feeds.
     pub members: Vec<MemberStatus>,
     /// Set when this replica knows of no way to release output.
     pub holding: Option<Holding>,
@@ -26,6 +26,8 @@ pub struct Status {
     pub is_changing: bool,
     /// Whether it is suspended, and every lease that it or the process before it has backed has run out.
     pub is_quiet: bool,
+    /// After [`Input::Leave`](crate::Input::Leave), with durability `memory`: whether its machine may stop.
+    pub has_left: bool,
 }
 
 impl Status {

@@ -85,6 +85,7 @@ impl World {
             command: self.command,
             could_serve,
             acknowledgements: &self.etcd.acknowledgements,
+            failing: Default::default(),
             in_touch: in_touch.iter().map(|machine| machine.node).collect(),
             copies,
         });

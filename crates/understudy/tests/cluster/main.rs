@@ -26,6 +26,7 @@ mod lagging;
 mod life;
 mod limits;
 mod local_cluster;
+mod long_foundings;
 mod lost_etcd;
 mod maintenance;
 mod moves;

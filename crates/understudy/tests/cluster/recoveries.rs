@@ -100,14 +100,33 @@ fn an_order_to_recover_is_refused_beside_an_idle_primary_that_they_reach_only_th
     });
 }
 
+#[test]
+fn a_recovery_is_called_off_when_a_majority_that_only_the_gateways_reach_wakes_from_a_pause() {
+    let (cluster, mut counter, majority) = cut_off_a_majority();
+    strike(&cluster, Action::Pause, majority);
+    thread::scope(|scope| {
+        let command =
+            scope.spawn(|| cluster.refused("recover kv --accept-loss", "still hears from a primary"));
+        let reason = || cluster.status("kv").reason.unwrap_or_default();
+        await_value(reason, |it| it.contains("(100%") || command.is_finished());
+        strike(&cluster, Action::Resume, majority);
+    });
+    counter.count(1);
+}
+
 /// The primary and one backup are cut off from all but the gateways.
-fn assert_recovery_is_refused(then: fn(&TestCluster, Machine)) {
+fn cut_off_a_majority() -> (TestCluster, Counter, [Machine; 2]) {
     let cluster = TestCluster::with(Layout { nodes: 5, ..Layout::default() });
-    let (mut counter, [primary, backup, _]) = Counter::start(&cluster);
+    let (counter, [primary, backup, _]) = Counter::start(&cluster);
     let nodes = (1..=5).map(Machine::Node).filter(|it| ![primary, backup].contains(it));
     let others = nodes.chain([Machine::Clients]).map(Target::from).chain([Target::Etcd, Target::Control]);
     cluster.lab.partition(&[primary.into(), backup.into()], &Vec::from_iter(others)).unwrap();
     await_value(|| cluster.fleet().reports.len(), |alive| *alive == 3);
+    (cluster, counter, [primary, backup])
+}
+
+fn assert_recovery_is_refused(then: fn(&TestCluster, Machine)) {
+    let (cluster, mut counter, [primary, _]) = cut_off_a_majority();
     then(&cluster, primary);
     // Its last lease is long over, so only the order's own questions can show that it lives.
     thread::sleep(Duration::from_secs(3));

@@ -219,9 +219,11 @@ impl Cluster {
                     continue;
                 };
                 let (status, health) = (ServiceStatus::of(&fleet, service), fleet.health(service));
-                let percent = fleet.copied_percent(service);
-                if copied.get(&name).is_none_or(|most| percent > *most) {
-                    copied.insert(name, percent);
+                let (percent, moved) = (fleet.copied_percent(service), fleet.moved_mib(service));
+                let most = copied
+                    .get(&name)
+                    .map_or((percent, moved), |most: &(u8, u64)| (most.0.max(percent), most.1.max(moved)));
+                if copied.insert(name, most) != Some(most) {
                     last_progress = Instant::now();
                 }
                 let probation = if health.is_warming_up() { LONGEST_WARM_UP } else { PROBATION };
@@ -229,6 +231,7 @@ impl Cluster {
                     && running_since.entry(service.id).or_insert_with(Instant::now).elapsed() >= probation;
                 // An import's program has been tried already, and may have ended long ago.
                 let is_import = asked.placement.standing.is_import;
+                let is_done = |node: &NodeId| health.copies().contains(node) || health.is_out_of_order(*node);
                 let outcome = match (health.program(), refusals.get(&service.id)) {
                     _ if service.is_pending() && fleet.is_behind_on(service.id) => {
                         Err(anyhow!("{name}: {ADVICE}"))
@@ -250,7 +253,12 @@ impl Cluster {
                             )
                             .await)
                     }
-                    _ if is_import && health.is_serving() && health.has_all_copies() => Ok(status),
+                    _ if is_import
+                        && health.is_serving()
+                        && service.placement.members.iter().all(is_done) =>
+                    {
+                        Ok(status)
+                    }
                     (ProgramState::Exited(Exit { status: 0, .. }), _) if !is_import => Ok(status),
                     (ProgramState::Exited(exit), _) if !is_import => {
                         Err(self.give_up(&fleet, service, &exit.reason).await)

@@ -11,6 +11,7 @@ use wire::{Credentials, signers_certificate};
 
 use super::changes::Changes;
 use super::founding::{self, Attempts};
+use super::lookout::Lookout;
 use super::mirror::Mirror;
 use super::recovery;
 use super::view::View;
@@ -42,11 +43,13 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
 
         tracing::info!("elected controller");
         let mut timers = Timers::new(timeouts, Instant::now());
-        let mut attempts = Attempts::default();
+        let (mut attempts, mut lookout) = (Attempts::default(), Lookout::default());
         while is_elected(&mirror.borrow_and_update()) {
             let decided = view.change(Some(session.holds(keys::CONTROLLER)), |mirror, changes| {
                 Ok(match is_elected(mirror) {
-                    true => decide(mirror, (&mut timers, &mut attempts), &view.credentials, changes),
+                    true => {
+                        decide(mirror, (&mut timers, &mut attempts, &mut lookout), &view.credentials, changes)
+                    }
                     false => Vec::new(),
                 })
             });
@@ -64,7 +67,7 @@ pub async fn stand(view: &View, name: &str, timeouts: Timeouts) -> Result<Infall
 /// One pass. Returns the services whose placements change.
 fn decide(
     mirror @ Mirror { fleet, .. }: &Mirror,
-    (timers, attempts): (&mut Timers, &mut Attempts),
+    (timers, attempts, lookout): (&mut Timers, &mut Attempts, &mut Lookout),
     own: &Credentials,
     changes: &mut Changes,
 ) -> Vec<Service> {
@@ -75,7 +78,8 @@ fn decide(
         return Vec::new();
     }
     attempts.observe(fleet);
-    found_and_recover(mirror, attempts, changes);
+    lookout.observe(fleet);
+    found_and_recover(mirror, attempts, lookout, changes);
     mirror.spent_keys().iter().for_each(|key| changes.delete(key));
     for (node, maintenance) in review_maintenance(fleet, timers, Time::now()) {
         changes.set_maintenance(node, maintenance);
@@ -92,7 +96,7 @@ fn decide(
 }
 
 /// Takes the next step for each service that is not live, unless etcd may be behind on it.
-fn found_and_recover(mirror: &Mirror, attempts: &Attempts, changes: &mut Changes) {
+fn found_and_recover(mirror: &Mirror, attempts: &Attempts, lookout: &Lookout, changes: &mut Changes) {
     let (fleet, mut planner) = (&mirror.fleet, None);
     let unfinished = fleet.services.values().filter(|it| it.state() != RecordState::Live);
     for service in unfinished.filter(|it| !fleet.is_behind_on(it.id) && !mirror.awaits_answers_on(it.id)) {
@@ -100,7 +104,7 @@ fn found_and_recover(mirror: &Mirror, attempts: &Attempts, changes: &mut Changes
         if recovery::is_orphan(fleet, service) {
             changes.remove_service(fleet, service);
         } else if service.state() == RecordState::Suspended {
-            recovery::advance(mirror, service, attempts, planner, changes);
+            recovery::advance(mirror, service, attempts, lookout.finding(service.id), planner, changes);
         } else if service.predecessor().is_none() {
             founding::advance(mirror, service, attempts, planner, changes);
         }

@@ -28,11 +28,18 @@ struct Attempt {
     id: ServiceId,
     earlier: u32,
     idle_since: Instant,
+    moved_mib: u64,
+    /// Those of this and earlier attempts that formed no group. An idle old replica may not know that its disk fails.
+    failed_founders: Vec<NodeId>,
     have_all_started: bool,
     has_stragglers_since: Option<Instant>,
 }
 
 impl Attempt {
+    fn is_overdue(&self) -> bool {
+        self.has_had(if self.have_all_started { TIME_TO_FORM } else { TIME_TO_START }, self.idle_since)
+    }
+
     fn has_had(&self, time: Duration, since: Instant) -> bool {
         since.elapsed() >= time * (1 << self.earlier.min(8))
     }
@@ -50,31 +57,45 @@ impl Attempts {
             let last = before.get(&service.name).filter(|it| it.id == service.id);
             let has_stragglers_since = (!stragglers(service, &health).is_empty())
                 .then(|| last.and_then(|it| it.has_stragglers_since).unwrap_or(now));
+            let moved_mib = fleet.moved_mib(service).max(last.map_or(0, |it| it.moved_mib));
+            let mut failed_founders =
+                before.get(&service.name).map_or(Vec::new(), |it| it.failed_founders.clone());
             let fresh = |earlier| Attempt {
                 id: service.id,
                 earlier,
                 idle_since: now,
+                moved_mib,
+                failed_founders: Vec::new(),
                 have_all_started,
                 has_stragglers_since,
             };
             let attempt = match before.remove(&service.name) {
                 Some(last) if last.id != service.id => fresh(last.earlier + 1),
-                Some(last) if is_busy(fleet, service) || have_all_started && !last.have_all_started => {
+                Some(last)
+                    if is_busy(fleet, service)
+                        || moved_mib > last.moved_mib
+                        || have_all_started && !last.have_all_started =>
+                {
                     fresh(last.earlier)
                 }
                 last => last.unwrap_or(fresh(0)),
             };
-            self.0.insert(service.name, Attempt { has_stragglers_since, ..attempt });
+            if attempt.is_overdue() && health.forming_leader().is_none() {
+                failed_founders.push(service.placement.members[0]);
+                failed_founders.dedup();
+            }
+            self.0.insert(service.name, Attempt { has_stragglers_since, failed_founders, ..attempt });
         }
         let suspended = fleet.services.values().filter(|it| it.state() == RecordState::Suspended);
         self.0.extend(suspended.filter_map(|it| before.remove_entry(&it.name)));
     }
 
+    pub fn failed_founders(&self, service: &Service) -> &[NodeId] {
+        self.0.get(&service.name).map_or(&[], |attempt| &attempt.failed_founders)
+    }
+
     fn is_overdue(&self, service: &Service) -> bool {
-        self.0.get(&service.name).is_some_and(|attempt| {
-            let time = if attempt.have_all_started { TIME_TO_FORM } else { TIME_TO_START };
-            attempt.has_had(time, attempt.idle_since)
-        })
+        self.0.get(&service.name).is_some_and(Attempt::is_overdue)
     }
 
     /// A place without the members whose system files it has awaited for too long, if there is one.
@@ -85,13 +106,19 @@ impl Attempts {
     }
 
     pub fn progress(&self, fleet: &Fleet, planner: &Planner, service: &Service) -> Progress {
-        let (copies, fit) = (copies(fleet, service).len(), fit_members(fleet, service).count());
-        let is_overdue = self.is_overdue(service);
-        let members = service.placement.members;
-        // A recovery must do with the machines that are left.
-        let are_enough =
-            service.predecessor().is_some() && members.is_majority(copies) && (copies >= fit || is_overdue);
-        if copies == members.len() && fleet.health(service).system_files_percent().is_none() || are_enough {
+        let (health, members) = (fleet.health(service), service.placement.members);
+        let (copies, is_overdue) = (copies(fleet, service).len(), self.is_overdue(service));
+        let can_save = |node: &NodeId| !health.is_out_of_order(*node);
+        // A recovery must do with the machines that are left, and an import with the disks that work.
+        let are_enough = members.is_majority(copies)
+            && match service.predecessor() {
+                Some(_) => copies >= fit_members(fleet, service).filter(can_save).count() || is_overdue,
+                None if service.placement.standing.is_import => {
+                    copies >= members.into_iter().filter(can_save).count()
+                }
+                None => copies == members.len(),
+            };
+        if are_enough && (service.predecessor().is_some() || health.system_files_percent().is_none()) {
             Progress::HasCopies
         } else if is_overdue
             || planner.place_anew(service, members, |it| !is_fit(fleet, it)).members != members
@@ -169,7 +196,10 @@ fn fit_members(fleet: &Fleet, service: &Service) -> impl Iterator<Item = NodeId>
 /// The members that have a vote and all of the log, by their own word and their leader's.
 fn copies(fleet: &Fleet, service: &Service) -> Vec<NodeId> {
     let health = fleet.health(service);
-    let seats = health.waiting_leader().filter(|it| !it.changing).into_iter().flat_map(|it| &it.members);
+    // One member can keep the first entry from being committed, until the service is live and a gateway witnesses it.
+    let is_settled = |it: &&model::Report| it.could_serve || it.members.iter().any(|seat| !seat.current);
+    let seats = health.forming_leader().filter(|it| !it.changing).filter(is_settled);
+    let seats = seats.into_iter().flat_map(|it| &it.members);
     let is_sound = |node: &NodeId| {
         seats.clone().any(|seat| seat.node == *node && seat.voter && seat.current)
             && health.of(*node).is_some_and(|it| it.role == ReplicaRole::Backup && it.disk_error.is_none())
@@ -180,7 +210,7 @@ fn copies(fleet: &Fleet, service: &Service) -> Vec<NodeId> {
 /// Whether it waits for something that a new id would only have to wait for again.
 fn is_busy(fleet: &Fleet, service: &Service) -> bool {
     let health = fleet.health(service);
-    let mut seats = health.waiting_leader().into_iter().flat_map(|it| &it.members);
+    let mut seats = health.forming_leader().into_iter().flat_map(|it| &it.members);
     fleet.awaits_upload(service)
         || health.system_files_percent().is_some()
         || seats.any(|seat| {

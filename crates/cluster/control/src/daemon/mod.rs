@@ -16,6 +16,7 @@ mod founding;
 mod history;
 mod holders;
 mod joining;
+mod lookout;
 mod machines;
 mod mirror;
 mod networks;

@@ -2,7 +2,6 @@
 //! [`records::recovery`] gives.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::ops::ControlFlow;
 
 use axum::Json;
@@ -12,19 +11,16 @@ use model::{RecordState, Recovery};
 use records::Machine;
 use records::founding::{Command, Progress};
 use records::recovery::{self, Awaited, Case, Step};
-use tokio::time::{sleep, timeout};
-use wire::traffic::LONGEST_LEASE;
 use wire::{NodeId, ServiceId, ServiceName};
 
 use super::api::Api;
 use super::changes::Changes;
 use super::founding::{Attempts, is_fit, lacks_machines};
+use super::lookout::{self, Majority};
 use super::mirror::Mirror;
 use crate::fleet::{CommandId, Fleet, Members, Service};
-use crate::home::second_port;
-use crate::https::{Connection, Failure};
+use crate::https::Failure;
 use crate::placement::Planner;
-use crate::time::POLL;
 
 /// Suspends a service for as long as `command` runs. A later command takes over from an earlier one.
 pub async fn order(
@@ -33,7 +29,7 @@ pub async fn order(
 ) -> Result<Json<()>, Failure> {
     let view = api.view().await?;
     let gateways = view.mirror.borrow().fleet.gateways.clone();
-    let leases = join_all(gateways.values().map(|gateway| gets_leases(*gateway, id))).await;
+    let leases = join_all(gateways.values().map(|gateway| lookout::is_serving(*gateway, id))).await;
     let serving = gateways.keys().zip(leases).find(|(_, gets_leases)| *gets_leases);
     let suspended = view.change(None, |Mirror { fleet, .. }, changes| {
         let Some(service @ Service { name, .. }) = fleet.services.get(&id) else {
@@ -86,27 +82,11 @@ pub fn suspend_for_restore(old: &Service, successor: &Service) -> Service {
     suspended
 }
 
-/// Whether a majority lives on within a gateway's reach. This only spares its clients: a gateway that doesn't answer is
-/// fenced like any other. A majority that takes longer than a lease to answer lets nothing out, and it gets as long again
-/// to elect a primary.
-async fn gets_leases(gateway: SocketAddr, service: ServiceId) -> bool {
-    let mut latest = false;
-    let keep_asking = async {
-        let mut connection = Connection::open_plain(second_port(gateway)).await.ok()?;
-        while let Ok(answer) = connection.get(&format!("/leases/{service}")).await {
-            latest = answer;
-            sleep(POLL).await;
-        }
-        Some(())
-    };
-    let _ = timeout(2 * (LONGEST_LEASE + POLL), keep_asking).await;
-    latest
-}
-
 pub fn advance(
     mirror: &Mirror,
     service: &Service,
     attempts: &Attempts,
+    majority: Majority,
     planner: &mut Planner,
     changes: &mut Changes,
 ) {
@@ -122,7 +102,13 @@ pub fn advance(
     if successor.is_some_and(|it| fleet.is_behind_on(it.id) || mirror.awaits_answers_on(it.id)) {
         return;
     }
-    let step = next_step(mirror, service, |it| attempts.progress(fleet, planner, it));
+    let step = match next_step(mirror, service, attempts.failed_founders(service), |it| {
+        attempts.progress(fleet, planner, it)
+    }) {
+        _ if majority == Majority::Heard => Step::Resume(service.record().next(RecordState::Live)),
+        Step::Commit(_) if majority == Majority::Unknown => return,
+        step => step,
+    };
     match step.clone() {
         Step::Wait(_) => return,
         // Its successor is then an orphan.
@@ -132,9 +118,10 @@ pub fn advance(
             changes.put_service(fleet, &resumed);
             changes.release_specs_given_up(fleet, service, &resumed);
         }
-        Step::Found(recovery) => {
-            changes.put_service(fleet, &place_successor(fleet, service, recovery, planner))
-        }
+        Step::Found(recovery) => changes.put_service(
+            fleet,
+            &place_successor(fleet, service, recovery, attempts.failed_founders(service), planner),
+        ),
         Step::DiscardSuccessor => successor.into_iter().for_each(|it| changes.remove_service(fleet, it)),
         Step::Commit(record) => {
             let mut new = successor.expect("that record is its next").with_record(record);
@@ -173,7 +160,12 @@ fn successor_of<'a>(fleet: &'a Fleet, old: &Service) -> Option<&'a Service> {
     fleet.services.values().find(|it| it.predecessor() == Some(old.id))
 }
 
-fn next_step(mirror: &Mirror, old: &Service, progress: impl FnOnce(&Service) -> Progress) -> Step {
+fn next_step(
+    mirror: &Mirror,
+    old: &Service,
+    failed: &[NodeId],
+    progress: impl FnOnce(&Service) -> Progress,
+) -> Step {
     let (fleet, health) = (&mirror.fleet, mirror.fleet.health(old));
     let knowing = old.holders().filter_map(|node| Some((node, health.of(node)?)));
     let knowing = Vec::from_iter(knowing.filter(|(_, it)| it.generation == old.placement.generation));
@@ -189,14 +181,27 @@ fn next_step(mirror: &Mirror, old: &Service, progress: impl FnOnce(&Service) -> 
         could_serve: knowing.iter().any(|(_, it)| it.could_serve),
         acknowledgements: &fleet.acknowledgements,
         copies: knowing.iter().filter_map(|(node, it)| Some((*node, it.stopped?.copy))).collect(),
+        failing: old.holders().filter(|node| !can_save(fleet, old, failed, *node)).collect(),
         in_touch: old.holders().filter(|node| fleet.is_alive(*node)).collect(),
     })
 }
 
-fn place_successor(fleet: &Fleet, old: &Service, recovery: Recovery, planner: &mut Planner) -> Service {
+fn can_save(fleet: &Fleet, old: &Service, failed: &[NodeId], node: NodeId) -> bool {
+    is_fit(fleet, node) && !failed.contains(&node) && !fleet.health(old).has_disk_error(node)
+}
+
+fn place_successor(
+    fleet: &Fleet,
+    old: &Service,
+    recovery: Recovery,
+    failed: &[NodeId],
+    planner: &mut Planner,
+) -> Service {
     let pattern = old.history.restore.as_deref().unwrap_or(old);
     let mut holders = Vec::from_iter(pattern.holders());
-    holders.sort_by_key(|node| (Some(*node) != recovery.source, !is_fit(fleet, *node)));
+    holders.sort_by_key(|node| {
+        (Some(*node) != recovery.source, !is_fit(fleet, *node), !can_save(fleet, old, failed, *node))
+    });
     let is_unfit = |node| Some(node) != recovery.source && !is_fit(fleet, node);
     let mut members = pattern.placement.members;
     members.copy_from_slice(&holders[..pattern.placement.members.len()]);
@@ -218,7 +223,7 @@ pub fn explain(mirror: &Mirror, service: &Service) -> String {
     }
     let awaited = match service.placement.standing.recovery {
         Some(_) => recovery::finish(&service.record(), &fleet.acknowledgements).err().map(Awaited::Machines),
-        None => match next_step(mirror, service, |_| Progress::Forming) {
+        None => match next_step(mirror, service, &[], |_| Progress::Forming) {
             Step::Wait(awaited) => Some(awaited),
             _ => None,
         },
@@ -240,16 +245,30 @@ pub fn explain(mirror: &Mirror, service: &Service) -> String {
             format!("recovery needs {needs}: bring back, add or undrain a node")
         }
         _ if service.history.restore.is_some() => "being restored from a backup".to_owned(),
-        (Some(Awaited::Successor), Some(new)) if fleet.health(new).waiting_leader().is_none() => {
-            format!(
-                "recovery is copying from {}, which first saves and loads its own copy",
-                new.placement.members[0]
-            )
-        }
-        (Some(Awaited::Successor), Some(new)) => {
-            format!("recovery is copying from {} ({}%)", new.placement.members[0], fleet.copied_percent(new))
-        }
+        (Some(Awaited::Successor), Some(new)) => explain_copying(fleet, service, new),
         _ => "being recovered".to_owned(),
+    }
+}
+
+fn explain_copying(fleet: &Fleet, old: &Service, new: &Service) -> String {
+    let (source, moved) = (new.placement.members[0], fleet.moved_mib(new));
+    let copying = match fleet.health(new).forming_leader() {
+        None => format!(
+            "recovery is copying from {source}, which first saves and loads its own copy ({moved} MiB moved)"
+        ),
+        Some(_) => {
+            format!("recovery is copying from {source} ({}%, {moved} MiB moved)", fleet.copied_percent(new))
+        }
+    };
+    match Vec::from_iter(lookout::unheard_holders(fleet, old).iter().map(NodeId::as_str))
+        .join(" or ")
+        .as_str()
+    {
+        "" => copying,
+        unheard => format!(
+            "{copying}, and has each gateway look for {:?} whether {unheard} still serves",
+            lookout::SEARCH
+        ),
     }
 }
 

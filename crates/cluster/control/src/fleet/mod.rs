@@ -274,7 +274,16 @@ impl Fleet {
             Some(member) if member.current => 100,
             member => member.and_then(|member| member.copied_percent).unwrap_or(0),
         };
-        service.placement.members.iter().filter(|node| self.is_alive(**node)).map(percent).min().unwrap_or(0)
+        let may_copy = |node: &&NodeId| {
+            self.is_alive(**node) && !(service.is_pending() && health.is_out_of_order(**node))
+        };
+        service.placement.members.iter().filter(may_copy).map(percent).min().unwrap_or(0)
+    }
+
+    /// What nodes have read and written so far to found a pending service.
+    pub fn moved_mib(&self, service: &Service) -> u64 {
+        let old = service.predecessor().and_then(|old| self.services.get(&old));
+        self.health(service).moved_mib().saturating_add(old.map_or(0, |old| self.health(old).moved_mib()))
     }
 
     /// How many replicas a node should keep, or has yet to delete.

@@ -88,7 +88,9 @@ async fn host(agent: &Agent, service: &Service, hosted: Option<Assignment>) -> R
     };
     let assignment = assignment(service, spec);
     match standing.recovery.clone().filter(|it| is_new && it.source == Some(agent.name)) {
-        Some(recovery) => agent.ask(move |node| node.succeed(assignment, &recovery)).await,
+        Some(recovery) => {
+            agent.ask(move |node| node.count_for(recovery.of, || node.succeed(assignment, &recovery))).await
+        }
         None => agent.ask(|node| node.assign(assignment)).await,
     }
 }

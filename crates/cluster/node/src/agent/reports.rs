@@ -66,7 +66,8 @@ pub fn gather(node: &crate::Node) -> Reports {
         let (memory, disk) =
             counters.get(&replica.service).map_or((0, 0), |it| (it.memory_bytes, it.file_bytes));
         let (held, absent) = (node.held(replica.service), node.absent_peers(replica.service));
-        (replica.service, Report { replica, memory, disk, millicores: None, held, absent })
+        let moved_mib = node.moved_mib(replica.service);
+        (replica.service, Report { replica, memory, disk, moved_mib, millicores: None, held, absent })
     };
     node.reports().into_iter().map(report).collect()
 }
@@ -183,6 +184,7 @@ mod tests {
             is_pending: false,
         });
         let primary = Report {
+            moved_mib: 0,
             replica,
             memory: 1 << 30,
             disk: 1 << 30,

@@ -17,6 +17,8 @@ use super::Agent;
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 /// For a successor that can't do without this node yet. To leave would hold its clients for as long as to stay takes.
 const LONGEST_STAY: Duration = Duration::from_secs(60);
+/// The unit allows 70 s.
+const LONGEST_STOP: Duration = Duration::from_secs(68);
 /// Gateways may still be sending here, and the replicas pass that on to their successors.
 const LINGER: Duration = Duration::from_millis(500);
 /// While a replica misses another for a moment, it takes itself to be of no use.
@@ -65,8 +67,30 @@ pub async fn hand_over(agent: &Agent) -> Result<()> {
             leaves_at = leaves_at.max(waited + linger);
         } else if waited >= leaves_at {
             tracing::info!(handed_over = led.len() - left.len(), left = left.len(), "stopping");
-            return Ok(());
+            return leave(agent, began + LONGEST_STOP).await;
         }
         sleep(LOOK_EVERY).await;
+    }
+}
+
+/// A service in memory that has no primary elsewhere may have its last epochs only here.
+async fn leave(agent: &Agent, latest: Instant) -> Result<()> {
+    loop {
+        let (told, reports) = agent.ask(|node| Ok((node.leave(), node.reports()))).await?;
+        let is_saving = |it: &&Report| {
+            let has_vote = matches!(it.role, ReplicaRole::Primary | ReplicaRole::Backup);
+            told.contains(&it.service)
+                && has_vote
+                && !it.has_left
+                && it.primary.is_none_or(|node| node == agent.name)
+        };
+        match reports.iter().filter(is_saving).count() {
+            0 => return Ok(()),
+            services if Instant::now() >= latest => {
+                tracing::warn!(services, "stopping before the disk has all that is in memory");
+                return Ok(());
+            }
+            _ => sleep(LINGER / 5).await,
+        }
     }
 }

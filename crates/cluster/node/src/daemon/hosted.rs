@@ -28,6 +28,7 @@ pub(super) struct Hosted {
     status: Mutex<Status>,
     /// Signalled when the replica is ended, and when its process is gone.
     pub changed: Condvar,
+    pub progress: super::progress::Progress,
     /// Whether the disk has an older assignment.
     is_unsaved: AtomicBool,
 }
@@ -121,6 +122,7 @@ impl Hosted {
             original: assignment,
             status: status.into(),
             changed: Condvar::new(),
+            progress: Default::default(),
             is_unsaved: AtomicBool::new(false),
         }
     }

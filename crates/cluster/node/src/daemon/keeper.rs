@@ -63,7 +63,8 @@ impl Keeper {
             let Err(cause) = outcome else { return };
             tracing::warn!(service = %name, "restarting the replica: {cause:#}");
             let holding = Some(format!("the replica on {} is restarting: {cause:#}", self.daemon.name));
-            self.publish(Report { service: self.hosted.service, holding, ..Report::default() });
+            let keeps_ending = backoff > FIRST_BACKOFF && started.elapsed() < STEADY;
+            self.publish(Report { service: self.hosted.service, holding, keeps_ending, ..Report::default() });
             self.aside(|daemon, hosted| {
                 let _changing = daemon.changing.lock();
                 hosted.mend_assignment(&daemon.folder)
@@ -328,7 +329,7 @@ impl Keeper {
     /// It may fail for damage to the node's own folders.
     fn fetch_aside(&self, fetch: impl FnOnce(&Daemon, &Hosted) -> Result<()> + Send + 'static) {
         self.aside(|daemon, hosted| {
-            let fetched = fetch(daemon, hosted);
+            let fetched = hosted.progress.count(|| fetch(daemon, hosted));
             if fetched.is_err() && daemon.blobs.may_look_for_damage() {
                 daemon.mend_pool().context("can't mend the folders of base files")?;
             }

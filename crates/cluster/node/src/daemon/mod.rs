@@ -16,6 +16,7 @@ mod machine;
 mod main_thread;
 mod notices;
 mod operator;
+mod progress;
 mod rebuilds;
 mod recovery;
 mod replica_log;
@@ -251,6 +252,15 @@ impl Node {
     /// Asks every primary here to hand over, and to do so again if it is elected again.
     pub fn resign(&self) {
         self.0.all_hosted().iter().for_each(|hosted| hosted.tell(&Order::Resign));
+    }
+
+    /// Has each replica with durability `memory` save what only it knows, and returns those.
+    pub fn leave(&self) -> BTreeSet<ServiceId> {
+        let mut all = self.0.all_hosted();
+        all.retain(|hosted| hosted.status().wanted.1.durability == wire::Durability::Memory);
+        // It is repeated, and a process that waits for its disk must not be ended for a full channel.
+        all.iter().filter_map(|hosted| hosted.line()).for_each(|line| _ = line.offer(&Order::Leave, None));
+        all.iter().map(|hosted| hosted.service).collect()
     }
 
     pub fn assignments(&self) -> Vec<Assignment> {

@@ -19,6 +19,7 @@ use crate::{
 
 mod fleet;
 mod last_release;
+mod leaving;
 
 const MOST_STEPS: usize = 100_000;
 
@@ -28,6 +29,7 @@ struct Group {
     disks: Vec<Saved>,
     replicas: Vec<Option<Replica>>,
     starts: u64,
+    is_in_memory: bool,
     starts_of_program: Vec<crate::Start>,
     /// The last commit that a message to a gateway has named.
     told: u64,
@@ -72,7 +74,7 @@ fn membership(term: u64, index: u64, voters: &[usize], outgoing: &[usize]) -> En
 fn disk_with(entries: &[Entry]) -> Saved {
     let (term, store) =
         (entries.last().unwrap().term, StoreIdentity { name: seat(0).id.store(), has_gone_back: false });
-    let meta = HardState { term, vote: None, store }.encode(&Default::default());
+    let meta = HardState { term, store, ..HardState::default() }.encode(&Default::default());
     Saved { meta: Some(meta), entries: entries.to_vec(), ..Saved::default() }
 }
 
@@ -125,7 +127,8 @@ impl Group {
 
     fn restart_process(&mut self, index: usize) {
         self.starts += 1;
-        let (id, durability) = (ReplicaId::new(self.starts << 32 | self.starts), Durability::Disk);
+        let id = ReplicaId::new(self.starts << 32 | self.starts);
+        let durability = if self.is_in_memory { Durability::Memory } else { Durability::Disk };
         let config = Config {
             service: ServiceId(1),
             node: node(index),

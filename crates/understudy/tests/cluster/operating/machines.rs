@@ -9,6 +9,7 @@ use lab::dev::{DiskFault, Layout};
 
 use super::{history, stop};
 use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load, machine};
+use crate::old_disks::Counter;
 
 #[test]
 fn a_node_that_is_stopped_hands_over_and_one_that_is_killed_fails_over() {
@@ -125,4 +126,25 @@ fn only_machines_that_are_gone_and_not_needed_are_forgotten() {
     );
     cluster.await_route_via(&[1]);
     assert_unharmed(cluster.load(&[target], light_load()));
+}
+
+#[test]
+fn a_service_in_memory_keeps_its_connections_when_most_or_all_of_its_nodes_are_stopped_together() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.run_redis("kv", "--durability memory");
+    let mut counter = Counter::resume(&cluster, 0);
+    for stopped in [2, 3] {
+        counter.count(20);
+        let status = cluster.await_state("kv", State::Protected);
+        let nodes = [status.primary.unwrap(), status.backups[0], status.backups[1]];
+        // It can't take over meanwhile.
+        nodes[stopped..].iter().for_each(|node| drop(cluster.ok(&format!("dev fault pause {node}"))));
+        thread::scope(|scope| {
+            nodes[..stopped].iter().for_each(|node| drop(scope.spawn(|| stop(&cluster, machine(*node)))));
+        });
+        for (place, node) in nodes.iter().enumerate() {
+            cluster.ok(&format!("dev fault {} {node}", if place < stopped { "restart" } else { "resume" }));
+        }
+    }
+    counter.count(1);
 }

@@ -186,6 +186,7 @@ impl Heard {
             command,
             could_serve: false,
             acknowledgements: &self.acknowledgements(),
+            failing: Default::default(),
             in_touch: [node(source)].into(),
             copies,
         };

@@ -1,0 +1,48 @@
+//! `recover`, `import` and `restore` get done though their copies take long, or one of the new disks fails.
+
+use std::fs;
+
+use control::health::State;
+use lab::dev::{Action, DiskFault, Layout, Machine};
+
+use crate::harness::TestCluster;
+use crate::old_disks::{Counter, await_hold, strike};
+use crate::power::three_nodes;
+
+#[test]
+fn a_recovery_whose_copies_take_long_does_not_start_over() {
+    let cluster = TestCluster::with(Layout { nodes: 3, link_mbit: Some(20), ..Layout::default() });
+    cluster.run_redis("kv", "--durability memory");
+    Counter::resume(&cluster, 0).count(5);
+    // Two copies of it take about 16 s.
+    cluster.ok("exec kv -- sh -c 'head -c 20M /dev/urandom > /tmp/large; sync'");
+    cluster.await_state("kv", State::Protected);
+    cluster.ok("dev fault restart nodes");
+    await_hold(&cluster, "understudy recover");
+    cluster.ok("recover kv --accept-loss");
+    Counter::resume(&cluster, 5).count(1);
+    let log = |number| fs::read_to_string(cluster.lab.log(Machine::Control(number))).unwrap();
+    assert_eq!(String::from_iter((1..=3).map(log)).matches("found a successor").count(), 1);
+}
+
+#[test]
+fn a_recovery_a_restore_and_an_import_do_without_a_disk_that_fails() {
+    let cluster = three_nodes();
+    let (_, [_, emptied, failing]) = Counter::start(&cluster);
+    cluster.ok("backup kv --to vault");
+    cluster.ok("export kv saved");
+    strike(&cluster, Action::Wipe, [emptied, failing]);
+    await_hold(&cluster, "understudy recover");
+    cluster.lab.set_disk_fault(failing, Some(DiskFault::Failing)).unwrap();
+    let ways: [&[&str]; 3] = [
+        &["recover kv --accept-loss"],
+        &["restore kv --from vault --accept-loss"],
+        &["rm kv", "import kv saved"],
+    ];
+    for commands in ways {
+        commands.iter().for_each(|command| println!("{}", cluster.ok(command)));
+        Counter::resume(&cluster, 5).count(1);
+    }
+    cluster.lab.set_disk_fault(failing, None).unwrap();
+    cluster.await_state("kv", State::Protected);
+}
