@@ -22,6 +22,13 @@ use wire::{NodeId, ServiceName};
 use crate::operator::with_cluster;
 use crate::retention::superfluous;
 
+/// Backups go on though nobody reads the output any more, or its disk is full.
+macro_rules! say {
+    ($($arguments:tt)*) => {
+        drop(writeln!($($arguments)*))
+    };
+}
+
 /// For so long after a service's first failure, it is tried again. That outlasts a failover.
 const RETRY_FOR: Duration = Duration::from_secs(15);
 const USUAL_SKEW: Duration = Duration::from_secs(5);
@@ -84,9 +91,10 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         let mut vault = Ok(Vault::open_or_create(&arguments.to, key.as_ref())?);
         loop {
             let began = Instant::now();
-            let outcome = async { Round::make(cluster, vault?, &arguments).await }.await;
+            // The credentials may have been renewed since the last round.
+            let outcome = async { Round::make(&Cluster::open(home)?, vault?, &arguments).await }.await;
             let Some(every) = arguments.every else { return outcome };
-            outcome.unwrap_or_else(|error| eprintln!("understudy: {error:#}"));
+            outcome.unwrap_or_else(|error| say!(io::stderr(), "understudy: {error:#}"));
             sleep(every.saturating_sub(began.elapsed())).await;
             // A folder that has vanished was most likely a mount, and must not be made anew on the disk beneath.
             vault = Vault::open(&arguments.to, key.as_ref());
@@ -112,7 +120,7 @@ impl Round<'_> {
             round.note_removals(&names).await?;
         }
         if names.is_empty() {
-            println!("There is no service to back up.");
+            say!(io::stdout(), "There is no service to back up.");
         }
         let saves =
             stream::iter(&names).map(|name| round.save(*name)).buffer_unordered(arguments.parallel.get());
@@ -123,7 +131,8 @@ impl Round<'_> {
         if swept.transpose().context("the backups are made, but the room of older ones is not freed")?
             == Some(false)
         {
-            eprintln!(
+            say!(
+                io::stderr(),
                 "note: another command is using the folder, so the next backup frees the room of older ones"
             );
         }
@@ -143,11 +152,10 @@ impl Round<'_> {
             }
         };
         let (time, size, stored) = (Time::from(dated), ByteSize(size), ByteSize(stored));
-        // Backups go on though nobody reads this any more.
-        let _ =
-            writeln!(io::stdout(), "{name} is backed up as of {time} ({size} from {node}, {stored} stored)");
+        say!(io::stdout(), "{name} is backed up as of {time} ({size} from {node}, {stored} stored)");
         if saved > dated + USUAL_SKEW {
-            eprintln!(
+            say!(
+                io::stderr(),
                 "warning: an earlier backup of {name} is dated {}: one of the two clocks is wrong",
                 Time::from(saved)
             );
@@ -156,7 +164,7 @@ impl Round<'_> {
         if let Err(error) =
             self.cluster.note_backup(name, LastBackup { time, every: self.arguments.every }).await
         {
-            eprintln!("warning: the metrics won't show this backup of {name}: {error:#}");
+            say!(io::stderr(), "warning: the metrics won't show this backup of {name}: {error:#}");
         }
         Ok(())
     }
@@ -205,6 +213,6 @@ pub fn fail_for(mut failures: Vec<anyhow::Error>, among: usize, done: &str) -> R
     if failures.len() <= 1 {
         return failures.pop().map_or(Ok(()), Err);
     }
-    failures.iter().for_each(|error| eprintln!("understudy: {error:#}"));
+    failures.iter().for_each(|error| say!(io::stderr(), "understudy: {error:#}"));
     bail!("{} of {among} services are not {done}", failures.len())
 }

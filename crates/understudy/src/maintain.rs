@@ -120,6 +120,8 @@ fn need_for(fleet: &Fleet, node: NodeId) -> Result<Option<String>> {
 fn lack_of_copy(fleet: &Fleet, node: NodeId) -> Option<String> {
     if !fleet.is_alive(node) || fleet.lacking_etcd.contains(&node) {
         return Some("it is down".to_owned());
+    } else if fleet.nodes.get(&node).is_some_and(|it| it.is_stopping) {
+        return Some("it is stopping".to_owned());
     }
     let lacks =
         |it: &&Service| it.placement.members.contains(&node) && !fleet.health(it).copies().contains(&node);

@@ -161,7 +161,7 @@ impl Credentials {
             && old.successor.set(new).is_ok()
     }
 
-    pub(crate) fn latest(&self) -> &Self {
+    pub fn latest(&self) -> &Self {
         self.0.successor.get().map_or(self, Self::latest)
     }
 

@@ -45,18 +45,22 @@ pub type Revision = i64;
 
 pub struct Store {
     members: Vec<SocketAddr>,
-    options: ConnectOptions,
+    credentials: Credentials,
 }
 
 impl Store {
     pub fn new(members: &[SocketAddr], credentials: &Credentials) -> Self {
+        Self { members: members.to_vec(), credentials: credentials.clone() }
+    }
+
+    /// For each connection anew, since the credentials may have been renewed.
+    fn options(&self) -> ConnectOptions {
+        let credentials = self.credentials.latest();
         let tls = TlsOptions::new()
             .domain_name(Role::Etcd.dns_name())
             .ca_certificate(Certificate::from_pem(credentials.authority_pem()))
             .identity(Identity::from_pem(credentials.certificate_pem(), credentials.key_pem()));
-        let options =
-            ConnectOptions::new().with_tls(tls).with_timeout(CALL_TIMEOUT).with_require_leader(true);
-        Self { members: members.to_vec(), options }
+        ConnectOptions::new().with_tls(tls).with_timeout(CALL_TIMEOUT).with_require_leader(true)
     }
 
     /// Runs `work` whenever etcd is in reach, until it succeeds. It is dropped when contact is lost, and begun
@@ -106,7 +110,7 @@ impl Store {
     }
 
     pub async fn client(&self, member: SocketAddr) -> Result<Client> {
-        Ok(Client::connect([format!("https://{member}")], Some(self.options.clone())).await?)
+        Ok(Client::connect([format!("https://{member}")], Some(self.options())).await?)
     }
 
     /// For one who only reads.

@@ -148,3 +148,22 @@ fn a_service_in_memory_keeps_its_connections_when_most_or_all_of_its_nodes_are_s
     }
     counter.count(1);
 }
+
+#[test]
+fn a_maintenance_is_not_done_while_the_node_is_still_stopping() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    let node = cluster.status("app").backups[0];
+    cluster.ok(&format!("maintain {node}"));
+    thread::scope(|scope| {
+        let stopped = scope.spawn(|| stop(&cluster, machine(node)));
+        await_value(
+            || cluster.fleet().nodes[&node].is_stopping || stopped.is_finished(),
+            |has_begun| *has_begun,
+        );
+        let done = scope.spawn(|| cluster.ok(&format!("maintain {node} --done")));
+        stopped.join().unwrap();
+        assert!(!done.is_finished());
+        cluster.ok(&format!("dev fault restart {node}"));
+    });
+}

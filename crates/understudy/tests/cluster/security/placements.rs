@@ -311,3 +311,40 @@ fn a_service_in_memory_serves_on_while_expired_daemons_are_renewed_one_at_a_time
     }
     assert_unharmed(load);
 }
+
+#[test]
+fn a_node_and_a_running_backup_go_on_with_credentials_that_were_renewed_after_they_expired() {
+    let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
+    let (node, own) = (cluster.lab.folder(Machine::Node(1)), cluster.scratch("alice"));
+    cluster.ok(&format!("issue admin alice --out {}", own.display()));
+    let (expiry, authority) = (
+        SystemTime::now() + Duration::from_secs(15),
+        Authority::open(&cluster.lab.home().path().join("authority")).unwrap(),
+    );
+    for folder in [&node, &own].map(|it| Home::new(it).unwrap().credentials_folder()) {
+        let holder = Credentials::load(&folder).unwrap().identity();
+        authority
+            .issue_until(holder, &[Machine::Node(1).address().into()], expiry)
+            .unwrap()
+            .save(&folder)
+            .unwrap();
+    }
+    cluster.ok("dev fault restart n1");
+    let words = format!("--home {} backup --all --to vault --every 200ms", own.display());
+    let [said, full] =
+        [cluster.scratch("said"), "/dev/full".into()].map(|it| std::fs::File::create(it).unwrap());
+    let _backup = crate::operating::Companion(
+        cluster.among_clients(|| cluster.command(&words).stdout(said).stderr(full).spawn().unwrap()),
+    );
+    let rounds = || std::fs::read_to_string(cluster.scratch("said")).unwrap().lines().count();
+    let is_alive = || cluster.fleet().is_alive("n1".parse().unwrap());
+    await_value(SystemTime::now, |now| *now > expiry + Duration::from_secs(1));
+    cluster.ok("dev fault restart etcd");
+    await_value(is_alive, |is_alive| !is_alive);
+    let before = rounds();
+    assert!(before > 0);
+
+    [&node, &own].iter().for_each(|folder| drop(cluster.ok(&format!("renew {}", folder.display()))));
+    await_value(is_alive, |is_alive| *is_alive);
+    await_value(rounds, |rounds| *rounds > before);
+}
