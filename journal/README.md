@@ -246,6 +246,9 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### Replication, and going on after a loss
 
+- [SIGTERM to two nodes cost a service in memory its connections](bug-stopped-together.md).
+- [A recovery replaced a majority that had only paused](bug-recovery-beside-a-pause.md).
+- [A recovery or import never ended if its copies took a minute, or one disk failed](bug-founding-starts-over.md).
 - [A stopped node left while its successor needed it, since a vote waited behind a backlog](bug-vote-behind-a-backlog.md).
 - [Two old disks passed for sound once they had been fed](bug-old-disks-that-were-fed.md)
 - [Three old disks did not believe a gateway that spoke of a group with another secret](bug-seal-of-another-group.md).
@@ -287,6 +290,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### Disks and files
 
+- [A node fetched one shared file twice](bug-file-fetched-twice.md).
 - [On a saturated disk, a replica's folder had no bound](bug-folder-without-bound.md).
 - [One unreadable sector held clients for over 3 s after a power cut](bug-unreadable-sector-stall.md).
 - [Sound replicas could not load their own logs](bug-long-replay.md).
@@ -317,6 +321,13 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### Commands and control
 
+- [The guide's reboot, run as a script, took two nodes down at once](bug-maintenance-done-too-soon.md).
+- [Renewed credentials reached neither etcd nor a running backup](bug-renewal-is-not-taken.md).
+- [`logs -f` exited with 0 when its service was recovered](bug-follower-ends-at-a-recovery.md).
+- [`exec` succeeded though it had cut its command short](bug-exec-cuts-its-output.md).
+- [One backup with a clock that was ahead hid all later ones from `restore --at`](bug-backup-from-the-future.md).
+- [`backup --keep` deleted the only good backups](bug-keep-prunes-the-good-backups.md).
+- [A backup that was taken during a restart restored a service that stayed down](bug-backup-of-a-dying-program.md).
 - [`logs -f` lost four seconds of output in a failover](bug-follower-loses-a-failover.md).
 - [`rebuild_rate = 150` was 150 bytes a second](bug-size-without-a-unit.md).
 - [A stop killed a server whose start script ran in the background](bug-script-in-the-background.md).

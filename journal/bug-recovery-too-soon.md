@@ -12,4 +12,5 @@
 - **Cost.** A recovery takes 2.4 s where it took 1, and waits until 3.9 s after the last lease where it waited 3. No message changes its form: the sign of life is an `Answer` in no term.
   An earlier gateway asks for none, and an earlier replica sends none, so until both are upgraded only the busy primary is still missed.
 - **Left.** Silence can't be told from death. A majority is not noticed if every gateway that reaches it is silent for 2.4 s, or if it is without a primary for that long.
+- **Later** [the search was made longer, and lasts until the commit](bug-recovery-beside-a-pause.md).
 - **Weighed.** To need an answer from every gateway would leave no way on after the loss of a site, with its gateway and etcd.

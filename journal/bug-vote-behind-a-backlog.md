@@ -14,7 +14,7 @@
   An independent check of that found that a voter whose disk hangs may say nothing, with `disk` durability. Its silence now counts too: `*_stays_for_a_voter_that_lives_*`.
   An independent check of the fix cut one node off for a second. The stopping node then took itself to be of no use, and left. Now one that has been needed for a second leaves only 4 s after it last was.
   Test: `machines::a_node_that_stays_*`.
-- **Left.** If the successor's node is stopped as well, it finds nobody to hand over to, and both leave. With two of three down, a service in memory then needs `recover`, as the guide says. Stop one node at a time.
+- **Left.** If the successor's node is stopped as well, it finds nobody to hand over to, and both leave. [A service in memory outlasts that too](bug-stopped-together.md).
 - **A backup that sleeps.** With `disk` durability, a backup that slept in one sync for over 1.5 s was suspected, as a dead one is, and that ended the stay: an independent check of the core saw it in 5 runs of 5.
   To stay for any suspected voter would make each stop beside a dead machine take a minute. So what a node says of its own process is now a verdict of its own, *stuck*. It counts as a suspicion everywhere but here.
   Tests: `*_stays_for_a_voter_that_its_disk_*` in `replica`, and `machines::*_stays_for_a_backup_that_sleeps_*`. A cut of 5 s still ends the stay, since it looks like a death.

@@ -43,7 +43,7 @@ The rehearsed release scrambles its messages too. The upgrade test runs nodes an
 Signed records and successors change what nearly every message means, so protocol 5 does not speak 3, and all daemons restart once. That makes a translation back needless: state version 1 is only read,
 and an image is migrated in the first epoch after its program is restored. A crash there is like any other, and leaves the old records.
 
-**The test builds that release from the history** (`scripts/build-last-release`, 16 minutes of a core), and lets its own `dev up` make the cluster. Stored files would cost no time, but they would put private keys
+**The test builds that release from the history** (`scripts/build-releases`, 16 minutes of a core), and lets its own `dev up` make the cluster. Stored files would cost no time, but they would put private keys
 that expire into the repository, name one machine's libraries, and have no living client. A copy without the history lists those tests as ignored.
 
 **Services in `memory` mode** could not go on after such a restart, since their disks can't show that they have everything.

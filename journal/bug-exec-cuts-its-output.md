@@ -1,0 +1,9 @@
+# `exec` succeeded though it had cut its command short
+
+- **Showed.** A script that began with `exec > >(sort | tee FILE)` gave none of its lines, with status 0. `exec ... | head -1` hung up on the command, and exited with 0.
+- **Found by** an independent check of the operator's tools, by a model.
+- **Cause.** The session ended with its first process. And every command took a broken pipe for success.
+- **Fix.** A session ends when its outputs have no writer, or when what is left has been silent and asleep for 2 s, which it says. A reader that leaves gives 141.
+- **Weighed.** To wait for the last writer, as ssh does, would hang `exec -- sh -c 'daemon &'`.
+- **Test.** `life::inside::a_command_has_not_succeeded_*`.
+- **Cost.** Starting a daemon that keeps the output takes 2 s. One that keeps writing there keeps `exec` too, until Ctrl-C.

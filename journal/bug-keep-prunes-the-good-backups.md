@@ -1,0 +1,8 @@
+# `backup --keep` deleted the only good backups
+
+- **Showed.** During `rm`, a backup of the dying program replaced the good one. And a new service with a removed one's name pruned all of that one's.
+- **Found by** an independent check of backups, by a model.
+- **Cause.** Pruning counted files under a name, whatever they held.
+- **Fix.** It takes only backups that are known to be the same service's: by id, by time of creation across a recovery, or as the one that it was restored from (`understudy/src/retention.rs`). The last in which the program ran stays. A service that is being removed is not saved.
+- **Test.** `life::dying_programs::the_last_backup_*`, `*::a_service_that_is_being_removed_*`, and those in `retention.rs`.
+- **Cost.** A stopped service keeps one backup more. Those that e60a440 made before a recovery can't be told from a namesake's, and stay.
