@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use abi::{Errno, GuestAddr, Registers, Signal};
+use abi::{Errno, GuestAddr, Registers, SigInfo, Signal};
 use linux_raw_sys::general::SA_RESTART;
 use rustc_hash::FxHashSet;
 use state::Moment;
+use syscalls::x86_64::Sysno;
 
 use crate::alarm::Alarm;
 use crate::call::{Call, Stop};
@@ -133,10 +134,15 @@ impl Kernel {
         let next = if self.is_held_back(tid) {
             Next::Leave
         } else {
+            let fatal = self.take_signal_that_ends_call(tid);
             let mut cx = Call::new(self, host, tid);
             match cx.kernel.waits.take_unfinished(tid) {
                 _ if cx.kernel.crashes.has(tid) => {
                     cx.go_on_dumping();
+                    Next::Leave
+                }
+                _ if let Some(info) = fatal => {
+                    cx.die_of(info);
                     Next::Leave
                 }
                 Some(progress) => Call { progress, ..cx }.attempt(),
@@ -145,6 +151,18 @@ impl Kernel {
         };
         self.hand_on_pick(tid);
         self.scheduler.note(tid, next)
+    }
+
+    /// A thread that has been killed takes no more work with it. But a futex's waker counts on the one that it woke to
+    /// take the lock, and so to pass it on as it ends.
+    fn take_signal_that_ends_call(&mut self, tid: Tid) -> Option<SigInfo> {
+        if self.signals.pending.is_empty() || self.is_stopped(tid) || self.crashes.has(tid) {
+            return None;
+        }
+        let was_handed_a_lock = self.waits.progress_of(tid)?.woken
+            && self.registers(tid).call_number() as i32 == Sysno::futex.id();
+        let signal = self.fatal_signal(self.tasks.threads[tid].pid, tid).filter(|_| !was_handed_a_lock)?;
+        self.take_signal(tid, signal.into())
     }
 
     /// Whether a thread that has been woken must [`resume`](Self::resume) before any other call is made, from

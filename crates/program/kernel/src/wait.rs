@@ -176,6 +176,10 @@ impl Waits {
         self.calls.get(&tid).map(|call| &call.channels[..])
     }
 
+    pub fn progress_of(&self, tid: Tid) -> Option<Progress> {
+        self.calls.get(&tid).map(|call| call.progress)
+    }
+
     pub fn has_timed_out(&self, tid: Tid) -> bool {
         self.calls.get(&tid).is_some_and(|call| !call.progress.woken)
     }

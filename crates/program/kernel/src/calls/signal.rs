@@ -105,9 +105,15 @@ fn rt_sigtimedwait(
     size: u64,
 ) -> Outcome {
     require(size == SET_SIZE, Errno::EINVAL)?;
-    let wanted = cx.read(set)?.blockable();
-    let timeout = cx.read_timeout(timeout)?;
-    if let Some(info) = cx.kernel.take_signal(cx.tid, wanted) {
+    // The call's note is the set.
+    if cx.progress.note == 0 {
+        cx.progress.note = cx.read(set)?.blockable().bits;
+    }
+    let (wanted, timeout) = (SigSet { bits: cx.progress.note }, cx.read_timeout(timeout)?);
+    let awaited = if cx.progress.resumed { wanted } else { SigSet::EMPTY };
+    let own = wanted & !cx.kernel.meant_for_others(cx.pid, cx.tid, awaited);
+    if let Some(info) = cx.kernel.take_signal(cx.tid, own) {
+        cx.kernel.offer_signals(cx.pid, awaited);
         if !to.is_null() {
             cx.write_signal_info(to, &info)?;
         }
@@ -133,7 +139,7 @@ fn kill(cx: &mut Call, target: i32, number: i32) -> Outcome {
         processes.clone().filter(move |(_, process)| process.group == group).map(|(pid, _)| *pid)
     };
     let targets: Vec<Pid> = match target {
-        1.. => vec![process_of(cx, target)],
+        1.. => vec![Pid(target)],
         0 => in_group(cx.process().group).collect(),
         -1 => processes.map(|(pid, _)| *pid).filter(|&pid| pid != cx.pid).collect(),
         _ => in_group(Pid(target.wrapping_neg())).collect(),
@@ -141,11 +147,6 @@ fn kill(cx: &mut Call, target: i32, number: i32) -> Outcome {
     let info = message(cx, number, SI_USER as i32)?;
     let results = targets.into_iter().map(|pid| send(cx, (pid, ANY_THREAD), info));
     results.fold(fail(Errno::ESRCH), Result::or)
-}
-
-/// A thread's id stands for its process.
-fn process_of(cx: &Call, id: i32) -> Pid {
-    cx.kernel.tasks.threads.get(&Tid(id)).map_or(Pid(id), |thread| thread.pid)
 }
 
 fn tkill(cx: &mut Call, tid: Tid, number: i32) -> Outcome {
@@ -159,7 +160,7 @@ fn tgkill(cx: &mut Call, pid: Pid, tid: Tid, number: i32) -> Outcome {
 }
 
 fn rt_sigqueueinfo(cx: &mut Call, pid: Pid, number: i32, info: UserPtr<SigInfo>) -> Outcome {
-    queue(cx, (process_of(cx, pid.0), ANY_THREAD), number, info)
+    queue(cx, (pid, ANY_THREAD), number, info)
 }
 
 fn rt_tgsigqueueinfo(cx: &mut Call, pid: Pid, tid: Tid, number: i32, info: UserPtr<SigInfo>) -> Outcome {
@@ -180,7 +181,11 @@ fn pidfd_send_signal(cx: &mut Call, fd: Fd, number: i32, info: UserPtr<SigInfo>,
 fn queue(cx: &mut Call, recipient: Recipient, number: i32, info: UserPtr<SigInfo>) -> Outcome {
     let info = cx.read(info)?;
     // Only to itself may a process pretend to be the kernel, or `kill`.
-    require(info.code < 0 && info.code != SI_TKILL || recipient.0 == cx.pid, Errno::EPERM)?;
+    require(
+        info.code < 0 && info.code != SI_TKILL
+            || cx.kernel.tasks.process_of(recipient.0.first_thread()) == cx.pid,
+        Errno::EPERM,
+    )?;
     send(cx, recipient, message(cx, number, 0)?.map(|_| SigInfo { number, ..info }))
 }
 
@@ -189,13 +194,12 @@ fn message(cx: &Call, number: i32, code: i32) -> Result<Option<SigInfo>, Errno> 
     (number != 0).then(|| Ok(cx.signal_from_caller(Signal::new(number)?, code))).transpose()
 }
 
-fn send(cx: &mut Call, (pid, tid): Recipient, info: Option<SigInfo>) -> Outcome {
+/// A whole process may be named by any of its threads.
+fn send(cx: &mut Call, (named, tid): Recipient, info: Option<SigInfo>) -> Outcome {
     let tasks = &cx.kernel.tasks;
+    let pid = if tid == ANY_THREAD { tasks.process_of(named.first_thread()) } else { named };
     let process = tasks.visible_process(pid).ok_or(Errno::ESRCH)?;
-    require(
-        tid == ANY_THREAD || tasks.threads.get(&tid).is_some_and(|thread| thread.pid == pid),
-        Errno::ESRCH,
-    )?;
+    require(tid == ANY_THREAD || tasks.thread_in(pid, tid).is_some(), Errno::ESRCH)?;
 
     let own = cx.credentials().user;
     let saved = tasks.leader(pid).map_or(process.uid, |thread| thread.credentials.user.saved);
@@ -207,6 +211,10 @@ fn send(cx: &mut Call, (pid, tid): Recipient, info: Option<SigInfo>) -> Outcome 
         Errno::EPERM,
     )?;
 
-    info.map_or(Ok(()), |info| cx.kernel.send_signal((pid, tid), info))?;
+    match info {
+        Some(info) if tid == ANY_THREAD => cx.kernel.signal_process_of(named.first_thread(), info)?,
+        Some(info) => cx.kernel.send_signal((pid, tid), info)?,
+        None => {}
+    }
     Ok(0)
 }

@@ -23,7 +23,7 @@ const LARGEST_OF_A_FORK: u64 = 16 << 20;
 const REST_AFTER_KEEPING: u32 = 10;
 
 #[rustfmt::skip]
-const DUMPING: SigSet = SigSet::of(&[
+pub(crate) const DUMPING: SigSet = SigSet::of(&[
     Signal::SIGQUIT, Signal::SIGILL, Signal::SIGTRAP, Signal::SIGABRT, Signal::SIGBUS,
     Signal::SIGFPE, Signal::SIGSEGV, Signal::SIGXCPU, Signal::SIGXFSZ, Signal::SIGSYS,
 ]);

@@ -125,7 +125,7 @@ impl Kernel {
                 let pid = self.tasks.threads.get(&tid).ok_or(Errno::ESRCH)?.pid;
                 self.send_signal((pid, tid), info)?
             }
-            Target::Process(pid) => self.send_signal((pid, crate::signal::ANY_THREAD), info)?,
+            Target::Process(pid) => self.signal_process_of(pid.first_thread(), info)?,
             Target::Group(group) => self.signal_group(group, info),
         }
         Ok(())

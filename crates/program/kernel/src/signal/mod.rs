@@ -1,5 +1,6 @@
 //! Signals: sending them, keeping them pending, and their default actions.
 
+mod choice;
 mod frame;
 mod i386_frame;
 mod pending;
@@ -137,12 +138,21 @@ impl Kernel {
     }
 
     /// Sending to a process that has ended does nothing.
-    pub(crate) fn send_signal(&mut self, (pid, tid): Recipient, info: SigInfo) -> Result<(), Errno> {
-        let signal = info.signal();
-        let addressee = if tid == ANY_THREAD { self.tasks.leader(pid) } else { self.tasks.threads.get(&tid) };
-        let Some(mask) = addressee.filter(|thread| thread.pid == pid).map(|thread| thread.mask) else {
-            return Ok(());
-        };
+    pub(crate) fn send_signal(&mut self, recipient: Recipient, info: SigInfo) -> Result<(), Errno> {
+        self.address_signal(recipient, recipient.1, info)
+    }
+
+    /// Sends a signal to the process that has this id, or that has a thread with it.
+    pub(crate) fn signal_process_of(&mut self, id: Tid, info: SigInfo) -> Result<(), Errno> {
+        self.address_signal((self.tasks.process_of(id), ANY_THREAD), id, info)
+    }
+
+    /// The mask of `addressee` says whether an ignored signal is kept, and it is the [first choice](choice) to take it.
+    fn address_signal(&mut self, (pid, tid): Recipient, addressee: Tid, info: SigInfo) -> Result<(), Errno> {
+        let (signal, named) = (info.signal(), self.tasks.thread_in(pid, addressee));
+        let is_unusual = named.is_some() && tid == ANY_THREAD && addressee != pid.first_thread();
+        let thread = named.or_else(|| self.tasks.leader(pid).filter(|_| tid == ANY_THREAD));
+        let Some(mask) = thread.map(|thread| thread.mask) else { return Ok(()) };
 
         if !STOPPING.contains(signal) {
             self.note_signal(pid, &info);
@@ -168,7 +178,7 @@ impl Kernel {
                 return Ok(());
             }
         }
-        self.signals.pending.push((pid, tid), info);
+        self.signals.pending.push((pid, tid), is_unusual.then_some(addressee), info);
         self.notify(Channel::Signals(pid), Ready::READ);
         if tid == ANY_THREAD {
             self.offer_signals(pid, signal.into());
@@ -176,23 +186,6 @@ impl Kernel {
             self.nudge(tid);
         }
         Ok(())
-    }
-
-    /// Finds a thread for each of these signals that is pending for the whole process.
-    pub(crate) fn offer_signals(&mut self, pid: Pid, signals: SigSet) {
-        if self.signals.pending.is_empty() {
-            return;
-        }
-        let mut left = signals & self.signals.pending.signals((pid, ANY_THREAD));
-        while let Some(signal) = left.lowest() {
-            left = left & !SigSet::from(signal);
-            let accepts =
-                |tid: &Tid| self.tasks.threads.get(tid).is_some_and(|thread| !thread.mask.contains(signal));
-            let taker = std::iter::once(pid.first_thread()).chain(self.tasks.threads_of(pid)).find(accepts);
-            if let Some(tid) = taker {
-                self.nudge(tid);
-            }
-        }
     }
 
     pub(crate) fn signal_process(&mut self, pid: Pid, info: SigInfo) {
@@ -214,15 +207,24 @@ impl Kernel {
         self.signals.pending.signals((pid, tid)) | self.signals.pending.signals((pid, ANY_THREAD))
     }
 
+    /// As on Linux, a thread's own signals come before its process's.
+    fn next_signal(&self, (pid, tid): Recipient, pending: SigSet) -> Option<Signal> {
+        let first = first_of(pending)?;
+        let own = self.signals.pending.signals((pid, tid)) | Signal::SIGKILL.into();
+        first_of(pending & own).or(Some(first))
+    }
+
     /// Dequeues the first of `wanted` that is pending for a thread.
     pub(crate) fn take_signal(&mut self, tid: Tid, wanted: SigSet) -> Option<SigInfo> {
-        let signal = first_of(self.pending_signals(tid) & wanted)?;
-        let pid = self.tasks.threads[tid].pid;
+        let pid = self.tasks.threads.get(&tid)?.pid;
+        let signal = self.next_signal((pid, tid), self.pending_signals(tid) & wanted)?;
         let mut info = self
             .signals
             .pending
             .take((pid, tid), signal)
             .or_else(|| self.signals.pending.take((pid, ANY_THREAD), signal))?;
+        // The next of its kind may be for another thread.
+        self.offer_signals(pid, signal.into());
         self.collect_overrun(pid, &mut info);
         Some(info)
     }
@@ -343,7 +345,7 @@ impl Call<'_> {
         if self.kernel.signals.pending.is_empty() {
             return SigSet::EMPTY;
         }
-        self.kernel.pending_signals(self.tid) & !self.thread().mask
+        self.kernel.deliverable_to(self.pid, self.tid)
     }
 
     /// Whether one is pending and not blocked, with a handler or without.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use abi::{SigInfo, SigSet, Signal};
 use state::Table;
 
-use super::Recipient;
+use super::{ANY_THREAD, Recipient};
 use crate::{Pid, Tid};
 
 /// A place in line has the signal's number above a serial number.
@@ -18,6 +18,8 @@ state::saved! {
     #[derive(Default)]
     pub(crate) struct Pending {
         rows: Table<Key, SigInfo, 20>,
+        /// For a signal to a whole process: the thread that it was addressed to, unless that is the first.
+        addressees: Table<Key, Tid, 192>,
     }
 }
 
@@ -54,14 +56,27 @@ impl Pending {
         signals
     }
 
-    pub fn push(&mut self, recipient: Recipient, info: SigInfo) {
+    pub fn push(&mut self, recipient: Recipient, addressee: Option<Tid>, info: SigInfo) {
         let keys = keys_of(recipient, info.signal());
         let last = self.rows.range(keys.clone()).next_back();
-        self.rows.insert(last.map_or(*keys.start(), |(&(line, place), _)| (line, place + 1)), info);
+        let key = last.map_or(*keys.start(), |(&(line, place), _)| (line, place + 1));
+        self.rows.insert(key, info);
+        addressee.map(|tid| self.addressees.insert(key, tid));
+    }
+
+    /// Of the oldest of this kind that waits for the whole process.
+    pub fn addressee(&self, pid: Pid, signal: Signal) -> Option<Tid> {
+        let (key, _) = self.rows.range(keys_of((pid, ANY_THREAD), signal)).next()?;
+        self.addressees.get(key).copied()
     }
 
     pub fn take(&mut self, recipient: Recipient, signal: Signal) -> Option<SigInfo> {
         let (&key, _) = self.rows.range(keys_of(recipient, signal)).next()?;
+        self.remove(key)
+    }
+
+    fn remove(&mut self, key: Key) -> Option<SigInfo> {
+        self.addressees.remove(&key);
         self.rows.remove(&key)
     }
 
@@ -70,7 +85,7 @@ impl Pending {
         let rows = self.rows.range((line((pid, Tid(0))), 0)..=(line((pid, Tid(i32::MAX))), u64::MAX));
         let keys: Vec<_> =
             rows.filter(|(_, info)| signals.contains(info.signal())).map(|(key, _)| *key).collect();
-        keys.iter().for_each(|key| _ = self.rows.remove(key));
+        keys.iter().for_each(|&key| _ = self.remove(key));
     }
 
     pub fn forget(&mut self, recipient: Recipient) {

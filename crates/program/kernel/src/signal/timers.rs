@@ -157,8 +157,28 @@ impl Kernel {
         if self.signals.pending.of((pid, thread), signal).any(is_own) {
             return false;
         }
-        self.post_signal((pid, thread), info);
+        match self.thread_on_clock(pid, timer.clock).filter(|_| thread == super::ANY_THREAD) {
+            Some(tid) => _ = self.signal_process_of(tid, info),
+            None => self.post_signal((pid, thread), info),
+        }
         true
+    }
+
+    /// A CPU timer's signal is for the thread that made it expire, as profilers expect. Of several that run, the
+    /// clock's last digits pick one. If all sleep by now, it is the one that has run most.
+    fn thread_on_clock(&self, pid: Pid, clock: Clock) -> Option<Tid> {
+        match clock {
+            Clock::Thread(tid) => self.tasks.thread_in(pid, tid).map(|_| tid),
+            Clock::Process(owner) if owner == pid => {
+                let awake = Vec::from_iter(
+                    self.tasks.threads_of(pid).filter(|&tid| self.waits.progress_of(tid).is_none()),
+                );
+                let lot = (self.tasks.process_run_time(pid).as_micros() as usize).checked_rem(awake.len());
+                let busiest = || self.tasks.threads_of(pid).max_by_key(|&tid| self.tasks.run_time[tid]);
+                lot.map(|index| awake[index]).or_else(busiest)
+            }
+            _ => None,
+        }
     }
 
     /// Completes a timer's signal as it is taken.

@@ -8,7 +8,7 @@ use crate::alarm::Alarm;
 use crate::call::Call;
 use crate::clock::Clock;
 use crate::file::Ready;
-use crate::signal::{ANY_THREAD, IGNORING_HANDLER};
+use crate::signal::IGNORING_HANDLER;
 use crate::wait::Channel;
 use crate::{Kernel, fs};
 
@@ -97,6 +97,10 @@ impl Kernel {
         self.alarms.set(Alarm::Wake(tid), None);
         let thread = self.tasks.threads.remove(&tid).expect("the thread exists");
         self.tasks.members.remove(&(thread.pid, tid));
+        let forked = self.tasks.forkers.iter().filter(|(_, forker)| **forker == tid);
+        for child in Vec::from_iter(forked.map(|(&child, _)| child)) {
+            self.tasks.forkers.remove(&child);
+        }
         self.tasks.registers.remove(&tid);
         self.tasks.segments.forget_thread(tid);
         self.tasks.retire_run_time(thread.pid, tid);
@@ -131,7 +135,8 @@ impl Kernel {
                 (Life::Zombie(status), _) => self.report_end(orphan, status),
                 (_, Some(signal)) => {
                     self.tasks.main.dismiss(orphan);
-                    self.post_signal((orphan, ANY_THREAD), SigInfo::from_kernel(signal));
+                    let uid = self.tasks.processes[pid].uid;
+                    self.signal_process(orphan, SigInfo::from_process(signal, SI_USER as i32, pid.0, uid, 0));
                 }
                 (_, None) => {}
             }
@@ -145,7 +150,7 @@ impl Kernel {
         let refused = signal == Some(Signal::SIGCHLD) && action.handler == IGNORING_HANDLER;
         if let Some(signal) = signal.filter(|_| !refused) {
             let (code, status) = status.report();
-            self.post_signal((parent, ANY_THREAD), self.child_info(pid, signal, code, status));
+            self.signal_parent(pid, self.child_info(pid, signal, code, status));
         }
         self.notify(Channel::Children(parent), Ready::READ);
         if parent == Pid::INIT || refused || action.flags & u64::from(SA_NOCLDWAIT) != 0 {
@@ -159,21 +164,31 @@ impl Kernel {
         process.unreported = Some((code, status));
         let parent = process.parent;
         if self.signals.action(parent, Signal::SIGCHLD).flags & u64::from(SA_NOCLDSTOP) == 0 {
-            self.post_signal((parent, ANY_THREAD), self.child_info(pid, Signal::SIGCHLD, code, status));
+            self.signal_parent(pid, self.child_info(pid, Signal::SIGCHLD, code, status));
         }
         self.notify(Channel::Children(parent), Ready::READ);
+    }
+
+    fn signal_parent(&mut self, child: Pid, info: SigInfo) {
+        let first = self.tasks.processes[child].parent.first_thread();
+        let _ = self.signal_process_of(self.tasks.forkers.get(&child).copied().unwrap_or(first), info);
     }
 
     pub(crate) fn child_info(&self, pid: Pid, signal: Signal, code: u32, status: i32) -> SigInfo {
         let code =
             if code == CLD_KILLED && self.crashes.dumped.contains_key(&pid) { CLD_DUMPED } else { code };
-        SigInfo::from_process(signal, code as i32, pid.0, self.tasks.processes[pid].uid, status as u64)
+        let mut info =
+            SigInfo::from_process(signal, code as i32, pid.0, self.tasks.processes[pid].uid, status as u64);
+        // `si_utime`, in ticks.
+        info.fields[2] = self.tasks.process_run_time(pid).as_millis() as u64 / 10;
+        info
     }
 
     /// Forgets a zombie.
     pub(crate) fn reap(&mut self, pid: Pid) {
         let Some(child) = self.tasks.processes.remove(&pid) else { return };
         self.tasks.children.remove(&(child.parent, pid));
+        self.tasks.forkers.remove(&pid);
         self.tasks.traffic.remove(&pid);
         self.tasks.outsiders.remove(&pid);
         self.crashes.dumped.remove(&pid);

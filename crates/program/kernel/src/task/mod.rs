@@ -149,6 +149,8 @@ state::saved! {
         personalities: Table<Pid, u32, 88>,
         members: Table<(Pid, Tid), (), 13>,
         children: Table<(Pid, Pid), (), 14>,
+        /// The thread of its parent that made a process, while that lives, unless it is the first.
+        forkers: Table<Pid, Tid, 193>,
         pub system: Single<System, 15>,
         /// What the program has asked for and can't have, for its operator to read.
         unsupported: Single<BTreeSet<String>, 16>,
@@ -198,6 +200,15 @@ impl Tasks {
 
     pub fn threads_of(&self, pid: Pid) -> impl Iterator<Item = Tid> + '_ {
         self.members.range((pid, Tid(0))..=(pid, Tid(i32::MAX))).map(|((_, tid), ())| *tid)
+    }
+
+    pub fn thread_in(&self, pid: Pid, tid: Tid) -> Option<&Thread> {
+        self.threads.get(&tid).filter(|thread| thread.pid == pid)
+    }
+
+    /// A thread's id stands for its process.
+    pub fn process_of(&self, id: Tid) -> Pid {
+        self.threads.get(&id).map_or(Pid(id.0), |thread| thread.pid)
     }
 
     pub fn children_of(&self, pid: Pid) -> impl Iterator<Item = Pid> + '_ {

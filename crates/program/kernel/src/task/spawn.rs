@@ -203,6 +203,11 @@ impl Call<'_> {
             ..Process::default()
         };
         self.kernel.add_process(pid, process);
+        let forkers = &mut self.kernel.tasks.forkers;
+        let forker = if how.has(CLONE_PARENT) { forkers.get(&self.pid).copied() } else { Some(self.tid) };
+        if let Some(forker) = forker.filter(|&tid| tid != self.pid.first_thread()) {
+            forkers.insert(pid, forker);
+        }
         if self.kernel.tasks.outsiders.contains_key(&self.pid) {
             self.kernel.tasks.outsiders.insert(pid, ());
         }
