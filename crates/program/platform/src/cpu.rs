@@ -17,6 +17,12 @@ const EBX: usize = 1;
 const ECX: usize = 2;
 const EDX: usize = 3;
 
+const AMDS_LEAF: u32 = 0x8000_0001;
+const SSE4A: u32 = 1 << 6;
+/// `misalignsse` came with `sse4a`, and processors have both or neither. So the second stands for both, and a service
+/// that has seen them stays on machines that have them. A name of its own would make nodes of two releases look unlike.
+const MISALIGNED_SSE: u32 = 1 << 7;
+
 /// One register of feature bits in the answer to `cpuid`.
 struct Word {
     leaf: u32,
@@ -69,7 +75,7 @@ const WORDS: [Word; 8] = [
         features: &[(0, "xsaveopt"), (1, "xsavec"), (2, "xgetbv1")],
     },
     Word {
-        leaf: 0x8000_0001, subleaf: 0, register: ECX, hints: 1 << 22,
+        leaf: AMDS_LEAF, subleaf: 0, register: ECX, hints: 1 << 22,
         features: &[
             (0, "lahf_lm"), (5, "abm"), (6, "sse4a"), (8, "3dnowprefetch"), (11, "xop"), (16, "fma4"), (21, "tbm"),
         ],
@@ -109,6 +115,11 @@ impl CpuFeatures {
         can_trap_cpuid()
     }
 
+    /// Whether `cpuid` has to be trapped for a program that sees these.
+    pub(crate) fn needs_trap(self) -> bool {
+        self != Self::of_machine() || offers_unsaved_registers(host_cpuid(7, 1)) && can_trap_cpuid()
+    }
+
     pub fn has_avx512(self) -> bool {
         self.names().contains(&"avx512f")
     }
@@ -140,11 +151,17 @@ impl CpuFeatures {
         };
         for (word, features) in WORDS.iter().zip(self.0) {
             if (word.leaf, word.subleaf) == (leaf, subleaf) {
-                answer[word.register] = answer[word.register] & word.hints | features;
+                let implied = if leaf == AMDS_LEAF && features & SSE4A != 0 { MISALIGNED_SSE } else { 0 };
+                answer[word.register] = answer[word.register] & (word.hints | implied) | features;
             }
         }
         answer
     }
+}
+
+/// APX adds r16 to r31, for which an image has no place.
+fn offers_unsaved_registers(leaf_7_1: [u32; 4]) -> bool {
+    leaf_7_1[EDX] & 1 << 21 != 0
 }
 
 /// Programs take the rate of `rdtsc` from the end of the processor's name.
@@ -207,6 +224,16 @@ mod tests {
         assert_eq!(none.cpuid(7, 0)[EBX] & 1 << 5, 0);
         assert_eq!(none.cpuid(1, 99)[ECX] & 1 << 20, 0, "leaf 1 ignores the subleaf");
         assert_ne!(CpuFeatures::of_machine().cpuid(1, 0)[ECX] & 1 << 20, 0);
+    }
+
+    #[test]
+    fn misaligned_sse_is_shown_with_sse4a_and_only_then() {
+        let shown = |features: CpuFeatures| features.cpuid(AMDS_LEAF, 0)[ECX] & MISALIGNED_SSE;
+        let with = CpuFeatures::of_machine().limited_to(&["sse4a".into()]);
+        assert_eq!(
+            [with, CpuFeatures::default()].map(shown),
+            [host_cpuid(AMDS_LEAF, 0)[ECX] & MISALIGNED_SSE, 0]
+        );
     }
 
     #[test]

@@ -129,6 +129,16 @@ fn in_use(area: &[u8; FPU_SIZE]) -> u64 {
     u64::from_le_bytes(*area[IN_USE..].first_chunk().expect("the header is inside"))
 }
 
+/// The bits of MXCSR that this machine has. AMD's have one more, which lets SSE use unaligned memory.
+fn mxcsr_mask() -> [u8; 4] {
+    #[repr(C, align(16))]
+    struct Legacy([u8; IN_USE]);
+    let mut area = Legacy([0; IN_USE]);
+    // SAFETY: every x86-64 processor has `fxsave`, and the area has the size and alignment that it needs.
+    unsafe { std::arch::x86_64::_fxsave64(area.0.as_mut_ptr()) };
+    *area.0[MXCSR_MASK..].first_chunk().expect("the mask is inside")
+}
+
 /// Without a branch or a call.
 fn differ(one: &[u8; FPU_LINE], other: &[u8; FPU_LINE]) -> bool {
     let word = |line: &[u8; FPU_LINE], index: usize| u128::from_ne_bytes(line.as_chunks().0[index]);
@@ -248,7 +258,9 @@ impl Fpu {
     pub fn to_area(&self, layout: XsaveLayout) -> XsaveArea {
         let mut area = XsaveArea([0; FPU_SIZE]);
         area.0[X87_AND_SSE].copy_from_slice(&self.0[X87_AND_SSE]);
-        area.0[MXCSR + 2..][..2].fill(0);
+        for (byte, allowed) in area.0[MXCSR..].iter_mut().zip(mxcsr_mask()) {
+            *byte &= allowed;
+        }
         let mut in_use = in_use(&self.0) & layout.mask() | ALWAYS_IN_USE;
         for (_, place, to) in layout.components().filter(|(bit, ..)| in_use & bit != 0) {
             area.0[to].copy_from_slice(&self.0[place]);

@@ -113,7 +113,7 @@ impl Platform {
         let board = SharedMemory::new("board", BOARD_SIZE)?;
         let memory = SharedMemory::partly_mapped("kernel", HEAP.end, CHANNEL)?;
         let watcher = Watcher::new()?;
-        let traps_cpuid = features != CpuFeatures::of_machine();
+        let traps_cpuid = features.needs_trap();
         let plan = Plan { base, signal_handler: base + executable.signal_handler };
         let template::Template { pid, pidfd, listener } = template::start(&board, plan)?;
         let (tracking, _proof_of_logging) = Tracking::best_for(pid);

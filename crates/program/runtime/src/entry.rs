@@ -22,6 +22,8 @@ use crate::{i386, link, world};
 pub(crate) const PLAIN_FLAGS: u64 = 0x202;
 /// Single steps, copying downwards, nested task and alignment checks.
 const UNUSUAL_FLAGS: u64 = 0x4_4500;
+/// The ID flag. The host's `sigreturn` leaves it as the handler has it, so the handler must not clear it.
+const UNRESTORED_FLAGS: u64 = 0x20_0000;
 
 static XSAVE_MASK: AtomicU32 = AtomicU32::new(0);
 static XSAVE_EXTENT: AtomicUsize = AtomicUsize::new(0);
@@ -43,6 +45,7 @@ std::arch::global_asm!(
     PLACE_OF_KEY_RIGHTS = const platform::layout::PLACE_OF_KEY_RIGHTS,
     KERNEL_KEY_RIGHTS = const platform::KERNEL_KEY_RIGHTS,
     PLAIN_FLAGS = const PLAIN_FLAGS,
+    UNRESTORED_FLAGS = const UNRESTORED_FLAGS,
     UNUSUAL_FLAGS = const UNUSUAL_FLAGS,
     CODE_SEGMENT = const platform::CODE_SEGMENT,
     STACK_SEGMENT = const platform::STACK_SEGMENT,

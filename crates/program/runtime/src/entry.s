@@ -68,7 +68,8 @@ understudy_label understudy_carrier_starts
 
 // The handler of every signal, on the carrier's stack. The kernel itself may be what it has interrupted.
 understudy_label understudy_signal_handler
-    push    {PLAIN_FLAGS}
+    pushfq
+    and     qword ptr [rsp], {UNRESTORED_FLAGS}
     popfq
     mov     rbx, rsp
     or      rbx, {STACK_SLOT} - 1
