@@ -24,9 +24,12 @@ pub(crate) struct Call<'a> {
     pub progress: Progress,
     /// What this attempt has used of its [turn](crate::turn).
     pub work: u64,
+    /// Its [arguments](crate::arguments), once it has read any that way, and whether it is doing so.
+    pub copies: Option<crate::arguments::Copies>,
+    pub reads_once: bool,
 }
 
-/// What a call remembers from before it blocked. All else it works out again.
+/// What a call remembers from before it blocked, besides its [arguments](crate::arguments) and its files.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Progress {
     /// This is not the first attempt.
@@ -94,6 +97,8 @@ impl<'a> Call<'a> {
             dialect: Dialect::empty(),
             progress: Progress::default(),
             work: 0,
+            copies: None,
+            reads_once: false,
         }
     }
 
@@ -146,7 +151,7 @@ impl<'a> Call<'a> {
             return self.read_converted(from);
         }
         let mut value = T::new_zeroed();
-        self.guest().read(from.addr, value.as_mut_bytes())?;
+        self.read_bytes(from.addr, value.as_mut_bytes())?;
         Ok(value)
     }
 
@@ -154,7 +159,7 @@ impl<'a> Call<'a> {
     fn read_converted<T: UserData>(&mut self, from: UserPtr<T>) -> Result<T, Errno> {
         let mut room = T::new_zeroed();
         let bytes = &mut room.as_mut_bytes()[..self.dialect.size_of::<T>()];
-        self.guest().read(from.addr, bytes)?;
+        self.read_bytes(from.addr, bytes)?;
         self.dialect.decode(bytes).ok_or(Errno::EFAULT)
     }
 
@@ -162,8 +167,11 @@ impl<'a> Call<'a> {
         if from.is_null() { Ok(None) } else { self.read(from).map(Some) }
     }
 
-    /// A null pointer is no timeout.
+    /// A span, or what is left of it once the call has slept. A null pointer is no timeout.
     pub fn read_timeout(&mut self, from: UserPtr<TimeSpec>) -> Result<Option<Duration>, Errno> {
+        if let Some(deadline) = self.progress.deadline.filter(|_| self.progress.resumed && !from.is_null()) {
+            return Ok(Some(deadline - self.now()));
+        }
         self.read_unless_null(from)?.map(TimeSpec::to_duration).transpose()
     }
 
@@ -172,11 +180,11 @@ impl<'a> Call<'a> {
         if !self.dialect.keeps::<T>() {
             let size = self.dialect.size_of::<T>();
             let mut bytes = vec![0; count * size];
-            self.guest().read(from.addr, &mut bytes)?;
+            self.read_bytes(from.addr, &mut bytes)?;
             return Ok(bytes.chunks(size).filter_map(|item| self.dialect.decode(item)).collect());
         }
         let mut values: Vec<T> = std::iter::repeat_with(T::new_zeroed).take(count).collect();
-        self.guest().read(from.addr, values.as_mut_bytes())?;
+        self.read_bytes(from.addr, values.as_mut_bytes())?;
         Ok(values)
     }
 

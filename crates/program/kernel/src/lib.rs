@@ -10,6 +10,7 @@
 #![forbid(unsafe_code)]
 
 mod alarm;
+mod arguments;
 mod call;
 pub mod calls;
 mod clock;
@@ -61,6 +62,7 @@ state::saved! {
         signals: signal::Signals,
         crashes: dump::crash::Crashes,
         waits: wait::Waits,
+        arguments: arguments::Arguments,
         alarms: alarm::Alarms,
         memory: memory::Memory,
         pages: footprint::Pages,

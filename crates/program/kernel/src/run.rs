@@ -290,7 +290,9 @@ impl Kernel {
 
     /// Makes a thread look at its signals soon, whatever it is doing.
     pub(crate) fn nudge(&mut self, tid: Tid) {
-        if !self.wake(tid, false) {
+        if self.wake(tid, false) {
+            self.waits.note_astray(tid);
+        } else {
             self.scheduler.interrupt(tid);
             self.scheduler.make_ready(tid);
         }
@@ -356,6 +358,7 @@ impl Call<'_> {
             }
             Fate::Handle(..) | Fate::Stopped | Fate::Undisturbed => {
                 self.keep_files();
+                self.keep_arguments();
                 self.kernel.put_to_sleep(self.tid, wait, self.progress);
                 Next::Leave
             }

@@ -5,6 +5,8 @@
 mod herds;
 mod lines;
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use state::{Map, Moment, ObjectId};
@@ -139,6 +141,8 @@ state::saved! {
     derived {
         lines: lines::Lines,
         last_ticket: u64,
+        /// Those that a restore or a signal has taken from their lines, and that may go back to them.
+        astray: BTreeSet<Tid>,
         /// The threads that [watch everything](Waits::watch_everything), and have had no news since.
         watchful: Vec<Tid>,
     }
@@ -153,6 +157,8 @@ impl Waits {
             self.last_ticket = ticket;
             self.lines.join(tid, ticket, &self.calls[tid].channels);
         }
+        let astray = self.calls.iter().filter(|(_, call)| call.ticket.is_none() && !call.progress.woken);
+        self.astray = astray.map(|(&tid, _)| tid).collect();
         self.watchful = self.waiters(Channel::Everything, u32::MAX).collect();
     }
 
@@ -200,12 +206,22 @@ impl Waits {
     /// Takes the call that a woken thread has to make again.
     pub fn take_unfinished(&mut self, tid: Tid) -> Option<Progress> {
         self.leave_lines(tid);
+        self.astray.remove(&tid);
         self.calls.remove(&tid).map(|call| call.progress)
     }
 
     /// Who waits on a channel for any of these events, longest first.
     pub fn waiters(&self, channel: Channel, events: u32) -> impl Iterator<Item = Tid> + '_ {
         self.lines.sleepers(channel, events).map(|(tid, _)| tid)
+    }
+
+    pub fn note_astray(&mut self, tid: Tid) {
+        self.astray.insert(tid);
+    }
+
+    /// Also those that have left its line for a moment, and some others.
+    pub fn possible_waiters(&self, channel: Channel) -> impl Iterator<Item = Tid> + '_ {
+        self.waiters(channel, u32::MAX).chain(self.astray.iter().copied())
     }
 
     /// Moves a sleeper to the back of another channel's line.

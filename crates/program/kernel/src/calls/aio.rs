@@ -73,6 +73,7 @@ fn io_submit(cx: &mut Call, name: GuestAddr, count: i64, requests: UserPtr<Guest
         match submit(cx, name, requests.at(cx.progress.note as usize, cx.dialect)) {
             Ok(bytes) => {
                 crate::fs::release_claim(cx);
+                cx.forget_arguments();
                 cx.spend(bytes + crate::turn::cost::TRANSFER);
                 (cx.progress.note, cx.progress.done) = (cx.progress.note + 1, 0);
             }
@@ -85,8 +86,8 @@ fn io_submit(cx: &mut Call, name: GuestAddr, count: i64, requests: UserPtr<Guest
 
 /// Gives the bytes that it moved.
 fn submit(cx: &mut Call, name: GuestAddr, entry: UserPtr<GuestAddr>) -> Outcome {
-    let address = cx.read(entry)?;
-    let request = cx.read(address.cast::<Request>())?;
+    let address = cx.once(|cx| cx.read(entry))?;
+    let request = cx.once(|cx| cx.read(address.cast::<Request>()))?;
     let fds = [Fd(request.fd), Fd(request.event_file)];
     let used = if request.flags & SIGNALS_EVENT_FILE != 0 { &fds } else { &fds[..1] };
     cx.keeping(used, |cx| complete(cx, name, address, &request))

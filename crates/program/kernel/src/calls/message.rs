@@ -60,7 +60,7 @@ impl Argument for Flags {
 }
 
 fn read_header(cx: &mut Call, from: UserPtr<Header>) -> Result<(Header, Buffer), Errno> {
-    let header = cx.read(from)?;
+    let header = cx.once(|cx| cx.read(from))?;
     require(header.name.is_null() || header.name_len >= 0, Errno::EINVAL)?;
     require(header.piece_count <= MAX_PIECES.into(), Errno::EMSGSIZE)?;
     Ok((header, Buffer::vectored(cx, header.pieces.cast::<IoVec>(), header.piece_count)?))
@@ -86,7 +86,7 @@ fn sendmsg(cx: &mut Call, fd: Fd, message: UserPtr<Header>, flags: Flags) -> Out
     let name_len = if header.name.is_null() { 0 } else { LONGEST_NAME.min(header.name_len as u32) };
     let mut envelope = Envelope { name: read_name(cx, header.name, name_len)?, ..Envelope::default() };
     require(header.control_len <= LONGEST_CONTROL, Errno::ENOBUFS)?;
-    let control = cx.read_array(header.control.cast(), header.control_len)?;
+    let control = cx.once(|cx| cx.read_array(header.control.cast(), header.control_len))?;
     let Requests { passed, segment } = control::parse(cx, &control, &mut envelope)?;
     cx.keeping(&passed, |cx| socket.send_segments(cx, &mut buffer, envelope, flags, segment.into()))
 }
@@ -127,7 +127,8 @@ fn recvmsg(cx: &mut Call, fd: Fd, message: UserPtr<Header>, flags: Flags) -> Out
     report.set(Flags::TRUNCATED, is_truncated);
     report.set(Flags::CONTROL_TRUNCATED, control.truncated);
     cx.write_bytes(header.control, &control.bytes)?;
-    cx.write(message, &Header { control_len: control.bytes.len(), flags: report.bits(), ..header })?;
+    let present = if cx.progress.resumed { cx.read(message)? } else { header };
+    cx.write(message, &Header { control_len: control.bytes.len(), flags: report.bits(), ..present })?;
     if !header.name.is_null() {
         write_name(cx, header.name, (message.addr + cx.dialect.word_size() as u64).cast(), &sender)?;
     }
@@ -188,6 +189,7 @@ fn each_message(
         };
         cx.write((entry + cx.dialect.size_of::<Header>() as u64).cast(), &(length as u32))?;
         cx.spend(length + crate::turn::cost::TRANSFER);
+        cx.forget_arguments();
         cx.progress.note += 1;
         cx.progress.done = 0;
         if !go_on {

@@ -65,9 +65,9 @@ fn msgget(cx: &mut Call, key: i32, flags: u32) -> Outcome {
 }
 
 fn msgsnd(cx: &mut Call, id: IpcId, from: UserPtr<isize>, len: usize, flags: u32) -> Outcome {
-    let kind = cx.read(from)? as i64;
+    let kind = cx.once(|cx| cx.read(from))? as i64;
     require(len as u64 <= cx.kernel.sysctl(Sysctl::LongestMessage) && kind > 0, Errno::EINVAL)?;
-    let text = cx.read_array(from.at(1, cx.dialect).addr.cast(), len)?;
+    let text = cx.once(|cx| cx.read_array(from.at(1, cx.dialect).addr.cast(), len))?;
     let channel = cx.resource(Family::Messages, id, WRITE)?.channel;
     let queue = cx.kernel.system_v.messages.queues[id];
     let (bytes, count) = (queue.bytes + len as u64, queue.count + 1);

@@ -27,6 +27,7 @@ mod signal;
 mod socket;
 mod status;
 mod storage;
+mod survey;
 mod system;
 mod table;
 mod time;
@@ -37,6 +38,7 @@ mod xattr;
 
 pub use self::i386::support_on_i386;
 pub(crate) use self::i386::translate;
+pub(crate) use self::poll::is_polling;
 pub(crate) use self::table::{Argument, Entry, Handler, calls, descriptor_arguments, dispatch, entry};
 pub use self::table::{Support, support};
 

@@ -4,17 +4,18 @@ use std::time::Duration;
 
 use abi::{Errno, GuestAddr, SigSet, TimeSpec, TimeVal, UserData, UserPtr};
 use linux_raw_sys::general::*;
-use state::Moment;
+use syscalls::x86_64::Sysno;
 use zerocopy::IntoBytes;
 
 use super::calls;
+use super::survey::Survey;
 use crate::call::Stop;
 use crate::call::{Call, Outcome, fail, require};
 use crate::epoll::{Epoll, Event};
 use crate::file::{Body, Fd, OpenFlags, Ready};
 use crate::turn::{TURN, cost};
-use crate::wait::Channel;
-use crate::wait::{OnSignal, Wait};
+use crate::wait::{Channel, Wait};
+use crate::{Host, Kernel, Tid};
 
 calls![
     poll, ppoll, select, pselect6, epoll_create, epoll_create1, epoll_wait, epoll_pwait, epoll_pwait2,
@@ -42,48 +43,6 @@ abi::on_i386! {
     Polled;
     Event;
     MaskArgument { word(mask, size) };
-}
-
-/// One look over some descriptors, which gathers what to wait for in case none is ready.
-struct Survey {
-    table: crate::file::TableId,
-    wait: Wait,
-    deadline: Option<Moment>,
-    /// Not once time is up, or something is ready.
-    may_wait: bool,
-}
-
-impl Survey {
-    fn new(cx: &mut Call, timeout: Option<Duration>) -> Survey {
-        let deadline = timeout.map(|timeout| cx.deadline_after(timeout));
-        Survey {
-            table: cx.thread().files,
-            wait: Wait::default(),
-            deadline,
-            may_wait: deadline.is_none_or(|deadline| cx.now() < deadline),
-        }
-    }
-
-    fn ask(&mut self, cx: &Call, fd: Fd, wanted: Ready) -> Result<Ready, Errno> {
-        let file = cx.kernel.files.descriptors.get(self.table, fd).map(|it| &cx.kernel.files.open[it.file]);
-        let file = file.filter(|file| !file.flags.contains(OpenFlags::PATH)).ok_or(Errno::EBADF)?;
-        let ready = file.body.readiness(cx.kernel, file, cx.tid);
-        self.may_wait &= !ready.intersects(wanted);
-        if self.may_wait
-            && let Some(channel) = file.body.channel(cx.kernel, cx.tid)
-        {
-            self.wait.add(channel, wanted);
-        }
-        Ok(ready)
-    }
-
-    /// Returns `count`, unless it is zero and there is time left to wait, or a signal to take.
-    fn conclude(self, cx: &Call, count: usize) -> Outcome {
-        if count > 0 || self.deadline.is_some_and(|deadline| deadline <= cx.now()) && !cx.has_signal() {
-            return Ok(count as u64);
-        }
-        self.wait.until(self.deadline).on_signal(OnSignal::Interrupt).block()
-    }
 }
 
 /// A negative timeout never ends.
@@ -119,11 +78,10 @@ fn ppoll(
 }
 
 fn poll_list(cx: &mut Call, list: UserPtr<Polled>, count: u32, timeout: Option<Duration>) -> Outcome {
-    require(u64::from(count) <= cx.limit(RLIMIT_NOFILE), Errno::EINVAL)?;
+    require(cx.progress.resumed || u64::from(count) <= cx.limit(RLIMIT_NOFILE), Errno::EINVAL)?;
     let (mut survey, count) = (Survey::new(cx, timeout), count as usize);
     if count <= POLLS_IN_A_TURN {
-        let found = poll_piece(cx, &mut survey, list, count)?;
-        return survey.conclude(cx, found);
+        return poll_in_one_turn(cx, survey, list, count);
     }
     // The call's progress is the entries that this pass has looked at, and its note those that were ready.
     let start = cx.progress.done as usize;
@@ -132,7 +90,11 @@ fn poll_list(cx: &mut Call, list: UserPtr<Polled>, count: u32, timeout: Option<D
     }
     survey.may_wait = false;
     let end = count.min(start + POLLS_IN_A_TURN);
-    cx.progress.note += poll_piece(cx, &mut survey, list.at(start, cx.dialect), end - start)? as u64;
+    let piece = list.at(start, cx.dialect);
+    let present = cx.read_array(piece, end - start)?;
+    let mut entries = present.clone();
+    cx.progress.note += look_at(cx, &mut survey, &mut entries) as u64;
+    answer(cx, piece, &present, &entries)?;
     if end < count {
         return cx.pause(end as u64);
     }
@@ -144,27 +106,66 @@ fn poll_list(cx: &mut Call, list: UserPtr<Polled>, count: u32, timeout: Option<D
     }
 }
 
-/// Returns how many are ready.
-fn poll_piece(
-    cx: &mut Call,
-    survey: &mut Survey,
-    list: UserPtr<Polled>,
-    count: usize,
-) -> Result<usize, Errno> {
-    let mut entries = cx.read_array(list, count)?;
-    let mut changed = false;
-    for entry in &mut entries {
+/// Sets what each entry has found. Returns how many are ready.
+fn look_at(cx: &Call, survey: &mut Survey, entries: &mut [Polled]) -> usize {
+    for entry in entries.iter_mut() {
         let wanted = Ready::from_bits_retain(entry.wanted.into()) | Ready::ERROR | Ready::HANG_UP;
         let found = match entry.fd {
             ..0 => Ready::empty(),
             fd => survey.ask(cx, Fd(fd), wanted).map_or(Ready::INVALID, |ready| ready & wanted),
         };
-        changed |= std::mem::replace(&mut entry.found, found.bits() as u16) != entry.found;
+        entry.found = found.bits() as u16;
     }
-    if changed {
-        cx.write_bytes(list.addr, entries.as_bytes())?;
+    entries.iter().filter(|entry| entry.found != 0).count()
+}
+
+/// Writes nothing but answers, and only those that differ from what is there. Other threads may change the rest.
+fn answer(cx: &mut Call, list: UserPtr<Polled>, present: &[Polled], entries: &[Polled]) -> Result<(), Errno> {
+    let mut changed = (0..entries.len()).filter(|&index| present[index].found != entries[index].found);
+    changed.try_for_each(|index| {
+        let to = list.at(index, cx.dialect).addr + std::mem::offset_of!(Polled, found) as u64;
+        cx.write_bytes(to, entries[index].found.as_bytes())
+    })
+}
+
+fn poll_in_one_turn(cx: &mut Call, mut survey: Survey, list: UserPtr<Polled>, count: usize) -> Outcome {
+    let mut entries = vec![Polled::default(); count];
+    let is_recalled = cx.recall(list.addr, entries.as_mut_bytes());
+    let present = (!is_recalled).then(|| cx.read_array(list, count)).transpose()?;
+    present.iter().for_each(|present| entries.copy_from_slice(present));
+    let found = look_at(cx, &mut survey, &mut entries);
+    let outcome = survey.conclude(cx, found);
+    if outcome.is_ok() || cx.is_interrupted() {
+        let present = present.map_or_else(|| cx.read_array(list, count), Ok)?;
+        answer(cx, list, &present, &entries)?;
+    } else if !is_recalled {
+        // It has none of the last call's answers by now, and so is likely to be as that call left it.
+        cx.remember(list.addr, entries.as_bytes());
     }
-    Ok(entries.iter().filter(|entry| entry.found != 0).count())
+    outcome
+}
+
+/// Whether a thread has an unfinished `poll` or `select` that was given this descriptor.
+pub(crate) fn is_polling(kernel: &mut Kernel, host: &mut dyn Host, tid: Tid, fd: Fd) -> bool {
+    let (registers, progress) = (*kernel.registers(tid), kernel.waits.progress_of(tid).unwrap_or_default());
+    let mut cx = Call { progress, dialect: registers.dialect(), ..Call::new(kernel, host, tid) };
+    let [first, second, third, fourth, ..] = registers.call_arguments();
+    match Sysno::new(registers.call_number() as usize) {
+        Some(Sysno::poll | Sysno::ppoll) if second as u32 as usize <= POLLS_IN_A_TURN => {
+            let entries =
+                cx.once(|cx| cx.read_array(GuestAddr(first).cast::<Polled>(), second as u32 as usize));
+            entries.is_ok_and(|entries| entries.iter().any(|entry| entry.fd == fd.0))
+        }
+        Some(Sysno::select | Sysno::pselect6) => {
+            let (count, fd) = (selected_count(&mut cx, first as i32).unwrap_or(0), fd.0 as usize);
+            let mut sets = [second, third, fourth].map(GuestAddr).into_iter().filter(|set| !set.is_null());
+            fd < count
+                && sets.any(|set| {
+                    read_set(&mut cx, set, count).is_ok_and(|words| words[fd / 64] >> (fd % 64) & 1 == 1)
+                })
+        }
+        _ => false,
+    }
 }
 
 fn select(
@@ -201,23 +202,42 @@ fn pselect6(
     leave_time(cx, time, outcome)
 }
 
+/// How many descriptors the sets have. The call's note is one more than that.
+fn selected_count(cx: &mut Call, count: i32) -> Result<usize, Errno> {
+    if cx.progress.note == 0 {
+        // Programs pass their descriptor limit with far shorter sets, and rely on Linux reading only as
+        // far as its table has grown.
+        let table_size = cx.highest_descriptor().map_or(0, |fd| u64::from(fd) + 1).next_power_of_two();
+        cx.progress.note = 1 + u64::try_from(count).map_err(|_| Errno::EINVAL)?.min(table_size.max(1024));
+    }
+    Ok(cx.progress.note as usize - 1)
+}
+
+fn bytes_of_set(cx: &Call, count: usize) -> usize {
+    count.div_ceil(8).next_multiple_of(cx.dialect.word_size())
+}
+
+fn read_set(cx: &mut Call, from: GuestAddr, count: usize) -> Result<Vec<u64>, Errno> {
+    let (mut words, bytes) = (vec![0u64; count.div_ceil(64)], bytes_of_set(cx, count));
+    cx.once(|cx| cx.read_bytes(from, &mut words.as_mut_bytes()[..bytes]))?;
+    Ok(words)
+}
+
 fn select_sets(cx: &mut Call, count: i32, sets: [UserPtr<u64>; 3], timeout: Option<Duration>) -> Outcome {
     let meanings =
         [Ready::READ | Ready::HANG_UP | Ready::ERROR, Ready::WRITE | Ready::ERROR, Ready::PRIORITY];
-    // Programs pass their descriptor limit with far shorter sets, and rely on Linux reading only as
-    // far as its table has grown.
-    let table_size = cx.highest_descriptor().map_or(0, |fd| fd.0 as usize + 1).max(64).next_power_of_two();
-    let count = usize::try_from(count).map_err(|_| Errno::EINVAL)?.min(table_size.max(1024));
+    let count = selected_count(cx, count)?;
     let mut survey = Survey::new(cx, timeout);
-    let (mut answers, bytes) = (Vec::new(), count.div_ceil(8).next_multiple_of(cx.dialect.word_size()));
+    let (mut answers, bytes) = (Vec::new(), bytes_of_set(cx, count));
     for (set, meaning) in sets.into_iter().zip(meanings).filter(|(set, _)| !set.is_null()) {
-        let mut words = vec![0u64; count.div_ceil(64)];
-        cx.guest().read(set.addr, &mut words.as_mut_bytes()[..bytes])?;
+        let mut words = read_set(cx, set.addr, count)?;
         for (index, word) in words.iter_mut().enumerate() {
             let asked = std::mem::take(word);
             for bit in (0..64.min(count - index * 64)).filter(|bit| asked >> bit & 1 == 1) {
-                let ready = survey.ask(cx, Fd((index * 64 + bit) as i32), meaning)?;
-                *word |= u64::from(ready.intersects(meaning)) << bit;
+                let ready = survey.ask(cx, Fd((index * 64 + bit) as i32), meaning);
+                // One that has been closed during the call counts as ready.
+                require(ready.is_some() || cx.progress.resumed, Errno::EBADF)?;
+                *word |= u64::from(ready.is_none_or(|ready| ready.intersects(meaning))) << bit;
             }
         }
         answers.push((set, words));
@@ -308,7 +328,11 @@ fn await_events(
         }
         // Unlike `poll` and `select`, it then looks for no signal.
         0 if timeout == Some(Duration::ZERO) => Ok(0),
-        0 => Survey { wait: Wait::on(epoll.changes()), ..Survey::new(cx, timeout) }.conclude(cx, 0),
+        0 => {
+            let mut survey = Survey::new(cx, timeout);
+            survey.wait = Wait::on(epoll.changes());
+            survey.conclude(cx, 0)
+        }
         count => Ok(count as u64),
     }
 }

@@ -134,10 +134,10 @@ fn mq_timedsend(
     let Queue { capacity, longest_message, count, .. } = cx.kernel.posix_queues.all[id];
     require(file.flags.writable(), Errno::EBADF)?;
     require(len as u64 <= longest_message, Errno::EMSGSIZE)?;
+    let text = cx.once(|cx| cx.read_array(from, len))?;
     if count == capacity {
         return block(cx, &file, Wait::default().or(id.changes(), Ready::WRITE), until);
     }
-    let text = cx.read_array(from, len)?;
     id.push(cx, priority, text);
     Ok(0)
 }
@@ -166,7 +166,7 @@ fn mq_timedreceive(
 
 fn block(cx: &mut Call, file: &OpenFile, wait: Wait, until: UserPtr<TimeSpec>) -> Outcome {
     require(!file.is_nonblocking(), Errno::EAGAIN)?;
-    let until = cx.read_timeout(until)?;
+    let until = cx.once(|cx| cx.read_unless_null(until))?.map(TimeSpec::to_duration).transpose()?;
     let deadline = until.map(|reading| cx.moment_at(Clock::Wall, reading));
     require(deadline.is_none_or(|deadline| cx.now() < deadline), Errno::ETIMEDOUT)?;
     wait.until(deadline).block()

@@ -99,7 +99,9 @@ fn operate(
         }
     };
     let alters = operations.iter().any(|operation| operation.change != 0);
-    let channel = cx.resource(Family::Semaphores, id, if alters { WRITE } else { READ })?.channel;
+    let access = if alters { WRITE } else { READ };
+    // The permission is checked only at the start.
+    let channel = cx.resource(Family::Semaphores, id, if cx.progress.resumed { 0 } else { access })?.channel;
     let semaphores = &mut cx.kernel.system_v.semaphores;
     let size = semaphores.sets[id].size;
     require(operations.iter().all(|operation| operation.member < size), Errno::EFBIG)?;

@@ -27,7 +27,7 @@ const LONGEST_OPTION: i32 = 64;
 pub(super) fn read_name(cx: &mut Call, from: GuestAddr, len: u32) -> Result<Name, Errno> {
     require(len <= LONGEST_NAME, Errno::EINVAL)?;
     let mut name = Name::from_elem(0, len as usize);
-    cx.guest().read(from, &mut name)?;
+    cx.once(|cx| cx.read_bytes(from, &mut name))?;
     Ok(name)
 }
 
@@ -164,6 +164,7 @@ fn getsockopt(cx: &mut Call, fd: Fd, level: u32, name: u32, to: GuestAddr, len: 
 fn setsockopt(cx: &mut Call, fd: Fd, level: u32, name: u32, from: UserPtr<u8>, len: i32) -> Outcome {
     let socket = cx.socket(fd)?;
     let value = cx.read_array(from, len.min(LONGEST_OPTION).try_into().map_err(|_| Errno::EINVAL)?)?;
+    cx.kernel.keep_terms(socket.file);
     options::set(cx, socket, (level, name), &value)?;
     Ok(0)
 }

@@ -41,11 +41,19 @@ enum Which {
     Group(Pid),
 }
 
+/// As of the call's start. It is the call's note.
+fn own_group(cx: &mut Call) -> Which {
+    if cx.progress.note == 0 {
+        cx.progress.note = cx.process().group.0 as u64;
+    }
+    Which::Group(Pid(cx.progress.note as i32))
+}
+
 fn wait4(cx: &mut Call, pid: i32, status: UserPtr<i32>, options: u32, usage: UserPtr<Usage>) -> Outcome {
     require(options & !(WNOHANG | WUNTRACED | WCONTINUED | KINDS) == 0, Errno::EINVAL)?;
     let which = match pid {
         -1 => Which::Any,
-        0 => Which::Group(cx.process().group),
+        0 => own_group(cx),
         1.. => Which::Child(Pid(pid)),
         _ => Which::Group(Pid(pid.checked_neg().ok_or(Errno::ESRCH)?)),
     };
@@ -76,7 +84,7 @@ fn waitid(
     let which = match (kind, id) {
         (P_ALL, _) => Which::Any,
         (P_PID, 1..) => Which::Child(Pid(id)),
-        (P_PGID, 0) => Which::Group(cx.process().group),
+        (P_PGID, 0) => own_group(cx),
         (P_PGID, 1..) => Which::Group(Pid(id)),
         (P_PIDFD, 0..) => {
             let file = cx.file(Fd(id))?;

@@ -30,7 +30,7 @@ impl Buffer {
 
     pub fn vectored(cx: &mut Call, vector: UserPtr<IoVec>, count: u64) -> Result<Buffer, Errno> {
         require(count <= MAX_PIECES, Errno::EINVAL)?;
-        let mut pieces = cx.read_array(vector, count as usize)?;
+        let mut pieces = cx.once(|cx| cx.read_array(vector, count as usize))?;
         let mut total = 0;
         for piece in &mut pieces {
             require(piece.len as i64 >= 0, Errno::EINVAL)?;

@@ -39,7 +39,7 @@ impl Call<'_> {
 
     #[inline]
     pub fn file_or_path(&self, fd: Fd) -> Result<OpenFile, Errno> {
-        Ok(self.kernel.files.open[self.file_id(fd)?])
+        Ok(self.on_its_terms(self.kernel.files.open[self.file_id(fd)?]))
     }
 
     #[inline]
@@ -76,7 +76,7 @@ impl Call<'_> {
     pub fn set_descriptor(&mut self, fd: Fd, descriptor: Descriptor) {
         self.retain_file(descriptor.file);
         if let Some(old) = self.replace_descriptor(fd, Some(descriptor)) {
-            self.discard(old);
+            self.discard(fd, old);
         }
     }
 
@@ -91,7 +91,7 @@ impl Call<'_> {
     pub fn close(&mut self, fd: Fd) -> Result<(), Errno> {
         let old = self.descriptor(fd)?;
         self.replace_descriptor(fd, None);
-        self.discard(old);
+        self.discard(fd, old);
         self.note_partial_close(old.file);
         Ok(())
     }
@@ -103,7 +103,8 @@ impl Call<'_> {
         let is_closed = |(_, descriptor): &(Fd, Descriptor)| descriptor.close_on_exec || !only_on_exec;
         for part in self.kernel.files.descriptors.parts(table, fds) {
             let listed = if is_noticed { self.descriptors(part.clone()) } else { Vec::new() };
-            if self.kernel.files.descriptors.leave_shared(table, &part, only_on_exec) {
+            // Another thread may be polling some of them.
+            if self.owns_table() && self.kernel.files.descriptors.leave_shared(table, &part, only_on_exec) {
                 self.spend(cost::POLL * (1 + listed.len() as u64));
                 listed.into_iter().for_each(|(_, descriptor)| self.note_closing(descriptor.file));
                 continue;
@@ -149,7 +150,8 @@ impl Call<'_> {
         files.descriptors.replace(&mut files.open, table, fd, new)
     }
 
-    fn discard(&mut self, descriptor: Descriptor) {
+    fn discard(&mut self, fd: Fd, descriptor: Descriptor) {
+        self.keep_for_pollers(fd, descriptor.file);
         self.note_closing(descriptor.file);
         self.release_file(descriptor.file);
     }

@@ -11,7 +11,7 @@ use syscalls::x86_64::Sysno;
 use super::{Fd, FileId, Files, OpenFile, TableId};
 use crate::Tid;
 use crate::call::{Call, Outcome, Stop};
-use crate::calls::descriptor_arguments;
+use crate::calls::{descriptor_arguments, is_polling};
 use crate::fs::Node;
 
 /// Stands for the descriptor that an `open` has yet to give.
@@ -29,6 +29,12 @@ impl Files {
     pub fn kept_by(&self, tid: Tid) -> Option<&OpenFile> {
         self.kept.get(&tid).map(|kept| &self.open[kept.file])
     }
+
+    pub(super) fn keepers_of(&self, file: FileId) -> impl Iterator<Item = Tid> {
+        let first = self.kept.iter().map(|(&tid, kept)| (tid, kept.file));
+        let all = first.chain(self.also_kept.iter().map(|(&(tid, _), &kept)| (tid, kept)));
+        all.filter(move |&(_, kept)| kept == file).map(|(tid, _)| tid)
+    }
 }
 
 impl Call<'_> {
@@ -41,6 +47,24 @@ impl Call<'_> {
                     false => drop(files.kept.insert(self.tid, Kept { fd, file })),
                     true => drop(files.also_kept.insert((self.tid, fd), file)),
                 }
+            }
+        }
+    }
+
+    /// The caller has taken a file from under this number. A `poll` or `select` has too many files to keep them all
+    /// as it falls asleep, so it keeps each only from now on.
+    pub(super) fn keep_for_pollers(&mut self, fd: Fd, file: FileId) {
+        let (table, kernel) = (self.thread().files, &*self.kernel);
+        let channel = (!self.owns_table()).then(|| kernel.files.open[file].body.channel(kernel, self.tid));
+        let waiters =
+            channel.flatten().into_iter().flat_map(|channel| kernel.waits.possible_waiters(channel));
+        let shares_table = |&tid: &Tid| kernel.tasks.threads[tid].files == table;
+        for tid in Vec::from_iter(waiters.filter(shares_table)) {
+            if !self.kernel.files.also_kept.contains_key(&(tid, fd))
+                && is_polling(self.kernel, self.host, tid, fd)
+            {
+                self.retain_file(file);
+                self.kernel.files.also_kept.insert((tid, fd), file);
             }
         }
     }
@@ -110,7 +134,7 @@ impl Call<'_> {
         Some(Node::of(self.kernel, &self.kernel.files.open[self.kept_file(UNNUMBERED)?]))
     }
 
-    pub(super) fn kept_file(&self, fd: Fd) -> Option<FileId> {
+    pub fn kept_file(&self, fd: Fd) -> Option<FileId> {
         self.progress.resumed.then(|| self.find_kept(fd))?
     }
 
@@ -121,6 +145,9 @@ impl Call<'_> {
     }
 
     pub fn release_kept_files(&mut self) {
+        if !self.kernel.files.terms.is_empty() {
+            self.kernel.files.terms.remove_range((self.tid, FileId(0))..=(self.tid, FileId(u64::MAX)));
+        }
         if let Some(kept) = self.kernel.files.kept.remove(&self.tid) {
             self.release_file(kept.file);
         }

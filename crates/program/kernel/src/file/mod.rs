@@ -9,6 +9,7 @@ mod descriptors;
 mod kept;
 mod operations;
 mod signal_driven;
+mod terms;
 
 use std::collections::BTreeSet;
 
@@ -138,7 +139,8 @@ impl OpenFile {
 
     /// Blocks until the file may be ready, unless it is non-blocking or its timeout has run out.
     pub fn wait_for<T>(&self, cx: &mut Call, way: Ready) -> Outcome<T> {
-        let channel = self.body.channel(cx.kernel, cx.tid).filter(|_| !self.is_nonblocking());
+        let channel =
+            self.body.channel(cx.kernel, cx.tid).filter(|_| !cx.on_its_terms(*self).is_nonblocking());
         let wait = Wait::default().or(channel.ok_or(Errno::EAGAIN)?, way);
         Err(crate::net::limit_by_timeout(cx, self.id, way, wait))
     }
@@ -153,6 +155,7 @@ state::saved! {
         /// Most calls keep one file.
         kept: Map<Tid, kept::Kept, 80>,
         also_kept: Table<(Tid, Fd), FileId, 50>,
+        terms: Table<(Tid, FileId), terms::Terms, 195>,
         /// The descriptors that waiting calls will give, and that nothing else may take.
         reserved: Table<(TableId, Fd), Tid, 52>,
     }

@@ -58,6 +58,7 @@ impl Target {
 impl Kernel {
     /// Every change to a file's flags or owner goes through here.
     pub(crate) fn change_file(&mut self, id: FileId, change: impl FnOnce(&mut OpenFile)) {
+        self.keep_terms(id);
         self.forget_signal_driven(&{ self.files.open[id] });
         change(&mut self.files.open[id]);
         self.files.signal_driven.extend(self.signal_driven_entry(&self.files.open[id]));

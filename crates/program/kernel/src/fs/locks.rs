@@ -148,7 +148,7 @@ pub(crate) fn lock_records(cx: &mut Call, file: &OpenFile, command: u32, argumen
         _ => return fail(Errno::EINVAL),
     };
     let pointer = GuestAddr(argument).cast::<Request>();
-    let request = cx.read(pointer)?;
+    let request = cx.once(|cx| cx.read(pointer))?;
     require(request.pid == 0 || !owner.is_a_file(), Errno::EINVAL)?;
     let kind = u32::from(request.kind);
     require(matches!(kind, F_RDLCK | F_WRLCK | F_UNLCK), Errno::EINVAL)?;

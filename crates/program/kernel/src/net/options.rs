@@ -49,6 +49,12 @@ impl Settings {
     }
 }
 
+impl super::Network {
+    pub fn timeout(&self, file: crate::file::FileId, way: Ready) -> Option<Duration> {
+        self.settings.get(&file)?.timeout(way)
+    }
+}
+
 pub(super) fn integer(value: &[u8]) -> Result<i32, Errno> {
     value.first_chunk().map(|bytes| i32::from_le_bytes(*bytes)).ok_or(Errno::EINVAL)
 }

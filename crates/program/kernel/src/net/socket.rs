@@ -265,8 +265,7 @@ impl OpenSocket {
 
 /// Applies `SO_RCVTIMEO` or `SO_SNDTIMEO`, if the file is a socket that has it.
 pub(crate) fn limit_by_timeout(cx: &mut Call, file: FileId, way: Ready, wait: Wait) -> Stop {
-    let timeout = cx.kernel.net.settings.get(&file).and_then(|settings| settings.timeout(way));
-    match timeout.map(|timeout| cx.deadline_after(timeout)) {
+    match cx.timeout_of(file, way).map(|timeout| cx.deadline_after(timeout)) {
         None => Stop::Block(wait),
         Some(deadline) if deadline <= cx.now() => Errno::EAGAIN.into(),
         // signal(7): with a timeout, the call is never restarted.

@@ -93,6 +93,7 @@ impl Kernel {
     fn remove_thread(&mut self, tid: Tid) -> Thread {
         self.scheduler.forget(tid);
         self.waits.take_unfinished(tid);
+        self.arguments.set(tid, &[]);
         self.hand_on_pick(tid);
         self.alarms.set(Alarm::Wake(tid), None);
         let thread = self.tasks.threads.remove(&tid).expect("the thread exists");
