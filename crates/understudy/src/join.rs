@@ -58,7 +58,7 @@ pub fn token(home: &Home, TokenArguments { holder, ttl }: TokenArguments) -> Res
     let issued = Home::new(home.issued_folder().join(format!("{role}-{}", holder.name())))?;
     home.issue(holder, machine.as_ref(), &issued)?;
     let expires = SystemTime::now() + ttl;
-    let (token, invitation) = Token::seal(holder, &issued, expires.into())?;
+    let (token, invitation) = Token::seal(holder, &issued, ttl)?;
     with_cluster(home, async |cluster| cluster.invite(&token, &invitation).await)?;
     eprintln!(
         "Before {}, run `understudy join` on {holder}'s machine, with:",

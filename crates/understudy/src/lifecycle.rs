@@ -56,6 +56,13 @@ pub fn main(home: &Home, change: Change, Arguments { mut names, selector, grace 
     })
 }
 
+/// The command still succeeds, since the program has ended as it was asked to.
+pub fn show_kill(name: ServiceName) {
+    eprintln!(
+        "warning: {name} did not end within its grace, and was killed with SIGKILL, so it may not have saved: if it needs longer, give a longer --grace"
+    );
+}
+
 /// A bare number is in seconds.
 pub fn parse_duration(text: &str) -> Result<Duration, &'static str> {
     let length = text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text));

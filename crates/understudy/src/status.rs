@@ -120,6 +120,10 @@ fn print_details(service: ServiceDescription) -> io::Result<()> {
         ("Labels", Some(&service.status.labels).filter(|it| !it.is_empty()).map(|it| cell(it.pairs()))),
         ("Created", service.created.map(ago)),
         ("Started", service.started.map(ago)),
+        (
+            "Last stop",
+            service.status.last_stop_killed.then(|| "killed with SIGKILL, when its grace ran out".into()),
+        ),
         ("System files", foreign),
     ];
     // The command and the image are as a node tells them.

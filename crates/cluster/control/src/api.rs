@@ -11,9 +11,6 @@ use crate::agent::Founding;
 use crate::fleet::{CommandId, Fleet, Service, SpecDigest};
 use crate::time::Time;
 
-/// And this much more while it has a primary, which may have lost etcd, and must then be relieved first.
-const TIME_TO_RELIEVE: Duration = Duration::from_secs(10);
-
 /// Services have two copies meanwhile. A node that is away for longer is drained instead.
 pub const LONGEST_ABSENCE: Duration = Duration::from_secs(24 * 3600);
 
@@ -109,16 +106,6 @@ pub enum Change {
     Restart,
     Remove,
     Update { spec: Box<ServiceSpec>, reserve: u64 },
-}
-
-/// Whether a service is being removed, and its clients have been told, or can't be.
-pub fn may_go(fleet: &Fleet, service: &Service) -> bool {
-    service.history.remove_by.is_some_and(|deadline| {
-        let health = fleet.health(service);
-        let extra = if health.followers().next().is_some() { TIME_TO_RELIEVE } else { Duration::ZERO };
-        health.revision() >= service.intent.revision
-            || Time::now().0 >= deadline.0.saturating_add(extra.as_millis() as u64)
-    })
 }
 
 /// Refuses to change an option that is built into a service's replicas or its saved state.

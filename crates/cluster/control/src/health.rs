@@ -235,6 +235,11 @@ impl<'a> Health<'a> {
         self.furthest_on().map_or(0, |replica| replica.revision)
     }
 
+    /// See [`model::Report::killed_by`].
+    pub fn killed_by(&self) -> Option<u64> {
+        self.furthest_on()?.killed_by
+    }
+
     /// The latest revision that the service's nodes have been given, if enough of them answer to tell. A replica
     /// with no copy doesn't count: a restored etcd may just have brought it back. One that is too large to load does.
     pub fn latest_revision(&self) -> Option<u64> {

@@ -47,6 +47,9 @@ pub struct ServiceStatus {
     pub disk_warnings: u32,
     pub restarts: u32,
     pub exit_status: Option<i32>,
+    /// Whether the program's last stop, restart or update ended in `SIGKILL`.
+    #[serde(default)]
+    pub last_stop_killed: bool,
     /// False while it is known that no gateway is up.
     #[serde(default = "yes")]
     pub reachable: bool,
@@ -256,6 +259,7 @@ impl ServiceStatus {
             disk_warnings: health.disk_warnings(),
             restarts,
             exit_status,
+            last_stop_killed: health.killed_by().is_some(),
             reason: (!reasons.is_empty()).then(|| reasons.join("; ")),
             state_version: service.placement.state_version,
             throttled: health.throttled().map(str::to_owned),

@@ -4,12 +4,12 @@
 //! control plane keeps the sealed bytes under a hash of that secret. It can't read them, and nor can anyone
 //! who listens, so the new machine needs no TLS and no certificate to ask for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
 use std::path::{Component, Path};
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use axum::http::Method;
@@ -26,6 +26,7 @@ use crate::time::Time;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const ROUNDS: usize = 3;
+pub(crate) const HAS_EXPIRED: &str = "its token has expired";
 
 pub struct Token {
     pub holder: Identity,
@@ -36,7 +37,10 @@ pub struct Token {
 /// What the control plane keeps.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Invitation {
+    /// By the clock of the control daemon that took it, if it has a `life`.
     pub expires: Time,
+    #[serde(default)]
+    pub life: Option<Duration>,
     pub sealed: Vec<u8>,
     /// The claim that has used it.
     pub used_by: Option<u64>,
@@ -53,7 +57,7 @@ type Files = BTreeMap<String, String>;
 
 impl Token {
     /// Seals a folder that has just been issued.
-    pub fn seal(holder: Identity, issued: &Home, expires: Time) -> Result<(Self, Invitation)> {
+    pub fn seal(holder: Identity, issued: &Home, life: Duration) -> Result<(Self, Invitation)> {
         let token = Self { holder, control: issued.cluster()?.control, secret: rand::random() };
         let mut files = Files::new();
         read_folder(issued.path(), Path::new(""), &mut files)?;
@@ -61,7 +65,8 @@ impl Token {
         let (key, nonce) = token.key();
         key.seal_in_place_append_tag(nonce, Aad::empty(), &mut sealed)
             .map_err(|_| anyhow!("it is too large"))?;
-        Ok((token, Invitation { expires, sealed, used_by: None }))
+        let expires = Time::from(SystemTime::now() + life);
+        Ok((token, Invitation { expires, life: Some(life), sealed, used_by: None }))
     }
 
     /// What the control plane knows it by.
@@ -89,6 +94,7 @@ impl Token {
 
     async fn claim(&self) -> Result<Vec<u8>> {
         let (claim, mut trouble) = (Claim { token: self.id(), claimant: rand::random() }, String::new());
+        let mut find_it_expired = BTreeSet::new();
         for address in
             self.control.iter().cycle().take(ROUNDS * self.control.len()).map(|it| second_port(*it))
         {
@@ -96,6 +102,12 @@ impl Token {
                 async { Connection::open_plain(address).await?.call(Method::POST, "/v1/join", &claim).await };
             match timeout(ANSWER_TIMEOUT, ask).await {
                 Ok(Ok(sealed)) => return Ok(sealed),
+                // That daemon's clock may be ahead, so the others are asked too.
+                Ok(Err(Failure::Refused(reason)))
+                    if reason == HAS_EXPIRED && find_it_expired.insert(address) =>
+                {
+                    continue;
+                }
                 Ok(Err(Failure::Refused(reason))) => bail!("{reason}: make another with `understudy token`"),
                 Ok(Err(cause)) => trouble = format!("{address}: {cause}"),
                 Err(_) => trouble = format!("{address} is silent"),

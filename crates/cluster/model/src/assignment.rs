@@ -39,6 +39,11 @@ pub struct Intent {
     pub earlier_memory: u64,
 }
 
+impl Intent {
+    /// A grace lasts up to this many times as long for a program that has to wait for cores.
+    pub const MOST_STRETCH: u32 = 10;
+}
+
 /// Where a service should be. Its primary moves the group towards this, one safe step at a time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Placement {

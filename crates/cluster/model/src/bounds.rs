@@ -114,6 +114,7 @@ impl Bounded for Report {
             primary: _,
             presses_machine: _,
             stopped_process: _,
+            killed_by: _,
             lacks_memory: _,
             warming_up: _,
             handed_over: _,

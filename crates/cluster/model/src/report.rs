@@ -24,6 +24,9 @@ pub struct Report {
     /// That of the latest intent that has been carried out, also from committed state.
     #[serde(default)]
     pub revision: u64,
+    /// If the program's last stop ended in `SIGKILL`: the revision that began it.
+    #[serde(default)]
+    pub killed_by: Option<u64>,
     /// Why no output can be released, when this replica knows that none can.
     pub holding: Option<String>,
     /// Whether it is to found the group, and lacks the files or the export that a command uploads.

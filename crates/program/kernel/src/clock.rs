@@ -57,6 +57,12 @@ impl Kernel {
         }
     }
 
+    /// The CPU time of all threads, since the kernel was started or restored.
+    pub fn total_run_time(&mut self, host: &mut dyn Host) -> Duration {
+        self.update_run_times(host, |_, _| true);
+        self.tasks.total_run_time
+    }
+
     pub(crate) fn update_run_times(&mut self, host: &mut dyn Host, wanted: impl Fn(Pid, Tid) -> bool) {
         let is_wanted = |tid| self.tasks.threads.get(&tid).is_some_and(|thread| wanted(thread.pid, tid));
         for (tid, ran) in host.take_run_times(&is_wanted) {

@@ -44,6 +44,10 @@ impl World {
             Mail::DropUnreadInput => kernel.drop_unread_input(),
             Mail::SendOwedResets => kernel.send_owed_resets(host.now()),
             Mail::ForgetStop => kernel.forget_stop(),
+            Mail::ShowRunTime => {
+                let nanos = kernel.total_run_time(host).as_nanos() as u64;
+                link::status().from_kernel.run_time.store(nanos, std::sync::atomic::Ordering::Relaxed);
+            }
             Mail::Quarantine(space) => kernel.quarantine(host, space),
             Mail::Restart(launch, signal_frames) => {
                 host.signal_frames = signal_frames;

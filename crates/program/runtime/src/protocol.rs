@@ -226,6 +226,7 @@ pub enum Mail<'a> {
     DropUnreadInput,
     SendOwedResets,
     ForgetStop,
+    ShowRunTime,
     PidFile(#[serde(borrow)] Option<&'a [u8]>),
     Quarantine(SpaceId),
     /// Answered with [`Message::Launched`].

@@ -188,6 +188,12 @@ impl Sandbox {
         self.post(&Mail::SendOwedResets);
     }
 
+    /// The CPU time that the program had used in this sandbox at about the last call.
+    pub fn poll_run_time(&mut self) -> Duration {
+        self.post(&Mail::ShowRunTime);
+        Duration::from_nanos(self.memory.platform.status().from_kernel.run_time.load(Relaxed))
+    }
+
     /// Says that no stop is under way, whatever the kernel has saved.
     pub fn forget_stop(&mut self) {
         self.post(&Mail::ForgetStop);

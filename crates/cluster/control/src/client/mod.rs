@@ -70,6 +70,8 @@ pub struct Cluster {
     pub patience: Duration,
     /// Is told how far nodes have come with copying system files, while a call waits for that.
     pub show_system_files: fn(Option<u8>),
+    /// Is told of each program that a change has had to end with `SIGKILL`.
+    pub show_kill: fn(wire::ServiceName),
     trusted: Vec<NodeId>,
 }
 
@@ -91,6 +93,7 @@ impl Cluster {
             home: home.clone(),
             patience: launch::STUCK_AFTER,
             show_system_files: |_| {},
+            show_kill: |_| {},
             trusted: Vec::new(),
         }
     }

@@ -8,13 +8,13 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use axum::http::Method;
 use futures::{StreamExt, TryStreamExt, stream};
 use image::BlobStore;
-use model::{Exit, ProgramState, ServiceSpec};
+use model::{Exit, Intent, ProgramState, ServiceSpec};
 use tokio::time::{Instant, sleep};
 
 use super::launch::{LONGEST_WARM_UP, PROBATION};
 use super::rehearsal::files_of;
 use super::{CALL_TIMEOUT, Cluster, POLL, Stock, persist, within};
-use crate::api::{Change, Revision, may_go};
+use crate::api::{Change, Revision};
 use crate::fleet::ahead::ADVICE;
 use crate::fleet::{Fleet, Scope, Service, SpecDigest};
 use crate::health::State;
@@ -117,10 +117,16 @@ impl Cluster {
         let has_started = intent.run > service.intent.run && !intent.stopped;
 
         let (began, mut running_since) = (Instant::now(), None);
+        let mut told_until = finished;
         loop {
             let survey = self.survey(Scope::Service(name)).await?;
             let (fleet, service) = (&survey.fleet, survey.same_service(service)?);
             let health = fleet.health(service);
+            if let Some(revision) = health.killed_by().filter(|revision| *revision > told_until) {
+                (self.show_kill)(name);
+                told_until = revision;
+            }
+            let stretch = if health.is_serving() { Intent::MOST_STRETCH } else { 1 };
             // Only a primary with a majority knows that a program needs no start.
             let was_to_start = matches!(change, Change::Start) && !has_started;
             if health.revision() >= intent.revision && (!was_to_start || health.is_serving()) {
@@ -158,7 +164,7 @@ impl Cluster {
                 if let Some(reason) = reason {
                     return Err(self.explain_failure(fleet, service, &change, reason, log_end).await);
                 }
-            } else if began.elapsed() > grace.saturating_add(UPDATE_TIMEOUT) {
+            } else if began.elapsed() > grace.saturating_mul(stretch).saturating_add(UPDATE_TIMEOUT) {
                 bail!(
                     "the change is recorded, and {name} will make it when it can: see `understudy status {name}`"
                 );
@@ -208,13 +214,14 @@ impl Cluster {
 
     /// Ends programs as `stop` does, so that their clients learn of it, and then removes their services.
     pub async fn retire(&self, fleet: &Fleet, services: &[&Service], grace: Option<Duration>) -> Result<()> {
-        let mut stopping = Vec::new();
+        let (mut stopping, mut finished) = (Vec::new(), BTreeMap::new());
         for service in services {
             let is_up = |fleet: &Fleet| fleet.health(service).is_serving();
             // Its primary may have lost only etcd.
             let fleet = if is_up(fleet) { fleet } else { &self.survey_patiently(service.name).await? };
             self.require_generation(service, fleet.health(service).latest_generation()).await?;
-            let grace = grace_for(service, fleet.health(service).revision(), grace);
+            finished.insert(service.id, fleet.health(service).revision());
+            let grace = grace_for(service, finished[&service.id], grace);
             match fleet.health(service).state(service.started) {
                 State::Protected | State::Degraded => {
                     stopping.extend(self.record(service, Change::Remove, grace).await?)
@@ -229,9 +236,19 @@ impl Cluster {
         while let Some(first) = stopping.first() {
             let fleet =
                 self.fleet(if stopping.len() == 1 { Scope::Service(first.name) } else { Scope::All }).await?;
-            for service in
-                stopping.extract_if(.., |it| !fleet.services.contains_key(&it.id) || may_go(&fleet, it))
-            {
+            // If the program's end is never reported, the controller decides when it has had its time.
+            let has_ended = |it: &mut Service| {
+                fleet
+                    .services
+                    .get(&it.id)
+                    .is_none_or(|now| fleet.health(now).revision() >= it.intent.revision)
+            };
+            for service in stopping.extract_if(.., has_ended) {
+                if fleet.health(&service).killed_by() > Some(finished[&service.id])
+                    && !service.intent.grace.is_zero()
+                {
+                    (self.show_kill)(service.name);
+                }
                 self.remove(service.id).await?;
             }
             sleep(POLL / 4).await;

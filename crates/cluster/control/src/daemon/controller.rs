@@ -14,7 +14,6 @@ use super::founding::{self, Attempts};
 use super::mirror::Mirror;
 use super::recovery;
 use super::view::View;
-use crate::api::may_go;
 use crate::fleet::{Fleet, Service};
 use crate::placement::{MOST_CHANGES, Planner, Timeouts, Timers, reconcile, review_maintenance};
 use crate::store::{self, keys};
@@ -69,7 +68,9 @@ fn decide(
     changes: &mut Changes,
 ) -> Vec<Service> {
     timers.observe(fleet, Instant::now());
-    let ended = Vec::from_iter(fleet.services.values().filter(|it| may_go(fleet, it)).take(MOST_REMOVALS));
+    let ended = Vec::from_iter(
+        fleet.services.values().filter(|it| timers.countdowns.may_go(fleet, it)).take(MOST_REMOVALS),
+    );
     if !ended.is_empty() {
         ended.into_iter().for_each(|service| changes.remove_service(fleet, service));
         return Vec::new();

@@ -11,7 +11,7 @@ use super::api::Api;
 use crate::https::Failure;
 use crate::store::{self, keys};
 use crate::time::Time;
-use crate::tokens::{Claim, Invitation};
+use crate::tokens::{Claim, HAS_EXPIRED, Invitation};
 
 /// For this long after its end, a token is refused for what it is, and not as unknown.
 const REMEMBERED_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -26,10 +26,14 @@ pub fn for_strangers(api: Api) -> Router {
 
 async fn invite(
     State(api): State<Api>,
-    Json((token, invitation)): Json<(String, Invitation)>,
+    Json((token, mut invitation)): Json<(String, Invitation)>,
 ) -> Result<Json<()>, Failure> {
     let (view, key) = (api.view().await?, keys::INVITATIONS.key(token));
-    let life = Duration::from_millis(invitation.expires.0.saturating_sub(Time::now().0)) + REMEMBERED_FOR;
+    let now = Time::now().0;
+    if let Some(life) = invitation.life {
+        invitation.expires = Time(now.saturating_add(life.as_millis() as u64));
+    }
+    let life = Duration::from_millis(invitation.expires.0.saturating_sub(now)) + REMEMBERED_FOR;
     let write = view.session.put_for(life, &key, &invitation).await?;
     view.session.transact(vec![store::unchanged(&key, 0)], vec![write]).await?;
     Ok(Json(()))
@@ -43,9 +47,12 @@ async fn claim(
     let revision = view.session.revision_of(&key).await?;
     let invitation: Option<Invitation> = view.session.get(&key).await?;
     let invitation = invitation.ok_or(Failure::refused("its token is not one of this cluster's"))?;
+    // A clock may be behind, and etcd's count may have begun again, so either ends it.
+    let has_expired = invitation.expires < Time::now()
+        || invitation.used_by.is_none() && view.session.life_of(&key).await? < REMEMBERED_FOR;
     match invitation.used_by {
         Some(user) if user != claimant => return Err(Failure::refused("its token has been used")),
-        _ if invitation.expires < Time::now() => return Err(Failure::refused("its token has expired")),
+        _ if has_expired => return Err(Failure::refused(HAS_EXPIRED)),
         _ => {}
     }
     let used = Invitation { used_by: Some(claimant), ..invitation };

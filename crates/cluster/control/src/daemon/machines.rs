@@ -73,7 +73,7 @@ pub async fn maintain(
         parts.of(Role::Etcd).next().context("it has yet to hear from etcd's members")?;
         check_maintenance(fleet, &parts, &nodes)
             .map_err(|why| Failure::Refused(format!("can't begin maintenance: {why}")))?;
-        let maintenance = Maintenance { until, is_cut_short: false };
+        let maintenance = Maintenance { until, left: Some(length.min(LONGEST_ABSENCE)), is_cut_short: false };
         nodes.iter().for_each(|node| changes.set_maintenance(*node, Some(maintenance)));
         Ok(until)
     });

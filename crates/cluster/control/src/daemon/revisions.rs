@@ -12,11 +12,8 @@ use super::mirror::Mirror;
 use crate::api::{Change, Revision, check_fixed_options};
 use crate::fleet::{Placement, Service, SpecDigest};
 use crate::https::Failure;
-use crate::placement::Planner;
+use crate::placement::{Planner, TIME_TO_KILL};
 use crate::time::Time;
-
-/// Beyond its grace, a program that is being removed has this long to be killed, with a failover on the way.
-const TIME_TO_KILL: Duration = Duration::from_secs(5);
 
 pub async fn spec(
     State(api): State<Api>,

@@ -114,7 +114,11 @@ impl fmt::Display for NodeState {
 /// A node's leave to be away for a while. It leads no service, and takes no new replica.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Maintenance {
+    /// For showing. Only the last release's records, which have no length, end by it.
     pub until: Time,
+    /// As of when this was written.
+    #[serde(default)]
+    pub left: Option<std::time::Duration>,
     /// Another node has been lost meanwhile, so this one's seats are no longer kept for it.
     pub is_cut_short: bool,
 }

@@ -1,6 +1,7 @@
 //! Whether nodes may go away for a while and keep their seats, and when they have kept them for long enough.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use model::RecordState;
 use wire::{NodeId, Role};
@@ -9,6 +10,9 @@ use super::Timers;
 use crate::fleet::parts::{Part, Parts};
 use crate::fleet::{Fleet, Maintenance, NodeState, Service};
 use crate::time::Time;
+
+/// How often what is left of a maintenance is written down. A new controller adds no more than this to it.
+const BETWEEN_NOTES: Duration = Duration::from_secs(60);
 
 /// Says what would stop if the machines of `nodes` went away, together with those in maintenance already.
 pub fn check_maintenance(fleet: &Fleet, parts: &Parts, nodes: &BTreeSet<NodeId>) -> Result<(), String> {
@@ -54,11 +58,14 @@ pub fn review_maintenance(fleet: &Fleet, timers: &Timers, now: Time) -> Vec<(Nod
     let is_further_loss = fleet.maintained.values().any(|it| !it.is_cut_short)
         && fleet.services.values().filter(|it| it.state() == RecordState::Live).any(has_lost_a_member);
     let review = |(&node, &maintenance): (&NodeId, &Maintenance)| {
-        if now >= maintenance.until {
+        let passed = timers.countdowns.passed_of(node, maintenance);
+        if maintenance.left.map_or(now >= maintenance.until, |left| passed >= left) {
             return Some((node, None));
         }
-        (is_further_loss && !maintenance.is_cut_short)
-            .then_some((node, Some(Maintenance { is_cut_short: true, ..maintenance })))
+        let (left, is_cut_short) =
+            (maintenance.left.map(|left| left - passed), maintenance.is_cut_short || is_further_loss);
+        (is_cut_short != maintenance.is_cut_short || left.is_some() && passed >= BETWEEN_NOTES)
+            .then_some((node, Some(Maintenance { left, is_cut_short, ..maintenance })))
     };
     fleet.maintained.iter().filter_map(review).collect()
 }

@@ -3,6 +3,7 @@
 //! [`Planner`] places new services and vets drains; [`reconcile()`] decides what should move.
 
 mod choice;
+mod countdowns;
 mod handovers;
 mod headroom;
 mod layout;
@@ -30,6 +31,7 @@ use wire::{NodeId, ServiceId, ServiceName};
 
 use crate::fleet::{CpuFeatures, FEWEST_COPIES, Fleet, Members, Node, Placement, Service};
 use crate::health::Health;
+pub use countdowns::TIME_TO_KILL;
 pub use headroom::Headroom;
 use load::{Demand, Load};
 pub use maintenance::{check_maintenance, review_maintenance};

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use wire::{NodeId, ServiceId};
 
+use super::countdowns::Countdowns;
 use crate::fleet::Fleet;
 
 /// A node that was lost this many times or more waits the longest before it is trusted again.
@@ -63,6 +64,7 @@ pub struct Timers {
     /// To whom each service is to be handed over, and since when.
     heirs: BTreeMap<ServiceId, (NodeId, Instant)>,
     silences: BTreeMap<NodeId, Silences>,
+    pub countdowns: Countdowns,
 }
 
 /// The times that a node has been missed by its peers, since it was last given up.
@@ -89,13 +91,25 @@ struct NodePeriod {
 
 impl Timers {
     pub fn new(timeouts: Timeouts, now: Instant) -> Self {
-        let (first_look, nodes, lagging_since, primaries, heirs, silences) = Default::default();
-        Self { timeouts, now, first_look, looks: 0, nodes, lagging_since, primaries, heirs, silences }
+        let (first_look, nodes, lagging_since, primaries, heirs, silences, countdowns) = Default::default();
+        Self {
+            timeouts,
+            now,
+            first_look,
+            looks: 0,
+            nodes,
+            lagging_since,
+            primaries,
+            heirs,
+            silences,
+            countdowns,
+        }
     }
 
     pub fn observe(&mut self, fleet: &Fleet, now: Instant) {
         (self.now, self.first_look) = (now, self.first_look.or(Some(now)));
         self.looks += 1;
+        self.countdowns.observe(fleet, now);
         // A node that has been down since etcd was lost is not listed.
         let members = fleet.services.values().flat_map(|service| &service.placement.members);
         for node in fleet.nodes.keys().chain(members.filter(|node| !fleet.nodes.contains_key(node))) {

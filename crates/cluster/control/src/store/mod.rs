@@ -180,6 +180,13 @@ impl Session {
         Ok(TxnOp::put(key, encode(value), Some(PutOptions::new().with_lease(lease))))
     }
 
+    /// How long a key that was [put for a time](Self::put_for) has left. An election in etcd begins that time anew.
+    pub async fn life_of(&self, key: &str) -> Result<Duration> {
+        let Some(entry) = self.entry(key).await? else { return Ok(Duration::ZERO) };
+        let seconds = self.client.lease_client().time_to_live(entry.lease(), None).await?.ttl();
+        Ok(Duration::from_secs(seconds.max(0) as u64))
+    }
+
     /// A guard that `key` was written by [`Self::put_while_alive`], under a lease that has not run out.
     pub fn holds(&self, key: &str) -> Compare {
         Compare::lease(key, CompareOp::Equal, self.lease)

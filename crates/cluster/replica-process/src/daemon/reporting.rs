@@ -93,6 +93,8 @@ impl Daemon {
                 None => records::record(service.image())
                     .revision_for(records::identity(service.image(), service.assignment.service)),
             },
+            killed_by: program
+                .map_or_else(|| records::killed_by(service.image()), |it| it.committed.killed_by),
             unsupported_calls: program.map_or_else(Vec::new, |program| program.unsupported_calls()),
             system_files_percent: None,
             foreign_files: program.map_or_else(Vec::new, |program| program.foreign_files()),

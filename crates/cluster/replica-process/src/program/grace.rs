@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use model::Intent;
+
 /// A longer wait for a commit, or between two looks at the clock, is an outage, and not the program's doing.
 pub(super) const OUTAGE: Duration = Duration::from_secs(1);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
@@ -11,11 +13,29 @@ pub(super) struct Grace {
     counted_at: Instant,
     /// What is left when half is over, until that has been told.
     half: Option<Duration>,
+    /// Whether the program wanted a core at the last look. Only the time for which it gets one then counts.
+    wants_core: bool,
+    /// When its CPU time was last read, what that was, and how much of it is yet to be counted.
+    read_at: Instant,
+    run_time: Duration,
+    uncounted: Duration,
 }
 
 impl Grace {
     pub fn new(now: Instant, left: Duration) -> Self {
-        Self { left, counted_at: now, half: Some(left / 2) }
+        let (wants_core, run_time, uncounted) = Default::default();
+        Self { left, counted_at: now, half: Some(left / 2), wants_core, read_at: now, run_time, uncounted }
+    }
+
+    /// After each count.
+    pub fn watch(&mut self, wants_core: bool, run_time: impl FnOnce() -> Duration) {
+        self.wants_core = wants_core;
+        if wants_core && self.read_at + BETWEEN_LOOKS <= self.counted_at {
+            let before = std::mem::replace(&mut self.run_time, run_time());
+            self.read_at = self.counted_at;
+            // Several threads that run at once use no more of the grace than one.
+            self.uncounted = (self.uncounted + self.run_time.saturating_sub(before)).min(3 * BETWEEN_LOOKS);
+        }
     }
 
     pub fn shorten_to(&mut self, most: Duration) {
@@ -35,7 +55,12 @@ impl Grace {
     pub fn count(&mut self, now: Instant, was_held: bool) -> bool {
         let passed = now.saturating_duration_since(std::mem::replace(&mut self.counted_at, now));
         if !was_held && passed < OUTAGE {
-            self.left = self.left.saturating_sub(passed);
+            let least = if self.wants_core { passed / Intent::MOST_STRETCH } else { passed };
+            let used = self.uncounted.clamp(least, passed);
+            if self.wants_core {
+                self.uncounted = self.uncounted.saturating_sub(used);
+            }
+            self.left = self.left.saturating_sub(used);
         }
         self.left.is_zero()
     }
@@ -53,5 +78,23 @@ mod tests {
             looks.push(grace.count(start + Duration::from_millis(at), was_held));
         }
         assert_eq!(looks, [false, false, false, false, true]);
+    }
+
+    #[test]
+    fn a_program_that_waits_for_a_core_has_longer_up_to_a_bound() {
+        let seconds_with = |percent_of_a_core: u32| {
+            let start = Instant::now();
+            let mut grace = Grace::new(start, Duration::from_secs(10));
+            let mut looks = (1..).map(|look| BETWEEN_LOOKS * look);
+            let is_over = |&at: &Duration| {
+                let is_over = grace.count(start + at, false);
+                grace.watch(true, || Duration::from_secs(999) + at * percent_of_a_core / 100);
+                is_over
+            };
+            looks.find(is_over).unwrap().as_secs_f64().round() as u64
+        };
+        for (percent, seconds) in [(400, 10..=10), (100, 10..=10), (25, 39..=40), (0, 98..=100)] {
+            assert!(seconds.contains(&seconds_with(percent)), "{percent}%: {} s", seconds_with(percent));
+        }
     }
 }

@@ -45,6 +45,7 @@ pub(super) struct Visible {
     pub state: ProgramState,
     pub log_end: u64,
     pub revision: u64,
+    pub killed_by: Option<u64>,
     /// Unknown to a new primary until its first cut.
     pub disk: DiskUse,
 }
@@ -73,6 +74,7 @@ struct Ledger {
     update: Option<updates::Update>,
     stopping: Option<updates::Stopping>,
     is_stop_saved: bool,
+    killed_by: Option<u64>,
     requests: operator::Requests,
     started_at: Instant,
     restart_at: Option<Instant>,
@@ -112,8 +114,14 @@ impl Program {
         let (state, log) = (records::program_state(&image), LogTail::load(&image));
         let (record, saved_spec) = (records::record(&image), records::spec(&image));
         let revision = record.revision_for(assignment.service);
-        let committed =
-            Visible { state: state.clone(), log_end: log.end(), revision, disk: DiskUse::default() };
+        let killed_by = records::killed_by(&image).filter(|_| !record.is_of_another(assignment.service));
+        let committed = Visible {
+            state: state.clone(),
+            log_end: log.end(),
+            revision,
+            killed_by,
+            disk: DiskUse::default(),
+        };
         let spec = saved_spec.as_ref().unwrap_or(&assignment.spec);
         let mut ledger = Ledger {
             state,
@@ -129,6 +137,7 @@ impl Program {
             update: None,
             stopping: None,
             is_stop_saved: false,
+            killed_by,
             requests: Default::default(),
             started_at: now,
             restart_at: None,
@@ -388,6 +397,7 @@ impl Program {
             state: ledger.state.clone(),
             log_end: ledger.log.end(),
             revision: ledger.record.revision,
+            killed_by: ledger.killed_by,
             disk,
         };
         self.refuse_forbidden(began, &mut epoch.output);
@@ -513,6 +523,7 @@ impl Ledger {
         if let Some(stopping) = &mut self.stopping {
             let remark = format!("the program was asked to stop, and {}", exit.reason);
             stopping.ended = Some(exit);
+            self.killed_by = stopping.killed_by();
             return self.remark(image, &remark);
         }
         let policy = if self.health.is_restarting() { RestartPolicy::Always } else { self.spec.restart };

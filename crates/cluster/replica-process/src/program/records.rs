@@ -22,6 +22,7 @@ const TIMES: Kind = Kind(164);
 /// It is empty, and is written with the first packet that says anything.
 const SPOKEN: RecordKey = RecordKey { kind: Kind(165), id: 0, part: 0 };
 const STOP: RecordKey = RecordKey { kind: Kind(170), id: 0, part: 0 };
+const KILLED_BY: RecordKey = RecordKey { kind: Kind(171), id: 0, part: 0 };
 /// A recovery's successor, and the id by which the other records know the service.
 const SUCCESSION: RecordKey = RecordKey { kind: Kind(175), id: 0, part: 0 };
 /// It is empty, and is there if the last recovery found that the program fails on every try.
@@ -98,6 +99,19 @@ pub(super) fn set_stop(records: &mut dyn RecordSink, stop: Option<&Stopping>) {
     match stop {
         Some(stop) => records.put(STOP, &serde_json::to_vec(stop).expect("plain data serializes")),
         None => records.delete(STOP),
+    }
+}
+
+/// See [`model::Report::killed_by`].
+pub(crate) fn killed_by(records: &dyn RecordSource) -> Option<u64> {
+    Some(u64::from_le_bytes(*records.records(KILLED_BY.kind).next()?.1.first_chunk()?))
+}
+
+pub(super) fn set_killed_by(records: &mut (impl RecordSource + RecordSink), revision: Option<u64>) {
+    match revision {
+        _ if revision == killed_by(records) => {}
+        Some(revision) => records.put(KILLED_BY, &revision.to_le_bytes()),
+        None => records.delete(KILLED_BY),
     }
 }
 

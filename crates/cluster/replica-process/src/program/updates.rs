@@ -39,9 +39,20 @@ pub(super) struct Stopping {
     pub ended: Option<Exit>,
     #[serde(default)]
     has_rebased: bool,
+    #[serde(default)]
+    was_killed: bool,
 }
 
 impl Stopping {
+    fn new(service: Option<ServiceId>, intent: Intent, spec: ServiceSpec, ended: Option<Exit>) -> Self {
+        let begun_by = intent.revision;
+        Self { service, begun_by, intent, spec, grace: None, ended, has_rebased: false, was_killed: false }
+    }
+
+    pub fn killed_by(&self) -> Option<u64> {
+        self.was_killed.then_some(self.begun_by)
+    }
+
     /// It may have come with an import, or been left by a release that finishes a stop without knowing this record.
     fn is_owed(&self, service: ServiceId, done: u64) -> bool {
         self.service == Some(service) && self.intent.revision > done
@@ -84,7 +95,9 @@ impl Program {
         let done = self.ledger.record.revision;
         if let Some(stopping) = saved.filter(|it| it.is_owed(assignment.service, done)) {
             self.pursue(now, stopping);
-        } else if let Run::Sandbox(sandbox) = &mut self.run {
+        } else if let Run::Sandbox(sandbox) = &mut self.run
+            && !self.ledger.health.is_restarting()
+        {
             // An older release may have finished one, and left the kernel's record of it.
             sandbox.forget_stop();
         }
@@ -177,10 +190,16 @@ impl Program {
         let Some(Update { intent, spec, .. }) = &ledger.update else { return false };
         match &mut ledger.stopping {
             Some(Stopping { ended: Some(_), .. }) => {}
-            Some(Stopping { grace, begun_by, .. }) => {
+            Some(Stopping { grace, begun_by, was_killed, .. }) => {
                 let revision = *begun_by;
                 // A removal has a deadline of its own, and keeps nothing that the program saves.
-                if grace.take_if(|grace| grace.count(now, is_held && !intent.is_removal)).is_some() {
+                let is_over =
+                    grace.take_if(|grace| grace.count(now, is_held && !intent.is_removal)).is_some();
+                if let (Some(grace), Run::Sandbox(sandbox)) = (grace.as_mut(), &mut self.run) {
+                    grace.watch(!sandbox.is_asleep() && !intent.is_removal, || sandbox.poll_run_time());
+                }
+                if is_over {
+                    (*was_killed, ledger.changed) = (true, true);
                     self.take_step(None, revision, Step::Kill, Operation::KillAll);
                 } else if grace.as_mut().is_some_and(Grace::has_just_passed_half) {
                     self.take_step(None, revision, Step::Widen, Operation::WidenStop);
@@ -192,13 +211,9 @@ impl Program {
                     ProgramState::Exited(exit) => Some(exit.clone()),
                     _ => ledger.restart_at.take().map(unstarted),
                 };
-                let (begun_by, intent, spec) = (intent.revision, *intent, spec.clone());
-                let service = ledger.record.service;
+                let stopping = Stopping::new(ledger.record.service, *intent, spec.clone(), ended);
                 ledger.changed = true;
-                self.pursue(
-                    now,
-                    Stopping { service, begun_by, intent, spec, grace: None, ended, has_rebased: false },
-                );
+                self.pursue(now, stopping);
             }
         }
         self.ledger.stopping.as_ref().is_some_and(|stopping| stopping.ended.is_some())
@@ -252,6 +267,7 @@ impl Program {
         let ledger = &mut self.ledger;
         let Some(Update { intent, spec, setup }) = ledger.update.take() else { return Ok(()) };
         let has_rebased = ledger.stopping.as_ref().is_some_and(|stopping| stopping.has_rebased);
+        let was_killed = ledger.stopping.as_ref().is_some_and(|stopping| stopping.was_killed);
         let ended = ledger.stopping.take().and_then(|stopping| stopping.ended);
         (ledger.record.revision, ledger.record.run, ledger.changed) = (intent.revision, intent.run, true);
         let sandbox = match &mut self.run {
@@ -276,7 +292,9 @@ impl Program {
         ledger.set_spec(spec);
         match ended.filter(|_| has_ended) {
             Some(Exit { status, .. }) if intent.stopped => {
-                ledger.set(ProgramState::Exited(Exit { status, reason: "was stopped".to_owned() }));
+                let reason =
+                    if was_killed { "was stopped by SIGKILL, when its grace ran out" } else { "was stopped" };
+                ledger.set(ProgramState::Exited(Exit { status, reason: reason.to_owned() }));
             }
             Some(_) => {
                 match sandbox.restart() {
@@ -344,6 +362,7 @@ impl Ledger {
     }
 
     pub(super) fn save_stop(&mut self, image: &mut Image) {
+        records::set_killed_by(image, self.killed_by);
         if std::mem::replace(&mut self.is_stop_saved, self.stopping.is_some()) || self.is_stop_saved {
             records::set_stop(image, self.stopping.as_ref());
         }
@@ -364,8 +383,7 @@ mod tests {
     fn a_saved_stop_counts_only_for_its_own_service_and_until_its_revision_is_made() {
         let (own, intent) = (ServiceId(1), Intent { revision: 4, ..Intent::default() });
         let (service, spec) = (Some(own), ServiceSpec::default());
-        let stop =
-            Stopping { service, begun_by: 4, intent, spec, grace: None, ended: None, has_rebased: false };
+        let stop = Stopping::new(service, intent, spec, None);
         assert!(stop.is_owed(own, 3) && !stop.is_owed(own, 4) && !stop.is_owed(ServiceId(2), 3));
     }
 }

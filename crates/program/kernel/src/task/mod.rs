@@ -165,6 +165,8 @@ state::saved! {
     derived {
         /// The sum of `run_time` for each process that has threads.
         living_run_time: FxHashMap<Pid, Duration>,
+        /// Of all threads, since the kernel was started or restored.
+        pub total_run_time: Duration,
         /// Most programs never stop a process, and then no call need look whether its own is.
         pub may_have_stopped: bool,
     }
@@ -227,6 +229,7 @@ impl Tasks {
 
     pub fn add_run_time(&mut self, tid: Tid, ran: Duration) {
         self.run_time[tid] += ran;
+        self.total_run_time += ran;
         *self.living_run_time.entry(self.threads[tid].pid).or_default() += ran;
     }
 

@@ -41,7 +41,11 @@ impl Stop {
 }
 
 impl Kernel {
+    /// One that is under way already goes on, whoever began it.
     pub(crate) fn begin_stop(&mut self, host: &mut dyn Host, signal: Signal) {
+        if self.tasks.stop.is_under_way() {
+            return;
+        }
         self.tasks.stop.told.insert(Pid::INIT, Told { signal, is_main: false });
         let main = self.main_processes(host);
         for pid in if main.len() > 1 { self.without_filters(main, signal) } else { main } {

@@ -122,6 +122,8 @@ impl Lab {
         }
         if matches!(machine, Machine::Node(_)) && self.layout().instrumented {
             daemon.arg("--commit-traces").arg(self.traces());
+        }
+        if matches!(machine, Machine::Node(_) | Machine::Control(_)) && self.layout().instrumented {
             self.give_movable_clock(machine, &mut daemon)?;
         }
         if matches!(machine, Machine::Node(_)) {

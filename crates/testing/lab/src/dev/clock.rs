@@ -10,7 +10,7 @@ use anyhow::Result;
 use super::{Lab, Machine};
 
 impl Lab {
-    /// Puts the wall clock of an instrumented node this far ahead of the true time. It stays so over restarts.
+    /// Puts the wall clock of an instrumented node or control daemon this far ahead of the true time. It stays so over restarts.
     pub fn set_clock_error(&self, machine: Machine, millis: i64) -> Result<()> {
         let file = File::options().write(true).open(self.clock_error_file(machine))?;
         Ok(file.write_all_at(&(millis * 1_000_000).to_ne_bytes(), 0)?)
@@ -20,7 +20,8 @@ impl Lab {
         super::build_library(include_str!("clock.c"), &self.clock_library())
     }
 
-    pub(super) fn give_movable_clock(&self, machine: Machine, daemon: &mut Command) -> Result<()> {
+    /// Has a command go by the wall clock of `machine`.
+    pub fn give_movable_clock(&self, machine: Machine, daemon: &mut Command) -> Result<()> {
         let error = self.clock_error_file(machine);
         File::options().create(true).append(true).open(&error)?.set_len(size_of::<i64>() as u64)?;
         daemon.env("LD_PRELOAD", self.clock_library()).env("UNDERSTUDY_CLOCK_ERROR", error);

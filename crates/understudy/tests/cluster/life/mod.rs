@@ -8,6 +8,7 @@ mod health;
 mod identity;
 mod inside;
 mod joining;
+mod last_saves;
 mod out_of_touch;
 mod overlapping;
 mod restores;

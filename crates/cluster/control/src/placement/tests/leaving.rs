@@ -6,7 +6,7 @@ use super::*;
 use crate::fleet::parts::{Part, Parts};
 use crate::fleet::{Maintenance, NodeState};
 
-const KEPT: Maintenance = Maintenance { until: Time(1000), is_cut_short: false };
+const KEPT: Maintenance = Maintenance { until: Time(1000), left: None, is_cut_short: false };
 
 impl World {
     fn primaries_on(&self, node: NodeId) -> usize {
@@ -164,4 +164,35 @@ fn a_cordoned_node_keeps_its_replicas_and_gets_no_more() {
     world.fleet.cordoned.clear();
     world.pass(60);
     assert!(world.fleet.replicas_on(node(1)) >= 8);
+}
+
+#[test]
+fn maintenance_lasts_for_its_length_whatever_the_clock_says_and_whoever_counts() {
+    let mut world = World::new(3, 3);
+    let with = |seconds| Maintenance { left: Some(Duration::from_secs(seconds)), ..KEPT };
+    world.fleet.maintained.insert(node(1), with(100));
+    world.pass(60);
+    assert_eq!(review_maintenance(&world.fleet, &world.timers, Time(u64::MAX)), []);
+    world.pass(1);
+    assert_eq!(review_maintenance(&world.fleet, &world.timers, Time(0)), [(node(1), Some(with(40)))]);
+
+    world.fleet.maintained.insert(node(1), with(40));
+    world.timers = Timers::new(Timeouts::default(), world.now);
+    world.pass(41);
+    assert_eq!(review_maintenance(&world.fleet, &world.timers, Time(0)), [(node(1), None)]);
+}
+
+#[test]
+fn a_removal_that_is_never_confirmed_waits_for_its_grace_whatever_the_clock_says() {
+    for remove_by in [Time(0), Time(u64::MAX)] {
+        let mut world = World::new(3, 3).with_services(1);
+        let mut service = world.fleet.services.values().next().unwrap().clone();
+        (service.history.remove_by, service.intent.revision) = (Some(remove_by), 1);
+        service.intent.grace = Duration::from_secs(60);
+        world.fleet.services.insert(service.id, service.clone());
+        world.pass(65);
+        assert!(!world.timers.countdowns.may_go(&world.fleet, &service));
+        world.pass(11);
+        assert!(world.timers.countdowns.may_go(&world.fleet, &service));
+    }
 }

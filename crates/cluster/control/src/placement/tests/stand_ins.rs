@@ -80,9 +80,10 @@ fn a_stand_in_needs_a_rack_of_its_own_and_a_member_that_is_not_expected_back() {
     };
     let stop = |fleet: &mut Fleet, node| fleet.nodes.get_mut(&node).unwrap().is_stopping = true;
     let maintain = |fleet: &mut Fleet, node| {
-        fleet
-            .maintained
-            .insert(node, crate::fleet::Maintenance { until: Time(u64::MAX), is_cut_short: false });
+        fleet.maintained.insert(
+            node,
+            crate::fleet::Maintenance { until: Time(u64::MAX), left: None, is_cut_short: false },
+        );
     };
     assert_eq!(
         [copies(4, |_, _| ()), copies(3, |_, _| ()), copies(4, stop), copies(4, maintain)],
