@@ -381,6 +381,9 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A `run` or `import` whose first node failed never finished](bug-import-cut-short.md).
 - [Commands went to a removed service that had the same name](bug-removed-namesake.md).
 - [A stop overtook the replay, and a client was reset](bug-stop-before-the-replay.md).
+- [`rm` from a machine whose clock was ahead gave no grace](bug-deadlines-by-another-clock.md).
+- [A stop during a restart for health sent a second signal](bug-told-to-stop-twice.md).
+- [A grace ran out while the program waited for a core, and nothing said so](bug-grace-without-cores.md).
 
 ### TCP and gateways
 
@@ -492,6 +495,10 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A lower `--cpus` left a pinned thread with no CPU](bug-empty-affinity.md).
 - [A thread with its own descriptors ended its process's locks](bug-unshared-thread-ends-locks.md).
 - [A `ppoll` with no time left let no signal in](bug-timeout-before-signal.md).
+- [A busy thread took the main thread's signal, and a stop lost the save](bug-signal-to-a-busy-thread.md).
+- [A killed worker took one more job](bug-killed-worker-takes-a-job.md).
+- [A failover made a sleeping `select` fail](bug-blocked-call-begins-anew.md).
+- [A failover cleared a bit of MXCSR, and a tick the ID flag](bug-lost-register-bits.md).
 
 ### Security
 

@@ -1,0 +1,13 @@
+# A busy thread took the main thread's signal, and a stop lost the save
+
+- **Showed.** A threaded Python server that saves on `SIGTERM` was stopped under load. It served on until its grace ran out, and started empty: 10 of 18 stops, with no fault. A worker that blocked `SIGCHLD`, forked and waited for it was never told.
+- **Found by** an independent check of system calls, by a model.
+- **Cause.** A process's signal woke its first thread, but any thread that entered the kernel sooner took it. The first then slept on with no `EINTR`, and Python runs handlers only there. No signal could be addressed to another thread than the first.
+- **Fix.** Only its taker acts on a signal (`kernel/src/signal/choice.rs`). That is the thread that it was addressed to, or the oldest that doesn't block it.
+  The addressee is the first thread, unless a record names another: the one that forked, the one whose id `kill`, `sigqueue` or `F_SETOWN` was given, or one that runs, for a CPU timer.
+  So an older image with a signal pending needs no record. Its children's `SIGCHLD` goes to the first thread, as before.
+- **Found on the way.** A thread in `sigwait` now accepts what it waits for: before, `SIGTERM` killed such a process if any worker had not blocked it. A thread's own signals come before its process's. `SIGCHLD` has `si_utime`, and the signal of a parent's death names the parent.
+- **Test.** `tests/syscalls/signal_threads.c`. Thirteen of its sixteen cases failed before, and the others guard what the new rule could break.
+- **Cost.** Two kinds of record. A handler waits until its thread has a turn.
+- **Rejected.** Saving each choice as it is made. That needs a record for every signal, a repair at each change of a mask, and a guess for older images.
+- **Left.** Where the addressee blocks a signal, Linux prefers the thread that took the last such one, and we the oldest.
