@@ -1,6 +1,6 @@
 //! Operators' changes to a service that exists. They are only recorded here: its primary carries them out.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use axum::Json;
 use axum::extract::{Path, State};

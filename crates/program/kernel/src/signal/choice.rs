@@ -66,13 +66,15 @@ impl Kernel {
             && !(thread.mask | DUMPING | HARMLESS).contains(signal)
     }
 
-    /// The signal that is about to end a thread, whichever thread of its process takes it.
+    /// The signal that is about to end a thread. One that it blocks counts only if the first thread doesn't, or each
+    /// wake-up would search all threads for the taker of one that they all block.
     pub(crate) fn fatal_signal(&self, pid: Pid, tid: Tid) -> Option<Signal> {
         let is_fatal = |&signal: &Signal| self.signals.action(pid, signal).handler == DEFAULT_HANDLER;
         let mut fatal = each(self.pending_signals(tid) & !(HARMLESS | STOPPING)).filter(is_fatal);
         fatal.find(|&signal| {
             self.deliverable_to(pid, tid).contains(signal)
                 || self.signals.pending.signals((pid, ANY_THREAD)).contains(signal)
+                    && self.tasks.leader(pid).is_some_and(|first| !first.mask.contains(signal))
                     && self.taker(pid, signal, None).is_some_and(|taker| self.strikes_all(taker, signal))
         })
     }
