@@ -188,3 +188,5 @@ The program now only peeks at the input, and fails only in the sandbox in which 
 
 **An independent check read those last two changes,** and ran neither. The second is as strict: input that is not dropped is seen again by each successor, and ends it.
 The first keeps its assertions, but **that one figure proves less.** The benchmark knows which machines it has killed, so the count no longer depends on `status` calling a service unprotected.
+
+**`no_escape_by::forging_a_memory_error` finds our signal handler by its first instructions,** which changed when it came to [keep the ID flag](bug-lost-register-bits.md). It looks for the new ones, and demands the same.

@@ -105,7 +105,7 @@ TEST(finding_a_pointer_to_the_kernel_left_behind) {
 static void *signal_handler_in(char *kernel) {
     Elf64_Phdr *segment = (Elf64_Phdr *)(kernel + ((Elf64_Ehdr *)kernel)->e_phoff);
     while (segment->p_type != PT_LOAD || !(segment->p_flags & PF_X)) segment++;
-    return memmem(kernel + segment->p_vaddr, segment->p_filesz, "\x68\x02\x02\x00\x00\x9d\x48\x89\xe3\x48\x81\xcb", 12);
+    return memmem(kernel + segment->p_vaddr, segment->p_filesz, "\x9c\x48\x81\x24\x24\x00\x00\x20\x00\x9d\x48\x89\xe3\x48\x81\xcb", 16);
 }
 
 /* The host reports a hardware error in a signal frame, and a program can write those. */
