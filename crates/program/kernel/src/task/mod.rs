@@ -149,6 +149,8 @@ state::saved! {
         personalities: Table<Pid, u32, 88>,
         members: Table<(Pid, Tid), (), 13>,
         children: Table<(Pid, Pid), (), 14>,
+        /// The thread of its parent that made a process, while that lives, unless it is the first.
+        forkers: Table<Pid, Tid, 193>,
         pub system: Single<System, 15>,
         /// What the program has asked for and can't have, for its operator to read.
         unsupported: Single<BTreeSet<String>, 16>,
@@ -163,6 +165,8 @@ state::saved! {
     derived {
         /// The sum of `run_time` for each process that has threads.
         living_run_time: FxHashMap<Pid, Duration>,
+        /// Of all threads, since the kernel was started or restored.
+        pub total_run_time: Duration,
         /// Most programs never stop a process, and then no call need look whether its own is.
         pub may_have_stopped: bool,
     }
@@ -200,6 +204,15 @@ impl Tasks {
         self.members.range((pid, Tid(0))..=(pid, Tid(i32::MAX))).map(|((_, tid), ())| *tid)
     }
 
+    pub fn thread_in(&self, pid: Pid, tid: Tid) -> Option<&Thread> {
+        self.threads.get(&tid).filter(|thread| thread.pid == pid)
+    }
+
+    /// A thread's id stands for its process.
+    pub fn process_of(&self, id: Tid) -> Pid {
+        self.threads.get(&id).map_or(Pid(id.0), |thread| thread.pid)
+    }
+
     pub fn children_of(&self, pid: Pid) -> impl Iterator<Item = Pid> + '_ {
         self.children.range((pid, Pid(0))..=(pid, Pid(i32::MAX))).map(|((_, child), ())| *child)
     }
@@ -216,6 +229,7 @@ impl Tasks {
 
     pub fn add_run_time(&mut self, tid: Tid, ran: Duration) {
         self.run_time[tid] += ran;
+        self.total_run_time += ran;
         *self.living_run_time.entry(self.threads[tid].pid).or_default() += ran;
     }
 
