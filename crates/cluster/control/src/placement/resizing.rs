@@ -1,4 +1,4 @@
-//! Giving a service more replicas, or fewer. Its primary then seats or drops them one at a time.
+//! Giving a service more replicas, or fewer. Its primary then seats or drops them together.
 
 use bytesize::ByteSize;
 use model::Replicas;

@@ -3,7 +3,8 @@
 //! Each step follows from the membership, the placement and the feeds as they are now, so whoever is primary
 //! carries on where the last one stopped. A newcomer is fed until it is current, takes a seat under a joint
 //! membership, and then the seat's old holder is dropped. That one is fed until every voter is current, and
-//! has stored that. A group grows and shrinks in the same way, by one seat at a time.
+//! has stored that. A group grows and shrinks in the same way, by all seats at once: four voters would not
+//! outlast the loss of a rack that has two of them.
 
 use std::time::Duration;
 
@@ -50,6 +51,14 @@ impl Succession {
     pub fn is_near(&self) -> bool {
         self.notice.is_some() || self.is_under_way()
     }
+}
+
+/// For a group that is to be larger, once there is a newcomer for each further seat.
+fn grown(local: &Local, newcomers: &[Member]) -> Option<Vec<Member>> {
+    let (old, size) = (local.membership(), local.placement()?.members.len());
+    let added = newcomers.iter().filter(|it| local.wants(it.node) && !old.has_node(it.node));
+    let voters = Vec::from_iter(old.voters.iter().chain(added).take(size).copied());
+    (old.voters.len() < size && voters.len() == size).then_some(voters)
 }
 
 impl Primary {
@@ -105,8 +114,10 @@ impl Primary {
             Membership { outgoing: Vec::new(), generation, ..membership.clone() }
         } else {
             let newcomers = self.feeds.iter().filter(|feed| feed.is_current() && !feed.is_voter(local));
-            let seated = newcomers.filter_map(Feed::member).find_map(|newcomer| self.seat(local, newcomer));
-            let voters = seated.or_else(|| self.one_seat_fewer(local))?;
+            let newcomers = Vec::from_iter(newcomers.filter_map(Feed::member));
+            let seated =
+                grown(local, &newcomers).or_else(|| newcomers.iter().find_map(|it| self.seat(local, *it)));
+            let voters = seated.or_else(|| self.shrunk(local))?;
             Membership { voters, outgoing: membership.voters.clone(), generation, ..membership.clone() }
         };
         (next.is_valid() && next.is_quorum(|voter| self.is_current(local, voter))).then_some(next)
@@ -115,13 +126,10 @@ impl Primary {
     /// The voters with `newcomer` among them, if there is a seat for it.
     fn seat(&self, local: &Local, newcomer: Member) -> Option<Vec<Member>> {
         let mut voters = local.membership().voters.clone();
-        let wanted_size = local.placement().map_or(0, |desired| desired.members.len());
         if let Some(predecessor) = voters.iter_mut().find(|voter| voter.node == newcomer.node) {
             *predecessor = newcomer;
         } else if !local.wants(newcomer.node) {
             return None;
-        } else if voters.len() < wanted_size {
-            voters.push(newcomer);
         } else {
             voters[self.first_to_go(local)?] = newcomer;
         }
@@ -129,10 +137,10 @@ impl Primary {
     }
 
     /// For a group that is to be smaller, once all that stay are current voters.
-    fn one_seat_fewer(&self, local: &Local) -> Option<Vec<Member>> {
-        let (seat, staying) = (self.first_to_go(local)?, &local.placement()?.members);
+    fn shrunk(&self, local: &Local) -> Option<Vec<Member>> {
+        let (_, staying) = (self.first_to_go(local)?, &local.placement()?.members);
         let mut voters = local.membership().voters.clone();
-        voters.remove(seat);
+        voters.retain(|voter| staying.contains(&voter.node));
         let is_ready = |node: &NodeId| voters.iter().any(|it| it.node == *node && self.is_current(local, it));
         (staying.len() >= SMALLEST_GROUP && staying.iter().all(is_ready)).then_some(voters)
     }

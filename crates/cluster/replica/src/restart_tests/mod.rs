@@ -20,6 +20,7 @@ use crate::{
 mod fleet;
 mod last_release;
 mod leaving;
+mod resizing;
 
 const MOST_STEPS: usize = 100_000;
 
