@@ -246,6 +246,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### Replication, and going on after a loss
 
+- [One lost rack held a service that was growing or shrinking](bug-four-voters.md).
 - [SIGTERM to two nodes cost a service in memory its connections](bug-stopped-together.md).
 - [A recovery replaced a majority that had only paused](bug-recovery-beside-a-pause.md).
 - [A recovery or import never ended if its copies took a minute, or one disk failed](bug-founding-starts-over.md).
@@ -450,6 +451,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### The kernel and memory
 
+- [A drain made an idle service's timers late](bug-idle-time-taken-for-an-outage.md).
 - [Answered updates were lost in a failover after Linux had moved a page](bug-moved-page.md).
 - [A write could be missed if its page's fault was logged after its window had closed](bug-fault-logged-late.md).
 - [A store that the host made for the program ended the tracking of its page](bug-host-store-ends-tracking.md).

@@ -130,7 +130,9 @@ impl Process {
             self.timekeeper.forget_service();
         }
         let (began, machine) = (Instant::now(), sandbox::wall_clock());
-        setup.known_time = Some((began, self.timekeeper.judge(self.replica.clock.moment(began), machine)));
+        let now = self.replica.clock.moment(began);
+        let (since_1970, outage) = (self.timekeeper.judge(now, machine), self.timekeeper.outage(now));
+        setup.known_time = Some(sandbox::KnownTime { at: began, since_1970, outage });
         if let Err(error) = self.service.promote(began, term, start, setup, self.peers.large_files.preparer())
         {
             return self.give_up_program(&error);

@@ -536,6 +536,8 @@ impl Process {
                 Surroundings { is_holding, packets_in, packets_out, gateway_messages: self.gateways.heard };
             program.review_health(now, around);
         }
+        let (index, led_in) = (self.service.image().settled_index(), status.primary.map(|_| status.term));
+        self.timekeeper.note_primary(self.replica.clock.moment(now), index, led_in);
         let standing = if status.holding.is_none() { self.sharing.standing } else { Default::default() };
         let (copying, copies) = self.peers.review_copies(&status);
         let can_wait = status.role == replica::Role::Learner && copies > 1;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use state::Moment;
-use wire::NodeId;
+use wire::{NodeId, Term};
 
 /// The rates of two machines' monotonic clocks differ by at most one part in this many.
 const DRIFT: u32 = 1000;
@@ -51,9 +51,30 @@ pub(crate) struct Timekeeper {
     service: Option<Bounds>,
     machines: BTreeMap<NodeId, Bounds>,
     asks_again_at: Moment,
+    run: Option<Run>,
+}
+
+/// The first primary that was seen at work since the image last changed.
+struct Run {
+    index: u64,
+    term: Term,
+    ended: Option<Moment>,
 }
 
 impl Timekeeper {
+    /// `term` is that of the primary which this replica is, or trusts. One that commits no epoch ends no outage.
+    pub fn note_primary(&mut self, now: Moment, index: u64, term: Option<Term>) {
+        self.run.take_if(|run| run.index != index);
+        match &mut self.run {
+            Some(run) => run.ended = (term != Some(run.term)).then(|| run.ended.unwrap_or(now)),
+            None => self.run = term.map(|term| Run { index, term, ended: None }),
+        }
+    }
+
+    pub fn outage(&self, now: Moment) -> Option<Duration> {
+        self.run.as_ref().map(|run| now - run.ended.unwrap_or(now))
+    }
+
     /// For a backup that has applied an epoch. Says whether to ask the peers now.
     pub fn is_time_to_ask(&mut self, now: Moment) -> bool {
         let is_due = now >= self.asks_again_at;

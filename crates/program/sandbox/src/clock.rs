@@ -37,13 +37,15 @@ impl Clock {
     }
 
     /// The time that has passed is judged by the time of day. If that is behind the saved one, none has.
-    pub fn resume(saved: Reading, time_of_day: Duration) -> Self {
+    /// Only the last `outage` of it was time away: an idle program runs on for minutes after a cut.
+    pub fn resume(saved: Reading, time_of_day: Duration, outage: Duration) -> Self {
         if sabotage::is(Bug::ClockGoesBack) {
             return Self::set_to(Moment(saved.now.0.saturating_sub(10_000_000_000)), saved.boot_time);
         }
         let by_wall_clock = Moment(0) + time_of_day.saturating_sub(saved.boot_time);
-        let away = saved.now.max(by_wall_clock) - saved.now;
-        Self::set_to(saved.now + away.min(LONGEST_STEP), saved.boot_time + away.saturating_sub(LONGEST_STEP))
+        let now = saved.now.max(by_wall_clock);
+        let skipped = (now - saved.now).min(outage).saturating_sub(LONGEST_STEP);
+        Self::set_to(now.earlier_by(skipped), saved.boot_time + skipped)
     }
 
     /// How much further the wall clock has gone than the monotonic one.
@@ -100,13 +102,14 @@ mod tests {
     fn the_clock_does_not_go_back_on_a_machine_that_is_behind() {
         let here = Clock::start(wall_clock()).reading();
         let ahead = Reading { now: here.now + HOUR, ..here };
-        assert!(Clock::resume(ahead, wall_clock()).now() >= ahead.now);
+        assert!(Clock::resume(ahead, wall_clock(), Duration::MAX).now() >= ahead.now);
     }
 
     #[test]
     fn a_long_time_away_passes_whole_only_by_the_wall_clock() {
         let here = Clock::start(wall_clock()).reading();
-        let after = |away| Clock::resume(Reading { boot_time: here.boot_time - away, ..here }, wall_clock());
+        let after =
+            |away| Clock::resume(Reading { boot_time: here.boot_time - away, ..here }, wall_clock(), away);
         assert!(after(LONGEST_STEP / 2).now() >= here.now + LONGEST_STEP / 2);
         let late = after(2 * HOUR);
         assert!((here.now + LONGEST_STEP..here.now + 2 * LONGEST_STEP).contains(&late.now()));

@@ -34,8 +34,16 @@ pub struct Setup {
     pub address: Ipv4Addr,
     /// The largest IP packet that the program may send.
     pub mtu: u16,
-    /// The time since 1970 at some instant, where that is known better than by this machine's wall clock.
-    pub known_time: Option<(Instant, Duration)>,
+    /// Where the time is known better than by this machine's wall clock.
+    pub known_time: Option<KnownTime>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct KnownTime {
+    pub at: Instant,
+    pub since_1970: Duration,
+    /// For how long no primary has run the program, if that is known.
+    pub outage: Option<Duration>,
 }
 
 /// What an image is restored for.
@@ -57,7 +65,11 @@ pub fn environment(program: &ProgramSpec) -> Vec<String> {
 
 impl Setup {
     pub(crate) fn time_of_day(&self) -> Duration {
-        self.known_time.map_or_else(wall_clock, |(at, time)| time + at.elapsed())
+        self.known_time.map_or_else(wall_clock, |it| it.since_1970 + it.at.elapsed())
+    }
+
+    fn outage(&self) -> Duration {
+        self.known_time.and_then(|it| it.outage).unwrap_or(Duration::MAX)
     }
 
     fn pid_file(&self) -> Option<Vec<u8>> {
@@ -261,7 +273,7 @@ impl Sandbox {
             Err(error) => return Err(NotStarted { error, image: Box::new(image) }),
         };
         let (clock, machine) =
-            (Clock::resume(*records.clock, setup.time_of_day()), machine(&setup, &records));
+            (Clock::resume(*records.clock, setup.time_of_day(), setup.outage()), machine(&setup, &records));
         image.use_blobs(setup.blobs.clone());
         empty.platform.set_clock_offsets(clock.offset, clock.boot_time.as_nanos() as u64);
         let status = empty.platform.status();

@@ -85,3 +85,18 @@ fn after_a_power_cut_two_right_clocks_outvote_a_wrong_one() {
         scene.assert_on_time();
     }
 }
+
+#[test]
+fn a_move_takes_no_time_from_a_service_that_has_long_been_idle() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("run idle -- sleep 600");
+    let started_at = || {
+        let times = cluster.ok("exec idle -- grep btime /proc/stat");
+        times.trim().strip_prefix("btime ").unwrap().parse::<u64>().unwrap()
+    };
+    let (before, primary) = (started_at(), cluster.status("idle").primary.unwrap());
+    // Longer than the monotonic clock may jump after an outage. So small a service is not cut meanwhile.
+    std::thread::sleep(Duration::from_secs(40));
+    cluster.ok(&format!("dev fault kill {primary}"));
+    assert_eq!(started_at(), before);
+}
