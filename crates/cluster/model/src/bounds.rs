@@ -117,6 +117,7 @@ impl Bounded for Report {
             killed_by: _,
             lacks_memory: _,
             warming_up: _,
+            is_excused: _,
             handed_over: _,
             awaits_upload: _,
             could_serve: _,
@@ -194,7 +195,7 @@ impl Bounded for Usage {
 
 impl Bounded for Details {
     fn bound(&mut self, cuts: &mut Cuts) {
-        let Self { started, ports, has_spoken: _, is_silent: _, first_tree: _ } = self;
+        let Self { started, ports, has_udp_port: _, has_spoken: _, is_silent: _, first_tree: _ } = self;
         started.iter_mut().for_each(|seconds| cuts.at_most(seconds, LATEST_TIME / 1000));
         cuts.list(ports, u16::MAX.into());
     }

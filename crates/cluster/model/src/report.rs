@@ -81,6 +81,9 @@ pub struct Report {
     /// Only a primary knows it.
     #[serde(default)]
     pub condition: crate::Condition,
+    /// Whether an outage may be the cause of what is amiss in that.
+    #[serde(default)]
+    pub is_excused: bool,
     /// On a primary: whether it came by a handover, and not by a failover.
     pub handed_over: bool,
     /// On a primary: how often the program's files have come near their limit.
@@ -166,6 +169,9 @@ pub struct Details {
     pub started: Option<u64>,
     /// The TCP ports at which clients can reach it.
     pub ports: Vec<u16>,
+    /// Whether they can at a UDP port that it has chosen.
+    #[serde(default)]
+    pub has_udp_port: bool,
     /// Whether anyone outside may ever have heard from it.
     #[serde(default)]
     pub has_spoken: bool,

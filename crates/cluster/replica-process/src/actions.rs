@@ -187,7 +187,7 @@ impl Process {
         self.service.demote();
     }
 
-    fn flush(&mut self) {
+    pub(super) fn flush(&mut self) {
         self.gateways.flush();
         self.peers.links.flush(Instant::now());
     }

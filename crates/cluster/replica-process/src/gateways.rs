@@ -60,8 +60,8 @@ pub(super) struct Gateways {
     token: Token,
     wakes: bool,
     pub readable: bool,
-    /// How many messages have come.
-    pub heard: u64,
+    /// How often a gateway has been asked for the way to a peer.
+    pub searches: u64,
     rejected: u64,
     buffer: Vec<u8>,
 }
@@ -82,7 +82,7 @@ impl Gateways {
             token,
             wakes: true,
             readable: true,
-            heard: 0,
+            searches: 0,
             rejected: 0,
             buffer,
         })
@@ -143,6 +143,7 @@ impl Gateways {
 
     /// Without a ticket the message is lost, as it would be on the way to a gateway that is down.
     pub fn send(&mut self, to: GatewayId, message: &Outbound) {
+        self.searches += u64::from(matches!(message.body, OutboundBody::Locate(_)));
         let Some(master) = self.masters.get(&to).and_then(VecDeque::back) else { return };
         let Some(key) = self.keys.get_mut(master) else { return };
         self.queued.extend((!key.session().has_queued()).then_some(*master));
@@ -198,7 +199,6 @@ impl Gateways {
                 self.rejected += u64::from(opened.is_none());
             }
         }
-        self.heard += messages.len() as u64;
         for (gateway, _) in messages.extract_if(.., |(_, message)| message.body == InboundBody::Stranger) {
             self.show_again(gateway);
         }

@@ -531,10 +531,13 @@ impl Process {
             program.budget.note_outage();
         }
         if let Some(program) = self.service.program_mut() {
-            let Counters { packets_in, packets_out, .. } = self.counters;
-            let around =
-                Surroundings { is_holding, packets_in, packets_out, gateway_messages: self.gateways.heard };
-            program.review_health(now, around);
+            let (packets_in, searches) = (self.counters.packets_in, self.gateways.searches);
+            let around = Surroundings { is_holding, packets_in, searches };
+            if program.review_health(now, around, || self.replica.turnout()) {
+                self.replica.call_gateways();
+                self.act()?;
+                self.flush();
+            }
         }
         let standing = if status.holding.is_none() { self.sharing.standing } else { Default::default() };
         let (copying, copies) = self.peers.review_copies(&status);

@@ -43,6 +43,10 @@ impl TimedReplica {
         self.replica.require_witness();
     }
 
+    pub fn call_gateways(&mut self) {
+        self.replica.call_gateways();
+    }
+
     pub fn next_action(&mut self, now: Instant) -> Option<Action> {
         self.replica.poll(self.clock.moment(now))
     }

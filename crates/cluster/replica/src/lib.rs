@@ -55,6 +55,7 @@ pub use interface::{
 pub use marker::Marker;
 pub use membership::ReplicaId;
 pub use message::Message;
+pub use primary::Turnout;
 pub use replica::Replica;
 pub use secret::Secret;
 pub use status::{Holding, MemberStatus, Role, Status};

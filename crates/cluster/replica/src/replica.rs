@@ -224,6 +224,16 @@ impl Replica {
         self.part.primary_mut().into_iter().for_each(|primary| primary.require_witness(&self.local));
     }
 
+    /// Has a primary ask each of the group's gateways to speak, directly and through the backups.
+    pub fn call_gateways(&mut self) {
+        self.part.primary_mut().into_iter().for_each(|primary| primary.call_gateways(&mut self.local));
+    }
+
+    /// Since the last [`Self::call_gateways`].
+    pub fn turnout(&self) -> crate::Turnout {
+        self.part.primary().map(Primary::turnout).unwrap_or_default()
+    }
+
     /// What the image's settled state stands for, to go with an export. `None` if it is not fit to copy.
     pub fn mark(&self) -> Option<Mark> {
         self.local.is_whole().then(|| self.local.settled.to_mark())

@@ -17,6 +17,8 @@ pub enum Examination {
     Poll { check: u64, is_time_up: bool },
     /// Ends any check, and clears away what earlier ones have left.
     Tidy,
+    /// Probes the program's peers, and gives [`Finding::Peers`] for the probes before.
+    Peers,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +42,15 @@ pub enum Wanted {
 pub enum Finding {
     Clients(Neglect),
     Checked(u64, Result<(), Failure>),
+    Peers(Absence),
+}
+
+/// Whether peers outside are out of touch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Absence {
+    pub of_any_peer: bool,
+    /// A thread waits for it, and it may yet come back.
+    pub of_an_awaited_peer: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

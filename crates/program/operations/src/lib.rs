@@ -116,6 +116,15 @@ pub enum Event {
     Answer(Ticket, Outcome),
     /// The TCP ports that clients can reach have changed.
     Listening(Vec<u16>),
+    /// These may have changed.
+    Named(NamedPorts),
+}
+
+/// The ports that clients can reach, and whose numbers the program has chosen.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedPorts {
+    pub tcp: Vec<u16>,
+    pub udp: Vec<u16>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -121,7 +121,7 @@ pub struct Sandbox {
     unsupported: Vec<String>,
     quarantined: Option<i32>,
     /// The latest of each kind.
-    findings: [Option<Finding>; 2],
+    findings: [Option<Finding>; 3],
     warnings: u32,
     page_ins: u64,
     scrub: scrub::Scrub,

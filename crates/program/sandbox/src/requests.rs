@@ -244,6 +244,7 @@ impl Sandbox {
                 self.findings[0] = Some(Finding::Checked(check, outcome));
             }
             Message::Finding(finding @ Finding::Clients(_)) => self.findings[1] = Some(finding),
+            Message::Finding(finding @ Finding::Peers(_)) => self.findings[2] = Some(finding),
             Message::Log { is_trace: true, text } => {
                 tracing::trace!(target: "calls", "{}", printable(text, MAX_TEXT))
             }

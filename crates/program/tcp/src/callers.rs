@@ -11,6 +11,8 @@ pub struct Caller {
     pub id: SocketId,
     pub is_udp: bool,
     pub awaits_accept: bool,
+    /// The socket that a process has: this one, or the listener in whose queue it waits.
+    pub held_as: SocketId,
     pub unread: usize,
     /// Its FIN has come, and the program has not read that far.
     pub has_unread_end: bool,
@@ -38,6 +40,7 @@ impl Stack {
                 id,
                 is_udp: false,
                 awaits_accept: matches!(socket.owner, Owner::Listener(_)),
+                held_as: if let Owner::Listener(listener) = socket.owner { listener } else { id },
                 unread,
                 has_unread_end: has_finished && !unsaved.was_read_to_end,
                 is_unanswered: may_be_unanswered && (came > went || since == Moment(0)),
@@ -49,7 +52,7 @@ impl Stack {
         let ports = self.ports.iter().filter_map(|&(protocol, _, id)| {
             let (unread, position) = (self.saved.buffers.incoming(id).len(), self.input_progress().start);
             (protocol == Protocol::Udp && unread > 0 && self.saved.sockets[id].requested.port() != 0)
-                .then(|| Caller { id, is_udp: true, unread, position, ..Caller::default() })
+                .then(|| Caller { id, held_as: id, is_udp: true, unread, position, ..Caller::default() })
         });
         connections.chain(ports)
     }
@@ -68,6 +71,21 @@ impl Stack {
             let socket = &self.saved.sockets[id];
             socket.is_listening() && !socket.local.ip().is_loopback()
         })
+    }
+
+    /// Those that any client can reach, and whose numbers the program has chosen.
+    pub fn named_ports(&self, protocol: Protocol) -> impl Iterator<Item = (SocketId, u16)> {
+        self.ports.iter().filter(move |it| it.0 == protocol).filter_map(move |&(_, port, id)| {
+            let socket = &self.saved.sockets[id];
+            let serves = socket.is_listening() || protocol == Protocol::Udp && socket.peer.is_none();
+            (serves && socket.requested.port() != 0 && !socket.local.ip().is_loopback()).then_some((id, port))
+        })
+    }
+
+    /// Whether it has a UDP port whose number the program has chosen.
+    pub fn is_named_for_udp(&self, id: SocketId) -> bool {
+        let socket = &self.saved.sockets[id];
+        socket.protocol == Protocol::Udp && socket.requested.port() != 0
     }
 
     /// The connections with the outside that take no more output.

@@ -41,7 +41,7 @@ mod udp;
 
 pub use arrivals::Arrival;
 pub use callers::Caller;
-pub use connection::Statistics;
+pub use connection::{Absentee, Statistics};
 pub use error::{Error, Result};
 pub use ip_options::{IpOptions, Link};
 pub use network::{Counters, Mark};

@@ -101,6 +101,7 @@ impl Daemon {
             stopped_process: program.and_then(|program| program.stopped_process()),
             warming_up: program.is_some_and(|program| program.is_warming_up),
             condition: program.map(|program| program.condition()).unwrap_or_default(),
+            is_excused: program.is_some_and(|program| program.is_excused()),
             handed_over: status.handed_over,
             disk_warnings: program.map_or(0, |program| program.committed.disk.warnings),
             differences: reported.differences,

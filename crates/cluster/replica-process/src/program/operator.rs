@@ -79,6 +79,10 @@ impl Ledger {
                     self.health.note_ports(&self.record.ports);
                     self.changed = true;
                 }
+                // A program that has been told to stop closes them, and the next is still to have them.
+                Event::Named(ports) => {
+                    self.changed |= self.stopping.is_none() && self.health.note_named(ports)
+                }
                 Event::Answer(ticket, outcome) => {
                     let outcome = match outcome.is_bounded() {
                         true => outcome.clone(),

@@ -72,6 +72,7 @@ impl Service {
         Ok(Details {
             started: Some(started).filter(|time| *time > 0),
             ports,
+            has_udp_port: health::has_udp_port(self.image()),
             has_spoken,
             is_silent,
             first_tree,

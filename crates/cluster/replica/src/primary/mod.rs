@@ -20,6 +20,7 @@ use self::feed::Feed;
 use self::hedge::Hedge;
 use self::reconfiguration::Succession;
 use self::roll_call::RollCall;
+pub use self::roll_call::Turnout;
 pub(crate) use self::roll_call::spare_witnesses;
 pub(crate) use self::witness::is_enrolled;
 use self::witness::{Witnesses, fit_to_record, is_forgotten};
@@ -294,6 +295,15 @@ impl Primary {
             self.feed_all(now, local, floor);
         }
         successor.filter(|_| self.output.held_bytes() == 0)
+    }
+
+    pub fn call_gateways(&mut self, local: &mut Local) {
+        let called = self.roll_call.canvass(local);
+        output::ask_to_record(local, &called, reachable(&self.feeds));
+    }
+
+    pub fn turnout(&self) -> Turnout {
+        self.roll_call.turnout()
     }
 
     fn call_the_roll(&mut self, now: Moment, local: &mut Local) {

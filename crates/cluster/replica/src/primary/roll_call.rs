@@ -29,6 +29,15 @@ pub(super) struct RollCall {
     next_call: Option<Moment>,
     /// Whether the membership is known to have the right ones.
     is_settled: bool,
+    /// Those that were last called on the host's behalf, each with whether it has spoken since.
+    canvassed: BTreeMap<GatewayId, bool>,
+}
+
+/// How many of a group's gateways have spoken since they were called, and how many have not.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Turnout {
+    pub answered: usize,
+    pub silent: usize,
 }
 
 /// Every replica of a service picks the same ones, and each service has its own.
@@ -47,11 +56,23 @@ fn roll(local: &Local) -> impl Iterator<Item = &GatewayId> {
 impl RollCall {
     /// One that only answers a question which went to all is not in use.
     pub fn note_heard(&mut self, local: &Local, gateway: GatewayId, is_in_use: bool) {
+        self.canvassed.entry(gateway).and_modify(|has_spoken| *has_spoken = true);
         if !self.heard.contains(&gateway) && (is_in_use || roll(local).any(|it| *it == gateway)) {
             self.heard.push(gateway);
             self.missed.remove(&gateway);
             self.is_settled = false;
         }
+    }
+
+    /// Begins a count for [`Self::turnout`], which drops nobody. Returns whom to call.
+    pub fn canvass(&mut self, local: &Local) -> Vec<GatewayId> {
+        self.canvassed = roll(local).filter(|it| !is_forgotten(local, it)).map(|it| (*it, false)).collect();
+        self.canvassed.keys().copied().collect()
+    }
+
+    pub fn turnout(&self) -> Turnout {
+        let answered = self.canvassed.values().filter(|has_spoken| **has_spoken).count();
+        Turnout { answered, silent: self.canvassed.len() - answered }
     }
 
     /// Returns whom to call now.

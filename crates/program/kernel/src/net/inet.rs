@@ -146,6 +146,9 @@ impl Transport for Inet {
 
     fn bind(&self, cx: &mut Call, name: &[u8]) -> Result<(), Errno> {
         let address = inet_address::local(self.family, name)?;
+        if self.protocol == Protocol::Udp && address.port() != 0 {
+            cx.kernel.operator.note_listener_change();
+        }
         cx.kernel.with_stack(|stack| stack.bind(self.id, address)).map_err(errno)
     }
 
@@ -248,7 +251,9 @@ impl Transport for Inet {
 
     fn close(&self, cx: &mut Call) {
         let now = cx.now();
-        if cx.kernel.net.stack.info(self.id).state == tcp::State::Listen {
+        if cx.kernel.net.stack.info(self.id).state == tcp::State::Listen
+            || cx.kernel.net.stack.is_named_for_udp(self.id)
+        {
             cx.kernel.operator.note_listener_change();
         }
         cx.kernel.net.open_sockets -= 1;

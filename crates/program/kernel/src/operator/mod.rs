@@ -1,10 +1,11 @@
 //! What operators do to the program from outside: see the `operations` crate.
 
 mod health;
+mod ports;
 mod sessions;
 
 use abi::{SigInfo, Signal};
-use operations::{Event, MAX_LISTED, Operation, OperationId, Outcome, Request};
+use operations::{Event, Operation, OperationId, Outcome, Request};
 use state::Table;
 
 use crate::call::Call;
@@ -68,9 +69,8 @@ impl Kernel {
     pub fn take_events(&mut self, host: &mut dyn Host) -> Vec<Event> {
         self.serve_sessions(host);
         if std::mem::take(&mut self.operator.listeners_changed) {
-            let ports =
-                std::collections::BTreeSet::from_iter(self.net.stack.listeners().map(|(_, port)| port));
-            self.operator.events.push(Event::Listening(ports.into_iter().take(MAX_LISTED).collect()));
+            let events = self.port_events();
+            self.operator.events.extend(events);
         }
         std::mem::take(&mut self.operator.events)
     }

@@ -226,10 +226,18 @@ impl Kernel {
         exit
     }
 
-    /// Ends it, with all that its command has started.
-    pub(super) fn kill_session(&mut self, host: &mut dyn Host, id: OperationId) {
-        let Some(&Session { pid: leader, .. }) = self.operator.sessions.open.get(&id) else { return };
-        let is_its_own = |pid: &Pid| self.tasks.processes.get(pid).is_some_and(|it| it.session == leader);
+    /// The session, which has just been opened, is a health check's.
+    pub(super) fn note_check(&mut self, id: OperationId) {
+        self.tasks.checkers.insert(self.operator.sessions.open[id].pid, ());
+    }
+
+    /// Ends a check's session, with all that its command has started. An earlier release marked none of that.
+    pub(super) fn kill_check(&mut self, host: &mut dyn Host, id: OperationId) {
+        let leader = self.operator.sessions.open.get(&id).map(|session| session.pid);
+        let is_its_own = |pid: &Pid| {
+            self.tasks.checkers.contains_key(pid)
+                || self.tasks.processes.get(pid).is_some_and(|it| Some(it.session) == leader)
+        };
         for pid in Vec::from_iter(self.tasks.outsiders.keys().copied().filter(is_its_own)) {
             self.signal_process(pid, SigInfo::from_kernel(Signal::SIGKILL));
         }

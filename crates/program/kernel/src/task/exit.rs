@@ -192,6 +192,7 @@ impl Kernel {
         self.tasks.forkers.remove(&pid);
         self.tasks.traffic.remove(&pid);
         self.tasks.outsiders.remove(&pid);
+        self.tasks.checkers.remove(&pid);
         self.crashes.dumped.remove(&pid);
         if let Some(parent) = self.tasks.processes.get_mut(&child.parent) {
             parent.children_run_time += child.past_run_time + child.children_run_time;

@@ -158,6 +158,8 @@ state::saved! {
         pub quarantined: Table<Pid, (), 59>,
         /// Those that an operator has started, and their descendants.
         pub outsiders: Table<Pid, (), 123>,
+        /// Those of them that come from a health check.
+        pub checkers: Table<Pid, (), 210>,
         pub segments: segments::SegmentTables,
         main: main_process::Main,
         stop: stop::Stop,

@@ -211,6 +211,9 @@ impl Call<'_> {
         if self.kernel.tasks.outsiders.contains_key(&self.pid) {
             self.kernel.tasks.outsiders.insert(pid, ());
         }
+        if self.kernel.tasks.checkers.contains_key(&self.pid) {
+            self.kernel.tasks.checkers.insert(pid, ());
+        }
         self.kernel.note_child_in_stop(self.pid, pid);
         self.kernel.enforce_cpu_limit(pid, self.host.now());
         for (signal, action) in self.kernel.signals.actions_of(self.pid) {

@@ -53,6 +53,7 @@ fn any_examination(random: &mut Dice) -> Examination {
         (2, _) => {
             Examination::Begin(1, Probe::Connect { port: 7, send: vec![7; 9], wanted: Wanted::HttpStatus })
         }
+        (1, _) => Examination::Peers,
         (3 | 4, _) => Examination::Clients { has_answered: random.random() },
         _ => Examination::Poll { check: 1, is_time_up: random.random() },
     }

@@ -115,6 +115,7 @@ impl Stream<'_> {
             self.establish();
         }
         self.input_ack(ack, segment);
+        self.note_attendance(start);
         if is_old {
             self.input_duplicate(start, end);
         } else if segment.length() > 0 && self.ending.is_none() && !self.connection.state.peer_has_finished()

@@ -3,6 +3,7 @@
 //! Positions in either direction are *offsets* from the initial sequence number, so they never wrap.
 //! The SYN is at 0 and the first byte at 1.
 
+mod attendance;
 mod autotuning;
 mod congestion;
 mod flight;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use state::{Leaf, Moment};
 
+pub use self::attendance::Absentee;
 use self::autotuning::Autotuning;
 use self::flight::Flight;
 use self::reassembly::Reassembly;
@@ -231,6 +233,8 @@ pub(crate) struct Unsaved {
     pub is_due: bool,
     pub history: History,
     pub was_read_to_end: bool,
+    /// When [`Stack::ask_peers`](crate::Stack::ask_peers) first probed the peer, until that has caught up.
+    asked_at: Option<Moment>,
 }
 
 impl Unsaved {
@@ -255,6 +259,7 @@ impl Unsaved {
             is_due: false,
             history: History::presumed(connection),
             was_read_to_end: false,
+            asked_at: None,
         }
     }
 

@@ -61,6 +61,12 @@ impl Stream<'_> {
         asked
     }
 
+    /// A segment that draws an ACK, and that no timer takes notice of.
+    pub(super) fn probe(&mut self) -> Segment<'static> {
+        let window = self.offer_window();
+        self.segment(Control::None, self.connection.acked - 1, window)
+    }
+
     /// The offset after all that there is to send, with the SYN and the FIN.
     pub(super) fn stream_end(&self) -> i64 {
         match self.connection.state {

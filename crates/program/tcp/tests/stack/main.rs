@@ -1,5 +1,6 @@
 //! The stack from outside: socket calls, scripts of segments, hostile networks, and Linux as the peer.
 
+mod attendance;
 mod calls;
 mod floods;
 mod fuzz;

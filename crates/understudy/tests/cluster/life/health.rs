@@ -33,7 +33,7 @@ pub fn count(mut client: &TcpStream) -> u32 {
 
 /// Gives the reason.
 #[track_caller]
-fn await_health(cluster: &TestCluster, name: &str, health: ProgramHealth) -> String {
+pub fn await_health(cluster: &TestCluster, name: &str, health: ProgramHealth) -> String {
     await_value(|| cluster.status(name), |it| it.health == health).health_reason.unwrap_or_default()
 }
 

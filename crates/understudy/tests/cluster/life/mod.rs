@@ -3,6 +3,7 @@
 mod daemons;
 mod dying_programs;
 mod exports;
+mod false_alarms;
 mod false_starts;
 mod following;
 mod health;

@@ -23,6 +23,9 @@ pub(super) struct Checks {
     /// The end of the start period.
     counts_from: Moment,
     failures: u32,
+    /// Those of them that began after `blamed_from`, which is the end of the last outage.
+    blamed: u32,
+    blamed_from: Moment,
     /// Why the last one failed, if it did.
     pub failure: Option<Failure>,
 }
@@ -36,7 +39,17 @@ impl Checks {
     pub fn new(now: Moment, probe: Probe, schedule: Schedule) -> Self {
         let phase = Phase::Between { tidy_at: None, next: now + schedule.interval.min(TICK / 4) };
         let counts_from = now + schedule.start_period;
-        Self { probe, schedule, phase, has_passed: false, counts_from, failures: 0, failure: None }
+        Self {
+            probe,
+            schedule,
+            phase,
+            has_passed: false,
+            counts_from,
+            failures: 0,
+            blamed: 0,
+            blamed_from: now,
+            failure: None,
+        }
     }
 
     /// A deadlocked server may still accept connections.
@@ -80,6 +93,7 @@ impl Checks {
         self.has_passed |= self.failure.is_none();
         let counts = self.has_passed || began >= self.counts_from;
         self.failures = if self.failure.is_some() { self.failures.saturating_add(counts.into()) } else { 0 };
+        self.blamed = self.blamed.saturating_add((began >= self.blamed_from).into()).min(self.failures);
         let next = began + if counts { self.schedule.interval } else { self.schedule.interval.min(TICK) };
         self.phase = Phase::Between { tidy_at: Some(now + TICK).filter(|at| *at + TICK < next), next };
     }
@@ -87,6 +101,21 @@ impl Checks {
     /// Forgets the failures so far, and the check that is under way.
     pub fn excuse(&mut self, now: Moment) {
         (self.failures, self.phase) = (0, Phase::Between { tidy_at: None, next: now + TICK / 4 });
+    }
+
+    /// What has failed so far stays in the verdict, and is not held against the program.
+    pub fn spare(&mut self, now: Moment) {
+        (self.blamed, self.blamed_from) = (0, now);
+    }
+
+    /// Whether its verdict rests on failures that are not held against it.
+    pub fn is_excused(&self) -> bool {
+        self.blamed < self.failures.min(self.schedule.retries)
+    }
+
+    /// Of the check that is under way.
+    pub fn began(&self) -> Option<Moment> {
+        if let Phase::UnderWay { began, .. } = self.phase { Some(began) } else { None }
     }
 
     pub fn condition(&self) -> Condition {

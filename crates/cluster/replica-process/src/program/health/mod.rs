@@ -1,8 +1,10 @@
 //! The program's health: this file keeps the time, examines the sandbox, and restarts a program that is to be.
 //! `monitor` gives the verdict, from the `checks` that were asked for and from the `signs` that need no setting.
+//! Nothing acts on a verdict until `reach` has shown that no outage is behind it.
 
 mod checks;
 mod monitor;
+mod reach;
 mod signs;
 #[cfg(test)]
 mod tests;
@@ -11,13 +13,16 @@ use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use image::Image;
-use model::{Condition, ProgramState, ServiceSpec};
-use operations::{Operation, OperationId};
+use model::{Condition, OnUnhealthy, ProgramState, ServiceSpec};
+use operations::health::Examination;
+use operations::{NamedPorts, Operation, OperationId};
+use replica::Turnout;
 use serde::{Deserialize, Serialize};
 use state::{Kind, Moment, RecordKey, RecordSink, RecordSource};
 use wire::packet::Headers;
 
 use self::monitor::{Monitor, Past};
+use self::reach::{Outage, Reach};
 use super::grace::OUTAGE;
 use super::{Program, Run, records};
 
@@ -41,11 +46,11 @@ pub(super) enum Cause {
 pub(crate) struct Surroundings {
     pub is_holding: bool,
     pub packets_in: u64,
-    pub packets_out: u64,
-    pub gateway_messages: u64,
+    /// For the way to a peer.
+    pub searches: u64,
 }
 
-/// What the next primary must know. There is no record while all is well.
+/// What the next primary must know. Most programs have no record while all is well.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 struct Record {
@@ -66,6 +71,10 @@ pub(crate) fn is_silent(records: &dyn RecordSource) -> bool {
     !records::has_spoken(records) || Record::load(records).is_silent
 }
 
+pub(crate) fn has_udp_port(records: &dyn RecordSource) -> bool {
+    !Record::load(records).past.named_ports.udp.is_empty()
+}
+
 pub(super) struct Health {
     monitor: Monitor,
     pub condition: Condition,
@@ -75,8 +84,8 @@ pub(super) struct Health {
     /// Nothing while no verdict can change. Ticks then go with other work.
     wake_at: Option<Moment>,
     at_last_tick: Surroundings,
-    /// For how many ticks no gateway has confirmed what was released.
-    unheard_for: u32,
+    /// The last that the log has named, since the program became unhealthy.
+    told_outage: Option<Outage>,
     restart: Option<Restart>,
     is_silent: bool,
     saved: Record,
@@ -98,7 +107,7 @@ impl Health {
             next_tick: Moment(0),
             wake_at: None,
             at_last_tick: Surroundings::default(),
-            unheard_for: 0,
+            told_outage: None,
             restart: saved.is_restarting.then_some(Restart { kill_at: Some(Moment(0) + GRACE) }),
             is_silent: saved.is_silent,
             saved,
@@ -130,6 +139,12 @@ impl Health {
 
     pub fn note_ports(&mut self, ports: &[u16]) {
         self.tell(|monitor, now| monitor.note_ports(now, ports));
+    }
+
+    /// Says whether the record has changed.
+    pub fn note_named(&mut self, ports: &NamedPorts) -> bool {
+        self.tell(|monitor, _| monitor.ports.note_named(ports));
+        self.record() != self.saved
     }
 
     /// Until the service `has_spoken`, that says as much of this run.
@@ -180,15 +195,38 @@ impl Health {
             .filter(|time| *time >= self.next_tick || self.wake_at.is_some_and(|at| *time >= at))
     }
 
-    /// Says whether the program has had input since the last.
-    fn tick(&mut self, now: Moment, around: Surroundings) -> bool {
-        let before = std::mem::replace(&mut self.at_last_tick, around);
-        let has_had_input = around.packets_in > before.packets_in;
-        let is_owed = self.unheard_for > 0 || around.packets_out > before.packets_out;
-        let has_heard = has_had_input || around.gateway_messages > before.gateway_messages;
-        self.unheard_for = if is_owed && !has_heard { self.unheard_for.saturating_add(1) } else { 0 };
+    fn tick(&mut self, now: Moment, around: Surroundings, turnout: Turnout) -> [Option<Examination>; 2] {
+        let (before, monitor) = (std::mem::replace(&mut self.at_last_tick, around), &mut self.monitor);
+        let (has_sought, has_asked) = (around.searches > before.searches, monitor.reach.asks_gateways());
+        match monitor.is_troubled(now) {
+            true => monitor.reach.note_trouble(turnout, has_sought, monitor.action == OnUnhealthy::Restart),
+            false => monitor.reach = Reach::default(),
+        }
+        // While nobody is asked, output that looks for its way is the only sign of an outage.
+        if monitor.reach.outage.is_some() || has_sought && !has_asked {
+            monitor.spare(now);
+        }
         self.next_tick = now + TICK;
-        has_had_input
+        let look = monitor.tick(now, around.packets_in > before.packets_in);
+        [look, monitor.reach.asks_peers.then_some(Examination::Peers)]
+    }
+
+    fn is_excused(&self) -> bool {
+        match self.condition {
+            Condition::Healthy | Condition::Unknown => false,
+            Condition::Unhealthy(_) if !self.monitor.reach.is_proven() => true,
+            _ => self.monitor.is_spared(self.clock.0),
+        }
+    }
+
+    /// A line for the log, if a restart is newly put off.
+    fn tell_of_outage(&mut self) -> Option<String> {
+        if self.monitor.action != OnUnhealthy::Restart || !matches!(self.condition, Condition::Unhealthy(_)) {
+            self.told_outage = None;
+            return None;
+        }
+        let outage = self.monitor.reach.outage.filter(|it| self.told_outage.replace(*it) != Some(*it))?;
+        Some(format!("the program is not restarted while {outage}"))
     }
 }
 
@@ -197,27 +235,36 @@ impl Program {
         self.ledger.health.condition.clone()
     }
 
-    pub fn review_health(&mut self, now: Instant, around: Surroundings) {
+    /// Whether an outage may be the cause of what is amiss with it.
+    pub fn is_excused(&self) -> bool {
+        self.ledger.health.is_excused()
+    }
+
+    /// Says whether the gateways are to be called. `turnout` is that of the last call.
+    pub fn review_health(
+        &mut self,
+        now: Instant,
+        around: Surroundings,
+        turnout: impl FnOnce() -> Turnout,
+    ) -> bool {
         let is_out = around.is_holding || self.uncommitted.front().is_some_and(|it| it.cut_at + OUTAGE < now);
-        let (ledger, Run::Sandbox(sandbox)) = (&mut self.ledger, &mut self.run) else { return };
+        let (ledger, Run::Sandbox(sandbox)) = (&mut self.ledger, &mut self.run) else { return false };
         let health = &mut ledger.health;
-        let Some(now) = health.advance(now, self.is_paused, is_out) else { return };
+        let Some(now) = health.advance(now, self.is_paused, is_out) else { return false };
         let is_ending = ledger.stopping.is_some() || ledger.restart_at.is_some() || health.restart.is_some();
         if is_ending || matches!(ledger.state, ProgramState::Exited(_)) {
             health.monitor.note_end(now);
         }
         sandbox.take_findings().for_each(|finding| health.monitor.hear(now, finding));
-        if now >= health.next_tick {
-            let has_had_input = health.tick(now, around);
-            health.monitor.tick(now, has_had_input).into_iter().for_each(|it| sandbox.examine(it));
+        let is_tick = now >= health.next_tick;
+        if is_tick {
+            health.tick(now, around, turnout()).into_iter().flatten().for_each(|it| sandbox.examine(it));
         }
-        // Its check may call another service.
-        if health.unheard_for > 1 {
-            health.monitor.spare(now);
-        }
+        let calls_gateways = is_tick && health.monitor.reach.asks_gateways();
         health.monitor.poll(now).into_iter().for_each(|it| sandbox.examine(it));
 
-        let (condition, restarts) = health.monitor.judge(now);
+        let (condition, is_due) = health.monitor.judge(now);
+        let restarts = is_due && health.monitor.reach.is_proven();
         let quote = health.monitor.quote().map(|quote| format!(" ({quote})")).unwrap_or_default();
         let remark = match (&std::mem::replace(&mut health.condition, condition), &health.condition) {
             (_, Condition::Unhealthy(why)) if restarts => {
@@ -240,10 +287,13 @@ impl Program {
             _ => None,
         };
         let needs_ticks = health.restart.is_some() || health.monitor.needs_ticks(now);
+        let (checks, clients) = (health.monitor.deadline(), health.monitor.clients.deadline(now));
         health.wake_at =
-            health.monitor.deadline().into_iter().chain(needs_ticks.then_some(health.next_tick)).min();
+            [checks, clients, needs_ticks.then_some(health.next_tick)].into_iter().flatten().min();
+        let remarks = remark.into_iter().chain(health.tell_of_outage());
         ledger.changed |= health.record() != health.saved;
-        remark.into_iter().for_each(|text| ledger.remark(sandbox.image_mut(), &text));
+        remarks.for_each(|text| ledger.remark(sandbox.image_mut(), &text));
         step.into_iter().for_each(|operation| self.submit(None, OperationId(rand::random()), operation));
+        calls_gateways
     }
 }

@@ -5,11 +5,13 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use model::{Check, Condition, HealthOptions, OnUnhealthy, ServiceSpec};
+use operations::NamedPorts;
 use operations::health::{Examination, Finding};
 use serde::{Deserialize, Serialize};
 use state::Moment;
 
 use super::checks::{Checks, probe_for};
+use super::reach::Reach;
 use super::signs::{Clients, MissingPorts, Ports, Restarts};
 use super::{Cause, TICK};
 
@@ -24,15 +26,17 @@ pub(super) struct Past {
     clients_wait: bool,
     missing_ports: MissingPorts,
     restarts: Restarts,
+    pub named_ports: NamedPorts,
 }
 
 pub(super) struct Monitor {
     address: Ipv4Addr,
     options: HealthOptions,
-    action: OnUnhealthy,
+    pub action: OnUnhealthy,
     checks: Option<Checks>,
     pub ports: Ports,
     pub clients: Clients,
+    pub reach: Reach,
     restarts: Restarts,
     started: Moment,
     is_running: bool,
@@ -47,14 +51,15 @@ pub(super) struct Monitor {
 impl Monitor {
     /// For a program that is taken over as it runs. Time begins at zero.
     pub fn new(address: Ipv4Addr, spec: &ServiceSpec, open: Vec<u16>, past: Past) -> Self {
-        let Past { complaint, clients_wait, missing_ports, restarts } = past;
+        let Past { complaint, clients_wait, missing_ports, restarts, named_ports } = past;
         let mut monitor = Self {
             address,
             options: HealthOptions::default(),
             action: spec.on_unhealthy,
             checks: None,
-            ports: Ports::new(open, missing_ports),
+            ports: Ports::new(open, named_ports, missing_ports),
             clients: Clients::after_takeover(complaint.is_some(), clients_wait),
+            reach: Reach::default(),
             restarts,
             started: Moment(0),
             is_running: true,
@@ -72,6 +77,7 @@ impl Monitor {
             clients_wait: self.clients.is_doubted && self.watches_clients(),
             missing_ports: self.ports.missing.clone(),
             restarts: self.restarts,
+            named_ports: self.ports.named.clone(),
         }
     }
 
@@ -97,6 +103,7 @@ impl Monitor {
             (self.restarts, self.complaint, self.spared_until) = (Restarts::default(), None, now);
         }
         (self.started, self.is_running, self.clients) = (now, true, Clients::default());
+        self.reach = Reach::default();
         self.ports.note_start(now, cause);
         self.begin_checks(now, spec);
     }
@@ -122,8 +129,26 @@ impl Monitor {
         self.spare(now);
     }
 
+    /// The program has been out of reach until now.
     pub fn spare(&mut self, now: Moment) {
+        self.checks.iter_mut().for_each(|checks| checks.spare(now));
         self.spared_until = now + AFTERMATH;
+    }
+
+    /// Whether an outage that is over may still be the cause of what is amiss.
+    pub fn is_spared(&self, now: Moment) -> bool {
+        now < self.spared_until || self.checks.as_ref().is_some_and(Checks::is_excused)
+    }
+
+    /// Whether anything is amiss that an outage could have caused.
+    pub fn is_troubled(&self, now: Moment) -> bool {
+        let is_slow = self.checks.as_ref().and_then(Checks::began).is_some_and(|at| now >= at + TICK);
+        let is_amiss = match self.found(now) {
+            Condition::Healthy | Condition::Unknown => false,
+            Condition::Unproven(_) => self.checks.is_some() || self.ports.is_starting(),
+            Condition::Doubtful | Condition::Unhealthy(_) => true,
+        };
+        self.is_running && (is_amiss || is_slow || self.complaint.is_some())
     }
 
     fn watches_clients(&self) -> bool {
@@ -134,8 +159,7 @@ impl Monitor {
 
     /// Whether time alone can change the verdict.
     pub fn needs_ticks(&self, now: Moment) -> bool {
-        self.watches_clients() && self.clients.is_watching(now)
-            || self.is_running && self.found(now) == Condition::Doubtful
+        self.watches_clients() && self.clients.is_watching(now) || self.is_troubled(now)
     }
 
     pub fn tick(&mut self, now: Moment, has_had_input: bool) -> Option<Examination> {
@@ -154,7 +178,8 @@ impl Monitor {
 
     pub fn hear(&mut self, now: Moment, finding: Finding) {
         match finding {
-            Finding::Clients(neglect) => self.clients.hear(now, neglect),
+            Finding::Clients(neglect) => self.clients.hear(neglect),
+            Finding::Peers(absence) => self.reach.hear(absence),
             Finding::Checked(check, outcome) => {
                 if outcome.is_ok() {
                     self.spared_until = now;
@@ -182,7 +207,7 @@ impl Monitor {
         }
     }
 
-    /// Also says whether the program is to be restarted.
+    /// Also says whether the program is to be restarted, once it is known to be in reach.
     pub fn judge(&mut self, now: Moment) -> (Condition, bool) {
         if self.is_running {
             self.restarts.note_run(now - self.started);
@@ -190,7 +215,7 @@ impl Monitor {
         let found = self.found(now);
         // Nobody has said how long this one takes to start.
         let is_starting = self.checks.is_none() && self.ports.is_starting();
-        let may_restart = self.action == OnUnhealthy::Restart && now >= self.spared_until && !is_starting;
+        let may_restart = self.action == OnUnhealthy::Restart && !self.is_spared(now) && !is_starting;
         let restarts = may_restart && matches!(found, Condition::Unhealthy(_));
         match &found {
             Condition::Unhealthy(why) => _ = self.complaint.get_or_insert_with(|| why.clone()),

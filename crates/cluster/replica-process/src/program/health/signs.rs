@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use model::Condition;
 use operations::health::{Examination, Neglect};
+use operations::{MAX_LISTED, NamedPorts};
 use serde::{Deserialize, Serialize};
 use state::Moment;
 
@@ -15,53 +16,79 @@ const SHORT_RUNS_IN_A_LOOP: u32 = 3;
 /// The kernel's choice for a program that names no port, which is another at each start.
 const EPHEMERAL: std::ops::Range<u16> = 32768..61000;
 
-/// The ports that the program lacks. Both are empty while all is well.
+/// The ports that the program lacks. All are empty while all is well.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct MissingPorts {
     /// Those that it had last, while it has none.
     lost: Vec<u16>,
     /// Those that it had before its last start, until it has them again.
     awaited: Vec<u16>,
+    /// What it had named by then. Of the UDP ports, one will do: a resolver picks its own at random.
+    #[serde(default)]
+    named: NamedPorts,
+}
+
+impl MissingPorts {
+    fn accept_tcp(&mut self) {
+        self.awaited.clear();
+        self.named.tcp.clear();
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Ports {
     open: Vec<u16>,
+    /// Of the TCP ports, only those that could pass for the kernel's choice.
+    pub named: NamedPorts,
     pub missing: MissingPorts,
     changed_at: Moment,
 }
 
 impl Ports {
-    pub fn new(open: Vec<u16>, missing: MissingPorts) -> Self {
-        Self { open, missing, changed_at: Moment(0) }
+    pub fn new(open: Vec<u16>, named: NamedPorts, missing: MissingPorts) -> Self {
+        Self { open, named, missing, changed_at: Moment(0) }
     }
 
     pub fn note(&mut self, now: Moment, open: &[u16]) {
         let before = std::mem::replace(&mut self.open, open.to_vec());
         if !open.is_empty() {
             self.missing.lost.clear();
-            if self.missing.awaited.iter().all(|port| open.contains(port) || EPHEMERAL.contains(port)) {
-                self.missing.awaited.clear();
+            let was_given = |port| EPHEMERAL.contains(port) && !self.missing.named.tcp.contains(port);
+            if self.missing.awaited.iter().all(|port| open.contains(port) || was_given(port)) {
+                self.missing.accept_tcp();
             }
         } else if !before.is_empty() {
             (self.missing.lost, self.changed_at) = (before, now);
         }
     }
 
+    pub fn note_named(&mut self, NamedPorts { tcp, udp }: &NamedPorts) {
+        self.named.tcp = tcp.iter().copied().filter(|it| EPHEMERAL.contains(it)).take(MAX_LISTED).collect();
+        self.named.udp = udp.iter().copied().take(MAX_LISTED).collect();
+        if self.missing.named.udp.iter().any(|port| self.named.udp.contains(port)) {
+            self.missing.named.udp.clear();
+        }
+    }
+
     /// Says whether data from this port is an answer to a client. A new port that clients use was meant.
     pub fn note_data_from(&mut self, port: u16) -> bool {
         if self.open.contains(&port) && !self.missing.awaited.contains(&port) {
-            self.missing.awaited.clear();
+            self.missing.accept_tcp();
         }
         self.open.contains(&port)
     }
 
     pub fn note_start(&mut self, now: Moment, cause: super::Cause) {
         self.note(now, &[]);
-        let MissingPorts { lost, awaited } = &mut self.missing;
+        let MissingPorts { lost, awaited, named } = &mut self.missing;
+        let NamedPorts { tcp, udp } = std::mem::take(&mut self.named);
         // An operator who restarts a program as it is accepts the ports that it has.
         if awaited.is_empty() || cause == super::Cause::Restart {
             awaited.clone_from(lost);
+            named.tcp = tcp;
+        }
+        if named.udp.is_empty() || cause == super::Cause::Restart {
+            named.udp = udp;
         }
         if cause != super::Cause::Exit {
             lost.clear();
@@ -70,7 +97,8 @@ impl Ports {
     }
 
     pub fn is_starting(&self) -> bool {
-        !self.missing.awaited.is_empty() && self.open.is_empty()
+        let awaits_any = !(self.missing.awaited.is_empty() && self.missing.named.udp.is_empty());
+        awaits_any && self.open.is_empty()
     }
 
     pub fn condition(&self, now: Moment) -> Condition {
@@ -78,7 +106,9 @@ impl Ports {
             Vec::from_iter(ports.iter().filter(|it| !self.open.contains(it)).map(u16::to_string)).join(", ")
         };
         match (&self.missing.lost[..], &self.missing.awaited[..]) {
-            ([], []) => Condition::Healthy,
+            ([], []) => self.missing.named.udp.first().map_or(Condition::Healthy, |port| {
+                Condition::Unproven(format!("has yet to listen at UDP port {port} again"))
+            }),
             (lost @ [_, ..], _) if now - self.changed_at >= PATIENCE => {
                 Condition::Unhealthy(format!("has stopped listening at port {}", lacking(lost)))
             }
@@ -99,6 +129,8 @@ pub(super) struct Clients {
     /// Since the last look.
     had_answered: bool,
     looks_until: Moment,
+    /// A finding may be heard a tick later.
+    looked_at: Moment,
     /// Since when it has lasted. It is kept as first found, so that reports don't follow the load.
     neglect: Option<(Moment, Neglect)>,
     pub is_doubted: bool,
@@ -129,11 +161,18 @@ impl Clients {
             *self = Self { had_answered: true, looks_until: self.looks_until, ..Self::default() };
             return None;
         }
+        self.looked_at = now;
         self.is_watching(now)
             .then(|| Examination::Clients { has_answered: std::mem::take(&mut self.had_answered) })
     }
 
-    pub fn hear(&mut self, now: Moment, found: Neglect) {
+    /// When to hear a finding that may raise a doubt. A rollout would count the rest of the tick as healthy.
+    pub fn deadline(&self, now: Moment) -> Option<Moment> {
+        self.neglect.map(|_| self.looked_at + super::TICK / 10).filter(|at| *at > now && !self.is_doubted)
+    }
+
+    pub fn hear(&mut self, found: Neglect) {
+        let now = self.looked_at;
         let since = self.neglect.filter(|_| !found.has_moved).map_or(now, |(since, _)| since);
         self.neglect = (found.clients > 0).then_some((since, found));
         let lasted = self.neglect.map(|_| now - since);

@@ -144,6 +144,19 @@ fn neither_an_outage_nor_a_failover_brings_a_restart_nearer_or_clears_a_verdict(
 }
 
 #[test]
+fn checks_that_failed_in_an_outage_are_not_held_against_the_program_afterwards() {
+    let mut trial = Trial::new(Some("http:7/"));
+    trial.spec.health.interval = Some(Duration::from_secs(60));
+    trial.start(Cause::NewProgram, &[7]);
+    trial.run(1, IDLE);
+    for _ in 0..190 {
+        trial.monitor.spare(trial.now);
+        trial.run(1, FAILING);
+    }
+    assert_eq!(trial.run(200, FAILING), "unhealthy 0, restart 169");
+}
+
+#[test]
 fn clients_that_waited_before_a_failover_are_not_forgotten() {
     for (seconds, story) in [(1, "healthy 0, doubtful 2, unhealthy 20"), (9, "doubtful 0, unhealthy 20")] {
         let mut trial = Trial::new(None);

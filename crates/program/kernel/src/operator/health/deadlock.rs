@@ -19,7 +19,7 @@ impl Kernel {
             // Calls of either size have the value that they expect in this register.
             let expects_lock = self.registers(tid).rdx as i32 == CONTENDED && object == thread.space.object();
             let is_endless = self.waits.is_asleep(tid) && self.alarms.get(Alarm::Wake(tid)).is_none();
-            (expects_lock && is_endless).then_some((tid, thread.space, word))
+            (expects_lock && is_endless && !self.is_outsider(thread.pid)).then_some((tid, thread.space, word))
         }));
         let (mut owners, mut awaited) = (BTreeMap::new(), BTreeMap::new());
         for (tid, space, word) in locking {

@@ -1,5 +1,6 @@
 //! Examining the program for its primary, which keeps the time and draws the conclusions.
 
+mod absence;
 mod deadlock;
 mod neglect;
 mod probe;
@@ -33,6 +34,7 @@ impl Kernel {
                 self.end_probe(host);
                 Some(Finding::Checked(check, outcome))
             }
+            Examination::Peers => Some(Finding::Peers(self.find_absence(host.now()))),
             Examination::Tidy => {
                 self.end_probe(host);
                 None

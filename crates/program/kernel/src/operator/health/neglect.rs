@@ -45,8 +45,9 @@ impl Kernel {
                 Moment(self.net.stack.latest_answer().0.saturating_sub(BEFORE_AN_ANSWER.as_nanos() as u64));
             last = LastLook { horizon, waiting: Vec::new() };
         }
-        let stack = &self.net.stack;
-        let mut callers = FxHashMap::from_iter(stack.callers(last.horizon).map(|it| (it.id, it)));
+        let (stack, foreign) = (&self.net.stack, self.outsiders_sockets());
+        let own = stack.callers(last.horizon).filter(|it| !foreign.contains(&it.held_as));
+        let mut callers = FxHashMap::from_iter(own.map(|it| (it.id, it)));
         let mut has_moved = false;
         for (before, counted) in last.waiting {
             if counted && stack.has_unseen_error(before.id) {
@@ -80,7 +81,7 @@ impl Kernel {
     }
 
     /// Whether these events would wake a thread.
-    fn is_watched(&self, socket: SocketId, events: Ready) -> bool {
+    pub(super) fn is_watched(&self, socket: SocketId, events: Ready) -> bool {
         let has_waiter = |channel, events: Ready| {
             self.waits.waiters(channel, events.bits()).any(|it| !self.is_stopped(it))
         };

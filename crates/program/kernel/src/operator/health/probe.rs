@@ -53,7 +53,10 @@ impl Kernel {
                 }
                 match outcome {
                     Outcome::NotRun { reason, .. } => return Err(reason),
-                    Outcome::Done => UnderWay::Command(Vec::new()),
+                    Outcome::Done => {
+                        self.note_check(SESSION);
+                        UnderWay::Command(Vec::new())
+                    }
                     // Operators have taken all the sessions, which says nothing of the program.
                     _ => return Ok(()),
                 }
@@ -141,7 +144,7 @@ impl Kernel {
 
     pub(super) fn end_probe(&mut self, host: &mut dyn Host) {
         self.operator.health.probes.under_way = None;
-        self.kill_session(host, SESSION);
+        self.kill_check(host, SESSION);
         let (now, sockets) =
             (host.now(), Vec::from_iter(self.operator.health.probes.sockets.keys().copied()));
         for (newer, socket) in sockets.into_iter().rev().enumerate() {

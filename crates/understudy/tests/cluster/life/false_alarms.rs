@@ -1,0 +1,84 @@
+//! Sound programs that seem to fail: in an outage, or by what runs beside them.
+
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::process::Stdio;
+
+use control::status::ProgramHealth::Healthy;
+use control::status::ServiceDescription;
+use lab::dev::Machine;
+
+use super::health::{AILING, await_health, cluster_with, count};
+use crate::harness::{TestCluster, await_value};
+use crate::operating::Companion;
+
+const PING: &str = r"--health 'tcp:7,send=PING\n,expect=PONG'";
+const STRICT: &str = "--on-unhealthy restart --health-retries 1 --health-start-period 0";
+
+/// `reader` serves one client, and so no check. The check of `caller` needs a server outside.
+fn is_waited_out(outage: impl FnOnce(&TestCluster)) {
+    let cluster = cluster_with(&format!("reader {AILING}\ncaller -- sleep 600"));
+    let outside = Machine::Clients.address();
+    let _server = cluster.among_clients(|| TcpListener::bind((outside, 7001)).unwrap());
+    let client = cluster.connect("reader", 7);
+    assert_eq!(count(&client), 1);
+
+    outage(&cluster);
+    cluster.ok(&format!("update reader {STRICT} {PING}"));
+    cluster.ok(&format!("update caller {STRICT} --health-cmd \"bash -c ': </dev/tcp/{outside}/7001'\""));
+    for name in ["reader", "caller"] {
+        let log = await_value(|| cluster.ok(&format!("logs {name}")), |log| log.contains("restarted"));
+        assert!(log.contains("is not restarted while") && !log.contains("it is restarted"), "{name}: {log}");
+    }
+    cluster.lab.heal_all().unwrap();
+    assert_eq!(count(&client), 2);
+    drop(client);
+    for name in ["reader", "caller"] {
+        await_health(&cluster, name, Healthy);
+        assert_eq!(cluster.status(name).restarts, 0, "{name}");
+    }
+}
+
+#[test]
+fn a_program_that_waits_for_a_peer_outlasts_an_outage_of_the_gateways() {
+    is_waited_out(|cluster| drop(cluster.ok("dev fault isolate gateways")));
+}
+
+#[test]
+fn a_program_that_waits_for_a_peer_outlasts_an_outage_beyond_the_gateways() {
+    let gateways = [1, 2].map(|number| Machine::Gateway(number).into());
+    is_waited_out(|cluster| cluster.lab.partition(&[Machine::Clients.into()], &gateways).unwrap());
+}
+
+#[test]
+fn a_lost_gateway_that_no_peer_needs_saves_no_failing_program() {
+    let cluster = cluster_with(&format!("kv {AILING} threads"));
+    let client = cluster.connect("kv", 7);
+    cluster.ok("dev fault kill g1");
+    cluster.await_route_via(&[2]);
+    assert_eq!(count(&client), 1);
+    cluster.ok("update kv --health-cmd 'test ! -e /tmp/ill' --on-unhealthy restart");
+    await_health(&cluster, "kv", Healthy);
+    cluster.ok("exec kv -- touch /tmp/ill");
+    await_value(|| cluster.status("kv").restarts, |restarts| *restarts > 0);
+}
+
+#[test]
+fn ports_of_exec_are_not_the_programs_and_no_process_outlives_its_check() {
+    let cluster = cluster_with(
+        "worker --copy ailing:/ailing -- sleep 600
+         checked --health-interval 200ms --health-timeout 1s \\
+             --health-cmd \"setsid -fw sh -c 'echo >>/tmp/checks; exec sleep 999'\" -- sleep 600",
+    );
+    let listen = "import signal, socket; it = socket.create_server((\"\", 8)); print(); signal.pause()";
+    let mut command = cluster.command(&format!("exec worker -- python3 -Suc '{listen}'"));
+    let mut command = Companion(command.stdout(Stdio::piped()).spawn().unwrap());
+    BufReader::new(command.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    let describe = || serde_json::from_str::<ServiceDescription>(&cluster.ok("status worker --json"));
+    let ports = await_value(|| describe().unwrap().ports, Option::is_some);
+
+    let number = |line| cluster.ok(&format!("exec checked -- sh -c '{line}; true'")).trim().parse().unwrap();
+    await_value(|| number("cat /tmp/checks | wc -l"), |checks: &u32| *checks >= 4);
+    // The last check's may still be dying.
+    assert_eq!((ports, number("pgrep -c -x -f sleep.999").max(2)), (Some(Vec::new()), 2));
+}
