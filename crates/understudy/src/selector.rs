@@ -21,6 +21,12 @@ impl Selector {
         labels.has_all(&self.selector)
     }
 
+    /// Those that it picked until a rollout changed their labels.
+    pub fn former<'a>(&self, fleet: &'a Fleet) -> impl Iterator<Item = &'a Service> {
+        let was_picked = |it: &Service| it.probation().is_some_and(|it| self.picks(&it.labels));
+        fleet.services.values().filter(move |it| was_picked(it) && !self.picks(&it.labels))
+    }
+
     /// In order of name. Labels that none has are a slip.
     pub fn services<'a>(&self, fleet: &'a Fleet) -> Result<Vec<&'a Service>> {
         let mut picked = Vec::from_iter(fleet.services.values().filter(|it| self.picks(&it.labels)));

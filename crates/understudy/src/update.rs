@@ -95,7 +95,9 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         let services =
             name.map_or_else(|| arguments.selector.services(fleet), |name| Ok(vec![survey.service(name)?]))?;
         services.iter().try_for_each(|service| fleet.require_latest(service))?;
-        let (specs, mut revised) = (cluster.specs(services.iter().copied()).await?, Vec::new());
+        let former = Vec::from_iter(arguments.selector.former(fleet));
+        let (specs, mut revised) =
+            (cluster.specs(services.iter().chain(&former).copied()).await?, Vec::new());
         let mut reviser =
             Reviser { arguments: &arguments, cluster, fleet, inputs, blobs: &blobs, began: Instant::now() };
         for service in &services {
@@ -116,7 +118,13 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         if name.is_some() && !pace.is_given() {
             return update_one(cluster, fleet, &steps[0], grace, &blobs).await;
         }
-        let (unchanged, steps): &(Vec<_>, Vec<_>) = &steps.into_iter().partition(|step| step.is_done(fleet));
+        let (mut unchanged, steps): (Vec<_>, Vec<_>) =
+            steps.into_iter().partition(|step| step.is_done(fleet));
+        unchanged.extend(former.iter().map(|service| {
+            let spec = &specs[&service.spec];
+            Step { place: Place(None), service, old: spec, new: spec, reserve: service.reserve }
+        }));
+        let (unchanged, steps) = (&unchanged, &steps);
         let rollout =
             Rollout { cluster, fleet, steps, unchanged, pace, grace, allows_restart: true, blobs: &blobs };
         rollout.rehearse().await?;
@@ -140,10 +148,30 @@ async fn update_one(
         () if service.intent.stopped => "is updated, and still stopped",
         () => "is updated and restarted",
     };
+    // If no copy tells, it may have been one.
+    let was_server = !new.same_program(old) && cluster.is_server(fleet, service).await.unwrap_or(true);
     // Even with nothing new, it finishes an update that was waiting for its files.
     update(cluster, fleet, service, new.clone(), reserve, grace, blobs).await?;
+    if was_server {
+        require_unfinished(cluster, service).await?;
+    }
     println!("{} {outcome}", service.name);
     Ok(())
+}
+
+/// For a server that has just been updated. Only a job may end with status 0.
+async fn require_unfinished(cluster: &Cluster, before @ Service { name, .. }: &Service) -> Result<()> {
+    let fleet = cluster.survey(Scope::Service(*name)).await?.fleet;
+    let health = fleet.health(before);
+    match health.program() {
+        ProgramState::Exited(exit) if health.revision() == before.intent.revision + 1 => {
+            bail!(
+                "{name} {}, and so serves no more. To go back: `understudy update {name} --undo`.",
+                exit.reason
+            )
+        }
+        _ => Ok(()),
+    }
 }
 
 struct Reviser<'a> {
@@ -181,7 +209,7 @@ impl Reviser<'_> {
         };
         spec.millicores = program.millicores.or(spec.millicores);
         program.apply_to(&mut spec.program, program.read_image(inputs, blobs)?, inputs, blobs)?;
-        spec.program.env.retain(|pair| unset.iter().all(|key| pair.split('=').next() != Some(key)));
+        unset.iter().try_for_each(|key| unset_variable(*name, &mut spec.program, key))?;
         spec.program = listing::stow(spec.program, blobs)?;
         policies.apply_to(&mut spec)?;
         if *refresh_system {
@@ -195,6 +223,17 @@ impl Reviser<'_> {
         keep_unchanged_options(fleet, service, old, &mut spec, overrides);
         Ok(spec)
     }
+}
+
+/// One that is not there is no error, since the command may be a repeat.
+fn unset_variable(name: ServiceName, program: &mut ProgramSpec, key: &str) -> Result<()> {
+    if program.env.extract_if(.., |pair| pair.split('=').next() == Some(key)).count() == 0 {
+        match key.split_once(['=', ',', ' ']) {
+            Some((first, _)) => bail!("--unset takes one variable's name each time, as in --unset {first}"),
+            None => eprintln!("{name} has no variable {key} to unset"),
+        }
+    }
+    Ok(())
 }
 
 /// Fetches side by side what [`keep_unchanged_files`] would fetch in turn, for each service with its old and new spec.
@@ -281,12 +320,26 @@ pub async fn update(
     service: &Service,
     spec: ServiceSpec,
     reserve: u64,
+    grace: Grace,
+    blobs: &BlobStore,
+) -> Result<()> {
+    make_update(cluster, fleet, service, Change::update(spec, reserve), grace, blobs).await
+}
+
+pub async fn make_update(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    service: &Service,
+    change: Change,
     Grace { grace }: Grace,
     blobs: &BlobStore,
 ) -> Result<()> {
-    check_options(fleet, service, &cluster.spec(&service.spec).await?, &spec)?;
-    let is_resized = spec.replicas != service.placement.members.replicas();
-    cluster.change(fleet, service, Change::Update { spec: Box::new(spec), reserve }, grace, blobs).await?;
+    let mut is_resized = false;
+    if let Change::Update { spec, .. } = &change {
+        check_options(fleet, service, &cluster.spec(&service.spec).await?, spec)?;
+        is_resized = spec.replicas != service.placement.members.replicas();
+    }
+    cluster.change(fleet, service, change, grace, blobs).await?;
     if is_resized { cluster.await_members(service).await } else { Ok(()) }
 }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
 
 use crate::agent::Founding;
-use crate::fleet::{CommandId, Fleet, Service, SpecDigest};
+use crate::fleet::{CommandId, Fleet, Probation, Service, SpecDigest, Verdict};
 use crate::time::Time;
 
 /// Services have two copies meanwhile. A node that is away for longer is drained instead.
@@ -89,6 +89,14 @@ pub struct Network {
     pub is_default: bool,
 }
 
+/// What a rollout has found of a service, at this revision of its intent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Judgement {
+    pub service: ServiceId,
+    pub revision: u64,
+    pub verdict: Verdict,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Revision {
     /// Chosen at random by the caller.
@@ -105,7 +113,20 @@ pub enum Change {
     Stop,
     Restart,
     Remove,
-    Update { spec: Box<ServiceSpec>, reserve: u64 },
+    Update {
+        spec: Box<ServiceSpec>,
+        reserve: u64,
+        /// If a rollout is to watch it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        probation: Option<Probation>,
+    },
+}
+
+impl Change {
+    /// One that no rollout watches.
+    pub fn update(spec: ServiceSpec, reserve: u64) -> Self {
+        Self::Update { spec: Box::new(spec), reserve, probation: None }
+    }
 }
 
 /// Refuses to change an option that is built into a service's replicas or its saved state.

@@ -311,6 +311,11 @@ impl<'a> Health<'a> {
         primary.map_or(&model::Condition::Unknown, |(_, report)| &report.condition)
     }
 
+    /// Whether an outage may be the cause of what is amiss in its [condition](Self::condition).
+    pub fn is_excused(&self) -> bool {
+        self.primarys_report().is_some_and(|(_, primary)| primary.is_excused)
+    }
+
     pub fn is_warming_up(&self) -> bool {
         self.primarys_report().is_some_and(|(_, primary)| primary.warming_up)
     }

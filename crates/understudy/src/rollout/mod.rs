@@ -1,19 +1,21 @@
 //! Updating many services so that a bad change reaches few: canaries first, then growing batches, each of which must
 //! stay healthy for a while.
 //!
-//! Nothing records a rollout. One that is run again finds out from the services themselves where the last one got to.
+//! Each service's record has the verdict on its update, so one that is run again goes on from there: see `progress`.
 
+mod progress;
 mod trial;
 mod undo;
 
 use std::cell::Cell;
 use std::fmt;
 use std::num::NonZeroUsize;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use control::api::Change;
 use control::client::{Cluster, FailedStart};
-use control::fleet::{Fleet, Scope, Service, SpecDigest};
+use control::fleet::{Fleet, Scope, Service, SpecDigest, Verdict};
 use futures::{StreamExt, TryStreamExt, stream};
 use humantime::format_duration;
 use image::BlobStore;
@@ -22,7 +24,7 @@ use model::{Condition, OnUnhealthy, ServiceSpec};
 use self::trial::{Failure, Sighting, Trial};
 use crate::lifecycle::{Grace, parse_duration};
 use crate::operator::progress_bar;
-use crate::update::{check_options, lacks_its_files, update};
+use crate::update::{check_options, lacks_its_files, make_update};
 
 pub const CALLS_AT_ONCE: usize = 16;
 const HEALTHY_FOR: Duration = Duration::from_secs(10);
@@ -121,6 +123,15 @@ impl Step<'_> {
         (&self.service.spec, self.service.reserve) == (&SpecDigest::of(self.new), self.reserve)
     }
 
+    /// Whether it may take from the program something that it needs.
+    fn narrows(&self) -> bool {
+        let Self { old, new, .. } = self;
+        old.connect_to != new.connect_to
+            || new.program.memory < old.program.memory
+            || new.program.disk_limit() < old.program.disk_limit()
+            || new.millicores.unwrap_or(u32::MAX) < old.millicores.unwrap_or(u32::MAX)
+    }
+
     fn changes_checks(&self) -> bool {
         (self.old.health_in_force(), self.old.on_unhealthy)
             != (self.new.health_in_force(), self.new.on_unhealthy)
@@ -132,7 +143,7 @@ pub struct Rollout<'a> {
     /// As it was when the steps were planned.
     pub fleet: &'a Fleet,
     pub steps: &'a [Step<'a>],
-    /// The services that have their new options already.
+    /// The services that have their new options already, even if those have taken away the labels that picked them.
     pub unchanged: &'a [Step<'a>],
     pub pace: Pace,
     pub grace: Grace,
@@ -147,6 +158,8 @@ struct Taken<'a> {
     revision: u64,
     trial: Option<Trial>,
     failure: Option<Failure>,
+    /// What its record says, if this command is to judge it.
+    saved: Option<Verdict>,
 }
 
 impl<'a> Rollout<'a> {
@@ -155,6 +168,7 @@ impl<'a> Rollout<'a> {
         for Step { place, service, old, new, .. } in self.steps {
             check_options(self.fleet, service, old, new).map_err(|error| anyhow!("{place}{error:#}"))?;
         }
+        self.require_living_canaries()?;
         self.earlier_trials(false).await?;
         let replaced = Vec::from_iter(self.steps.iter().filter(|it| !it.old.same_program(it.new)));
         let progress = progress_bar("checking".to_owned(), replaced.len() as u64);
@@ -177,20 +191,30 @@ impl<'a> Rollout<'a> {
     pub async fn run(&self, remark: &str) -> Result<()> {
         let mut taken = self.earlier_trials(true).await?;
         let mut complaints = self.watch(&mut taken).await?;
-        let (earlier, mut rest) = (taken.len(), self.steps);
-        for length in self.pace.batches(&Vec::from_iter(self.steps.iter().map(|step| self.is_watched(step))))
-        {
-            if !complaints.is_empty() {
-                break;
+        let earlier = taken.len();
+        // Those that have not passed before go first and alone, or each repeat would put one more at risk.
+        let (retrials, others): (Vec<_>, Vec<_>) = self.steps.iter().partition(|step| step.is_retrial());
+        for mut rest in [&retrials[..], &others[..]] {
+            for length in self.pace.batches(&Vec::from_iter(rest.iter().map(|step| self.is_watched(step)))) {
+                if !complaints.is_empty() {
+                    break;
+                }
+                complaints = self.take_all(rest.split_off(..length).unwrap_or_default(), &mut taken).await;
+                complaints.extend(self.watch(&mut taken).await?);
             }
-            complaints = self.take_all(rest.split_off(..length).unwrap_or_default(), &mut taken).await;
-            complaints.extend(self.watch(&mut taken).await?);
         }
         if complaints.is_empty() {
             return Ok(());
         }
-        let sound = Vec::from_iter(taken.drain(earlier..).filter(|it| it.failure.is_none()));
-        let (done, advice) = self.undo_sound(&sound, &mut complaints).await;
+        let has_failed = |it: &Taken| it.failure.as_ref().is_some_and(Failure::is_of_the_update);
+        let is_refuted = taken.iter().any(has_failed);
+        let (sound, unseen): (Vec<_>, Vec<_>) =
+            taken.drain(earlier..).filter(|it| !has_failed(it)).partition(|it| it.failure.is_none());
+        let (kept, advice) = match is_refuted {
+            true => self.undo_sound(&sound, &mut complaints).await,
+            false => (sound.len(), "\nNo update has failed, so none is undone.".to_owned()),
+        };
+        let done = kept + unseen.len();
         bail!(
             "stopped with {done} of {} updated{remark}. {}{advice}",
             self.steps.len(),
@@ -199,71 +223,23 @@ impl<'a> Rollout<'a> {
     }
 
     /// A higher limit or a label can't harm a program, and one that was unwell before proves nothing.
-    fn is_watched(&self, step @ Step { service, old, new, .. }: &Step) -> bool {
-        let may_harm = old.connect_to != new.connect_to
-            || new.program.memory < old.program.memory
-            || new.program.disk_limit() < old.program.disk_limit()
-            || new.millicores.unwrap_or(u32::MAX) < old.millicores.unwrap_or(u32::MAX);
-        let is_well =
-            matches!(self.fleet.health(service).condition(), Condition::Healthy | Condition::Unknown);
+    fn is_watched(&self, step @ Step { service, .. }: &Step) -> bool {
+        let is_well = !matches!(
+            self.fleet.health(service).condition(),
+            Condition::Unhealthy(_) | Condition::Unproven(_)
+        ) || self.fleet.health(service).is_excused();
         step.starts_program()
+            || step.is_retrial()
             || !service.intent.stopped && step.is_recorded()
             || self.fleet.may_be_running(service)
-                && (step.changes_checks() || is_well && (may_harm || self.pace.is_given()))
-    }
-
-    /// Fails while a service that has been updated already lies failed. What is wrong with one is likely to be wrong
-    /// with the next, so each repeat of a failed rollout would take down one more. If `are_wanted`, gives those that
-    /// an interrupted one may not have watched to the end.
-    async fn earlier_trials(&self, are_wanted: bool) -> Result<Vec<Taken<'a>>> {
-        let is_updated =
-            |it: &&Step| it.service.history.previous_spec.is_some() && !it.service.intent.stopped;
-        let updated = Vec::from_iter(self.unchanged.iter().filter(is_updated));
-        if updated.is_empty() || !self.steps.iter().any(|it| it.restarts(self.fleet) || it.changes_checks()) {
-            return Ok(Vec::new());
-        }
-        let all = self.cluster.survey(Scope::All).await?.fleet;
-        let look = async |step: &'a Step<'a>| {
-            let (service, revision) = (step.service, step.service.intent.revision);
-            // Its nodes may only have lost etcd.
-            let fleet = match all.health(service).is_serving() {
-                true => &all,
-                false => &self.cluster.survey_patiently(service.name).await?,
-            };
-            let seen = Sighting::of(fleet, service, revision);
-            let age = if are_wanted || seen.restarts() > 0 {
-                self.age(fleet, service).await
-            } else {
-                Duration::MAX
-            };
-            let forgiven = if age > SETTLED { seen.restarts() } else { 0 };
-            let mut trial =
-                Trial::new(step.new, self.pace.length(), self.pace.patience(step.new), forgiven, true);
-            if let Some(failure) = trial.judge(&seen, Duration::ZERO) {
-                bail!(undo::explain_casualty(step, &failure));
-            }
-            let is_recent = age < self.pace.length() + self.pace.patience(step.new);
-            let is_open = is_recent || matches!(seen.condition, Condition::Unproven(_) | Condition::Doubtful);
-            Ok(is_open.then_some(Taken { step, revision, trial: Some(trial), failure: None }))
-        };
-        let looks: Vec<_> = stream::iter(updated).map(look).buffered(CALLS_AT_ONCE).try_collect().await?;
-        Ok(looks.into_iter().flatten().collect())
-    }
-
-    /// Of its program. It is zero if no replica tells.
-    async fn age(&self, fleet: &Fleet, service: &Service) -> Duration {
-        let started =
-            self.cluster.details(fleet, service).await.ok().and_then(|(_, details)| details.started);
-        started
-            .and_then(|it| (SystemTime::UNIX_EPOCH + Duration::from_secs(it)).elapsed().ok())
-            .unwrap_or_default()
+                && (step.changes_checks() || is_well && (step.narrows() || self.pace.is_given()))
     }
 
     /// Updates that are under way when one fails are seen through, and no other is begun. Gives what went wrong,
     /// other than with a program.
-    async fn take_all(&self, batch: &'a [Step<'a>], taken: &mut Vec<Taken<'a>>) -> Vec<String> {
+    async fn take_all(&self, batch: &[&'a Step<'a>], taken: &mut Vec<Taken<'a>>) -> Vec<String> {
         let (has_failed, mut complaints) = (Cell::new(false), Vec::new());
-        let steps = stream::iter(batch.iter().take_while(|_| !has_failed.get()));
+        let steps = stream::iter(batch.iter().copied().take_while(|_| !has_failed.get()));
         let at_once = self.pace.parallel.map_or(CALLS_AT_ONCE, |count| count.get().min(CALLS_AT_ONCE));
         let mut outcomes = steps.map(async |step| (step.place, self.take(step).await)).buffered(at_once);
         while let Some((place, outcome)) = outcomes.next().await {
@@ -287,25 +263,26 @@ impl<'a> Rollout<'a> {
             "{name} would restart by now, which takes --allow-restart"
         );
         let is_afresh = step.starts_program() || step.is_recorded();
-        let was_server =
-            is_afresh && cluster.details(fleet, service).await.is_ok_and(|it| !it.1.ports.is_empty());
+        let probation = self.probation(fleet, service, step).await?;
         let revision = service.intent.revision + 1;
-        let forgiven = if is_afresh { 0 } else { Sighting::of(fleet, service, 0).restarts() };
-        let mut patience = self.pace.patience(step.new);
+        let (length, patience) = (self.pace.length(), self.pace.patience(step.new));
+        let mut trial = Trial::new(step.new, length, patience, probation.restarts, !probation.was_server);
         if !is_afresh && step.changes_checks() && step.new.on_unhealthy == OnUnhealthy::Restart {
             // A wrong check must be taken back before it can have the program restarted.
-            patience = patience
-                .min(step.new.health_in_force().schedule().start_period.mul_f32(0.8).max(8 * BETWEEN_LOOKS));
+            trial.hurry(
+                step.new.health_in_force().schedule().start_period.mul_f32(0.8).max(8 * BETWEEN_LOOKS),
+            );
         }
-        let trial = Trial::new(step.new, self.pace.length(), patience, forgiven, !was_server);
         if let Some(listing) = step.new.program.listing {
             cluster.fetch_blob(fleet, service, listing, self.blobs).await?;
         }
-        let updated =
-            update(cluster, fleet, service, step.new.clone(), step.reserve, self.grace, self.blobs).await;
+        let (spec, probation) = (Box::new(step.new.clone()), self.is_watched(step).then_some(probation));
+        let saved = probation.as_ref().map(|it| it.verdict);
+        let change = Change::Update { spec, reserve: step.reserve, probation };
+        let updated = make_update(cluster, fleet, service, change, self.grace, self.blobs).await;
         let failure = updated.err().map(anyhow::Error::downcast::<FailedStart>).transpose()?;
         let trial = (self.is_watched(step) || failure.is_some()).then_some(trial);
-        Ok(Taken { step, revision, trial, failure: failure.map(|it| Failure::Ended(it.reason)) })
+        Ok(Taken { step, revision, trial, failure: failure.map(|it| Failure::Ended(it.reason)), saved })
     }
 
     /// Returns once each trial has passed or failed, with what became of those that failed. Those that have passed before
@@ -322,14 +299,16 @@ impl<'a> Rollout<'a> {
             let fleet = survey.context("the rollout has stopped, and goes on if it is run again")?.fleet;
             let passed = std::mem::replace(&mut last_look, Instant::now()).elapsed();
             let mut failed = Vec::new();
-            for it in taken.iter_mut() {
+            for (place, it) in taken.iter_mut().enumerate() {
                 let Some(trial) = &mut it.trial else { continue };
                 let seen = Sighting::of(&fleet, it.step.service, it.revision);
                 it.failure = it.failure.take().or_else(|| trial.judge(&seen, passed));
                 if it.trial.take_if(|_| it.failure.is_some()).is_some() {
-                    failed.push(&*it);
+                    failed.push(place);
                 }
             }
+            self.save_verdicts(taken).await;
+            let failed = Vec::from_iter(failed.into_iter().map(|place| &taken[place]));
             complaints.extend(self.settle(&fleet, &failed, complaints.is_empty()).await);
             if taken.iter().any(is_open) {
                 tokio::time::sleep(pause).await;
@@ -357,7 +336,13 @@ impl<'a> Rollout<'a> {
     pub async fn await_health(&self, started: &'a [Step<'a>]) -> Result<()> {
         let mut taken = Vec::from_iter(started.iter().map(|step| {
             let trial = Trial::new(step.new, self.pace.length(), self.pace.patience(step.new), 0, true);
-            Taken { step, revision: step.service.intent.revision, trial: Some(trial), failure: None }
+            Taken {
+                step,
+                revision: step.service.intent.revision,
+                trial: Some(trial),
+                failure: None,
+                saved: None,
+            }
         }));
         let complaints = self.watch(&mut taken).await?;
         if complaints.is_empty() { Ok(()) } else { bail!(complaints.join("\n")) }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use control::fleet::{Fleet, Service};
 use humantime::format_duration;
 use model::{Check, Condition, ProgramState, ServiceSpec};
+use wire::Term;
 
 /// Longer than any failover.
 const LONGEST_OUTAGE: Duration = Duration::from_secs(60);
@@ -23,6 +24,12 @@ pub(super) enum Failure {
     Unseen(String),
 }
 
+impl Failure {
+    pub fn is_of_the_update(&self) -> bool {
+        !matches!(self, Self::Unseen(_))
+    }
+}
+
 impl fmt::Display for Failure {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let (Self::Ended(why) | Self::Unwell(why) | Self::Late(why) | Self::Unseen(why)) = self;
@@ -34,6 +41,9 @@ pub(super) struct Sighting<'a> {
     /// Whether another command has removed or stopped it, or has changed it again.
     is_superseded: bool,
     is_serving: bool,
+    /// Whether an outage may be behind its condition.
+    is_excused: bool,
+    term: Term,
     /// Nothing until its replicas tell of the update.
     program: Option<&'a ProgramState>,
     pub condition: &'a Condition,
@@ -46,6 +56,8 @@ impl<'a> Sighting<'a> {
         Self {
             is_superseded: now.map_or(fleet.was_removed(service.id), |it| it.intent.revision > revision),
             is_serving: health.is_serving(),
+            is_excused: health.is_excused(),
+            term: health.term(),
             program: Some(health.program()).filter(|_| health.revision() >= revision),
             condition: health.condition(),
         }
@@ -63,8 +75,10 @@ pub(super) struct Trial {
     /// A job may, and a server may not.
     may_finish: bool,
     is_unchecked: bool,
-    /// Without a break, so far.
-    healthy_for: Option<Duration>,
+    /// Its update must be taken back in time, whatever keeps it from passing.
+    is_urgent: bool,
+    /// So far, without a break and under one primary: the next needs time to notice a hang again.
+    healthy_for: Option<(Term, Duration)>,
     unwell_for: Duration,
     unseen_for: Duration,
     has_passed: bool,
@@ -86,6 +100,7 @@ impl Trial {
             forgiven_restarts,
             may_finish,
             is_unchecked,
+            is_urgent: false,
             healthy_for,
             unwell_for,
             unseen_for,
@@ -93,9 +108,19 @@ impl Trial {
         }
     }
 
+    /// For an update that could do harm if it stayed for over `most` without passing, and whose undo does none.
+    pub fn hurry(&mut self, most: Duration) {
+        (self.patience, self.is_urgent) = (self.patience.min(most), true);
+    }
+
     /// It may still fail.
     pub fn has_passed(&self) -> bool {
         self.has_passed
+    }
+
+    /// An earlier command has seen it through.
+    pub fn pass(&mut self) {
+        self.has_passed = true;
     }
 
     /// `passed` is the time since the last look.
@@ -114,15 +139,23 @@ impl Trial {
             _ if seen.restarts() > self.forgiven_restarts => {
                 return Some(Failure::Ended("exited, and was started again".to_owned()));
             }
-            _ if seen.program.is_none() || !seen.is_serving => {
+            _ if seen.program.is_none() || !seen.is_serving || seen.is_excused && !self.is_urgent => {
+                // No further batch may begin until it is known whose fault that is.
+                self.has_passed &= !(seen.is_excused && matches!(seen.condition, Condition::Unhealthy(_)));
                 self.unseen_for += passed;
-                let why = || Failure::Unseen("is not serving, so its update can't be judged".to_owned());
+                let why = || {
+                    Failure::Unseen(
+                        "is not serving or is out of reach, so its update can't be judged".to_owned(),
+                    )
+                };
                 return (!self.has_passed && self.unseen_for > LONGEST_OUTAGE).then(why);
             }
             (_, Condition::Unhealthy(why)) => return Some(Failure::Unwell(why.clone())),
             (_, condition) if *condition == Condition::Healthy || self.is_unchecked => {
-                self.healthy_for = Some(healthy_for.map_or(Duration::ZERO, |so_far| so_far + passed));
-                self.has_passed |= self.healthy_for >= Some(self.length);
+                let so_far =
+                    healthy_for.filter(|it| it.0 == seen.term).map_or(Duration::ZERO, |it| it.1 + passed);
+                self.healthy_for = Some((seen.term, so_far));
+                self.has_passed |= so_far >= self.length;
                 return None;
             }
             (_, Condition::Unproven(why)) => why,
@@ -141,13 +174,16 @@ mod tests {
 
     const RUNNING: &ProgramState = &ProgramState::Running { restarts: 0 };
 
-    /// A letter for each second: healthy, doubtful, unhealthy, held, restarted, finished, or an old report.
+    /// A letter for each second: healthy, doubtful, unhealthy, held, restarted, finished, an old report,
+    /// unhealthy and excused, or healthy under a new primary.
     fn outcome(story: &str, may_finish: bool) -> Result<bool, Failure> {
         let [length, patience, second] = [3, 5, 1].map(Duration::from_secs);
         let mut trial = Trial::new(&ServiceSpec::default(), length, patience, 0, may_finish);
         let well = || Sighting {
             is_superseded: false,
             is_serving: true,
+            is_excused: false,
+            term: Term(1),
             program: Some(RUNNING),
             condition: &Condition::Healthy,
         };
@@ -160,6 +196,8 @@ mod tests {
                 '-' => Sighting { is_serving: false, ..well() },
                 'r' => Sighting { program: Some(&ProgramState::Running { restarts: 1 }), ..well() },
                 'f' => Sighting { program: Some(&finished), ..well() },
+                'e' => Sighting { condition: &unhealthy, is_excused: true, ..well() },
+                'n' => Sighting { term: Term(2), ..well() },
                 'o' => Sighting { program: None, ..well() },
                 _ => well(),
             };
@@ -189,6 +227,19 @@ mod tests {
             [true, false].map(|it| outcome("hf", it)),
             [Ok(true), Err(Failure::Ended("finished".into()))]
         );
+    }
+
+    #[test]
+    fn health_before_a_failover_and_after_it_do_not_add_up() {
+        assert_eq!(["hhhnnn", "hhhnnnn"].map(|it| outcome(it, false)), [Ok(false), Ok(true)]);
+    }
+
+    #[test]
+    fn a_failure_that_an_outage_may_have_caused_is_not_the_updates() {
+        assert_eq!(outcome(&format!("{}hhhh", "e".repeat(50)), false), Ok(true));
+        assert!(matches!(outcome(&"e".repeat(70), false), Err(Failure::Unseen(_))));
+        assert_eq!(outcome("hhhhhe", false), Ok(false));
+        assert!(matches!(outcome("eeeu", false), Err(Failure::Unwell(_))));
     }
 
     #[test]

@@ -5,7 +5,7 @@
 use anyhow::{Result, ensure};
 use control::fleet::Fleet;
 use futures::{StreamExt, stream};
-use model::ServiceSpec;
+use model::{ProgramState, ServiceSpec};
 
 use super::trial::Failure;
 use super::{CALLS_AT_ONCE, Rollout, Step, Taken};
@@ -43,6 +43,12 @@ impl Rollout<'_> {
                     )
                 }
                 _ => match self.undo(taken).await {
+                    Ok(())
+                        if !step.starts_program()
+                            && matches!(fleet.health(service).program(), ProgramState::Exited(_)) =>
+                    {
+                        format!("Its update is undone. To run it again: `understudy start {name}`.")
+                    }
                     Ok(()) => "Its update is undone.".to_owned(),
                     Err(error) => format!("Its update could not be undone: {error:#}"),
                 },

@@ -14,6 +14,7 @@ mod logs;
 pub(crate) mod namesakes;
 mod page;
 mod primary;
+mod probations;
 mod reclaiming;
 mod rehearsal;
 mod replicas;

@@ -186,8 +186,7 @@ impl Cluster {
         if let Some(listing) = spec.program.listing {
             self.fetch_blob(fleet, service, listing, blobs).await?;
         }
-        Box::pin(self.change(fleet, service, Change::Update { spec: Box::new(spec), reserve }, None, blobs))
-            .await
+        Box::pin(self.change(fleet, service, Change::update(spec, reserve), None, blobs)).await
     }
 
     /// Only its nodes know whether etcd has a service's latest record. A change to an older one would get a

@@ -22,6 +22,7 @@ mod mirror;
 mod networks;
 mod observation;
 mod operators;
+mod probations;
 mod probes;
 mod reclaiming;
 mod recovery;

@@ -24,6 +24,7 @@ pub fn routes(api: Api) -> Router {
         .route("/v1/rejected", get(async || Json(https::rejected())))
         .route("/v1/services", post(admission::admit))
         .route("/v1/services/{id}", delete(admission::remove).patch(revisions::revise))
+        .route("/v1/verdicts", post(super::probations::judge))
         .route("/v1/commands", post(announce))
         .route("/v1/recoveries", post(recovery::order))
         .route("/v1/backups", post(backups::note))

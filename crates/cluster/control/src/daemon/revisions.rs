@@ -75,7 +75,7 @@ fn apply(
             (intent.stopped, service.history.remove_by) =
                 (true, Some(deadline.map_or(Time(u64::MAX), Time::from)));
         }
-        Change::Update { spec, reserve } => {
+        Change::Update { spec, reserve, .. } => {
             let current = current.ok_or(Failure::Refused(format!("{name} has just changed: try again")))?;
             check_fixed_options(fleet, before, current, spec).map_err(Failure::Refused)?;
             match current.same_program(spec) {
@@ -106,6 +106,7 @@ fn apply(
     }
     (service.intent.revision, service.intent.grace) = (before.intent.revision + 1, grace);
     service.history.last_change = revision.token;
+    super::probations::follow(before, current, &revision.change, &mut service);
     changes.put_service(fleet, &service);
     changes.release_specs_given_up(fleet, before, &service);
     Ok(service)

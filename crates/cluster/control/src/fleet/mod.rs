@@ -4,6 +4,7 @@ pub mod ahead;
 mod cpu;
 mod node;
 pub mod parts;
+mod probation;
 mod service;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use std::net::SocketAddr;
 use cpu::is_avx512;
 pub use cpu::{CpuFeatures, HOST_FEATURES, PROTECTION_KEYS, ZMM_LAYOUT};
 pub use node::{Maintenance, Node, NodeState};
+pub use probation::{Probation, Verdict};
 use records::{Acknowledgements, Dispute};
 use serde::{Deserialize, Serialize};
 pub use service::{CommandId, History, Placement, Service, SpecDigest, StandIn};

@@ -66,6 +66,9 @@ pub struct History {
     /// And the reserve that went with it, if that is on record.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub previous_reserve: Option<u64>,
+    /// Of the last update that a rollout has watched.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub probation: Option<super::Probation>,
     /// Chosen by whoever made the latest revision, so that a repeated call is known for what it is.
     pub last_change: u64,
     /// It is to be removed once its program has stopped. Only a controller of the last release goes by this time.

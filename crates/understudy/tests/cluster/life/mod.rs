@@ -1,5 +1,6 @@
 //! A service's life: changing it, looking inside it, and backing it up.
 
+mod canaries;
 mod daemons;
 mod dying_programs;
 mod exports;

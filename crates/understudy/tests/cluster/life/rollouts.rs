@@ -14,7 +14,7 @@ fn lines(options: &str) -> String {
 }
 
 /// Returns once it watches its canary. The lines are the rest of what it says.
-fn begin(cluster: &TestCluster, command: &str) -> (Companion, impl Iterator<Item = String> + use<>) {
+pub fn begin(cluster: &TestCluster, command: &str) -> (Companion, impl Iterator<Item = String> + use<>) {
     let mut rollout = Companion(cluster.command(command).stderr(Stdio::piped()).spawn().unwrap());
     let mut said = BufReader::new(rollout.0.stderr.take().unwrap()).lines().map(Result::unwrap);
     let first = said.next().unwrap();

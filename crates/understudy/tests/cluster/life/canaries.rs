@@ -1,0 +1,126 @@
+//! Rollouts that are interrupted, repeated or disturbed, and changes that only seem to work.
+
+use std::fs;
+
+use control::health::State;
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::health::{AILING, cluster_with, count, tell};
+use super::rollouts::begin;
+use crate::harness::{TestCluster, await_value};
+
+/// A server that ends with status 0 when it is told to crash.
+const POLITE: &str = "--copy ailing:/ailing -- sh -c 'python3 -S /ailing threads; true'";
+const APPLY: &str = "apply -f fleet --allow-restart";
+const CASUALTY: &str = "a has failed since its update";
+
+fn lines(names: &[&str], options: &str) -> String {
+    String::from_iter(names.iter().map(|name| format!("{name} {options} {POLITE}\n")))
+}
+
+fn write(cluster: &TestCluster, names: &[&str], options: &str) {
+    fs::write(cluster.scratch("fleet"), lines(names, options)).unwrap();
+}
+
+fn end_canary(cluster: &TestCluster) {
+    let _client = tell(cluster, "a", "crash\n");
+    cluster.await_state("a", State::Exited);
+}
+
+#[test]
+fn a_canary_that_ends_while_nobody_watches_fails_the_next_command() {
+    let cluster = cluster_with(&lines(&["a", "b"], ""));
+    let [_, other] = ["a", "b"].map(|name| cluster.connect(name, 7));
+    write(&cluster, &["a", "b"], "-e NEW=1");
+    drop(begin(&cluster, &format!("{APPLY} --healthy-for 10m")));
+    end_canary(&cluster);
+    for names in [&["a"][..], &["a", "b"]] {
+        write(&cluster, names, "-e NEW=1");
+        cluster.refused(&format!("{APPLY} --healthy-for 0"), CASUALTY);
+    }
+    assert_eq!(count(&other), 1);
+
+    cluster.ok("restart a");
+    assert_eq!(cluster.ok(&format!("{APPLY} --healthy-for 0")), "0 started, 1 updated, 1 unchanged\n");
+    assert_eq!(cluster.ok(&format!("{APPLY} --healthy-for 10m")), "0 started, 2 unchanged\n");
+}
+
+#[test]
+fn a_limit_that_has_ended_its_canary_reaches_no_other_service() {
+    let cluster = cluster_with(&lines(&["a", "b"], ""));
+    for limit in ["--memory 200M", "--connect-to none"] {
+        drop(["a", "b"].map(|name| cluster.connect(name, 7)));
+        let before = cluster.ok("spec b");
+        write(&cluster, &["a", "b"], limit);
+        let (_rollout, said) = begin(&cluster, &format!("{APPLY} --healthy-for 10m"));
+        end_canary(&cluster);
+        let said = String::from_iter(said);
+        cluster.refused(&format!("{APPLY} --healthy-for 0"), "`understudy start a`");
+        assert!(said.contains("Its update is undone") && said.contains("`understudy start a`"), "{said}");
+        assert_eq!(cluster.ok("spec b"), before);
+        cluster.ok("start a");
+    }
+    // It is tried again before any other, and alone.
+    write(&cluster, &["b", "a"], "--connect-to none");
+    drop(begin(&cluster, &format!("{APPLY} --healthy-for 10m --canary 2")));
+}
+
+#[test]
+fn a_failed_canary_counts_though_it_has_other_labels_and_looks_well_again() {
+    let check = "--health-cmd 'test ! -e /tmp/ill' --health-interval 200ms --health-start-period 5m";
+    let cluster = cluster_with(&lines(&["a", "b"], &format!("--label v=1 {check}")));
+    let await_health = |wanted| await_value(|| cluster.status("a").health.to_string(), |it| it == wanted);
+    let (other, update) = (cluster.connect("b", 7), "update -l v=1 --label v=2 -e NEW=1 --healthy-for");
+    let (_rollout, said) = begin(&cluster, &format!("{update} 10m"));
+    await_health("healthy");
+    assert_eq!(count(&cluster.connect("a", 7)), 1);
+    cluster.ok("exec a -- touch /tmp/ill");
+    assert!(String::from_iter(said).contains("is left running"));
+    cluster.ok("exec a -- rm /tmp/ill");
+    await_health("healthy");
+    cluster.ok("update a --label seen=yes");
+    cluster.refused(&format!("{update} 0"), CASUALTY);
+    assert_eq!(count(&other), 1);
+}
+
+#[test]
+fn a_rollout_that_stops_with_no_failure_undoes_nothing() {
+    let cluster = cluster_with(&lines(&["a", "b"], ""));
+    write(&cluster, &["a", "b"], "-e NEW=1");
+    let (rollout, mut said) = begin(&cluster, &format!("{APPLY} --healthy-for 8s --undo-on-failure"));
+    assert!(said.next().unwrap().starts_with("waiting until b"));
+    let pid = Pid::from_child(&rollout.0);
+    kill_process(pid, Signal::STOP).unwrap();
+    let client = cluster.connect("a", 7);
+    assert_eq!(count(&client), 1);
+    cluster.ok("stop b");
+    kill_process(pid, Signal::CONT).unwrap();
+    let said = String::from_iter(said);
+    assert!(said.contains("stopped with 2 of 2 updated"), "{said}");
+    assert_eq!(count(&client), 2);
+}
+
+#[test]
+fn a_server_must_come_back_to_each_port_that_it_has_named() {
+    let datagrams = "import os, signal, socket; it = socket.socket(type=socket.SOCK_DGRAM); \
+        it.bind((\"\", int(os.environ[\"PORT\"]))); print(\"bound\"); signal.pause()";
+    let cluster =
+        cluster_with(&format!("high -e PORT=50051 {AILING}\nudp -e PORT=53 -- python3 -Suc '{datagrams}'"));
+    drop(cluster.connect("high", 50051));
+    await_value(|| cluster.ok("logs udp"), |log| log.contains("bound"));
+    for (name, port) in [("high", "port 50051"), ("udp", "UDP port 53")] {
+        let update = format!("update {name} -e PORT=54 --healthy-for 0 --healthy-within 2s");
+        cluster.refused(&update, &format!("has yet to listen at {port} again"));
+        await_value(|| cluster.status(name).health.to_string(), |health| health == "healthy");
+        cluster.refused(&format!("update {name} -- true"), "exited with status 0");
+    }
+}
+
+#[test]
+fn unset_takes_only_a_variables_name() {
+    let cluster = cluster_with("app -e A=1 -e B=2 -- sleep 600");
+    cluster.refused("update app --unset A=1", "--unset A");
+    cluster.refused("update app --unset A,B", "--unset A");
+    let said = cluster.command("update app --unset C").output().unwrap();
+    assert!(said.status.success() && String::from_utf8_lossy(&said.stderr).contains("app has no variable C"));
+}
