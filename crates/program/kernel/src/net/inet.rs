@@ -251,10 +251,11 @@ impl Transport for Inet {
 
     fn close(&self, cx: &mut Call) {
         let now = cx.now();
-        if cx.kernel.net.stack.info(self.id).state == tcp::State::Listen
-            || cx.kernel.net.stack.is_named_for_udp(self.id)
-        {
+        let state = cx.kernel.net.stack.info(self.id).state;
+        if state == tcp::State::Listen || cx.kernel.net.stack.is_named_for_udp(self.id) {
             cx.kernel.operator.note_listener_change();
+        } else if state == tcp::State::SynSent {
+            cx.kernel.note_abandoned_call(now, self.id);
         }
         cx.kernel.net.open_sockets -= 1;
         cx.kernel.net.held_closes.forget(self.id);

@@ -4,18 +4,19 @@ use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::process::Stdio;
 
+use control::health::State;
 use control::status::ProgramHealth::Healthy;
 use control::status::ServiceDescription;
 use lab::dev::Machine;
 
 use super::health::{AILING, await_health, cluster_with, count};
-use crate::harness::{TestCluster, await_value};
+use crate::harness::{TestCluster, await_value, machine};
 use crate::operating::Companion;
 
 const PING: &str = r"--health 'tcp:7,send=PING\n,expect=PONG'";
 const STRICT: &str = "--on-unhealthy restart --health-retries 1 --health-start-period 0";
 
-/// `reader` serves one client, and so no check. The check of `caller` needs a server outside.
+/// `reader` serves one client, and so no check. The check of `caller` needs a server outside, and soon gives up.
 fn is_waited_out(outage: impl FnOnce(&TestCluster)) {
     let cluster = cluster_with(&format!("reader {AILING}\ncaller -- sleep 600"));
     let outside = Machine::Clients.address();
@@ -23,13 +24,18 @@ fn is_waited_out(outage: impl FnOnce(&TestCluster)) {
     let client = cluster.connect("reader", 7);
     assert_eq!(count(&client), 1);
 
+    let call = "import socket, sys; socket.create_connection((sys.argv[1], 7001), 0.4)";
     outage(&cluster);
     cluster.ok(&format!("update reader {STRICT} {PING}"));
-    cluster.ok(&format!("update caller {STRICT} --health-cmd \"bash -c ': </dev/tcp/{outside}/7001'\""));
+    cluster.ok(&format!(
+        "update caller {STRICT} --health-timeout 1m --health-cmd \"python3 -Sc '{call}' {outside}\""
+    ));
     for name in ["reader", "caller"] {
         let log = await_value(|| cluster.ok(&format!("logs {name}")), |log| log.contains("restarted"));
         assert!(log.contains("is not restarted while") && !log.contains("it is restarted"), "{name}: {log}");
     }
+    // On a busy machine, so brief a check could really fail.
+    cluster.ok("update caller --on-unhealthy report");
     cluster.lab.heal_all().unwrap();
     assert_eq!(count(&client), 2);
     drop(client);
@@ -51,11 +57,22 @@ fn a_program_that_waits_for_a_peer_outlasts_an_outage_beyond_the_gateways() {
 }
 
 #[test]
-fn a_lost_gateway_that_no_peer_needs_saves_no_failing_program() {
+fn a_program_that_waits_for_a_peer_outlasts_the_loss_of_that_ones_gateway() {
+    is_waited_out(|cluster| {
+        cluster.lab.partition(&[Machine::Clients.into()], &[Machine::Gateway(2).into()]).unwrap();
+        cluster.ok("dev fault isolate g1");
+    });
+}
+
+#[test]
+fn a_failing_program_is_restarted_if_its_clients_still_have_a_way_to_it() {
     let cluster = cluster_with(&format!("kv {AILING} threads"));
     let client = cluster.connect("kv", 7);
     cluster.ok("dev fault kill g1");
     cluster.await_route_via(&[2]);
+    // Its backups must relay.
+    let primary = machine(cluster.await_state("kv", State::Protected).primary.unwrap());
+    cluster.lab.partition(&[primary.into()], &[Machine::Gateway(2).into()]).unwrap();
     assert_eq!(count(&client), 1);
     cluster.ok("update kv --health-cmd 'test ! -e /tmp/ill' --on-unhealthy restart");
     await_health(&cluster, "kv", Healthy);
@@ -66,7 +83,7 @@ fn a_lost_gateway_that_no_peer_needs_saves_no_failing_program() {
 #[test]
 fn ports_of_exec_are_not_the_programs_and_no_process_outlives_its_check() {
     let cluster = cluster_with(
-        "worker --copy ailing:/ailing -- sleep 600
+        "worker -- sleep 600
          checked --health-interval 200ms --health-timeout 1s \\
              --health-cmd \"setsid -fw sh -c 'echo >>/tmp/checks; exec sleep 999'\" -- sleep 600",
     );
