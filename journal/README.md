@@ -128,7 +128,8 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 
 - [The control plane](control-plane.md). Guard every change with one key in etcd, let the controller only state wishes, and never delete because a record is missing.
 - [Health](health.md). The kernel checks the program from inside, with no epoch, and its sockets show a hang with no setting.
-- [Rollouts](rollouts.md). The command keeps no record of its own, and undoes only what no client can miss.
+- [Rollouts](rollouts.md). The command does the watching, and undoes only what no client can miss.
+- [What ends a program](what-ends-a-program.md). Each place, the evidence that it acts on, and how it behaved in interruptions and outages.
 - [A warm sandbox on each backup](warm-sandbox.md). Make and map the host processes beforehand, and check each mapping at the promotion.
 - [Noticing a crash in 50 ms](pulses.md). Pulses between the heartbeats of busy primaries, which count only when epochs stop too.
 - [Leaving a machine that is slow](slow-machines.md). Backups compare machines, and try their cores.
@@ -332,6 +333,13 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [`rebuild_rate = 150` was 150 bytes a second](bug-size-without-a-unit.md).
 - [A stop killed a server whose start script ran in the background](bug-script-in-the-background.md).
 - [Each repeat of a failed `apply` took down one more service](bug-repeated-apply.md).
+- [Repeated and interrupted rollouts got past their failed canaries](bug-rollout-guessed-its-progress.md).
+- [An outage made a rollout restart the sound services](bug-outage-undoes-a-rollout.md).
+- [A wrong port passed a rollout, if the right one was high or for UDP](bug-unwatched-ports.md).
+- [A hung canary passed after a failover](bug-hung-canary.md).
+- [An outage of the gateways had a sound program restarted](bug-outage-restarts-a-program.md).
+- [A port of `exec` had a program restarted, and checks' processes piled up](bug-outsiders-in-health.md).
+- [`update` reported success for a server that had ended, and for a variable that stayed](bug-update-false-success.md).
 - [After an update, Python went on running the old code](bug-update-keeps-a-files-time.md).
 - [`update --image` deleted `/bin/sh` when `/bin` became a link, and `--undo` hid data](bug-update-to-a-link.md).
 - [An update mixed a database with a new version of its seed](bug-update-mixes-a-database.md).

@@ -59,9 +59,12 @@ Output that no gateway confirms therefore puts off restarts, though not the verd
 Tried once each by hand, with such a check and `--on-unhealthy restart`: 50 s with no gateway, and 40 s with both backups paused. Neither restarted the program.
 A primary that was killed between the stop signal and `SIGKILL` was followed by one that finished the restart.
 
+That missed [a program that waits for input](bug-outage-restarts-a-program.md), and so sends nothing. The primary now asks.
+
 ## A hang that a failover hid
 
 An independent check rolled a hanging program out with no check, and killed the canary's node meanwhile. In two rounds of three the canary passed.
 A primary looks at its clients only after input has come, and clients that already wait send nothing. Only a finished complaint was saved, and that takes 20 s.
 Now a new primary always looks, and a doubt is saved like a complaint, so the seconds after a failover don't count as healthy. Test: `clients_that_waited_before_a_failover_*`.
 The first guess was that a connection's times of last input and output are lost in a takeover. They are saved.
+With a short `--healthy-for` it [could still pass](bug-hung-canary.md).

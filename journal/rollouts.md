@@ -11,6 +11,7 @@ Only the chosen ways were built.
 
 **The command runs the rollout, and nothing records it.** A controller that did would go on with nobody watching, and need a record to cancel, expire and reclaim. Instead a repeated command watches whatever was updated and started lately.
 The price: it can't tell a canary from a service that was updated last month and has crashed since. So it stops for either, and undoes neither.
+That guess [proved wrong in four ways](bug-rollout-guessed-its-progress.md), and each service's record now has its verdict.
 
 **A new program must listen where the old one did.** A wrong port breaks no rule of health, and most services will have no check. The primary keeps the old ports, so the rule outlasts the command.
 It makes health `unknown`, and never `unhealthy`, since the change may be meant.
