@@ -11,6 +11,7 @@
 - **Cause.** [Nothing recorded a rollout](rollouts.md). A repeat guessed from how services looked, and what it needed was gone: the ports and labels that a canary had had, and that it had failed.
 - **Fix.** A watched update saves a `Probation` in its service's record, in the same transaction. Only a command that has watched it to the end turns that from open to passed or failed, and no pass replaces a failure.
   It outlasts an undo, so that service goes first again, and alone. [The manual](../docs/rollouts.md#interrupting) has what a repeat does with each verdict (`understudy/src/rollout/progress.rs`).
+- **A first try** asked only the plan whether the canary still ran. That comes from etcd, which hears late, and one run of the test in about four passed a dead canary. Its nodes are now asked too.
 - **Test.** `life::canaries::a_canary_that_ends_*`, `a_limit_that_has_ended_*` and `a_failed_canary_counts_*`.
 - **Cost.** One more write to etcd for each watched update, and a copy of the labels in its record. A canary that has failed and recovered must be restarted, stopped or undone before the rollout goes on.
   A control daemon of the release before drops the field, and `reclaim` can't bring it back. Such a service is judged by its looks, as one that was updated singly is.

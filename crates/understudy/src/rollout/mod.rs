@@ -165,10 +165,11 @@ struct Taken<'a> {
 impl<'a> Rollout<'a> {
     /// Refuses all that can be known to be wrong, before anything changes.
     pub async fn rehearse(&self) -> Result<()> {
-        for Step { place, service, old, new, .. } in self.steps {
-            check_options(self.fleet, service, old, new).map_err(|error| anyhow!("{place}{error:#}"))?;
+        for step @ Step { place, service, old, new, .. } in self.steps {
+            step.require_living(self.fleet)
+                .and_then(|()| check_options(self.fleet, service, old, new))
+                .map_err(|error| anyhow!("{place}{error:#}"))?;
         }
-        self.require_living_canaries()?;
         self.earlier_trials(false).await?;
         let replaced = Vec::from_iter(self.steps.iter().filter(|it| !it.old.same_program(it.new)));
         let progress = progress_bar("checking".to_owned(), replaced.len() as u64);
@@ -262,6 +263,8 @@ impl<'a> Rollout<'a> {
             self.allows_restart || !Step { service, ..*step }.restarts(fleet),
             "{name} would restart by now, which takes --allow-restart"
         );
+        // The plan was made from etcd, which may not have heard of its end.
+        Step { service, ..*step }.require_living(fleet)?;
         let is_afresh = step.starts_program() || step.is_recorded();
         let probation = self.probation(fleet, service, step).await?;
         let revision = service.intent.revision + 1;

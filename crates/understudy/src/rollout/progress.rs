@@ -31,22 +31,23 @@ impl Step<'_> {
         let is_risky = self.starts_program() || self.changes_checks() || self.narrows();
         !self.service.intent.stopped && (self.is_unsettled() || has_not_passed && is_risky)
     }
+
+    /// A canary that has ended could show nothing, so the next service would take its place.
+    pub(super) fn require_living(&self, fleet: &Fleet) -> Result<()> {
+        let name = self.service.name;
+        ensure!(
+            !self.is_retrial()
+                || self.starts_program()
+                || self.is_recorded()
+                || fleet.may_be_running(self.service),
+            "{name} has ended under an earlier update, and this one would not start it: \
+             `understudy start {name}` to try it again, or `understudy stop {name}` to go on without it"
+        );
+        Ok(())
+    }
 }
 
 impl<'a> Rollout<'a> {
-    /// Such a canary could show nothing, so the next service would take its place.
-    pub(super) fn require_living_canaries(&self) -> Result<()> {
-        for step @ Step { place, service, .. } in self.steps.iter().filter(|it| it.is_retrial()) {
-            let name = service.name;
-            ensure!(
-                step.starts_program() || step.is_recorded() || self.fleet.may_be_running(service),
-                "{place}nothing is changed, since {name} has ended under an earlier update, and this one would not \
-                 start it: `understudy start {name}` to try it again, or `understudy stop {name}` to go on without it"
-            );
-        }
-        Ok(())
-    }
-
     /// Fails while a service that has been updated already has failed. What is wrong with one is likely to be wrong
     /// with the next, so each repeat of a failed rollout would take down one more. If `are_wanted`, gives those that
     /// are still to be watched.
