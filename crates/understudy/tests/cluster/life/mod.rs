@@ -1,8 +1,10 @@
 //! A service's life: changing it, looking inside it, and backing it up.
 
+mod canaries;
 mod daemons;
 mod dying_programs;
 mod exports;
+mod false_alarms;
 mod false_starts;
 mod following;
 mod health;
