@@ -312,6 +312,12 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A copy with a damaged page of a file could keep `recover` from working](bug-salvage-with-a-damaged-page.md).
 - [`recover` passed over the newest copy for want of a base file](bug-salvage-without-a-base-file.md).
 - [A flipped bit in a file system's own records was never repaired](bug-damaged-file-system.md).
+- [`recover --accept-loss` passed over a copy that it could not read, and deleted it](bug-unread-copy-taken-for-none.md).
+- [Salvage gave up beside a sound checkpoint](bug-salvage-gives-up.md).
+- [Mending a folder on a full disk stranded a sound store](bug-mending-strands-a-store.md).
+- [Three seconds of read errors cost replicas their memory and stores](bug-passing-read-errors.md).
+- [Other errors were taken for "there is none"](bug-errors-taken-for-nothing.md).
+- [A power cut in an import left the service's memory in a file](bug-import-leaves-its-spool.md).
 - [A node with no free block could not start after a reboot](bug-no-start-on-a-full-disk.md).
 - [A node went on saving beneath a volume that was mounted late](bug-volume-mounted-late.md).
 - [A log that waited for a lost base file never got on](bug-log-waits-for-a-lost-base-file.md).

@@ -190,3 +190,7 @@ The program now only peeks at the input, and fails only in the sandbox in which 
 The first keeps its assertions, but **that one figure proves less.** The benchmark knows which machines it has killed, so the count no longer depends on `status` calling a service unprotected.
 
 **`no_escape_by::forging_a_memory_error` finds our signal handler by its first instructions,** which changed when it came to [keep the ID flag](bug-lost-register-bits.md). It looks for the new ones, and demands the same.
+## Salvage
+
+`a_folder_with_a_damaged_page_is_not_offered_for_salvage` now removes the log before its last assertion, which is unchanged. Its log still had every page as it was written,
+and salvage now [goes on from that](bug-salvage-gives-up.md). This change has had no independent check yet.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use control::agent::STILL_READING;
 use control::client::{Cluster, POLL};
 use control::fleet::{CommandId, Fleet, Scope, Service};
 use control::health::State;
@@ -84,7 +85,7 @@ pub fn main(
             "{name} has its majority, and needs no recovery: see `understudy status {name}`"
         );
 
-        let copies = ask_for_copies(cluster, fleet, service).await;
+        let copies = ask_for_copies(cluster, fleet, service, trust).await;
         print_copies(&copies)?;
         let (_, best) = usable(&copies)
             .max_by_key(|(copy, node)| (*copy, !health.has_disk_error(*node), *node))
@@ -99,7 +100,11 @@ pub fn main(
             match now.id == service.id {
                 true => println!("\n{name} goes on from a better copy than that on {best}, and is {state}"),
                 false => {
-                    println!("\n{name} goes on from the copy on {}, and is {state}", now.placement.members[0])
+                    println!(
+                        "\n{name} goes on from the copy on {}, and is {state}",
+                        now.placement.members[0]
+                    );
+                    say_what_is_kept(service, &copies, now.placement.members[0]);
                 }
             }
         } else {
@@ -150,7 +155,7 @@ async fn recover_all(cluster: &Cluster, trust: Option<Trust>) -> Result<()> {
     println!("{}\n", warning(trust));
     let recover = async |name| {
         let service = survey.service(name)?;
-        let copies = ask_for_copies(cluster, &survey.fleet, service).await;
+        let copies = ask_for_copies(cluster, &survey.fleet, service, Some(trust)).await;
         anyhow::Ok((name, go_on_from_disks(cluster, &survey.fleet, service, &copies, trust).await?))
     };
     let mut outcomes = stream::iter(&holding).map(|it| recover(it.name)).buffer_unordered(SERVICES_AT_ONCE);
@@ -172,8 +177,40 @@ async fn recover_all(cluster: &Cluster, trust: Option<Trust>) -> Result<()> {
     Ok(())
 }
 
-async fn ask_for_copies(cluster: &Cluster, fleet: &Fleet, service: &Service) -> Copies {
-    join_all(service.holders().map(async |node| (node, cluster.surviving(fleet, service, node).await))).await
+/// Files that were set aside are of no use to one who goes on by `trust`, and may take long to read.
+async fn ask_for_copies(cluster: &Cluster, fleet: &Fleet, service: &Service, trust: Option<Trust>) -> Copies {
+    let ask = async |node| {
+        let mut has_said = false;
+        loop {
+            match cluster.surviving(fleet, service, node).await {
+                Err(error) if error.to_string() == STILL_READING => {}
+                answer => return answer,
+            }
+            if !std::mem::replace(&mut has_said, true) {
+                eprintln!("understudy: waiting for {node}: {STILL_READING}. To go on without it, stop it");
+            }
+            sleep(POLL).await;
+        }
+    };
+    let copy_on = async |node| match trust {
+        Some(_) => (node, cluster.copy_in_use(fleet, service, node).await),
+        None => (node, ask(node).await),
+    };
+    join_all(service.holders().map(copy_on)).await
+}
+
+fn say_what_is_kept(old: &Service, copies: &Copies, source: NodeId) {
+    let chosen = usable(copies).find(|(_, node)| *node == source).map(|(copy, _)| copy).unwrap_or_default();
+    let no_newer = usable(copies).filter(|(copy, _)| !copy.was_set_aside && !copy.is_newer_than(chosen));
+    let no_newer = BTreeSet::from_iter(no_newer.map(|(_, node)| node));
+    let others = Vec::from_iter(old.holders().filter(|it| !no_newer.contains(it)).map(|it| it.to_string()));
+    if !others.is_empty() {
+        println!(
+            "Any files on {} that may be newer stay in {} in the node's data folder, until you remove them.",
+            others.join(" or "),
+            model::kept_folder(old.id)
+        );
+    }
 }
 
 fn print_copies(copies: &Copies) -> Result<()> {

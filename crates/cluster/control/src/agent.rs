@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::fleet::{Reports, Service};
 
+/// A node's answer while it is finding out what it could give to a recovery. It is worth asking again.
+pub const STILL_READING: &str = "it is still reading the files that were set aside";
+
 /// What a node holds at this moment.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Holdings {

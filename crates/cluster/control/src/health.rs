@@ -48,6 +48,9 @@ pub struct Report {
     /// The service's other replicas of which no heartbeat has spoken for a while.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub absent: Vec<NodeId>,
+    /// Those that it can't reach, and that may have a base file with which its node could salvage more.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub asked_in_vain: Vec<NodeId>,
 }
 
 fn is_zero(figure: &u64) -> bool {
@@ -56,7 +59,8 @@ fn is_zero(figure: &u64) -> bool {
 
 impl Bounded for Report {
     fn bound(&mut self, cuts: &mut Cuts) {
-        let Self { replica, memory, disk, moved_mib, millicores, held, absent } = self;
+        let Self { replica, memory, disk, moved_mib, millicores, held, absent, asked_in_vain } = self;
+        cuts.list(asked_in_vain, MOST_ABSENT);
         cuts.list(absent, MOST_ABSENT);
         if let Some(Held { generation, revision, name: _, address: _, digest: _, is_pending: _ }) = held {
             [generation, revision].into_iter().for_each(|figure| cuts.figure(figure));

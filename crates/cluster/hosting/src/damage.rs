@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytes::Bytes;
-use image::store::{self, Recovered};
+use image::store::{self, Recovered, StoreError};
 use image::{BlobStore, Image};
 use model::Surviving;
 use replica::Entry;
@@ -22,25 +22,44 @@ fn aside(store: &Path) -> PathBuf {
     store.with_extension("damaged")
 }
 
-/// If some files are kept already, what was written since was never a whole copy.
+/// Each folder of files that were set aside. Mending adds a store that it finds in another's place.
+pub fn folders_aside(store: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut folders = image::damaged_beside(store)?;
+    match aside(store).try_exists() {
+        Ok(false) => {}
+        Err(error) if !image::is_unreadable(&error) => return Err(error),
+        _ => folders.push(aside(store)),
+    }
+    Ok(folders)
+}
+
+/// The first files are kept until the replica is repaired, and so is the last whole copy that it has got since.
 pub fn set_aside(store: &Path, damage: anyhow::Error) -> anyhow::Error {
-    let aside = aside(store);
-    let moved = if aside.exists() { throw_away(store) } else { fs::rename(store, &aside) };
-    match moved.context("can't set damaged data aside") {
-        Ok(()) => damage.context(format!("moved the replica's data to {}", aside.display())),
+    let put_away = || {
+        let (first, later) = (aside(store), store.with_extension("damaged-later"));
+        if !folders_aside(store)?.contains(&first) {
+            return fs::rename(store, &first).map(|()| first);
+        } else if !store::may_have_checkpoint(store) {
+            return throw_away(store).map(|()| first);
+        } else if folders_aside(store)?.contains(&later) {
+            throw_away(&later)?;
+        }
+        fs::rename(store, &later).map(|()| later)
+    };
+    match put_away().context("can't set damaged data aside") {
+        Ok(place) => damage.context(format!("moved the replica's data to {}", place.display())),
         Err(error) => error,
     }
 }
 
 pub fn discard(store: &Path) {
-    let aside = aside(store);
-    if aside.exists() {
-        let _ = throw_away(&aside).inspect_err(|error| tracing::warn!("can't discard damaged data: {error}"));
+    if let Err(error) = folders_aside(store).and_then(|all| all.iter().try_for_each(|it| throw_away(it))) {
+        tracing::warn!("can't discard damaged data: {error}");
     }
 }
 
 /// Frees the name at once. A folder that can't be listed can't be deleted, and one that is half deleted is no copy.
-fn throw_away(folder: &Path) -> io::Result<()> {
+pub(crate) fn throw_away(folder: &Path) -> io::Result<()> {
     let rubbish = folder.with_extension(format!("{RUBBISH}{:016x}", rand::random::<u64>()));
     fs::rename(folder, &rubbish)?;
     // With what an earlier process had no time to delete.
@@ -48,8 +67,17 @@ fn throw_away(folder: &Path) -> io::Result<()> {
     let is_rubbish =
         |path: &PathBuf| path.extension().is_some_and(|it| it.to_string_lossy().starts_with(RUBBISH));
     let all = Vec::from_iter(beside.map(|entry| entry.path()).filter(is_rubbish));
-    std::thread::spawn(|| all.into_iter().for_each(|it| drop(fs::remove_dir_all(it))));
+    std::thread::spawn(|| all.into_iter().for_each(|it| delete_what_can_be(&it)));
     Ok(())
+}
+
+/// One damaged entry must not shield those after it.
+fn delete_what_can_be(folder: &Path) {
+    if fs::remove_dir_all(folder).is_err() && fs::symlink_metadata(folder).is_ok_and(|it| it.is_dir()) {
+        for entry in fs::read_dir(folder).into_iter().flatten().map_while(Result::ok) {
+            let _ = fs::remove_file(entry.path()).or_else(|_| fs::remove_dir_all(entry.path()));
+        }
+    }
 }
 
 pub fn entry(store::Entry { index, term, bytes }: store::Entry) -> Entry {
@@ -78,36 +106,60 @@ pub fn lost_blobs(blobs: &BlobStore, needed: &BTreeSet<ContentHash>) -> Result<B
 /// The sound part of the files that were set aside.
 pub struct Salvage(Recovered);
 
-impl Salvage {
-    /// `fetch` tries to get a base file from another node, and says whether it did.
-    pub fn beside(store: &Path, blobs: &BlobStore, fetch: impl FnMut(ContentHash) -> bool) -> Option<Self> {
-        let aside = Some(aside(store)).filter(|aside| aside.exists())?;
-        let read = || -> Result<Self> {
-            let mut salvage = Self(store::salvage(&aside, epoch_in)?);
-            salvage.find_base_files(blobs, fetch).map(|()| salvage)
-        };
-        let salvage = read().inspect_err(|error| tracing::warn!("nothing can be salvaged: {error:#}"));
-        salvage.ok().filter(|salvage| salvage.surviving().index > 0)
-    }
+/// What the files that were set aside have come to.
+#[derive(Default)]
+pub struct Findings {
+    pub best: Option<Salvage>,
+    /// Base files that could not be had, and with which they might go further.
+    pub lacking: Vec<ContentHash>,
+}
 
-    /// Leaves out the end of the log, if that was not known to be committed and names one that can't be had.
-    fn find_base_files(
-        &mut self,
+impl Salvage {
+    /// `fetch` tries to get a base file from another node, and says whether it did. An error says nothing of what
+    /// the files hold.
+    pub fn beside(
+        store: &Path,
         blobs: &BlobStore,
         mut fetch: impl FnMut(ContentHash) -> bool,
-    ) -> Result<()> {
-        let Recovered { image, entries, .. } = &mut self.0;
+    ) -> Result<Findings> {
+        let mut findings = Findings::default();
+        for folder in folders_aside(store)? {
+            let mut salvage = match store::salvage(&folder, epoch_in) {
+                Err(StoreError::Corrupt(damage)) => {
+                    tracing::warn!("nothing can be salvaged: {damage}");
+                    continue;
+                }
+                found => Self(found.with_context(|| format!("can't read {}", folder.display()))?),
+            };
+            let lack = salvage.first_lack(blobs, &mut fetch)?;
+            findings.lacking.extend(lack.map(|(_, blob)| blob));
+            let is_usable = lack.is_none_or(|(index, _)| salvage.end_before(index));
+            let copy = salvage.surviving();
+            if is_usable && copy.index > 0 && findings.best.as_ref().map(Self::surviving) < Some(copy) {
+                findings.best = Some(salvage);
+            }
+        }
+        Ok(findings)
+    }
+
+    /// The first base file that can't be had, and the index of the entry that names it.
+    fn first_lack(
+        &self,
+        blobs: &BlobStore,
+        mut fetch: impl FnMut(ContentHash) -> bool,
+    ) -> Result<Option<(u64, ContentHash)>> {
+        let Recovered { image, entries, .. } = &self.0;
         let needed = Vec::from_iter(image.blobs().map(|blob| (0, blob)).chain(blobs_added(entries)?));
         let mut lost = lost_blobs(blobs, &needed.iter().map(|(_, blob)| *blob).collect())?;
-        if let Some((index, blob)) = needed.into_iter().find(|(_, blob)| lost.remove(blob) && !fetch(*blob)) {
-            let committed = entries.iter().map(|it| entry(it.clone()).committed_before()).max().unwrap_or(0);
-            ensure!(
-                index > committed,
-                "the base file {blob} is damaged or missing, and no other node gave it"
-            );
-            entries.retain(|entry| entry.index < index);
-        }
-        Ok(())
+        Ok(needed.into_iter().find(|(_, blob)| lost.remove(blob) && !fetch(*blob)))
+    }
+
+    /// Leaves out the end of the log. Says whether that will do, since it was not known to be committed.
+    fn end_before(&mut self, index: u64) -> bool {
+        let entries = &mut self.0.entries;
+        let committed = entries.iter().map(|it| entry(it.clone()).committed_before()).max().unwrap_or(0);
+        entries.retain(|entry| entry.index < index);
+        index > committed
     }
 
     pub fn surviving(&self) -> Surviving {

@@ -7,12 +7,14 @@
 //! roster
 //! blobs/
 //! discarded/
+//! kept/SERVICE_ID/
 //! replicas/SERVICE_ID/assignment
 //! replicas/SERVICE_ID/import
 //! replicas/SERVICE_ID/store/
 //! system/
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Seek, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
@@ -22,10 +24,13 @@ use anyhow::{Context, Result, bail};
 use rustix::fs::MemfdFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tempfile::NamedTempFile;
 use wire::{NodeId, ServiceId};
 
 /// In a replica's folder: the snapshot that a new service is to go on from, until it is in the store.
 pub const IMPORT: &str = "import";
+/// How the name of a snapshot begins until all of it has arrived.
+const SPOOL: &str = ".tmp";
 
 #[derive(Clone)]
 pub struct Folder(pub PathBuf);
@@ -54,7 +59,17 @@ impl Folder {
         let lock = File::create(self.0.join("lock")).with_context(context)?;
         lock.try_lock().with_context(|| format!("another node is using {}", self.0.display()))?;
         fs::read_dir(self.discarded()).into_iter().flatten().flatten().for_each(|it| delete_later(it.path()));
+        let spools = fs::read_dir(&self.0).into_iter().flatten().map_while(Result::ok);
+        // The next start tries again.
+        spools
+            .filter(|it| it.file_name().to_string_lossy().starts_with(SPOOL))
+            .for_each(|it| drop(fs::remove_file(it.path())));
         Ok(lock)
+    }
+
+    /// A file for a snapshot that is arriving. If this process is cut off, the next one removes it.
+    pub fn new_spool(&self) -> io::Result<NamedTempFile> {
+        NamedTempFile::with_prefix_in(SPOOL, &self.0)
     }
 
     /// Refuses another node's folder. Its replicas would count for nothing here, and be deleted.
@@ -74,13 +89,37 @@ impl Folder {
 
     /// Takes a replica's folder away at once, and frees its room by and by.
     pub fn discard(&self, service: ServiceId) -> io::Result<()> {
+        let folder = self.replica(service);
+        for damaged in image::damaged_beside(&folder)? {
+            crate::damage::throw_away(&damaged)?;
+        }
+        if !folder.try_exists()? {
+            return Ok(());
+        }
+        // The assignment goes first, so that a crash here can't bring back half a replica.
+        let _ = fs::remove_file(self.assignment(service));
         let aside = self.discarded().join(format!("{service}-{:x}", rand::random::<u64>()));
         // A full disk may have no room even for a new name.
-        match create_private(&self.discarded()).and_then(|()| fs::rename(self.replica(service), &aside)) {
+        match create_private(&self.discarded()).and_then(|()| fs::rename(&folder, &aside)) {
             Ok(()) => delete_later(aside),
-            Err(_) => image::store::delete_at_once(&self.replica(service))?,
+            Err(_) => image::store::delete_at_once(&folder)?,
         }
         Ok(())
+    }
+
+    /// Moves a replica's folder, with links to its `base_files`, to where only an operator removes it.
+    pub fn keep(&self, service: ServiceId, base_files: &Path) -> io::Result<PathBuf> {
+        let (folder, mut place) = (self.replica(service), self.0.join(model::kept_folder(service)));
+        if place.join("replica").try_exists()? {
+            place.set_extension(format!("{:x}", rand::random::<u64>()));
+        }
+        let links = place.join("base-files");
+        create_private(&links)?;
+        // One that is damaged is of no use, and must not keep the rest from being kept.
+        for file in fs::read_dir(base_files).into_iter().flatten().map_while(Result::ok) {
+            let _ = fs::hard_link(file.path(), links.join(file.file_name()));
+        }
+        fs::rename(folder, place.join("replica")).map(|()| place)
     }
 
     fn discarded(&self) -> PathBuf {
@@ -119,9 +158,16 @@ impl Folder {
         self.replica(service).join("store")
     }
 
+    /// Those whose folder is being mended are among them. It is all of them, or an error.
     pub fn services(&self) -> io::Result<Vec<ServiceId>> {
-        let names = fs::read_dir(self.replicas())?.filter_map(|entry| Some(entry.ok()?.file_name()));
-        Ok(names.filter_map(|name| name.to_str()?.parse().ok()).collect())
+        let mut services = BTreeSet::new();
+        for entry in fs::read_dir(self.replicas())? {
+            let name = entry?.file_name();
+            services.extend(
+                name.to_str().and_then(|it| image::name_before_mending(it).parse::<ServiceId>().ok()),
+            );
+        }
+        Ok(Vec::from_iter(services))
     }
 }
 
@@ -158,8 +204,7 @@ pub fn save(path: &Path, value: &impl Serialize) -> Result<()> {
         let (folder, json) = (path.parent().context("no folder")?, serde_json::to_string(value)?);
         create_private(folder)?;
         // By that name it is kept from a replica, if the folder is being lent just now.
-        let mut temporary =
-            tempfile::NamedTempFile::with_prefix_in(path.file_name().context("no name")?, folder)?;
+        let mut temporary = NamedTempFile::with_prefix_in(path.file_name().context("no name")?, folder)?;
         temporary.write_all(format!("{}\n{json}", checksum(&json)).as_bytes())?;
         // A jailed replica reads its assignment. The node's folder keeps all others out.
         temporary.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
@@ -202,6 +247,26 @@ mod tests {
         fs::create_dir_all(folder.store(ServiceId(7))).unwrap();
         assert!(folder.mark_as_of(other).unwrap_err().to_string().contains("replicas of n1"));
         folder.mark_as_of(one).unwrap();
+    }
+
+    #[test]
+    fn a_snapshot_that_was_arriving_in_a_power_cut_is_removed_at_the_next_start() {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = Folder(scratch.path().into());
+        let spools = [folder.new_spool(), NamedTempFile::new_in(&folder.0)];
+        let left = spools.map(|it| it.unwrap().keep().unwrap().1);
+        let _claim = folder.claim().unwrap();
+        assert_eq!(left.map(|it| it.exists()), [false; 2]);
+    }
+
+    #[test]
+    fn a_replica_whose_folder_is_being_mended_is_listed_until_it_is_discarded() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (folder, service) = (Folder(scratch.path().into()), ServiceId(7));
+        fs::create_dir_all(folder.replica(service).with_extension("damaged-1f").join("store")).unwrap();
+        assert_eq!(folder.services().unwrap(), [service]);
+        folder.discard(service).unwrap();
+        assert_eq!(folder.services().unwrap(), []);
     }
 
     #[test]

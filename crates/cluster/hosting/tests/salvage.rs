@@ -23,7 +23,7 @@ fn salvaged(committed: u64, peer_has_it: bool) -> Option<u64> {
     store.sync();
     drop(store);
     let fetch = |blob| peer_has_it && blobs.ingest(peer.open_blob(blob).unwrap(), Some(blob)).is_ok();
-    Salvage::beside(&path, &blobs, fetch).map(|salvage| salvage.surviving().index)
+    Salvage::beside(&path, &blobs, fetch).unwrap().best.map(|salvage| salvage.surviving().index)
 }
 
 #[test]
@@ -34,4 +34,15 @@ fn a_base_file_that_another_node_has_costs_a_salvaged_copy_nothing() {
 #[test]
 fn a_base_file_that_no_node_has_costs_only_the_end_of_the_log_unless_that_was_committed() {
     assert_eq!([salvaged(2, false), salvaged(3, false)], [Some(2), None]);
+}
+
+#[test]
+fn files_that_this_release_cannot_read_are_not_taken_for_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, blobs) = (folder.path().join("store"), BlobStore::open(&folder.path().join("own")).unwrap());
+    let mut format = [&b"F\xff"[..], &[0; 8]].concat();
+    format.extend(xxhash_rust::xxh3::xxh3_64(&format).to_le_bytes());
+    std::fs::create_dir(store.with_extension("damaged")).unwrap();
+    std::fs::write(store.with_extension("damaged").join("format"), format).unwrap();
+    assert!(Salvage::beside(&store, &blobs, |_| false).is_err());
 }

@@ -21,6 +21,9 @@ pub enum Error {
     /// The node's fault, and never the program's.
     #[error("the disk under the service's files has failed: {0}")]
     Disk(String),
+    /// Nothing is known to be lost, and the same read may succeed later.
+    #[error("{0}")]
+    Unread(String),
     #[error("the data has format version {0}, which this build can't read")]
     Version(u8),
     #[error("the data leads from epoch {from} to {to}, but the image is at {at}")]
@@ -33,7 +36,22 @@ pub enum Error {
     Io(#[from] io::Error),
 }
 
-/// Whether an error from a read says that the data is lost. Want of memory or of descriptors says nothing of it.
+impl Error {
+    /// Repeats `work` while that fails with [`Error::Unread`], and `tries_again` agrees. It is told the cause.
+    pub(crate) fn retrying_reads(
+        mut tries_again: impl FnMut(&str) -> bool,
+        mut work: impl FnMut() -> Result<(), Self>,
+    ) -> Result<(), Self> {
+        loop {
+            match work() {
+                Err(Self::Unread(cause)) if tries_again(&cause) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+/// Whether an error from a read may mean that the data is lost. Want of memory or of descriptors says nothing of it.
 pub fn is_unreadable(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }

@@ -186,6 +186,11 @@ impl Export {
         Ok(self.files.files.clone())
     }
 
+    /// `tries_again` is asked whenever a page of a file can't be read just now.
+    pub(crate) fn wait_for_reads(&mut self, tries_again: impl Fn() -> bool + Send + Sync + 'static) {
+        self.files.tries_again = Box::new(tries_again);
+    }
+
     pub(crate) fn since(&self) -> u64 {
         self.basis.since
     }

@@ -51,7 +51,7 @@ pub use epoch::{Encoding, blobs_needed, check_epoch};
 pub use error::{Error, is_unreadable};
 pub use export::Export;
 pub use image::{Image, Layout, Region};
-pub use mending::{create_private, mend_folder};
+pub use mending::{create_private, damaged_beside, finish_mending, mend_folder, name_before_mending};
 pub use page_diff::SharedPage;
 pub use resume::ResumePoint;
 

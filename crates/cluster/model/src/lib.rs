@@ -30,7 +30,7 @@ pub use overrides::{Override, Overrides};
 pub use replicas::Replicas;
 pub use report::{
     Counters, CpuTime, Details, Exit, Logs, MemberReport, ProgramState, ReplicaRole, Report, Stopped,
-    Surviving, Usage,
+    Surviving, Usage, kept_folder,
 };
 pub use signature::Signature;
 pub use spec::{

@@ -189,6 +189,17 @@ pub struct Surviving {
     pub keeps_failing: bool,
 }
 
+impl Surviving {
+    pub fn is_newer_than(self, other: Self) -> bool {
+        (self.term, self.index) > (other.term, other.index)
+    }
+}
+
+/// Where, in its data folder, a node keeps a replaced service's files if they may be newer than its successor's.
+pub fn kept_folder(service: ServiceId) -> String {
+    format!("kept/{service}")
+}
+
 /// What a suspended replica can give to a recovery.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stopped {

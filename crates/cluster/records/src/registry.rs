@@ -17,6 +17,11 @@ const MOST_REPLACED: usize = 32;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum Tombstone {
+    /// A recovery has gone on from the copy `chosen`. The last release reads it as `UpTo`.
+    Recovered {
+        generation: u64,
+        chosen: model::Surviving,
+    },
     UpTo {
         generation: u64,
     },
@@ -34,7 +39,14 @@ impl Tombstone {
     }
 
     pub fn generation(self) -> u64 {
-        if let Self::UpTo { generation } = self { generation } else { u64::MAX }
+        match self {
+            Self::Recovered { generation, .. } | Self::UpTo { generation } => generation,
+            Self::Named(_) => u64::MAX,
+        }
+    }
+
+    pub fn chosen(self) -> Option<model::Surviving> {
+        if let Self::Recovered { chosen, .. } = self { Some(chosen) } else { None }
     }
 }
 

@@ -91,7 +91,9 @@ impl Process {
         if let (Some(image), false) = (self.service.image_mut(), epochs.is_empty()) {
             self.peers.links.flush(now);
             self.sharing.note_work(now);
-            epochs.drain(..).try_for_each(|(index, epoch)| image.apply_checked(index, &epoch))?;
+            for (index, epoch) in epochs.drain(..) {
+                image.apply_checked(index, &epoch, |cause| self.daemon.wait_for_disk(cause).is_ok())?;
+            }
             self.disk.tell_backlog(image, &mut self.replica);
             let asked = self.replica.clock.moment(now);
             if self.timekeeper.is_time_to_ask(asked) {
@@ -173,6 +175,7 @@ impl Process {
         tracing::warn!("stepping down: {error}");
         self.trace.write(|| Event::Failed { error: error.clone() })?;
         self.service.program_error = error;
+        self.disk.note_program_failure();
         self.replica.tell(Input::ProgramFailed);
         Ok(())
     }

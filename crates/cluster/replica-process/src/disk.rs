@@ -42,6 +42,9 @@ pub(super) struct Disk {
     pub marker: MarkerFile,
     pub base_files: BaseFiles,
     lacks_files_since: Option<Instant>,
+    /// Whether the program has failed here while the disk gave no reads, and it still gives none.
+    awaits_reads: bool,
+    told_of_lack: bool,
     /// The last entry that was handed to the store.
     written: Position,
     syncs: VecDeque<(Ticket, SyncId, Position)>,
@@ -101,6 +104,8 @@ impl Disk {
                 marker,
                 base_files: BaseFiles::new(blobs.clone(), waker, logged, lost),
                 lacks_files_since: None,
+                awaits_reads: false,
+                told_of_lack: false,
                 written: Position::default(),
                 turns,
                 syncs: VecDeque::new(),
@@ -208,6 +213,11 @@ impl Disk {
         }
     }
 
+    /// If the disk is why, another try here would only fail too, and be counted against the program.
+    pub fn note_program_failure(&mut self) {
+        self.awaits_reads = self.store.fails_reads();
+    }
+
     /// Why what is on the disk does not count as a copy just now. One that takes no writes is only slow to the replica.
     pub fn trouble(&self) -> Option<String> {
         let lost = self.base_files.lost();
@@ -233,9 +243,11 @@ impl Disk {
         replica: &mut TimedReplica,
         trace: &mut Trace,
     ) -> Result<()> {
-        let lacks_files = !self.base_files.lost().is_empty();
-        if self.lacks_files_since.is_some() != lacks_files {
-            self.lacks_files_since = lacks_files.then_some(now);
+        self.lacks_files_since =
+            self.lacks_files_since.or(Some(now)).filter(|_| !self.base_files.lost().is_empty());
+        self.awaits_reads = self.awaits_reads && self.store.fails_reads();
+        let lacks_files = self.lacks_files_since.is_some() || self.awaits_reads;
+        if std::mem::replace(&mut self.told_of_lack, lacks_files) != lacks_files {
             replica.tell(Input::LacksFiles(lacks_files));
         }
         self.tell_backlog(service.image(), replica);
@@ -318,7 +330,7 @@ fn flush_to_tell(lately: Duration, least: Duration) -> Duration {
 /// If the daemon has left a snapshot beside a new store, that becomes its first checkpoint.
 fn import(folder: &Path, store: &mut Store, image: &mut Image, mark: &mut store::Mark) -> Result<()> {
     let snapshot = folder.with_file_name(folder::IMPORT);
-    if !snapshot.exists() {
+    if !snapshot.try_exists()? {
         return Ok(());
     }
     if mark.index == 0 {

@@ -33,7 +33,8 @@ impl Authority {
     /// Loads the authority in `folder`, or makes a new one there if the folder holds none.
     pub fn open(folder: &Path) -> Result<Self, CredentialsError> {
         let (certificate, key) = (folder.join(Credentials::AUTHORITY_FILE), folder.join(Self::KEY_FILE));
-        if certificate.exists() {
+        // After an error there may be one, whose key must not be replaced. Reading it names the error.
+        if certificate.try_exists().unwrap_or(true) {
             let key = KeyPair::from_pem(&read(&key)?)?;
             return Ok(Self {
                 certificate: read(&certificate)?,

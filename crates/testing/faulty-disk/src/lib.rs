@@ -1,6 +1,6 @@
 //! A disk on which unsynced writes die with the process, as they would in a power cut.
 //!
-//! A file is its switch. While that holds `slow` (or `slow MILLISECONDS`), `full` or `failing`, the disk is so.
+//! A file is its switch. While that holds `slow` (or `slow MILLISECONDS`), `full`, `failing` or `down`, the disk is so.
 //! While it holds `unreadable INODE OFFSET`, so is that byte of a store's file. While it holds `unopenable INODE`,
 //! so is that file or folder.
 
@@ -31,6 +31,8 @@ enum Fault {
     Full,
     /// Every sync fails, after some of its sectors have landed. That is also how a power cut looks.
     Failing,
+    /// As `Failing`, and every read fails too, as on shared storage that is out of reach.
+    Down,
     /// A read fails if it includes this byte.
     Unreadable {
         inode: u64,
@@ -97,7 +99,7 @@ impl Writes for FaultyWrites {
 
     fn sync(&mut self, file: &File) -> io::Result<()> {
         match self.fault() {
-            Fault::Failing => return self.tear(file).and(Err(Errno::IO.into())),
+            Fault::Failing | Fault::Down => return self.tear(file).and(Err(Errno::IO.into())),
             Fault::Slow(delay) => self.dawdle(delay),
             Fault::None | Fault::Full | Fault::Unreadable { .. } | Fault::Unopenable(_) => {}
         }
@@ -120,17 +122,27 @@ impl Writes for FaultyWrites {
     }
 
     fn read(&mut self, mut file: &File, into: &mut [u8]) -> io::Result<usize> {
-        if let Fault::Unreadable { inode, offset } = self.fault()
-            && file.metadata()?.ino() == inode
-            && offset.checked_sub(file.stream_position()?).is_some_and(|ahead| ahead < into.len() as u64)
-        {
-            return Err(Errno::IO.into());
-        }
+        self.require_readable(file, file.stream_position()?, into.len())?;
         self.beneath.read(file, into)
+    }
+
+    fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.require_readable(file, offset, into.len())?;
+        self.beneath.read_at(file, offset, into)
     }
 }
 
 impl FaultyWrites {
+    fn require_readable(&self, file: &File, start: u64, len: usize) -> io::Result<()> {
+        let fails = match self.fault() {
+            Fault::Unreadable { inode, offset } => {
+                file.metadata()?.ino() == inode && (start..start + len as u64).contains(&offset)
+            }
+            fault => fault == Fault::Down,
+        };
+        if fails { Err(Errno::IO.into()) } else { Ok(()) }
+    }
+
     fn fault(&self) -> Fault {
         // Opening it each time would cost a benchmark as much as the write.
         let switch = self
@@ -151,6 +163,7 @@ impl FaultyWrites {
                 Fault::Unreadable { inode, offset }
             }
             Some("unopenable") => Fault::Unopenable(words.next().and_then(|it| it.parse().ok()).unwrap_or(0)),
+            Some("down") => Fault::Down,
             Some("full") => Fault::Full,
             Some("failing") => Fault::Failing,
             _ => Fault::None,

@@ -133,7 +133,7 @@ impl Scene {
     }
 }
 
-fn files(folder: &Path, prefix: &str) -> Vec<PathBuf> {
+pub fn files(folder: &Path, prefix: &str) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).unwrap().map(Result::unwrap);
     entries
         .filter(|entry| entry.file_name().to_string_lossy().starts_with(prefix))
@@ -142,7 +142,7 @@ fn files(folder: &Path, prefix: &str) -> Vec<PathBuf> {
 }
 
 /// One in each stretch of 64 KiB, so that some are sure to land on what is in use.
-fn flip_bits(path: &Path, random: &mut impl Rng) {
+pub fn flip_bits(path: &Path, random: &mut impl Rng) {
     let (bytes, file) = (fs::read(path).unwrap(), OpenOptions::new().write(true).open(path).unwrap());
     for start in (0..bytes.len()).step_by(64 << 10) {
         let at = random.random_range(start..bytes.len().min(start + (64 << 10)));
@@ -151,7 +151,7 @@ fn flip_bits(path: &Path, random: &mut impl Rng) {
 }
 
 /// A batch starts a block, with a header that ends in its own checksum. It may have a double, which would mend it.
-fn damage_last_batch_but_one(store: &Path) {
+pub fn damage_last_batch_but_one(store: &Path) {
     let field = |bytes: &[u8], at: usize| u64::from_le_bytes(bytes[at..at + 8].try_into().unwrap());
     let (salt, mut batches) = (field(&fs::read(store.join("format")).unwrap(), 2), Vec::new());
     for segment in files(store, "segment-") {

@@ -132,12 +132,7 @@ impl Cluster {
             return Ok(Source::Primary(primary));
         }
         // Only `recover` reads what was set aside.
-        let path = format!("/v1/replicas/{}/surviving/in-use", service.id);
-        let ask = async |node| {
-            let mut agent = self.agent(fleet, node).await.ok()?;
-            let copy: Option<Surviving> = within(SLOW_TIMEOUT, agent.get(&path)).await.ok()?;
-            Some((copy?, node))
-        };
+        let ask = async |node| Some((self.copy_in_use(fleet, service, node).await.ok()??, node));
         let copies = join_all(service.holders().filter(|node| fleet.is_alive(*node)).map(ask)).await;
         let copies = Vec::from_iter(copies.into_iter().flatten());
         let (_, node) = copies.iter().max().with_context(|| {
@@ -157,6 +152,17 @@ impl Cluster {
     ) -> Result<Option<Surviving>> {
         let mut agent = self.agent(fleet, node).await?;
         Ok(within(SLOW_TIMEOUT, agent.get(&format!("/v1/replicas/{}/surviving", service.id))).await?)
+    }
+
+    /// As [`surviving`](Self::surviving), without the files that were set aside.
+    pub async fn copy_in_use(
+        &self,
+        fleet: &Fleet,
+        service: &Service,
+        node: NodeId,
+    ) -> Result<Option<Surviving>> {
+        let path = format!("/v1/replicas/{}/surviving/in-use", service.id);
+        Ok(within(SLOW_TIMEOUT, self.agent(fleet, node).await?.get(&path)).await?)
     }
 
     /// Tells `node` that the operator vouches for the disks of the replicas that it hears.

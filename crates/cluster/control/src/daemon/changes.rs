@@ -5,6 +5,7 @@ use std::net::Ipv4Addr;
 
 use anyhow::Result;
 use etcd_client::TxnOp;
+use model::Surviving;
 use records::{Claim, Machine, RecordState, Tombstone};
 use serde::{Deserialize, Serialize};
 use wire::{Credentials, GatewayId, NodeId, ServiceId, ServiceSpec};
@@ -57,7 +58,9 @@ impl Changes {
 
     /// Gives a service a new id, with the same specs.
     pub fn replace_service(&mut self, fleet: &Fleet, old: &Service, new: &Service) {
-        self.step([self.writes_of(fleet, new), Self::removal_of(old)].concat());
+        let chosen =
+            new.placement.standing.recovery_from_copy().filter(|it| it.of == old.id).map(|it| it.copy);
+        self.step([self.writes_of(fleet, new), Self::removal_of(old, chosen)].concat());
     }
 
     pub fn note_command(&mut self, command: CommandId) {
@@ -85,7 +88,7 @@ impl Changes {
     }
 
     pub fn remove_service(&mut self, fleet: &Fleet, service: &Service) {
-        self.step(Self::removal_of(service));
+        self.step(Self::removal_of(service, None));
         if !service.is_pending() {
             self.delete(&keys::BACKUPS.key(service.name));
         }
@@ -95,12 +98,12 @@ impl Changes {
 
     /// Leaves its specs, which the service that takes its place may share.
     pub fn remove_record(&mut self, service: &Service) {
-        self.step(Self::removal_of(service));
+        self.step(Self::removal_of(service, None));
     }
 
     /// For a removal that etcd has lost.
     pub fn restore_tombstone(&mut self, tombstone: &Claim) {
-        self.step(Self::withdrawal(tombstone).into());
+        self.step(Self::withdrawal(tombstone, None).into());
     }
 
     pub fn declare_whole(&mut self, last_address: Option<Ipv4Addr>) {
@@ -108,16 +111,22 @@ impl Changes {
         self.step(Vec::new());
     }
 
-    fn withdrawal(tombstone @ &Claim { id, generation, address, .. }: &Claim) -> [TxnOp; 3] {
+    fn withdrawal(
+        tombstone @ &Claim { id, generation, address, .. }: &Claim,
+        chosen: Option<Surviving>,
+    ) -> [TxnOp; 3] {
+        let left = chosen
+            .map_or(Tombstone::UpTo { generation }, |chosen| Tombstone::Recovered { generation, chosen });
         [
-            store::put(&keys::REMOVED.key(id), &Tombstone::UpTo { generation }),
+            store::put(&keys::REMOVED.key(id), &left),
             store::put(&keys::ROSTER.key(id), tombstone),
             store::put(&keys::VACATED.key(id), &address),
         ]
     }
 
-    fn removal_of(service: &Service) -> Vec<TxnOp> {
-        let [tombstone, claim, address] = Self::withdrawal(&service.record().tombstone().claim());
+    /// `chosen` is the copy from which a recovery goes on.
+    fn removal_of(service: &Service, chosen: Option<Surviving>) -> Vec<TxnOp> {
+        let [tombstone, claim, address] = Self::withdrawal(&service.record().tombstone().claim(), chosen);
         let mut writes = vec![store::delete(&keys::SERVICES.key(service.id)), tombstone];
         if !service.is_pending() {
             writes.extend([claim, address]);

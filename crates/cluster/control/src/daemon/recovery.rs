@@ -180,10 +180,20 @@ fn next_step(
         command: if is_overruled { Command::Ended } else { mirror.commands.state_of(old.history.command) },
         could_serve: knowing.iter().any(|(_, it)| it.could_serve),
         acknowledgements: &fleet.acknowledgements,
-        copies: knowing.iter().filter_map(|(node, it)| Some((*node, it.stopped?.copy))).collect(),
+        copies: knowing
+            .iter()
+            .filter(|(node, _)| awaited_by(fleet, old, *node).is_none())
+            .filter_map(|(node, it)| Some((*node, it.stopped?.copy)))
+            .collect(),
         failing: old.holders().filter(|node| !can_save(fleet, old, failed, *node)).collect(),
         in_touch: old.holders().filter(|node| fleet.is_alive(*node)).collect(),
     })
+}
+
+/// A node that is up, and may have a base file that `holder` needs. Until it says, that one's copy is unknown.
+fn awaited_by(fleet: &Fleet, old: &Service, holder: NodeId) -> Option<NodeId> {
+    let report = fleet.reports.get(&holder)?.get(&old.id)?;
+    report.asked_in_vain.iter().copied().find(|node| fleet.is_alive(*node))
 }
 
 fn can_save(fleet: &Fleet, old: &Service, failed: &[NodeId], node: NodeId) -> bool {
@@ -230,10 +240,7 @@ pub fn explain(mirror: &Mirror, service: &Service) -> String {
     };
     match (awaited, successor_of(fleet, service)) {
         (Some(Awaited::Machines(machines)), _) => explain_wait_for(&machines),
-        (Some(Awaited::Holders(nodes)), _) => format!(
-            "recovery waits to hear what {} holds: to go on without a node, stop it",
-            Vec::from_iter(nodes.iter().map(NodeId::as_str)).join(", ")
-        ),
+        (Some(Awaited::Holders(nodes)), _) => explain_silence_of(fleet, service, &nodes),
         (Some(Awaited::AnyCopy), _) => {
             "recovery needs a usable copy: bring back a node that has one".to_owned()
         }
@@ -270,6 +277,17 @@ fn explain_copying(fleet: &Fleet, old: &Service, new: &Service) -> String {
             lookout::SEARCH
         ),
     }
+}
+
+fn explain_silence_of(fleet: &Fleet, old: &Service, holders: &BTreeSet<NodeId>) -> String {
+    let cause = |holder: &NodeId| {
+        Some(format!(", and {holder} can't get a base file from {}", awaited_by(fleet, old, *holder)?))
+    };
+    format!(
+        "recovery waits to hear what {} holds{}: to go on without a node, stop it",
+        Vec::from_iter(holders.iter().map(NodeId::as_str)).join(", "),
+        String::from_iter(holders.iter().filter_map(cause))
+    )
 }
 
 fn explain_wait_for(machines: &BTreeSet<Machine>) -> String {

@@ -51,13 +51,24 @@ impl Portion {
         inode(self).is_some_and(|own| inode(&self.pool.whole()) == Some(own))
     }
 
-    fn is_on_disk(&self, blob: ContentHash, pace: impl FnMut(usize)) -> io::Result<bool> {
+    fn sums_on_disk(&self, blob: ContentHash, pace: impl FnMut(usize)) -> io::Result<Option<Sums>> {
         let file = File::open(self.path(blob))?;
         bypass_cache(&file)?;
-        Ok(Sums::of_blob(Uncached { file, has_ended: false, pace }, blob)?.is_some())
+        Sums::of_blob(Uncached { file, has_ended: false, pace }, blob)
     }
 
-    /// From the cache, if that has the right bytes. Otherwise the blob is removed.
+    fn has_wrong_bytes_on_disk(&self, blob: ContentHash) -> bool {
+        matches!(self.sums_on_disk(blob, |_| {}), Ok(None))
+    }
+
+    fn is_on_disk(&self, blob: ContentHash, pace: impl FnMut(usize)) -> io::Result<bool> {
+        match self.sums_on_disk(blob, pace) {
+            Err(error) if crate::is_unreadable(&error) => Ok(false),
+            sums => Ok(sums?.is_some()),
+        }
+    }
+
+    /// From the cache, if that has the right bytes.
     fn write_again(&self, blob: ContentHash) -> io::Result<()> {
         if !self.check(blob)? {
             return Err(missing(blob));
@@ -84,7 +95,8 @@ impl Pool {
                 if entry.metadata().is_ok_and(|found| seen.insert(found.ino()))
                     && portion.is_on_disk(blob, &mut pace).is_ok_and(|is_intact| !is_intact)
                 {
-                    if portion.write_again(blob).is_err() {
+                    // A disk that only gives errors may do so on every node, and may be back for the next pass.
+                    if portion.write_again(blob).is_err() && portion.has_wrong_bytes_on_disk(blob) {
                         portion.condemn(blob)?;
                     }
                     damaged.push(blob);

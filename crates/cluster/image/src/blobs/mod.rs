@@ -4,7 +4,7 @@
 //! A blob is not synced when it is added: a power cut can leave a short file under a good name. So it is trusted
 //! only while its modification time is this boot's *stamp*, which it gets when it is written or checked, and loses
 //! by any other write. Otherwise it is hashed again. That only decides whether it counts as being there: all `reading` is checked.
-//! A blob that is found damaged is removed, and whoever needs it fetches it again.
+//! A blob that has wrong bytes is removed, and one that can't be read counts as missing. Whoever needs it fetches it again.
 
 mod durability;
 mod pool;

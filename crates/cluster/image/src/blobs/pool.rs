@@ -25,7 +25,7 @@ use super::steps::InSteps;
 use super::sums::{SMALL, Sums};
 use super::{BlobStore, BlobWriter, boot_id, failing_blobs, stamp_of, unless_missing};
 use crate::is_unreadable;
-use crate::mending::{create_private, mend_folder, unless_damaged};
+use crate::mending::{create_private, finish_mending, mend_folder, unless_damaged};
 
 /// A file changed more recently than this could change again without its times showing it.
 const TIME_GRAIN: Duration = Duration::from_secs(2);
@@ -74,7 +74,10 @@ impl Pool {
         let notes = folder.join("notes").join(&boot);
         let [blobs, incoming, portions, synced] =
             ["blobs", "incoming", "portions", "synced"].map(|name| folder.join(name));
-        [&blobs, &incoming, &portions, &synced].into_iter().try_for_each(|it| create_private(it))?;
+        for shared in [&blobs, &incoming, &portions, &synced] {
+            create_private(shared)?;
+            let _ = finish_mending(shared);
+        }
         // A full disk must not keep a node from starting.
         let _ = create_private(&notes);
         let (stamp, never_synced) = (stamp_of(&boot), Mutex::default());
@@ -133,7 +136,8 @@ impl Pool {
     pub fn keep_only(&self, users: &HashSet<String>) -> io::Result<()> {
         for entry in fs::read_dir(&self.0.portions)? {
             let entry = entry?;
-            if !users.contains(&*entry.file_name().to_string_lossy()) {
+            // One that is being mended has a longer name.
+            if !users.contains(&*entry.path().file_stem().unwrap_or_default().to_string_lossy()) {
                 unless_damaged(fs::rename(entry.path(), self.new_incoming()))?;
             }
         }
@@ -235,6 +239,9 @@ impl Portion {
     fn link(&self, blob: ContentHash) -> io::Result<bool> {
         let whole = self.pool.whole();
         if !self.store().contains(blob) && whole.store().contains(blob) {
+            if self.path(blob).exists() && !self.has_the_pools(blob) {
+                unless_missing(fs::remove_file(self.path(blob)))?;
+            }
             match fs::hard_link(whole.path(blob), self.path(blob)) {
                 Err(raced) if matches!(raced.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound) => {}
                 linked => linked?,
@@ -265,11 +272,18 @@ impl Portion {
         self.link_sums(blob)
     }
 
-    /// Hashes the blob, and says whether it is there and intact. A damaged one is removed.
+    /// Hashes the blob, and says whether it is there and intact. One with wrong bytes is removed. One that the
+    /// disk doesn't give stays until a sound copy takes its place: the error may pass, and every node may have it.
     pub(super) fn check(&self, blob: ContentHash) -> io::Result<bool> {
         let found = match unless_missing(File::open(self.path(blob))) {
             Ok(None) => return Ok(false),
-            Ok(Some(file)) => Sums::of_blob(&file, blob)?.map(|sums| (file, sums)),
+            Ok(Some(file)) => match Sums::of_blob(&file, blob) {
+                Err(error) if is_unreadable(&error) => {
+                    self.distrust(blob);
+                    return Ok(false);
+                }
+                sums => sums?.map(|sums| (file, sums)),
+            },
             Err(error) if is_unreadable(&error) => None,
             Err(error) => return Err(error),
         };
@@ -279,9 +293,13 @@ impl Portion {
         Ok(true)
     }
 
-    pub(super) fn condemn(&self, blob: ContentHash) -> io::Result<()> {
-        // Whoever else has a link to it will look for itself.
+    /// Whoever has a link to it will look for itself.
+    fn distrust(&self, blob: ContentHash) {
         let _ = File::open(self.path(blob)).and_then(|file| file.set_modified(SystemTime::now()));
+    }
+
+    pub(super) fn condemn(&self, blob: ContentHash) -> io::Result<()> {
+        self.distrust(blob);
         if self.has_the_pools(blob) {
             unless_missing(fs::remove_file(self.pool.synced_note(blob)))?;
             unless_missing(fs::remove_file(self.pool.whole().path(blob)))?;
@@ -310,8 +328,13 @@ impl BlobWriter for Portion {
         copy.as_file().set_modified(self.pool.0.stamp)?;
         // An intact blob is never replaced, since it may be durable and this copy is not.
         let whole = self.pool.whole();
+        let inode = || unless_missing(fs::metadata(whole.path(blob))).map(|found| found.map(|it| it.ino()));
+        let checked = inode()?;
         if !whole.check(blob)? {
             unless_missing(fs::remove_file(self.pool.synced_note(blob)))?;
+            if checked.is_some() && inode()? == checked {
+                unless_missing(fs::remove_file(whole.path(blob)))?;
+            }
             let _ = whole.keep_sums(blob, &sums);
             match copy.persist_noclobber(whole.path(blob)) {
                 Ok(file) => drop(self.pool.never_synced().insert(blob, file.metadata()?.ino())),

@@ -44,13 +44,9 @@ impl Sums {
         }
     }
 
-    /// None if the stream has another hash, or the disk can't give it.
+    /// None if the stream has another hash.
     pub fn of_blob(from: impl Read, blob: ContentHash) -> io::Result<Option<Self>> {
-        match Self::of_stream(from, |_| Ok(())) {
-            Ok((hash, sums)) => Ok((hash == blob).then_some(sums)),
-            Err(error) if crate::error::is_unreadable(&error) => Ok(None),
-            Err(error) => Err(error),
-        }
+        Self::of_stream(from, |_| Ok(())).map(|(hash, sums)| (hash == blob).then_some(sums))
     }
 
     /// For whole pieces, from an offset at which one starts.

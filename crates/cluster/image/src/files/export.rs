@@ -36,13 +36,15 @@ pub struct FilesExport {
     pub files: Files,
     /// Blocks that have places here are named, and not read.
     pub stored_in: Option<Arc<PageFile>>,
+    /// Is asked after a read has failed, and may wait.
+    pub tries_again: Box<dyn Fn() -> bool + Send + Sync>,
     /// The last file that was begun, and its next page.
     position: Option<(ObjectId, u64)>,
 }
 
 impl FilesExport {
     pub fn new(files: Files) -> Self {
-        Self { files, stored_in: None, position: None }
+        Self { files, stored_in: None, tries_again: Box::new(|| false), position: None }
     }
 
     /// Gives `push` a few items, or returns false if nothing is left.
@@ -73,7 +75,7 @@ impl FilesExport {
                 push(FileItem::Stored { page, place, checksums });
             } else if changed > since {
                 let mut pages = vec![ZERO_PAGE; run.len()];
-                Block::read(&blocks, &mut pages)?;
+                Error::retrying_reads(|_| (self.tries_again)(), || Block::read(&blocks, &mut pages))?;
                 (page..)
                     .zip(&pages)
                     .for_each(|(page, it)| push(FileItem::Page { page, trimmed: trimmed(it) }));

@@ -5,6 +5,7 @@
 //! checkpoints. A block starts in memory, and the [`PageFile`] writes it back when it has grown old.
 
 mod base;
+mod doubt;
 mod export;
 mod page_file;
 mod space;

@@ -7,15 +7,16 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::Duration;
 
 use rustix::fs::Advice;
 
+use super::doubt::{Doubt, is_damage};
 use super::space::Space;
 use crate::checksum;
+use crate::store::{DirectWrites, Writes};
 use crate::{BlobStore, Error, OpenBlobs, PAGE, Page};
 
 /// This many dirty blocks stay in memory: most of them will be overwritten or deleted soon.
@@ -50,6 +51,8 @@ pub struct PageFile {
     pub(super) progress: Condvar,
     pub(super) medium: Mutex<Option<Box<dyn Medium>>>,
     pub(super) reader: OnceLock<File>,
+    /// A store's reads go through this.
+    device: Option<Box<dyn Writes>>,
     /// How many blocks are dirty, how many the image itself has, and how many have places. These are asked for at every turn.
     dirty: AtomicU64,
     live: AtomicU64,
@@ -57,6 +60,7 @@ pub struct PageFile {
     /// How many have ever been written.
     pub(super) saved: AtomicU64,
     failure: OnceLock<String>,
+    pub(super) has_doubt: AtomicBool,
     blobs: Mutex<Option<Arc<OpenBlobs>>>,
     pub(super) wake: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
@@ -73,6 +77,8 @@ pub(super) struct State {
     pub is_awaited: bool,
     pub space: Space,
     pub to_verify: Vec<Weak<Block>>,
+    /// The first read that has failed, and has not succeeded since.
+    pub doubt: Option<Doubt>,
     pub garbage: Vec<Box<dyn Send>>,
     pub phase: Phase,
     pub is_working: bool,
@@ -89,8 +95,8 @@ pub(super) enum Phase {
 
 impl PageFile {
     /// One that a checkpoint may refer to, if there is a file. It writes nothing until it is opened.
-    pub fn load(existing: Option<File>) -> io::Result<Arc<Self>> {
-        let pages = Self::default();
+    pub fn load(existing: Option<File>, device: Box<dyn Writes>) -> io::Result<Arc<Self>> {
+        let pages = Self { device: Some(device), ..Self::default() };
         if let Some(file) = existing {
             pages.state().space = Space::with_places(file.metadata()?.len() / PAGE);
             pages.reader.get_or_init(|| file);
@@ -167,6 +173,11 @@ impl PageFile {
         self.failure.get().map(String::as_str)
     }
 
+    /// Why reads fail just now, if that is not known to be damage.
+    pub fn trouble(&self) -> Option<String> {
+        self.has_doubt.load(Ordering::Acquire).then(|| Some(self.state().doubt.as_ref()?.cause.clone()))?
+    }
+
     pub fn check(&self) -> Result<(), Error> {
         self.failure().map_or(Ok(()), |why| Err(Error::Disk(why.to_owned())))
     }
@@ -176,6 +187,18 @@ impl PageFile {
         self.progress.notify_all();
         self.wake.get().inspect(|wake| wake());
         Error::Disk(what)
+    }
+
+    pub(super) fn note_failed_read(self: &Arc<Self>, places: Range<u64>, error: &io::Error) -> Error {
+        if is_damage(error) {
+            return self.note_damage(format!("the page file, from page {}: {error}", places.start));
+        }
+        let (doubt, mut state) = (Doubt::new(places, error), self.state());
+        if state.doubt.is_none() {
+            self.set_doubt(&mut state, Some(doubt.clone()));
+        }
+        self.start_work(&mut state);
+        self.check().err().unwrap_or(Error::Unread(doubt.cause))
     }
 
     /// Waits until there is no backlog.
@@ -241,9 +264,11 @@ impl PageFile {
     }
 
     /// Reads blocks that lie one after another.
-    fn read_stored(&self, first: u64, blocks: &[&Block], into: &mut [Page]) -> Result<(), Error> {
+    fn read_stored(self: &Arc<Self>, first: u64, blocks: &[&Block], into: &mut [Page]) -> Result<(), Error> {
+        let plain = DirectWrites::default();
+        let device = self.device.as_deref().unwrap_or(&plain);
         let read = |file: &File, into: &mut [Page]| {
-            file.read_exact_at(into.as_flattened_mut(), first * PAGE)?;
+            device.read_at(file, first * PAGE, into.as_flattened_mut())?;
             Block::require_intact(blocks, into)
         };
         let outcome = self.reader.get().ok_or(io::ErrorKind::NotFound.into()).and_then(|file| {
@@ -253,7 +278,7 @@ impl PageFile {
                 read(file, into)
             })
         });
-        outcome.map_err(|cause| self.note_damage(format!("the page file, from page {first}: {cause}")))
+        outcome.map_err(|cause| self.note_failed_read(first..first + blocks.len() as u64, &cause))
     }
 }
 

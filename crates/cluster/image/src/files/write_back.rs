@@ -11,6 +11,7 @@ use std::sync::{Arc, Weak};
 use rustix::fs::FallocateFlags;
 use sabotage::Bug;
 
+use super::doubt::Doubt;
 use super::page_file::{BACKLOG, Block, CACHED, Medium, PageFile, Phase, State, lock};
 use crate::{PAGE, Page, ZERO_PAGE};
 
@@ -21,6 +22,7 @@ const AWAITED_BATCH: usize = 4096;
 
 enum Work {
     Write(Vec<Outgoing>),
+    TryAgain(Doubt),
     Verify(Vec<Weak<Block>>),
     Punch(Range<u64>),
     Drop(Vec<Box<dyn Send>>),
@@ -43,7 +45,11 @@ impl State {
     }
 
     fn has_work(&self) -> bool {
-        self.must_write() || !self.garbage.is_empty() || !self.to_verify.is_empty() || self.space.has_excess()
+        self.must_write()
+            || self.doubt.is_some()
+            || !self.garbage.is_empty()
+            || !self.to_verify.is_empty()
+            || self.space.has_excess()
     }
 
     fn take_work(&mut self, may_use_disk: bool) -> Option<Work> {
@@ -64,6 +70,8 @@ impl State {
                 place: self.space.allocate(),
             });
             Some(Work::Write(oldest.collect()))
+        } else if let Some(doubt) = self.doubt.clone() {
+            Some(Work::TryAgain(doubt))
         } else if !self.to_verify.is_empty() {
             Some(Work::Verify(self.to_verify.split_off(self.to_verify.len().saturating_sub(BATCH))))
         } else {
@@ -103,7 +111,11 @@ impl PageFile {
             }
             (_, None) => Ok(()),
             (Work::Write(batch), Some(medium)) => self.write(medium, batch),
-            (Work::Verify(blocks), Some(medium)) => verify(medium, &blocks),
+            (Work::Verify(blocks), Some(medium)) => {
+                self.read_back(medium, &blocks);
+                Ok(())
+            }
+            (Work::TryAgain(doubt), Some(medium)) => self.try_again(medium, doubt),
             (Work::Punch(places), Some(medium)) => {
                 medium.punch(places.start * PAGE..places.end * PAGE);
                 Ok(())
@@ -143,17 +155,20 @@ impl PageFile {
         self.progress.notify_all();
         Ok(())
     }
-}
 
-fn verify(medium: &mut dyn Medium, blocks: &[Weak<Block>]) -> io::Result<()> {
-    let alive = Vec::from_iter(blocks.iter().filter_map(Weak::upgrade));
-    let (blocks, place) =
-        (Vec::from_iter(alive.iter().map(|it| &**it)), |it: &Block| it.place().unwrap_or(0));
-    blocks.chunk_by(|one, next| place(one) + 1 == place(next)).try_for_each(|run| {
-        let mut pages = vec![ZERO_PAGE; run.len()];
-        medium.read_back(place(run[0]) * PAGE, pages.as_flattened_mut())?;
-        Block::require_intact(run, &pages)
-    })
+    fn read_back(self: &Arc<Self>, medium: &mut dyn Medium, blocks: &[Weak<Block>]) {
+        let alive = Vec::from_iter(blocks.iter().filter_map(Weak::upgrade));
+        let (blocks, place) =
+            (Vec::from_iter(alive.iter().map(|it| &**it)), |it: &Block| it.place().unwrap_or(0));
+        for run in blocks.chunk_by(|one, next| place(one) + 1 == place(next)) {
+            let (first, mut pages) = (place(run[0]), vec![ZERO_PAGE; run.len()]);
+            let read = medium.read_back(first * PAGE, pages.as_flattened_mut());
+            if let Err(error) = read.and_then(|()| Block::require_intact(run, &pages)) {
+                self.note_failed_read(first..first + run.len() as u64, &error);
+                return;
+            }
+        }
+    }
 }
 
 /// Gives back the room of some bytes. If the file system can't, it is used again anyway.

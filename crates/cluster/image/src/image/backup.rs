@@ -21,14 +21,20 @@ enum Kind {
 
 impl Image {
     /// Applies a committed epoch, whole or not at all. It must be the one that follows `self.index()`.
-    /// After an [`Error::Disk`], though, the image is of no more use. It takes files whatever its
+    /// After an error of the disk, though, the image is of no more use. It takes files whatever its
     /// [backlog](Self::is_backlogged), so the caller must mind that.
     pub fn apply(&mut self, index: u64, epoch: &[u8]) -> Result<(), Error> {
-        epoch::check_epoch(epoch).and_then(|()| self.apply_checked(index, epoch))
+        epoch::check_epoch(epoch).and_then(|()| self.apply_checked(index, epoch, |_| false))
     }
 
-    /// As `apply`, for one whose checksum was found right when it came.
-    pub fn apply_checked(&mut self, index: u64, epoch: &[u8]) -> Result<(), Error> {
+    /// As `apply`, for one whose checksum was found right when it came. An epoch can't be left half applied, so
+    /// `tries_again` is told why a page of a file can't be read, and may wait.
+    pub fn apply_checked(
+        &mut self,
+        index: u64,
+        epoch: &[u8],
+        mut tries_again: impl FnMut(&str) -> bool,
+    ) -> Result<(), Error> {
         let ([from, to], body) = epoch::envelope_of(epoch).open(epoch)?;
         if from != self.index || to != index || !(from < to && to < u64::MAX) {
             return Err(Error::OutOfOrder { from, to, at: self.index });
@@ -53,7 +59,7 @@ impl Image {
                 Op::PutRecord { key, .. } | Op::PatchRecord { key, .. } => Some(*key),
                 _ => None,
             }));
-            ops.by_ref().take(others).try_for_each(|op| self.perform(op))?;
+            ops.by_ref().take(others).try_for_each(|op| self.perform(op, &mut tries_again))?;
         }
         self.files.settle_live();
         self.reach_by_epoch(index);
@@ -131,7 +137,7 @@ impl Image {
         Ok(())
     }
 
-    fn perform(&mut self, op: Op) -> Result<(), Error> {
+    fn perform(&mut self, op: Op, tries_again: impl FnMut(&str) -> bool) -> Result<(), Error> {
         let (contents, files) = (&mut self.contents, &mut self.files.live);
         match op {
             Op::CreateFile { file, base } => files.set_base(file, base),
@@ -139,7 +145,7 @@ impl Image {
             Op::Zero { object, pages } if files.contains(object) => files.zero(object, pages),
             Op::ForgetFilePages { file, pages } => files.forget(file, pages),
             Op::Patch { object, page, runs } if files.contains(object) => {
-                self.patch_file(object, page, runs)?
+                Error::retrying_reads(tries_again, || self.patch_file(object, page, runs))?
             }
             Op::PutFilePage { file, page, trimmed } => self.put_file_page(file, page, trimmed),
 

@@ -5,6 +5,7 @@
 //! *series*, and increments of any other are left over.
 
 use std::io::ErrorKind;
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
@@ -24,8 +25,6 @@ const MOST_INCREMENTS: u32 = 32;
 /// A chain may outgrow a whole image by between these percentages, as its series has it. So services that
 /// began together don't write their next whole images together.
 const EXCESS: std::ops::Range<u64> = 25..75;
-/// A restart can't wait for gigabytes to be read. Pages of files beyond these are checked as they are used.
-const CHECKED_AT_ONCE: usize = 4096;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Header {
@@ -121,6 +120,16 @@ pub struct Found {
     last: Link,
 }
 
+/// False only if the folder is known to have none.
+pub fn may_have_checkpoint(folder: &Path) -> bool {
+    folder.join(WHOLE).try_exists().unwrap_or(true)
+}
+
+/// Where a file comes in its chain, if it is of one.
+pub fn number_of(name: &str) -> Option<u32> {
+    if name == WHOLE { Some(0) } else { Link::named(name).map(|link| link.number) }
+}
+
 /// `names` are all that the folder has.
 pub fn find(disk: &Disk, names: &[String]) -> Result<Found, StoreError> {
     let increments = || names.iter().filter_map(|name| Link::named(name));
@@ -153,9 +162,7 @@ impl Found {
                 .map_err(|error| unreadable(disk, &link.name(), error))?;
             bytes += rest.size();
         }
-        let files = image.settled_files();
-        files.check_first(CHECKED_AT_ONCE).map_err(|error| unreadable(disk, &self.last.name(), error))?;
-        disk.keep_places(files, true);
+        disk.keep_places(image.settled_files(), true);
         Ok(Some(Chain { last: self.last, bytes, reaches: image.horizon() }))
     }
 }
@@ -182,9 +189,10 @@ fn open(disk: &Disk, name: &str) -> Result<(Header, (Link, bool), Reader), Store
     read().map_err(|error| unreadable(disk, name, error))
 }
 
-fn unreadable(disk: &Disk, name: &str, error: Error) -> StoreError {
+pub fn unreadable(disk: &Disk, name: &str, error: Error) -> StoreError {
     match error {
         Error::Io(error) => StoreError::of_reading(&disk.path(name), error),
+        Error::Unread(cause) => StoreError::Unread(cause),
         error => StoreError::Corrupt(format!("{}: {error}", disk.path(name).display())),
     }
 }

@@ -28,8 +28,8 @@ const LARGE_WRITE: usize = 16 << 10;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LONGEST_REST: Duration = Duration::from_millis(20);
 
-/// Carries one file's writes to the disk, and what a restart reads of it.
-pub trait Writes: Send {
+/// Carries one file's writes to the disk, and what is read of it.
+pub trait Writes: Send + Sync {
     /// Writes at the start of a block, and pads to the end of one.
     fn write(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&mut self, file: &File) -> io::Result<()>;
@@ -42,6 +42,11 @@ pub trait Writes: Send {
     /// Reads whole blocks from the file's own position.
     fn read(&mut self, mut file: &File, into: &mut [u8]) -> io::Result<usize> {
         io::Read::read(&mut file, into)
+    }
+
+    /// Fills `into` with whole blocks.
+    fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        file.read_exact_at(into, offset)
     }
 }
 
@@ -95,7 +100,7 @@ impl Disk {
         loop {
             match folder.try_lock() {
                 Ok(()) => {
-                    let pages = super::pages::load(&path, &mut *writes_of(&options.device))?;
+                    let pages = super::pages::load(&path, writes_of(&options.device))?;
                     let checkpointed = Mutex::default();
                     return Ok(Arc::new(Self { path, folder, options, retries, pages, checkpointed }));
                 }
@@ -106,6 +111,14 @@ impl Disk {
                 Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
             }
         }
+    }
+
+    /// For a folder that nobody writes to. It needs neither a lock nor a disk that takes writes.
+    pub fn to_read(path: &Path, pages: Arc<PageFile>) -> Result<Arc<Self>, StoreError> {
+        let folder = File::open(path).map_err(|error| StoreError::of_reading(path, error))?;
+        let (options, checkpointed) = Default::default();
+        let retries = Retries::new(|| {});
+        Ok(Arc::new(Self { path: path.to_owned(), folder, options, retries, pages, checkpointed }))
     }
 
     /// Keeps a checkpoint's places in the page file, and frees those of all others if it is the `only` one.
@@ -173,7 +186,7 @@ impl Disk {
     }
 }
 
-fn writes_of(device: &Option<Device>) -> Box<dyn Writes> {
+pub fn writes_of(device: &Option<Device>) -> Box<dyn Writes> {
     device.as_ref().map_or_else(|| Box::<DirectWrites>::default() as _, |make| make())
 }
 
@@ -235,7 +248,7 @@ impl DiskFile {
     /// Reads from the start of a block, past the page cache.
     pub fn read_back(&mut self, offset: u64, len: usize) -> io::Result<&[u8]> {
         let blocks = blocks_for(&mut self.aligned, len);
-        self.file.read_exact_at(blocks, offset)?;
+        self.writes.read_at(&self.file, offset, blocks)?;
         Ok(&blocks[..len])
     }
 

@@ -21,6 +21,8 @@ mod pages;
 mod reader;
 mod recovery;
 mod retry;
+mod salvage;
+mod unread;
 mod writer;
 
 use std::cell::Cell;
@@ -33,18 +35,20 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
 
 use self::arriving::Inlet;
 use self::batch::Record;
 use self::chain::Chain;
+pub use self::chain::may_have_checkpoint;
 pub use self::deleting::{delete_at_once, delete_gently};
 use self::disk::Disk;
 pub use self::disk::{BLOCK, Device, DirectWrites, Writes};
 pub(crate) use self::disk::{blocks_for, bypass_cache};
-pub use self::recovery::salvage;
 use self::retry::Retries;
+pub use self::salvage::salvage;
 use self::writer::{Job, Writer};
 use crate::image::Unsaved;
 use crate::{BlobStore, Image, export};
@@ -123,6 +127,9 @@ pub struct Recovered {
 pub enum StoreError {
     #[error("saved data is damaged: {0}")]
     Corrupt(String),
+    /// Only within this module. It becomes `Corrupt` or `Disk`.
+    #[error("{0}")]
+    Unread(String),
     #[error("saved data has format {0}, from a release that this one can't read: install that release again")]
     Version(u8),
     #[error("the disk failed: {0}")]
@@ -146,8 +153,11 @@ impl From<&io::Error> for StoreError {
 impl StoreError {
     /// For an error from reading a file.
     fn of_reading(path: &Path, error: io::Error) -> Self {
+        let cause = format!("{}: {error}", path.display());
         match crate::error::is_unreadable(&error) {
-            true => Self::Corrupt(format!("{}: {error}", path.display())),
+            true if Errno::from_io_error(&error) == Some(Errno::IO) => Self::Unread(cause),
+            // The file system has found wrong bytes in its own records.
+            true => Self::Corrupt(cause),
             false => error.into(),
         }
     }
@@ -273,7 +283,19 @@ impl Store {
         epoch_in: EpochIn,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), StoreError> {
-        let wake = Arc::new(wake);
+        let wake: Wake = Arc::new(wake);
+        // After a power cut, the others may be waiting to hear what this replica has.
+        unread::judge(folder, &options, Duration::ZERO, || {
+            Self::try_to_open(folder, options.clone(), epoch_in, wake.clone())
+        })
+    }
+
+    fn try_to_open(
+        folder: &Path,
+        options: Options,
+        epoch_in: EpochIn,
+        wake: Wake,
+    ) -> Result<(Self, Recovered), StoreError> {
         let retries = Retries::new({
             let wake = Arc::clone(&wake);
             move || wake()
@@ -378,9 +400,14 @@ impl Store {
         self.progress.hushed.store(hushed, Ordering::SeqCst);
     }
 
-    /// Why the disk takes no writes just now. They are tried again, and syncs finish when it does.
+    /// Why the disk takes no writes or gives no reads just now. They are tried again, and syncs finish when it does.
     pub fn trouble(&self) -> Option<StoreError> {
-        self.disk.retries.error()
+        self.disk.retries.error().or_else(|| self.disk.pages.trouble().map(StoreError::Disk))
+    }
+
+    /// Whether a page of a file can't be read just now.
+    pub fn fails_reads(&self) -> bool {
+        self.disk.pages.trouble().is_some()
     }
 
     /// What a flush of the log has lately taken, but for a single hiccup.

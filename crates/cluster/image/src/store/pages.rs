@@ -15,11 +15,11 @@ use crate::files::{Medium, PageFile};
 
 const NAME: &str = "pages";
 
-pub fn load(folder: &Path, device: &mut dyn Writes) -> Result<Arc<PageFile>, StoreError> {
+pub fn load(folder: &Path, mut device: Box<dyn Writes>) -> Result<Arc<PageFile>, StoreError> {
     let path = folder.join(NAME);
     let loaded = match device.open(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => PageFile::load(None),
-        file => file.map(Some).and_then(PageFile::load),
+        Err(error) if error.kind() == ErrorKind::NotFound => PageFile::load(None, device),
+        file => file.and_then(|file| PageFile::load(Some(file), device)),
     };
     loaded.map_err(|error| StoreError::of_reading(&path, error))
 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread;
@@ -15,20 +14,23 @@ use super::chain::{self, Chain};
 use super::disk::{BLOCK, Disk};
 use super::log::{End, Log, SEGMENT_PREFIX, Segment, segment_name};
 use super::reader::Reader;
-use super::retry::Retries;
 use super::{EpochIn, Mark, Progress, Recovered, StoreError};
 use crate::envelope::{self, Envelope};
 use crate::files::PageFile;
-use crate::{Error, Image};
+use crate::{Error, Image, is_unreadable};
 
 /// This file holds the folder's version and salt, and never changes.
-const FORMAT_NAME: &str = "format";
+pub const FORMAT_NAME: &str = "format";
+/// No batch can be found without the salt. Only salvage reads this.
+pub const FORMAT_COPY: &str = "format.copy";
 const UNFINISHED_FORMAT: &str = "format.new";
 const FORMAT: Envelope<1> = Envelope(b'F');
 /// Threads that read the log while the checkpoint loads. It may be larger, and costs more for each byte.
 const SCANNERS: usize = 3;
 /// A replay waits for the disk only when this much of files does, so that a disk that is full can still be loaded.
 const MOST_UNWRITTEN: u64 = 256 << 20;
+/// A restart can't wait for gigabytes to be read. Pages of files beyond these are checked as they are used.
+const CHECKED_AT_ONCE: usize = 4096;
 
 /// `open_pages` is called once the checkpoint has its places in the page file. The log may need many more.
 pub fn recover(
@@ -37,8 +39,23 @@ pub fn recover(
     epoch_in: EpochIn,
     open_pages: impl FnOnce(),
 ) -> Result<(Log, Option<Chain>, Recovered), StoreError> {
-    let Found { recovered, salt, segments, end, damage, chain, left_over } =
-        read(disk, epoch_in, open_pages)?;
+    let names = disk.names()?;
+    let has = |name: &str| names.iter().any(|found| found == name);
+    let salt = match has(FORMAT_NAME) {
+        true => read_format(disk, FORMAT_NAME).and_then(|bytes| salt_in(disk, &bytes))?,
+        false if segments_among(&names).is_empty() && !has(chain::WHOLE) => write_format(disk)?,
+        false => return Err(corrupt(disk, FORMAT_NAME, "it is missing")),
+    };
+    let check_pages = |image: &Image| {
+        match image.settled_files().check_first(CHECKED_AT_ONCE) {
+            // The page file finds out for itself whether that lasts.
+            Ok(()) | Err(Error::Unread(_)) => open_pages(),
+            Err(error) => return Err(chain::unreadable(disk, "", error)),
+        }
+        Ok(())
+    };
+    let Found { recovered, segments, end, damage, chain, left_over } =
+        read(disk, (&names, salt), (epoch_in, Extent::WholeLog), check_pages)?;
     if let Some(damage) = damage {
         return Err(damage);
     }
@@ -46,43 +63,44 @@ pub fn recover(
     progress.log_size.store(segments.iter().map(|segment| segment.used).sum(), Ordering::Relaxed);
     let mut log = Log::resume(Arc::clone(disk), salt, end, segments)?;
     log.remove_files(left_over)?;
+    if !read_format(disk, FORMAT_COPY).is_ok_and(|copy| copy == sealed(salt)) {
+        // Neither a full nor a slow disk may hold up the start, so it is not synced. The next start looks again.
+        let _ = fs::write(disk.path(FORMAT_COPY), sealed(salt));
+    }
     Ok((log, chain, recovered))
 }
 
-/// What is left of a damaged folder: its checkpoint and its files' pages, which must be sound, and its log as far as
-/// the damage. Nothing is written to it.
-pub fn salvage(folder: &Path, epoch_in: EpochIn) -> Result<Recovered, StoreError> {
-    let disk = Disk::open(folder, Default::default(), Retries::new(|| {}))?;
-    let Found { recovered, .. } = read(&disk, epoch_in, || {})?;
-    // A start checks only the first pages of files, and one of the others may be why the folder was given up.
-    let checked = recovered.image.settled_files().check_first(usize::MAX);
-    checked.map(|()| recovered).map_err(|error| corrupt(&disk, "", &error.to_string()))
-}
-
-struct Found {
-    recovered: Recovered,
-    salt: Salt,
+pub struct Found {
+    pub recovered: Recovered,
     segments: Vec<Segment>,
     end: End,
     /// Why the log may lack a batch that was synced.
-    damage: Option<StoreError>,
+    pub damage: Option<StoreError>,
     chain: Option<Chain>,
     left_over: Vec<String>,
 }
 
-fn read(disk: &Arc<Disk>, epoch_in: EpochIn, open_pages: impl FnOnce()) -> Result<Found, StoreError> {
-    let names = disk.names()?;
-    let has = |name: &str| names.iter().any(|found| found == name);
-    let files: Vec<u64> =
-        names.iter().filter_map(|name| name.strip_prefix(SEGMENT_PREFIX)?.parse().ok()).collect();
-    let salt = match has(FORMAT_NAME) {
-        true => read_format(disk)?,
-        false if files.is_empty() && !has(chain::WHOLE) => write_format(disk)?,
-        false => return Err(corrupt(disk, FORMAT_NAME, "it is missing")),
-    };
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Extent {
+    WholeLog,
+    /// One that fails leaves no image.
+    BeforeIncrements,
+}
 
+fn segments_among(names: &[String]) -> Vec<u64> {
+    names.iter().filter_map(|name| name.strip_prefix(SEGMENT_PREFIX)?.parse().ok()).collect()
+}
+
+/// Reads the files with these `names`. `after_checkpoint` is shown the image before the log is replayed.
+pub fn read(
+    disk: &Arc<Disk>,
+    (names, salt): (&[String], Salt),
+    (epoch_in, extent): (EpochIn, Extent),
+    after_checkpoint: impl FnOnce(&Image) -> Result<(), StoreError>,
+) -> Result<Found, StoreError> {
+    let files = segments_among(names);
     let mut image = Image::with_page_file(Arc::clone(&disk.pages))?;
-    let mut checkpoint = chain::find(disk, &names)?;
+    let mut checkpoint = chain::find(disk, names)?;
     let header = std::mem::take(&mut checkpoint.header);
     let mut scan = Scan::new(disk, salt, header.first_batch);
     let chain = thread::scope(|scope| {
@@ -97,15 +115,19 @@ fn read(disk: &Arc<Disk>, epoch_in: EpochIn, open_pages: impl FnOnce()) -> Resul
         Ok::<_, StoreError>(chain)
     })?;
 
-    open_pages();
+    after_checkpoint(&image)?;
     let recovered = Recovered { meta: header.meta, image, mark: header.mark, entries: Vec::new() };
     let mut replay = Replay { pages: &disk.pages, recovered, epoch_in, since: 0, chunks: Vec::new() };
     let (mut next_batch, mut is_exposed) = (header.first_batch, false);
     while let Some(Batch { records, is_doubled, .. }) = scan.batches.remove(&next_batch) {
+        if extent == Extent::BeforeIncrements && records.iter().any(|it| matches!(it, Record::Installed(_))) {
+            break;
+        }
         let replayed = records.into_iter().try_for_each(|record| replay.take(record));
         replayed.map_err(|error| match error {
             Error::Io(error) => error.into(),
             Error::Version(version) => StoreError::Version(version),
+            Error::Unread(cause) => StoreError::Unread(cause),
             error => corrupt(disk, "", &format!("an increment in the log: {error}")),
         })?;
         (next_batch, is_exposed) = (next_batch + 1, !is_doubled);
@@ -118,15 +140,7 @@ fn read(disk: &Arc<Disk>, epoch_in: EpochIn, open_pages: impl FnOnce()) -> Resul
     let missing = (next_batch < scan.begun.max(header.next_batch))
         .then(|| corrupt(disk, "", &format!("batch {next_batch} of the log was synced, but is not there")));
     let (end, damage) = (End { next_batch, is_exposed }, scan.unreadable.or(missing));
-    Ok(Found {
-        recovered,
-        salt,
-        segments: scan.segments,
-        end,
-        damage,
-        chain,
-        left_over: checkpoint.left_over,
-    })
+    Ok(Found { recovered, segments: scan.segments, end, damage, chain, left_over: checkpoint.left_over })
 }
 
 struct Replay<'a> {
@@ -230,10 +244,17 @@ impl<'a> Scan<'a> {
     fn segment(&mut self, file: u64, buffer: &mut Bytes) -> Result<(), StoreError> {
         let name = segment_name(file);
         let read = Reader::open(self.disk, &name).and_then(|reader| reader.read_all(buffer));
-        let (bytes, is_whole) =
-            read.map_err(|error| StoreError::of_reading(&self.disk.path(&name), error))?;
+        let path = self.disk.path(&name);
+        let (bytes, is_whole) = match read {
+            Err(error) if is_unreadable(&error) => {
+                self.unreadable = Some(StoreError::of_reading(&path, error));
+                return Ok(());
+            }
+            read => read?,
+        };
         if !is_whole {
-            self.unreadable = Some(corrupt(self.disk, &name, "part of it can't be read"));
+            self.unreadable =
+                Some(StoreError::Unread(format!("{}: part of it can't be read", path.display())));
         }
 
         let size = bytes.len().next_multiple_of(BLOCK) as u64;
@@ -260,11 +281,20 @@ impl<'a> Scan<'a> {
     }
 }
 
-fn read_format(disk: &Disk) -> Result<Salt, StoreError> {
-    let path = disk.path(FORMAT_NAME);
+/// Without its padding.
+pub fn read_format(disk: &Disk, name: &str) -> Result<Vec<u8>, StoreError> {
+    let path = disk.path(name);
     let mut bytes = fs::read(&path).map_err(|error| StoreError::of_reading(&path, error))?;
     bytes.truncate(FORMAT.header_len() + envelope::CHECKSUM);
-    match FORMAT.unseal(&bytes) {
+    Ok(bytes)
+}
+
+fn sealed(Salt(salt): Salt) -> Vec<u8> {
+    FORMAT.seal(FORMAT.begin(0), [salt])
+}
+
+pub fn salt_in(disk: &Disk, format: &[u8]) -> Result<Salt, StoreError> {
+    match FORMAT.unseal(format) {
         Ok(([salt], _)) => Ok(Salt(salt)),
         Err(Error::Version(version)) => Err(StoreError::Version(version)),
         Err(error) => Err(corrupt(disk, FORMAT_NAME, &error.to_string())),
@@ -272,11 +302,11 @@ fn read_format(disk: &Disk) -> Result<Salt, StoreError> {
 }
 
 fn write_format(disk: &Arc<Disk>) -> io::Result<Salt> {
-    let salt = rand::random();
+    let salt = Salt(rand::random());
     let mut file = disk.create(UNFINISHED_FORMAT)?;
-    file.save(0, &FORMAT.seal(FORMAT.begin(0), [salt]))?;
+    file.save(0, &sealed(salt))?;
     disk.publish(UNFINISHED_FORMAT, FORMAT_NAME)?;
-    Ok(Salt(salt))
+    Ok(salt)
 }
 
 fn corrupt(disk: &Disk, name: &str, what: &str) -> StoreError {

@@ -47,6 +47,12 @@ impl Retries {
         outcome
     }
 
+    /// Waits between two tries of the caller's own, and says whether there is to be another.
+    pub fn pause(&self) -> bool {
+        thread::sleep(PAUSE);
+        !self.closing.load(Ordering::Relaxed)
+    }
+
     pub fn error(&self) -> Option<StoreError> {
         self.any.load(Ordering::Acquire).then(|| self.errors().values().next().cloned())?
     }

@@ -359,14 +359,16 @@ impl Writer {
         if copy.is_some() || unsaved.export.is_mostly_changed() {
             return self.install_checkpoint(mark, unsaved, copy);
         }
-        let changes = unsaved.export;
+        let (mut changes, disk) = (unsaved.export, Arc::clone(&self.disk));
+        changes.wait_for_reads(move || disk.retries.pause());
         self.gather(vec![Record::Increment(changes.since())], None);
-        for chunk in changes {
+        for chunk in &mut changes {
             self.gather(vec![Record::Chunk(chunk.into())], None);
             if self.gathered_size >= AWAITED_BATCH {
                 self.flush(wake)?;
             }
         }
+        changes.finish().map_err(io::Error::other)?;
         self.gather(vec![Record::Installed(mark)], None);
         Ok(())
     }

@@ -12,22 +12,22 @@ use state::ObjectId;
 
 use crate::model::copy;
 
-const FILE: ObjectId = ObjectId(9);
-const MEGABYTE: usize = 1 << 20;
+pub const FILE: ObjectId = ObjectId(9);
+pub const MEGABYTE: usize = 1 << 20;
 
-fn random_bytes(seed: u64, len: usize) -> Vec<u8> {
+pub fn random_bytes(seed: u64, len: usize) -> Vec<u8> {
     let mut bytes = vec![0; len];
     StdRng::seed_from_u64(seed).fill_bytes(&mut bytes);
     bytes
 }
 
-fn contents(image: &Image, len: usize) -> Result<Vec<u8>, Error> {
+pub fn contents(image: &Image, len: usize) -> Result<Vec<u8>, Error> {
     let mut bytes = vec![0xff; len];
     image.read(FILE, 0, &mut bytes).map(|()| bytes)
 }
 
 #[track_caller]
-fn await_that(mut condition: impl FnMut() -> bool) {
+pub fn await_that(mut condition: impl FnMut() -> bool) {
     let start = Instant::now();
     while !condition() {
         assert!(start.elapsed() < Duration::from_secs(120));
@@ -36,22 +36,25 @@ fn await_that(mut condition: impl FnMut() -> bool) {
 }
 
 /// A primary that is alone, and so commits whatever its disk has.
-struct Replica {
-    store: Store,
-    image: Image,
+pub struct Replica {
+    pub store: Store,
+    pub image: Image,
 }
 
 impl Replica {
-    fn open(folder: &Path) -> Self {
-        let (store, found) =
-            Store::open(folder, Options::default(), |entry| Some(entry.bytes), || {}).unwrap();
+    pub fn open(folder: &Path) -> Self {
+        Self::open_with(folder, Options::default()).unwrap()
+    }
+
+    pub fn open_with(folder: &Path, options: Options) -> Result<Self, StoreError> {
+        let (store, found) = Store::open(folder, options, |entry| Some(entry.bytes), || {})?;
         let mut image = found.image;
         found.entries.iter().for_each(|entry| image.apply(entry.index, &entry.bytes).unwrap());
-        Self { store, image }
+        Ok(Self { store, image })
     }
 
     /// With a file of these bytes, all of them in a checkpoint.
-    fn with_file(folder: &Path, bytes: &[u8]) -> Self {
+    pub fn with_file(folder: &Path, bytes: &[u8]) -> Self {
         let mut replica = Self::open(folder);
         replica.image.create_file(FILE, None).unwrap();
         replica.write(0, bytes);
@@ -59,14 +62,14 @@ impl Replica {
         replica
     }
 
-    fn write(&mut self, offset: usize, bytes: &[u8]) {
+    pub fn write(&mut self, offset: usize, bytes: &[u8]) {
         for (offset, piece) in (offset..).step_by(4 * MEGABYTE).zip(bytes.chunks(4 * MEGABYTE)) {
             self.image.write(FILE, offset as u64, piece).unwrap();
             self.commit();
         }
     }
 
-    fn commit(&mut self) {
+    pub fn commit(&mut self) {
         let index = self.image.index() + 1;
         self.store.append(Entry { index, term: 1, bytes: self.image.cut(index).into() });
         let ticket = self.store.sync();
@@ -74,7 +77,7 @@ impl Replica {
         self.image.settle(index);
     }
 
-    fn checkpoint(&mut self) {
+    pub fn checkpoint(&mut self) {
         self.store.checkpoint(Mark { index: self.image.index(), term: 1, note: Vec::new() }, &self.image);
         await_that(|| !self.store.is_checkpointing());
     }
@@ -184,6 +187,10 @@ fn a_folder_with_a_damaged_page_is_not_offered_for_salvage() {
 
     let pages = fs::OpenOptions::new().write(true).open(folder.path().join("pages")).unwrap();
     pages.write_all_at(&[!bytes[20_000_000]], 20_000_000).and_then(|()| pages.sync_all()).unwrap();
+    // Until it is used again, the log still has the page as it was written.
+    let files = fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap());
+    let segments = files.filter(|it| it.file_name().to_string_lossy().starts_with("segment-"));
+    segments.for_each(|it| fs::remove_file(it.path()).unwrap());
     assert!(matches!(salvage(), Err(StoreError::Corrupt(_))));
 }
 

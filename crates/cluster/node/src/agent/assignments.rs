@@ -103,6 +103,7 @@ async fn remove_if_unwanted(
     id: ServiceId,
     hosted: Option<Assignment>,
 ) -> Result<()> {
+    let mut chosen = None;
     let unwanted = match session.get::<Service>(&keys::SERVICES.key(id)).await? {
         Some(service) if service.is_held_by(agent.name) => false,
         Some(Service { placement: recorded, .. }) => match hosted.map(|hosted| hosted.placement) {
@@ -110,14 +111,23 @@ async fn remove_if_unwanted(
             Some(own) => recorded.generation >= own.generation,
             None => recorded.leaving.is_empty() && is_spare(agent, id).await,
         },
-        None => match (session.get::<Tombstone>(&keys::REMOVED.key(id)).await?, hosted) {
-            (Some(tombstone), Some(hosted)) => tombstone.covers(hosted.placement.generation),
-            (Some(tombstone), None) => tombstone.covers(u64::MAX) || is_spare(agent, id).await,
-            (None, _) => false,
-        },
+        None => {
+            let Some(tombstone) = session.get::<Tombstone>(&keys::REMOVED.key(id)).await? else {
+                return Ok(());
+            };
+            chosen = tombstone.chosen();
+            match hosted {
+                Some(hosted) => tombstone.covers(hosted.placement.generation),
+                None => tombstone.covers(u64::MAX) || is_spare(agent, id).await,
+            }
+        }
     };
     if unwanted && !agent.ask(move |node| Ok(node.is_recovering_from(id))).await? {
-        agent.ask(move |node| node.remove(id)).await?;
+        let remove = move |node: &crate::Node| match chosen {
+            Some(chosen) => node.remove_after_recovery(id, chosen),
+            None => node.remove(id),
+        };
+        agent.ask(remove).await?;
         agent.reports_changed.notify_one();
     }
     Ok(())

@@ -67,7 +67,11 @@ pub fn gather(node: &crate::Node) -> Reports {
             counters.get(&replica.service).map_or((0, 0), |it| (it.memory_bytes, it.file_bytes));
         let (held, absent) = (node.held(replica.service), node.absent_peers(replica.service));
         let moved_mib = node.moved_mib(replica.service);
-        (replica.service, Report { replica, memory, disk, moved_mib, millicores: None, held, absent })
+        let asked_in_vain = replica.stopped.map_or(Vec::new(), |_| node.asked_in_vain(replica.service));
+        (
+            replica.service,
+            Report { replica, memory, disk, moved_mib, millicores: None, held, absent, asked_in_vain },
+        )
     };
     node.reports().into_iter().map(report).collect()
 }
@@ -191,6 +195,7 @@ mod tests {
             millicores: Some(1000),
             held,
             absent: Vec::new(),
+            asked_in_vain: Vec::new(),
         };
         let kept = |count: usize| {
             let mut reports =

@@ -18,6 +18,7 @@ use wire::{GatewayId, NodeId, ServiceId};
 use super::heartbeat::uptime;
 use crate::{Assignment, Counters, Placement, Report};
 
+use super::appraisal::Appraisal;
 use super::blobs::Blobs;
 
 pub(super) struct Hosted {
@@ -31,6 +32,7 @@ pub(super) struct Hosted {
     pub progress: super::progress::Progress,
     /// Whether the disk has an older assignment.
     is_unsaved: AtomicBool,
+    pub appraisal: Appraisal,
 }
 
 pub(super) struct Status {
@@ -38,7 +40,6 @@ pub(super) struct Status {
     pub wanted: (model::Intent, Arc<model::ServiceSpec>),
     pub process: Option<Process>,
     pub report: Report,
-    pub salvage: Option<super::recovery::Appraisal>,
     pub counters: Counters,
     pub activity: Activity,
     /// Whether it had cut an epoch between its last two answers.
@@ -106,7 +107,6 @@ impl Hosted {
             wanted: (assignment.intent, Arc::new(assignment.spec.clone())),
             process: None,
             report: Report { service: assignment.service, ..Report::default() },
-            salvage: None,
             counters: Counters::default(),
             activity: Activity::default(),
             is_in_use: false,
@@ -124,6 +124,7 @@ impl Hosted {
             changed: Condvar::new(),
             progress: Default::default(),
             is_unsaved: AtomicBool::new(false),
+            appraisal: Appraisal::default(),
         }
     }
 
@@ -133,6 +134,10 @@ impl Hosted {
 
     pub fn status_if_free(&self) -> Option<MutexGuard<'_, Status>> {
         self.status.try_lock()
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.status().placement.generation
     }
 
     pub fn nodes(&self) -> Vec<crate::NodeAddress> {

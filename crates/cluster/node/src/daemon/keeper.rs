@@ -90,6 +90,8 @@ impl Keeper {
     /// Runs one process to its end, which is a failure unless the replica was ended on purpose.
     fn run_process(&self) -> Result<()> {
         let (daemon, assignment) = (&self.daemon, self.hosted.assignment());
+        // It would take a store that has yet to be moved for none.
+        image::finish_mending(&daemon.folder.replica(assignment.service)).context("can't mend its folder")?;
         let mut cell =
             daemon.jailer.cell(&daemon.config, &assignment, &daemon.blobs.grant_spec(&self.hosted)?)?;
         let marker = daemon.markers.lend(self.hosted.service).context("can't open its marker")?;

@@ -1,6 +1,7 @@
 //! The daemon: it keeps one process running for each assigned replica, and tells each which of its peers
 //! are alive. No request passes through it.
 
+mod appraisal;
 mod blobs;
 mod changing;
 mod core_trials;
@@ -25,7 +26,7 @@ mod system_files;
 mod tickets;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::PipeReader;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
@@ -203,6 +204,7 @@ impl Node {
                 self.0.place(&hosted, assignment.placement)
             }
             Err(_) => {
+                image::finish_mending(&self.0.folder.replica(assignment.service))?;
                 folder::save(&self.0.folder.assignment(assignment.service), &assignment)?;
                 self.0.host(assignment)
             }
@@ -211,17 +213,19 @@ impl Node {
 
     /// Ends a replica, and deletes all that it kept.
     pub fn remove(&self, service: ServiceId) -> Result<()> {
+        self.end_replica(service, || self.0.folder.discard(service))
+    }
+
+    fn end_replica(
+        &self,
+        service: ServiceId,
+        clear_away: impl FnOnce() -> std::io::Result<()>,
+    ) -> Result<()> {
         self.0.journal.get().inspect(|journal| journal.catch_up());
         let _changing = self.0.changing.lock();
         self.0.unhost(service);
         self.0.markers.remove(service);
-        let folder = self.0.folder.replica(service);
-        if folder.exists() {
-            // The assignment goes first, so that a crash here can't bring back half a replica.
-            let _ = fs::remove_file(self.0.folder.assignment(service));
-            self.0.folder.discard(service).with_context(|| format!("can't delete {}", folder.display()))?;
-        }
-        Ok(())
+        clear_away().with_context(|| format!("can't remove {}", self.0.folder.replica(service).display()))
     }
 
     pub fn gateways(&self) -> Vec<GatewayAddress> {

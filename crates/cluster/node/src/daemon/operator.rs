@@ -93,7 +93,7 @@ impl Node {
 
     /// Puts a snapshot on the disk.
     pub(super) fn spool(&self, mut snapshot: impl Read) -> Result<NamedTempFile> {
-        let mut temporary = NamedTempFile::new_in(&self.0.folder.0)?;
+        let mut temporary = self.0.folder.new_spool()?;
         temporary.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
         // Other replicas' logs would wait for one sync of gigabytes.
         while std::io::copy(&mut snapshot.by_ref().take(SYNCED_AT_ONCE), &mut temporary)? > 0 {

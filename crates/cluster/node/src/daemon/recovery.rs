@@ -1,66 +1,67 @@
 //! Going on from one node's copy of a service that has lost its majority.
 
 use std::os::fd::AsFd;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
 use hosting::channel::{Answer, Question};
-use hosting::damage::Salvage;
+use hosting::damage::folders_aside;
 use hosting::folder;
 use hosting::frames::{FrameReader, FrameWriter};
 use model::{Assignment, Recovery, Report, Stopped, Trust};
-use wire::ServiceId;
+use wire::{NodeId, ServiceId};
 
 use super::Node;
 use super::hosted::Hosted;
 use crate::Surviving;
 
-/// Whether files that were set aside go further than a suspended replica's copy. Finding out takes reading them all.
-#[derive(Clone)]
-pub(super) struct Appraisal {
-    /// The record's generation, and that copy.
-    of: (u64, Option<Surviving>),
-    better: Arc<OnceLock<Option<Surviving>>>,
-}
-
 impl Node {
-    /// The best that this node has, in its replica or set aside, or `None` if it has nothing usable.
+    /// The best that this node has, in its replica or set aside, or `None` if it is known to have nothing usable.
     pub fn surviving(&self, service: ServiceId) -> Result<Option<Surviving>> {
+        // A replica that answers has set aside whatever it found damaged at its start.
         let in_use = self.copy_in_use(service)?;
-        Ok(self.better_than(in_use, service).map(|salvage| salvage.surviving()).or(in_use))
+        let aside = self.0.worth_for_operator(&self.0.hosted(service)?)?;
+        if in_use.is_some() { Ok(better_of(in_use, aside.copy)) } else { aside.copy_if_known() }
     }
 
     /// A replica counts as stopped only once it is known what else this node could salvage.
-    pub(super) fn report_with_salvage(&self, hosted: &Hosted) -> Report {
-        let mut status = hosted.status();
-        let report = status.report.clone();
+    pub(super) fn report_with_salvage(&self, hosted: &Arc<Hosted>) -> Report {
+        let report = hosted.status().report.clone();
         let Some(Stopped { copy }) = report.stopped else { return report };
-        let of = (report.generation, copy);
-        if let Some(known) = status.salvage.as_ref().filter(|it| it.of == of) {
-            return Report {
-                stopped: known.better.get().map(|better| Stopped { copy: better.or(copy) }),
-                ..report
-            };
-        }
-        let better = status.salvage.insert(Appraisal { of, better: Arc::default() }).better.clone();
-        drop(status);
-        let (node, unchanged) = (self.clone(), report.clone());
-        let appraise = move || {
-            better.get_or_init(|| node.better_than(copy, unchanged.service).map(|it| it.surviving()));
-            (node.0.on_report.lock())(&unchanged);
-        };
-        if thread::Builder::new().name("salvage".into()).spawn(appraise).is_err() {
-            hosted.status().salvage = None;
-        }
-        Report { stopped: None, ..report }
+        let aside = self.0.worth_for_report(hosted, report.generation);
+        Report { stopped: aside.map(|it| Stopped { copy: better_of(copy, it.copy) }), ..report }
+    }
+
+    /// The nodes that have yet to say whether they have a base file that this one's salvage lacks.
+    pub fn asked_in_vain(&self, service: ServiceId) -> Vec<NodeId> {
+        self.0.hosted(service).map_or(Vec::new(), |hosted| hosted.appraisal.unheard())
+    }
+
+    /// Removes the replica of a service that has gone on from the copy `chosen`. Its files stay, elsewhere, unless they
+    /// are known to have nothing newer. Nobody knows what lay beyond the damage in those that were set aside.
+    pub fn remove_after_recovery(&self, service: ServiceId, chosen: Surviving) -> Result<()> {
+        let folder = &self.0.folder;
+        let reported = self.0.hosted(service).ok().and_then(|hosted| hosted.status().report.stopped);
+        let own = reported.map_or_else(|| self.copy_in_use(service), |it| Ok(it.copy));
+        let is_no_newer = own.is_ok_and(|own| !own.is_some_and(|it| it.is_newer_than(chosen)));
+        self.end_replica(service, || {
+            image::finish_mending(&folder.replica(service))?;
+            let store = folder.store(service);
+            if !folders_aside(&store)?.is_empty() || !is_no_newer && store.try_exists()? {
+                let place = folder.keep(service, self.0.blobs.portion(service)?.folder())?;
+                tracing::warn!("keeping {}, which may be newer than what was recovered", place.display());
+            }
+            folder.discard(service)
+        })
     }
 
     /// Hosts the first replica of a successor, from the copy that the recovery names. That copy stays as it is.
     pub fn succeed(&self, assignment: Assignment, recovery: &Recovery) -> Result<()> {
         let (blobs, (reader, writer)) = (self.0.blobs.portion(recovery.of)?, std::io::pipe()?);
         let copy = if recovery.copy.was_set_aside {
-            let salvage = self.better_than(None, recovery.of).context("nothing can be salvaged any more")?;
+            let salvage =
+                self.0.salvage(&*self.0.hosted(recovery.of)?)?.context("nothing can be salvaged any more")?;
             let (copy, image) = (salvage.surviving(), salvage.into_image(blobs.store())?);
             let mut into = FrameWriter(writer);
             thread::Builder::new().name("salvage".into()).spawn(move || {
@@ -102,21 +103,10 @@ impl Node {
     pub fn copy_in_use(&self, service: ServiceId) -> Result<Option<Surviving>> {
         copy_in(self.0.hosted(service)?.ask(Question::Surviving, None)?)
     }
+}
 
-    fn better_than(&self, in_use: Option<Surviving>, service: ServiceId) -> Option<Salvage> {
-        let (daemon, hosted) = (&self.0, self.0.hosted(service).ok()?);
-        let mut peers = Vec::from_iter(hosted.status().placement.nodes().copied());
-        peers.retain(|peer| peer.node != daemon.name);
-        let fetch = |blob| {
-            let gives = |peer: &_| daemon.blobs.fetch(daemon, &hosted, *peer, &[blob]).is_ok();
-            // Whoever gave the last is asked first, since one that is down takes seconds to fail.
-            peers.iter().position(gives).inspect(|giver| peers.swap(0, *giver)).is_some()
-        };
-        let blobs = daemon.blobs.portion(service).ok()?.store();
-        let salvage = Salvage::beside(&daemon.folder.store(service), &blobs, fetch)?;
-        let Surviving { term, index, .. } = salvage.surviving();
-        in_use.is_none_or(|it| (it.term, it.index) < (term, index)).then_some(salvage)
-    }
+fn better_of(in_use: Option<Surviving>, aside: Option<Surviving>) -> Option<Surviving> {
+    aside.filter(|aside| in_use.is_none_or(|it| aside.is_newer_than(it))).or(in_use)
 }
 
 fn copy_in(answer: Answer) -> Result<Option<Surviving>> {

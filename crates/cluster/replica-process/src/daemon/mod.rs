@@ -1,9 +1,11 @@
 //! The daemon's side: orders come from it, and reports go to it.
 
 mod reporting;
+mod waiting;
 
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use hosting::channel::{Channel, Notice, Order};
@@ -14,14 +16,16 @@ use crate::load_turns::Orders;
 pub(crate) struct Daemon {
     pub channel: Arc<Channel>,
     pub readable: bool,
-    /// These came while the replica was loading.
+    /// These came while the replica was loading, or waiting for its disk.
     early: Orders,
     reported: Reported,
+    /// When it last said that it waits for its disk.
+    told_of_wait: Option<Instant>,
 }
 
 impl Daemon {
     pub fn new(channel: Arc<Channel>, early: Orders) -> Self {
-        Self { channel, readable: true, early, reported: Reported::default() }
+        Self { channel, readable: true, early, reported: Reported::default(), told_of_wait: None }
     }
 
     pub fn next_order(&mut self) -> Result<Option<(Order, Option<OwnedFd>)>> {

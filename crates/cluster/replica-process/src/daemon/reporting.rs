@@ -18,7 +18,7 @@ use crate::timed_replica::TimedReplica;
 
 #[derive(Default)]
 pub(super) struct Reported {
-    last: Option<Report>,
+    pub last: Option<Report>,
     copying: Copying,
     /// On a primary: how far each copy has come.
     copied: BTreeMap<NodeId, u8>,

@@ -52,6 +52,27 @@ impl Record {
     }
 }
 
+/// The readers below take a record that they can't decode for none. A primary must not act on that: it would restart
+/// the program, or forget a stop.
+pub(crate) fn require_readable(records: &dyn RecordSource) -> anyhow::Result<()> {
+    type Decodes = fn(&[u8]) -> bool;
+    let all: [(RecordKey, Decodes); 5] = [
+        (SUCCESSION, |bytes| postcard::from_bytes::<(ServiceId, ServiceId)>(bytes).is_ok()),
+        (RECORD, |bytes| postcard::from_bytes::<Record>(bytes).is_ok()),
+        (PROGRAM, |bytes| postcard::from_bytes::<ProgramState>(bytes).is_ok()),
+        (SPEC, |bytes| serde_json::from_slice::<ServiceSpec>(bytes).is_ok()),
+        (STOP, |bytes| serde_json::from_slice::<Stopping>(bytes).is_ok()),
+    ];
+    for (RecordKey { kind, .. }, decodes) in all {
+        anyhow::ensure!(
+            records.records(kind).all(|(_, bytes)| decodes(bytes)),
+            "this release can't read the service's record of kind {}: install the one that wrote it",
+            kind.0
+        );
+    }
+    Ok(())
+}
+
 /// The id by which the records know `service`. A recovery gives it a new one, and it goes on with its revisions and any
 /// stop that is under way, where an import begins anew.
 pub(crate) fn identity(records: &dyn RecordSource, service: ServiceId) -> ServiceId {
@@ -227,6 +248,17 @@ mod tests {
     use state::MemoryRecords;
 
     use super::*;
+
+    #[test]
+    fn a_record_that_does_not_decode_is_not_taken_for_none() {
+        for key in [SUCCESSION, RECORD, PROGRAM, SPEC, STOP] {
+            let mut records = state::MemoryRecords::default();
+            set_record(&mut records, &Record::default());
+            require_readable(&records).unwrap();
+            records.put(key, &[0xff]);
+            assert!(require_readable(&records).is_err(), "{key:?}");
+        }
+    }
 
     #[test]
     fn the_log_keeps_its_end_and_continues_after_a_takeover() {

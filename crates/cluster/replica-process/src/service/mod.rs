@@ -142,11 +142,12 @@ impl Service {
         setup: Setup,
         prepare_large_file: impl Fn(LargeFile) + 'static,
     ) -> Result<()> {
-        let Role::Backup(mut image) = std::mem::replace(&mut self.role, Role::Changing) else {
+        // What a copy has left would count against the program's memory.
+        self.image_mut().into_iter().for_each(Image::roll_back);
+        records::require_readable(self.image())?;
+        let Role::Backup(image) = std::mem::replace(&mut self.role, Role::Changing) else {
             unreachable!("only a backup is promoted");
         };
-        // What a copy has left would count against the program's memory.
-        image.roll_back();
         let service = records::identity(&*image, self.assignment.service);
         let assignment = Assignment { service, ..self.assignment.clone() };
         let mut program = match Program::promote(now, setup, &assignment, (*image, self.warmer.take()), start)

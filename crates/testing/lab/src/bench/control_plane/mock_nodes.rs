@@ -141,6 +141,7 @@ impl MockNodes {
             memory: 200 << 20,
             held: Some(Held { name, address, generation, revision: 0, digest, is_pending: false }),
             absent: service.holders().filter(|it| absent.contains(it)).collect(),
+            asked_in_vain: Vec::new(),
             ..Report::default()
         }
     }

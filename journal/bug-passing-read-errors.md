@@ -1,0 +1,14 @@
+# Three seconds of read errors cost replicas their memory and stores
+
+- **Showed.** All three disks gave `EIO` for 3 s. Two or three replicas ended, and set their sound stores aside. The service held until `--accept-loss`.
+- **Found by** an independent check of storage, by a model.
+- **Cause.** Any failed read of the page file was damage at the first try. All replicas read the same region back for the same epoch, so they failed together.
+  A start, and the check of a base file, made the same mistake.
+- **Fix.** An error is damage only if it lasts while other reads succeed. For a page that takes 100 tries in 10 s (`image/src/files/doubt.rs`), and until then the disk counts as failing.
+  A primary whose program needs the page steps down, and doesn't stand until it can be read. A backup waits in the middle of its epoch.
+  A load is tried twice, with other reads before and after (`image/src/store/unread.rs`). A base file that can't be read counts as missing, and stays until a sound copy replaces it.
+- **Later.** With that, an increment whose pages could not be read went into the log cut short, and counted as saved. The damage had used to end the process first. The writer now waits for the pages.
+- **Test.** `read_errors::*` in `image` and among the cluster tests. The faulty disk has a new state, `down`, in which reads fail too.
+- **Cost.** A bad sector in the page file keeps its replica out for 10 s longer. One in the log or checkpoint is loaded twice. A page file that gives no read at all is never set aside, and its replica is replaced like one on a failing disk.
+- **Left as it is.** A start doesn't pause between its two tries, since the others may be waiting for it after a power cut. Real damage still costs the replica its memory.
+- **Not taken.** Putting the epoch back, so that the backup's loop goes on. The consensus core counts it as applied by then, and would promote or copy an image that lacks it.

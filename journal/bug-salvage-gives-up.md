@@ -1,0 +1,11 @@
+# Salvage gave up beside a sound checkpoint
+
+- **Showed.** After one flipped bit in `format`, or in the inode of one segment, `recover` said "nothing usable". All 100 lost writes were in the checkpoint.
+- **Found by** an independent check of storage, by a model.
+- **Cause.** Salvage shared a start's reading, which ends at the first file that fails. It excused only a gap in the log.
+- **Fix.** It searches for the latest sound state (`image/src/store/salvage.rs`). It mends a flipped bit in `format`, or takes the salt from the new `format.copy`, or does without the log.
+  It passes over a segment that can't be opened, and shortens the chain until it loads. A damaged page counts only if the log has not replaced it.
+  A second store that is set aside is kept beside the first, if it has a checkpoint.
+- **Test.** `salvage::*` in `image`, which flips bits in, cuts short and removes each file in turn.
+- **Cost.** A chain may be loaded once for each of its files. After a shortened chain, the log is taken only as far as its term goes: the lost file may have been a copy of another history.
+- **Tried in vain.** Nothing.
