@@ -316,6 +316,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [Salvage gave up beside a sound checkpoint](bug-salvage-gives-up.md).
 - [Mending a folder on a full disk stranded a sound store](bug-mending-strands-a-store.md).
 - [Three seconds of read errors cost replicas their memory and stores](bug-passing-read-errors.md).
+- [A service of 45 MB needed 2.6 GB on a new replica](bug-moved-pages-multiply.md).
 - [Other errors were taken for "there is none"](bug-errors-taken-for-nothing.md).
 - [A power cut in an import left the service's memory in a file](bug-import-leaves-its-spool.md).
 - [A node with no free block could not start after a reboot](bug-no-start-on-a-full-disk.md).

@@ -4,7 +4,6 @@
 //! program writes. It names every object and record in order, with contents only where they changed;
 //! the receiver deletes what is not named. So nothing needs to remember what was deleted.
 
-use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -15,8 +14,10 @@ use crate::contents::Contents;
 use crate::diff::{self, Runs};
 use crate::envelope::{self, Envelope};
 use crate::files::{FileItem, Files, FilesExport, PageFile};
-use crate::granule::{Granule, Table};
+use crate::granule::Granule;
 use crate::lines::{LINE, Lines};
+use crate::open::PageName;
+use crate::relatives::Relatives;
 use crate::resume::{Basis, Reach, ResumePoint};
 use crate::{ALL_PAGES, Error, GRANULE_PAGES, Image, PAGE, Pages, ZERO_PAGE};
 
@@ -100,6 +101,14 @@ pub enum Item<'a> {
         #[serde(borrow)]
         runs: Runs<'a>,
     },
+    /// These are as an earlier object's pages from `from` on. Only since state version 3.
+    ShareFrom {
+        pages: Pages,
+        with: ObjectId,
+        from: u64,
+    },
+    /// The object shares none of the pages that are sent for it. Only since state version 3.
+    NoRepeats,
 }
 
 /// An iterator of chunks of about 256 KiB, which any thread may drain while the image goes on.
@@ -235,9 +244,14 @@ impl Export {
         if let Some((object, page)) = self.position {
             let next = self.step_in_object(chunk, object, page);
             self.position = (next < ALL_PAGES.end).then_some((object, next));
+            if self.position.is_none() {
+                self.relatives.leave();
+            }
         } else if let Some((object, family)) = self.view.objects.pop_first() {
             chunk.push(Item::Object { object, family });
-            self.relatives.enter(family);
+            if self.relatives.enter(family) {
+                chunk.push(Item::NoRepeats);
+            }
             self.position = Some((object, 0));
         } else if let Some((key, record)) = self.view.records.pop_first() {
             let changed = record.changed > self.since();
@@ -267,7 +281,7 @@ impl Export {
         }
         let end = start + STEP_PAGES;
         let since = self.basis.through(Reach::Memory(object, end - 1));
-        chunk.pages(entry.get(), start..end, (since, self.in_lines), self.relatives.earlier(first));
+        chunk.pages(entry.get(), start..end, (since, self.in_lines), &self.relatives);
         if end == first + GRANULE_PAGES {
             self.relatives.remember(object, first, entry.remove().table());
         }
@@ -305,68 +319,10 @@ impl Iterator for Export {
     }
 }
 
-/// The granules sent so far that a later clone may share frames with.
-struct Relatives {
-    /// How many objects of each family have yet to start.
-    remaining: BTreeMap<ObjectId, usize>,
-    family: ObjectId,
-    /// By family and first page.
-    sent: BTreeMap<(ObjectId, u64), Holders>,
-}
-
-/// Who was first to have each frame, among a family's granules at one place. A clone may share a page with
-/// any relative, whatever those between them have written.
-#[derive(Default)]
-struct Holders {
-    /// By the page, and the address of its frame.
-    first: HashMap<(usize, usize), ObjectId>,
-    /// They keep those addresses from being used again.
-    tables: Vec<Arc<Table>>,
-}
-
-impl Holders {
-    fn add(&mut self, object: ObjectId, table: &Arc<Table>) {
-        if self.tables.last().is_none_or(|last| !Arc::ptr_eq(last, table)) {
-            for (page, frame) in table.frames() {
-                self.first.entry((page, Arc::as_ptr(frame).addr())).or_insert(object);
-            }
-            self.tables.push(Arc::clone(table));
-        }
-    }
-
-    fn of(&self, page: usize, frame: &Arc<Frame>) -> Option<ObjectId> {
-        self.first.get(&(page, Arc::as_ptr(frame).addr())).copied()
-    }
-}
-
-impl Relatives {
-    fn new(view: &Contents) -> Self {
-        let mut remaining = BTreeMap::new();
-        view.objects.values().for_each(|family| *remaining.entry(*family).or_default() += 1);
-        Self { remaining, family: ObjectId::default(), sent: BTreeMap::new() }
-    }
-
-    fn enter(&mut self, family: ObjectId) {
-        self.family = family;
-        self.remaining.entry(family).and_modify(|count| *count -= 1);
-    }
-
-    fn earlier(&self, first: u64) -> Option<&Holders> {
-        self.sent.get(&(self.family, first))
-    }
-
-    fn remember(&mut self, object: ObjectId, first: u64, table: &Arc<Table>) {
-        match self.remaining[&self.family] {
-            0 => drop(self.sent.remove(&(self.family, first))),
-            _ => self.sent.entry((self.family, first)).or_default().add(object, table),
-        }
-    }
-}
-
 struct Chunk {
     bytes: Vec<u8>,
-    /// Pages that are shared with an object, or else zeros. The next ones may be too.
-    run: Option<(Pages, Option<ObjectId>)>,
+    /// Pages that are shared with those from some page of an object on, or else zeros. The next ones may be too.
+    run: Option<(Pages, Option<PageName>)>,
 }
 
 impl Chunk {
@@ -376,7 +332,7 @@ impl Chunk {
         granule: &Granule,
         pages: Pages,
         (since, in_lines): (u64, bool),
-        relatives: Option<&Holders>,
+        relatives: &Relatives,
     ) {
         let (mut wholes, mut parts) = (Vec::new(), Vec::new());
         for page in pages {
@@ -389,8 +345,8 @@ impl Chunk {
                 continue;
             }
             let lines = if in_lines { granule.lines_changed(at, since) } else { Lines::ALL };
-            match relatives.and_then(|relatives| relatives.of(at, frame)) {
-                Some(object) => self.extend_run(page..page + 1, Some(object)),
+            match relatives.first_holder(page, frame) {
+                holder @ Some(_) => self.extend_run(page..page + 1, holder),
                 None if lines != Lines::ALL => parts.push((page, &**frame, lines)),
                 None => wholes.push((page, frame)),
             }
@@ -433,9 +389,12 @@ impl Chunk {
         self.extend_run(pages, None);
     }
 
-    fn extend_run(&mut self, pages: Pages, with: Option<ObjectId>) {
+    fn extend_run(&mut self, pages: Pages, with: Option<PageName>) {
+        let after = |run: &Pages, (object, from): PageName| (object, from + (run.end - run.start));
         match &mut self.run {
-            Some((run, source)) if (run.end, *source) == (pages.start, with) => run.end = pages.end,
+            Some((run, source)) if (run.end, source.map(|it| after(run, it))) == (pages.start, with) => {
+                run.end = pages.end
+            }
             _ => {
                 self.end_run();
                 self.run = Some((pages, with));
@@ -445,7 +404,12 @@ impl Chunk {
 
     fn end_run(&mut self) {
         match self.run.take() {
-            Some((pages, Some(with))) => envelope::push(&mut self.bytes, &Item::Share { pages, with }),
+            Some((pages, Some((with, from)))) if from == pages.start => {
+                envelope::push(&mut self.bytes, &Item::Share { pages, with })
+            }
+            Some((pages, Some((with, from)))) => {
+                envelope::push(&mut self.bytes, &Item::ShareFrom { pages, with, from })
+            }
             Some((pages, None)) => envelope::push(&mut self.bytes, &Item::Zero { pages }),
             None => {}
         }

@@ -38,6 +38,7 @@ mod packing;
 mod page_diff;
 mod patching;
 mod records;
+mod relatives;
 mod resume;
 pub mod snapshot;
 pub mod store;

@@ -34,6 +34,13 @@ fn versioned_kinds() -> impl Iterator<Item = u8> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StateVersion(pub u32);
 
+impl StateVersion {
+    /// That of an image whose records are found by `record`, even if this build doesn't know it.
+    pub fn stamped<'a>(record: impl FnOnce(RecordKey) -> Option<&'a [u8]>) -> Option<Self> {
+        Some(Self(u32::from_le_bytes(record(STAMP)?.try_into().ok()?)))
+    }
+}
+
 impl std::fmt::Display for StateVersion {
     fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
         self.0.fmt(out)

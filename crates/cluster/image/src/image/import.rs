@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use state::{ObjectId, RecordKey};
 
+use super::repeats::Repeats;
 use super::{FileVersions, Image, Lineage};
 use crate::arena::Writers;
 use crate::contents::Contents;
@@ -47,6 +48,7 @@ pub struct Import {
     index: u64,
     resumed: Option<ResumePoint>,
     reach: Option<Reach>,
+    repeats: Repeats,
 }
 
 /// The torn state that an import had reached. It lasts only while the image stays as it was before that.
@@ -87,7 +89,10 @@ impl Image {
 
     /// Leaves the image as it was before an unfinished import, and keeps aside what that has brought.
     pub fn suspend_import(&mut self) {
-        let Some(Import { before, since, index, resumed, reach, .. }) = self.import.take() else { return };
+        let Some(Import { before, since, index, resumed, reach, repeats, .. }) = self.import.take() else {
+            return;
+        };
+        self.suspects = self.suspects.max(repeats.suspects());
         let contents = std::mem::replace(&mut self.contents, before.share(Role::Live));
         let files = self.files.live.clone();
         self.files.roll_back();
@@ -140,6 +145,7 @@ impl Image {
             index,
             resumed,
             reach,
+            repeats: Repeats::after(if since > 0 || resumes { self.suspects } else { 0 }),
         });
         Ok(())
     }
@@ -176,7 +182,7 @@ impl Image {
                     unwritten.push((first, import.take_pages(first, pages).ok_or(MISFIT)?));
                 }
                 item @ Item::Object { .. } => {
-                    import.write(&mut self.contents, unwritten)?;
+                    import.end_object(&mut self.contents, unwritten)?;
                     import.take(&mut self.contents, item)?;
                 }
                 Item::OfFile(_) if source == (Source::Checkpoint { is_last: false }) => {}
@@ -194,7 +200,8 @@ impl Image {
             return Ok(None);
         }
 
-        import.write(&mut self.contents, unwritten)?;
+        import.end_object(&mut self.contents, unwritten)?;
+        self.suspects = std::mem::take(&mut import.repeats).suspects();
         import.drop_objects_before(&mut self.contents, Unbounded);
         import.delete_records_before(&mut self.contents, Unbounded);
         import.files.remove_before(&mut self.files.live, Unbounded);
@@ -218,12 +225,21 @@ impl Import {
             (Item::Object { object, family }, last) if last < Some(object) => {
                 self.drop_objects_before(contents, Excluded(object));
                 self.last_object = Some(object);
-                contents.objects.insert(object, family);
+                let was_there = contents.objects.insert(object, family).is_some();
+                self.repeats.begin_object(family, was_there && (self.since > 0 || self.resumed.is_some()));
             }
             (Item::Zero { pages }, Some(object)) if is_valid(&pages) => contents.clear(object, pages),
-            (Item::Share { pages, with }, Some(object)) if is_valid(&pages) && with < object => {
-                contents.replace(object, pages.clone(), &contents.span(with, pages));
+            (Item::Share { pages, with }, _) => {
+                self.take(contents, Item::ShareFrom { from: pages.start, pages, with })?
             }
+            (Item::ShareFrom { pages, with, from }, Some(object))
+                if is_valid(&pages) && from <= ALL_PAGES.end - (pages.end - pages.start) && with < object =>
+            {
+                let source = contents.span(with, from..from + (pages.end - pages.start));
+                contents.replace(object, pages, &source);
+                self.repeats.note_share();
+            }
+            (Item::NoRepeats, Some(_)) => self.repeats.rule_out(),
             (Item::Patch { page, runs }, Some(object))
                 if ALL_PAGES.contains(&page) && runs.fit(PAGE as usize) =>
             {
@@ -244,7 +260,14 @@ impl Import {
     /// They follow each other in one granule.
     fn take_pages<'a>(&mut self, first: u64, pages: Vec<&'a [u8]>) -> Option<Vec<&'a Page>> {
         self.reach = Some(Reach::Memory(self.last_object?, first + pages.len() as u64 - 1));
+        self.repeats.note_pages(pages.len() as u64);
         pages.into_iter().map(|bytes| bytes.try_into().ok()).collect()
+    }
+
+    fn end_object(&mut self, contents: &mut Contents, unwritten: &mut Unwritten) -> Result<(), Error> {
+        self.write(contents, unwritten)?;
+        self.last_object.into_iter().for_each(|object| self.repeats.end_object(contents, object));
+        Ok(())
     }
 
     fn write(&self, contents: &mut Contents, unwritten: &mut Unwritten) -> Result<(), Error> {

@@ -7,6 +7,7 @@ mod import;
 mod layout;
 mod outbox;
 mod primary;
+mod repeats;
 mod scrub;
 mod shipping;
 
@@ -46,6 +47,8 @@ pub struct Image {
     outbox: Outbox,
     import: Option<Import>,
     suspended: Option<Box<Suspended>>,
+    /// How many imported pages may be [repeats](repeats) of others.
+    suspects: u64,
     scrub: Scrub,
 }
 
@@ -71,6 +74,7 @@ impl Image {
             outbox: Outbox::default(),
             import: None,
             suspended: None,
+            suspects: 0,
             scrub: Scrub::default(),
         }
     }

@@ -7,6 +7,7 @@ mod hostile;
 mod increments;
 mod mending;
 mod model;
+mod moved_pages;
 mod read_errors;
 mod replication;
 mod room;
