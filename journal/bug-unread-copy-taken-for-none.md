@@ -7,6 +7,7 @@
 - **Fix.** An error is "unknown". Such a node doesn't report that it has stopped, so the controller waits, and the node tries again. One thread reads for all who ask, with no lock (`node/src/daemon/appraisal.rs`).
   A node that lacks a base file reports whom it could not ask, and the controller waits while one of those is up.
   The old service's tombstone names the chosen copy. A node deletes its own only if it is known to be no newer, and otherwise moves it to `kept/`.
+- **Tried in vain.** Telling a peer's refusal from its silence by the fetch's own error, which comes wrapped. The peer is now asked once more. The test of the cut failed, since the wiped node was awaited too.
 - **Test.** `salvage::*` among the cluster tests, and `files_that_this_release_cannot_read_*` in `hosting`.
 - **Cost.** A lasting error holds the recovery up until that node is stopped. Kept files take room, and hold the program's memory, until an operator deletes them.
 - **Left as it is.** A tombstone that `reclaim` has made again, or that the last release wrote, names no copy. A node that first returns after that deletes its own.

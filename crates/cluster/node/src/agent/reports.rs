@@ -62,18 +62,17 @@ pub async fn publish(agent: &Agent, session: &Session) -> Result<Infallible> {
 
 pub fn gather(node: &crate::Node) -> Reports {
     let counters: BTreeMap<_, _> = node.usage().replicas.into_iter().collect();
-    let report = |replica: model::Report| {
+    let report = |(replica, asked_in_vain): (model::Report, _)| {
         let (memory, disk) =
             counters.get(&replica.service).map_or((0, 0), |it| (it.memory_bytes, it.file_bytes));
         let (held, absent) = (node.held(replica.service), node.absent_peers(replica.service));
         let moved_mib = node.moved_mib(replica.service);
-        let asked_in_vain = replica.stopped.map_or(Vec::new(), |_| node.asked_in_vain(replica.service));
         (
             replica.service,
             Report { replica, memory, disk, moved_mib, millicores: None, held, absent, asked_in_vain },
         )
     };
-    node.reports().into_iter().map(report).collect()
+    node.reports_with_unheard().into_iter().map(report).collect()
 }
 
 fn drop_small_changes(reports: &mut Reports, published: &Reports) {

@@ -14,9 +14,10 @@ use control::agent::STILL_READING;
 use hosting::damage::{Findings, Salvage, folders_aside};
 use parking_lot::{Condvar, Mutex};
 use state::ContentHash;
-use wire::{NodeId, tls};
+use wire::NodeId;
 
 use super::Daemon;
+use super::blobs::is_refused;
 use super::hosted::Hosted;
 use crate::{NodeAddress, Surviving};
 
@@ -166,13 +167,6 @@ impl Daemon {
     }
 }
 
-impl Appraisal {
-    pub fn unheard(&self) -> Vec<NodeId> {
-        let progress = self.progress.lock();
-        progress.latest.iter().flat_map(|it| &it.worth).flat_map(|it| it.unheard.clone()).collect()
-    }
-}
-
 /// The service's other nodes, as sources of base files.
 struct Peers<'a> {
     daemon: &'a Daemon,
@@ -190,20 +184,14 @@ impl<'a> Peers<'a> {
     fn fetch(&mut self, blob: ContentHash) -> bool {
         let mut unheard = Vec::new();
         for (place, &peer) in self.all.iter().enumerate() {
-            let Err(error) = self.daemon.blobs.fetch(self.daemon, self.hosted, peer, &[blob]) else {
+            if self.daemon.blobs.fetch(self.daemon, self.hosted, peer, &[blob]).is_ok() {
                 // Whoever gave the last is asked first, since one that is down takes seconds to fail.
                 self.all.swap(0, place);
                 return true;
-            };
-            unheard.extend((!self.has_refused(peer, &error)).then_some(peer.node));
+            }
+            unheard.extend((!is_refused(self.daemon, self.hosted.service, peer, blob)).then_some(peer.node));
         }
         self.unheard.extend(unheard);
         false
-    }
-
-    /// A node that lacks a file closes the connection. So does one that has yet to find its replica.
-    fn has_refused(&self, peer: NodeAddress, error: &anyhow::Error) -> bool {
-        error.chain().any(|cause| matches!(cause.downcast_ref(), Some(tls::Error::Closed)))
-            && super::blobs::fetch_spec(self.daemon, self.hosted.service, peer).is_ok()
     }
 }

@@ -310,6 +310,11 @@ impl Node {
     }
 
     pub fn reports(&self) -> Vec<Report> {
+        self.reports_with_unheard().into_iter().map(|(report, _)| report).collect()
+    }
+
+    /// Each with the nodes that have yet to say whether they have a base file that its salvage lacks.
+    pub fn reports_with_unheard(&self) -> Vec<(Report, Vec<NodeId>)> {
         self.0.all_hosted().iter().map(|hosted| self.report_with_salvage(hosted)).collect()
     }
 

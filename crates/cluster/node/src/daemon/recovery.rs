@@ -26,16 +26,12 @@ impl Node {
     }
 
     /// A replica counts as stopped only once it is known what else this node could salvage.
-    pub(super) fn report_with_salvage(&self, hosted: &Arc<Hosted>) -> Report {
+    pub(super) fn report_with_salvage(&self, hosted: &Arc<Hosted>) -> (Report, Vec<NodeId>) {
         let report = hosted.status().report.clone();
-        let Some(Stopped { copy }) = report.stopped else { return report };
+        let Some(Stopped { copy }) = report.stopped else { return (report, Vec::new()) };
         let aside = self.0.worth_for_report(hosted, report.generation);
-        Report { stopped: aside.map(|it| Stopped { copy: better_of(copy, it.copy) }), ..report }
-    }
-
-    /// The nodes that have yet to say whether they have a base file that this one's salvage lacks.
-    pub fn asked_in_vain(&self, service: ServiceId) -> Vec<NodeId> {
-        self.0.hosted(service).map_or(Vec::new(), |hosted| hosted.appraisal.unheard())
+        let stopped = aside.as_ref().map(|it| Stopped { copy: better_of(copy, it.copy) });
+        (Report { stopped, ..report }, aside.into_iter().flat_map(|it| it.unheard).collect())
     }
 
     /// Removes the replica of a service that has gone on from the copy `chosen`. Its files stay, elsewhere, unless they

@@ -264,3 +264,11 @@ pub(super) fn fetch_spec(daemon: &Daemon, service: ServiceId, from: NodeAddress)
     let mut connection = FetchRequest::Spec(service).send(&daemon.credentials, from)?;
     Ok(serde_json::from_slice(&connection.receive_blocking(PEER_TIMEOUT)?)?)
 }
+
+/// Whether a node is known to lack a base file. It then closes the connection, and so does one that has yet to find
+/// its replica.
+pub(super) fn is_refused(daemon: &Daemon, service: ServiceId, by: NodeAddress, blob: ContentHash) -> bool {
+    let asked = FetchRequest::Blobs(service, vec![blob]).send(&daemon.credentials, by);
+    asked.is_ok_and(|mut it| matches!(it.receive_blocking(PEER_TIMEOUT), Err(wire::tls::Error::Closed)))
+        && fetch_spec(daemon, service, by).is_ok()
+}
