@@ -62,14 +62,17 @@ pub async fn publish(agent: &Agent, session: &Session) -> Result<Infallible> {
 
 pub fn gather(node: &crate::Node) -> Reports {
     let counters: BTreeMap<_, _> = node.usage().replicas.into_iter().collect();
-    let report = |replica: model::Report| {
+    let report = |(replica, asked_in_vain): (model::Report, _)| {
         let (memory, disk) =
             counters.get(&replica.service).map_or((0, 0), |it| (it.memory_bytes, it.file_bytes));
         let (held, absent) = (node.held(replica.service), node.absent_peers(replica.service));
         let moved_mib = node.moved_mib(replica.service);
-        (replica.service, Report { replica, memory, disk, moved_mib, millicores: None, held, absent })
+        (
+            replica.service,
+            Report { replica, memory, disk, moved_mib, millicores: None, held, absent, asked_in_vain },
+        )
     };
-    node.reports().into_iter().map(report).collect()
+    node.reports_with_unheard().into_iter().map(report).collect()
 }
 
 fn drop_small_changes(reports: &mut Reports, published: &Reports) {
@@ -191,6 +194,7 @@ mod tests {
             millicores: Some(1000),
             held,
             absent: Vec::new(),
+            asked_in_vain: Vec::new(),
         };
         let kept = |count: usize| {
             let mut reports =
