@@ -109,7 +109,8 @@ impl<P: Packet> Router<P> {
             (Via { link: id, realm: link.realm(message.source.scope) }, message.source.waited());
         let age = age.saturating_add(age::at_most(waited));
         let (elapsed, was_delivered) = (waited.saturating_add(delay), message.source.was_delivered());
-        let journey = Journey { waited, age, elapsed, was_delivered, realm: via.realm, is_stale: false };
+        let (realm, postmark) = (via.realm, Some(message.stamp.postmark()));
+        let journey = Journey { waited, age, elapsed, was_delivered, realm, postmark, ..Journey::default() };
         link.has_clients |= match &message.body {
             InboundBody::Claim(claimed) => !claimed.is_empty(),
             body => matches!(body, InboundBody::Packet(_) | InboundBody::Packets(_)),

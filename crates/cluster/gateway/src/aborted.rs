@@ -2,8 +2,8 @@
 //!
 //! A peer that closes with something unread sends its last bytes and a reset at once, and never sends them again.
 //! They outlast its next SYN from that port too. But a reset may also mean that it has given up, and has sent
-//! something newer. So they go again only when the primary puts all gateways' packets in order. If just the way
-//! there has lost them, it takes only those that nothing has overtaken.
+//! something newer. So they go again only when the primary puts all gateways' packets in order, and it takes only
+//! those that nothing has overtaken.
 
 use std::collections::VecDeque;
 
@@ -36,7 +36,9 @@ impl Aborted {
         while self.cost >= room && self.drop_first_if(|_| true) {}
         self.cost += cost(packet);
         let was_delivered = is_in_time(packet, forwarded, self.delivered);
-        self.packets.push_back((forwarded, ClientPacket { was_delivered, ..packet.clone() }));
+        // Or the silence before it would make it seem older than what other gateways had brought by then.
+        let came = forwarded.clamp(packet.came, packet.came + Journey::LOOK_EVERY);
+        self.packets.push_back((forwarded, ClientPacket { was_delivered, came, ..packet.clone() }));
         self.undelivered += 1;
     }
 

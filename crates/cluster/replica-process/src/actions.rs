@@ -30,8 +30,10 @@ impl Process {
                 (Action::ToGateway { to, message }, _) => self.send_to_gateway(to, message)?,
                 (Action::Deliver(packet, journey), Role::Primary(program, _)) => {
                     self.counters.packets_in += 1;
-                    if let Some((packet, journey)) = self.intake.admit(now, packet, journey) {
-                        program.deliver(now, &packet, journey);
+                    // A backup may have passed its message on.
+                    journey.postmark.into_iter().for_each(|postmark| program.note_gateway(now, postmark));
+                    if let Some(admitted) = self.intake.admit(now, packet, journey) {
+                        program.let_in(now, &mut [admitted]);
                     }
                 }
                 (Action::Missed(age), _) => self.intake.note_missed(now, age),

@@ -1,4 +1,4 @@
-//! Which of the clients' packets are stale, and in what order the program gets them after a hold.
+//! Which of the clients' packets are stale by their age, and in what order the program gets them after a hold.
 //!
 //! A packet ages from its arrival at a gateway, except while the service [holds](crate::holds). That exception is
 //! sound only as long as nothing newer has gone ahead of it. So when a hold ends, as with any change of primary, all

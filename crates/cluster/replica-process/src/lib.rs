@@ -436,6 +436,9 @@ impl Process {
                 self.receipts.note_packet(from, message.stamp);
             }
             self.intake.note_heard(from);
+            if let Some(program) = self.service.program_mut() {
+                program.note_gateway(arrived, message.stamp.postmark());
+            }
             self.replica.tell_at(arrived, Input::Gateway { from, message });
         }
         self.service.program_mut().into_iter().for_each(|program| program.note_intake(arrived));
@@ -454,9 +457,7 @@ impl Process {
             if self.replica.has_passed_fence(self.replica.clock.moment(now)) {
                 self.intake.note_fence_passed(now);
             }
-            for (packet, journey) in self.intake.take_gathered(now) {
-                program.deliver(now, &packet, journey);
-            }
+            program.let_in(now, &mut self.intake.take_gathered(now));
             self.act()?;
         }
         Ok(())

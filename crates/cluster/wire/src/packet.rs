@@ -38,6 +38,10 @@ impl Segment {
     pub fn opens(&self) -> bool {
         self.syn && self.ack.is_none()
     }
+
+    pub fn has_data(&self) -> bool {
+        self.end.0.wrapping_sub(self.start.0) > i32::from(self.syn) + i32::from(self.fin)
+    }
 }
 
 pub fn is_later_fragment(packet: &[u8]) -> bool {

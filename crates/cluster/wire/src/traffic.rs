@@ -33,6 +33,10 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    pub fn postmark(self) -> state::Postmark {
+        state::Postmark { session: self.session, at: state::Moment(self.nanos) }
+    }
+
     pub fn lease(self) -> Duration {
         Duration::from_millis(self.lease_millis.into()).min(LONGEST_LEASE)
     }

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Moment;
+
 /// The window of a reset with which the program takes back a request. Peers ignore it, and a primary that sees it
 /// drops its own copies of that request.
 pub const TAKES_BACK: u16 = 1;
@@ -18,16 +20,30 @@ pub struct Journey {
     pub age: Duration,
     /// About how long ago that was: what it has waited there, and what it has surely spent on its way since.
     pub elapsed: Duration,
-    /// The service could answer others for more than [`Self::STALE_AFTER`] of that time.
+    /// Newer input has overtaken it, or the service could answer others for more than [`Self::STALE_AFTER`] of that time.
     pub is_stale: bool,
     /// It came before a reset, and an earlier copy has reached a primary in time, unless just that was lost.
     pub was_delivered: bool,
     pub realm: Realm,
+    /// When its gateway passed it on. The kernel has no use for that.
+    #[serde(skip)]
+    pub postmark: Option<Postmark>,
+}
+
+/// A reading of a gateway's clock, which starts again with each session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Postmark {
+    pub session: u64,
+    pub at: Moment,
 }
 
 impl Journey {
     /// The promised stall. Linux too may keep a packet for this long, while it seeks the next hop.
     pub const STALE_AFTER: Duration = Duration::from_secs(3);
+    /// An idle gateway looks at its queues this often, and counts a packet's wait from its last look.
+    pub const LOOK_EVERY: Duration = Duration::from_millis(50);
+    /// So a packet that seems younger than this may not have been delayed at all.
+    pub const PROMPT_WITHIN: Duration = Self::LOOK_EVERY.saturating_mul(2);
     /// A client's shortest retransmission timeout.
     const LATE_AFTER: Duration = Duration::from_millis(200);
 
@@ -38,7 +54,7 @@ impl Journey {
 
     /// Whether it shows how its client stands now.
     pub fn is_prompt(self) -> bool {
-        self.elapsed < Self::LATE_AFTER
+        self.elapsed < Self::PROMPT_WITHIN
     }
 
     /// The same, once it has spent `delay` more in a queue of the primary's. Nothing overtakes it there.

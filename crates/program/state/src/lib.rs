@@ -25,7 +25,7 @@ pub use deadlines::{Deadlines, Leaf};
 #[cfg(feature = "rehearsal")]
 pub use format::rehearsed;
 pub use format::{Format, StateVersion};
-pub use journey::{Journey, Realm, TAKES_BACK};
+pub use journey::{Journey, Postmark, Realm, TAKES_BACK};
 pub use names::{ContentHash, ObjectId};
 pub use queues::{ByteQueue, Queues};
 pub use record::{

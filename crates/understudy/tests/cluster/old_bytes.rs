@@ -9,7 +9,7 @@ use control::health::State;
 use lab::dev::{Layout, Machine};
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{PROMISED_STALL, TestCluster, uninterrupted};
+use crate::harness::{PROMISED_STALL, TestCluster, await_value, uninterrupted};
 
 /// Greets, and remembers every word and datagram in the order of their reading. `?` asks for them all.
 const RECORDER: &str = "
@@ -55,6 +55,17 @@ fn greeted(cluster: &TestCluster, count: usize) -> Vec<TcpStream> {
         stream
     };
     cluster.among_clients(|| (0..count).map(connect).collect())
+}
+
+/// These keep to one gateway, whatever becomes of the route.
+fn greeted_through(cluster: &TestCluster, gateway: u16) -> Vec<TcpStream> {
+    let (service, via) = (cluster.status("recorder").address, Machine::Gateway(gateway).address());
+    let (first, last) = (10_000 * gateway, 10_000 * gateway + 9999);
+    cluster.ok(&format!("dev exec -- ip route replace {service} via {via} table {gateway}"));
+    cluster.ok(&format!("dev exec -- ip rule add sport {first}-{last} table {gateway}"));
+    let use_ports = || std::fs::write("/proc/sys/net/ipv4/ip_local_port_range", format!("{first} {last}"));
+    cluster.among_clients(use_ports).unwrap();
+    greeted(cluster, CLIENTS)
 }
 
 /// Returns what each has said.
@@ -188,6 +199,36 @@ fn a_frozen_gateway_brings_no_abandoned_request_after_a_newer_one() {
     cluster.await_route_via(&[1, 2]);
     let seen = seen(&cluster);
     assert!(seen.ends_with(&new_words), "{seen:?}");
+}
+
+/// The newer request follows at once, so the abandoned ones are far too young to be stale by their age.
+#[test]
+fn no_abandoned_request_follows_a_newer_one_after_a_moments_fault() {
+    let cluster = start(5, 2);
+    for (name, change) in [("frozen", None), ("drained", Some("drain")), ("crashed", Some("dev fault kill"))]
+    {
+        let primary = cluster.await_state("recorder", State::Protected).primary.unwrap();
+        let [old, new] = [1, 2].map(|gateway| greeted_through(&cluster, gateway));
+        if change.is_some() {
+            cluster.lab.partition(&["g1".parse().unwrap()], &["nodes".parse().unwrap()]).unwrap();
+        } else {
+            cluster.ok("dev fault pause g1");
+        }
+        say_and_give_up(old, &format!("{name}-old"));
+        let new_words = say(&new[..1], &format!("{name}-new"));
+        assert!(ask(&new[0]).ends_with(&new_words));
+
+        thread::scope(|scope| {
+            if let Some(change) = change {
+                scope.spawn(|| cluster.ok(&format!("{change} {primary}")));
+                let has_moved = |it: &Option<_>| it.is_some_and(|it| it != primary);
+                await_value(|| cluster.status("recorder").primary, has_moved);
+            }
+            cluster.ok(if change.is_some() { "dev fault heal g1" } else { "dev fault resume g1" });
+        });
+        let seen = ask(&greeted_through(&cluster, 1)[0]);
+        assert!(seen.ends_with(&new_words), "{seen:?}");
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use state::Moment;
 
 /// An idle queue is looked at this often, or a packet that ends a silence could be as old as that.
-pub(super) const LOOK_EVERY: Duration = Duration::from_millis(50);
+pub(super) const LOOK_EVERY: Duration = state::Journey::LOOK_EVERY;
 /// After a standstill this long the whole machine may have stood still, with packets in its card.
 const STANDSTILL: Duration = Duration::from_secs(1);
 /// Those reach the queue within this time.

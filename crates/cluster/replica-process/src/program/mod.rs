@@ -5,6 +5,7 @@ mod grace;
 pub mod health;
 mod machines;
 mod operator;
+mod overtaking;
 pub mod records;
 mod scrub;
 mod updates;
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use budget::{Budget, Group, Open, Plan, Reading, Standing};
+use bytes::Bytes;
 use image::{Encoding, Image};
 use model::{Counters, Exit, ProgramState};
 use replica::{Epoch, Start};
@@ -26,6 +28,7 @@ use wire::{RestartPolicy, ServiceSpec};
 use self::connect_to::Writers;
 use self::health::{Cause, Health};
 use self::machines::Origins;
+use self::overtaking::Overtaking;
 use self::records::LogTail;
 use self::scrub::ScrubPace;
 use super::clock::Clock;
@@ -67,6 +70,7 @@ struct Ledger {
     record: records::Record,
     origins: Origins,
     writers: Writers,
+    overtaking: Overtaking,
     spec: ServiceSpec,
     spec_changed: bool,
     has_spoken: bool,
@@ -130,6 +134,7 @@ impl Program {
             record,
             origins: Origins::load(&image),
             writers: Writers::load(&image, assignment.service),
+            overtaking: Overtaking::load(now, &image),
             spec: spec.clone(),
             spec_changed: saved_spec.is_none(),
             has_spoken: records::has_spoken(&image),
@@ -150,6 +155,7 @@ impl Program {
                 _ => Purpose::GoOn,
             };
             let mut sandbox = Sandbox::restore_in(warm, purpose, setup, image)?;
+            ledger.overtaking.note_last_epoch(Instant::now(), sandbox.since_last_cut());
             if ledger.record.is_of_another(assignment.service) {
                 ledger.remark(sandbox.image_mut(), &format!("imported as {}", assignment.name));
             } else if start == Start::Recovered {
@@ -277,7 +283,17 @@ impl Program {
         Ok(Some(attention))
     }
 
-    pub fn deliver(&mut self, now: Instant, packet: &[u8], journey: state::Journey) {
+    pub fn note_gateway(&mut self, now: Instant, postmark: state::Postmark) {
+        self.ledger.overtaking.note_message(now, postmark);
+    }
+
+    /// Clients' packets, in the order in which they have reached the gateways.
+    pub fn let_in(&mut self, now: Instant, packets: &mut [(Bytes, state::Journey)]) {
+        self.ledger.overtaking.judge(now, packets);
+        packets.iter().for_each(|(packet, journey)| self.deliver(now, packet, *journey));
+    }
+
+    fn deliver(&mut self, now: Instant, packet: &[u8], journey: state::Journey) {
         self.ledger.writers.hear(packet);
         match Headers::of(packet) {
             Some(Headers { source, tcp: Some(segment), .. }) if segment.fin || segment.reset => {
@@ -372,6 +388,7 @@ impl Program {
                 let cut = sandbox.cut_with(index, |image, output| {
                     ledger.origins.save(image);
                     ledger.writers.save(image);
+                    ledger.overtaking.save(image);
                     output.console.iter().for_each(|(_, text)| ledger.log.append(image, text));
                     ledger.note_events(image, index, &output.events);
                     ledger.note_packets(image, &output.packets);

@@ -48,6 +48,10 @@ impl Program {
                 own.into_iter().filter(|pair| given.iter().all(|other| name(other) != name(pair)));
             command.environment = inherited.chain(given.iter().cloned()).collect();
         }
+        // A session asks for its output all the time.
+        if !matches!(operation, Operation::Session(_)) {
+            self.ledger.overtaking.note_command(std::time::Instant::now());
+        }
         self.submit(Some(Requester::Daemon(question)), id, operation);
         Ok(())
     }

@@ -22,7 +22,7 @@ use state::{Leaf, Moment};
 use self::autotuning::Autotuning;
 use self::flight::Flight;
 use self::reassembly::Reassembly;
-use self::stale::KeptBack;
+use self::stale::{KeptBack, Presence};
 pub use self::statistics::Statistics;
 pub(crate) use self::statistics::{Histories, History};
 use self::timers::Retries;
@@ -215,8 +215,7 @@ pub(crate) struct Unsaved {
     arrivals: usize,
     /// Whether another connection's SYN has come since then, or bytes that the peer may have given up.
     is_challenged: bool,
-    /// When the peer last showed that it has the connection.
-    peer_seen: Option<Moment>,
+    presence: Presence,
     kept_back: Option<Box<KeptBack>>,
     /// Whether the peer's last window was zero. It may have offered more before, and dropped what came.
     is_peer_full: bool,
@@ -245,7 +244,7 @@ impl Unsaved {
             ack_due: if owes_ack { AckDue::Now } else { AckDue::Never },
             arrivals: 0,
             is_challenged: false,
-            peer_seen: None,
+            presence: Presence::default(),
             kept_back: None,
             is_peer_full: false,
             reset_at: None,

@@ -12,7 +12,7 @@ use super::Stream;
 use crate::State;
 use crate::packet::{Control, Segment};
 
-/// Linux answers one probe in 500 ms. So a peer that has been heard within this time is not asked either.
+/// Linux answers one probe in 500 ms.
 const PROBE_EVERY: Duration = Duration::from_millis(600);
 const PROBES: u8 = 10;
 /// A client whose segment has waited this long has timeouts of seconds. Before that, news of a gap helps it more.
@@ -29,6 +29,23 @@ pub(super) struct KeptBack {
     cost: usize,
     probes: u8,
     pub next_probe: Moment,
+}
+
+/// What the peer's last sign of life is good for.
+#[derive(Debug, Default)]
+pub(super) struct Presence {
+    sure_until: Moment,
+    /// When that came here, and how long it had taken.
+    last_word: (Moment, Duration),
+}
+
+impl Presence {
+    /// Whether a probe would show no more. Behind a gateway that runs late, its answer would be as old as the bytes.
+    fn covers(&self, now: Moment, journey: Journey) -> bool {
+        let (heard, took) = self.last_word;
+        let runs_late = took >= Journey::PROMPT_WITHIN && now < heard + Journey::STALE_AFTER;
+        now < self.sure_until || runs_late && journey.elapsed < took + Journey::PROMPT_WITHIN
+    }
 }
 
 impl Stream<'_> {
@@ -50,8 +67,8 @@ impl Stream<'_> {
         if end <= start.max(connection.received) {
             return self.input(segment);
         }
-        let is_peer_there = self.unsaved.peer_seen.is_some_and(|seen| self.now < seen + PROBE_EVERY);
-        let must_wait = kept.is_some() || journey.is_stale && !is_peer_there;
+        let must_wait =
+            kept.is_some() || journey.is_stale && !self.unsaved.presence.covers(self.now, journey);
         let is_beyond_gap = start > kept.map_or(connection.received, |kept| kept.end);
         match (must_wait, is_beyond_gap) {
             (true, false) => self.keep_back(segment, end),
@@ -69,7 +86,9 @@ impl Stream<'_> {
         if !is_answer && !journey.is_prompt() {
             return;
         }
-        self.unsaved.peer_seen = Some(self.now.earlier_by(journey.elapsed));
+        let presence = &mut self.unsaved.presence;
+        presence.sure_until = self.now.earlier_by(journey.elapsed) + Journey::PROMPT_WITHIN;
+        presence.last_word = (self.now, journey.elapsed);
         for (header, payload) in self.take_kept_back() {
             if self.ending.is_none() {
                 self.input(&Segment { payload: &payload, ..header });

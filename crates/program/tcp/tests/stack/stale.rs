@@ -168,3 +168,33 @@ fn a_stale_datagram_is_dropped_and_another_is_committed_though_nothing_answers_i
         assert_eq!((script.stack.wants_cut(), script.read(id)), (read.is_ok(), read));
     }
 }
+
+fn bring_overtaken(script: &mut Script, milliseconds: u64, text: &str) {
+    let elapsed = Duration::from_millis(milliseconds);
+    let journey = Journey { waited: elapsed, elapsed, is_stale: true, ..Journey::default() };
+    script.stack.receive_after(script.now, &script.packet(text), journey);
+}
+
+#[test]
+fn an_overtaken_request_is_dropped_at_its_reset_though_its_peer_was_heard_just_before() {
+    for milliseconds in [110, 500] {
+        let (mut script, id) = Script::connected();
+        script.wait_ms(milliseconds);
+        for text in [". 1:4 ack 1", "R. 4 ack 1"] {
+            bring_overtaken(&mut script, milliseconds, text);
+        }
+        assert_eq!(script.read(id), Err(Error::ConnectionReset));
+    }
+}
+
+#[test]
+fn a_peer_whose_answers_are_as_slow_as_its_requests_is_not_asked_about_each() {
+    let (mut script, id) = Script::connected();
+    for (text, read) in
+        [(". 1:2 ack 1", Err(Error::WouldBlock)), (". 2 ack 1", Ok(vec![1])), (". 2:3 ack 1", Ok(vec![2]))]
+    {
+        script.wait_ms(400);
+        bring_overtaken(&mut script, 400, text);
+        assert_eq!(script.read(id), read);
+    }
+}
