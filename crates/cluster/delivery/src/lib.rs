@@ -7,7 +7,7 @@
 //! |---|---|
 //! | a packet finds its gateway | `router`, `routes`, `hosts` |
 //! | one that has none gets one | `search` |
-//! | a dead gateway is noticed | `link` |
+//! | a dead gateway is noticed, or the loss of all | `link`, `outage` |
 //! | copies are bounded | `tries`, `spent` |
 //! | the age of a client's packet is bounded | `age` |
 
@@ -16,6 +16,7 @@
 mod age;
 mod hosts;
 mod link;
+mod outage;
 mod packet;
 mod resets;
 mod router;

@@ -115,9 +115,13 @@ impl<P: Packet> Link<P> {
         self.serial
     }
 
+    pub fn is_progress(&self, admitted: Admitted) -> bool {
+        admitted.latest > self.progress.0
+    }
+
     /// Returns when the latest of them was sent, if that is still known.
     pub fn note_admitted(&mut self, now: Moment, admitted: Admitted) -> Option<Moment> {
-        if admitted.latest > self.progress.0 {
+        if self.is_progress(admitted) {
             (self.progress, self.vain_rounds) = ((admitted.latest, now), 0);
         }
         // A packet that is too old to tell of has arrived, presumably, if it took the same way as the latest.

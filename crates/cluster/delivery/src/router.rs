@@ -11,6 +11,7 @@ use wire::traffic::{Inbound, InboundBody, MAX_SOUGHT, OutboundBody, Sought};
 use wire::{GatewayId, NodeId};
 
 use crate::link::{Link, Step};
+use crate::outage::Outage;
 use crate::packet::{place_in_stream, takes_back, without_repeats};
 use crate::resets::Resets;
 use crate::routes::{Choice, ROUTES, Routes, Via, is_bare_reset};
@@ -41,6 +42,7 @@ pub struct Router<P> {
     unrouted: Unrouted<Tried<P>>,
     spent: Spent<Tried<P>>,
     resets: Resets,
+    outage: Outage,
     given: u64,
     /// The resets that wait for [`TIME_TO_REPLAY`], and since when.
     early_resets: Vec<(Moment, Via, Bytes, Journey)>,
@@ -58,6 +60,7 @@ impl<P: Packet> Router<P> {
             unrouted: Unrouted::new(),
             spent: Spent::new(),
             resets: Resets::default(),
+            outage: Outage::default(),
             given: 0,
             events: VecDeque::new(),
         }
@@ -65,6 +68,11 @@ impl<P: Packet> Router<P> {
 
     pub fn way_to(&self, gateway: GatewayId) -> Way {
         self.links.iter().find(|link| link.gateway == gateway)?.way
+    }
+
+    /// Whether output waits, and no gateway answers.
+    pub fn is_cut_off(&self, now: Moment) -> bool {
+        self.outage.is_on(now)
     }
 
     pub fn poll(&mut self) -> Option<Event<P>> {
@@ -98,6 +106,9 @@ impl<P: Packet> Router<P> {
         // Nothing bounds the age of an earlier term's message.
         let mut age = Duration::MAX;
         if is_current {
+            if link.is_progress(message.admitted) || matches!(message.body, InboundBody::Claim(_)) {
+                self.outage.note_answer();
+            }
             let known = link.note_admitted(now, message.admitted).unwrap_or(self.began);
             age = now - link.clock.earliest(message.stamp, known);
             if message.body != InboundBody::Ask {
@@ -144,6 +155,7 @@ impl<P: Packet> Router<P> {
             self.spent.forget(flow);
             self.links.iter_mut().for_each(|link| link.take_back(flow));
         }
+        self.outage.note_output(now);
         self.given += 1;
         let packet = Tried::new(packet, self.given);
         if packet.is_reset() {
@@ -351,6 +363,10 @@ impl<P: Packet> Router<P> {
         gateways.extend(links.map(|link| link.gateway));
         gateways.sort();
         gateways.dedup();
+        if self.outage.is_suspected(now) && !search.is_narrow {
+            let (gateways, body) = (gateways.clone(), OutboundBody::Probe);
+            self.events.push_back(Event::Tell { gateways, way: None, body });
+        }
         for way in [None].into_iter().chain(backups.filter(|_| search.through_backups).map(Some)) {
             for sought in search.sought.chunks(MAX_SOUGHT) {
                 let body = OutboundBody::Locate(sought.to_vec());

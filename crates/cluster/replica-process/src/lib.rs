@@ -528,6 +528,9 @@ impl Process {
         let status = self.replica.status();
         let is_holding = !matches!(status.holding, None | Some(Holding::CatchingUp));
         self.intake.note_holding(now, is_holding);
+        if let Some(sandbox) = self.service.program_mut().and_then(|it| it.sandbox()) {
+            sandbox.set_cut_off(is_holding || self.replica.lacks_gateways(self.replica.clock.moment(now)));
+        }
         if let Some(program) = self.service.program_mut().filter(|_| is_holding) {
             program.budget.note_outage();
         }

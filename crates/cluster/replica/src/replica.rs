@@ -184,6 +184,11 @@ impl Replica {
         self.part.primary().is_some_and(|primary| primary.has_passed_fence(now))
     }
 
+    /// Whether this is a primary whose output waits, and that no gateway answers.
+    pub fn lacks_gateways(&self, now: Moment) -> bool {
+        self.part.primary().is_some_and(|primary| primary.lacks_gateways(now))
+    }
+
     /// If so, what gateways send must not wait for the program to want input.
     pub fn awaits_gateways(&self) -> bool {
         self.regroup.inquiry.is_some() || self.part.primary().is_some_and(Primary::awaits_witness)

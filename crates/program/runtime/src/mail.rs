@@ -40,6 +40,7 @@ impl World {
                     host.flush();
                 }
             }
+            Mail::CutOff(is_cut_off) => kernel.set_cut_off(host.now(), is_cut_off),
             Mail::ResetConnections => kernel.reset_connections(host.now()),
             Mail::DropUnreadInput => kernel.drop_unread_input(),
             Mail::SendOwedResets => kernel.send_owed_resets(host.now()),

@@ -222,6 +222,8 @@ pub enum Mail<'a> {
     Operate(operations::Request),
     /// May be answered with a [`Message::Finding`].
     Examine(operations::health::Examination),
+    /// Whether no output can reach the outside.
+    CutOff(bool),
     ResetConnections,
     DropUnreadInput,
     SendOwedResets,

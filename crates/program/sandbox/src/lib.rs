@@ -151,6 +151,13 @@ impl Sandbox {
         self.post(&Mail::Packet(packet, journey, self.clock.moment_of(now)));
     }
 
+    /// While no output can reach the outside, peers' silence doesn't count against them.
+    pub fn set_cut_off(&mut self, is_cut_off: bool) {
+        if std::mem::replace(&mut self.mailbox.has_told_cut_off, is_cut_off) != is_cut_off {
+            self.post(&Mail::CutOff(is_cut_off));
+        }
+    }
+
     /// The address space that brought about the error which ended this sandbox, if one seems to have.
     pub fn suspect(&self, error: &Error) -> Option<SpaceId> {
         let served = self.memory.platform.status().from_kernel.served_space.load(Relaxed);

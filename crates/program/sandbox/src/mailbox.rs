@@ -36,6 +36,8 @@ pub(crate) struct Mailbox {
     /// When the oldest mail that can wait was posted.
     posted_at: Moment,
     encoded: Vec<u8>,
+    /// What the last [`Mail::CutOff`] has said.
+    pub has_told_cut_off: bool,
 }
 
 impl Mailbox {

@@ -56,7 +56,7 @@ impl Stack {
         connections.iter().any(|(&id, connection)| {
             !connection.route.is_internal()
                 && (connection.is_held_up() || !buffers.outgoing(id).is_empty())
-                && !sockets[id].owes_reset(id, buffers)
+                && (!sockets[id].owes_reset(id, buffers) || sockets[id].finishes_answer(id, buffers))
                 && self.unsaved.get(&id).is_some_and(|unsaved| !unsaved.has_stalled())
         })
     }

@@ -2,7 +2,7 @@
 //!
 //! The SYN-ACK's sequence number holds the client's options and a keyed hash. The key is saved, so a new
 //! primary honours it, and gives the same to the same SYN. Unlike Linux's, a cookie is good only once, since
-//! gateways replay whole connections. Its time starts at its release, and again at a takeover.
+//! gateways replay whole connections. Its time starts at its release, and again at a takeover or after an outage.
 
 use std::time::Duration;
 
@@ -95,6 +95,11 @@ impl Cookies {
                 departure.at = now;
             }
         }
+    }
+
+    /// Those that are still good have their whole time again.
+    pub fn prolong(&mut self, now: Moment) {
+        self.last_cookie.at = now;
     }
 
     pub fn resume(&mut self, now: Moment) {

@@ -77,6 +77,7 @@ impl Stack {
 
     /// As `receive`, for a packet that has come through a gateway.
     pub fn receive_after(&mut self, now: Moment, packet: &[u8], journey: Journey) {
+        self.excuse_peers(now);
         if self.receive_ip(now, packet, journey).is_err() {
             self.counters.malformed += 1;
         }
@@ -194,7 +195,9 @@ impl Stack {
                     let ack = Segment::bare(Control::None, ended.next_seq, ended.last_ack);
                     self.outbox.push_segment(route, &ack);
                 }
-                false
+                // A peer that goes on after its reset has not sent that itself, and would wait in vain.
+                let has_gone_on = now.earlier_by(journey.elapsed) > ended.at + Journey::PROMPT_WITHIN;
+                ended.last_ack.is_none() && has_gone_on && !opens && !segment.is_reset()
             }
             // Only a connection's first segment shows its cookie, and this may have overtaken it.
             _ => !segment.is_reset() && redeemed.is_none(),
@@ -278,6 +281,21 @@ impl Stack {
         }
     }
 
+    /// Says whether what is released has no way out. It is sent again as ever, but that time ends no connection.
+    pub fn set_cut_off(&mut self, now: Moment, is_cut_off: bool) {
+        self.excuse_peers(now);
+        // What has run out by now stays so.
+        self.saved.cookies.are_taken(now);
+        self.is_cut_off = is_cut_off;
+    }
+
+    fn excuse_peers(&mut self, now: Moment) {
+        if self.is_cut_off {
+            self.resumed = now;
+            self.saved.cookies.prolong(now);
+        }
+    }
+
     /// When `advance` next has something to do.
     pub fn next_deadline(&self) -> Option<Moment> {
         let after_loading = (!self.due_internally.is_empty()).then_some(Moment(0));
@@ -286,6 +304,7 @@ impl Stack {
 
     /// Runs the timers that are due.
     pub fn advance(&mut self, now: Moment) {
+        self.excuse_peers(now);
         while let Some(id) = self.timers.first_due(now) {
             self.drive(id, now, |stream, _| stream.expire());
         }

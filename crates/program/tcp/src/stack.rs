@@ -83,8 +83,9 @@ pub struct Stack {
     pub(crate) held: VecDeque<(Mark, SocketId)>,
     pub(crate) fragments: Fragments,
     pub(crate) refusals: crate::icmp::Refusals,
-    /// When this machine took over.
+    /// When this machine took over, or was last cut off.
     pub(crate) resumed: Moment,
+    pub(crate) is_cut_off: bool,
     aborted_calls: AbortedCalls,
     pub(crate) counters: Counters,
 }
@@ -156,6 +157,7 @@ impl Stack {
             has_silent_change: false,
             aborted_calls: AbortedCalls::default(),
             resumed: Moment(0),
+            is_cut_off: false,
             counters: Counters::default(),
         }
     }

@@ -65,6 +65,10 @@ impl Output {
         self.held.bytes()
     }
 
+    pub fn is_cut_off(&self, now: Moment) -> bool {
+        self.router.is_cut_off(now)
+    }
+
     pub fn fence_passes_at(&self) -> Moment {
         self.fence.passes_at()
     }

@@ -251,6 +251,10 @@ impl Primary {
         self.output.leases(now)
     }
 
+    pub fn lacks_gateways(&self, now: Moment) -> bool {
+        self.output.is_cut_off(now)
+    }
+
     pub fn has_passed_fence(&self, now: Moment) -> bool {
         now >= self.output.fence_passes_at()
     }

@@ -156,6 +156,11 @@ impl Kernel {
         self.with_stack(|stack| stack.released(mark, now));
     }
 
+    /// See [`tcp::Stack::set_cut_off`].
+    pub fn set_cut_off(&mut self, now: Moment, is_cut_off: bool) {
+        self.with_stack(|stack| stack.set_cut_off(now, is_cut_off));
+    }
+
     /// After a restore that may have lost packets: sends again whatever a peer may have missed.
     pub fn resume_after_takeover(&mut self, now: Moment) {
         options::apply_remembered(self, now);

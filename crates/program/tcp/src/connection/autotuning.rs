@@ -10,8 +10,8 @@ use state::Moment;
 use super::Stream;
 use crate::{GROWING_BUFFER, Options};
 
-/// The first window on Linux, which programs may count on.
-const FIRST_SIZE: u32 = 64 << 10;
+/// The first buffer on Linux, which programs may count on.
+const FIRST_SIZE: u32 = 128 << 10;
 /// A new window reaches the peer only when its epoch has committed, which this allows for.
 const HOLD: Duration = Duration::from_millis(250);
 

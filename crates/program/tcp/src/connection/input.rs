@@ -136,7 +136,7 @@ impl Stream<'_> {
 
     fn input_ack(&mut self, ack: i64, segment: &Segment) {
         let fin_acknowledged = self.connection.state.is_finishing() && ack > self.written();
-        let may_send_more = !self.owes_reset();
+        let may_send_more = !self.owes_reset() || self.finishes_answer();
         let connection = &mut self.connection;
         let window = i64::from(segment.window) << connection.peer_shift.unwrap_or(0);
         let opens_window = ack + window > connection.peer_edge;

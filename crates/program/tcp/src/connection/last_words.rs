@@ -6,6 +6,9 @@
 //! But a program may close so in order to take them back. So nothing more is sent than the windows allowed at the
 //! close, and nothing at all is kept for a peer that has stopped taking it. An answer is sent again for as long as the
 //! loss of a gateway may take, and a request that was aborted only by a new primary.
+//!
+//! A server that only leaves some of a request unread takes nothing back. Linux would have sent on while it wrote,
+//! where ours was held. So all of that answer goes, for as long as its client keeps taking it.
 
 use std::time::Duration;
 
@@ -30,6 +33,11 @@ impl Socket {
             && (self.options.linger == Some(Duration::ZERO) || buffers.readable(id, &self.options) > 0)
     }
 
+    /// Whether it is a client's connection that owes a reset only for unread input.
+    pub fn finishes_answer(&self, id: SocketId, buffers: &Buffers) -> bool {
+        self.owes_reset(id, buffers) && !self.holds_port && self.options.linger != Some(Duration::ZERO)
+    }
+
     /// Whether the program opened it, and has closed it with a linger of zero.
     pub fn has_aborted_call(&self) -> bool {
         self.owner == Owner::Nobody && self.holds_port && self.options.linger == Some(Duration::ZERO)
@@ -41,13 +49,16 @@ impl Stream<'_> {
         self.socket.owes_reset(self.id, self.buffers)
     }
 
+    pub(super) fn finishes_answer(&self) -> bool {
+        self.socket.finishes_answer(self.id, self.buffers)
+    }
+
     /// Whether bytes are on their way out. Those that the peer has no room for are lost with a reset, as on Linux.
     /// So are all when memory is tight, since a program may close so in order to be rid of them.
     pub(super) fn has_last_words(&self) -> bool {
         let connection = &self.connection;
         let is_sending = connection.acked < connection.sent || self.next_new().is_some();
-        is_sending
-            && !self.unsaved.is_peer_full
+        (is_sending && !self.unsaved.is_peer_full || self.finishes_answer())
             && !self.buffers.outgoing(self.id).is_empty()
             && !connection.route.is_internal()
             && !self.buffers.is_outgoing_tight()
@@ -82,12 +93,14 @@ impl Stream<'_> {
         if !self.has_last_words() {
             return self.abort(Error::ConnectionAborted);
         }
-        if self.unsaved.reset_at.is_none() {
+        if self.finishes_answer() {
+            self.await_reader();
+        } else if self.unsaved.reset_at.is_none() {
             // What may go now goes in one cut, so that no ACK is needed to let it out.
             let (connection, flight) = (&mut self.connection, &mut self.unsaved.flight);
             connection.peer_edge = connection.peer_edge.min(connection.sent + flight.room());
             flight.lift_window();
-            if !flight.can_resend() && !flight.is_held() && self.next_new().is_none() {
+            if self.has_all_left() {
                 let wait = if self.is_taken_back() { REQUEST_WAIT } else { ANSWER_WAIT };
                 self.unsaved.reset_at = Some(self.now + wait);
             }
@@ -95,6 +108,20 @@ impl Stream<'_> {
         if self.unsaved.reset_at.is_some_and(|at| at <= self.now) {
             self.abort(Error::ConnectionAborted);
         }
+    }
+
+    /// The client's time starts once all has left that it has room for, and again whenever it takes some.
+    fn await_reader(&mut self) {
+        if self.unsaved.reset_at.is_some_and(|at| self.was_cut_off_since(at.earlier_by(ANSWER_WAIT))) {
+            self.unsaved.reset_at = None;
+        }
+        if self.has_all_left() {
+            self.unsaved.reset_at.get_or_insert(self.now + ANSWER_WAIT);
+        }
+    }
+
+    fn has_all_left(&self) -> bool {
+        !self.unsaved.flight.can_resend() && !self.unsaved.flight.is_held() && self.next_new().is_none()
     }
 
     /// For what was taken back, only the ACK of everything matters. News of a gap, or of more room, must bring nothing out.

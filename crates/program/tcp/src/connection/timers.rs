@@ -2,7 +2,7 @@
 //!
 //! The wait for an answer starts when the question is released, and it stops when the timer fires,
 //! until the next attempt is released in turn. So however long output is held, that time is not
-//! taken for loss and doesn't count towards giving up.
+//! taken for loss and doesn't count towards giving up. Nor does any time in which the stack is cut off.
 
 use std::time::Duration;
 
@@ -33,6 +33,10 @@ const OUTAGE_WAIT: Duration = Duration::from_secs(2);
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(120);
 const SILENCE_LIMIT: Duration = Duration::from_secs(15 * 60);
+/// The first tries may go to a gateway that has just failed. Another has been found within this time.
+const LEAST_LIMIT: Duration = Duration::from_secs(1);
+/// For the same reason: only a repeat is tried through other gateways.
+const LEAST_KEEP_ALIVES: u8 = 2;
 /// How long a closed socket waits for the peer's FIN.
 const ORPHAN_LIMIT: Duration = Duration::from_secs(60);
 
@@ -77,7 +81,8 @@ impl Retries {
     /// Here it only lengthens the wait, or the one answer that a dying gateway loses would end a sound connection.
     fn is_peer_dead(&self, options: &Options) -> bool {
         let silence = Duration::from_secs(options.keep_idle_seconds.into()) + self.silence;
-        self.keep_alives >= options.keep_count.max(1) && options.user_timeout.is_none_or(|it| silence >= it)
+        self.keep_alives >= options.keep_count.max(LEAST_KEEP_ALIVES)
+            && options.user_timeout.is_none_or(|it| silence >= it)
     }
 
     /// The silence since its last word doesn't count: it may have made room, and said so to a dying gateway.
@@ -119,6 +124,9 @@ impl Stream<'_> {
     pub(super) fn heard_progress(&mut self) {
         let waiting_since = self.unsaved.flight.awaits_ack().then_some(self.now);
         self.unsaved.retries = Retries { waiting_since, ..Retries::default() };
+        if self.unsaved.reset_at.is_some() && self.finishes_answer() {
+            self.unsaved.reset_at = None;
+        }
     }
 
     /// The peer is alive, though it takes nothing.
@@ -220,11 +228,21 @@ impl Stream<'_> {
         if !options.keep_alive || self.connection.state.is_opening() {
             return None;
         }
-        let (since, seconds) = match retries.keep_alives {
-            0 => (last_active, options.keep_idle_seconds),
-            _ => (retries.waiting_since?, options.keep_interval_seconds),
+        let interval = Duration::from_secs(options.keep_interval_seconds.into());
+        let (since, wait) = match retries.keep_alives {
+            0 => (last_active, Duration::from_secs(options.keep_idle_seconds.into())),
+            _ if options.keep_count >= LEAST_KEEP_ALIVES => (retries.waiting_since?, interval),
+            _ => (retries.waiting_since?, interval / LEAST_KEEP_ALIVES.into()),
         };
-        Some((since + Duration::from_secs(seconds.max(1).into()), Timer::KeepAlive))
+        Some((since + wait.max(LEAST_LIMIT), Timer::KeepAlive))
+    }
+
+    /// Whether the peer could not have answered for some of the time since then. The program's own `connect` is no
+    /// peer's connection yet, and must fail in the end.
+    pub(super) fn was_cut_off_since(&self, since: Moment) -> bool {
+        since < self.resumed
+            && !self.connection.route.is_internal()
+            && self.connection.state != State::SynSent
     }
 
     fn backoff(&self) -> Duration {
@@ -247,6 +265,7 @@ impl Stream<'_> {
         self.unsaved.corked_until.take_if(|until| *until <= now);
         let Some((deadline, timer)) = self.timer().filter(|(deadline, _)| *deadline <= now) else { return };
 
+        let is_excused = self.unsaved.retries.waiting_since.is_some_and(|it| self.was_cut_off_since(it));
         let (flight, retries) = (&mut self.unsaved.flight, &mut self.unsaved.retries);
         if retries.keep_alives > 0 && !matches!(timer, Timer::KeepAlive) {
             // The program has written since, and that has a wait of its own.
@@ -254,6 +273,10 @@ impl Stream<'_> {
         }
         // Up to the deadline and not up to now: this machine may have been paused meanwhile.
         retries.silence += retries.waiting_since.take().map_or(Duration::ZERO, |since| deadline - since);
+        if is_excused {
+            // An outage is noticed only after a while, so the waits before this one may have been in vain too.
+            (retries.keep_alives, retries.silence) = (0, Duration::ZERO);
+        }
         match timer {
             Timer::Reordering => {
                 flight.find_losses(1);
@@ -290,6 +313,8 @@ impl Stream<'_> {
         let is_half_open =
             self.connection.state.is_opening() && matches!(self.socket.owner, Owner::Listener(_));
         let limit = self.socket.options.user_timeout.filter(|_| !is_half_open).unwrap_or(usual);
+        let may_lack_gateway = !self.connection.route.is_internal() && !self.connection.state.is_opening();
+        let limit = if may_lack_gateway { limit.max(LEAST_LIMIT) } else { limit };
         if retries.silence >= limit || retries.has_refused_too_long(&self.socket.options) {
             self.ending = Some(Ending::Abandoned(Error::TimedOut));
             // Linux says nothing. But only a reset keeps the primary from delivering a request after all.

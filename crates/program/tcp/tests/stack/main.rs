@@ -6,6 +6,7 @@ mod fuzz;
 mod last_words;
 mod linux;
 mod lossy;
+mod patience;
 mod provenance;
 mod reports;
 mod script;

@@ -63,6 +63,8 @@ struct Edge {
     packets: usize,
     /// These are not among the packets.
     pings: usize,
+    /// How many bytes of the connection's data it has let out.
+    bytes: usize,
     was_told_taken: bool,
 }
 
@@ -148,6 +150,7 @@ impl Bench {
             OutboundBody::Packet { .. } if edge.is_slow => edge.packets += 1,
             OutboundBody::Packet { serial, packet } => {
                 *(if packet[9] == ICMP { &mut edge.pings } else { &mut edge.packets }) += 1;
+                edge.bytes += packet.len().saturating_sub(40);
                 edge.admitted.insert(serial);
             }
             OutboundBody::Locate(mut sought) => {
@@ -734,6 +737,17 @@ fn a_gateway_that_asks_again_is_shown_that_the_way_works_before_any_majority() {
         Vec::from_iter(std::iter::from_fn(|| bench.replicas[0].poll(bench.now)).filter_map(answer))
     });
     assert_eq!(grants, [vec![], vec![None]]);
+}
+
+#[test]
+fn a_primary_lacks_gateways_only_while_output_waits_and_none_answers() {
+    let mut bench = Bench::new(Scope::Private);
+    bench.client_sends(0, ACK, 1, 1);
+    for are_dead in [[false, false], [true, false], [true, true], [true, false]] {
+        [bench.edges[0].is_dead, bench.edges[1].is_dead] = are_dead;
+        bench.service_sends(0, 1, b"", 2000);
+        assert_eq!(bench.replicas[0].lacks_gateways(bench.now), are_dead == [true; 2]);
+    }
 }
 
 #[test]
