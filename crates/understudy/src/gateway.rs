@@ -40,11 +40,14 @@ pub struct Arguments {
     // client's own machine. See journal/one-address.md.
     #[arg(long, conflicts_with = "clients")]
     local: bool,
-    /// The realm of its clients, if their addresses mean other machines at other gateways [default: the shared one]
+    /// The realm of its clients, if their addresses mean other machines at some other gateways
     #[arg(long, value_name = "NAME", conflicts_with = "local")]
     realm: Option<model::RealmName>,
-    /// Put its clients in the shared realm, which is the default
-    #[arg(long, hide = true, conflicts_with = "realm")]
+    /// No two clients' machines have one address, among all gateways that are told so
+    // A rebooted peer's reset then counts though its gateway has died, and a connection saves a record less. Off
+    // because a gateway can't tell whether it is true, and if not, one machine can end another's connection. Turn it on
+    // for gateways behind the same routers. See journal/bug-twin-ends-a-connection.md.
+    #[arg(long, conflicts_with = "realm")]
     unique_clients: bool,
     /// Whether routers send each block of four addresses through one gateway, with the others standing by [default: on]
     #[arg(long, env = "UNDERSTUDY_BLOCKS", value_name = "on|off", value_parser = BoolishValueParser::new())]
@@ -75,6 +78,8 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let own = (machine.unique_clients == Some(false)).then(|| credentials.identity().name().to_string());
     let saved = machine.realm.map(|it| it.to_string()).or(own).filter(|_| !arguments.unique_clients);
     let realm = arguments.realm.map(|it| it.to_string()).or(saved);
+    let is_unique = arguments.unique_clients || machine.unique_clients == Some(true);
+    let unnamed = if is_unique { Scope::SHARED } else { Scope::Undeclared };
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let usual = if arguments.local { 1 } else { (cores / 2).min(MAX_THREADS.into()) as u8 };
     let (forwarder, handle) = gateway::Daemon::start(gateway::Config {
@@ -85,7 +90,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         device: arguments.device,
         services: cluster.service_network,
         clients: clients.unwrap_or_else(|| vec![Ipv4Net::default()]),
-        realm: realm.as_deref().map_or(Scope::Shared, Scope::named),
+        realm: realm.as_deref().map_or(unnamed, Scope::named),
         blocks: arguments.blocks.or(machine.blocks).unwrap_or(true),
         threads: NonZeroU8::new(arguments.threads.unwrap_or(usual)).unwrap_or(NonZeroU8::MIN),
         offloads: !arguments.no_offloads,

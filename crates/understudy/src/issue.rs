@@ -41,23 +41,25 @@ pub struct Holder {
     // reaches only some clients. See journal/defaults.md.
     #[arg(long, value_name = "NETWORK,...", value_delimiter = ',', num_args = 0..=1)]
     clients: Option<Vec<ipnet::Ipv4Net>>,
-    /// The realm of a gateway's clients, if their addresses mean other machines at other gateways [default: the shared one]
+    /// The realm of a gateway's clients, if their addresses mean other machines at some other gateways
     #[arg(long, value_name = "NAME")]
     realm: Option<model::RealmName>,
-    /// Put its clients in the shared realm, which is the default
-    #[arg(long, hide = true, conflicts_with = "realm")]
+    /// No two clients' machines have one address, among all gateways that are told so
+    // Writes the setting for `gateway --unique-clients`, which says why it is off.
+    #[arg(long, conflicts_with = "realm")]
     unique_clients: bool,
 }
 
 impl Holder {
     pub fn describe(self) -> Result<(Identity, Option<MachineConfig>)> {
-        let Self { role, name, address, rack, clients, realm, unique_clients: _ } = self;
+        let Self { role, name, address, rack, clients, realm, unique_clients } = self;
         ensure!(address.is_some() || !role.is_daemon(), "say where the {role} will listen, with --address");
         ensure!(rack.is_some() || role != Role::Node, "say which rack the node is in, with --rack");
         let machine = address.map(|address| MachineConfig {
             rack,
             clients,
             realm,
+            unique_clients: unique_clients.then_some(true),
             ..MachineConfig::at(address.of(role))
         });
         Ok((Identity::new(role, &name)?, machine))

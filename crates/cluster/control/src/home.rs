@@ -75,9 +75,9 @@ pub struct MachineConfig {
     // the operator knows the routes. Set it if this gateway reaches only some clients. See
     // journal/defaults.md.
     pub clients: Option<Vec<Ipv4Net>>,
-    /// The realm of those clients, in which an address means one machine. By default, the one that all gateways share.
+    /// The realm of those clients, in which an address means one machine.
     pub realm: Option<model::RealmName>,
-    /// `false` makes the gateway's name its realm, unless that is named.
+    /// Unless a realm is named, `true` declares the shared one, and `false` one with the gateway's name.
     pub unique_clients: Option<bool>,
     /// Whether a gateway has routers send each block of addresses through one gateway. By default it does.
     pub blocks: Option<bool>,

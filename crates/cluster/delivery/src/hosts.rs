@@ -17,12 +17,37 @@ const FIRST_PING: Duration = Duration::from_secs(1);
 const LAST_PING: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
-struct Host {
-    via: Via,
-    /// When it was last heard, or else was claimed.
+pub(crate) struct Silence {
+    /// When the host was last heard, or else was claimed.
     heard: Moment,
     /// The first and the last ping since then.
     pinged: Option<(Moment, Moment)>,
+}
+
+impl Silence {
+    pub fn since(heard: Moment) -> Self {
+        Self { heard, pinged: None }
+    }
+
+    pub fn first_ping(&self) -> Option<Moment> {
+        self.pinged.map(|(first, _)| first)
+    }
+
+    /// Whether a ping is to go with the datagram that goes there now.
+    pub fn take_ping(&mut self, now: Moment) -> bool {
+        let (first, last) = self.pinged.unwrap_or((self.heard, self.heard));
+        let is_due = now >= last + ((last - first) / 4).clamp(FIRST_PING, LAST_PING);
+        if is_due {
+            self.pinged = Some((self.first_ping().unwrap_or(now), now));
+        }
+        is_due
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Host {
+    via: Via,
+    silence: Silence,
 }
 
 #[derive(Default)]
@@ -34,23 +59,16 @@ impl Hosts {
     }
 
     pub fn heard(&mut self, now: Moment, address: Ipv4Addr, via: Via) {
-        let host = Host { via, heard: now, pinged: None };
+        let host = Host { via, silence: Silence::since(now) };
         *self.0.entry(address, || host) = host;
     }
 
     pub fn claim(&mut self, now: Moment, address: Ipv4Addr, via: Via) {
-        self.0.entry(address, || Host { via, heard: now, pinged: None });
+        self.0.entry(address, || Host { via, silence: Silence::since(now) });
     }
 
-    /// Whether a ping is to go with the datagram that goes there now.
     pub fn take_ping(&mut self, now: Moment, address: Ipv4Addr) -> bool {
-        let Some(host) = self.0.get_mut(&address).filter(|host| host.via.has_others()) else { return false };
-        let (first, last) = host.pinged.unwrap_or((host.heard, host.heard));
-        let is_due = now >= last + ((last - first) / 4).clamp(FIRST_PING, LAST_PING);
-        if is_due {
-            host.pinged = Some((host.pinged.map_or(now, |_| first), now));
-        }
-        is_due
+        self.0.get_mut(&address).is_some_and(|host| host.via.has_others() && host.silence.take_ping(now))
     }
 
     pub fn forget(&mut self, lost: LinkId) {

@@ -5,7 +5,8 @@
 //!
 //! | to see how | read |
 //! |---|---|
-//! | a packet finds its gateway | `router`, `routes`, `hosts` |
+//! | a packet finds its gateway | `router`, `routes`, `datagrams`, `hosts` |
+//! | two machines with one address are kept apart | `routes`, `moves`, `turns` |
 //! | one that has none gets one | `search` |
 //! | a dead gateway is noticed, or the loss of all | `link`, `outage` |
 //! | copies are bounded | `tries`, `spent` |
@@ -14,8 +15,10 @@
 #![forbid(unsafe_code)]
 
 mod age;
+mod datagrams;
 mod hosts;
 mod link;
+mod moves;
 mod outage;
 mod packet;
 mod resets;
@@ -26,6 +29,7 @@ mod spent;
 #[cfg(test)]
 mod tests;
 mod tries;
+mod turns;
 
 pub use link::{LinkId, Way};
 pub use packet::Packet;

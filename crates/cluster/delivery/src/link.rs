@@ -58,7 +58,7 @@ pub(crate) struct Link<P> {
     pub has_clients: bool,
     pub clock: GatewayClock,
     /// Of the clients on its own machine.
-    private: Realm,
+    pub private: Realm,
 
     serial: u64,
     unconfirmed: VecDeque<Sent<P>>,
@@ -93,7 +93,7 @@ impl<P: Packet> Link<P> {
 
     pub fn realm(&self, scope: Scope) -> Realm {
         match scope {
-            Scope::Shared => Realm::Shared,
+            Scope::Undeclared | Scope::SHARED => Realm::Shared,
             Scope::Private => self.private,
             Scope::Named(hash) => Realm::Named(hash),
         }

@@ -12,12 +12,23 @@ pub trait Packet: Clone {
 
     /// A ping to the same host, which tells nothing of the service's state.
     fn ping(&self) -> Option<Self>;
+
+    /// A segment with none of this one's data, which a client answers if it has all that came before.
+    fn probe(&self) -> Option<Self>;
 }
 
 /// The start and the end of a segment or an ACK that neither opens nor resets its connection.
 pub(crate) fn place_in_stream(packet: &impl Packet) -> Option<(Flow, u32, u32)> {
     let segment = packet.headers().tcp.filter(|it| !it.syn && !it.reset)?;
     Some((packet.headers().outbound_flow(), segment.start.0 as u32, segment.end.0 as u32))
+}
+
+pub(crate) fn has_data(packet: &impl Packet) -> bool {
+    packet.headers().tcp.is_some_and(|segment| segment.has_data())
+}
+
+pub(crate) fn is_reset(packet: &impl Packet) -> bool {
+    packet.headers().tcp.is_some_and(|segment| segment.reset)
 }
 
 /// Keeps the last for each place in a stream, which acknowledges the most.
@@ -33,6 +44,5 @@ pub(crate) fn without_repeats<P: Packet>(mut packets: Vec<P>) -> Vec<P> {
 pub(crate) fn takes_back(packet: &impl Packet) -> bool {
     // Of the IP header and TCP's, which our stack makes with no options.
     const WINDOW: std::ops::Range<usize> = 34..36;
-    packet.headers().tcp.is_some_and(|segment| segment.reset)
-        && packet.bytes().get(WINDOW) == Some(&state::TAKES_BACK.to_be_bytes())
+    is_reset(packet) && packet.bytes().get(WINDOW) == Some(&state::TAKES_BACK.to_be_bytes())
 }

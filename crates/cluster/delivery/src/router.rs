@@ -7,17 +7,18 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use state::{Journey, Moment};
 use wire::packet::{Flow, Headers};
-use wire::traffic::{Inbound, InboundBody, MAX_SOUGHT, OutboundBody, Sought};
+use wire::traffic::{Inbound, InboundBody, MAX_SOUGHT, OutboundBody, Scope, Sought};
 use wire::{GatewayId, NodeId};
 
 use crate::link::{Link, Step};
 use crate::outage::Outage;
-use crate::packet::{place_in_stream, takes_back, without_repeats};
+use crate::packet::{has_data, place_in_stream, takes_back, without_repeats};
 use crate::resets::Resets;
 use crate::routes::{Choice, ROUTES, Routes, Via, is_bare_reset};
 use crate::search::Unrouted;
 use crate::spent::Spent;
 use crate::tries::Tried;
+use crate::turns::{Kept, Turns};
 use crate::{LinkId, Packet, Way, age};
 
 /// A new primary's first ACKs draw resets from peers that have just closed. Those may take another gateway, and get here
@@ -44,8 +45,9 @@ pub struct Router<P> {
     resets: Resets,
     outage: Outage,
     given: u64,
-    /// The resets that wait for [`TIME_TO_REPLAY`], and since when.
-    early_resets: Vec<(Moment, Via, Bytes, Journey)>,
+    /// The resets that wait for [`TIME_TO_REPLAY`].
+    early_resets: Vec<Kept>,
+    turns: Turns,
     events: VecDeque<Event<P>>,
 }
 
@@ -57,6 +59,7 @@ impl<P: Packet> Router<P> {
             link_ids: FxHashMap::default(),
             routes: Routes::default(),
             early_resets: Vec::new(),
+            turns: Turns::default(),
             unrouted: Unrouted::new(),
             spent: Spent::new(),
             resets: Resets::default(),
@@ -87,6 +90,7 @@ impl<P: Packet> Router<P> {
             .filter_map(Link::next_step_at)
             .chain(self.unrouted.next_search())
             .chain(replayed)
+            .chain(self.turns.next_review())
             .min()
     }
 
@@ -108,6 +112,7 @@ impl<P: Packet> Router<P> {
         if is_current {
             if link.is_progress(message.admitted) || matches!(message.body, InboundBody::Claim(_)) {
                 self.outage.note_answer();
+                self.routes.note_answer(id);
             }
             let known = link.note_admitted(now, message.admitted).unwrap_or(self.began);
             age = now - link.clock.earliest(message.stamp, known);
@@ -116,11 +121,13 @@ impl<P: Packet> Router<P> {
             }
         }
 
-        let (via, waited) =
-            (Via { link: id, realm: link.realm(message.source.scope) }, message.source.waited());
+        let (scope, waited) = (message.source.scope, message.source.waited());
+        let via = Via { link: id, realm: link.realm(scope), is_declared: scope != Scope::Undeclared };
         let age = age.saturating_add(age::at_most(waited));
         let (elapsed, was_delivered) = (waited.saturating_add(delay), message.source.was_delivered());
-        let (realm, postmark) = (via.realm, Some(message.stamp.postmark()));
+        // TCP saves this, and so knows a connection's gateway when nothing else does.
+        let realm = if via.is_declared { via.realm } else { link.private };
+        let postmark = Some(message.stamp.postmark());
         let journey = Journey { waited, age, elapsed, was_delivered, realm, postmark, ..Journey::default() };
         link.has_clients |= match &message.body {
             InboundBody::Claim(claimed) => !claimed.is_empty(),
@@ -173,9 +180,24 @@ impl<P: Packet> Router<P> {
         }
         let is_early_reset = headers.tcp.is_some_and(is_bare_reset) && now < self.began + TIME_TO_REPLAY;
         if is_early_reset && self.routes.may_overtake(flow, id) {
-            // A copy, which keeps no larger buffer alive.
-            let reset = (now, via, Bytes::copy_from_slice(&packet), journey);
+            let reset = Kept::new(now, via, &packet, journey);
             return self.early_resets.extend((self.early_resets.len() < ROUTES).then_some(reset));
+        }
+        let is_datagram = headers.tcp.is_none() && flow.port != 0;
+        if is_datagram && (self.turns.has_queue(flow) || !self.routes.has_turn(now, flow, via)) {
+            return self.turns.push(flow, Kept::new(now, via, &packet, journey));
+        }
+        self.take_in(now, via, headers, packet, journey);
+    }
+
+    fn take_in(&mut self, now: Moment, via: Via, headers: Headers, packet: Bytes, mut journey: Journey) {
+        let (flow, id) = (headers.inbound_flow(), via.link);
+        if headers.tcp.is_some_and(is_bare_reset) {
+            let is_own = self.routes.is_own_reset(flow, via, now.earlier_by(journey.elapsed), self.began);
+            journey.is_from_peer = is_own == Some(true);
+            if is_own.is_some() && !via.is_declared {
+                return self.events.extend(journey.is_from_peer.then_some(Event::Deliver(packet, journey)));
+            }
         }
         self.spent.heard(&headers);
         // What has lain in a gateway says nothing of the way to its client now.
@@ -212,7 +234,10 @@ impl<P: Packet> Router<P> {
             {
                 return;
             }
-            let mut packets = self.unrouted.guess(flow, via).into_iter();
+            let is_sure = !self.unrouted.awaits_carrier(flow) || self.routes.surely_reaches(flow, via);
+            let mut packets = self.unrouted.guess(flow, via, is_sure);
+            packets.retain(|packet| !self.probe_instead(now, id, packet));
+            let mut packets = packets.into_iter();
             // One packet shows whether this gateway is the way, so that goes even without a try left.
             packets.next().into_iter().for_each(|first| self.send_packet(now, id, first));
             return packets.for_each(|packet| self.send_or_keep(now, id, packet));
@@ -222,14 +247,27 @@ impl<P: Packet> Router<P> {
         self.stop_waiting(now, flow, id);
     }
 
+    /// A gateway that may reach another machine gets no data, nor a reset that would overtake that. Returns whether
+    /// the packet is withheld. A probe then goes, which only the connection's own client can acknowledge.
+    fn probe_instead(&mut self, now: Moment, id: LinkId, packet: &Tried<P>) -> bool {
+        let flow = packet.headers().outbound_flow();
+        let Some(waiting) = self.unrouted.withheld_from(flow, id) else { return false };
+        self.routes.note_guess(now, flow);
+        // A probe draws an answer only if it lies before all that the client lacks.
+        let start = |it: &Tried<P>| it.headers().tcp.map_or(0, |segment| segment.start.0);
+        let data = waiting.iter().filter(|it| has_data(*it)).chain(self.spent.first(flow));
+        let Some(first) = data.min_by_key(|it| start(it).wrapping_sub(start(packet))) else { return false };
+        first.probe().into_iter().for_each(|probe| self.send_packet(now, id, probe));
+        true
+    }
+
     /// The flow may have a route now, through `id`.
     fn stop_waiting(&mut self, now: Moment, flow: Flow, id: LinkId) {
         // A SYN or a query that was doubted has now had its answer.
         let is_answered = self.unrouted.is_doubted(flow) && !self.unrouted.awaits_carrier(flow);
         let waiting = self.unrouted.take(flow).filter(|_| !is_answered);
-        if let Some(waiting) =
-            waiting.filter(|it| !it.guesses.contains(&id) && it.doubted.is_none_or(|it| it.link != id))
-        {
+        let waiting = waiting.filter(|it| !it.guesses.contains(&id) || it.probed.contains(&id));
+        if let Some(waiting) = waiting.filter(|it| it.doubted.is_none_or(|it| it.link != id)) {
             self.route_again(now, waiting.packets);
         }
     }
@@ -238,6 +276,7 @@ impl<P: Packet> Router<P> {
     fn repeat_unconfirmed(&mut self, now: Moment, id: LinkId) {
         let link = &mut self.links[id.0];
         let mut packets = link.take_unconfirmed(now);
+        packets.retain(|it| !self.routes.may_be_anothers(now, it.headers()));
         if link.is_jammed(now) {
             packets
                 .extract_if(.., |it| place_in_stream(it).is_some())
@@ -258,14 +297,13 @@ impl<P: Packet> Router<P> {
     }
 
     fn route(&mut self, now: Moment, packet: Tried<P>) {
-        let Choice { via: chosen, is_doubtful, too_late, wants_ping } =
-            self.routes.choose(now, packet.headers());
+        let Choice { via: chosen, is_doubtful, too_late, ping } = self.routes.choose(now, packet.headers());
         if let Some(opener) = too_late {
             let (link, flow) = (&self.links[opener.via.link.0], packet.headers().outbound_flow());
             let body = OutboundBody::Taken { flow, syn: opener.syn.0 as u32 };
             self.events.push_back(Event::Tell { gateways: vec![link.gateway], way: link.way, body });
         }
-        if let Some(via) = chosen.filter(|_| wants_ping)
+        if let Some(via) = ping
             && let Some(ping) = packet.ping()
         {
             let guesses = self.unrouted.push_doubtful(now, ping.clone(), via);
@@ -282,7 +320,9 @@ impl<P: Packet> Router<P> {
             None => self.unrouted.push(now, packet.clone()),
         };
         for id in chosen.map(|via| via.link).into_iter().chain(guesses) {
-            self.send_or_keep(now, id, packet.clone());
+            if !self.probe_instead(now, id, &packet) {
+                self.send_or_keep(now, id, packet.clone());
+            }
         }
     }
 
@@ -321,8 +361,14 @@ impl<P: Packet> Router<P> {
     pub fn watch(&mut self, now: Moment, backups: impl Iterator<Item = NodeId> + Clone) {
         self.spent.trim(now);
         if now >= self.began + TIME_TO_REPLAY {
-            for (came, via, reset, journey) in std::mem::take(&mut self.early_resets) {
-                self.on_packet(now, via, reset, journey.after(now - came));
+            for Kept { since, via, packet, journey } in std::mem::take(&mut self.early_resets) {
+                self.on_packet(now, via, packet, journey.after(now - since));
+            }
+        }
+        let due = self.turns.review(now, |flow, via| self.routes.has_turn(now, flow, via));
+        for Kept { since, via, packet, journey } in due {
+            if let Some(headers) = Headers::of(&packet) {
+                self.take_in(now, via, headers, packet, journey.after(now - since));
             }
         }
         for id in (0..self.links.len()).map(LinkId) {

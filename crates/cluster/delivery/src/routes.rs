@@ -1,7 +1,7 @@
 //! Which gateway carries each connection.
 //!
-//! An address doesn't tell: machines of two realms may have the same one. So it serves only for what opens a
-//! connection, and for datagrams. Nor do the ports: a gateway may bring a segment of an earlier connection between
+//! An address doesn't tell: two machines may have the same one, unless their gateways declare one realm. So it serves
+//! only for what opens a connection. Nor do the ports: a gateway may bring a segment of an earlier connection between
 //! them. So a gateway carries only what is near to where it saw its client stand.
 
 use std::net::Ipv4Addr;
@@ -13,7 +13,9 @@ use wire::packet::{Flow, Headers, Segment, TcpSeqNumber};
 use wire::traffic::Position;
 
 use crate::LinkId;
+use crate::datagrams::Datagrams;
 use crate::hosts::Hosts;
+use crate::moves::Moves;
 
 pub(crate) const ROUTES: usize = 1 << 16;
 /// Bare ACKs that are closer together than this are one answer.
@@ -21,11 +23,16 @@ const ONE_ANSWER: Duration = Duration::from_millis(100);
 /// For this long a connection's client may answer before another's SYN is shown anything. The gateway repeats that
 /// SYN, each copy draws a probe, and Linux answers one of those in 500 ms. The SYN's own timer takes a second.
 const TIME_TO_ANSWER: Duration = Duration::from_millis(900);
+/// A packet draws no reset after this long: a gateway keeps it for 2 s at most, and Linux for 3 s while it seeks the next hop.
+const LATEST_RESET: Duration = Duration::from_secs(5);
+
 /// A gateway, as the way to one client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Via {
     pub link: LinkId,
     pub realm: Realm,
+    /// If not, the shared realm is only presumed, which is good enough to look for a client there.
+    pub is_declared: bool,
 }
 
 impl Via {
@@ -34,7 +41,12 @@ impl Via {
         !matches!(self.realm, Realm::Private(_))
     }
 
-    /// Whether an address means the same machine by both. A gateway that declares a new realm keeps its clients.
+    /// Whether an address is known to mean the same machine by both.
+    pub fn is_surely(self, other: Self) -> bool {
+        self.link == other.link || self.realm == other.realm && self.is_declared && other.is_declared
+    }
+
+    /// Whether an address may mean the same machine by both. A gateway that declares a new realm keeps its clients.
     pub fn meets(self, other: Self) -> bool {
         self.realm == other.realm || self.link == other.link
     }
@@ -73,6 +85,8 @@ struct Route {
     handshake: Option<TcpSeqNumber>,
     /// The end of what was sent since the client was last heard, and when the last of it was.
     unanswered: Option<(TcpSeqNumber, Moment)>,
+    /// When a packet last went a way that may lead to another machine.
+    guessed: Moment,
 }
 
 #[derive(Clone, Copy)]
@@ -84,13 +98,16 @@ pub(crate) struct Opener {
     /// The connection's own client has been heard since, so this is another machine's.
     is_second: bool,
     is_refused: bool,
+    /// The carrier's gateway, if that has been seen to reach the same machine.
+    moved_from: Option<LinkId>,
 }
 
 impl Opener {
     /// Whether it may be taken for the client that had the connection, and has given that up. Silence doesn't show
     /// that: another machine's client may only be cut off.
     fn may_succeed(self, carrier: Option<Carrier>) -> bool {
-        !self.is_second && self.via.has_others() && carrier.is_none_or(|it| it.via.realm == self.via.realm)
+        let is_its_machine = |it: Carrier| it.via.is_surely(self.via) || self.moved_from == Some(it.via.link);
+        !self.is_second && self.via.has_others() && carrier.is_none_or(is_its_machine)
     }
 
     fn must_wait(self, now: Moment, carrier: Option<Carrier>) -> bool {
@@ -107,8 +124,8 @@ pub(crate) struct Choice {
     pub is_doubtful: bool,
     /// An opener that this packet shows to have come too late.
     pub too_late: Option<Opener>,
-    /// It is a datagram, and its host has been silent for long.
-    pub wants_ping: bool,
+    /// It is a datagram, and its host has long been silent by this way.
+    pub ping: Option<Via>,
 }
 
 impl Route {
@@ -161,7 +178,7 @@ impl Route {
         // Any other reset answers a segment, which its client will send again.
         let is_abort = answered.is_none() && headers.tcp.is_some_and(|it| it.reset && it.ack.is_some());
         let is_doubtful = (is_repeat || is_abort) && via.has_others();
-        Choice { via: Some(via), is_doubtful, too_late, wants_ping: false }
+        Choice { via: Some(via), is_doubtful, too_late, ping: None }
     }
 
     /// Returns whether it is a retransmission or a probe, with nothing from the client in between.
@@ -197,8 +214,9 @@ impl Route {
 pub(crate) struct Routes {
     flows: Recent<Flow, Route, ROUTES>,
     /// Apart from connections, since the same ports may be another machine's.
-    datagrams: Recent<Flow, Via, ROUTES>,
+    datagrams: Datagrams,
     hosts: Hosts,
+    moves: Moves,
 }
 
 /// Whether a service's packet belongs to a connection that some gateway should know.
@@ -226,11 +244,9 @@ impl Routes {
             ..Choice::default()
         };
         let Some(segment) = headers.tcp else {
-            let own = self.datagrams.get(&flow).copied();
-            let via = host.filter(|it| own.is_none_or(|own| own.realm == it.realm)).or(own);
             let is_query = is_name_query(headers);
-            let wants_ping = !is_query && via == host && self.hosts.take_ping(now, *headers.destination.ip());
-            return Choice { wants_ping, ..by_address(via, is_query) };
+            let [via, ping] = self.datagrams.choose(now, flow, &mut self.hosts, !is_query);
+            return Choice { ping, ..by_address(via, is_query) };
         };
         let choice = match segment.syn || segment.reset {
             true => self.flows.get_mut(&flow).map(|route| route.choose(now, headers)).unwrap_or_default(),
@@ -240,7 +256,41 @@ impl Routes {
             // This is a new connection, whoever carried the last one between those ports.
             return Choice { too_late: choice.too_late, ..by_address(host, true) };
         }
+        if choice.via.is_none() && segment.syn {
+            self.note_guess(now, flow);
+        }
         Choice { via: choice.via.or(host.filter(|_| segment.syn)), ..choice }
+    }
+
+    pub fn note_guess(&mut self, now: Moment, flow: Flow) {
+        self.flows.get_mut(&flow).into_iter().for_each(|route| route.guessed = now);
+    }
+
+    /// Whether the connection's data may go through `via` before its client has answered there.
+    pub fn surely_reaches(&self, flow: Flow, via: Via) -> bool {
+        let carrier = self.flows.get(&flow).and_then(|route| route.carrier).map(|it| it.via);
+        via.is_declared && carrier.is_none_or(|it| it.is_declared)
+            || carrier.is_some_and(|it| self.moves.is_one_machine(*flow.client.ip(), it, via))
+    }
+
+    /// Whether a reset that has reached `via` at `came` is from the machine that the flow's carrier reaches. That is
+    /// also so if no other can have seen the number in it, in a term that `began` then. `None` without a carrier.
+    pub fn is_own_reset(&self, flow: Flow, via: Via, came: Moment, began: Moment) -> Option<bool> {
+        let route = self.flows.get(&flow)?;
+        let carrier =
+            [route.carrier, route.rival].into_iter().flatten().find(|it| it.is_near(route.sent))?.via;
+        let is_secret = came >= route.guessed.max(began) + LATEST_RESET;
+        Some(self.moves.is_one_machine(*flow.client.ip(), carrier, via) || is_secret && carrier.meets(via))
+    }
+
+    /// Whether it is a datagram whose flow may have passed to another machine since it was first sent.
+    pub fn may_be_anothers(&self, now: Moment, headers: &Headers) -> bool {
+        headers.tcp.is_none() && self.datagrams.is_contested(now, headers.outbound_flow())
+    }
+
+    /// Whether a datagram may go to the program, or its answer could be taken for another machine's.
+    pub fn has_turn(&self, now: Moment, flow: Flow, via: Via) -> bool {
+        self.datagrams.asker(now, flow).is_none_or(|it| self.moves.is_one_machine(*flow.client.ip(), it, via))
     }
 
     /// Whether the flow's client may be the one that `via` reaches. Its realm is known once it has had a carrier.
@@ -293,16 +343,27 @@ impl Routes {
                     .opener
                     .filter(|it| it.syn == syn || now < it.since + 2 * TIME_TO_ANSWER && !it.is_second);
                 let (since, is_second) = earlier.map_or((now, false), |it| (it.since, it.is_second));
-                route.opener = Some(Opener { via, syn, since, is_second, is_refused: false });
+                let carrier =
+                    route.carrier.filter(|it| self.moves.is_one_machine(*flow.client.ip(), it.via, via));
+                let moved_from = carrier.map(|it| it.via.link);
+                route.opener = Some(Opener { via, syn, since, is_second, is_refused: false, moved_from });
             }
             // No stack sends this, and having no position it would be near to every connection.
             Some(segment) if segment.ack.is_none() => return true,
-            None => *self.datagrams.entry(flow, || via) = via,
+            None => self.datagrams.heard(now, flow, via),
             Some(_) => {
                 let route = self.flows.entry(flow, Route::default);
                 let position = Position::of_inbound(headers);
                 if position.is_some_and(|it| route.is_guess(via, it)) {
                     return true;
+                }
+                let goes_on = |old: &Carrier| {
+                    old.position
+                        .zip(position)
+                        .is_some_and(|(old, new)| old.is_near(new) && new.follows(old, route.furthest))
+                };
+                if let Some(old) = route.carrier.filter(|it| it.via.link != via.link).filter(goes_on) {
+                    self.moves.note(*flow.client.ip(), old.via, via);
                 }
                 route.carry(Carrier::new(via, position));
                 (route.handshake, route.unanswered) = (None, None);
@@ -324,9 +385,13 @@ impl Routes {
         self.hosts.claim(now, client, via);
     }
 
+    pub fn note_answer(&mut self, link: LinkId) {
+        self.datagrams.note_lost(link, false);
+    }
+
     pub fn forget(&mut self, lost: LinkId) {
         self.hosts.forget(lost);
-        self.datagrams.retain(|via| via.link != lost);
+        self.datagrams.note_lost(lost, true);
         self.flows.retain(|route| {
             route.carrier.iter_mut().chain(&mut route.rival).for_each(|it| it.is_lost |= it.via.link == lost);
             route.opener.take_if(|opener| opener.via.link == lost);
@@ -345,8 +410,8 @@ mod tests {
 
     const CLIENT: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 0, 0, 1), 40_000);
     const SERVICE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 200, 0, 1), 80);
-    const OWN: Via = Via { link: LinkId(0), realm: Realm::Private(0) };
-    const OTHER: Via = Via { link: LinkId(1), realm: Realm::Private(1) };
+    const OWN: Via = Via { link: LinkId(0), realm: Realm::Private(0), is_declared: true };
+    const OTHER: Via = Via { link: LinkId(1), realm: Realm::Private(1), is_declared: true };
 
     fn from_client(flag: char, seq: i32, ack: Option<i32>) -> Headers {
         let (start, ack, syn, reset) = (TcpSeqNumber(seq), ack.map(TcpSeqNumber), flag == 'S', flag == 'R');

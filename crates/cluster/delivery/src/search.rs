@@ -15,6 +15,7 @@ use state::Moment;
 use wire::packet::Flow;
 use wire::traffic::{Position, Sought};
 
+use crate::packet::{has_data, is_reset};
 use crate::routes::{Via, needs_carrier};
 use crate::{LinkId, Packet};
 
@@ -36,14 +37,17 @@ const BROADCASTS_IN_A_BURST: u32 = 8;
 /// A carrier that answers later than this loses nothing, but another machine may see a packet of its client's.
 const GUESS_AFTER: Duration = Duration::from_millis(20);
 /// Longer than a client that is there takes to answer.
-const DOUBT_AFTER: Duration = Duration::from_millis(400);
+pub(crate) const DOUBT_AFTER: Duration = Duration::from_millis(400);
+/// Nothing repeats what comes before a reset, and Linux answers one probe in 500 ms. So many searches take about 3 s.
+const SEARCHES_BEFORE_A_RESET: u32 = 8;
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LAST_RETRY: Duration = Duration::from_millis(800);
 
 pub(crate) struct Waiting<P> {
     pub packets: Vec<P>,
-    /// The gateways that have had all of the packets.
+    /// The gateways that are being tried. Those that are `probed` get no data, and the others have had it all.
     pub guesses: Vec<LinkId>,
+    pub probed: Vec<LinkId>,
     /// The carrier, if there is one. It has had the packets too.
     pub doubted: Option<Via>,
     /// That there is no way for its SYN. The program is told if no other gateway finds one.
@@ -58,8 +62,8 @@ pub(crate) struct Waiting<P> {
 
 impl<P: Packet> Waiting<P> {
     fn new(since: Moment, due: Moment, searches: u32) -> Self {
-        let (packets, guesses, doubted, refusal, tries_all) = Default::default();
-        Self { packets, guesses, doubted, refusal, tries_all, since, due, searches }
+        let (packets, guesses, probed, doubted, refusal, tries_all) = Default::default();
+        Self { packets, guesses, probed, doubted, refusal, tries_all, since, due, searches }
     }
 
     fn sought(&self, flow: Flow) -> impl Iterator<Item = Sought> {
@@ -189,7 +193,8 @@ impl<P: Packet> Unrouted<P> {
     }
 
     /// A gateway can reach the flow's address. Returns the packets to try through it, which go on waiting.
-    pub fn guess(&mut self, flow: Flow, via: Via) -> Vec<P> {
+    /// Unless it `is_sure` to reach the flow's own machine, it is only probed.
+    pub fn guess(&mut self, flow: Flow, via: Via, is_sure: bool) -> Vec<P> {
         let link = via.link;
         let is_wanted = |it: &&mut Waiting<P>| {
             let may_reach =
@@ -198,7 +203,17 @@ impl<P: Packet> Unrouted<P> {
         };
         let Some(waiting) = self.flows.get_mut(&flow).filter(is_wanted) else { return Vec::new() };
         waiting.guesses.push(link);
-        waiting.packets.clone()
+        waiting.probed.retain(|it| *it != link);
+        waiting.probed.extend((!is_sure).then_some(link));
+        match waiting.packets.iter().find(|it| !is_sure && has_data(*it)) {
+            Some(first) => vec![first.clone()],
+            None => waiting.packets.clone(),
+        }
+    }
+
+    /// The flow's packets, if `link` is only probed for it.
+    pub fn withheld_from(&self, flow: Flow, link: LinkId) -> Option<&[P]> {
+        self.flows.get(&flow).filter(|it| it.probed.contains(&link)).map(|it| &it.packets[..])
     }
 
     pub fn next_search(&self) -> Option<Moment> {
@@ -225,6 +240,16 @@ impl<P: Packet> Unrouted<P> {
             }
             // A doubt comes again with the service's next try.
             let is_over = waiting.doubted.is_some() && waiting.searches > 2 && waiting.guesses.is_empty();
+            let is_last_try =
+                waiting.packets.last().is_some_and(is_reset) && waiting.packets.iter().any(has_data);
+            if is_last_try
+                && waiting.tries_all
+                && !waiting.probed.is_empty()
+                && waiting.searches < SEARCHES_BEFORE_A_RESET
+            {
+                waiting.guesses.retain(|it| !waiting.probed.contains(it));
+                waiting.tries_all = false;
+            }
             if waiting.tries_all || is_over || now >= waiting.since + GIVE_UP {
                 search.refusals.extend(waiting.refusal.take());
                 self.take(flow);

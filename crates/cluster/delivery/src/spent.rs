@@ -69,6 +69,10 @@ impl<P: Packet> Spent<P> {
         }
     }
 
+    pub fn first(&self, flow: Flow) -> Option<&P> {
+        self.flows.get(&flow)?.segments.values().next()
+    }
+
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut P> {
         self.flows.values_mut().flat_map(|kept| kept.segments.values_mut())
     }

@@ -32,6 +32,10 @@ impl Packet for Plain {
     fn ping(&self) -> Option<Self> {
         None
     }
+
+    fn probe(&self) -> Option<Self> {
+        None
+    }
 }
 
 /// With one byte.
@@ -99,7 +103,7 @@ impl Bench {
 
     fn say(&mut self, gateway: usize, body: InboundBody) {
         let stamp = Stamp { session: 1, nanos: self.now.0, lease_millis: 300 };
-        let (admitted, source) = (self.admitted[gateway], Source::new(Duration::ZERO, Scope::Shared));
+        let (admitted, source) = (self.admitted[gateway], Source::new(Duration::ZERO, Scope::SHARED));
         let message = Inbound { service: ServiceId(1), term: Term(1), stamp, admitted, source, body };
         self.router.on_gateway(self.now, LinkId(gateway), None, true, message);
     }

@@ -53,7 +53,7 @@ impl<P: Packet> Tried<P> {
     }
 
     pub fn is_reset(&self) -> bool {
-        self.headers().tcp.is_some_and(|it| it.reset)
+        crate::packet::is_reset(self)
     }
 }
 
@@ -68,5 +68,9 @@ impl<P: Packet> Packet for Tried<P> {
 
     fn ping(&self) -> Option<Self> {
         self.packet.ping().map(|ping| Self::new(ping, self.order))
+    }
+
+    fn probe(&self) -> Option<Self> {
+        self.packet.probe().map(|probe| Self::new(probe, self.order))
     }
 }

@@ -1,8 +1,8 @@
-//! The echo request with which a primary asks where a silent host can be heard.
+//! The packets with which a primary asks where a silent host or client can be heard.
 
 use bytes::Bytes;
 use smoltcp::phy::ChecksumCapabilities;
-use smoltcp::wire::{Icmpv4Packet, Icmpv4Repr, IpProtocol, Ipv4Packet, Ipv4Repr};
+use smoltcp::wire::{Icmpv4Packet, Icmpv4Repr, IpProtocol, Ipv4Packet, Ipv4Repr, TcpPacket};
 
 use crate::packet::Headers;
 
@@ -20,4 +20,19 @@ pub fn beside(headers: &Headers) -> Bytes {
     header.emit(&mut ip, &ChecksumCapabilities::default());
     request.emit(&mut Icmpv4Packet::new_unchecked(ip.payload_mut()), &ChecksumCapabilities::default());
     ip.into_inner().into()
+}
+
+/// A segment's headers alone, numbered as the byte before it. To its client that is a keep-alive.
+pub fn in_place_of(segment: &[u8]) -> Option<Bytes> {
+    let whole = Ipv4Packet::new_checked(segment).ok()?;
+    let length = whole.header_len() + TcpPacket::new_checked(whole.payload()).ok()?.header_len();
+    let mut ip = Ipv4Packet::new_unchecked(segment[..length.into()].to_vec());
+    ip.set_total_len(length.into());
+    ip.fill_checksum();
+    let mut tcp = TcpPacket::new_unchecked(ip.payload_mut());
+    tcp.set_seq_number(tcp.seq_number() - 1);
+    tcp.clear_flags();
+    tcp.set_ack(true);
+    tcp.fill_checksum(&whole.src_addr().into(), &whole.dst_addr().into());
+    Some(ip.into_inner().into())
 }

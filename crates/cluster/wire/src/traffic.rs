@@ -117,9 +117,9 @@ pub struct Sought {
 /// A client's realm, as its gateway declares it. Within a realm an address means one machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scope {
-    /// The realm of the services, and of every gateway that names no other.
+    /// The address may mean the same machine as in the shared realm, or another.
     #[default]
-    Shared,
+    Undeclared,
     /// No other gateway reaches this client, which is on the gateway's own machine.
     Private,
     /// The realm whose name has this hash.
@@ -127,6 +127,9 @@ pub enum Scope {
 }
 
 impl Scope {
+    /// The realm of the gateways that are told that their clients' addresses are unique.
+    pub const SHARED: Self = Self::Named(u32::MAX);
+
     /// The hash is saved with connections, so it must be the same in every release.
     pub fn named(realm: &str) -> Self {
         let [a, b, c, d, ..] = *blake3::hash(realm.as_bytes()).as_bytes();

@@ -25,6 +25,8 @@ pub struct Journey {
     /// It came before a reset, and an earlier copy has reached a primary in time, unless just that was lost.
     pub was_delivered: bool,
     pub realm: Realm,
+    /// It is a reset that is known to come from its connection's own peer, whatever the realm.
+    pub is_from_peer: bool,
     /// When its gateway passed it on. The kernel has no use for that.
     #[serde(skip)]
     pub postmark: Option<Postmark>,
@@ -66,10 +68,10 @@ impl Journey {
 /// Where an address means one machine. Machines of different realms may use the same addresses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Realm {
-    /// Of the services, and of the gateways that declare no other.
+    /// Of the gateways that are told that their clients' addresses are unique.
     #[default]
     Shared,
-    /// The machine of the gateway whose name has this hash.
+    /// The machine of the gateway whose name has this hash, and all that it reaches if it declares no realm.
     Private(u64),
     /// The gateways that declare a name with this hash.
     Named(u32),

@@ -40,7 +40,10 @@ impl Provenance {
 
     /// Whether it is only another machine's way to say that it has no such connection.
     pub fn is_foreign_reset(&self, id: SocketId, segment: &Segment, journey: Journey) -> bool {
-        segment.is_reset() && segment.ack.is_none() && journey.realm != self.realm(id)
+        segment.is_reset()
+            && segment.ack.is_none()
+            && !journey.is_from_peer
+            && journey.realm != self.realm(id)
     }
 
     fn realm(&self, id: SocketId) -> Realm {

@@ -94,7 +94,7 @@ impl World {
             (0..CLIENTS)
                 .any(|client| client_address(client) == address && (shared || home_gateway(client) == index))
         };
-        let scope = if shared { wire::traffic::Scope::Shared } else { wire::traffic::Scope::Private };
+        let scope = if shared { wire::traffic::Scope::SHARED } else { wire::traffic::Scope::Private };
         let gateway = Gateway::new(self.random.random(), is_own).with_scopes(move |_| scope);
         self.edges[index].gateway = Some(gateway.into());
         self.edges[index].clock = Clock::boot(self.now, &mut self.random);

@@ -42,7 +42,7 @@ fn start_gateway(cluster: &TestCluster, machine: Machine, options: &str) {
 fn kill_own_gateway(cluster: &TestCluster, machine: Machine) {
     let is_gateway = |pid: &Pid| {
         fs::read_to_string(format!("/proc/{pid}/cmdline"))
-            .is_ok_and(|it| it.contains("--local") || it.contains("--realm"))
+            .is_ok_and(|it| it.contains("--local") || it.contains("--clients"))
     };
     let gateway = cluster.processes(machine, "understudy").into_iter().find(is_gateway).unwrap();
     kill_process(gateway, Signal::KILL).unwrap();
@@ -293,10 +293,18 @@ fn containers_with_one_address_behind_shared_gateways_are_told_apart() {
 
 #[test]
 fn a_client_without_its_gateway_keeps_its_port_against_another_realm() {
+    keep_a_port_against_a_twin(|machine| format!("--clients 192.168.7.0/24 --realm {machine}"));
+}
+
+#[test]
+fn a_client_without_its_gateway_keeps_its_port_though_no_realm_is_declared() {
+    keep_a_port_against_a_twin(|_| "--clients 192.168.7.0/24".into());
+}
+
+fn keep_a_port_against_a_twin(options: fn(Machine) -> String) {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     let service = cluster.run_redis("kv", "").address;
     cluster.connect("kv", 6379);
-    let options = |machine| format!("--clients 192.168.7.0/24 --realm {machine}");
     let [first, second] = twin_sockets(&cluster, options);
     first.connect_timeout(&service.into(), PATIENCE).unwrap();
     ping_redis(&first);
@@ -306,6 +314,30 @@ fn a_client_without_its_gateway_keeps_its_port_against_another_realm() {
     drop(second);
     start_gateway(&cluster, TWINS[0], &options(TWINS[0]));
     ping_redis(&first);
+}
+
+#[test]
+fn a_client_that_only_listens_is_found_through_another_gateway_that_declares_no_realm() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    for gateway in [1, 2] {
+        let settings = cluster.lab.folder(Machine::Gateway(gateway)).join("machine.toml");
+        let declared = fs::read_to_string(&settings).unwrap();
+        let (before, after) = declared.split_once("unique_clients = true").unwrap();
+        fs::write(settings, [before, after].concat()).unwrap();
+    }
+    cluster.ok("dev fault restart g1 g2");
+    cluster.run_redis("kv", "");
+    for gateway in ["g1", "g2"] {
+        cluster.await_route_via(&[1, 2]);
+        let mut worker = cluster.connect("kv", 6379);
+        write!(worker, "PING\r\nBLPOP jobs 0\r\n").unwrap();
+        worker.read_exact(&mut [0; b"+PONG\r\n".len()]).unwrap();
+        cluster.ok(&format!("dev fault kill {gateway}"));
+        cluster.ok("exec kv -- redis-cli rpush jobs x");
+        worker.set_read_timeout(Some(PROMISED_STALL)).unwrap();
+        worker.read_exact(&mut [0; b"*2\r\n$4\r\njobs\r\n$1\r\nx\r\n".len()]).unwrap();
+        cluster.ok(&format!("dev fault restart {gateway}"));
+    }
 }
 
 #[test]

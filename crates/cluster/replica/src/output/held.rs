@@ -26,7 +26,17 @@ impl delivery::Packet for Released {
     }
 
     fn ping(&self) -> Option<Self> {
-        let bytes = wire::ping::beside(&self.headers);
+        Self::derived(wire::ping::beside(&self.headers))
+    }
+
+    fn probe(&self) -> Option<Self> {
+        Self::derived(wire::ping::in_place_of(&self.bytes)?)
+    }
+}
+
+impl Released {
+    /// A packet that tells no more than the released one that it was made from.
+    fn derived(bytes: Bytes) -> Option<Self> {
         Some(Self { headers: Headers::of(&bytes)?, bytes })
     }
 }

@@ -1,5 +1,7 @@
 //! Scripts for a primary's choice of gateways, with the test as those gateways and as its program.
 
+mod twins;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,11 +25,11 @@ const FAR: u32 = 1 << 30;
 const APART: Scope = Scope::Named(0);
 const NAMED: Scope = Scope::Named(7);
 /// Of gateways that serve other machines.
-const ROUTED: [Scope; 3] = [Scope::Shared, NAMED, APART];
-const ALL: [Scope; 4] = [Scope::Shared, NAMED, APART, Scope::Private];
+const ROUTED: [Scope; 3] = [Scope::SHARED, NAMED, APART];
+const ALL: [Scope; 4] = [Scope::SHARED, NAMED, APART, Scope::Private];
 
 fn is_one_realm(scope: Scope) -> bool {
-    [Scope::Shared, NAMED].contains(&scope)
+    [Scope::SHARED, NAMED].contains(&scope)
 }
 
 fn segment(from: [u8; 4], to: [u8; 4], flags: u8, sequence: u32, ack: u32, data: &[u8]) -> Bytes {
@@ -205,7 +207,7 @@ impl Bench {
 
 #[test]
 fn a_packets_age_counts_the_time_that_its_message_was_under_way() {
-    let mut bench = Bench::new(Scope::Shared);
+    let mut bench = Bench::new(Scope::SHARED);
     bench.client_sends(0, ACK, 1, 1);
     bench.service_sends(1, 1, b"answer", 10);
     bench.client_sends(0, ACK, 1, 7);
@@ -222,7 +224,7 @@ fn a_packets_age_counts_the_time_that_its_message_was_under_way() {
 
 #[test]
 fn a_message_that_has_lain_on_its_way_is_known_to_be_old_but_a_clocks_step_is_forgotten() {
-    let mut bench = Bench::new(Scope::Shared);
+    let mut bench = Bench::new(Scope::SHARED);
     let packet = || InboundBody::Packet(datagram(CLIENT, SERVICE));
     bench.edge_says(0, packet());
     let mut under_way = std::collections::VecDeque::new();
@@ -239,7 +241,7 @@ fn a_message_that_has_lain_on_its_way_is_known_to_be_old_but_a_clocks_step_is_fo
 
 #[test]
 fn a_burst_that_a_backup_passes_on_with_a_stale_grant_is_sent_again_though_later_packets_get_out() {
-    let mut bench = Bench::new(Scope::Shared);
+    let mut bench = Bench::new(Scope::SHARED);
     let packet = InboundBody::Packet(segment(CLIENT, SERVICE, ACK, 1, 1, b""));
     let message = bench.message(0, Duration::ZERO, packet);
     bench.replicas[1].handle(bench.now, message);
@@ -256,7 +258,7 @@ fn a_burst_that_a_backup_passes_on_with_a_stale_grant_is_sent_again_though_later
 
 #[test]
 fn a_packet_goes_on_ageing_while_the_primary_stands_still_with_it() {
-    let mut bench = Bench::new(Scope::Shared);
+    let mut bench = Bench::new(Scope::SHARED);
     bench.client_sends(0, ACK, 1, 1);
     bench.service_sends(1, 1, b"answer", 10);
     bench.edge_says(0, InboundBody::Packet(segment(CLIENT, SERVICE, ACK, 1, 7, b"request")));
@@ -329,7 +331,7 @@ fn datagrams_between_its_ports_do_not_hold_up_the_search_for_a_connection() {
 
 #[test]
 fn a_segment_that_has_lain_in_a_gateway_takes_no_route() {
-    let mut bench = Bench::new(Scope::Shared);
+    let mut bench = Bench::new(Scope::SHARED);
     bench.client_sends(1, ACK, 1, 1);
     let packet = InboundBody::Packet(segment(CLIENT, SERVICE, ACK, 1, 1, b"request"));
     let message = bench.message(0, Duration::from_secs(1), packet);
@@ -359,7 +361,7 @@ fn a_client_that_stays_silent_is_tried_through_the_other_gateways_of_its_realm()
 /// Each copy would draw another such segment.
 #[test]
 fn a_segment_that_takes_no_route_neither_repeats_what_is_in_doubt_nor_puts_off_the_other_gateways() {
-    for scope in [Scope::Shared, NAMED] {
+    for scope in [Scope::SHARED, NAMED] {
         let mut bench = Bench::new(scope);
         bench.client_sends(0, ACK, 1, 7);
         assert_eq!(bench.service_sends(7, 1, b"answer", 50), [1, 0]);
@@ -407,9 +409,9 @@ fn a_call_fails_for_want_of_a_route_only_once_the_other_gateways_have_been_tried
         bench.wait_ms(400);
         [at_once, bench.delivered.len(), tries]
     };
-    assert_eq!(outcome(Scope::Shared, Reason::HostUnreachable, true), [0, 0, 1]);
-    assert_eq!(outcome(Scope::Shared, Reason::NetUnreachable, false), [0, 1, 1]);
-    assert_eq!(outcome(Scope::Shared, Reason::CommProhibited, false)[..2], [1, 1]);
+    assert_eq!(outcome(Scope::SHARED, Reason::HostUnreachable, true), [0, 0, 1]);
+    assert_eq!(outcome(Scope::SHARED, Reason::NetUnreachable, false), [0, 1, 1]);
+    assert_eq!(outcome(Scope::SHARED, Reason::CommProhibited, false)[..2], [1, 1]);
     assert_eq!(outcome(Scope::Private, Reason::HostUnreachable, false), [1, 1, 0]);
     assert_eq!(outcome(APART, Reason::HostUnreachable, false), [0, 1, 0]);
 }
@@ -462,8 +464,10 @@ fn datagrams_beside_a_lost_link(bench: &mut Bench) -> Vec<[usize; 2]> {
 
 #[test]
 fn other_datagrams_go_the_way_by_which_their_host_answers_a_ping() {
-    for has_written in [false, true] {
-        let mut bench = Bench::new(Scope::Shared);
+    for (scope, has_written) in
+        [Scope::SHARED, Scope::default()].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut bench = Bench::new(scope);
         bench.client_sends(0, ACK, 1, 1);
         if has_written {
             bench.edge_says(0, InboundBody::Packet(datagram(CLIENT, SERVICE)));
@@ -474,7 +478,7 @@ fn other_datagrams_go_the_way_by_which_their_host_answers_a_ping() {
 
 #[test]
 fn what_was_aborted_is_not_tried_through_another_gateway() {
-    let mut bench = Bench::new(Scope::Shared);
+    let mut bench = Bench::new(Scope::SHARED);
     bench.client_sends(0, ACK, 1, 1);
     assert_eq!([100; 2].map(|then_ms| bench.service_sends(1, 1, b"request", then_ms)), [[1, 0]; 2]);
     let reset = segment(SERVICE, CLIENT, RESET | ACK, 8, 1, b"");
@@ -502,7 +506,7 @@ fn an_answer_goes_to_its_clients_realm_with_all_its_fragments() {
 
 #[test]
 fn a_reset_does_not_overtake_what_a_dead_gateway_was_given() {
-    let mut bench = Bench::new(Scope::Shared);
+    let mut bench = Bench::new(Scope::SHARED);
     bench.client_sends(0, ACK, 1, 1);
     bench.edges[0].is_dead = true;
     bench.service_sends(1, 1, b"request", 5);
@@ -516,7 +520,7 @@ fn a_request_that_the_program_has_taken_back_waits_for_no_other_gateway() {
     reset[34..36].copy_from_slice(&state::TAKES_BACK.to_be_bytes());
     // Before its gateway is given up, and after.
     for patience in [5, 1000] {
-        let mut bench = Bench::new(Scope::Shared);
+        let mut bench = Bench::new(Scope::SHARED);
         bench.client_sends(0, ACK, 1, 1);
         bench.edges.iter_mut().for_each(|edge| edge.is_dead = true);
         bench.service_sends(1, 1, b"request", patience);
@@ -528,7 +532,7 @@ fn a_request_that_the_program_has_taken_back_waits_for_no_other_gateway() {
 
 #[test]
 fn a_ping_stays_in_its_realm() {
-    for scopes in [[APART; 2], [Scope::Private; 2], [Scope::Shared, APART]] {
+    for scopes in [[APART; 2], [Scope::Private; 2], [Scope::SHARED, APART]] {
         let mut bench = Bench::new(scopes[0]);
         bench.client_sends(0, ACK, 1, 1);
         bench.scope = scopes[1];
@@ -539,7 +543,7 @@ fn a_ping_stays_in_its_realm() {
 
 #[test]
 fn a_host_that_answers_no_ping_is_seldom_pinged_and_gets_each_datagram_once() {
-    let mut bench = Bench::new(Scope::Shared);
+    let mut bench = Bench::new(Scope::SHARED);
     bench.client_sends(0, ACK, 1, 1);
     for _ in 0..200 {
         assert_eq!(bench.service_cuts(vec![datagram(SERVICE, CLIENT)], 500).iter().sum::<usize>(), 1);
@@ -550,7 +554,7 @@ fn a_host_that_answers_no_ping_is_seldom_pinged_and_gets_each_datagram_once() {
 /// Such a host looks the same through a sound gateway as through one that has lost its link.
 #[test]
 fn datagrams_keep_their_gateway_while_their_host_answers_no_ping() {
-    let mut bench = Bench::new(Scope::Shared);
+    let mut bench = Bench::new(Scope::SHARED);
     bench.client_sends(0, ACK, 1, 1);
     assert!((0..10).all(|_| bench.service_cuts(vec![datagram(SERVICE, CLIENT)], 1000) == [1, 0]));
 }
@@ -592,7 +596,7 @@ fn no_reset_is_believed_from_another_realm() {
 
 #[test]
 fn a_peer_may_reset_when_its_gateway_is_gone() {
-    let mut bench = Bench::new(Scope::default());
+    let mut bench = Bench::new(Scope::SHARED);
     bench.client_sends(0, ACK, 1, 1);
     bench.edges[0].is_dead = true;
     assert_eq!(bench.service_sends(1, 1, b"request", 1000)[1], 1);
@@ -602,7 +606,7 @@ fn a_peer_may_reset_when_its_gateway_is_gone() {
 
 #[test]
 fn a_reset_through_another_gateway_does_not_overtake_last_words_in_a_failover() {
-    let mut bench = Bench::after_ms(Scope::Shared, 1000);
+    let mut bench = Bench::after_ms(Scope::SHARED, 1000);
     bench.service_sends(1, 101, b"", 1);
     assert!(!bench.client_sends(1, RESET, 101, 0));
     assert!(bench.client_sends(0, ACK, 101, 1));
@@ -613,7 +617,7 @@ fn a_reset_through_another_gateway_does_not_overtake_last_words_in_a_failover() 
 
 #[test]
 fn a_new_primary_learns_that_a_peer_has_gone_whose_gateway_has_died_too() {
-    let mut bench = Bench::after_ms(Scope::Shared, 1000);
+    let mut bench = Bench::after_ms(Scope::SHARED, 1000);
     bench.edges[0].is_dead = true;
     assert_eq!(bench.service_sends(1, 101, b"", 50)[1], 1);
     assert!(!bench.client_sends(1, RESET, 101, 0));
@@ -624,7 +628,7 @@ fn a_new_primary_learns_that_a_peer_has_gone_whose_gateway_has_died_too() {
 #[test]
 fn a_port_whose_reset_was_lost_can_be_used_again_through_another_shared_gateway() {
     for is_new_primary in [false, true] {
-        let mut bench = Bench::new(Scope::Shared);
+        let mut bench = Bench::new(Scope::SHARED);
         bench.edges[0].knows_connection = true;
         if !is_new_primary {
             bench.client_sends(0, ACK, 1, 1);
@@ -726,7 +730,7 @@ fn another_machines_client_with_the_same_port_is_refused() {
 
 #[test]
 fn a_gateway_that_asks_again_is_shown_that_the_way_works_before_any_majority() {
-    let mut bench = Bench::new(Scope::Shared);
+    let mut bench = Bench::new(Scope::SHARED);
     // The backups hear nothing.
     let grants = [(); 2].map(|()| {
         bench.edge_says(0, InboundBody::Ask);
@@ -752,7 +756,7 @@ fn a_primary_lacks_gateways_only_while_output_waits_and_none_answers() {
 
 #[test]
 fn a_gateway_that_is_working_through_its_queue_gets_no_copies() {
-    let mut bench = Bench::new(Scope::Shared);
+    let mut bench = Bench::new(Scope::SHARED);
     bench.edges[0].is_slow = true;
     bench.client_sends(0, ACK, 1, 1);
     (1..=20).for_each(|sequence| assert_eq!(bench.service_sends(sequence, 1, b"x", 2), [1, 0]));
@@ -808,12 +812,12 @@ fn a_reset_which_nothing_would_repeat_is_tried_through_the_other_gateways_of_its
 #[test]
 fn a_gateway_holds_a_service_only_with_what_a_primary_has_said() {
     // The same group, as it was before its disks went back.
-    let mut lost = Bench::new(Scope::Shared);
+    let mut lost = Bench::new(Scope::SHARED);
     let desired =
         Desired { generation: 2, members: (0..3).map(node).collect(), preferred_primary: Some(node(1)) };
     lost.replicas[0].handle(lost.now, Input::Desired(desired));
     lost.wait_ms(3000);
-    let mut bench = Bench::new(Scope::Shared);
+    let mut bench = Bench::new(Scope::SHARED);
     let (own, later) = (bench.record, lost.record);
     assert!(later.committed.term > own.committed.term);
 

@@ -174,6 +174,7 @@ impl Lab {
         }
         if role == Role::Gateway {
             config.clients = Some(vec![Ipv4Net::from(Machine::Clients.address())]);
+            config.unique_clients = Some(true);
         }
         self.home.issue(
             Identity::new(role, &machine.to_string())?,
