@@ -100,7 +100,8 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [What a commit costs, small or large](cost-of-a-commit.md). A small one is two flushes and their wake-ups. Large epochs make fewer passes over cold memory.
 - [QUIC packets of 16 kB](large-packets.md). A link cuts them into datagrams itself, and goes back to small ones on a path that loses them.
 - [Clients on two machines with one address](one-address.md). Route output by who has seen the connection, and not by the client's address.
-- [Declared realms](realms.md). Gateways share one unless they name another, and the primary enforces `--connect-to` with the writers in its image.
+- [Declared realms](realms.md). Gateways say where an address means one machine, and the primary enforces `--connect-to` with the writers in its image.
+- [What resets a connection](what-resets-a-connection.md). Every such place, its evidence, and what an outage does to it.
 - [The gateway's own work](gateways-own-work.md). Keep the replay buffer in a ring. One buffer for a train, and fewer sends, gain nothing.
 - [What one client can make us keep](floods.md). SYN cookies that are good only once, early segments counted at their real size, and a replay list with no scans.
 - [One handshake for each node and gateway](tickets.md). Only daemons shake hands, and each replica gets keys derived from that.
@@ -209,6 +210,8 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 
 Many of these are mended in part, and a title tells of what first showed. The [known issues](../docs/known-issues.md) say what is left.
 
+- [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
+- [Two machines with one address got each other's datagrams](bug-twin-gets-datagrams.md).
 - [A primary whose disk hung stayed `protected`](bug-hung-disk.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).
@@ -441,7 +444,12 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A gateway that came back brought requests that their clients had long given up](bug-abandoned-request-comes-late.md).
 - [A quiet service never committed a peer's reset](bug-uncommitted-reset.md).
 - [The primary delivered a request that the program had aborted, after its successor](bug-aborted-request-waits-for-a-gateway.md).
-- [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
+- [An aborted request undid a newer write after a moment's fault](bug-overtaken-request.md).
+- [A machine with a client's address got its bytes, and ended its connection](bug-twin-ends-a-connection.md).
+- [An outage of the gateways used up TCP's timeouts](bug-outage-counts-against-peers.md).
+- [One keep-alive through a withdrawn gateway reset a sound client](bug-lone-keep-alive.md).
+- [An answer before a close was cut at the first window](bug-answer-cut-at-a-close.md).
+- [A server that waited for a whole message hung above 64 kB](bug-small-first-buffer.md).
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
 - [A gateway that was out of touch took clients to a program that had been replaced](bug-unaware-gateway.md).
 - [A gateway without etcd keeps the old `--connect-to`](bug-old-connect-to.md).

@@ -14,3 +14,4 @@
 - **Tried in vain.** The probe alone: a first client may be cut off for longer than any wait. Not built: knowing the machine by its initial sequence numbers, which follow its clock.
   That is a guess, and fails behind a NAT. Nor keeping both connections: their numbers could meet, and one's bytes pass for the other's.
 - **Since then,** [realms are declared](realms.md), and the shared one is the default.
+  That [no longer holds](bug-twin-ends-a-connection.md).

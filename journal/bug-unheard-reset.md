@@ -21,3 +21,5 @@
 - **Open, also with `unique_clients`.** A new primary sends one ACK to each peer, and for 1.5 s believes the reset that this draws [only from the connection's carrier](bug-request-before-a-reset.md). An independent check killed a primary and a gateway while 600 idle clients aborted:
   300 stayed open in the program, and 150 before that rule. It stays, since it keeps requests from being lost. A second ACK after that time has not been tried. `a_new_primary_learns_that_*`, in `replica`, is expected to fail.
 - **Since then,** [declared realms and the primary's own check](realms.md) have mended what was open.
+- **Open again, in part.** That default let [another machine end a connection](bug-twin-ends-a-connection.md), which is worse. With no realm declared, the case above in which the carrier is gone is open,
+  unless that host has moved another connection. `twins::a_rebooted_peer_is_believed_though_*` is expected to fail.

@@ -190,3 +190,14 @@ The program now only peeks at the input, and fails only in the sandbox in which 
 The first keeps its assertions, but **that one figure proves less.** The benchmark knows which machines it has killed, so the count no longer depends on `status` calling a service unprotected.
 
 **`no_escape_by::forging_a_memory_error` finds our signal handler by its first instructions,** which changed when it came to [keep the ID flag](bug-lost-register-bits.md). It looks for the new ones, and demands the same.
+## Gateways that declare no realm
+
+| Test | Change |
+|---|---|
+| `a_peer_may_reset_when_its_gateway_is_gone` | It asserted, for the default, the very steps by which [another machine ends a connection](bug-twin-ends-a-connection.md). It now declares the shared realm. For the default, `twins::a_machine_that_has_no_such_connection_*` asserts the opposite, and `twins::a_rebooted_peer_*` keeps the old demand, marked. |
+| Tests of `replica` and `delivery` that named the shared realm, the simulator's shared gateways, and local clusters | They declare that realm, which had been the default. Their steps and assertions are the same. |
+| `other_datagrams_go_the_way_*` | It runs with the default as well. |
+
+`old_bytes::no_abandoned_request_follows_*` demands again what `a_request_that_its_client_has_given_up_is_not_replayed` did, for a failover too. It asks the program, since a gateway must replay what nothing has overtaken, and only the primary can tell.
+
+`segments::the_receive_buffer_*`, in `tcp`, asserted [a first buffer of 64 kB](bug-small-first-buffer.md). Both assert exact sizes as before, from 128 kB.

@@ -34,3 +34,7 @@ Each busy program also had all four of its carriers going, probably because a th
 
 **Wrong guess:** that those carriers are what the quiet service waits for. With `--cpus 1` the machine answered 111,000 a second instead of 90,000, but the quiet service's p99 was 117 ms instead of 35. That is one run of each, beside builds.
 So no limit on the carriers of a saturated machine was built. It would also slow a collector that has the cores to itself.
+
+## Since then
+
+A buffer [starts at 128 kB](bug-small-first-buffer.md). The overload was not measured again.

@@ -81,3 +81,7 @@ To reset the request at once would lose a write that a failover has parted from 
 | `gateway`: `a_request_that_its_client_has_given_up_is_not_replayed` | `*_but_not_after_the_gateways_own_outage`, `*_go_ahead_of_newer_ones` | For a cut link, which that bug was, it holds at any wait. A new primary must now get the request, ahead of newer ones. |
 | `gateway`: `a_request_that_has_waited_long_*`, `a_crowd_that_has_answered_*` (marked) | `a_crowds_stale_requests_need_no_second_copy_*` | All 8,000 are read at their clients' answers. |
 | `gateway`: `nor_is_a_request_replayed_that_the_primary_has_long_had` | `*_until_the_primary_has_committed_it` | The same, once it is committed. Dropping it sooner was a loss. |
+
+## Since then
+
+Age alone let [an aborted request undo a newer one](bug-overtaken-request.md) within those 3 s. Overtaken bytes are now stale too.

@@ -35,3 +35,7 @@
 
 A private realm goes by its gateway's name. When the simulator replaced such a gateway, a client that only listened was never reached again: the newcomer's claim was of another realm. That was 2 to 3% of the seeds with bad disks.
 Another private gateway is now tried once the carrier's has been forgotten, as it is after any change of primary.
+
+## The default, since then
+
+To presume one realm let [one machine end another's connection](bug-twin-ends-a-connection.md). The shared realm is now declared, and gateways that declare none go by proof.

@@ -6,13 +6,15 @@ use state::Moment;
 
 /// Gateways that reach none of the clients who are sought say nothing, so after this long they are asked to.
 const ASK_AFTER: Duration = Duration::from_millis(100);
-/// As long as it takes to give one gateway up.
-const OUT_AFTER: Duration = Duration::from_millis(500);
+/// From that question. With the half second in which a carrier is given up, that is less than any of TCP's limits.
+const OUT_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(crate) struct Outage {
     /// When the first packet was released since any gateway last showed that it hears this primary.
     unanswered_since: Option<Moment>,
+    /// When all gateways were first asked after that.
+    asked: Option<Moment>,
 }
 
 impl Outage {
@@ -21,14 +23,17 @@ impl Outage {
     }
 
     pub fn note_answer(&mut self) {
-        self.unanswered_since = None;
+        *self = Self::default();
     }
 
-    pub fn is_suspected(&self, now: Moment) -> bool {
-        self.unanswered_since.is_some_and(|since| now >= since + ASK_AFTER)
+    /// Whether all gateways are to be asked, along with a search that goes to them anyway.
+    pub fn take_question(&mut self, now: Moment) -> bool {
+        let is_due = self.unanswered_since.is_some_and(|since| now >= since + ASK_AFTER);
+        self.asked = self.asked.or(is_due.then_some(now));
+        is_due
     }
 
     pub fn is_on(&self, now: Moment) -> bool {
-        self.unanswered_since.is_some_and(|since| now >= since + OUT_AFTER)
+        self.asked.is_some_and(|asked| now >= asked + OUT_AFTER)
     }
 }

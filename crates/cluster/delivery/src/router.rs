@@ -409,7 +409,7 @@ impl<P: Packet> Router<P> {
         gateways.extend(links.map(|link| link.gateway));
         gateways.sort();
         gateways.dedup();
-        if self.outage.is_suspected(now) && !search.is_narrow {
+        if !search.is_narrow && self.outage.take_question(now) {
             let (gateways, body) = (gateways.clone(), OutboundBody::Probe);
             self.events.push_back(Event::Tell { gateways, way: None, body });
         }

@@ -220,7 +220,8 @@ fn no_abandoned_request_follows_a_newer_one_after_a_moments_fault() {
 
         thread::scope(|scope| {
             if let Some(change) = change {
-                scope.spawn(|| cluster.ok(&format!("{change} {primary}")));
+                let cluster = &cluster;
+                scope.spawn(move || cluster.ok(&format!("{change} {primary}")));
                 let has_moved = |it: &Option<_>| it.is_some_and(|it| it != primary);
                 await_value(|| cluster.status("recorder").primary, has_moved);
             }

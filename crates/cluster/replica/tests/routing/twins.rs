@@ -146,3 +146,23 @@ fn datagrams_that_nothing_answers_all_arrive_when_their_route_moves() {
     assert_eq!(bench.delivered.len(), 100);
     assert!(asks(&mut bench, 1, 80));
 }
+
+/// The steps are those by which another machine would end the connection.
+#[test]
+fn a_rebooted_peer_is_believed_though_its_gateway_is_gone() {
+    let mut bench = connected();
+    bench.edges[0].is_dead = true;
+    assert_eq!(bench.service_sends(1, 1, b"request", 1000)[1], 1);
+    let verdict = bench.client_sends(1, RESET, 1, 0).then_some(());
+    known_bug::shows("unheard-reset", verdict.ok_or("its reset is dropped".into()));
+}
+
+/// The steps are those by which a subscriber outlasts its gateway.
+#[test]
+fn no_other_machine_gets_datagrams_while_their_gateway_is_away() {
+    let mut bench = connected();
+    assert!(asks(&mut bench, 0, 80) && asks(&mut bench, 1, 81));
+    bench.edges[0].is_dead = true;
+    let verdict = (answer(&mut bench, 80, 1000) == [0, 0]).then_some(());
+    known_bug::shows("twin-gets-datagrams", verdict.ok_or("they went by address".into()));
+}

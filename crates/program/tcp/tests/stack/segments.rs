@@ -207,7 +207,7 @@ fn the_receive_buffer_grows_for_a_reader_that_keeps_up_and_a_takeover_keeps_its_
         while script.read(id).is_ok() {}
         window >> 10
     };
-    assert_eq!([(); 6].map(|()| round(&mut script)), [64, 128, 384, 1152, 3456, 4096]);
+    assert_eq!([(); 6].map(|()| round(&mut script)), [128, 256, 768, 2304, 4096, 4096]);
     script.cut();
     script.take_over();
     assert_eq!([(); 2].map(|()| round(&mut script)), [4096, 4096]);
@@ -218,7 +218,7 @@ fn the_receive_buffer_stays_small_for_a_reader_that_is_behind_or_has_little_to_r
     let ((mut script, id), mut sent) = (Script::connected(), 0);
     for _ in 0..20 {
         fill_window(&mut script, &mut sent);
-        assert_eq!(script.stack.info(id).unread, 64 << 10);
+        assert_eq!(script.stack.info(id).unread, 128 << 10);
         script.stack.consume(script.now, id, 16 << 10);
     }
     let (mut script, id) = Script::connected();
@@ -227,7 +227,7 @@ fn the_receive_buffer_stays_small_for_a_reader_that_is_behind_or_has_little_to_r
         script.read(id).unwrap();
         script.wait_ms(10);
         script.cut();
-        assert_eq!(usize::from(script.own_window) << 7, 64 << 10);
+        assert_eq!(usize::from(script.own_window) << 7, 128 << 10);
     }
 }
 

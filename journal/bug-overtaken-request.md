@@ -1,0 +1,18 @@
+# An aborted request undid a newer write after a moment's fault
+
+- **Showed.** 20 clients of Redis wrote `old`, aborted after 60 ms, and had `new` confirmed through another gateway. All 20 keys went back to `old`.
+  It took a gateway that was frozen for half a second, or whose link dropped packets while the primary died or was handed over.
+- **Found by** an independent check of the gateways, by a model.
+- **Cause.** [Old bytes](old-bytes.md) were stale only at an age of 3 s, whatever had gone ahead of them. And TCP took even stale bytes unasked if it had heard their peer in the last 0.6 s, which may have been before they were sent.
+- **Fix.** A delayed segment is stale if the program has had data, or an operator's command, that came to a gateway after it (`replica-process/src/program/overtaking.rs`). TCP then asks its peer, unless that has been heard within 0.1 s.
+  The date of the newest input is in the image, with each gateway's clock as the primary saw it. A new primary compares readings of one gateway's clock, so no time of day plays a part.
+  The time of the last epoch stands in only if no gateway of that record has spoken, or there is no record yet. A record that an earlier release has carried along only names too early a date.
+- **Test.** `old_bytes::no_abandoned_request_follows_*`; `overtaking::tests`, in `replica-process`; `stale::an_overtaken_request_*`, in `tcp`.
+- **Cost.** A record of about 30 bytes in most epochs that have input. A probe for each connection whose bytes were overtaken. Overtaken bytes before a reset are lost, though their client may only have written and left. Speed was not measured.
+- **Weighed, and not built.**
+  - The time of the last epoch, which needs no record. It goes by two machines' times of day, and timers cut epochs too.
+  - To drop overtaken bytes only when their reset is known. That reset may be lost, or never be sent.
+  - To ask about every overtaken request. Behind a gateway that steadily runs late, the answer is as old as the request, so a slow answer covers 3 s of equally slow requests.
+- **What no rule can mend.** One client sends a request and a reset at once, and 1 ms later another client's request passes another gateway and is committed. The primary dies. The first request must still arrive.
+  The same packets come from one client that aborts at once and writes again, and then it must not. The line is drawn at 30 ms between the two, and at a delay of 0.1 s, since an idle gateway dates a packet up to 50 ms early.
+- **Left as it is.** A frozen gateway dates all of its queue by the start of the freeze, so requests in two frozen gateways can't be ordered. The program's own aborted request is [another matter](bug-aborted-write-comes-late.md).
