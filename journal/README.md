@@ -450,6 +450,11 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [One keep-alive through a withdrawn gateway reset a sound client](bug-lone-keep-alive.md).
 - [An answer before a close was cut at the first window](bug-answer-cut-at-a-close.md).
 - [A server that waited for a whole message hung above 64 kB](bug-small-first-buffer.md).
+- [A call failed for want of a route, though a good gateway carried it](bug-one-gateways-refusal.md).
+- [After a move, a NAT forgot an idle client's connection](bug-nat-forgets-a-client.md).
+- [After a drain, an uploader waited 15 s beside a good gateway](bug-lone-window-update.md).
+- [Clients that connected as SYN cookies ended were never answered](bug-last-cookies.md).
+- [An imported copy sent its own datagrams to the original](bug-import-writes-to-the-original.md).
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
 - [A gateway that was out of touch took clients to a program that had been replaced](bug-unaware-gateway.md).
 - [A gateway without etcd keeps the old `--connect-to`](bug-old-connect-to.md).

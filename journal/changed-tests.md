@@ -201,3 +201,5 @@ The first keeps its assertions, but **that one figure proves less.** The benchma
 `old_bytes::no_abandoned_request_follows_*` demands again what `a_request_that_its_client_has_given_up_is_not_replayed` did, for a failover too. It asks the program, since a gateway must replay what nothing has overtaken, and only the primary can tell.
 
 `segments::the_receive_buffer_*`, in `tcp`, asserted [a first buffer of 64 kB](bug-small-first-buffer.md). Both assert exact sizes as before, from 128 kB.
+
+`a_call_fails_for_want_of_a_route_only_*`, in `replica`, expected a call to fail [while the second gateway was only silent](bug-one-gateways-refusal.md). That gateway now refuses too, and the results are the same. `no_call_fails_while_*` has the silent case.

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | a packet finds its gateway | `router`, `routes`, `datagrams`, `hosts` |
 //! | two machines with one address are kept apart | `routes`, `moves`, `turns` |
-//! | one that has none gets one | `search` |
+//! | one that has none gets one, or its call fails | `search`, `calls` |
 //! | a dead gateway is noticed, or the loss of all | `link`, `outage` |
 //! | copies are bounded | `tries`, `spent` |
 //! | the age of a client's packet is bounded | `age` |
@@ -15,6 +15,7 @@
 #![forbid(unsafe_code)]
 
 mod age;
+mod calls;
 mod datagrams;
 mod hosts;
 mod link;

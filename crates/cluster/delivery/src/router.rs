@@ -10,6 +10,7 @@ use wire::packet::{Flow, Headers};
 use wire::traffic::{Inbound, InboundBody, MAX_SOUGHT, OutboundBody, Scope, Sought};
 use wire::{GatewayId, NodeId};
 
+use crate::calls::Calls;
 use crate::link::{Link, Step};
 use crate::outage::Outage;
 use crate::packet::{has_data, place_in_stream, takes_back, without_repeats};
@@ -43,6 +44,7 @@ pub struct Router<P> {
     unrouted: Unrouted<Tried<P>>,
     spent: Spent<Tried<P>>,
     resets: Resets,
+    calls: Calls,
     outage: Outage,
     given: u64,
     /// The resets that wait for [`TIME_TO_REPLAY`].
@@ -63,6 +65,7 @@ impl<P: Packet> Router<P> {
             unrouted: Unrouted::new(),
             spent: Spent::new(),
             resets: Resets::default(),
+            calls: Calls::default(),
             outage: Outage::default(),
             given: 0,
             events: VecDeque::new(),
@@ -175,8 +178,13 @@ impl<P: Packet> Router<P> {
     fn on_packet(&mut self, now: Moment, via: Via, packet: Bytes, journey: Journey) {
         let Some(headers) = Headers::of(&packet) else { return };
         let (flow, id) = (headers.inbound_flow(), via.link);
-        if headers.tcp.is_none() && self.unrouted.defer_refusal(now, &packet) {
-            return;
+        if headers.tcp.is_none()
+            && let Some(call) = wire::refusal::unreachable_call(&packet)
+        {
+            self.calls.note_refusal(call, id);
+            if self.unrouted.defer_refusal(now, call, &packet) || !self.calls.has_failed(call) {
+                return;
+            }
         }
         let is_early_reset = headers.tcp.is_some_and(is_bare_reset) && now < self.began + TIME_TO_REPLAY;
         if is_early_reset && self.routes.may_overtake(flow, id) {
@@ -347,6 +355,7 @@ impl<P: Packet> Router<P> {
             self.send_spent(now, id, packet.headers().outbound_flow());
         }
         packet.count();
+        self.calls.note_sent(&packet, id);
         let link = &mut self.links[id.0];
         let serial = link.number(now, packet.clone());
         self.events.push_back(Event::Send { link: id, way: link.way, serial, packet: packet.packet });
@@ -402,8 +411,9 @@ impl<P: Packet> Router<P> {
         for link in &mut self.links {
             link.is_forgotten = forgotten.contains(&link.gateway) && !listed.contains(&link.gateway);
         }
-        self.events
-            .extend(search.refusals.into_iter().map(|refusal| Event::Deliver(refusal, Journey::default())));
+        let failed = search.deferred.into_iter().filter(|(call, _)| self.calls.has_failed(*call));
+        let refusals = search.refusals.into_iter().chain(failed.map(|(_, refusal)| refusal));
+        self.events.extend(refusals.map(|refusal| Event::Deliver(refusal, Journey::default())));
         let mut gateways = if search.is_narrow { Vec::new() } else { listed.to_vec() };
         let links = self.links.iter().filter(|link| link.has_clients || !search.is_narrow);
         gateways.extend(links.map(|link| link.gateway));

@@ -224,7 +224,7 @@ pub(crate) fn needs_carrier(headers: &Headers) -> bool {
     headers.tcp.is_some_and(|segment| !segment.syn)
 }
 
-fn is_name_query(datagram: &Headers) -> bool {
+pub(crate) fn is_name_query(datagram: &Headers) -> bool {
     datagram.destination.port() == 53
 }
 

@@ -93,8 +93,10 @@ pub(crate) struct Search {
     pub is_narrow: bool,
     /// Every second retry takes that way too.
     pub through_backups: bool,
-    /// For the program, about its calls and its queries to name servers that no gateway can deliver.
+    /// For the program, about its queries to name servers that no gateway can deliver.
     pub refusals: Vec<bytes::Bytes>,
+    /// Those that have come from a gateway, and have waited until the others were tried.
+    pub deferred: Vec<(Flow, bytes::Bytes)>,
 }
 
 pub(crate) fn cost(packet: &impl Packet) -> usize {
@@ -153,13 +155,12 @@ impl<P: Packet> Unrouted<P> {
         }
     }
 
-    /// Returns whether the packet says that there is no way for a SYN that is in doubt. Its gateway may only have
+    /// The packet says that there is no way for a call. Returns whether that is in doubt: its gateway may only have
     /// lost its link, so the others are tried at once.
-    pub fn defer_refusal(&mut self, now: Moment, packet: &[u8]) -> bool {
-        let flow = wire::refusal::unreachable_connection(packet);
-        let Some(flow) = flow.filter(|it| self.is_doubted(*it) && !self.awaits_carrier(*it)) else {
+    pub fn defer_refusal(&mut self, now: Moment, flow: Flow, packet: &[u8]) -> bool {
+        if !self.is_doubted(flow) || self.awaits_carrier(flow) {
             return false;
-        };
+        }
         let waiting = self.flows.get_mut(&flow).expect("what is doubted is waiting");
         waiting.refusal = Some(bytes::Bytes::copy_from_slice(packet));
         if waiting.searches == 1 {
@@ -251,7 +252,7 @@ impl<P: Packet> Unrouted<P> {
                 waiting.tries_all = false;
             }
             if waiting.tries_all || is_over || now >= waiting.since + GIVE_UP {
-                search.refusals.extend(waiting.refusal.take());
+                search.deferred.extend(waiting.refusal.take().map(|it| (flow, it)));
                 self.take(flow);
                 continue;
             }

@@ -32,8 +32,8 @@ pub fn of(headers: &Headers, packet: &[u8], reason: Reason) -> Bytes {
     ip.into_inner().into()
 }
 
-/// If the packet says that there is no way to the peer of a service's connection: that connection.
-pub fn unreachable_connection(packet: &[u8]) -> Option<Flow> {
+/// If the packet says that there is no way to the peer of a service's connection, or to its name server: that flow.
+pub fn unreachable_call(packet: &[u8]) -> Option<Flow> {
     let ip = Ipv4Packet::new_checked(packet).ok()?;
     let is_icmp = ip.next_header() == IpProtocol::Icmp && ip.frag_offset() == 0;
     let ([kind, reason, ..], quote) = ip.payload().split_first_chunk::<ICMP_HEADER>().filter(|_| is_icmp)?;
@@ -42,7 +42,7 @@ pub fn unreachable_connection(packet: &[u8]) -> Option<Flow> {
     let client = SocketAddrV4::new(quoted.dst_addr(), u16::from_be_bytes([to_high, to_low]));
     let has_no_way = Icmpv4Message::from(*kind) == Icmpv4Message::DstUnreachable
         && matches!(Reason::from(*reason), Reason::NetUnreachable | Reason::HostUnreachable);
-    (has_no_way && quoted.next_header() == IpProtocol::Tcp)
+    (has_no_way && (quoted.next_header() == IpProtocol::Tcp || client.port() == 53))
         .then_some(Flow { client, port: u16::from_be_bytes([from_high, from_low]) })
 }
 

@@ -14,6 +14,8 @@ use crate::{Arrival, Error, Link, Protocol, SocketId, Stack};
 
 /// Connections active this long before the last activity of all may have lost output in a takeover.
 const RECENT: Duration = Duration::from_secs(10);
+/// For this long, one may still be owed a probe that the old primary had in mind (`connection/reminders.rs`).
+const NAT_TIMEOUT: Duration = Duration::from_secs(300);
 /// Among more than this many, the first answers would wait for an epoch with an ACK and a record for each.
 const CROWD: usize = 1024;
 /// So one that was idle, and is less likely to have lost any, is then told later, by this part of its idle time.
@@ -126,16 +128,18 @@ impl Stack {
     }
 
     fn receive_segment(&mut self, now: Moment, route: Route, segment: &Segment, journey: Journey) {
-        let refused = if let Some(&id) = self.routes.get(&route) {
-            self.fetch(id);
-            self.receive_on_connection(now, id, segment, journey)
-        } else {
-            let refused = self.receive_without_connection(now, route, segment, journey);
-            if let Some(&opened) = self.routes.get(&route) {
-                self.saved.provenance.note_realm(opened, journey.realm);
-            }
-            refused
-        };
+        let known = self.routes.get(&route).copied().inspect(|id| self.fetch(*id));
+        // A late copy of a SYN may have opened a connection beside a cookie, or after the real one has ended.
+        let refused =
+            if let Some(id) = known.filter(|id| !self.saved.connections[*id].is_mistaken_about(segment)) {
+                self.receive_on_connection(now, id, segment, journey)
+            } else {
+                let refused = self.receive_without_connection(now, route, segment, journey);
+                if let Some(&opened) = self.routes.get(&route).filter(|id| Some(**id) != known) {
+                    self.saved.provenance.note_realm(opened, journey.realm);
+                }
+                refused
+            };
         if refused {
             self.send_reset(route, &segment.refusal());
         }
@@ -330,6 +334,9 @@ impl Stack {
         for id in ids {
             self.drive(id, now, |stream, _| {
                 let idle = latest - stream.connection.last_active;
+                if idle < NAT_TIMEOUT && !stream.connection.state.is_opening() {
+                    stream.remind_later();
+                }
                 if idle < RECENT && !stream.connection.route.is_internal() {
                     stream.ack_within(if is_crowded { idle / IDLE_TO_DELAY } else { Duration::ZERO });
                 }
@@ -388,8 +395,10 @@ impl Stack {
             Vec::from_iter(bound.map(|(id, _)| *id).filter(|id| !self.saved.connections.contains_key(id)))
         {
             let socket = &mut self.saved.sockets[id];
-            for own in [&mut socket.local, &mut socket.requested].into_iter().filter(|it| it.ip() == old) {
-                own.set_ip(address.into());
+            let ends = [&mut socket.local, &mut socket.requested].into_iter().chain(&mut socket.peer);
+            ends.filter(|it| it.ip() == old).for_each(|own| own.set_ip(address.into()));
+            if socket.protocol == Protocol::Udp {
+                self.rename_sender(id, old.into(), address.into());
             }
         }
     }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 
 use state::{Journey, Moment};
 
-use crate::connection::Connection;
+use crate::connection::{Connection, Ending};
 use crate::packet::{HEADERS, Route, Segment};
 use crate::socket::{Owner, Role, Socket};
 use crate::time_wait::Ended;
@@ -113,6 +113,11 @@ impl Stack {
         let Some((cookie, syn)) = has_room.then(|| cookies.spend(secret, route, segment)).flatten() else {
             return Some(false);
         };
+        if let Some(&half_open) = self.routes.get(&route) {
+            self.drive(half_open, now, |stream, _| {
+                stream.ending = Some(Ending::Abandoned(Error::ConnectionAborted))
+            });
+        }
         let (id, connection) = (
             self.add_child(listener, route),
             self.connection_from_cookie(now, listener, route, cookie, &syn),

@@ -112,19 +112,34 @@ impl Stack {
     }
 
     fn queue_datagram(&mut self, id: SocketId, from: SocketAddr, arrival: Arrival, bytes: &[u8]) {
-        let buffers = &mut self.saved.buffers;
+        let buffers = &self.saved.buffers;
         if buffers.incoming(id).len() >= buffers.incoming_limit(self.saved.sockets[id].options.receive_buffer)
         {
             return;
         }
-        let (length, sender) = (bytes.len() as u16, as_v6(from.ip()).octets());
-        for part in [&length.to_le_bytes(), &from.port().to_le_bytes(), &sender[..], bytes] {
-            buffers.push_incoming(id, part);
-        }
+        self.push_datagram(id, from, bytes);
         if self.ip_options(id).notes_arrivals {
             self.push_arrival(id, arrival);
         }
         self.notify(id, Ready::READ);
+    }
+
+    fn push_datagram(&mut self, id: SocketId, from: SocketAddr, bytes: &[u8]) {
+        let (length, sender) = (bytes.len() as u16, as_v6(from.ip()).octets());
+        for part in [&length.to_le_bytes(), &from.port().to_le_bytes(), &sender[..], bytes] {
+            self.saved.buffers.push_incoming(id, part);
+        }
+    }
+
+    /// In the datagrams that are queued, so that their answers go to the new address.
+    pub(crate) fn rename_sender(&mut self, id: SocketId, old: IpAddr, new: IpAddr) {
+        for sender in self.senders(id) {
+            let (length, from) = self.header_at(id, 0);
+            let mut bytes = vec![0; length];
+            self.saved.buffers.incoming(id).peek(QUEUED_HEADER, &mut bytes);
+            self.saved.buffers.consume_incoming(id, QUEUED_HEADER + length);
+            self.push_datagram(id, (if sender == old { new } else { sender }, from.port()).into(), &bytes);
+        }
     }
 
     /// Nothing listens at the far end of a route. Only a connected socket is told.

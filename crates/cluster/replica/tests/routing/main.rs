@@ -399,12 +399,14 @@ fn a_call_fails_for_want_of_a_route_only_once_the_other_gateways_have_been_tried
         bench.delivered.clear();
         assert_eq!(bench.service_cuts(syn(0), 10), [1, 0]);
         let refusal = wire::refusal::of(&Headers::of(&syn(0)[0]).unwrap(), &syn(0)[0], reason);
-        bench.edge_says(0, InboundBody::Packet(refusal));
+        bench.edge_says(0, InboundBody::Packet(refusal.clone()));
         let [_, tries] = bench.service_cuts(Vec::new(), 20);
         let at_once = bench.delivered.len();
         if is_answered {
             assert!(bench.client_sends(1, SYN | ACK, 0, 1));
             bench.delivered.pop();
+        } else if tries > 0 {
+            bench.edge_says(1, InboundBody::Packet(refusal));
         }
         bench.wait_ms(400);
         [at_once, bench.delivered.len(), tries]
@@ -414,6 +416,21 @@ fn a_call_fails_for_want_of_a_route_only_once_the_other_gateways_have_been_tried
     assert_eq!(outcome(Scope::SHARED, Reason::CommProhibited, false)[..2], [1, 1]);
     assert_eq!(outcome(Scope::Private, Reason::HostUnreachable, false), [1, 1, 0]);
     assert_eq!(outcome(APART, Reason::HostUnreachable, false), [0, 1, 0]);
+}
+
+#[test]
+fn no_call_fails_while_a_gateway_that_has_had_it_may_yet_bring_an_answer() {
+    for (call, refuser, after_ms) in
+        [syn(0).remove(0), name_query()].iter().flat_map(|it| [(it, 0, 10), (it, 1, 410), (it, 1, 3000)])
+    {
+        let mut bench = Bench::new(Scope::default());
+        bench.client_sends(0, ACK, FAR, FAR);
+        assert_eq!(bench.service_cuts(vec![call.clone()], after_ms)[refuser], 1);
+        let refusal = wire::refusal::of(&Headers::of(call).unwrap(), call, Reason::HostUnreachable);
+        bench.edge_says(refuser, InboundBody::Packet(refusal));
+        bench.wait_ms(3000);
+        assert_eq!(bench.delivered.len(), 1);
+    }
 }
 
 fn syn(start: u32) -> Vec<Bytes> {

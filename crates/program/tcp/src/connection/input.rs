@@ -111,6 +111,7 @@ impl Stream<'_> {
         let is_old = start < connection.received && end <= connection.received;
 
         (self.connection.last_active, self.unsaved.history.ack_received) = (self.now, self.now);
+        self.unsaved.reminder = None;
         if self.connection.state == State::SynReceived {
             self.establish();
         }
@@ -250,8 +251,7 @@ impl Stream<'_> {
         }
         let connection = &self.connection;
         let segment_size = i64::from(connection.segment_size);
-        let peer_must_wait = connection.edge - connection.received < segment_size;
-        if connection.received - connection.announced >= 2 * segment_size || peer_must_wait {
+        if connection.received - connection.announced >= 2 * segment_size || self.is_window_closed() {
             self.ack_now();
         }
         self.ack_in(super::timers::UNREAD_ACK_DELAY);

@@ -10,6 +10,7 @@ mod input;
 mod last_words;
 mod output;
 mod reassembly;
+mod reminders;
 mod stale;
 mod statistics;
 mod timers;
@@ -22,6 +23,7 @@ use state::{Leaf, Moment};
 use self::autotuning::Autotuning;
 use self::flight::Flight;
 use self::reassembly::Reassembly;
+use self::reminders::Reminder;
 use self::stale::{KeptBack, Presence};
 pub use self::statistics::Statistics;
 pub(crate) use self::statistics::{Histories, History};
@@ -158,6 +160,15 @@ impl Connection {
         segment.ack.is_some_and(|ack| self.may_be_acknowledged(self.offset(ack))) && self.is_in_reach(segment)
     }
 
+    /// Whether the segment's sender has taken another SYN-ACK than ours, for the same SYN.
+    pub fn is_mistaken_about(&self, segment: &Segment) -> bool {
+        let is_ordinary = !matches!(segment.control, Control::Syn | Control::Rst) && segment.ack.is_some();
+        self.state == State::SynReceived
+            && is_ordinary
+            && self.peer_offset(segment.seq) == 1
+            && !self.is_acceptable(segment)
+    }
+
     fn may_be_acknowledged(&self, offset: i64) -> bool {
         ((self.acked - self.largest_peer_window).max(1)..=self.sent).contains(&offset)
     }
@@ -216,6 +227,7 @@ pub(crate) struct Unsaved {
     /// Whether another connection's SYN has come since then, or bytes that the peer may have given up.
     is_challenged: bool,
     presence: Presence,
+    reminder: Option<Reminder>,
     kept_back: Option<Box<KeptBack>>,
     /// Whether the peer's last window was zero. It may have offered more before, and dropped what came.
     is_peer_full: bool,
@@ -245,6 +257,7 @@ impl Unsaved {
             arrivals: 0,
             is_challenged: false,
             presence: Presence::default(),
+            reminder: None,
             kept_back: None,
             is_peer_full: false,
             reset_at: None,

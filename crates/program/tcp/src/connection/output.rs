@@ -28,7 +28,7 @@ impl Stream<'_> {
         if !self.has_output() {
             return false;
         }
-        let window = self.offer_window();
+        let (was_closed, window) = (self.is_window_closed(), self.offer_window());
         let mut asked = false;
         let mut from = 0;
         while let Some(range) = self.unsaved.flight.resend(from, mark) {
@@ -54,6 +54,13 @@ impl Stream<'_> {
             // An old sequence number draws an ACK, with the peer's present window.
             emit(&self.segment(Control::None, self.connection.acked - 1, window));
             asked |= is_probing;
+        } else if !asked {
+            self.remind_later();
+        }
+        if asked {
+            self.unsaved.reminder = None;
+        } else if was_closed && !self.is_window_closed() {
+            self.remind_in(super::stale::PROBE_EVERY);
         }
         self.connection.announced = self.connection.received;
         self.connection.last_active = self.now;
@@ -145,6 +152,10 @@ impl Stream<'_> {
         let free = limit.saturating_sub(self.buffers.incoming(self.id).len());
         let worthwhile = free >= usize::from(self.connection.segment_size).min(limit / 2);
         if worthwhile { (free as i64).min(i64::from(u16::MAX) << self.window_shift()) } else { 0 }
+    }
+
+    pub(super) fn is_window_closed(&self) -> bool {
+        self.connection.edge - self.connection.received < i64::from(self.connection.segment_size)
     }
 
     fn window_shift(&self) -> u8 {

@@ -13,7 +13,7 @@ use crate::State;
 use crate::packet::{Control, Segment};
 
 /// Linux answers one probe in 500 ms.
-const PROBE_EVERY: Duration = Duration::from_millis(600);
+pub(super) const PROBE_EVERY: Duration = Duration::from_millis(600);
 const PROBES: u8 = 10;
 /// A client whose segment has waited this long has timeouts of seconds. Before that, news of a gap helps it more.
 const BACKED_OFF: Duration = Duration::from_millis(2500);
@@ -121,8 +121,7 @@ impl Stream<'_> {
             return drop(self.take_kept_back());
         }
         (kept.probes, kept.next_probe) = (kept.probes + 1, self.now + PROBE_EVERY);
-        self.unsaved.is_challenged = true;
-        self.ack_now();
+        self.challenge();
     }
 
     pub fn take_kept_back(&mut self) -> Vec<(Segment<'static>, Vec<u8>)> {

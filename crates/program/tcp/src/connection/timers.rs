@@ -167,6 +167,7 @@ impl Stream<'_> {
         [
             ack,
             probe,
+            self.unsaved.reminder.map(|it| it.due),
             self.unsaved.corked_until,
             self.unsaved.reset_at,
             self.timer().map(|(deadline, _)| deadline),
@@ -262,6 +263,7 @@ impl Stream<'_> {
             self.ack_now();
         }
         self.probe_for_kept_back();
+        self.remind_if_due();
         self.unsaved.corked_until.take_if(|until| *until <= now);
         let Some((deadline, timer)) = self.timer().filter(|(deadline, _)| *deadline <= now) else { return };
 

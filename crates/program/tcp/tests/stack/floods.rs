@@ -178,3 +178,19 @@ fn assert_room_beside_stuck_peers(unread: usize) {
     (1..60_000).step_by(1000).for_each(|start| script.inject(&format!(". {start}:{} ack 1", start + 1000)));
     assert_eq!(script.read(id).unwrap().len(), 60_000);
 }
+
+#[test]
+fn the_last_cookie_is_good_though_its_syn_comes_again_when_none_are_given() {
+    let mut script = Script::listening();
+    flood_with_syns(&mut script);
+    script.inject("S 0");
+    assert_eq!(answers(&mut script), ["S. 0 ack 1"]);
+    let own_port = std::mem::replace(&mut script.peer_port, 1);
+    script.inject("R 1");
+    (script.peer_port, script.now) = (own_port, script.now + std::time::Duration::from_secs(11));
+    script.inject("S 0");
+    assert_ne!(answers(&mut script), ["S. 0 ack 1"]);
+    script.inject(". 1:4 ack 1");
+    let id = script.stack.accept(script.listener).unwrap().0;
+    assert_eq!(script.read(id), Ok(vec![1, 2, 3]));
+}

@@ -8,6 +8,7 @@ mod linux;
 mod lossy;
 mod patience;
 mod provenance;
+mod reminders;
 mod reports;
 mod script;
 mod segments;

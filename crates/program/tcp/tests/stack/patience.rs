@@ -164,3 +164,14 @@ fn a_client_whose_connection_somebody_has_reset_in_its_name_is_told_so() {
     script.inject(". 1:4 ack 1");
     script.expect(&["R 1"]);
 }
+
+#[test]
+fn so_is_one_whose_connection_a_late_copy_of_its_syn_has_replaced() {
+    let (mut script, id) = Script::connected();
+    script.set(id, |options| options.linger = Some(Duration::ZERO));
+    script.stack.close(script.now, id);
+    script.inject("S 0");
+    pass(&mut script, 1);
+    script.inject(". 1:4 ack 1");
+    script.expect(&["R 1"]);
+}

@@ -303,3 +303,21 @@ fn a_peers_reset_is_committed_once_and_no_other_reset_asks_for_a_cut() {
     script.inject("R 1");
     assert!(!script.stack.wants_cut(), "in a handshake");
 }
+
+#[test]
+fn datagrams_between_a_programs_own_sockets_stay_with_it_when_it_takes_another_address() {
+    let Script { mut stack, now, .. } = Script::listening();
+    let [server, worker] = [(); 2].map(|()| stack.open(tcp::Protocol::Udp, tcp::Family::V4));
+    stack.bind(worker, (crate::SERVICE, 9).into()).unwrap();
+    stack.connect(now, server, (crate::SERVICE, 9).into()).unwrap();
+    stack.send(now, server, b"1", None).unwrap();
+    stack.move_to(now, [10, 200, 0, 2].into());
+    stack.send(now, server, b"2", None).unwrap();
+    for sent in [b"1", b"2"] {
+        let mut word = [0];
+        let from = stack.recv(now, worker, &mut word).unwrap().from;
+        stack.send(now, worker, &word, from).unwrap();
+        assert!(stack.recv(now, server, &mut word).is_ok() && word == *sent);
+    }
+    assert!(!stack.wants_to_transmit());
+}
