@@ -8,6 +8,7 @@
   The date of the newest input is in the image, with each gateway's clock as the primary saw it. A new primary compares readings of one gateway's clock, so no time of day plays a part.
   The time of the last epoch stands in only if no gateway of that record has spoken, or there is no record yet. A record that an earlier release has carried along only names too early a date.
 - **Test.** `old_bytes::no_abandoned_request_follows_*`; `overtaking::tests`, in `replica-process`; `stale::an_overtaken_request_*`, in `tcp`.
+  Besides, 30 clients pushed rising numbers, and aborted after 0.12 to 0.4 s, through 24 such faults. Of 407 aborted requests, none came after its successor.
 - **Cost.** A record of about 30 bytes in most epochs that have input. A probe for each connection whose bytes were overtaken. Overtaken bytes before a reset are lost, though their client may only have written and left. Speed was not measured.
 - **Weighed, and not built.**
   - The time of the last epoch, which needs no record. It goes by two machines' times of day, and timers cut epochs too.

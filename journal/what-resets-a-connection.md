@@ -49,7 +49,7 @@ No outage brings any of these about.
 
 | Outage | On real daemons | In scripts of segments |
 |---|---|---|
-| All gateways | Killed for 160 s in a handshake. Frozen, and then killed, for 10 s beside two keep-alives a second apart and a user timeout of 2 s, on an idle connection and one with data. None was reset, where e60a440 reset them | Each row above that starts afresh, for 1,000 s |
+| All gateways | Killed for 160 s in a handshake. Frozen, and then killed, for 10 s beside two keep-alives a second apart and a user timeout of 2 s, on an idle connection and one with data. None was reset, where e60a440 reset them | Each row above that starts afresh, for 1,000 s, but not with a closed window |
 | The majority | Both backups frozen for 10 s, with those two connections. Neither was reset | Output held for an hour |
 | etcd | All members frozen for 10 s, with the same. Neither was reset | - |
 
