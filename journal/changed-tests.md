@@ -194,3 +194,16 @@ The first keeps its assertions, but **that one figure proves less.** The benchma
 
 `a_folder_with_a_damaged_page_is_not_offered_for_salvage` now removes the log before its last assertion, which is unchanged. Its log still had every page as it was written,
 and salvage now [goes on from that](bug-salvage-gives-up.md). This change has had no independent check yet.
+## Gateways that declare no realm
+
+| Test | Change |
+|---|---|
+| `a_peer_may_reset_when_its_gateway_is_gone` | It asserted, for the default, the very steps by which [another machine ends a connection](bug-twin-ends-a-connection.md). It now declares the shared realm. For the default, `twins::a_machine_that_has_no_such_connection_*` asserts the opposite, and `twins::a_rebooted_peer_*` keeps the old demand, marked. |
+| Tests of `replica` and `delivery` that named the shared realm, the simulator's shared gateways, and local clusters | They declare that realm, which had been the default. Their steps and assertions are the same. |
+| `other_datagrams_go_the_way_*` | It runs with the default as well. |
+
+`old_bytes::no_abandoned_request_follows_*` demands again what `a_request_that_its_client_has_given_up_is_not_replayed` did, for a failover too. It asks the program, since a gateway must replay what nothing has overtaken, and only the primary can tell.
+
+`segments::the_receive_buffer_*`, in `tcp`, asserted [a first buffer of 64 kB](bug-small-first-buffer.md). Both assert exact sizes as before, from 128 kB.
+
+`a_call_fails_for_want_of_a_route_only_*`, in `replica`, expected a call to fail [while the second gateway was only silent](bug-one-gateways-refusal.md). That gateway now refuses too, and the results are the same. `no_call_fails_while_*` has the silent case.

@@ -5,17 +5,22 @@
 //!
 //! | to see how | read |
 //! |---|---|
-//! | a packet finds its gateway | `router`, `routes`, `hosts` |
-//! | one that has none gets one | `search` |
-//! | a dead gateway is noticed | `link` |
+//! | a packet finds its gateway | `router`, `routes`, `datagrams`, `hosts` |
+//! | two machines with one address are kept apart | `routes`, `moves`, `turns` |
+//! | one that has none gets one, or its call fails | `search`, `calls` |
+//! | a dead gateway is noticed, or the loss of all | `link`, `outage` |
 //! | copies are bounded | `tries`, `spent` |
 //! | the age of a client's packet is bounded | `age` |
 
 #![forbid(unsafe_code)]
 
 mod age;
+mod calls;
+mod datagrams;
 mod hosts;
 mod link;
+mod moves;
+mod outage;
 mod packet;
 mod resets;
 mod router;
@@ -25,6 +30,7 @@ mod spent;
 #[cfg(test)]
 mod tests;
 mod tries;
+mod turns;
 
 pub use link::{LinkId, Way};
 pub use packet::Packet;

@@ -14,6 +14,8 @@ use crate::{Arrival, Error, Link, Protocol, SocketId, Stack};
 
 /// Connections active this long before the last activity of all may have lost output in a takeover.
 const RECENT: Duration = Duration::from_secs(10);
+/// For this long, one may still be owed a probe that the old primary had in mind (`connection/reminders.rs`).
+const NAT_TIMEOUT: Duration = Duration::from_secs(300);
 /// Among more than this many, the first answers would wait for an epoch with an ACK and a record for each.
 const CROWD: usize = 1024;
 /// So one that was idle, and is less likely to have lost any, is then told later, by this part of its idle time.
@@ -77,6 +79,7 @@ impl Stack {
 
     /// As `receive`, for a packet that has come through a gateway.
     pub fn receive_after(&mut self, now: Moment, packet: &[u8], journey: Journey) {
+        self.excuse_peers(now);
         if self.receive_ip(now, packet, journey).is_err() {
             self.counters.malformed += 1;
         }
@@ -125,16 +128,18 @@ impl Stack {
     }
 
     fn receive_segment(&mut self, now: Moment, route: Route, segment: &Segment, journey: Journey) {
-        let refused = if let Some(&id) = self.routes.get(&route) {
-            self.fetch(id);
-            self.receive_on_connection(now, id, segment, journey)
-        } else {
-            let refused = self.receive_without_connection(now, route, segment, journey);
-            if let Some(&opened) = self.routes.get(&route) {
-                self.saved.provenance.note_realm(opened, journey.realm);
-            }
-            refused
-        };
+        let known = self.routes.get(&route).copied().inspect(|id| self.fetch(*id));
+        // A late copy of a SYN may have opened a connection beside a cookie, or after the real one has ended.
+        let refused =
+            if let Some(id) = known.filter(|id| !self.saved.connections[*id].is_mistaken_about(segment)) {
+                self.receive_on_connection(now, id, segment, journey)
+            } else {
+                let refused = self.receive_without_connection(now, route, segment, journey);
+                if let Some(&opened) = self.routes.get(&route).filter(|id| Some(**id) != known) {
+                    self.saved.provenance.note_realm(opened, journey.realm);
+                }
+                refused
+            };
         if refused {
             self.send_reset(route, &segment.refusal());
         }
@@ -194,7 +199,9 @@ impl Stack {
                     let ack = Segment::bare(Control::None, ended.next_seq, ended.last_ack);
                     self.outbox.push_segment(route, &ack);
                 }
-                false
+                // A peer that goes on after its reset has not sent that itself, and would wait in vain.
+                let has_gone_on = now.earlier_by(journey.elapsed) > ended.at + Journey::PROMPT_WITHIN;
+                ended.last_ack.is_none() && has_gone_on && !opens && !segment.is_reset()
             }
             // Only a connection's first segment shows its cookie, and this may have overtaken it.
             _ => !segment.is_reset() && redeemed.is_none(),
@@ -278,6 +285,21 @@ impl Stack {
         }
     }
 
+    /// Says whether what is released has no way out. It is sent again as ever, but that time ends no connection.
+    pub fn set_cut_off(&mut self, now: Moment, is_cut_off: bool) {
+        self.excuse_peers(now);
+        // What has run out by now stays so.
+        self.saved.cookies.are_taken(now);
+        self.is_cut_off = is_cut_off;
+    }
+
+    fn excuse_peers(&mut self, now: Moment) {
+        if self.is_cut_off {
+            self.resumed = now;
+            self.saved.cookies.prolong(now);
+        }
+    }
+
     /// When `advance` next has something to do.
     pub fn next_deadline(&self) -> Option<Moment> {
         let after_loading = (!self.due_internally.is_empty()).then_some(Moment(0));
@@ -286,6 +308,7 @@ impl Stack {
 
     /// Runs the timers that are due.
     pub fn advance(&mut self, now: Moment) {
+        self.excuse_peers(now);
         while let Some(id) = self.timers.first_due(now) {
             self.drive(id, now, |stream, _| stream.expire());
         }
@@ -311,6 +334,9 @@ impl Stack {
         for id in ids {
             self.drive(id, now, |stream, _| {
                 let idle = latest - stream.connection.last_active;
+                if idle < NAT_TIMEOUT && !stream.connection.state.is_opening() {
+                    stream.remind_later();
+                }
                 if idle < RECENT && !stream.connection.route.is_internal() {
                     stream.ack_within(if is_crowded { idle / IDLE_TO_DELAY } else { Duration::ZERO });
                 }
@@ -369,8 +395,10 @@ impl Stack {
             Vec::from_iter(bound.map(|(id, _)| *id).filter(|id| !self.saved.connections.contains_key(id)))
         {
             let socket = &mut self.saved.sockets[id];
-            for own in [&mut socket.local, &mut socket.requested].into_iter().filter(|it| it.ip() == old) {
-                own.set_ip(address.into());
+            let ends = [&mut socket.local, &mut socket.requested].into_iter().chain(&mut socket.peer);
+            ends.filter(|it| it.ip() == old).for_each(|own| own.set_ip(address.into()));
+            if socket.protocol == Protocol::Udp {
+                self.rename_sender(id, old.into(), address.into());
             }
         }
     }

@@ -11,6 +11,7 @@ mod input;
 mod last_words;
 mod output;
 mod reassembly;
+mod reminders;
 mod stale;
 mod statistics;
 mod timers;
@@ -24,7 +25,8 @@ pub use self::attendance::Absentee;
 use self::autotuning::Autotuning;
 use self::flight::Flight;
 use self::reassembly::Reassembly;
-use self::stale::KeptBack;
+use self::reminders::Reminder;
+use self::stale::{KeptBack, Presence};
 pub use self::statistics::Statistics;
 pub(crate) use self::statistics::{Histories, History};
 use self::timers::Retries;
@@ -160,6 +162,15 @@ impl Connection {
         segment.ack.is_some_and(|ack| self.may_be_acknowledged(self.offset(ack))) && self.is_in_reach(segment)
     }
 
+    /// Whether the segment's sender has taken another SYN-ACK than ours, for the same SYN.
+    pub fn is_mistaken_about(&self, segment: &Segment) -> bool {
+        let is_ordinary = !matches!(segment.control, Control::Syn | Control::Rst) && segment.ack.is_some();
+        self.state == State::SynReceived
+            && is_ordinary
+            && self.peer_offset(segment.seq) == 1
+            && !self.is_acceptable(segment)
+    }
+
     fn may_be_acknowledged(&self, offset: i64) -> bool {
         ((self.acked - self.largest_peer_window).max(1)..=self.sent).contains(&offset)
     }
@@ -217,8 +228,8 @@ pub(crate) struct Unsaved {
     arrivals: usize,
     /// Whether another connection's SYN has come since then, or bytes that the peer may have given up.
     is_challenged: bool,
-    /// When the peer last showed that it has the connection.
-    peer_seen: Option<Moment>,
+    presence: Presence,
+    reminder: Option<Reminder>,
     kept_back: Option<Box<KeptBack>>,
     /// Whether the peer's last window was zero. It may have offered more before, and dropped what came.
     is_peer_full: bool,
@@ -249,7 +260,8 @@ impl Unsaved {
             ack_due: if owes_ack { AckDue::Now } else { AckDue::Never },
             arrivals: 0,
             is_challenged: false,
-            peer_seen: None,
+            presence: Presence::default(),
+            reminder: None,
             kept_back: None,
             is_peer_full: false,
             reset_at: None,
