@@ -1,5 +1,7 @@
 //! What an operator has decided about files that an update may not change by itself.
 
+use std::path::Path;
+
 use serde::{Deserialize, Serialize};
 
 /// Each path is absolute, and stands for all that is beneath it too.
@@ -24,8 +26,21 @@ impl Overrides {
     pub fn of(&self, path: &str) -> Option<Override> {
         let overwrite = self.overwrite.iter().map(|named| (named, Override::Overwrite));
         let all = overwrite.chain(self.keep.iter().map(|named| (named, Override::Keep)));
-        let covering = all.filter(|(named, _)| std::path::Path::new(path).starts_with(named));
+        let covering = all.filter(|(named, _)| Path::new(path).starts_with(named));
         covering.map(|(named, decision)| (named.len(), decision)).max().map(|(_, decision)| decision)
+    }
+
+    /// Whether this very path is to be overwritten, and not only a folder above it.
+    pub fn overwrites_by_name(&self, path: &str) -> bool {
+        self.overwrite.iter().any(|named| named == path) && self.of(path) == Some(Override::Overwrite)
+    }
+
+    /// For an undo that nobody has typed. What was left is left again. But the program may have written anything
+    /// since, so nothing is overwritten, and what was is judged anew.
+    pub fn for_undo(&self) -> Self {
+        let was_left_whole =
+            |kept: &&String| !self.overwrite.iter().any(|it| it != *kept && Path::new(it).starts_with(kept));
+        Self { overwrite: Vec::new(), keep: self.keep.iter().filter(was_left_whole).cloned().collect() }
     }
 }
 
@@ -38,5 +53,12 @@ mod tests {
         let overrides = Overrides { overwrite: vec!["/app".into()], keep: vec!["/app/data".into()] };
         let decisions = ["/app/data/db", "/app/database", "/apple"].map(|path| overrides.of(path));
         assert_eq!(decisions, [Some(Override::Keep), Some(Override::Overwrite), None]);
+    }
+
+    #[test]
+    fn an_undo_overwrites_nothing_and_keeps_no_folder_in_which_something_was_changed() {
+        let keep = vec!["/db".into(), "/seed".into()];
+        let back = Overrides { overwrite: vec!["/db/settings".into()], keep }.for_undo();
+        assert_eq!(["/db/settings", "/seed"].map(|path| back.of(path)), [None, Some(Override::Keep)]);
     }
 }

@@ -50,7 +50,9 @@ impl Rollout<'_> {
                         format!("Its update is undone. To run it again: `understudy start {name}`.")
                     }
                     Ok(()) => "Its update is undone.".to_owned(),
-                    Err(error) => format!("Its update could not be undone: {error:#}"),
+                    Err(error) => format!(
+                        "Its update could not be undone: {error:#}\nTo go back: `understudy update {name} --undo`."
+                    ),
                 },
             };
             Some(format!("{}{name} {failure}. {outcome}{}{output}", step.place, advice(step, failure)))
@@ -97,8 +99,7 @@ impl Rollout<'_> {
         if let Some(listing) = step.old.program.listing {
             self.cluster.fetch_blob(fleet, service, listing, self.blobs).await?;
         }
-        // What --keep has left must be left on the way back too.
-        let spec = ServiceSpec { overrides: step.new.overrides.clone(), ..step.old.clone() };
+        let spec = ServiceSpec { overrides: step.new.overrides.for_undo(), ..step.old.clone() };
         update(self.cluster, fleet, service, spec, step.service.reserve, self.grace, self.blobs).await
     }
 }
