@@ -40,6 +40,7 @@ pub fn unpack(archive: impl Read, top: Option<&OsStr>, destination: &Path, keep_
 fn unpack_into(root: Folder, archive: impl Read, top: Option<&OsStr>, keep_owners: bool) -> Result<()> {
     let allowed = Cell::new(MOST_HEADER_BYTES);
     let (mut archive, mut folders) = (tar::Archive::new(Limited(archive, &allowed)), Vec::new());
+    let mut staged = Staged { root: &root, made: Vec::new() };
     for member in archive.entries()? {
         let mut member = member?;
         allowed.set(member.size().saturating_add(MOST_HEADER_BYTES));
@@ -49,16 +50,19 @@ fn unpack_into(root: Folder, archive: impl Read, top: Option<&OsStr>, keep_owner
         let Some((name, above)) = names.split_last() else { continue };
         let folder = root.descend(above)?;
         let written = match kind {
-            EntryType::Directory => folder.make_folder(name),
-            EntryType::Regular => folder.write_file(name, member.size(), &mut member, about),
-            EntryType::Symlink => folder.make_link(name, &member.link_name()?.unwrap_or_default(), about),
+            EntryType::Directory => folder.make_folder(name).map(|()| None),
+            _ if folder.enter(name).is_ok() => Err(io::Error::from(rustix::io::Errno::ISDIR).into()),
+            EntryType::Regular => folder.write_file(member.size(), &mut member, about).map(Some),
+            EntryType::Symlink => folder.make_link(&member.link_name()?.unwrap_or_default(), about).map(Some),
             _ => bail!("the archive has a member of the kind {kind:?}"),
         };
-        written.with_context(|| format!("at {:?}", PathBuf::from_iter(&names)))?;
+        let made = written.with_context(|| format!("at {:?}", PathBuf::from_iter(&names)))?;
+        staged.made.extend(made.map(|now| Made { above: above.to_vec(), now, name: name.clone() }));
         folders.extend((kind == EntryType::Directory).then_some((names, about)));
     }
     // The sender's verdict on the whole comes after the archive's own end.
     io::copy(&mut archive.into_inner(), &mut io::sink())?;
+    staged.put_in_place()?;
     // Last and from the inside out, since a folder's mode may forbid filling it.
     folders.iter().rev().try_for_each(|(names, about)| Ok(about.give_to(&root.descend(names)?.0)?))
 }
@@ -98,6 +102,41 @@ impl About {
     }
 }
 
+/// The files and links that have come so far. An earlier copy is untouched until all have, or else these go again.
+struct Staged<'a> {
+    root: &'a Folder,
+    made: Vec<Made>,
+}
+
+struct Made {
+    above: Vec<OsString>,
+    /// The name under which it waits.
+    now: OsString,
+    name: OsString,
+}
+
+impl Staged<'_> {
+    fn put_in_place(mut self) -> Result<()> {
+        for Made { above, now, name } in &self.made {
+            let folder = self.root.descend(above)?;
+            rustix::fs::renameat(&folder.0, now, &folder.0, name).with_context(|| format!("at {name:?}"))?;
+        }
+        self.made.clear();
+        Ok(())
+    }
+}
+
+impl Drop for Staged<'_> {
+    fn drop(&mut self) {
+        for Made { above, now, .. } in &self.made {
+            if let Ok(folder) = self.root.descend(above) {
+                let _ = fs::remove_file(folder.path().join(now));
+            }
+        }
+    }
+}
+
+/// It makes files and links under spare names, and gives those.
 struct Folder(File);
 
 impl Folder {
@@ -130,8 +169,8 @@ impl Folder {
         }
     }
 
-    /// An earlier file stays until this one is whole. Zeros become holes, since they cost a program nothing.
-    fn write_file(&self, name: &OsStr, size: u64, contents: &mut impl Read, about: About) -> Result<()> {
+    /// Zeros become holes, since they cost a program nothing.
+    fn write_file(&self, size: u64, contents: &mut impl Read, about: About) -> Result<OsString> {
         let (new, mut buffer) = (tempfile::NamedTempFile::new_in(self.path())?, vec![0; PIECE as usize]);
         for offset in (0..size).step_by(PIECE as usize) {
             let piece = &mut buffer[..PIECE.min(size - offset) as usize];
@@ -142,14 +181,18 @@ impl Folder {
         }
         new.as_file().set_len(size)?;
         about.give_to(new.as_file())?;
-        Ok(new.into_temp_path().persist(self.path().join(name)).map_err(|it| it.error)?)
+        name_of_kept(new.into_temp_path())
     }
 
-    fn make_link(&self, name: &OsStr, target: &Path, about: About) -> Result<()> {
+    fn make_link(&self, target: &Path, about: About) -> Result<OsString> {
         let new = tempfile::Builder::new().make_in(self.path(), |path| symlink(target, path))?;
         about.owners.map_or(Ok(()), |(user, group)| lchown(new.path(), Some(user), Some(group)))?;
-        Ok(new.into_temp_path().persist(self.path().join(name)).map_err(|it| it.error)?)
+        name_of_kept(new.into_temp_path())
     }
+}
+
+fn name_of_kept(path: tempfile::TempPath) -> Result<OsString> {
+    Ok(path.keep()?.file_name().unwrap_or_default().to_owned())
 }
 
 struct Limited<'a, R>(R, &'a Cell<u64>);
@@ -242,6 +285,21 @@ mod tests {
         assert!(fs::read_to_string(&file).unwrap() == text);
         let about = file.metadata().unwrap();
         assert!(about.blocks() < 2048 && about.mode() & 0o7777 == 0o750, "{about:?}");
+    }
+
+    #[test]
+    fn an_earlier_copy_stays_whole_if_the_next_breaks_off_or_does_not_fit() {
+        let ((home, _), top) = (home(), (Directory, "logs", ""));
+        copy_logs(&[top, (Regular, "logs/a", "1"), (Directory, "logs/b", "")], home.path()).unwrap();
+        let next = |last| {
+            archive(&[top, (Regular, "logs/a", "2"), (Directory, "logs/new", ""), (Regular, last, "2")])
+        };
+        for broken in [&next("logs/new/c")[..5 * 512], &next("logs/b")] {
+            assert!(unpack(broken, Some("logs".as_ref()), home.path(), false).is_err());
+            assert_eq!(fs::read_to_string(home.path().join("logs/a")).unwrap(), "1");
+            assert_eq!(fs::read_dir(home.path().join("logs")).unwrap().count(), 3);
+            assert_eq!(fs::read_dir(home.path().join("logs/new")).unwrap().count(), 0);
+        }
     }
 
     #[test]
