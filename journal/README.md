@@ -152,6 +152,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Which process is the program](main-process.md). Tell the main process and then each other once, and take the crash of a daemon that listens for the program's.
 - [Rights for each holder, and revocation by name](rights.md). Make each node and gateway a user of its own in etcd, and revoke by name.
 - [The replica's jail](jail.md). Have each replica confine itself before it hears anyone, with a key and base files for its one service.
+- [What deletes a program's files](what-deletes-files.md). Every place that deletes, replaces or hides one, its evidence, and how it fared under faults.
 - [One tree for each service](one-tree.md). Copy a machine's system files once, name them in a manifest, and give a replica that only when its node has them all.
 - [Where a service may connect to](egress.md). Gateways judge each SYN and datagram by `--connect-to`, with no table of connections, and refuse with ICMP.
 - [Switches that are off by default](defaults.md). A default loses nothing, and needs nothing that only the operator knows.
@@ -213,6 +214,7 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 
 - [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
 - [Two machines with one address got each other's datagrams](bug-twin-gets-datagrams.md).
+- [An update replaced a database's tables, and kept its log](bug-update-mixes-tables.md).
 - [A primary whose disk hung stayed `protected`](bug-hung-disk.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).
@@ -354,6 +356,13 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [After an update, Python went on running the old code](bug-update-keeps-a-files-time.md).
 - [`update --image` deleted `/bin/sh` when `/bin` became a link, and `--undo` hid data](bug-update-to-a-link.md).
 - [An update mixed a database with a new version of its seed](bug-update-mixes-a-database.md).
+- [A rollout's own undo deleted a database](bug-undo-overwrites-data.md).
+- [`update --copy FILE:/data --overwrite /data` deleted the data folder](bug-copy-deletes-a-folder.md).
+- [Python ran old code after `cp`, and after a file had come back](bug-old-code-after-a-copy.md).
+- [`restore --refresh-system` lost moved files, and mixed two trees](bug-restore-mixes-trees.md).
+- [A failover during `cp` left an earlier copy half old and half new](bug-copy-out-by-half.md).
+- [Half an executable passed the rehearsal](bug-half-an-executable.md).
+- [After `update --user`, the program could not read its own copies](bug-copies-keep-the-old-user.md).
 - [`update` could not mend a program that had never started](bug-program-that-never-started.md).
 - [A stop killed a server behind a start script, with no grace](bug-server-behind-a-script.md).
 - [After an old release had finished a stop, a crash was never restarted](bug-stale-stop.md).

@@ -9,7 +9,7 @@
   At first it always did, and an independent check of that had Java run old code from an archive that it had made itself.
   And Python still ran old code if a failed update had come between two such builds. A changed `.py` now always gets the time of the update. Test: `life::updates::a_jar_keeps_its_time_*`.
 - **Cost.** A cache that the new image brings for such a file, and that goes by time, is not used.
-- **Limit.** A file that one update drops and a later one brings back has its image's time, and `cp` keeps a file's own. A jar whose contents are the same keeps its old time.
+- **Limit.** A file that one update dropped and a later one brought back had its image's time, and `cp` kept a file's own. [Both are mended](bug-old-code-after-a-copy.md). A jar whose contents are the same keeps its old time.
 - **Then open.** A name can't tell which jars an archive is for. A third check brought an unrelated `.jsa`, and Java ran old code again; one named `app.cds` kept it from starting. `a_jar_gets_a_new_time_*` was expected to fail.
 - **Closed.** An archive is told by its first bytes, and only the jars that it names keep their times (`sandbox/src/base/class_data.rs`). A jar with the same bytes and a new time, whose new archive Java had refused, now gets that time, as other unchanged files do. The test of this now brings a file with an archive's first bytes, and no longer an empty `.jsa`.
   If a new jar has the old one's size and time, and both a brought archive and one that the program made name it, no time suits both.

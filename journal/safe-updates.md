@@ -34,7 +34,7 @@ The second check is needed: Redis first writes its dump as it stops. If that che
 | Record writes as they happen? | Not needed: they show in how the tree differs from its base. So services that are running already are covered, and no call is slower |
 
 **Beyond the rule.** Take a seed with `x/a` and `x/b/`, and a program that writes only in `x/b`. Whether `a` is a snapshot or a file of settings, the tree and the program's calls are the same, and the second must be updated.
-To count a file that is open for writing as written would narrow that, and was not tried.
+To count a file that is open for writing as written narrows that, and [was done later](bug-update-mixes-tables.md).
 
 ## `apply`
 

@@ -188,7 +188,11 @@ async fn compare(
     for entry in entries {
         let (place, name) = (&entry.place, entry.options.name);
         match running.get(&name) {
-            Some(service) if service.spec != SpecDigest::of(&entry.spec) || *refresh_system => {
+            Some(service)
+                if service.spec != SpecDigest::of(&entry.spec)
+                    || *refresh_system
+                    || overrides.are_given() =>
+            {
                 differing.push((*service, entry))
             }
             _ => ensure!(

@@ -35,6 +35,9 @@ pub struct Arguments {
     // journal/defaults.md.
     #[arg(long, short = 'a', visible_alias = "archive")]
     keep_owners: bool,
+    /// Replace a service's files though they are open for writing, or only a part of the program's data
+    #[arg(long)]
+    overwrite: bool,
     #[command(flatten)]
     trust: Trust,
     #[arg(value_name = "[NAME:]PATH", value_parser = parse_place)]
@@ -49,7 +52,10 @@ enum Place {
     Inside(ServiceName, String),
 }
 
-pub fn main(home: &Home, Arguments { keep_owners, trust, source, destination }: Arguments) -> Result<()> {
+pub fn main(
+    home: &Home,
+    Arguments { keep_owners, overwrite, trust, source, destination }: Arguments,
+) -> Result<()> {
     with_cluster(home, async |cluster| match (source, destination) {
         (Place::Inside(name, path), Place::Here(to)) => {
             let cluster = trust.apply_to(cluster);
@@ -57,7 +63,7 @@ pub fn main(home: &Home, Arguments { keep_owners, trust, source, destination }: 
             copy_out(read, name, &path, &to, keep_owners).await
         }
         (Place::Here(from), Place::Inside(name, path)) => {
-            copy_in(cluster, &from, name, &path, keep_owners).await
+            copy_in(cluster, &from, name, &path, keep_owners, overwrite).await
         }
         _ => bail!("write one side as NAME:PATH, and the other as a path on this machine"),
     })
@@ -69,12 +75,14 @@ async fn copy_in(
     name: ServiceName,
     path: &str,
     keep_owners: bool,
+    overwrite: bool,
 ) -> Result<()> {
     let survey = cluster.survey_to_read(name).await?;
     let (fleet, service) = (&survey.fleet, survey.service(name)?);
     let (program, (blobs, _folder)) = (cluster.details(fleet, service).await?.0.program, scratch_blobs()?);
     let owners = if keep_owners { Owners::Kept } else { Owners::Program };
-    let changes = Vec::from_iter(list_files(owners, &program, source, &blobs)?.into_iter().map(addition));
+    let files = list_files(owners, &program, source, &blobs)?;
+    let changes = Vec::from_iter(files.into_iter().map(|file| addition(file, overwrite)));
     let (hash, size) = blobs.ingest(&postcard::to_stdvec(&changes)?[..], None)?;
     let needed = BTreeSet::from_iter(operations::blobs_of(&changes).chain([hash]));
     let stock = cluster.stock(fleet, service, &needed, &blobs).await?;
@@ -91,13 +99,16 @@ async fn copy_in(
         .map(drop)
 }
 
-fn addition(CopiedFile { path, mode, uid, gid, modified, content, .. }: CopiedFile) -> Change {
+fn addition(
+    CopiedFile { path, mode, uid, gid, modified, content, .. }: CopiedFile,
+    overwrite: bool,
+) -> Change {
     let content = match content {
         CopiedContent::Directory => Content::Directory,
         CopiedContent::File { hash, size } => Content::File { hash, size },
         CopiedContent::Symlink { target } => Content::Symlink { target },
     };
-    Change { path, existed: false, file: Some(File { mode, uid, gid, modified, content }) }
+    Change { path, existed: overwrite, file: Some(File { mode, uid, gid, modified, content }) }
 }
 
 /// `read` writes a tar archive of `path`.

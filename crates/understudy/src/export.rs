@@ -16,7 +16,7 @@ use wire::{NodeId, ServiceName};
 
 use crate::operator::{Trust, cell, with_cluster};
 use crate::program::scratch_blobs;
-use crate::system_files::settle_import;
+use crate::system_files::{settle_import, warn_of_lost_files};
 
 const TRIES: usize = 3;
 
@@ -142,7 +142,11 @@ pub fn import(
         import.require_fit_for(&fleet)?;
         settle_import(cluster, &fleet, &mut import.header, refresh_system.then(Instant::now), &blobs).await?;
         cluster.import(&[import], &blobs, |(_, status)| outcome = Some(status)).await?;
-        outcome.context("nothing was started")?
+        let status = outcome.context("nothing was started")??;
+        if refresh_system {
+            warn_of_lost_files(cluster, name).await;
+        }
+        anyhow::Ok(status)
     };
     let status = with_cluster(home, async |cluster| work(cluster).await.with_context(refusal))?;
     println!(

@@ -34,6 +34,7 @@ mod network;
 mod node;
 mod nodes;
 mod operator;
+mod overrides;
 mod program;
 mod publish;
 mod reclaim;

@@ -174,7 +174,9 @@ impl ProgramOptions {
         inputs: &mut Inputs,
         blobs: &BlobStore,
     ) -> Result<()> {
+        let former = spec.user;
         self.apply_image(spec, image, blobs)?;
+        base::hand_over_copies(spec, former);
         self.apply_copies(spec, inputs, blobs)?;
         self.apply_settings(spec, inputs)
     }

@@ -21,7 +21,7 @@ use wire::ServiceName;
 use crate::backup::{Services, fail_for};
 use crate::operator::{parse_time, with_cluster};
 use crate::program::scratch_blobs;
-use crate::system_files::settle_import;
+use crate::system_files::{settle_import, warn_of_lost_files};
 
 const CHECKS_AT_ONCE: usize = 8;
 /// The clients of each wait until its backup has been uploaded.
@@ -92,7 +92,12 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
             cluster.add_network(network).await?;
             println!("services may have addresses in {network}");
         }
-        start(cluster, imports, &blobs).await
+        let refreshed = Vec::from_iter(imports.iter().map(|it| it.name).filter(|_| arguments.refresh_system));
+        let started = start(cluster, imports, &blobs).await;
+        stream::iter(refreshed)
+            .for_each_concurrent(CHECKS_AT_ONCE, |name| warn_of_lost_files(cluster, name))
+            .await;
+        started
     })
 }
 

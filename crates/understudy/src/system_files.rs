@@ -10,7 +10,8 @@ use control::fleet::{Fleet, Service};
 use image::BlobStore;
 use image::bundle::Header;
 use indicatif::ProgressBar;
-use model::ProgramSpec;
+use model::bounds::{MOST_LETTERS, printable};
+use model::{ProgramSpec, ServiceName};
 use trees::Manifest;
 
 use crate::operator::progress_bar;
@@ -53,7 +54,25 @@ pub async fn refresh(
     Ok(())
 }
 
-/// An export has the system files that its program has opened, and only names the rest. Fails unless the cluster has
+/// Passes on what the primary of an import has found out as it took another tree.
+pub async fn warn_of_lost_files(cluster: &Cluster, name: ServiceName) {
+    let read = async {
+        let fleet = cluster.survey_patiently(name).await?;
+        let Some(service) = fleet.service_named(name) else { return Ok(Vec::new()) };
+        anyhow::Ok(cluster.logs(&fleet, service, 0).await?.bytes)
+    };
+    let Ok(log) = read.await else {
+        return eprintln!(
+            "warning: can't tell whether {name} has all its files: see `understudy logs {name}`"
+        );
+    };
+    let log = String::from_utf8_lossy(&log);
+    for line in log.lines().filter(|line| line.ends_with(sandbox::CONTENTS_LOST)) {
+        eprintln!("warning: in {name}, {}", printable(line.trim_start_matches("understudy: "), MOST_LETTERS));
+    }
+}
+
+/// An export has the system files that its program has opened or made its own, and only names the rest. Fails unless the cluster has
 /// them all, or the service is to go on with a tree that one of its machines has had since `refresh`.
 pub async fn settle_import(
     cluster: &Cluster,

@@ -15,6 +15,7 @@ use model::{Overrides, ProgramSpec, ProgramState, ServiceName, ServiceSpec};
 
 use crate::lifecycle::Grace;
 use crate::operator::with_cluster;
+use crate::overrides::{require_as_brought, require_pending_keeps};
 use crate::program::{Inputs, ProgramOptions, only_after_dashes, parse_path, scratch_blobs};
 use crate::rollout::{CALLS_AT_ONCE, Pace, Place, Rollout, Step};
 use crate::run::Policies;
@@ -71,6 +72,12 @@ pub struct OverrideOptions {
     /// Leave this file or folder as it is, whatever the new image or copy has there; repeatable
     #[arg(long, value_name = "PATH", value_parser = parse_absolute)]
     keep: Vec<String>,
+}
+
+impl OverrideOptions {
+    pub fn are_given(&self) -> bool {
+        !(self.overwrite.is_empty() && self.keep.is_empty())
+    }
 }
 
 fn parse_absolute(text: &str) -> Result<String, &'static str> {
@@ -221,6 +228,11 @@ impl Reviser<'_> {
         }
         keep_unchanged_files(cluster, fleet, service, old, &mut spec, blobs).await?;
         keep_unchanged_options(fleet, service, old, &mut spec, overrides);
+        let is_settled = !(lacks_its_files(fleet, service) || is_unfinished(fleet, service));
+        if !overrides.overwrite.is_empty() && spec.program.files() == old.program.files() && is_settled {
+            require_as_brought(cluster, *name, &spec, &overrides.overwrite, blobs).await?;
+            println!("{name} has got these files before, so no file is overwritten");
+        }
         Ok(spec)
     }
 }
@@ -299,8 +311,9 @@ pub fn keep_unchanged_options(
         new.program.origins.clone_from(&old.program.origins);
     }
     let given = Overrides { overwrite: overwrite.clone(), keep: keep.clone() };
-    let are_needed =
-        new.program.files() != old.program.files() || !given.is_empty() && lacks_its_files(fleet, service);
+    let are_needed = new.program.files() != old.program.files()
+        || !given.is_empty() && lacks_its_files(fleet, service)
+        || !keep.is_empty() && is_unfinished(fleet, service);
     new.overrides = if are_needed { given } else { old.overrides.clone() };
 }
 
@@ -336,7 +349,9 @@ pub async fn make_update(
 ) -> Result<()> {
     let mut is_resized = false;
     if let Change::Update { spec, .. } = &change {
-        check_options(fleet, service, &cluster.spec(&service.spec).await?, spec)?;
+        let old = cluster.spec(&service.spec).await?;
+        check_options(fleet, service, &old, spec)?;
+        require_pending_keeps(cluster, fleet, service, (&old, spec)).await?;
         is_resized = spec.replicas != service.placement.members.replicas();
     }
     cluster.change(fleet, service, change, grace, blobs).await?;

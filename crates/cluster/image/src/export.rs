@@ -14,7 +14,7 @@ use crate::contents::Contents;
 use crate::diff::{self, Runs};
 use crate::envelope::{self, Envelope};
 use crate::files::{FileItem, Files, FilesExport, PageFile};
-use crate::granule::Granule;
+use crate::granule::{Granule, Role};
 use crate::lines::{LINE, Lines};
 use crate::open::PageName;
 use crate::relatives::Relatives;
@@ -157,6 +157,22 @@ impl Export {
     /// Every blob that the receiver will then need.
     pub fn blobs(&self) -> Vec<ContentHash> {
         self.blobs.clone()
+    }
+
+    /// Has the receiver need one more. No chunk may have been taken.
+    pub fn need_blob(&mut self, blob: ContentHash) {
+        let key = crate::records::blob_key(blob);
+        if self.view.records.get(key).is_none() {
+            self.view.records.put(key, &blob.0, self.index);
+            self.blobs.push(blob);
+        }
+    }
+
+    /// As [`into_view`](Self::into_view), and the export can still be sent.
+    pub fn view(&self) -> Image {
+        let mut image = Image::of(self.view.share(Role::View), Arc::default());
+        image.adopt_files(self.files.files.clone());
+        image
     }
 
     /// Leaves out what the receiver has from an import that was cut short, if this export is late enough for that.

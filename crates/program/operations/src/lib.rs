@@ -19,6 +19,9 @@ use state::ContentHash;
 pub const MAX_PIECE: usize = 28 << 10;
 /// The most ports in an event, and names in an outcome.
 pub const MAX_LISTED: usize = 64;
+/// How the objection to a change ends if `--overwrite` must name the very file, and if nothing allows it.
+pub const WAS_WRITTEN: &str = "the program has written it, or opened it for writing";
+pub const WOULD_BE_DELETED: &str = ", which is the program's and would be deleted";
 
 state::id! {
     /// Chosen at random by the operator. That of an [`Operation::Exec`] also names its session.
@@ -228,7 +231,7 @@ pub struct Retimed {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Change {
     pub path: String,
-    /// Whether the old base had something there.
+    /// Whether the old base had something there. In a copy: whether the operator knows what is there, and wants it replaced.
     pub existed: bool,
     pub file: Option<File>,
 }

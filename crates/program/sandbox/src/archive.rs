@@ -6,9 +6,10 @@ use std::io::{self, Read, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use image::Image;
+use image::{BlobStore, Image};
 use kernel::fs::{ExportedFile, ExportedKind};
 use kernel::{Backing, Core, CorePiece, Kernel, LAST_CORE};
+use model::ProgramSpec;
 use state::{Format, ObjectId, Saved};
 use tar::{EntryType, Header};
 
@@ -22,13 +23,17 @@ pub fn top_of_archive(path: &str) -> Option<&OsStr> {
 }
 
 /// A copy of the kernel that an image has, which runs nothing, and its base.
-pub(crate) fn load_files(setup: &Setup, image: &Image) -> io::Result<(Kernel, BaseFiles)> {
+pub(crate) fn load_files(
+    program: &ProgramSpec,
+    blobs: &BlobStore,
+    image: &Image,
+) -> io::Result<(Kernel, BaseFiles)> {
     let kernel =
         Format::of(image).and_then(|format| format.read(image, Kernel::restore)).map_err(io::Error::other)?;
-    image.use_blobs(setup.blobs.clone());
+    image.use_blobs(blobs.clone());
     let records = Format::of(image).and_then(|format| format.read(image, Records::load));
     let first = records.map_err(io::Error::other)?.first_files();
-    let base = BaseFiles::new(&setup.program, setup.blobs.clone()).beginning_with(first);
+    let base = BaseFiles::new(program, blobs.clone()).beginning_with(first);
     Ok((kernel, base))
 }
 
@@ -43,7 +48,7 @@ pub struct Archive {
 
 impl Archive {
     pub fn find(setup: &Setup, image: &Image, path: &str) -> io::Result<Self> {
-        let (mut kernel, mut base) = load_files(setup, image)?;
+        let (mut kernel, mut base) = load_files(&setup.program, &setup.blobs, image)?;
         let top = Path::new(top_of_archive(path).unwrap_or(".".as_ref()));
         let path = Path::new(setup.program.workdir.as_deref().unwrap_or("/")).join(path);
         if let core @ Some(_) = crate::dump::core_at(&path, &kernel, image)? {

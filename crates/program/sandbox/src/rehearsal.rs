@@ -19,22 +19,22 @@ pub fn rehearse(old: &Setup, new: &Setup, overrides: Overrides, image: &Image) -
     if !Sandbox::can_restore(image) {
         return Ok(Vec::new());
     }
-    let (mut kernel, base) = load_files(old, image)?;
+    let (mut kernel, base) = load_files(&old.program, &old.blobs, image)?;
     let update = FileUpdate {
         overrides,
         ..base::changes(&old.program, &new.program, base.first_files(), &new.blobs)?
     };
     let mut source = Source { image, base, failure: None };
     source.base.offer(&update);
-    let objections = kernel.rehearse(&mut source, &update, &new.launch());
+    let objections = kernel.rehearse(&mut source, &update, &new.launch(), new.program.may_be_i386());
     source.failure.or(source.base.take_failure()).map_or(Ok(objections), Err)
 }
 
-struct Source<'a> {
-    image: &'a Image,
-    base: BaseFiles,
+pub(crate) struct Source<'a> {
+    pub image: &'a Image,
+    pub base: BaseFiles,
     /// It is this machine's, and says nothing of the update.
-    failure: Option<io::Error>,
+    pub failure: Option<io::Error>,
 }
 
 impl FileSource for Source<'_> {

@@ -78,6 +78,18 @@ impl<K: Key, V: DeserializeOwned, const KIND: u8> Buckets<K, V, KIND> {
         rows.take_while(move |(key, _)| *key <= to).map(|(key, row)| (*key, row))
     }
 
+    /// Looks at every row, and keeps no bucket for it. So the source must be able to give a record twice, as an image is.
+    pub fn keys_where(&self, mut is_wanted: impl FnMut(&V) -> bool) -> Vec<K> {
+        let mut keys = Vec::new();
+        for (&first, bucket) in &self.buckets {
+            let passing = OnceCell::new();
+            let rows =
+                Self::rows(&self.stored, first, if bucket.get().is_some() { bucket } else { &passing });
+            keys.extend(rows.iter().filter(|(_, row)| is_wanted(row)).map(|(key, _)| *key));
+        }
+        keys
+    }
+
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         let (first, rows) = Self::bucket_for(&mut self.buckets, &self.stored, key)?;
         let at = position(rows, key).ok()?;

@@ -79,6 +79,13 @@ impl Machines {
         assert_eq!(self.cluster.ok(&format!("{LOOK} {name}")).trim(), expected);
     }
 
+    /// As in another cluster.
+    fn forget_stores(&self) {
+        for node in (1..=3).map(Machine::Node) {
+            fs::remove_dir_all(self.cluster.lab.disk(node).join("system")).unwrap();
+        }
+    }
+
     fn stored(&self, node: Machine, text: &str) -> PathBuf {
         let hash = blake3::hash(text.as_bytes()).to_string();
         self.cluster.lab.disk(node).join(format!("system/files/{}/{hash}", &hash[..2]))
@@ -165,10 +172,7 @@ fn an_import_goes_on_with_its_own_tree_or_says_what_is_missing() {
     machines.assert_sees("b", first, "old");
     cluster.ok("rm reader");
 
-    // As in another cluster.
-    for node in (1..=3).map(Machine::Node) {
-        fs::remove_dir_all(cluster.lab.disk(node).join("system")).unwrap();
-    }
+    machines.forget_stores();
     cluster.refused("import reader saved", "/opt/c, /opt/d, /opt/e, /opt/f. Give --refresh-system");
     assert!(cluster.services().is_empty());
     cluster.ok("import reader saved --refresh-system");
@@ -176,6 +180,45 @@ fn an_import_goes_on_with_its_own_tree_or_says_what_is_missing() {
     cluster.ok(&format!("dev fault kill {primary}"));
     assert_eq!(cluster.ok("exec reader -- busybox cat /opt/a").trim(), format!("a of {first}-old"));
     machines.assert_sees("b", Machine::Node(1), "new");
+}
+
+#[test]
+fn an_import_onto_another_tree_keeps_what_the_program_has_moved_and_then_has_only_that_tree() {
+    let machines @ Machines { cluster, .. } = &Machines::new(3, &[]);
+    let install = |release: &str, paths: &str| {
+        for node in (1..=3).map(Machine::Node) {
+            let _ = fs::remove_dir_all(machines.path(node, "opt/app"));
+            for path in paths.split(' ') {
+                let file = machines.path(node, "opt/app").join(path);
+                fs::create_dir_all(file.parent().unwrap()).unwrap();
+                fs::write(file, format!("{release}-{path}\n")).unwrap();
+            }
+        }
+    };
+    let shell =
+        |line: &str| cluster.ok(&format!("exec reader -- busybox sh -c 'cd /opt/app; echo $({line})'"));
+    install(
+        "old",
+        "rates terms maps/deep/roads db/tables/rows db/log/redo lib/base.py lib/gone.py lib/used.py",
+    );
+    machines.run_reader();
+    shell(
+        "mv rates /tmp; ln terms /tmp; mv maps /tmp; echo paid > db/log/redo; ls lib; cat lib/base.py lib/used.py",
+    );
+    cluster.ok("export reader saved");
+    cluster.ok("rm reader");
+    install("new", "rates terms db/tables/rows db/tables/more lib/base.py lib/extra.py");
+    machines.forget_stores();
+
+    cluster.ok("import reader saved --refresh-system");
+    cluster.ok(&format!("dev fault kill {}", machines.primary()));
+    let own = "cat /tmp/rates /tmp/terms /tmp/maps/deep/roads db/*/*";
+    let as_before = "old-rates old-terms old-maps/deep/roads paid old-db/tables/rows\n";
+    assert_eq!(shell(own), as_before);
+    assert_eq!(shell("cat lib/*"), "old-lib/base.py new-lib/extra.py old-lib/used.py\n");
+    cluster.ok("restart reader");
+    assert_eq!(shell(own), as_before);
+    assert_eq!(shell("cat lib/*"), "new-lib/base.py new-lib/extra.py\n");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use image::BlobStore;
 use model::ServiceSpec;
-use operations::Outcome;
+use operations::{Outcome, WAS_WRITTEN, WOULD_BE_DELETED};
 use state::ContentHash;
 use tokio::time::sleep;
 
@@ -96,8 +96,22 @@ pub(super) fn files_of(spec: &ServiceSpec, blobs: &BlobStore) -> Result<BTreeSet
 
 /// A line that is about a file begins with its path.
 fn explain(lines: &[String]) -> Option<String> {
-    let advice = "\nName such a path, or a folder above it, with --overwrite to change it all the same, or with --keep \
-                  to leave it as it is.";
-    let advice = if lines.first()?.starts_with('/') { advice } else { "" };
-    Some(format!("\n  {}{advice}", lines.join("\n  ")))
+    let advice = |line: &String| match line.starts_with('/') {
+        false => None,
+        true if line.ends_with(WOULD_BE_DELETED) => Some(
+            "\nNo option deletes the program's files to make way: move them with `understudy exec`, or leave the \
+             path as it is with --keep. To copy a file into a folder, end the folder's path with /.",
+        ),
+        true if line.ends_with(WAS_WRITTEN) => Some(
+            "\nName a written file, or a folder above it, with --keep to leave it as it is. --overwrite with the \
+             file's own path deletes for good all that the program has written to it.",
+        ),
+        true => Some(
+            "\nName a path that the program has not written, or a folder above it, with --keep to leave it as it \
+             is, or with --overwrite to change it all the same. A file that --overwrite names by its own path is \
+             replaced even if the program writes it meanwhile, or as it stops.",
+        ),
+    };
+    let advice = String::from_iter(BTreeSet::from_iter(lines.iter().filter_map(advice)));
+    (!lines.is_empty()).then(|| format!("\n  {}{advice}", lines.join("\n  ")))
 }

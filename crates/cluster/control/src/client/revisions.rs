@@ -281,8 +281,15 @@ impl Cluster {
     ) -> anyhow::Error {
         let name = service.name;
         let advice = match change {
-            Change::Update { .. } => {
-                format!("Its own files are as it left them. To go back: `understudy update {name} --undo`.")
+            Change::Update { spec, .. } => {
+                let but = if spec.overrides.overwrite.is_empty() {
+                    ""
+                } else {
+                    ", but for those that --overwrite named"
+                };
+                format!(
+                    "Its own files are as it left them{but}. To go back: `understudy update {name} --undo`."
+                )
             }
             _ => format!(
                 "Mend that with `understudy update` or `understudy cp`, and then `understudy start {name}`."

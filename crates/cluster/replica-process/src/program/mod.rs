@@ -109,7 +109,7 @@ pub(super) struct Program {
 impl Program {
     pub fn promote(
         now: Instant,
-        setup: Setup,
+        mut setup: Setup,
         assignment: &model::Assignment,
         (mut image, warm): (Image, Option<EmptySandbox>),
         start: Start,
@@ -154,6 +154,9 @@ impl Program {
                 Start::Recovered => Purpose::Recover,
                 _ => Purpose::GoOn,
             };
+            if let Err(error) = ledger.change_tree(&mut setup, assignment, &mut image) {
+                return Err(NotStarted { error, image: Box::new(image) });
+            }
             let mut sandbox = Sandbox::restore_in(warm, purpose, setup, image)?;
             ledger.overtaking.note_last_epoch(Instant::now(), sandbox.since_last_cut());
             if ledger.record.is_of_another(assignment.service) {

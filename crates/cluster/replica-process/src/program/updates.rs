@@ -361,6 +361,21 @@ impl Ledger {
         self.fail(image, format!("{}: {cause}", Exit::NOT_UPDATED));
     }
 
+    /// Gives an image that was imported the system files that [`Program::adopt`] will go on with.
+    pub(super) fn change_tree(
+        &mut self,
+        setup: &mut Setup,
+        Assignment { service, intent, spec, placement, .. }: &Assignment,
+        image: &mut Image,
+    ) -> Result<(), sandbox::Error> {
+        let is_due = self.record.is_of_another(*service) && intent.revision == 0;
+        let Some(tree) = spec.program.tree.filter(|_| is_due) else { return Ok(()) };
+        for remark in sandbox::change_tree(setup, tree, placement.state_version, image)? {
+            self.remark(image, &remark);
+        }
+        Ok(())
+    }
+
     pub(super) fn save_stop(&mut self, image: &mut Image) {
         records::set_killed_by(image, self.killed_by);
         if std::mem::replace(&mut self.is_stop_saved, self.stopping.is_some()) || self.is_stop_saved {

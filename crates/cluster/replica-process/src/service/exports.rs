@@ -92,7 +92,9 @@ impl Service {
         let first_tree = sandbox::Sandbox::first_tree_of(self.image());
         thread::Builder::new().name("export".into()).spawn(move || {
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
-            let write = |(_turn, spec, export)| {
+            let write = |(_turn, spec, mut export): (_, ServiceSpec, Export)| {
+                let claimed = sandbox::claimed_system_files(&spec.program, &blobs, &export.view())?;
+                claimed.into_iter().for_each(|blob| export.need_blob(blob));
                 image::bundle::write(into, spec, first_tree, state_version, export, &blobs)
             };
             if let Err(error) = contents().and_then(write) {

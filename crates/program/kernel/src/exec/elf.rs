@@ -8,7 +8,7 @@ use object::LittleEndian as LE;
 use object::elf::{self, FileHeader32, FileHeader64};
 use object::read::elf::{FileHeader, ProgramHeader};
 
-use super::{Binary, Reader, stack};
+use super::{Binary, Reader, Runnable, stack};
 use crate::call::{Call, require};
 use crate::memory::{Area, Placement, Sharing, Space, View};
 use crate::task::Personality;
@@ -119,8 +119,10 @@ fn map_vdso_of_i386(cx: &mut Call) -> Result<(), Errno> {
     cx.host.write_object(cx.space.object(), i386::TOP.0, &code).map_err(|_| Errno::ENOMEM)
 }
 
-pub(super) fn linker(start: &[u8], read: &mut Reader) -> Result<Option<Vec<u8>>, Errno> {
-    Elf::read(start, read).map(|program| program.linker)
+pub(super) fn inspect(start: &[u8], read: &mut Reader) -> Result<Runnable, Errno> {
+    let Elf { linker, is_i386, segments, .. } = Elf::read(start, read)?;
+    let ends = segments.iter().filter(|it| it.file_size > 0).map(|it| it.offset + it.file_size);
+    Ok(Runnable::Program { linker, is_i386, least_size: ends.max().unwrap_or(0) })
 }
 
 impl Elf {

@@ -174,12 +174,17 @@ fn load(cx: &mut Call, program: Program, name: &[u8], depth: usize) -> Result<St
 /// Gives up to so many bytes of a file, from an offset on.
 type Reader<'a> = dyn FnMut(u64, usize) -> Result<Vec<u8>, Errno> + 'a;
 
-/// What must be run in order to run a file: a script's interpreter, or a program's dynamic linker.
-pub(crate) fn interpreter(read: &mut Reader) -> Result<Option<Vec<u8>>, Errno> {
+/// What can be told of a file that is to be run, without loading it.
+pub(crate) enum Runnable {
+    Script { interpreter: Vec<u8> },
+    Program { linker: Option<Vec<u8>>, is_i386: bool, least_size: u64 },
+}
+
+pub(crate) fn inspect(read: &mut Reader) -> Result<Runnable, Errno> {
     let start = read(0, FIRST_LINE)?;
     match start.strip_prefix(b"#!") {
-        Some(line) => Ok(interpreter_line(line)?.into_iter().next()),
-        None => elf::linker(&start, read),
+        Some(line) => Ok(Runnable::Script { interpreter: interpreter_line(line)?.swap_remove(0) }),
+        None => elf::inspect(&start, read),
     }
 }
 

@@ -12,7 +12,8 @@ use serde::de::DeserializeOwned;
 
 use super::inode::Data;
 use super::names::put_new;
-use super::tree::file_footprint;
+use super::tree::{file_footprint, join};
+use super::update::{Replaced, check_copy, forget_compiled, time_of_copy};
 use super::{BaseEntry, BaseKind, Follow, Inode, InodeId, Kind, Node, Walk, report};
 use crate::call::{Call, require};
 use crate::file::Fd;
@@ -35,8 +36,8 @@ pub(crate) fn copy_in(
         find_top(cx, destination, name, top_is_folder).map_err(|errno| format!("{destination}: {errno}"))?;
     for is_for_real in [false, true] {
         // Where each folder of the listing is, if it exists.
-        let mut folders = BTreeMap::new();
-        for Change { path, file, .. } in &changes {
+        let (mut folders, mut replaced) = (BTreeMap::new(), Vec::new());
+        for Change { path, file, existed } in &changes {
             let Some(file) = file else { continue };
             let (above, last) = path.rsplit_once('/').unwrap_or(("", path));
             let (directory, name) = match folders.get(above) {
@@ -51,8 +52,11 @@ pub(crate) fn copy_in(
             };
             if is_folder(file) {
                 folders.insert(path.as_str(), id);
+            } else if let (Some(directory), Some(id), false) = (directory, id, is_for_real || *existed) {
+                replaced.push(Replaced { path: path_in(cx, directory, name), id, by: &file.content });
             }
         }
+        check_copy(cx, &replaced)?;
     }
     Ok(())
 }
@@ -75,7 +79,7 @@ fn find_top(
     Ok((directory, name))
 }
 
-/// A folder that is there already stays as it is.
+/// Gives what has the name afterwards. A folder that is there already stays as it is.
 fn copy_one(
     cx: &mut Call,
     directory: InodeId,
@@ -89,9 +93,16 @@ fn copy_one(
         Some(true) if is_folder => Ok(present),
         Some(true) => Err(Errno::EISDIR),
         Some(false) if is_folder => Err(Errno::ENOTDIR),
-        _ if is_for_real => put(cx, directory, name, file).map(Some),
-        _ => Ok(None),
+        _ if is_for_real => {
+            let modified = time_of_copy(cx, present, &path_in(cx, directory, name), file);
+            put(cx, directory, name, &File { modified, ..file.clone() }).map(Some)
+        }
+        _ => Ok(present),
     }
+}
+
+fn path_in(cx: &Call, directory: InodeId, name: &[u8]) -> Vec<u8> {
+    join(&cx.kernel.fs.tree.path(directory, InodeId::ROOT), name)
 }
 
 pub(super) fn footprint(Change { path, file, .. }: &Change) -> u64 {
@@ -122,6 +133,7 @@ pub(super) fn put(cx: &mut Call, directory: InodeId, name: &[u8], file: &File) -
     let model =
         Inode::from_base(Vec::new(), BaseEntry { kind: base_kind, permissions: mode, uid, gid, modified });
     let id = put_new(cx, directory, name, kind, mode)?;
+    forget_compiled(cx, directory, name);
     let inode = &mut cx.kernel.fs.tree.inodes[id];
     (inode.permissions, inode.uid, inode.gid, inode.modified) = (mode & 0o7777, uid, gid, model.modified);
     if let Content::File { hash, .. } = file.content {

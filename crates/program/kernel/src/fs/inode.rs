@@ -199,6 +199,11 @@ impl Inode {
         matches!(self.kind, Kind::Directory { .. })
     }
 
+    /// Whether it is a regular file that has been written, or opened for that.
+    pub fn has_own_bytes(&self) -> bool {
+        matches!(self.kind, Kind::Regular(Regular { data: Data::Object(_), .. }))
+    }
+
     #[track_caller]
     pub fn regular(&self) -> &Regular {
         let Kind::Regular(regular) = &self.kind else { panic!("not a regular file") };

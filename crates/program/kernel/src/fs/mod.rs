@@ -59,8 +59,8 @@ pub use self::space::DiskUse;
 pub use self::start::is_standard_directory;
 pub(crate) use self::start::{change_own_name, start};
 pub(crate) use self::terminals::{add_slave_device, is_among_terminals, remove_slave_device};
-pub use self::update::FileSource;
 pub(crate) use self::update::rebase;
+pub use self::update::{Claimed, FileSource};
 pub(crate) use self::walk::{Follow, NAME_MAX, Restrictions, Target, Walk};
 use crate::call::Call;
 use crate::file::{FileId, OpenFile};
@@ -82,6 +82,8 @@ state::saved! {
         directory_watches: Table<(InodeId, FileId), u32, 45>,
         /// Paths that the program deleted from an earlier base, and that this one lacks.
         whiteouts: Table<u64, String, 122>,
+        /// What the program had opened of the system files that it had before an import, each with its path.
+        outdated: Table<InodeId, String, 200>,
     }
     derived {
         /// The calls that wait for a claim to end, longest first.

@@ -6,6 +6,8 @@ use abi::Errno;
 use linux_raw_sys::general::*;
 use serde::{Deserialize, Serialize};
 
+use super::contents::object_of;
+use super::inode::Data;
 use super::names::{create_nameless, writable_directory};
 use super::{
     Access, Device, DeviceFile, DirectoryFile, Follow, Identity, InodeId, Kind, Node, ProcFile, Regular,
@@ -159,6 +161,10 @@ fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
                 return wait_for_base_file(cx);
             }
             cx.kernel.fs.tree.pin(cx.host.base(), id)?;
+            // It is the program's from now on, like a table whose changes are all still in a log.
+            if flags.writable() && matches!(cx.kernel.fs.tree.inodes[id].regular().data, Data::Blob(_)) {
+                object_of(cx, id)?;
+            }
             Body::Regular(RegularFile(id))
         }
         (Node::Inode(inode), S_IFCHR) => match Device::numbered(status.special_device) {
@@ -282,7 +288,7 @@ pub(crate) fn is_running(kernel: &Kernel, id: InodeId) -> bool {
 }
 
 /// The descriptor that `memfd_create` gives doesn't count, so that a memory file can be run.
-fn is_being_written(kernel: &Kernel, id: InodeId) -> bool {
+pub(super) fn is_being_written(kernel: &Kernel, id: InodeId) -> bool {
     let inode = &kernel.fs.tree.inodes[id];
     let writes =
         |file: &OpenFile| file.flags.writable() && matches!(file.body, Body::Regular(it) if it.0 == id);

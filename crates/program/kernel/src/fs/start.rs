@@ -68,6 +68,7 @@ pub(crate) fn start(cx: &mut Call, launch: &Launch) -> Result<(), Errno> {
         cx.host.base().hard_links().into_iter().for_each(|paths| super::update::join_hard_links(cx, paths));
         furnish(cx);
     }
+    super::update::renew_outdated(cx);
     let owner = Identity::effective(cx);
     for volume in &launch.volumes {
         let _ = ensure(cx, volume, Kind::EMPTY_DIRECTORY, 0o755, owner);

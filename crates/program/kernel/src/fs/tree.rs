@@ -145,6 +145,12 @@ impl Tree {
         self.find(directory, name).map(|(_, entry)| entry.inode)
     }
 
+    /// What is at a path, if the program has ever named it. It follows no link.
+    pub(super) fn known(&self, path: &[u8]) -> Option<InodeId> {
+        let mut names = path.split(|byte| *byte == b'/').filter(|name| !name.is_empty());
+        names.try_fold(InodeId::ROOT, |id, name| self.known_child(id, name))
+    }
+
     pub(super) fn child(
         &mut self,
         base: &mut dyn Base,

@@ -68,7 +68,7 @@ pub fn changes(
 }
 
 /// Where the trees differ, and no copy hides that. Without two trees nothing is known, and what the program has seen stays.
-fn system_changes(old: &mut BaseFiles, new: &mut BaseFiles) -> io::Result<BTreeSet<String>> {
+pub(crate) fn system_changes(old: &mut BaseFiles, new: &mut BaseFiles) -> io::Result<BTreeSet<String>> {
     let differences = match (&mut old.tree, &mut new.tree) {
         (Some(from), Some(to)) if from.hash != to.hash => from.manifest()?.differences(to.manifest()?)?,
         _ => Vec::new(),

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use image::BlobStore;
-use model::{CopiedContent, CopiedFile, ProgramSpec};
+use model::{CopiedContent, CopiedFile, ProgramSpec, User};
 use trees::{Shape, SystemFolders};
 
 use super::manifest::{Manifest, join};
@@ -66,6 +66,15 @@ impl Owners {
 /// As with `cp`, a file whose destination is a folder goes inside it.
 pub fn add_copy(program: &mut ProgramSpec, copy: &CopySpec, blobs: &BlobStore) -> Result<(), CopyError> {
     Originals::default().add_copies(Owners::Program, program, std::slice::from_ref(copy), blobs)
+}
+
+/// Gives the program's user the copies that were made for a `former` one.
+pub fn hand_over_copies(program: &mut ProgramSpec, former: User) {
+    let was_theirs =
+        |file: &&mut CopiedFile| !file.is_from_image && User { uid: file.uid, gid: file.gid } == former;
+    for file in program.copies.iter_mut().filter(was_theirs).filter(|_| !program.origins.keeps_owners) {
+        (file.uid, file.gid) = (program.user.uid, program.user.gid);
+    }
 }
 
 /// The files and folders that a command has read into one store. A fleet file names the same few on thousands of lines.
@@ -133,12 +142,17 @@ fn destination(
     let guest = manifest
         .resolve(&written, link_beneath)
         .ok_or_else(|| io::Error::other(format!("{written} is a loop of symbolic links")))?;
+    let is_made_at_start = || {
+        let made = program.image.iter().flat_map(|image| &image.volumes).chain(&program.workdir);
+        made.filter_map(|path| manifest.resolve(path, link_beneath))
+            .any(|it| Path::new(&it).starts_with(&guest))
+    };
     let names_folder = written.ends_with('/')
         || kernel::fs::is_standard_directory(&guest)
         || manifest.has_files_beneath(&guest)
         || match manifest.get(&guest) {
             Some(file) => file.content == CopiedContent::Directory,
-            None => system_kind(&guest) == Some(Shape::Folder),
+            None => system_kind(&guest).map_or_else(is_made_at_start, |shape| shape == Shape::Folder),
         };
     match copy.host.file_name() {
         Some(name) if names_folder && !is_folder => Ok(join(&guest, text(name.as_ref())?)),

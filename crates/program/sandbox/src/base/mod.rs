@@ -25,7 +25,8 @@ use trees::{Contents, SystemFolders};
 
 pub use self::accounts::{account_files, find_account_again, find_user};
 pub use self::changes::changes;
-pub use self::copy::{CopyError, CopySpec, Originals, Owners, add_copy, list_files};
+pub(crate) use self::changes::system_changes;
+pub use self::copy::{CopyError, CopySpec, Originals, Owners, add_copy, hand_over_copies, list_files};
 pub use self::large::LargeFile;
 use self::large::{LargeFiles, Origin};
 use self::manifest::Manifest;

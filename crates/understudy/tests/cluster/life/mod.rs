@@ -14,6 +14,7 @@ mod joining;
 mod last_saves;
 mod out_of_touch;
 mod overlapping;
+mod own_files;
 mod restores;
 mod rollouts;
 mod slips;

@@ -2,17 +2,39 @@
 //! dynamic linker.
 
 use abi::Errno;
+use model::path_text;
+use operations::FileUpdate;
 
 use super::files::Files;
 use super::shown;
 use super::view::{Entry, View};
 use crate::Launch;
 use crate::call::require;
-use crate::exec::{DEEPEST_SCRIPT, interpreter};
+use crate::exec::{DEEPEST_SCRIPT, Runnable, inspect};
 use crate::fs::tree::join;
 use crate::launch::candidates;
 
-pub(super) fn find(files: &mut Files, view: &View, launch: &Launch) -> Result<(), String> {
+#[derive(Debug, thiserror::Error)]
+enum Flaw {
+    #[error("it is neither a script nor built for x86")]
+    Format,
+    #[error("it is cut off, after {size} of at least {least_size} bytes")]
+    CutOff { size: u64, least_size: u64 },
+    #[error("it is a 32-bit program, and the service lacks the CPU feature ia32")]
+    Narrow,
+    #[error("it is no dynamic linker for that kind of program")]
+    NoLinker,
+    #[error("{0}")]
+    Other(Errno),
+}
+
+impl From<Errno> for Flaw {
+    fn from(errno: Errno) -> Self {
+        if errno == Errno::ENOEXEC { Self::Format } else { Self::Other(errno) }
+    }
+}
+
+pub(super) fn find(files: &mut Files, view: &View, launch: &Launch, may_be_i386: bool) -> Result<(), String> {
     let workdir = join(b"/", &launch.workdir);
     match view.resolve(files, &workdir) {
         // It is made then.
@@ -25,21 +47,30 @@ pub(super) fn find(files: &mut Files, view: &View, launch: &Launch) -> Result<()
                       one that is newly installed needs --refresh-system)"
         .to_owned();
     for mut path in candidates(name, &launch.environment) {
+        // Once it is a program's linker that is looked at: whether that program has 32 bits.
+        let mut links_i386 = None;
         for depth in 0.. {
             let absolute = if path.starts_with(b"/") { path.clone() } else { join(&workdir, &path) };
-            // The last script's interpreter may have a linker.
-            let next = require(depth <= DEEPEST_SCRIPT + 1, Errno::ELOOP)
-                .and_then(|()| interpreter_of(files, view, launch, &absolute));
-            reason = match next {
-                Ok(None) => return Ok(()),
-                Ok(Some(interpreter)) => {
+            let flaw = match (open(files, view, launch, &absolute), links_i386) {
+                (Err(flaw), _) => flaw,
+                (Ok(Runnable::Program { is_i386, .. }), Some(wanted)) if is_i386 == wanted => return Ok(()),
+                (Ok(_), Some(_)) => Flaw::NoLinker,
+                _ if depth > DEEPEST_SCRIPT => Errno::ELOOP.into(),
+                (Ok(Runnable::Program { is_i386: true, .. }), _) if !may_be_i386 => Flaw::Narrow,
+                (Ok(Runnable::Program { linker: None, .. }), _) => return Ok(()),
+                (Ok(Runnable::Program { linker: Some(linker), is_i386, .. }), _) => {
+                    (path, links_i386) = (linker, Some(is_i386));
+                    continue;
+                }
+                (Ok(Runnable::Script { interpreter }), _) => {
                     path = interpreter;
                     continue;
                 }
-                Err(errno) if depth > 0 => format!("it needs {}: {errno}", shown(&path)),
-                Err(Errno::ENOENT | Errno::ENOTDIR) => break,
-                Err(Errno::ENOEXEC) => "it is neither a script nor built for x86-64".to_owned(),
-                Err(errno) => errno.to_string(),
+            };
+            reason = match flaw {
+                _ if depth > 0 => format!("it needs {}: {flaw}", shown(&path)),
+                Flaw::Other(Errno::ENOENT | Errno::ENOTDIR) => break,
+                _ => flaw.to_string(),
             };
             break;
         }
@@ -47,17 +78,35 @@ pub(super) fn find(files: &mut Files, view: &View, launch: &Launch) -> Result<()
     Err(format!("can't run {}: {reason}", shown(name)))
 }
 
-fn interpreter_of(
-    files: &mut Files,
-    view: &View,
-    launch: &Launch,
-    path: &[u8],
-) -> Result<Option<Vec<u8>>, Errno> {
+/// Fails if an executable or a library that is whole would give way to one that is cut off. A script may start it.
+pub(super) fn require_whole(files: &mut Files, after: &View, update: &FileUpdate) -> Result<(), String> {
+    for change in update.changes.iter().filter(|it| it.existed && !update.of_system.contains(&it.path)) {
+        let path = &path_text::to_bytes(&change.path);
+        let mut look = |view: &View| view.entry(files, path).map(|entry| examine(files, &entry));
+        if let Some(Err(flaw @ Flaw::CutOff { .. })) = look(after)
+            && let Some(Ok(_)) = look(&View::default())
+        {
+            return Err(format!("can't run {}: {flaw}", shown(path)));
+        }
+    }
+    Ok(())
+}
+
+fn open(files: &mut Files, view: &View, launch: &Launch, path: &[u8]) -> Result<Runnable, Flaw> {
     let (end, entry) = view.resolve(files, path)?;
     let way = Vec::from_iter(super::folders_above(&end).filter_map(|folder| view.entry(files, folder)));
     require(way.iter().chain([&entry]).all(|step| may_execute(files, step, launch)), Errno::EACCES)?;
+    examine(files, &entry)
+}
+
+fn examine(files: &mut Files, entry: &Entry) -> Result<Runnable, Flaw> {
     let bytes = entry.bytes(files)?;
-    interpreter(&mut |offset, most| files.read(bytes, offset, most))
+    match inspect(&mut |offset, most| files.read(bytes, offset, most))? {
+        Runnable::Program { least_size, .. } if least_size > bytes.size => {
+            Err(Flaw::CutOff { size: bytes.size, least_size })
+        }
+        runnable => Ok(runnable),
+    }
 }
 
 fn may_execute(files: &Files, entry: &Entry, launch: &Launch) -> bool {

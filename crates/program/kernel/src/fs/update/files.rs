@@ -129,6 +129,7 @@ impl Files<'_> {
             Kind::Symlink(target) if standard_link(path).map(str::as_bytes) == Some(target) => false,
             Kind::Regular(_) | Kind::Symlink(_) => {
                 !(self.content(id).is_some_and(|content| self.base_has(path, &content))
+                    || self.is_outdated(id, path)
                     || path == HOSTS && self.own_name_alone(id).is_some()
                     || path == SHADOW && self.has_no_password(id))
             }

@@ -3,19 +3,27 @@
 //! An update is judged twice by the same [`rule`]: on a copy of the kernel while the program runs, and on the kernel
 //! itself once the program has stopped, since it may have written as it did. Then it is [made](mod@rebase) whole.
 
+mod caches;
+mod copies;
 mod executable;
 mod files;
 mod hard_links;
+mod other_tree;
 mod rebase;
 mod rule;
+mod sorts;
 mod view;
 mod written;
 
 use operations::{FileUpdate, MAX_LISTED};
 
+pub(super) use self::caches::{forget_compiled, time_of_copy};
+pub(super) use self::copies::{Replaced, check_copy};
 pub use self::files::FileSource;
 use self::files::Files;
 pub(super) use self::hard_links::join_hard_links;
+pub use self::other_tree::Claimed;
+pub(super) use self::other_tree::renew_outdated;
 pub(crate) use self::rebase::rebase;
 use self::view::View;
 use self::written::Written;
@@ -33,11 +41,18 @@ impl Kernel {
         source: &mut dyn FileSource,
         update: &FileUpdate,
         launch: &Launch,
+        may_be_i386: bool,
     ) -> Vec<String> {
-        let files = &mut Files { fs: &mut self.fs, source, address: self.net.stack.address() };
+        let files = &mut self.files_beside(source);
         let mut objections = rule::objections(files, &mut Written::default(), update);
-        objections.extend(executable::find(files, &View::after(update), launch).err());
+        let after = &View::after(update);
+        let start = executable::find(files, after, launch, may_be_i386);
+        objections.extend(start.and_then(|()| executable::require_whole(files, after, update)).err());
         objections
+    }
+
+    fn files_beside<'a>(&'a mut self, source: &'a mut dyn FileSource) -> Files<'a> {
+        Files { fs: &mut self.fs, source, address: self.net.stack.address() }
     }
 }
 

@@ -6,11 +6,13 @@ use abi::Errno;
 use model::{Override, path_text};
 use operations::{Change, Content, File, FileUpdate, Listing, MAX_LISTED, Outcome, Retimed};
 
+use super::caches::{distinct_time, time_of_addition};
 use super::files::Files;
-use super::rule::{self, is_named_as_library};
+use super::rule;
+use super::sorts::is_named_as_library;
 use super::written::Written;
 use super::{folders_above, shown};
-use crate::call::Call;
+use crate::call::{Call, require};
 use crate::fs::import::{child, footprint, is_name, put, read, require_room};
 use crate::fs::inode::Data;
 use crate::fs::names::put_new;
@@ -43,8 +45,9 @@ pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Outcome, String>
     require_room(cx, needed)?;
     fix_moved_files(cx, needed)?;
 
-    let (kept, made): (Vec<_>, Vec<_>) =
+    let (kept, mut made): (Vec<_>, Vec<_>) =
         update.changes.iter().partition(|it| update.overrides.of(&it.path) == Some(Override::Keep));
+    Files::of(cx, |files| made.retain(|change| !is_moot(files, change)));
     for path in kept.iter().map(|it| &it.path).chain(frozen.iter().map(|it| &it.path)) {
         freeze(cx, &path_text::to_bytes(path)).map_err(failed)?;
     }
@@ -57,7 +60,9 @@ pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Outcome, String>
     let mut left = kept;
     for change in folders.into_iter().chain(others.into_iter().rev()) {
         whiteouts.get(&change.path).and_then(|key| cx.kernel.fs.whiteouts.remove(key));
-        if make(cx, change, update.dated.contains(&change.path)).is_err() {
+        // A system file takes its tree's time when it is opened.
+        let is_dated = update.dated.contains(&change.path) || update.left_in_store(change).is_some();
+        if make(cx, change, is_dated).is_err() {
             left.push(change);
         } else if let Some((hash, _)) = update.left_in_store(change) {
             leave_unpinned(cx, &change.path, hash);
@@ -83,10 +88,20 @@ fn footprint_of_rebase(cx: &mut Call, changes: &[Change]) -> Result<u64, Errno> 
     Ok(needed)
 }
 
-/// What is at a path, if the program has ever named it.
+/// Whether it gives only another mode or owner to what the program has deleted.
+fn is_moot(files: &mut Files, Change { path, file, .. }: &Change) -> bool {
+    let (path, Some(File { content, .. })) = (&path_text::to_bytes(path), file) else { return false };
+    let is_there = matches!(
+        (files.find(path).map(|id| files.kind(id)), content),
+        (Some(Kind::Directory { .. }), Content::Directory)
+            | (Some(Kind::Regular(_)), Content::File { .. })
+            | (Some(Kind::Symlink(_)), Content::Symlink { .. })
+    );
+    !is_there && files.base_has(path, content)
+}
+
 fn known(cx: &Call, path: &str) -> Option<InodeId> {
-    let mut names = path.split('/').filter(|name| !name.is_empty());
-    names.try_fold(InodeId::ROOT, |id, name| cx.kernel.fs.tree.known_child(id, &path_text::to_bytes(name)))
+    cx.kernel.fs.tree.known(&path_text::to_bytes(path))
 }
 
 /// A path at which the update has just put a file.
@@ -111,11 +126,17 @@ fn leave_unpinned(cx: &mut Call, path: &str, hash: state::ContentHash) {
 fn freeze(cx: &mut Call, path: &[u8]) -> Result<(), Errno> {
     let mut paths = [path].into_iter().chain(folders_above(path));
     let Some(nearest) = Files::of(cx, |files| paths.find_map(|path| files.find(path))) else { return Ok(()) };
+    cx.kernel.fs.outdated.remove(&nearest);
     match cx.kernel.fs.tree.inodes[nearest].kind {
         Kind::Directory { .. } => cx.kernel.fs.tree.complete(cx.host.base(), nearest),
-        Kind::Regular(_) => cx.kernel.fs.tree.pin(cx.host.base(), nearest),
+        Kind::Regular(_) => pin_unless_lost(cx, nearest),
         _ => Ok(()),
     }
+}
+
+/// An import may have come without a file's contents. That must not stop every later update.
+fn pin_unless_lost(cx: &mut Call, id: InodeId) -> Result<(), Errno> {
+    cx.kernel.fs.tree.pin(cx.host.base(), id).or_else(|errno| require(errno == Errno::ENOENT, errno))
 }
 
 /// One that is not in the tree yet will have its time from the new base. A time that the program or an earlier
@@ -131,7 +152,7 @@ fn retime(cx: &mut Call, Retimed { path, from, to }: &Retimed, is_dated: bool) {
     }
 }
 
-/// Whatever is in the way goes: the rule, or the operator, has allowed that.
+/// Whatever is in the way goes: the rule has seen that it is not the program's, or that the operator has named it.
 fn make(cx: &mut Call, Change { path, file, .. }: &Change, is_dated: bool) -> Result<(), Errno> {
     let stay_deleted = |cx: &mut Call| {
         let key = cx.kernel.fresh_id();
@@ -156,7 +177,11 @@ fn make(cx: &mut Call, Change { path, file, .. }: &Change, is_dated: bool) -> Re
         .map(|id| Files::of(cx, |files| files.own_name_alone(id)).unwrap_or_else(|| own_name(cx)));
     match (present, file) {
         (None, None) => stay_deleted(cx)?,
-        (None, Some(file)) => put(cx, directory, name, file).map(drop)?,
+        (None, Some(file)) if is_dated => put(cx, directory, name, file).map(drop)?,
+        (None, Some(file)) => {
+            let modified = time_of_addition(cx, path.as_bytes(), file.modified);
+            put(cx, directory, name, &File { modified, ..file.clone() })?;
+        }
         (Some(id), Some(file)) => {
             replace(cx, (directory, name, id), &path_text::to_bytes(path), file, is_dated)?
         }
@@ -216,27 +241,10 @@ fn empty(cx: &mut Call, top: InodeId) -> Result<(), Errno> {
     found.into_iter().rev().try_for_each(|(folder, name, id)| take_away(cx, folder, &name, id))
 }
 
-fn take_away(cx: &mut Call, directory: InodeId, name: &[u8], id: InodeId) -> Result<(), Errno> {
+pub(super) fn take_away(cx: &mut Call, directory: InodeId, name: &[u8], id: InodeId) -> Result<(), Errno> {
     let is_directory = cx.kernel.fs.tree.inodes[id].is_directory();
     let (directory, node) = (Node::Inode(directory), Some(Node::Inode(id)));
     remove(cx, &Target { directory, name: name.to_vec(), ends_in_slash: false, node }, is_directory)
-}
-
-/// A reproducible build gives every version of a file the same time. What the program has derived from the old one,
-/// as Python does its `.pyc`, would then seem up to date. Such a version gets the time of the update.
-fn distinct_time(cx: &mut Call, id: InodeId, path: &[u8], new: i64) -> i64 {
-    let seconds = |nanos| Timestamp::from_nanos(nanos).seconds;
-    let shown = cx.kernel.fs.tree.inodes[id].modified.seconds;
-    let in_base = cx.host.base().entry(path).ok().flatten().map(|entry| seconds(entry.modified));
-    // A `.pyc` or a class-data archive may be that of any earlier version.
-    let looks_old = path.ends_with(b".py")
-        || operations::is_jar(path) && seconds(new) < shown
-        || seconds(new) == shown
-        || Some(seconds(new)) == in_base;
-    if !looks_old {
-        return new;
-    }
-    (cx.wall_time().as_secs() as i64).max(shown.saturating_add(1)).saturating_mul(1_000_000_000)
 }
 
 /// Files of the base that were renamed, or whose folders were, still name their old paths in it.
@@ -253,7 +261,7 @@ fn fix_moved_files(cx: &mut Call, spare: u64) -> Result<(), String> {
                 cx.kernel.fs.tree.complete(cx.host.base(), id).map_err(failed)?
             }
             Kind::Regular(file) if matches!(&file.data, Data::Unpinned(origin) if *origin != path) => {
-                tree.pin(cx.host.base(), id).map_err(failed)?
+                pin_unless_lost(cx, id).map_err(failed)?
             }
             _ => {}
         }

@@ -4,22 +4,25 @@
 //! The files of a database make sense only together, and no name tells which they are.
 
 use model::{Override, path_text};
-use operations::{Change, Content, FileUpdate};
+use operations::{Change, Content, File, FileUpdate, WAS_WRITTEN, WOULD_BE_DELETED};
 
 use super::files::Files;
+use super::sorts::is_code;
 use super::view::{Entry, View};
-use super::written::Written;
+use super::written::{Written, is_pythons_cache, own_file_beneath};
 use super::{abridged, folders_above, shown};
 use crate::fs::{InodeId, Kind};
 
-/// Of code that does not begin as an executable does. A mode says nothing: many a copy makes every file executable.
-const LIBRARIES: [&str; 18] = [
-    "beam", "cjs", "class", "dll", "ear", "jar", "js", "jsa", "lua", "mjs", "php", "pl", "pm", "py", "pyc",
-    "rb", "sh", "war",
-];
-
-pub(super) fn is_named_as_library(path: &[u8]) -> bool {
-    path.rsplit(|byte| *byte == b'.').next().is_some_and(|end| LIBRARIES.map(str::as_bytes).contains(&end))
+/// What a change would do to the program's files. The gravest comes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Harm {
+    /// They would go only to make way for something else. Nothing allows that.
+    Displaces,
+    /// Its path has one. Only that very path allows it, so that no word on a folder reaches a file which was
+    /// written after the refusal, or which that had no room to name.
+    Replaces,
+    /// They would stay, and might no longer be found, or fit the others.
+    Mixes,
 }
 
 /// A line for each change that may not be made.
@@ -27,14 +30,17 @@ pub(super) fn objections(files: &mut Files, written: &mut Written, update: &File
     let deleted = files.fs.whiteouts.values().cloned().collect();
     let mut judge = Judge { files, written, after: View::after(update), deleted };
     let objection = |change: &Change| {
-        let cause = match update.overrides.of(&change.path) {
-            None => judge.objection(change, update.of_system.contains(&change.path))?,
-            Some(Override::Keep) => judge.objection_to_keeping(&path_text::to_bytes(&change.path))?,
-            Some(Override::Overwrite) => return None,
+        let (harm, cause) = match update.overrides.of(&change.path) {
+            Some(Override::Keep) => {
+                (Harm::Displaces, judge.objection_to_keeping(&path_text::to_bytes(&change.path))?)
+            }
+            decision => judge.objection(update, change, decision.is_some())?,
         };
-        Some(format!("{}: {cause}", shown(change.path.as_bytes())))
+        Some((harm, format!("{}: {cause}", shown(change.path.as_bytes()))))
     };
-    abridged(update.changes.iter().filter_map(objection).collect())
+    let mut found = Vec::from_iter(update.changes.iter().filter_map(objection));
+    found.sort_by_key(|(harm, _)| *harm);
+    abridged(found.into_iter().map(|(_, line)| line).collect())
 }
 
 struct Judge<'a, 'f> {
@@ -46,28 +52,72 @@ struct Judge<'a, 'f> {
 }
 
 impl Judge<'_, '_> {
-    fn objection(
+    fn objection(&mut self, update: &FileUpdate, change: &Change, may_mix: bool) -> Option<(Harm, String)> {
+        let (path, new) = (&path_text::to_bytes(&change.path)[..], change.file.as_ref());
+        let present = self.files.find(path);
+        if new.is_some_and(|new| self.leaves_contents(path, present, new)) {
+            return None;
+        } else if let Some(cause) = new.and_then(|new| self.displaced(path, present, &new.content)) {
+            return Some((Harm::Displaces, format!("{cause}{WOULD_BE_DELETED}")));
+        } else if is_pythons_cache(path) {
+            return None;
+        } else if present.is_some_and(|id| self.files.is_own(id, path)) {
+            let is_named = update.overrides.overwrites_by_name(&change.path);
+            return (!is_named).then(|| (Harm::Replaces, WAS_WRITTEN.to_owned()));
+        } else if may_mix {
+            return None;
+        }
+        Some((Harm::Mixes, self.mixed(change, present, update.of_system.contains(&change.path))?))
+    }
+
+    /// Whether only a mode or an owner changes, or the program has made this very change.
+    fn leaves_contents(&mut self, path: &[u8], present: Option<InodeId>, new: &File) -> bool {
+        if !self.files.base_has(path, &new.content) {
+            return present.is_some_and(|id| self.files.holds(id, &new.content));
+        }
+        present.is_none_or(|id| self.files.is_folder(id) || self.files.is_own(id, path))
+            || matches!(self.files.source.base().entry(path), Ok(Some(old)) if old.modified == new.modified)
+    }
+
+    /// What the program has that would go, only because something of another kind needs its name.
+    fn displaced(&mut self, path: &[u8], present: Option<InodeId>, new: &Content) -> Option<String> {
+        let Some(id) = present else {
+            let (above, id) = self.obstacle(path)?;
+            return self.files.is_own(id, above).then(|| format!("in its way is {}", shown(above)));
+        };
+        let is_file = matches!(new, Content::File { .. });
+        let what = if !self.files.is_folder(id) {
+            let end = View::default().resolve(self.files, path);
+            let leads_to_folder = end.is_ok_and(|(_, it)| it.is_folder(self.files));
+            let is_of_other_kind = *new == Content::Directory || is_file && leads_to_folder;
+            (is_of_other_kind && self.files.is_own(id, path)).then_some("a file or a link")
+        } else if *new == Content::Directory {
+            None
+        } else if let Some(own) = own_file_beneath(self.files, path, id) {
+            return Some(format!("it leads to {}", shown(&own)));
+        } else {
+            (is_file && self.files.kind_in_base(path).is_none()).then_some("a folder")
+        };
+        what.map(|what| format!("it is {what}"))
+    }
+
+    fn mixed(
         &mut self,
         Change { path: text, existed, file }: &Change,
+        present: Option<InodeId>,
         is_of_system: bool,
     ) -> Option<String> {
         let (path, content) = (&path_text::to_bytes(text)[..], file.as_ref().map(|file| &file.content));
-        let present = self.files.find(path);
         match (present, content) {
             (None, None) => return None,
             (None, Some(_)) if *existed || self.deleted.contains(text) => {
                 return Some("the program has deleted or moved it".into());
             }
             (None, Some(_)) => {
-                if let Some(obstacle) = folders_above(path).find(|folder| self.is_in_the_way(folder)) {
+                if let Some((obstacle, _)) = self.obstacle(path) {
                     return Some(format!("{} is in its way", shown(obstacle)));
                 }
             }
-            // The program has made this very change.
-            (Some(id), Some(new)) if self.files.holds(id, new) && !self.files.base_has(path, new) => {
-                return None;
-            }
-            (Some(id), _) if self.files.is_own(id, path) => return Some("the program has written it".into()),
             (Some(id), _) => {
                 if let Some(own) = self.hidden(path, id, content) {
                     return Some(format!("it leads to {}, which the program has changed", shown(&own)));
@@ -103,9 +153,11 @@ impl Judge<'_, '_> {
             .map(|it| format!("it can be kept only with all of {}", shown(it)))
     }
 
-    fn is_in_the_way(&mut self, folder: &[u8]) -> bool {
-        self.after.brought(folder).is_none()
-            && self.files.find(folder).is_some_and(|id| !self.files.is_folder(id))
+    /// A file or link where a path needs a folder, unless the update has its own change for that.
+    fn obstacle<'p>(&mut self, path: &'p [u8]) -> Option<(&'p [u8], InodeId)> {
+        folders_above(path).filter(|folder| self.after.brought(folder).is_none()).find_map(|folder| {
+            Some((folder, self.files.find(folder).filter(|id| !self.files.is_folder(*id))?))
+        })
     }
 
     /// Something of the program's that this link or folder would no longer lead to.
@@ -136,12 +188,4 @@ impl Judge<'_, '_> {
             _ => None,
         }
     }
-}
-
-/// Whether a path leads to an executable or a library.
-fn is_code(files: &mut Files, view: &View, path: &[u8]) -> bool {
-    let Ok((end, entry)) = view.resolve(files, path) else { return false };
-    let Ok(bytes) = entry.bytes(files) else { return false };
-    is_named_as_library(&end)
-        || files.read(bytes, 0, 4).is_ok_and(|head| head == b"\x7fELF" || head.starts_with(b"#!"))
 }

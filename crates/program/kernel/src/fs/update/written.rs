@@ -1,18 +1,30 @@
 //! Where the program has written. Nothing records that: it shows in how the tree differs from the base.
 //!
-//! To write is to make, change, rename or delete a file or a link. Commands of `exec` and `cp` count as the program.
-//! Each answer is the path of one such file.
+//! To write is to make, change, rename or delete a file or a link, or to open a file for writing. Commands of `exec`
+//! and `cp` count as the program. Each answer is the path of one such file.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::files::Files;
 use super::folders_above;
+use super::sorts::{has_code, is_named_as_settings};
 use super::view::{Entry, View};
 use crate::fs::tree::join;
-use crate::fs::{BaseKind, InodeId, Kind};
+use crate::fs::{BaseKind, InodeId, Kind, is_standard_directory};
 
 /// Python writes this beside any code that it runs, and makes it again if it is missing.
-const PYTHONS_CACHE: &[u8] = b"__pycache__";
+pub(super) const PYTHONS_CACHE: &[u8] = b"__pycache__";
+
+pub(super) fn is_pythons_cache(path: &[u8]) -> bool {
+    path.split(|byte| *byte == b'/').any(|name| name == PYTHONS_CACHE)
+}
+
+/// Whether the files of one folder may all belong together, unlike those of `/tmp` or `/etc/ssl`.
+pub(super) fn may_be_database(folder: &[u8]) -> bool {
+    !(is_shared(folder)
+        || folder.starts_with(b"/etc/")
+        || str::from_utf8(folder).is_ok_and(is_standard_directory))
+}
 
 /// The folders in one of these have nothing to do with it, or with each other.
 fn is_shared(folder: &[u8]) -> bool {
@@ -26,6 +38,7 @@ fn is_shared(folder: &[u8]) -> bool {
 pub(super) struct Written {
     directly: BTreeMap<InodeId, Option<Vec<u8>>>,
     behind: BTreeMap<InodeId, Option<Vec<u8>>>,
+    databases: BTreeMap<InodeId, Option<Vec<u8>>>,
 }
 
 impl Written {
@@ -34,8 +47,23 @@ impl Written {
         let folders = folders_above(path).enumerate().filter(|(depth, it)| *depth == 0 || !is_shared(it));
         folders.into_iter().find_map(|(_, folder)| {
             let id = files.find(folder).filter(|id| files.is_folder(*id))?;
-            self.directly_in(files, folder, id)
+            let found = self.directly_in(files, folder, id);
+            if found.is_some() || is_named_as_settings(path) {
+                found
+            } else {
+                self.in_database(files, folder, id)
+            }
         })
+    }
+
+    /// At any depth of a folder that has no code. All of that counts as one database: its tables may be in one
+    /// folder, and its log in the next.
+    pub fn in_database(&mut self, files: &mut Files, path: &[u8], folder: InodeId) -> Option<Vec<u8>> {
+        if may_be_database(path) && !self.databases.contains_key(&folder) {
+            let found = self.beneath(files, path, folder).filter(|_| !has_code(files, path, usize::MAX));
+            self.databases.insert(folder, found);
+        }
+        self.databases.get(&folder)?.clone()
     }
 
     /// In a folder, or in any that is beneath it.
@@ -103,6 +131,19 @@ fn made_in(files: &mut Files, folder_path: &[u8], folder: InodeId) -> Option<Vec
         },
         _ => files.is_own(id, &path).then_some(path),
     })
+}
+
+/// One that is there, at any depth, and would go with the folder.
+pub(super) fn own_file_beneath(files: &mut Files, path: &[u8], folder: InodeId) -> Option<Vec<u8>> {
+    let mut remaining = vec![(path.to_vec(), folder)];
+    while let Some((path, id)) = remaining.pop() {
+        let is_moved = matches!(files.kind(id), Kind::Directory { origin: Some(origin) } if *origin != path);
+        if is_moved || files.is_own(id, &path) {
+            return Some(path);
+        }
+        remaining.extend(known_in(files, &path, id));
+    }
+    None
 }
 
 /// Of a folder that the base lacks. An empty one holds nothing that could be lost.

@@ -1,0 +1,213 @@
+//! No update, undo or copy deletes what a program has written unless it is named, mixes a database, or leaves old code running.
+
+use std::fs;
+use std::process::Stdio;
+
+use super::three_nodes;
+use crate::harness::{TestCluster, await_value};
+use crate::moves::prepare;
+use crate::operating::Companion;
+
+fn shell(cluster: &TestCluster, line: &str) -> String {
+    cluster.ok(&format!("exec app -- sh -c 'echo $({line})'")).trim().to_owned()
+}
+
+/// Runs `script` in each of the folders `1` and `2`, with `$v` as its name, and a service that has the first as `/app`.
+fn with_releases(script: &str, rest_of_run: &str) -> TestCluster {
+    let cluster = three_nodes();
+    prepare(&cluster, &format!("for v in 1 2; do mkdir $v; (cd $v; {script}) > /dev/null; done"));
+    cluster.ok(&format!("run app --copy 1:/app --workdir /app {rest_of_run}"));
+    cluster
+}
+
+#[test]
+fn a_rollouts_undo_takes_its_keep_and_never_its_overwrite() {
+    let script = "mkdir data; echo $v > data/seed; [ $v = 1 ] || echo empty > data/db
+        echo \"[ $v = 1 ] && exec sleep 600; [ -e data/db ] && echo row >> data/db; exit 1\" > server.sh";
+    let cluster = with_releases(script, "--label a=b -- sh server.sh");
+    shell(&cluster, "echo mine > data/seed");
+    let update = "update -l a=b --copy 2:/app --keep /app/data/seed --healthy-for 10m";
+    cluster.refused(&format!("{update} --keep /app/data/db"), "Its update is undone");
+    cluster
+        .refused(&format!("{update} --overwrite /app/data/db"), "/app/data/db: the program has written it");
+    cluster.ok("update app --undo --keep /app/data");
+    assert_eq!(shell(&cluster, "cat data/seed data/db"), "mine empty row");
+}
+
+#[test]
+fn nothing_of_the_programs_is_deleted_to_make_way() {
+    let cluster = with_releases("echo $v > acl", "-- sleep 600");
+    shell(&cluster, "mkdir -p /data/deep /empty; echo mine | tee /data/deep/db /single; ln -s /data /link");
+    for (options, cause) in [
+        ("2/acl:/data", "end the folder's path with /"),
+        ("2/acl:/data --overwrite /data", "/data/deep/db"),
+        ("2/acl:/empty", "end the folder's path with /"),
+        ("2/acl:/link --overwrite /link", "No option"),
+        ("2/acl:/link/acl --overwrite /link/acl", "No option"),
+        ("2/acl:/single/acl --overwrite /single", "No option"),
+    ] {
+        cluster.refused(&format!("update app --copy {options}"), cause);
+    }
+    cluster.ok("update app --copy 2/acl:/data/ --overwrite /data");
+    assert_eq!(shell(&cluster, "cat /link/deep/db /single /data/acl"), "mine mine 2");
+}
+
+#[test]
+fn an_images_volume_takes_a_copy_inside_it_and_makes_no_way_for_a_link() {
+    let cluster = three_nodes();
+    let script = r#"mkdir -p 1/bin 2/bin 2/store; ln -s store 2/data; echo acl > acl
+        for v in 1 2; do
+            cp /bin/busybox $v/bin/sh
+            $PROGRAMS/make-image $v '{"os": "linux", "architecture": "amd64",
+                "config": {"Cmd": ["/bin/sh", "-c", "sleep 600"], "Volumes": {"/data/": {}}}}' image$v
+        done"#;
+    prepare(&cluster, script);
+    cluster.ok("run app --image image1");
+    shell(&cluster, "echo mine > /data/db");
+    cluster.refused("update app --image image2 --overwrite / --overwrite /data", "/data/db");
+    cluster.ok("update app --copy acl:/data --overwrite /data");
+    assert_eq!(shell(&cluster, "cat /data/db /data/acl"), "mine acl");
+}
+
+#[test]
+fn only_its_own_name_overwrites_a_file_that_was_written_even_as_the_program_stopped() {
+    let script = "echo $v | tee dump settings
+        echo 'trap \"echo saved > dump; exit\" TERM; touch log; echo up; sleep 600 & wait' > server.sh";
+    let cluster = with_releases(script, "-- sh server.sh");
+    await_value(|| cluster.ok("logs app"), |it| it.contains("up\n"));
+    cluster.refused("update app --copy 2:/app", "/app/dump: it shares a folder");
+    cluster.refused("update app --copy 2:/app --overwrite /app", "/app/dump: the program has written it");
+    assert_eq!(shell(&cluster, "cat dump settings"), "saved 1");
+    let update = "update app --copy 2:/app --overwrite /app --overwrite /app/dump";
+    cluster.refused(&format!("{update} -- false"), "but for those that --overwrite named");
+    cluster.ok("update app -- sleep 600");
+    assert_eq!(shell(&cluster, "cat dump settings; echo later | tee dump settings"), "2 2 later");
+
+    // A repeat deletes nothing, and no command passes for having put a file back.
+    assert!(cluster.ok(update).contains("no file is overwritten"));
+    cluster.refused("update app --copy 2:/app --overwrite /app/settings", "understudy cp");
+    cluster.ok("update app --copy 2:/app --overwrite /app/server.sh");
+    assert_eq!(shell(&cluster, "cat dump settings"), "later later");
+}
+
+#[test]
+fn an_update_that_overtakes_another_must_keep_what_that_was_to() {
+    let script = "echo $v | tee one two three
+        echo 'trap \"echo told\" TERM; echo up; while sleep 0.1; do :; done' > server.sh";
+    let cluster = with_releases(script, "-- sh server.sh");
+    await_value(|| cluster.ok("logs app"), |it| it.contains("up\n"));
+    let mut update = "update app --copy 2:/app --grace 1h".to_owned();
+    for (revision, kept) in [(1, "one"), (2, "two")] {
+        update += &format!(" --keep /app/{kept}");
+        let _interrupted = Companion(cluster.command(&update).stderr(Stdio::null()).spawn().unwrap());
+        await_value(|| cluster.fleet(), |it| it.services.values().all(|it| it.intent.revision == revision));
+    }
+    let next = "update app --copy 2/one:/other --grace 0 --keep /app/one";
+    cluster.refused(next, "--keep /app/two");
+
+    // The same holds once its files have been refused after the stop.
+    shell(&cluster, "touch log");
+    cluster.refused("restart app --grace 0", "/app/three: it shares a folder");
+    cluster.refused(&format!("{next} --overwrite /app"), "--keep /app/two");
+    cluster.ok(&format!("{next} --overwrite /app --keep /app/two"));
+    assert_eq!(shell(&cluster, "cat one two /other"), "1 1 2");
+}
+
+const DATABASE: &str = "mkdir -p db/tables db/log logs index maps
+    echo $v | tee server.py db/tables/rows db/store.conf index/keys maps/roads; touch db/log/redo";
+
+#[test]
+fn an_update_changes_no_part_of_a_database_and_all_else_beside_it() {
+    let cluster = with_releases(DATABASE, "-- sleep 600");
+    shell(&cluster, "echo paid | tee db/log/redo logs/today; : 3<> index/keys");
+    let update = "update app --copy 2:/app";
+    cluster.refused(update, "/app/db/tables/rows: it shares a folder with /app/db/log/redo");
+    cluster.refused(update, "/app/index/keys: the program has written it, or opened it for writing");
+    cluster.ok(&format!("{update} --keep /app/db/tables --keep /app/index"));
+    let all = "cat db/tables/rows index/keys db/log/redo db/store.conf server.py maps/roads";
+    assert_eq!(shell(&cluster, all), "1 1 paid 2 2 2");
+}
+
+#[test]
+fn an_update_leaves_tables_that_are_only_read_though_code_lies_above_them_and_their_log() {
+    let cluster = with_releases("mkdir tables log; echo $v | tee server.py tables/rows", "-- sleep 600");
+    shell(&cluster, "cat tables/rows > log/redo");
+    cluster.command("update app --copy 2:/app").output().unwrap();
+    let found = shell(&cluster, "cat tables/rows log/redo");
+    known_bug::shows("update-mixes-tables", if found == "1 1" { Ok(()) } else { Err(found) });
+}
+
+#[test]
+fn a_copy_replaces_no_part_of_a_database_and_no_file_that_is_being_written_unless_told_to() {
+    let cluster = with_releases(DATABASE, "-- sh -c 'exec 3>> logs/today; echo up; exec sleep 600'");
+    await_value(|| cluster.ok("logs app"), |it| it.contains("up\n"));
+    shell(&cluster, "echo paid | tee db/log/redo log");
+    for source in ["2/db/tables/rows", "2/db/tables/."] {
+        cluster.refused(&format!("cp {source} app:db/tables/"), "/app/db/log/redo");
+    }
+    cluster.refused("cp 2/maps/roads app:logs/today", "open for writing");
+    for path in ["server.py", "db/store.conf", "maps/roads"] {
+        cluster.ok(&format!("cp 2/{path} app:{path}"));
+    }
+    let database = || shell(&cluster, "cat db/tables/rows db/log/redo");
+    assert_eq!(database(), "1 paid");
+    cluster.ok("cp --overwrite 2/db/tables app:db");
+    assert_eq!(database(), "2 paid");
+    cluster.ok("cp 1/db app:");
+    assert_eq!(database(), "1");
+}
+
+#[test]
+fn python_runs_each_new_version_though_all_have_one_size_and_time() {
+    let cluster = with_releases("echo PRICE = $v > price.py; touch -d @1000 price.py", "-- sleep 600");
+    let price =
+        || cluster.ok("exec app -- /usr/bin/python3 -S -c 'import price; print(price.PRICE, end=\"\")'");
+    let apply = |release: &str| {
+        let line = format!("app --copy {release}:/app --workdir /app -- sleep 600");
+        fs::write(cluster.scratch("fleet"), line).unwrap();
+        cluster.ok("apply -f fleet --allow-restart --healthy-for 0");
+    };
+    assert_eq!(price(), "1");
+    prepare(&cluster, "mkdir none");
+    ["none", "2"].into_iter().for_each(apply);
+    assert_eq!(price(), "2");
+    for (before, release) in [(":", "1"), (":", "2"), ("rm price.py", "1"), ("rm price.py", "2")] {
+        shell(&cluster, before);
+        cluster.ok(&format!("cp {release}/price.py app:"));
+        assert_eq!(price(), release);
+    }
+}
+
+#[test]
+fn a_new_user_gets_the_old_ones_copies_and_no_contents_change() {
+    let script = "echo $v | tee key seed gone; chmod 600 *";
+    let cluster = with_releases(script, "--user 1000:1000 -- sleep 600");
+    shell(&cluster, "echo mine > seed; rm gone");
+    cluster.ok("update app --user 1001:1001");
+    assert_eq!(shell(&cluster, "cat key seed; ls"), "1 mine key seed");
+}
+
+#[test]
+fn an_update_is_refused_if_its_executable_or_what_loads_that_is_cut_off_or_of_another_kind() {
+    let cluster = three_nodes();
+    let script = r#"mkdir 1 2; cp /bin/sleep 1; cd 2; half() { head -c $(($(stat -Lc %s $1) / 2)) $1; }
+        half /bin/sleep > sleep; half /lib64/ld-linux-x86-64.so.2 > loader; echo '#!/new/sleep' > script
+        build() { echo 'void _start(void) {}' | cc -nostdlib -x c - "$@"; }
+        build -m32 -static -o narrow; head -c 4097 narrow > cut
+        for it in loader narrow script; do build -pie -fPIE -Wl,-I/new/$it -o by-$it; done; chmod +x *"#;
+    prepare(&cluster, script);
+    cluster.ok("run app --cpu-features sse2 --copy 1:/app -- sh -c /app/sleep\\ 600");
+    for (name, cause) in [
+        ("sleep", "can't run /new/sleep: it is cut off"),
+        ("script", "it needs /new/sleep: it is cut off"),
+        ("by-loader", "it needs /new/loader: it is cut off"),
+        ("cut", "it is cut off"),
+        ("narrow", "ia32"),
+        ("by-narrow", "it needs /new/narrow: it is no dynamic linker"),
+        ("by-script", "it needs /new/script: it is no dynamic linker"),
+    ] {
+        cluster.refused(&format!("update app --copy 2:/new -- /new/{name}"), cause);
+    }
+    cluster.refused("update app --copy 2/sleep:/app/", "can't run /app/sleep: it is cut off");
+    assert!(!cluster.ok("logs app").contains("starts again"));
+}
