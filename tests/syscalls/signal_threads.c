@@ -84,13 +84,17 @@ TEST(a_files_signal_prefers_the_thread_that_owns_it) {
     CHECK_EQ(taker, owner->tid);
 }
 
+// The C library changes masks around `pthread_create` and `fork`, so the child ends only after both.
 static long fork_and_await_taker(void) {
-    IN_CHILD();
+    await_sleep(getpid());
+    IN_CHILD(await_gate());
+    put(gate[1], "x");
     return await_taker();
 }
 
 TEST(sigchld_goes_to_the_thread_that_forked) {
     handle(SIGCHLD);
+    CHECK_EQ(pipe(gate), 0);
     for (int round = 0; round < 5; round++) {
         struct caller *forker = start_call(fork_and_await_taker);
         CHECK_EQ(result_of(forker), forker->tid);
