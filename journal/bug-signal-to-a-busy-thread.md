@@ -8,6 +8,7 @@
   So an older image with a signal pending needs no record. Its children's `SIGCHLD` goes to the first thread, as before.
 - **Found on the way.** A thread in `sigwait` now accepts what it waits for: before, `SIGTERM` killed such a process if any worker had not blocked it. A thread's own signals come before its process's. `SIGCHLD` has `si_utime`, and the signal of a parent's death names the parent.
 - **Test.** `tests/syscalls/signal_threads.c`. Thirteen of its sixteen cases failed before, and the others guard what the new rule could break.
+  The case for `SIGCHLD` at first failed on Linux itself, 23 times in 1,000: the first thread was still in `pthread_create`, whose last change of mask took the signal. It now waits for that, and failed in none of 1,000.
 - **Cost.** Two kinds of record. A handler waits until its thread has a turn.
 - **Rejected.** Saving each choice as it is made. That needs a record for every signal, a repair at each change of a mask, and a guess for older images.
 - **Left.** Where the addressee blocks a signal, Linux prefers the thread that took the last such one, and we the oldest.
