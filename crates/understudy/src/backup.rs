@@ -177,6 +177,10 @@ impl Round<'_> {
     }
 
     async fn try_to_save(&self, name: ServiceName) -> Result<(NodeId, Saved)> {
+        // A long grace must not keep the other services from their next round.
+        if self.arguments.every.is_none() {
+            self.cluster.await_revision(name).await?;
+        }
         let (particulars, node, mut export) = self.cluster.open_backup(name, &self.networks).await?;
         let vault = self.vault.clone();
         Ok((node, spawn_blocking(move || vault.save(name, particulars, &mut export)).await??))

@@ -18,8 +18,14 @@ pub fn superfluous(all: Vec<Listed>, saved: SystemTime, keep: usize) -> Vec<Syst
     }
     own.sort_by_key(|(time, _)| std::cmp::Reverse(*time));
     let last_running = own.iter().position(|(_, it)| !it.is_stopped && !it.has_ended);
-    let older = own.iter().enumerate().skip(keep);
-    older.filter(|(place, _)| Some(*place) != last_running).map(|(_, (time, _))| *time).collect()
+    let (kept, older): (Vec<_>, Vec<_>) =
+        own.iter().enumerate().partition(|(place, _)| *place < keep || Some(*place) == last_running);
+    // Only the one that it was restored from shows that those which followed it are its own.
+    let is_link = |(time, it): &Listed| {
+        kept.iter().any(|(_, (_, new))| new.restored_from == Some(Time::from(*time)))
+            && kept.iter().any(|(_, (_, old))| old.id == it.id)
+    };
+    older.into_iter().filter(|(_, it)| !is_link(it)).map(|(_, (time, _))| *time).collect()
 }
 
 /// A recovery gives a service a new id, and a restore a new time of creation as well.
@@ -60,6 +66,13 @@ mod tests {
         let [first, recovered] = [1, 2].map(|id| json!({ "id": id, "created": 5 }));
         let restored = json!({ "id": 3, "created": 9, "restored_from": 1000 });
         assert_eq!(pruned(2, &[first.clone(), first, recovered, restored.clone(), restored]), [1, 2, 3]);
+    }
+
+    #[test]
+    fn the_one_that_it_was_restored_from_goes_with_the_last_that_followed_it() {
+        let (old, new) = (json!({ "id": 1 }), json!({ "id": 2, "restored_from": 1000 }));
+        assert_eq!(pruned(2, &[old.clone(), old.clone(), old.clone(), new.clone()]), [2]);
+        assert_eq!(pruned(2, &[old.clone(), old, new.clone(), new]), [1, 2]);
     }
 
     #[test]

@@ -82,7 +82,7 @@ impl Vault {
         };
         let advice =
             || format!("the folder is not whole (to do with what it has, delete {})", path.display());
-        if path.exists() { check().with_context(advice) } else { Ok(()) }
+        if path.try_exists()? { check().with_context(advice) } else { Ok(()) }
     }
 
     /// Their chunks stay until the next [sweep](Self::sweep).

@@ -3,10 +3,12 @@
 use std::fs;
 
 use control::health::State;
+use control::status::ServiceStatus;
 use lab::dev::{Action, DiskFault, Layout, Machine};
 
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, await_value};
 use crate::old_disks::{Counter, await_hold, strike};
+use crate::operating::Companion;
 use crate::power::three_nodes;
 
 #[test]
@@ -45,4 +47,23 @@ fn a_recovery_a_restore_and_an_import_do_without_a_disk_that_fails() {
     }
     cluster.lab.set_disk_fault(failing, None).unwrap();
     cluster.await_state("kv", State::Protected);
+}
+
+#[test]
+fn a_recovery_goes_on_from_the_only_copy_though_its_disk_takes_no_writes() {
+    let cluster = three_nodes();
+    let (_, nodes @ [source, one, other]) = Counter::start(&cluster);
+    strike(&cluster, Action::Kill, nodes);
+    strike(&cluster, Action::Wipe, [one, other]);
+    strike(&cluster, Action::Restart, [source]);
+    await_hold(&cluster, "were lost or rolled back");
+    cluster.lab.set_disk_fault(source, Some(DiskFault::Failing)).unwrap();
+    let _recovery = Companion(cluster.command("recover kv --accept-loss").spawn().unwrap());
+    let names_disk =
+        |it: &ServiceStatus| it.reason.as_ref().is_some_and(|it| it.contains("mend its disk, or take"));
+    let status = await_value(|| cluster.status("kv"), |it| names_disk(it) || it.state == State::Degraded);
+    known_bug::shows(
+        "founding-starts-over",
+        if names_disk(&status) { Err("it holds".into()) } else { Ok(()) },
+    );
 }

@@ -46,7 +46,6 @@ impl Cluster {
         name: ServiceName,
         networks: &[Network],
     ) -> Result<(Particulars, NodeId, impl Read + Send + use<>)> {
-        self.await_revision(name).await?;
         let survey = self.survey_with_record(name).await?;
         let service @ &Service { id, address, reserve, intent, .. } = survey.service(name)?;
         survey.fleet.require_latest(service)?;

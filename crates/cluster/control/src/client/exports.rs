@@ -86,7 +86,7 @@ impl Cluster {
     }
 
     /// No replica exports a program that has been told to end, and has yet to start again. This waits out its grace.
-    pub(super) async fn await_revision(&self, name: ServiceName) -> Result<()> {
+    pub async fn await_revision(&self, name: ServiceName) -> Result<()> {
         let began = tokio::time::Instant::now();
         loop {
             let survey = self.survey_to_read(name).await?;

@@ -193,13 +193,18 @@ impl Cluster {
     /// revision that has been used, and be skipped; or a later one, and undo all that came between.
     /// Gives the latest that they know of, and the latest that is finished.
     async fn await_latest_revision(&self, service: &Service) -> Result<(u64, u64)> {
-        let (name, began) = (service.name, Instant::now());
+        let (name, began, mut first_answer) = (service.name, Instant::now(), None);
         loop {
             let fleet = self.survey_patiently(name).await?;
             fleet.require_latest(service)?;
             let now = fleet.services.get(&service.id).with_context(|| format!("{name} has been removed"))?;
             let finished = fleet.health(now).revision();
             match fleet.health(now).latest_revision() {
+                // Replicas that have restarted apply the ends of their logs only once they have a primary.
+                Some(revision)
+                    if finished < revision
+                        && fleet.health(now).primary().is_none()
+                        && first_answer.get_or_insert_with(Instant::now).elapsed() < CALL_TIMEOUT => {}
                 Some(revision) => return Ok((revision, finished)),
                 None if !now.started => return Ok((finished, finished)),
                 None => ensure!(

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use model::RecordState;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use wire::traffic::LONGEST_LEASE;
 use wire::{NodeId, ServiceId};
 
@@ -69,9 +69,10 @@ pub fn unheard_holders(fleet: &Fleet, service: &Service) -> Vec<NodeId> {
 async fn search(gateway: SocketAddr, service: ServiceId, finding: watch::Sender<Majority>) {
     let (mut connection, mut left) = (None, SEARCH);
     while !finding.is_closed() {
-        left = match timeout(LONGEST_LEASE, hears_majority(&mut connection, gateway, service)).await {
+        let asked = Instant::now();
+        left = match timeout(GLANCE, hears_majority(&mut connection, gateway, service)).await {
             Ok(Some(true)) => return finding.send_modify(|it| *it = Majority::Heard),
-            Ok(Some(false)) => left.saturating_sub(POLL),
+            Ok(Some(false)) => left.saturating_sub(POLL + asked.elapsed().min(LONGEST_LEASE / 2)),
             Ok(None) | Err(_) => left.max(GLANCE),
         };
         finding.send_replace(if left.is_zero() { Majority::Gone } else { Majority::Unknown });
@@ -93,17 +94,45 @@ pub async fn is_serving(gateway: SocketAddr, service: ServiceId) -> bool {
     latest
 }
 
-/// The connection is kept only if it has given an answer.
+/// A gateway closes each connection after a few seconds, which says nothing.
 async fn hears_majority(
     kept: &mut Option<Connection>,
     gateway: SocketAddr,
     service: ServiceId,
 ) -> Option<bool> {
-    let mut connection = match kept.take() {
-        Some(connection) => connection,
-        None => Connection::open_plain(second_port(gateway)).await.ok()?,
-    };
-    let answer = connection.get(&format!("/leases/{service}")).await.ok()?;
+    let path = format!("/leases/{service}");
+    if let Some(mut connection) = kept.take()
+        && let Ok(answer) = connection.get(&path).await
+    {
+        *kept = Some(connection);
+        return Some(answer);
+    }
+    let mut connection = Connection::open_plain(second_port(gateway)).await.ok()?;
+    let answer = connection.get(&path).await.ok()?;
     *kept = Some(connection);
     Some(answer)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_ends_at_a_gateway_that_is_far_away() {
+        let found = crate::block_on(async {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+            let mut gateway = listener.local_addr()?;
+            gateway.set_port(gateway.port() - 1);
+            let answer = async || {
+                sleep(2 * POLL).await;
+                axum::Json(false)
+            };
+            let routes = axum::Router::new().route("/leases/{id}", axum::routing::get(answer));
+            let (finding, mut found) = watch::channel(Majority::Unknown);
+            tokio::spawn(crate::https::serve_openly(listener, routes));
+            tokio::spawn(search(gateway, ServiceId(1), finding));
+            Ok(*timeout(4 * SEARCH, found.wait_for(|it| *it != Majority::Unknown)).await??)
+        });
+        assert_eq!(found.unwrap(), Majority::Gone);
+    }
 }

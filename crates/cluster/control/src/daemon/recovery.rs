@@ -259,7 +259,12 @@ pub fn explain(mirror: &Mirror, service: &Service) -> String {
 
 fn explain_copying(fleet: &Fleet, old: &Service, new: &Service) -> String {
     let (source, moved) = (new.placement.members[0], fleet.moved_mib(new));
-    let copying = match fleet.health(new).forming_leader() {
+    let health = fleet.health(new);
+    let copying = match health.forming_leader() {
+        None if health.is_out_of_order(source) => format!(
+            "recovery needs {source} to save its copy anew ({}): mend its disk, or take that copy with `understudy export`",
+            health.troubles(&[source]).join("; ")
+        ),
         None => format!(
             "recovery is copying from {source}, which first saves and loads its own copy ({moved} MiB moved)"
         ),

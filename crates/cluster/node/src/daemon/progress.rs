@@ -61,8 +61,10 @@ impl Node {
         (hosted.progress.bytes() + by_process) >> 20
     }
 
-    /// Does `work` on this thread, and counts it for a replica.
+    /// Does `work` on this thread, and counts it for a replica in the place of any earlier try.
     pub fn count_for(&self, service: ServiceId, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        self.0.hosted(service)?.progress.count(work)
+        let hosted = self.0.hosted(service)?;
+        hosted.progress.0.lock().finished_bytes = 0;
+        hosted.progress.count(work)
     }
 }

@@ -190,6 +190,7 @@ fn each_message(
         cx.write((entry + cx.dialect.size_of::<Header>() as u64).cast(), &(length as u32))?;
         cx.spend(length + crate::turn::cost::TRANSFER);
         cx.forget_arguments();
+        cx.kernel.forget_terms(cx.tid);
         cx.progress.note += 1;
         cx.progress.done = 0;
         if !go_on {

@@ -145,9 +145,7 @@ impl Call<'_> {
     }
 
     pub fn release_kept_files(&mut self) {
-        if !self.kernel.files.terms.is_empty() {
-            self.kernel.files.terms.remove_range((self.tid, FileId(0))..=(self.tid, FileId(u64::MAX)));
-        }
+        self.kernel.forget_terms(self.tid);
         if let Some(kept) = self.kernel.files.kept.remove(&self.tid) {
             self.release_file(kept.file);
         }

@@ -8,8 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Body, FileId, OpenFile, OpenFlags, Ready};
-use crate::Kernel;
 use crate::call::Call;
+use crate::{Kernel, Tid};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Terms {
@@ -19,6 +19,13 @@ pub(super) struct Terms {
 }
 
 impl Kernel {
+    /// Linux looks again after a stop, and for each message of a batch.
+    pub(crate) fn forget_terms(&mut self, tid: Tid) {
+        if !self.files.terms.is_empty() {
+            self.files.terms.remove_range((tid, FileId(0))..=(tid, FileId(u64::MAX)));
+        }
+    }
+
     /// The file's flags or options are about to change.
     pub(crate) fn keep_terms(&mut self, id: FileId) {
         let file = &self.files.open[id];

@@ -166,6 +166,7 @@ impl Kernel {
         options::apply_remembered(self, now);
         self.with_stack(|stack| stack.resume_after_takeover(now));
         self.guess_held_closes(now);
+        self.offer_all_signals();
     }
 
     /// Resets every connection with the outside. Listeners stay.

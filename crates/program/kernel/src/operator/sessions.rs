@@ -24,8 +24,8 @@ const MAX_SESSIONS: usize = 64;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// An operator who stays away for this long has gone.
 const ABANDONED_AFTER: Duration = Duration::from_secs(120);
-/// What a command has left with its output, such as a filter, is waited for until so many calls in a row have found it
-/// silent and asleep. It is then taken for a daemon.
+/// What a command has left with its output, such as a filter, is waited for until so many calls have waited in vain, and
+/// found it asleep. It is then taken for a daemon.
 const IDLE_LOOKS: u8 = 4;
 const LEFT_OPEN: &[u8] =
     b"understudy: the command has left a process that has its output open, and no more of that is read\n";
@@ -276,7 +276,7 @@ impl Kernel {
         open[id].exit.is_some() && (!self.has_writer(&open[id]) || idle_looks.get(&id) >= Some(&IDLE_LOOKS))
     }
 
-    fn look_at_leftovers(&mut self, id: OperationId, has_output: bool) {
+    fn look_at_leftovers(&mut self, id: OperationId) {
         let Some(&Session { pid: leader, exit: Some(_), .. }) = self.operator.sessions.open.get(&id) else {
             return;
         };
@@ -285,7 +285,7 @@ impl Kernel {
         });
         let looks = self.operator.sessions.idle_looks.entry(id).or_default();
         if *looks < IDLE_LOOKS {
-            *looks = if has_output || is_at_work { 0 } else { *looks + 1 };
+            *looks = if is_at_work { 0 } else { *looks + 1 };
         }
     }
 
@@ -293,8 +293,8 @@ impl Kernel {
         let has_news = self.has_news(waiting);
         if !is_due && !has_news {
             return None;
-        } else if matches!(waiting.call, SessionCall::Read { .. }) {
-            self.look_at_leftovers(waiting.id, has_news);
+        } else if !has_news && matches!(waiting.call, SessionCall::Read { .. }) {
+            self.look_at_leftovers(waiting.id);
         }
         Some(match (&waiting.call, self.operator.sessions.open.get(&waiting.id)) {
             (SessionCall::Close, _) => Outcome::Done,
@@ -307,9 +307,10 @@ impl Kernel {
             }
             (SessionCall::Read { .. }, Some(session)) => {
                 let mut streams = session.outputs.map(|end| self.peek(end, MAX_PIECE));
-                let is_last = self.is_over(waiting.id)
-                    && streams.iter().all(|bytes| bytes.len() + LEFT_OPEN.len() < MAX_PIECE);
+                let is_all = self.has_writer(session) || streams.iter().all(|bytes| bytes.len() < MAX_PIECE);
+                let is_last = self.is_over(waiting.id) && is_all;
                 if is_last && self.has_writer(session) {
+                    streams[1].truncate(MAX_PIECE - LEFT_OPEN.len());
                     streams[1].extend(LEFT_OPEN);
                 }
                 let exit = session.exit.filter(|_| is_last);

@@ -50,6 +50,13 @@ impl Kernel {
         }
     }
 
+    /// After a restore. An image of state version 2 has lost its addressees, so a taker may be one that nobody has told.
+    pub(crate) fn offer_all_signals(&mut self) {
+        for pid in Vec::from_iter(self.tasks.processes.keys().copied()) {
+            self.offer_signals(pid, !SigSet::EMPTY);
+        }
+    }
+
     /// The signals that a thread has to act on. It need not be the taker of one that ends or stops them all alike.
     pub(super) fn deliverable_to(&self, pid: Pid, tid: Tid) -> SigSet {
         let is_due = |signal| {
@@ -70,7 +77,9 @@ impl Kernel {
     /// wake-up would search all threads for the taker of one that they all block.
     pub(crate) fn fatal_signal(&self, pid: Pid, tid: Tid) -> Option<Signal> {
         let is_fatal = |&signal: &Signal| self.signals.action(pid, signal).handler == DEFAULT_HANDLER;
-        let mut fatal = each(self.pending_signals(tid) & !(HARMLESS | STOPPING)).filter(is_fatal);
+        let mut fatal =
+            each(self.pending_signals(tid) & !(HARMLESS | STOPPING | self.awaited_by(tid) & DUMPING))
+                .filter(is_fatal);
         fatal.find(|&signal| {
             self.deliverable_to(pid, tid).contains(signal)
                 || self.signals.pending.signals((pid, ANY_THREAD)).contains(signal)

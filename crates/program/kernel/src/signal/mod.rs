@@ -255,6 +255,7 @@ impl Kernel {
         self.tasks.quarantined.remove(&pid);
         for tid in self.tasks.threads_of(pid).collect::<Vec<_>>() {
             self.waits.note_stop(tid);
+            self.forget_terms(tid);
             self.nudge(tid);
         }
         if report {
@@ -365,7 +366,9 @@ impl Call<'_> {
     /// Acts on pending signals up to the first that has a handler.
     pub fn take_default_actions(&mut self) -> Fate {
         while !self.kernel.is_stopped(self.tid) {
-            let Some(signal) = first_of(self.deliverable()) else { return Fate::Undisturbed };
+            let Some(signal) = self.kernel.next_signal((self.pid, self.tid), self.deliverable()) else {
+                return Fate::Undisturbed;
+            };
             let action = self.kernel.signals.action(self.pid, signal);
             if action.handler > IGNORING_HANDLER {
                 return Fate::Handle(signal, action);

@@ -6,6 +6,7 @@ use control::health::State;
 
 use super::three_nodes;
 use crate::harness::{TestCluster, await_value};
+use crate::operating::Companion;
 
 const SLOW_TO_END: &str =
     r#"sh -c 'trap "echo ending; sleep 3; exit" TERM; echo ready; while :; do sleep 0.1; done'"#;
@@ -50,9 +51,27 @@ fn the_last_backup_of_a_running_program_outlasts_its_end_its_removal_and_a_names
 #[test]
 fn a_service_that_is_being_removed_is_not_backed_up() {
     let cluster = three_nodes();
-    cluster.ok(&format!("run app -- {}", SLOW_TO_END.replace("sleep 3; exit", ":")));
-    await_lines(&cluster, "ready", 1);
-    let _removal = crate::operating::Companion(cluster.command("rm app --grace 10m").spawn().unwrap());
-    await_lines(&cluster, "ending", 1);
+    let _removal = begin_endless(&cluster, "rm");
     cluster.refused("backup app --to vault --keep 1", "it is being removed");
+}
+
+#[test]
+fn a_long_grace_keeps_no_other_service_from_its_next_backup() {
+    let cluster = three_nodes();
+    cluster.ok("run other -- sleep 600");
+    let _restart = begin_endless(&cluster, "restart");
+    let said = std::fs::File::create(cluster.scratch("said")).unwrap();
+    let _rounds =
+        Companion(cluster.command("backup --all --to vault --every 1s").stdout(said).spawn().unwrap());
+    let said = || std::fs::read_to_string(cluster.scratch("said")).unwrap();
+    await_value(said, |it| it.matches("other is backed up").count() > 1);
+}
+
+/// Its program has been told to end, and takes all of a long grace.
+fn begin_endless(cluster: &TestCluster, command: &str) -> Companion {
+    cluster.ok(&format!("run app -- {}", SLOW_TO_END.replace("sleep 3; exit", ":")));
+    await_lines(cluster, "ready", 1);
+    let command = Companion(cluster.command(&format!("{command} app --grace 10m")).spawn().unwrap());
+    await_lines(cluster, "ending", 1);
+    command
 }
