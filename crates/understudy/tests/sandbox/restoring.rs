@@ -127,7 +127,10 @@ fn pages_that_only_a_copy_has_twice_do_not_count() {
     let blobs = tempfile::tempdir().unwrap();
     let mut setup = embedded::setup(&["python3", "-c", SHARE_AND_GROW], &[], blobs.path());
     setup.program.memory = LIMIT;
-    let mut sandbox = embedded::start(setup.clone());
+    // Later versions send each page once.
+    let format = state::Format::to_begin_with(state::StateVersion(2));
+    let started = Sandbox::start_on(None, format, setup.clone(), Image::new().unwrap());
+    let mut sandbox = started.map_err(|failure| failure.error).unwrap();
     run_until(&mut sandbox, |cut| !cut.output.console.is_empty());
 
     let mut copy = Image::new().unwrap();

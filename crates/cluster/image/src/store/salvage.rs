@@ -47,7 +47,9 @@ impl Search<'_> {
         let all = names.len();
         loop {
             let state = self.state_in(&names, salt, names.len() == all);
-            let is_any = |it: &Recovered| names.len() == all || it.mark.index > 0 || !it.entries.is_empty();
+            let epoch_in = self.epoch_in;
+            let has_epoch = |it: &Recovered| it.entries.iter().any(|entry| epoch_in(entry.clone()).is_some());
+            let is_any = |it: &Recovered| names.len() == all || it.mark.index > 0 || has_epoch(it);
             let state = self.unless_damaged(state)?.filter(is_any);
             if state.is_some() || names.pop_if(|name| chain::number_of(name).is_some()).is_none() {
                 return Ok(state);
@@ -112,12 +114,13 @@ impl Search<'_> {
     /// be of another history than the log before it only in a later term.
     fn keep_what_follows(&self, Recovered { image, mark, entries, .. }: &mut Recovered, has_chain: bool) {
         let (mut reached, mut term) = (image.index(), Some(mark.term).filter(|_| mark.index > 0));
-        let count = entries.iter().take_while(|entry| {
+        let count = entries.iter().zip(mark.index + 1..).take_while(|(entry, next)| {
             let follows = |epoch: bytes::Bytes| {
                 let from = crate::epoch::envelope_of(&epoch).peek(&epoch).map(|[from, _]| from);
                 from == Some(std::mem::replace(&mut reached, entry.index))
             };
-            (has_chain || *term.get_or_insert(entry.term) == entry.term)
+            entry.index == *next
+                && (has_chain || *term.get_or_insert(entry.term) == entry.term)
                 && (self.epoch_in)((*entry).clone()).is_none_or(follows)
         });
         entries.truncate(count.count());

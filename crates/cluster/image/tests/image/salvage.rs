@@ -120,3 +120,18 @@ fn the_log_before_an_increment_that_does_not_fit_is_salvaged() {
     assert!(Replica::open_with(folder.path(), Default::default()).is_err());
     assert_eq!(salvage(folder.path(), |entry| Some(entry.bytes)).unwrap().entries.last().unwrap().index, 5);
 }
+
+#[test]
+fn entries_without_an_epoch_do_not_stand_for_the_copy_that_they_follow() {
+    let folder = tempfile::tempdir().unwrap();
+    let Replica { mut store, mut image } = Replica::open(folder.path());
+    image.cut(7);
+    image.settle(7);
+    store.install(crate::store::mark(7), 0, &image);
+    store.append(image::store::Entry { index: 8, term: 2, bytes: "a membership".into() });
+    store.sync();
+    drop(store);
+    fs::write(folder.path().join("checkpoint"), "damaged").unwrap();
+    let last = salvage(folder.path(), |_| None).map(|it| it.entries.last().map(|entry| entry.index));
+    assert!(matches!(last, Err(StoreError::Corrupt(_))), "{last:?}");
+}

@@ -41,6 +41,7 @@ pub(crate) use self::i386::translate;
 pub(crate) use self::poll::is_polling;
 pub(crate) use self::table::{Argument, Entry, Handler, calls, descriptor_arguments, dispatch, entry};
 pub use self::table::{Support, support};
+pub(crate) use survey::is_survey;
 
 const FAMILIES: &[&[Entry]] = &[
     // Files and directories.

@@ -6,10 +6,16 @@
 use std::time::Duration;
 
 use state::Moment;
+use syscalls::x86_64::Sysno;
 
 use crate::call::{Call, Outcome};
 use crate::file::{Fd, FileId, OpenFlags, Ready, TableId};
 use crate::wait::{OnSignal, Wait};
+
+/// Linux also looks anew after a stop.
+pub(crate) fn is_survey(call: usize) -> bool {
+    matches!(Sysno::new(call), Some(Sysno::poll | Sysno::ppoll | Sysno::select | Sysno::pselect6))
+}
 
 pub(super) struct Survey {
     table: TableId,

@@ -256,6 +256,9 @@ impl Kernel {
         for tid in self.tasks.threads_of(pid).collect::<Vec<_>>() {
             self.waits.note_stop(tid);
             self.forget_terms(tid);
+            if crate::calls::is_survey(self.registers(tid).call_number() as usize) {
+                self.wake(tid, true);
+            }
             self.nudge(tid);
         }
         if report {

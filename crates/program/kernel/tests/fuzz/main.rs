@@ -8,6 +8,7 @@ mod guided;
 mod operator;
 mod placement;
 mod reports;
+mod takers;
 mod turns;
 
 use std::collections::BTreeSet;
