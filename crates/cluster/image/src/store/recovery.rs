@@ -83,6 +83,8 @@ pub struct Found {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Extent {
     WholeLog,
+    /// The same, but the entries before each increment must reach what it rests on.
+    UnbrokenLog,
     /// One that fails leaves no image.
     BeforeIncrements,
 }
@@ -117,7 +119,7 @@ pub fn read(
 
     after_checkpoint(&image)?;
     let recovered = Recovered { meta: header.meta, image, mark: header.mark, entries: Vec::new() };
-    let mut replay = Replay { pages: &disk.pages, recovered, epoch_in, since: 0, chunks: Vec::new() };
+    let mut replay = Replay { pages: &disk.pages, recovered, epoch_in, extent, since: 0, chunks: Vec::new() };
     let (mut next_batch, mut is_exposed) = (header.first_batch, false);
     while let Some(Batch { records, is_doubled, .. }) = scan.batches.remove(&next_batch) {
         if extent == Extent::BeforeIncrements && records.iter().any(|it| matches!(it, Record::Installed(_))) {
@@ -147,6 +149,7 @@ struct Replay<'a> {
     pages: &'a PageFile,
     recovered: Recovered,
     epoch_in: EpochIn,
+    extent: Extent,
     /// The increment that was begun last.
     since: u64,
     chunks: Vec<Bytes>,
@@ -175,6 +178,10 @@ impl Replay<'_> {
 
     fn install(&mut self, installed: Mark) -> Result<(), Error> {
         let Recovered { image, mark, entries, .. } = &mut self.recovered;
+        let unbroken = entries.iter().zip(mark.index + 1..).take_while(|(entry, next)| entry.index == *next);
+        if self.extent == Extent::UnbrokenLog && mark.index + (unbroken.count() as u64) < self.since {
+            return Err(Error::Damaged("what it rests on is lost"));
+        }
         let await_disk =
             || if self.pages.dirty_bytes() > MOST_UNWRITTEN { self.pages.await_room() } else { Ok(()) };
         for entry in entries.drain(..).take_while(|entry| entry.index <= self.since) {

@@ -5,7 +5,6 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use super::batch::Salt;
 use super::disk::{Disk, writes_of};
@@ -13,12 +12,10 @@ use super::recovery::{Extent, FORMAT_COPY, FORMAT_NAME, Found, read, read_format
 use super::{EpochIn, Options, Recovered, StoreError, chain, pages, unread};
 use crate::Error;
 
-const LONGEST_PASSING_ERROR: Duration = Duration::from_secs(10);
-
 /// [`StoreError::Corrupt`] says that no state is sound. Any other error says nothing of what the folder holds.
 pub fn salvage(folder: &Path, epoch_in: EpochIn) -> Result<Recovered, StoreError> {
     let mut best = None;
-    let verdict = unread::judge(folder, &Options::default(), LONGEST_PASSING_ERROR, || {
+    let verdict = unread::judge(folder, &Options::default(), || {
         let mut search = Search { folder, epoch_in, damage: None };
         // Memory may not hold two images.
         best = None;
@@ -90,7 +87,7 @@ impl Search<'_> {
             has_checkpoint = true;
             Ok(())
         });
-        if found.is_err() && has_checkpoint && extent == Extent::WholeLog {
+        if found.is_err() && has_checkpoint && extent == Extent::UnbrokenLog {
             self.unless_damaged(found)?;
             return self.load(files, Extent::BeforeIncrements);
         }
@@ -98,7 +95,9 @@ impl Search<'_> {
     }
 
     fn state_in(&mut self, names: &[String], salt: Salt, are_all: bool) -> Result<Recovered, StoreError> {
-        let (disk, Found { mut recovered, damage, .. }) = self.load((names, salt), Extent::WholeLog)?;
+        // An increment in the log may rest on the lost file.
+        let extent = if are_all { Extent::UnbrokenLog } else { Extent::BeforeIncrements };
+        let (disk, Found { mut recovered, damage, .. }) = self.load((names, salt), extent)?;
         self.unless_damaged(damage.map_or(Ok(()), Err))?;
         self.keep_what_follows(&mut recovered, are_all);
         let check = |it: &Recovered| it.image.settled_files().check_first(usize::MAX);

@@ -188,6 +188,10 @@ fn a_folder_with_a_damaged_page_is_not_offered_for_salvage() {
     let pages = fs::OpenOptions::new().write(true).open(folder.path().join("pages")).unwrap();
     pages.write_all_at(&[!bytes[20_000_000]], 20_000_000).and_then(|()| pages.sync_all()).unwrap();
     // Until it is used again, the log still has the page as it was written.
+    let mut found = salvage().unwrap();
+    found.entries.iter().for_each(|entry| found.image.apply(entry.index, &entry.bytes).unwrap());
+    assert!(contents(&found.image, bytes.len()).unwrap() == bytes);
+    drop(found);
     let files = fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap());
     let segments = files.filter(|it| it.file_name().to_string_lossy().starts_with("segment-"));
     segments.for_each(|it| fs::remove_file(it.path()).unwrap());

@@ -143,3 +143,16 @@ fn a_base_file_that_cannot_be_read_stays_until_a_sound_copy_takes_its_place() {
     blobs.ingest(&b"program"[..], Some(blob)).unwrap();
     assert!(blobs.verify(blob).unwrap());
 }
+
+#[test]
+fn a_start_outlasts_a_passing_error_in_one_file() {
+    let machine = Machine::new();
+    let checkpoint = fs::metadata(machine.folder.path().join("store/checkpoint")).unwrap();
+    machine.set_fault(&format!("unreadable {} 0", checkpoint.ino()));
+    std::thread::scope(|scope| {
+        let start = scope.spawn(|| machine.start().map(drop));
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        machine.set_fault("");
+        start.join().unwrap().unwrap();
+    });
+}

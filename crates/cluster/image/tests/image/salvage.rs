@@ -135,3 +135,21 @@ fn entries_without_an_epoch_do_not_stand_for_the_copy_that_they_follow() {
     let last = salvage(folder.path(), |_| None).map(|it| it.entries.last().map(|entry| entry.index));
     assert!(matches!(last, Err(StoreError::Corrupt(_))), "{last:?}");
 }
+
+#[test]
+fn an_increment_in_the_log_is_not_laid_over_a_state_before_the_one_that_it_rests_on() {
+    let folder = tempfile::tempdir().unwrap();
+    counted_to_five(folder.path());
+    let Replica { mut store, mut image } = Replica::open(folder.path());
+    // Epoch 6 stands for one that only a lost file had.
+    for index in [6, 7] {
+        image.write(HEAP, index * PAGE, b"written").unwrap();
+        image.cut(index);
+        image.settle(index);
+    }
+    store.install(crate::store::mark(7), 6, &image);
+    store.sync();
+    drop(store);
+    let found = salvage(folder.path(), |entry| Some(entry.bytes)).unwrap();
+    assert_eq!(found.entries.last().map_or(found.mark.index, |entry| entry.index), 5);
+}
