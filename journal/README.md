@@ -215,6 +215,9 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
 - [Two machines with one address got each other's datagrams](bug-twin-gets-datagrams.md).
 - [An update replaced a database's tables, and kept its log](bug-update-mixes-tables.md).
+- [Three seconds of read errors cost replicas their memory and stores](bug-passing-read-errors.md).
+- [A recovery or import never ended if its copies took a minute, or one disk failed](bug-founding-starts-over.md).
+- [A busy thread took the main thread's signal, and a stop lost the save](bug-signal-to-a-busy-thread.md).
 - [A primary whose disk hung stayed `protected`](bug-hung-disk.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).
@@ -255,7 +258,6 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [One lost rack held a service that was growing or shrinking](bug-four-voters.md).
 - [SIGTERM to two nodes cost a service in memory its connections](bug-stopped-together.md).
 - [A recovery replaced a majority that had only paused](bug-recovery-beside-a-pause.md).
-- [A recovery or import never ended if its copies took a minute, or one disk failed](bug-founding-starts-over.md).
 - [A stopped node left while its successor needed it, since a vote waited behind a backlog](bug-vote-behind-a-backlog.md).
 - [Two old disks passed for sound once they had been fed](bug-old-disks-that-were-fed.md)
 - [Three old disks did not believe a gateway that spoke of a group with another secret](bug-seal-of-another-group.md).
@@ -322,7 +324,6 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [`recover --accept-loss` passed over a copy that it could not read, and deleted it](bug-unread-copy-taken-for-none.md).
 - [Salvage gave up beside a sound checkpoint](bug-salvage-gives-up.md).
 - [Mending a folder on a full disk stranded a sound store](bug-mending-strands-a-store.md).
-- [Three seconds of read errors cost replicas their memory and stores](bug-passing-read-errors.md).
 - [A service of 45 MB needed 2.6 GB on a new replica](bug-moved-pages-multiply.md).
 - [Other errors were taken for "there is none"](bug-errors-taken-for-nothing.md).
 - [A power cut in an import left the service's memory in a file](bug-import-leaves-its-spool.md).
@@ -335,6 +336,8 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### Commands and control
 
+- [A stop after a power cut could take a finished command for one under way](bug-revision-before-a-primary.md).
+- [`reclaim` refused a service whose first recovery had been called off](bug-reclaim-after-a-second-recovery.md).
 - [The guide's reboot, run as a script, took two nodes down at once](bug-maintenance-done-too-soon.md).
 - [Renewed credentials reached neither etcd nor a running backup](bug-renewal-is-not-taken.md).
 - [`logs -f` exited with 0 when its service was recovered](bug-follower-ends-at-a-recovery.md).
@@ -545,7 +548,6 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A lower `--cpus` left a pinned thread with no CPU](bug-empty-affinity.md).
 - [A thread with its own descriptors ended its process's locks](bug-unshared-thread-ends-locks.md).
 - [A `ppoll` with no time left let no signal in](bug-timeout-before-signal.md).
-- [A busy thread took the main thread's signal, and a stop lost the save](bug-signal-to-a-busy-thread.md).
 - [A killed worker took one more job](bug-killed-worker-takes-a-job.md).
 - [A failover made a sleeping `select` fail](bug-blocked-call-begins-anew.md).
 - [A failover cleared a bit of MXCSR, and a tick the ID flag](bug-lost-register-bits.md).

@@ -7,3 +7,4 @@
 - **Test.** `life::dying_programs::those_that_are_taken_*`.
 - **Cost.** Such a backup waits for up to the grace.
 - **Left.** An export of a service that has lost its majority during a stop still has that stop, and so have backups that e60a440 took then. The program ends in order, with its files, and `start` runs it again.
+- **Later.** With `--every`, one long grace then kept all other services from their next round. Such a round no longer waits: `*::a_long_grace_keeps_*`.

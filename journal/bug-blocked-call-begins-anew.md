@@ -13,3 +13,4 @@
   As on Linux, a connection that is closed while another thread polls it ends only when that call does.
 - **Rejected.** Taking a reference to every polled file at each sleep, which would put all of a server's connections into each epoch.
 - **Left.** A `poll` of over 4,096 descriptors takes several turns, and still reads its list anew. A sleeping `accept` reserves no descriptor.
+- **Later.** An independent check of this fix, by a model, found places where Linux does look again, as after a stop. `tests/syscalls/looks_again.c` has them.

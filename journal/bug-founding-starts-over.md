@@ -9,3 +9,4 @@
 - **Tried in vain.** Avoiding a source by its `disk_error` alone. An idle replica doesn't know that its disk fails, and the new one ends before it can report. Counting every byte also took a failing disk's retries for progress.
 - **Test.** `long_foundings::*`.
 - **Cost.** While a service is founded, its nodes' reports change every 2 s. An import can succeed as `degraded`.
+- **Left.** The source saves its copy anew under the successor's id, so a recovery waits if the best copy is on a disk that takes no writes. `status` says so. Another node would have to fetch that copy and found from it.

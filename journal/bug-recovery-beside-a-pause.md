@@ -8,3 +8,4 @@
 - **Test.** `recoveries::a_recovery_is_called_off_*`.
 - **Cost.** A recovery without most of its nodes takes at least 30 s. The copies are made meanwhile.
 - **Left.** A majority that stands still for all that time can't be told from a dead one. That is the loss which the operator accepts.
+- **Later.** An independent check of this fix, by a model, found that the search never ended at a far gateway. Each connection that the gateway closed counted as its absence. The test is in `lookout.rs`.

@@ -8,4 +8,5 @@
   A second store that is set aside is kept beside the first, if it has a checkpoint.
 - **Test.** `salvage::*` in `image`, which flips bits in, cuts short and removes each file in turn.
 - **Cost.** A chain may be loaded once for each of its files. After a shortened chain, the log is taken only as far as its term goes: the lost file may have been a copy of another history.
-- **Tried in vain.** Nothing.
+- **Later.** An independent check of this fix, by a model, found two losses that it had brought. Entries with no epoch stood for a lost copy, so an empty image passed for the newest. And an increment in the log was laid over an older state than its own.
+  A log now counts only as far as it follows its checkpoint with no gap, and an increment only if the entries before it reach what it rests on.

@@ -12,3 +12,5 @@
 - **Cost.** Two kinds of record. A handler waits until its thread has a turn.
 - **Rejected.** Saving each choice as it is made. That needs a record for every signal, a repair at each change of a mask, and a guess for older images.
 - **Left.** Where the addressee blocks a signal, Linux prefers the thread that took the last such one, and we the oldest.
+  While the first thread is in `vfork`, all signals wait for it. Linux passes over a thread that has one pending already: `open_bugs::a_worker_takes_signals_while_*`.
+- **Later.** An independent check of this fix, by a model, found that an image of state version 2 could leave a pending signal with no taker. The tests are `takers::*`, in `kernel`.

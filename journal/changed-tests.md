@@ -189,11 +189,15 @@ The program now only peeks at the input, and fails only in the sandbox in which 
 **An independent check read those last two changes,** and ran neither. The second is as strict: input that is not dropped is seen again by each successor, and ends it.
 The first keeps its assertions, but **that one figure proves less.** The benchmark knows which machines it has killed, so the count no longer depends on `status` calling a service unprotected.
 
-**`no_escape_by::forging_a_memory_error` finds our signal handler by its first instructions,** which changed when it came to [keep the ID flag](bug-lost-register-bits.md). It looks for the new ones, and demands the same.
+**`no_escape_by::forging_a_memory_error` finds our signal handler by its first instructions,** which changed when it came to [keep the ID flag](bug-lost-register-bits.md). It looks for the new ones, and demands the same. An independent check found it as strict.
+
 ## Salvage
 
 `a_folder_with_a_damaged_page_is_not_offered_for_salvage` now removes the log before its last assertion, which is unchanged. Its log still had every page as it was written,
-and salvage now [goes on from that](bug-salvage-gives-up.md). This change has had no independent check yet.
+and salvage now [goes on from that](bug-salvage-gives-up.md). An independent check found that narrower, so it now also demands the right bytes while the log is there.
+
+`a_log_is_salvaged_as_far_as_its_damage` wrote only even indexes, which no replica does, and salvage now ends at a gap. It writes the odd ones too, and demands all entries before the same damage.
+
 ## Gateways that declare no realm
 
 | Test | Change |

@@ -32,7 +32,7 @@ pub(crate) struct Following {
     /// Set while someone else has doubts about the leader, and it hasn't spoken since.
     pub expected_by: Option<Moment>,
     /// When the leader first and last said that it hears no majority, unless it has since said that it does.
-    isolated: Option<(Moment, Moment)>,
+    pub isolated: Option<(Moment, Moment)>,
     /// When the leader first failed to give a blob for the entry after `matched`, and for how long it has failed.
     unfetched: Option<(Moment, Duration)>,
     /// This log is the leader's up to here.

@@ -431,7 +431,9 @@ impl Replica {
 
     /// The primary may be too busy to grant a lease.
     fn speak_for_group(&mut self, now: Moment, to: GatewayId, term: Term) {
-        if self.has_primary(now) && term <= self.local.term() && self.local.overtaken().is_none() {
+        // A backup goes on trusting an isolated primary for a moment.
+        let has_majority = self.has_primary(now) && self.trusted(now).is_none_or(|it| it.isolated.is_none());
+        if has_majority && term <= self.local.term() && self.local.overtaken().is_none() {
             let message =
                 Outbound::plain(self.local.config.service, self.local.term(), OutboundBody::HasPrimary);
             self.local.actions.push_back(Action::ToGateway { to, message });

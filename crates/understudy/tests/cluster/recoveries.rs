@@ -2,7 +2,7 @@
 
 use std::io::{ErrorKind, Read};
 use std::net::TcpStream;
-use std::process::Stdio;
+use std::process::{Child, Stdio};
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -63,15 +63,32 @@ fn an_order_to_recover_ends_with_its_command() {
 
 #[test]
 fn an_etcd_that_is_restored_to_the_middle_of_a_recovery_does_not_undo_it() {
+    restore_etcd_to_a_recovery(|cluster, mut command, wiped| {
+        strike(cluster, Action::Wipe, [wiped]);
+        assert!(command.wait().unwrap().success());
+    });
+}
+
+#[test]
+fn an_etcd_that_is_restored_to_a_recovery_that_was_called_off_takes_the_next() {
+    restore_etcd_to_a_recovery(|cluster, mut command, wiped| {
+        command.kill().and_then(|()| command.wait()).unwrap();
+        await_value(|| cluster.fleet().services.len(), |services| *services == 1);
+        strike(cluster, Action::Wipe, [wiped]);
+        cluster.ok("recover kv --accept-loss");
+    });
+}
+
+/// `finish` gets the command that waits for a second machine, and that machine.
+fn restore_etcd_to_a_recovery(finish: impl FnOnce(&TestCluster, Child, Machine)) {
     let cluster = three_nodes();
     let (_, [_, wiped, away]) = Counter::start(&cluster);
     strike(&cluster, Action::Kill, [wiped, away]);
     cluster.await_state("kv", State::Holding);
-    let mut command = cluster.command("recover kv --accept-loss").stdout(Stdio::null()).spawn().unwrap();
+    let command = cluster.command("recover kv --accept-loss").stdout(Stdio::null()).spawn().unwrap();
     await_hold(&cluster, "recovery needs a second machine");
     lost_etcd::back_up(&cluster);
-    strike(&cluster, Action::Wipe, [wiped]);
-    assert!(command.wait().unwrap().success());
+    finish(&cluster, command, wiped);
     let (mut counter, successor) =
         (Counter::resume(&cluster, 5), cluster.fleet().services.into_keys().next());
     counter.count(5);

@@ -64,7 +64,11 @@ fn write(
         // To users a recovered service is the same one, and `rm` would sound like its end.
         let is_predecessor = own.replaces.get(&rival.id) >= Some(&rival.placement.generation)
             && rival.state() == RecordState::Suspended;
-        if !keep && !is_predecessor {
+        // Its predecessor has gone on since, so it was never committed.
+        let was_called_off = rival.predecessor().is_some_and(|old| {
+            rival.is_pending() && own.replaces.get(&old) > rival.placement.standing.replaces.get(&old)
+        });
+        if !keep && !is_predecessor && (!was_called_off || fleet.is_behind_on(rival.id)) {
             return Err(Failure::Refused(format!(
                 "etcd has another service, {name} at {address}. If that was removed or recovered after the backup, \
                  `understudy reclaim --keep {id}` deletes it, and takes this one. If it has no copy, \

@@ -284,7 +284,10 @@ impl Store {
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), StoreError> {
         let wake: Wake = Arc::new(wake);
-        unread::judge(folder, &options, || Self::try_to_open(folder, options.clone(), epoch_in, wake.clone()))
+        // After a power cut, the others may be waiting to hear what this replica has.
+        unread::judge(folder, &options, Duration::ZERO, || {
+            Self::try_to_open(folder, options.clone(), epoch_in, wake.clone())
+        })
     }
 
     fn try_to_open(

@@ -5,6 +5,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::batch::Salt;
 use super::disk::{Disk, writes_of};
@@ -12,10 +13,15 @@ use super::recovery::{Extent, FORMAT_COPY, FORMAT_NAME, Found, read, read_format
 use super::{EpochIn, Options, Recovered, StoreError, chain, pages, unread};
 use crate::Error;
 
+const LONGEST_PASSING_ERROR: Duration = Duration::from_secs(10);
+
 /// [`StoreError::Corrupt`] says that no state is sound. Any other error says nothing of what the folder holds.
 pub fn salvage(folder: &Path, epoch_in: EpochIn) -> Result<Recovered, StoreError> {
+    if folder.metadata().is_ok_and(|it| !it.is_dir()) {
+        return Err(StoreError::Corrupt(format!("{} is no folder", folder.display())));
+    }
     let mut best = None;
-    let verdict = unread::judge(folder, &Options::default(), || {
+    let verdict = unread::judge(folder, &Options::default(), LONGEST_PASSING_ERROR, || {
         let mut search = Search { folder, epoch_in, damage: None };
         // Memory may not hold two images.
         best = None;

@@ -12,11 +12,11 @@ use super::{Options, StoreError};
 
 /// A disk that fails at random passes a single read.
 const READS_IN_A_ROW: usize = 32;
-const LONGEST_PASSING_ERROR: Duration = Duration::from_secs(10);
 
 pub fn judge<T>(
     folder: &Path,
     options: &Options,
+    between_tries: Duration,
     mut load: impl FnMut() -> Result<T, StoreError>,
 ) -> Result<T, StoreError> {
     let mut has_failed = false;
@@ -29,7 +29,7 @@ pub fn judge<T>(
             Err(StoreError::Unread(_)) => has_failed = true,
             outcome => return outcome,
         }
-        std::thread::sleep(LONGEST_PASSING_ERROR);
+        std::thread::sleep(between_tries);
     }
 }
 

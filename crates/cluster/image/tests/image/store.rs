@@ -447,6 +447,8 @@ fn a_log_is_salvaged_as_far_as_its_damage() {
     let machine = Machine::new();
     let (mut running, _) = machine.start();
     for index in 1..=4 {
+        running.store.append(entry(2 * index - 1, 100));
+        running.sync().unwrap();
         running.store.append(entry(2 * index, 100));
         running.sync().unwrap();
     }
@@ -457,7 +459,7 @@ fn a_log_is_salvaged_as_far_as_its_damage() {
     assert!(matches!(machine.start_with(None), Err(StoreError::Corrupt(_))));
     assert_eq!(
         image::store::salvage(&machine.folder(), |_| None).unwrap().entries,
-        [entry(2, 100), entry(4, 100)]
+        [1, 2, 3, 4, 5].map(|index| entry(index, 100))
     );
 }
 
