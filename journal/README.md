@@ -474,6 +474,8 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [The primary delivered a request that the program had aborted, after its successor](bug-aborted-request-waits-for-a-gateway.md).
 - [An aborted request undid a newer write after a moment's fault](bug-overtaken-request.md).
 - [A machine with a client's address got its bytes, and ended its connection](bug-twin-ends-a-connection.md).
+- [A rebooted client was locked out of its port, though both gateways were well](bug-rebooted-client-is-locked-out.md).
+- [An upgrade put old and new gateways in different realms](bug-upgrade-splits-a-realm.md).
 - [An outage of the gateways used up TCP's timeouts](bug-outage-counts-against-peers.md).
 - [One keep-alive through a withdrawn gateway reset a sound client](bug-lone-keep-alive.md).
 - [An answer before a close was cut at the first window](bug-answer-cut-at-a-close.md).

@@ -17,3 +17,6 @@
 - **What no rule can mend.** One client sends a request and a reset at once, and 1 ms later another client's request passes another gateway and is committed. The primary dies. The first request must still arrive.
   The same packets come from one client that aborts at once and writes again, and then it must not. The line is drawn at 30 ms between the two, and at a delay of 0.1 s, since an idle gateway dates a packet up to 50 ms early.
 - **Left as it is.** A frozen gateway dates all of its queue by the start of the freeze, so requests in two frozen gateways can't be ordered. The program's own aborted request is [another matter](bug-aborted-write-comes-late.md).
+- **Open: a gateway that steadily runs late.** A second independent check, by a model, gave one gateway a queue of 1 to 2 s. Ten clients had slow requests answered, wrote `old`, aborted after 0.36 s, and had `new` confirmed through another gateway. Nine or ten keys ended as `old`, as with the release.
+  A slow answer had covered those requests. To ask about each would only move the gap: a client may answer the probe and then abort, and its reset lies in the queue behind that answer. `stale::no_aborted_request_goes_in_behind_*` has those steps, and is expected to fail.
+  To close the gap, all other gateways' input would have to wait for the slowest. That was not built.

@@ -11,3 +11,7 @@
 - **Open.** A subscriber whose gateway has died must be reached through another, and it need never say anything. So nothing tells it from another machine with its address, and datagrams then go by address.
   `twins::no_other_machine_gets_datagrams_while_*` is expected to fail. A new primary knows no flow's gateway either, until that flow writes again.
   And to the program, two machines with one address and port are one peer. Turns serve only one answer for each request, within a second.
+- **Open, with no fault.** A silent subscriber's firewall drops pings, and the other machine answers them. After 1.4 s that one gets all datagrams, as with the release. `twins::no_other_machine_gets_the_datagrams_of_*` is expected to fail.
+  The packets are those of a gateway that has lost its link before the first ping, which `other_datagrams_go_the_way_*` demands to be left. To ask for an earlier answer through the own gateway would leave that subscriber with nothing, for good.
+- **Turns lost large datagrams at first.** A second independent check, by a model, found that a route's move lost 200 datagrams of 3,000 bytes. Only first fragments have ports, so only they waited, and the others overflowed TCP's 64 places.
+  Later fragments now wait with their first, if that came before them. The test is `twins::later_fragments_wait_*`.

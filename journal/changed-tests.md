@@ -197,6 +197,7 @@ The first keeps its assertions, but **that one figure proves less.** The benchma
 and salvage now [goes on from that](bug-salvage-gives-up.md). An independent check found that narrower, so it now also demands the right bytes while the log is there.
 
 `a_log_is_salvaged_as_far_as_its_damage` wrote only even indexes, which no replica does, and salvage now ends at a gap. It writes the odd ones too, and demands all entries before the same damage.
+and salvage now [goes on from that](bug-salvage-gives-up.md). This change has had no independent check yet.
 
 ## Gateways that declare no realm
 
@@ -211,3 +212,19 @@ and salvage now [goes on from that](bug-salvage-gives-up.md). An independent che
 `segments::the_receive_buffer_*`, in `tcp`, asserted [a first buffer of 64 kB](bug-small-first-buffer.md). Both assert exact sizes as before, from 128 kB.
 
 `a_call_fails_for_want_of_a_route_only_*`, in `replica`, expected a call to fail [while the second gateway was only silent](bug-one-gateways-refusal.md). That gateway now refuses too, and the results are the same. `no_call_fails_while_*` has the silent case.
+
+**An independent check, by a model, judged these changes.**
+
+| Test | Verdict |
+|---|---|
+| `a_peer_may_reset_*` | **Weaker:** the default's demand is now an expected failure. |
+| The tests, the simulator and the local clusters that declare the realm | The same assertions, but **they no longer cover the default.** |
+| `other_datagrams_*` | Stricter. |
+| `old_bytes::no_abandoned_request_follows_*`, `segments::the_receive_buffer_*`, `a_call_fails_for_want_of_a_route_only_*` | As strict. |
+
+## Pages that a copy has twice
+
+`pages_that_only_a_copy_has_twice_do_not_count`, in the sandbox's tests, now starts its program in state version 2. Later versions send each page once, so their copy would not exceed the limit, as the test requires.
+
+**An independent check, by a model, read that change,** and did not run it. It is as strict about what it is named for: the program, the limit and both assertions are the same, and the first still proves that the copy is over the limit.
+But it no longer covers the newest version. It doesn't show that this program, restored from a copy of that version, stays within its limit.

@@ -6,7 +6,7 @@
 //! | to see how | read |
 //! |---|---|
 //! | a packet finds its gateway | `router`, `routes`, `datagrams`, `hosts` |
-//! | two machines with one address are kept apart | `routes`, `moves`, `turns` |
+//! | two machines with one address are kept apart | `routes`, `moves`, `echoes`, `turns` |
 //! | one that has none gets one, or its call fails | `search`, `calls` |
 //! | a dead gateway is noticed, or the loss of all | `link`, `outage` |
 //! | copies are bounded | `tries`, `spent` |
@@ -17,6 +17,7 @@
 mod age;
 mod calls;
 mod datagrams;
+mod echoes;
 mod hosts;
 mod link;
 mod moves;

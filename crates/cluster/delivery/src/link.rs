@@ -115,6 +115,12 @@ impl<P: Packet> Link<P> {
         self.serial
     }
 
+    /// For a packet that must never be sent again, since that might be through another gateway.
+    pub fn number_once(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
     pub fn is_progress(&self, admitted: Admitted) -> bool {
         admitted.latest > self.progress.0
     }

@@ -6,11 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use state::{Journey, Moment};
-use wire::packet::{Flow, Headers};
+use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::traffic::{Inbound, InboundBody, MAX_SOUGHT, OutboundBody, Scope, Sought};
 use wire::{GatewayId, NodeId};
 
 use crate::calls::Calls;
+use crate::echoes::{self, Echoes};
 use crate::link::{Link, Step};
 use crate::outage::Outage;
 use crate::packet::{has_data, place_in_stream, takes_back, without_repeats};
@@ -49,6 +50,9 @@ pub struct Router<P> {
     given: u64,
     /// The resets that wait for [`TIME_TO_REPLAY`].
     early_resets: Vec<Kept>,
+    echoes: Echoes,
+    /// Whether some gateway has declared the shared realm.
+    is_shared_declared: bool,
     turns: Turns,
     events: VecDeque<Event<P>>,
 }
@@ -61,6 +65,8 @@ impl<P: Packet> Router<P> {
             link_ids: FxHashMap::default(),
             routes: Routes::default(),
             early_resets: Vec::new(),
+            echoes: Echoes::default(),
+            is_shared_declared: false,
             turns: Turns::default(),
             unrouted: Unrouted::new(),
             spent: Spent::new(),
@@ -126,6 +132,7 @@ impl<P: Packet> Router<P> {
 
         let (scope, waited) = (message.source.scope, message.source.waited());
         let via = Via { link: id, realm: link.realm(scope), is_declared: scope != Scope::Undeclared };
+        self.is_shared_declared |= scope == Scope::SHARED;
         let age = age.saturating_add(age::at_most(waited));
         let (elapsed, was_delivered) = (waited.saturating_add(delay), message.source.was_delivered());
         // TCP saves this, and so knows a connection's gateway when nothing else does.
@@ -195,14 +202,59 @@ impl<P: Packet> Router<P> {
         if is_datagram && (self.turns.has_queue(flow) || !self.routes.has_turn(now, flow, via)) {
             return self.turns.push(flow, Kept::new(now, via, &packet, journey));
         }
+        if flow.port == 0
+            && let Some(flow) = self.turns.flow_of_fragment(via, &packet)
+        {
+            return self.turns.push(flow, Kept::new(now, via, &packet, journey));
+        }
         self.take_in(now, via, headers, packet, journey);
+    }
+
+    /// Has each other gateway that is being tried ask its machine whether that has the connection.
+    fn check_reset(&mut self, flow: Flow, start: TcpSeqNumber, reset: Kept) {
+        let Some((segment, mut asked)) = self.unrouted.answered_by_reset(flow, start) else { return };
+        asked.retain(|it| *it != reset.via.link);
+        for &id in &asked {
+            let Some(packet) = segment.packet.probe(Some(echoes::mark(start, id))) else { return };
+            let link = &mut self.links[id.0];
+            self.events.push_back(Event::Send {
+                link: id,
+                way: link.way,
+                serial: link.number_once(),
+                packet,
+            });
+        }
+        if !asked.is_empty() {
+            self.echoes.expect(flow, reset, start, asked);
+        }
+    }
+
+    /// Returns whether a reset answers such a question. The doubted one then counts as from the gateway that asked.
+    fn take_echo(&mut self, now: Moment, flow: Flow, echo: TcpSeqNumber) -> bool {
+        let Some((link, reset)) = self.echoes.find(now, flow, echo) else { return false };
+        let journey = reset.journey.after(now - reset.since);
+        let came = now.earlier_by(journey.elapsed);
+        let is_own = self.routes.is_own_reset(flow, Via { link, ..reset.via }, came, self.began);
+        if is_own != Some(false) {
+            let journey =
+                Journey { realm: self.links[link.0].private, is_from_peer: is_own.is_some(), ..journey };
+            self.events.push_back(Event::Deliver(reset.packet.clone(), journey));
+        }
+        true
     }
 
     fn take_in(&mut self, now: Moment, via: Via, headers: Headers, packet: Bytes, mut journey: Journey) {
         let (flow, id) = (headers.inbound_flow(), via.link);
-        if headers.tcp.is_some_and(is_bare_reset) {
+        if let Some(reset) = headers.tcp.filter(|it| is_bare_reset(*it)) {
+            if self.take_echo(now, flow, reset.start) {
+                return;
+            }
             let is_own = self.routes.is_own_reset(flow, via, now.earlier_by(journey.elapsed), self.began);
             journey.is_from_peer = is_own == Some(true);
+            if !journey.is_from_peer && !via.is_declared {
+                self.check_reset(flow, reset.start, Kept::new(now, via, &packet, journey));
+                journey.may_be_shared = !self.is_shared_declared;
+            }
             if is_own.is_some() && !via.is_declared {
                 return self.events.extend(journey.is_from_peer.then_some(Event::Deliver(packet, journey)));
             }
@@ -265,7 +317,7 @@ impl<P: Packet> Router<P> {
         let start = |it: &Tried<P>| it.headers().tcp.map_or(0, |segment| segment.start.0);
         let data = waiting.iter().filter(|it| has_data(*it)).chain(self.spent.first(flow));
         let Some(first) = data.min_by_key(|it| start(it).wrapping_sub(start(packet))) else { return false };
-        first.probe().into_iter().for_each(|probe| self.send_packet(now, id, probe));
+        first.probe(None).into_iter().for_each(|probe| self.send_packet(now, id, probe));
         true
     }
 

@@ -24,7 +24,7 @@ const ONE_ANSWER: Duration = Duration::from_millis(100);
 /// SYN, each copy draws a probe, and Linux answers one of those in 500 ms. The SYN's own timer takes a second.
 const TIME_TO_ANSWER: Duration = Duration::from_millis(900);
 /// A packet draws no reset after this long: a gateway keeps it for 2 s at most, and Linux for 3 s while it seeks the next hop.
-const LATEST_RESET: Duration = Duration::from_secs(5);
+pub(crate) const LATEST_RESET: Duration = Duration::from_secs(5);
 
 /// A gateway, as the way to one client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,6 +110,11 @@ impl Opener {
         !self.is_second && self.via.has_others() && carrier.is_none_or(is_its_machine)
     }
 
+    /// Whether the carrier's machine may yet show that it has given up the connection, and is this very one.
+    fn may_yet_succeed(self, now: Moment, carrier: Via) -> bool {
+        !self.is_second && self.via.realm == carrier.realm && now < self.since + TIME_TO_ANSWER
+    }
+
     fn must_wait(self, now: Moment, carrier: Option<Carrier>) -> bool {
         self.may_succeed(carrier) && now < self.since + TIME_TO_ANSWER
     }
@@ -172,6 +177,7 @@ impl Route {
         let Some(via) = via else { return Choice::default() };
         let too_late =
             self.opener.as_mut().filter(|opener| opener.via.link != via.link && successor.is_none());
+        let too_late = too_late.filter(|it| !it.may_yet_succeed(now, via));
         let too_late = too_late.and_then(|it| (!std::mem::replace(&mut it.is_refused, true)).then_some(*it));
         let is_repeat =
             headers.tcp.filter(|it| !it.syn && !it.reset).is_some_and(|it| self.note_sent(now, it));

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use state::Moment;
-use wire::packet::Flow;
+use wire::packet::{Flow, Segment, TcpSeqNumber};
 use wire::traffic::{Position, Sought};
 
 use crate::packet::{has_data, is_reset};
@@ -215,6 +215,15 @@ impl<P: Packet> Unrouted<P> {
     /// The flow's packets, if `link` is only probed for it.
     pub fn withheld_from(&self, flow: Flow, link: LinkId) -> Option<&[P]> {
         self.flows.get(&flow).filter(|it| it.probed.contains(&link)).map(|it| &it.packets[..])
+    }
+
+    /// A waiting segment that a reset with the number `start` may answer, and the gateways that are being tried.
+    pub fn answered_by_reset(&self, flow: Flow, start: TcpSeqNumber) -> Option<(P, Vec<LinkId>)> {
+        let waiting = self.flows.get(&flow)?;
+        let draws_it = |it: Segment| !it.syn && !it.reset && it.ack == Some(start);
+        let segment = waiting.packets.iter().find(|it| it.headers().tcp.is_some_and(draws_it))?;
+        let tried = waiting.guesses.iter().copied().chain(waiting.doubted.map(|it| it.link));
+        Some((segment.clone(), tried.collect()))
     }
 
     pub fn next_search(&self) -> Option<Moment> {

@@ -3,11 +3,12 @@
 //! The senders may be two machines, and nothing in an answer tells which it is for. So they take turns.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use bytes::Bytes;
 use state::{Journey, Moment};
-use wire::packet::Flow;
+use wire::packet::{Flow, fragment_name};
 
 use crate::routes::Via;
 use crate::search::MAX_BYTES;
@@ -36,6 +37,8 @@ impl Kept {
 #[derive(Default)]
 pub(crate) struct Turns {
     queues: BTreeMap<Flow, VecDeque<Kept>>,
+    /// The flows of the first fragments among them, by gateway and name. Later fragments have no ports.
+    fragmented: BTreeMap<(usize, (Ipv4Addr, u16)), Flow>,
     bytes: usize,
     last_review: Moment,
 }
@@ -45,9 +48,16 @@ impl Turns {
         self.queues.contains_key(&flow)
     }
 
+    /// The flow in whose queue this fragment's datagram waits.
+    pub fn flow_of_fragment(&self, via: Via, packet: &[u8]) -> Option<Flow> {
+        self.fragmented.get(&(via.link.0, fragment_name(packet)?)).copied()
+    }
+
     pub fn push(&mut self, flow: Flow, datagram: Kept) {
         if self.bytes < MAX_BYTES {
             self.bytes += datagram.cost();
+            self.fragmented
+                .extend(fragment_name(&datagram.packet).map(|it| ((datagram.via.link.0, it), flow)));
             self.queues.entry(flow).or_default().push_back(datagram);
         }
     }
@@ -70,6 +80,9 @@ impl Turns {
                 !queue.is_empty()
             });
             self.bytes -= due.iter().map(Kept::cost).sum::<usize>();
+            for key in due.iter().filter_map(|it| Some((it.via.link.0, fragment_name(&it.packet)?))) {
+                self.fragmented.remove(&key);
+            }
         }
         due.into()
     }

@@ -48,6 +48,12 @@ pub fn is_later_fragment(packet: &[u8]) -> bool {
     Ipv4Packet::new_checked(packet).is_ok_and(|ip| ip.frag_offset() != 0)
 }
 
+/// What all fragments of one datagram have in common. `None` for a whole packet.
+pub fn fragment_name(packet: &[u8]) -> Option<(Ipv4Addr, u16)> {
+    let ip = Ipv4Packet::new_checked(packet).ok().filter(|ip| ip.next_header() == IpProtocol::Udp)?;
+    (ip.more_frags() || ip.frag_offset() != 0).then(|| (ip.src_addr().octets().into(), ip.ident()))
+}
+
 /// The sender of a datagram or a ping, which a service may always answer. An ICMP error is neither: the service itself
 /// can draw that.
 pub fn answerable(packet: &[u8]) -> Option<SocketAddrV4> {

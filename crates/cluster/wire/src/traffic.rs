@@ -130,6 +130,11 @@ impl Scope {
     /// The realm of the gateways that are told that their clients' addresses are unique.
     pub const SHARED: Self = Self::Named(u32::MAX);
 
+    /// How a peer of that version of the protocol is told. Before version 6, the shared realm was the default.
+    pub fn in_protocol(self, version: u32) -> Self {
+        if self == Self::SHARED && version < 6 { Self::Undeclared } else { self }
+    }
+
     /// The hash is saved with connections, so it must be the same in every release.
     pub fn named(realm: &str) -> Self {
         let [a, b, c, d, ..] = *blake3::hash(realm.as_bytes()).as_bytes();
@@ -356,6 +361,13 @@ mod tests {
             let body: OutboundBody = postcard::from_bytes(&encoded(&body)).unwrap();
             assert!(body.packets().eq((0..count).map(|name| vec![name; size])));
         }
+    }
+
+    #[test]
+    fn an_earlier_release_is_told_the_shared_realm_as_its_own_gateways_tell_it() {
+        assert_eq!([5, 6].map(|it| Scope::SHARED.in_protocol(it)), [Scope::Undeclared, Scope::SHARED]);
+        let others = [Scope::Undeclared, Scope::Private, Scope::Named(7)];
+        assert_eq!(others.map(|it| it.in_protocol(5)), others);
     }
 
     #[test]

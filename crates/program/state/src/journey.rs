@@ -27,6 +27,8 @@ pub struct Journey {
     pub realm: Realm,
     /// It is a reset that is known to come from its connection's own peer, whatever the realm.
     pub is_from_peer: bool,
+    /// It is a reset through a gateway that declares no realm, which an earlier release saved as the shared one.
+    pub may_be_shared: bool,
     /// When its gateway passed it on. The kernel has no use for that.
     #[serde(skip)]
     pub postmark: Option<Postmark>,

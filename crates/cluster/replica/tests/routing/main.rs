@@ -67,6 +67,8 @@ struct Edge {
     pings: usize,
     /// How many bytes of the connection's data it has let out.
     bytes: usize,
+    /// What the last segment that it has let out acknowledged.
+    last_ack: u32,
     was_told_taken: bool,
 }
 
@@ -153,6 +155,8 @@ impl Bench {
             OutboundBody::Packet { serial, packet } => {
                 *(if packet[9] == ICMP { &mut edge.pings } else { &mut edge.packets }) += 1;
                 edge.bytes += packet.len().saturating_sub(40);
+                let ack = Headers::of(&packet).and_then(|it| it.tcp?.ack);
+                edge.last_ack = ack.map_or(edge.last_ack, |it| it.0 as u32);
                 edge.admitted.insert(serial);
             }
             OutboundBody::Locate(mut sought) => {

@@ -166,3 +166,95 @@ fn no_other_machine_gets_datagrams_while_their_gateway_is_away() {
     let verdict = (answer(&mut bench, 80, 1000) == [0, 0]).then_some(());
     known_bug::shows("twin-gets-datagrams", verdict.ok_or("they went by address".into()));
 }
+
+/// The steps are those by which a subscriber outlasts its gateway's link.
+#[test]
+fn no_other_machine_gets_the_datagrams_of_a_host_that_answers_no_ping() {
+    let mut bench = connected();
+    assert!(asks(&mut bench, 0, 80));
+    let verdict = (datagrams_beside_a_lost_link(&mut bench) == [[1, 0]; 10]).then_some(());
+    known_bug::shows("twin-gets-datagrams", verdict.ok_or("they followed its answer to a ping".into()));
+}
+
+#[test]
+fn later_fragments_wait_for_their_turn_with_the_first() {
+    let mut bench = Bench::new(Scope::default());
+    assert!(asks(&mut bench, 0, 80));
+    for (name, flags_and_offset) in (0..100).flat_map(|it| [(it, [0x20, 0]), (it, [0, 1])]) {
+        let mut fragment = datagram(CLIENT, SERVICE).to_vec();
+        fragment[5] = name;
+        fragment[6..8].copy_from_slice(&flags_and_offset);
+        bench.edge_says(1, InboundBody::Packet(fragment.into()));
+    }
+    bench.wait_ms(500);
+    assert_eq!(bench.delivered.len(), 1);
+    bench.wait_ms(600);
+    assert_eq!(bench.delivered.len(), 201);
+}
+
+#[test]
+fn a_port_is_not_called_taken_before_its_client_has_had_time_to_answer() {
+    for answers in [false, true] {
+        let mut bench = connected();
+        bench.client_sends(1, SYN, FAR, 0);
+        bench.service_sends(0, 1, b"", if answers { 50 } else { 1000 });
+        assert!(!bench.edges[1].was_told_taken);
+        if answers {
+            bench.client_sends(0, ACK, 1, 1);
+        }
+        bench.service_sends(0, 1, b"", 50);
+        assert!(bench.edges[1].was_told_taken);
+    }
+}
+
+/// A machine without the connection answers the last segment that `reached_by` has let out.
+fn resets(bench: &mut Bench, reached_by: usize, through: usize) -> Option<Journey> {
+    let number = bench.edges[reached_by].last_ack;
+    bench.client_sends(through, RESET, number, 0).then(|| *bench.delivered.last().unwrap())
+}
+
+/// Both gateways have been tried, and a reset has come through the second.
+fn reset_in_doubt(is_carrier_dead: bool) -> Bench {
+    let mut bench = connected();
+    bench.service_sends(1, 1, b"request", 200);
+    assert_eq!(bench.service_sends(1, 1, b"request", 450), [1, 1]);
+    bench.edges[0].is_dead = is_carrier_dead;
+    assert_eq!(resets(&mut bench, 1, 1), None);
+    bench
+}
+
+#[test]
+fn the_machine_that_the_carrier_reaches_may_reset_through_another_gateway() {
+    assert!(resets(&mut reset_in_doubt(false), 0, 1).is_some_and(|it| it.is_from_peer));
+}
+
+#[test]
+fn what_asks_the_carriers_machine_about_a_reset_goes_no_other_way() {
+    let mut bench = reset_in_doubt(true);
+    for _ in 0..300 {
+        bench.wait_ms(10);
+        assert_eq!((bench.edges[1].last_ack, resets(&mut bench, 1, 1)), (1, None));
+    }
+}
+
+#[test]
+fn if_no_gateway_remembers_a_connection_a_reset_counts_for_the_gateway_that_drew_it() {
+    let own = connected().delivered[0].realm;
+    for reached_by in [0, 1] {
+        let mut bench = Bench::new(Scope::default());
+        assert_eq!(bench.service_sends(1, 1, b"request", 200), [1, 1]);
+        assert_ne!(resets(&mut bench, reached_by, 1).unwrap().realm, own);
+        assert_eq!(resets(&mut bench, reached_by, 1).unwrap().realm == own, reached_by == 0);
+    }
+}
+
+#[test]
+fn a_reset_counts_for_an_earlier_releases_default_realm_unless_a_gateway_declares_that() {
+    for scope in [Scope::default(), Scope::SHARED] {
+        let mut bench = Bench::new(scope);
+        bench.service_sends(1, 1, b"request", 50);
+        bench.scope = Scope::default();
+        assert!(bench.client_sends(1, RESET, 1, 0));
+        assert_eq!(bench.delivered[0].may_be_shared, scope != Scope::SHARED);
+    }
+}

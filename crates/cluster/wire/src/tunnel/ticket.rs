@@ -47,7 +47,8 @@ pub struct Master {
     pub id: MasterId,
     pub peer: Sender,
     pub made: Instant,
-    pub(super) version: u32,
+    /// Of the protocol that its two ends speak.
+    pub version: u32,
     pub(super) secret: [u8; 32],
 }
 

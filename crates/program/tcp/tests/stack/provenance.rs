@@ -150,3 +150,15 @@ fn a_late_segment_beyond_a_gap_is_not_reported() {
     [". 71:81 ack 1", ". 1:11 ack 1"].into_iter().for_each(|text| inject_after(&mut script, text, late));
     script.expect(&[". 1 ack 11 sack 61:71"]);
 }
+
+#[test]
+fn a_gateway_with_no_realm_may_reset_a_connection_whose_gateway_was_never_saved() {
+    let reset = Journey { realm: Realm::Private(1), may_be_shared: true, ..Journey::default() };
+    for (realm, error) in [(Realm::Shared, Error::ConnectionReset), (Realm::Private(2), Error::WouldBlock)] {
+        let (mut script, id) = Script::connected();
+        inject_after(&mut script, ". 1:2 ack 1", Journey { realm, ..Journey::default() });
+        assert_eq!(script.read(id), Ok(vec![1]));
+        inject_after(&mut script, "R 2", reset);
+        assert_eq!(script.read(id), Err(error));
+    }
+}

@@ -198,3 +198,15 @@ fn a_peer_whose_answers_are_as_slow_as_its_requests_is_not_asked_about_each() {
         assert_eq!(script.read(id), read);
     }
 }
+
+/// The peer answers the probe, gives up, and has a newer request confirmed, all while that answer lies in a queue.
+#[test]
+fn no_aborted_request_goes_in_behind_a_gateway_that_runs_late() {
+    let (mut script, id) = Script::connected();
+    for (after_ms, text) in [(1000, ". 1:4 ack 1"), (1000, ". 4 ack 1"), (300, "R. 4 ack 1")] {
+        script.wait_ms(after_ms);
+        bring_overtaken(&mut script, 1000, text);
+    }
+    let verdict = (script.read(id) == Err(Error::ConnectionReset)).then_some(());
+    known_bug::shows("overtaken-request", verdict.ok_or("the program has read it".into()));
+}
