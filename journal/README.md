@@ -355,6 +355,11 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A hung canary passed after a failover](bug-hung-canary.md).
 - [An outage of the gateways had a sound program restarted](bug-outage-restarts-a-program.md).
 - [A port of `exec` had a program restarted, and checks' processes piled up](bug-outsiders-in-health.md).
+- [A daemon that `exec` had started again was ended while it served](bug-daemon-started-by-exec.md).
+- [An undo let a repeated `apply` past its failed canary](bug-undo-forgets-a-verdict.md).
+- [A database's outage restarted programs that poll, or soon give up](bug-hasty-callers-restarted.md).
+- [A hung program was never restarted while a thread retried a dead address](bug-dead-peer-shields-a-hang.md).
+- [A random UDP port failed a sound update of a TCP server](bug-random-udp-port.md).
 - [`update` reported success for a server that had ended, and for a variable that stayed](bug-update-false-success.md).
 - [After an update, Python went on running the old code](bug-update-keeps-a-files-time.md).
 - [`update --image` deleted `/bin/sh` when `/bin` became a link, and `--undo` hid data](bug-update-to-a-link.md).

@@ -11,7 +11,7 @@
      By hand, after 58 s with the gateways dead, the rest of a request came 52 s later, and was answered.
 - **Test.** `life::false_alarms::a_program_that_waits_for_a_peer_*`, and for the other side `a_failing_program_is_restarted_if_*`; `checks_that_failed_in_an_outage_*` and `only_answers_show_*` in `replica-process`; `attendance::*` in `tcp`.
 - **Cost.** No restart comes sooner than 4 s after the first sign of trouble, which the default schedule takes anyway. A hung program that waits for a vanished client is restarted 5 minutes later.
-  One that keeps calling a silent server is only reported. While in trouble, a service sends a few datagrams to each of its gateways each second, and with restarts a probe on each connection.
+  So is [one that keeps calling a silent server](bug-dead-peer-shields-a-hang.md). While in trouble, a service sends a few datagrams to each of its gateways each second, and with restarts a probe on each connection.
 - **Options that were not built.**
 
   | | |

@@ -327,7 +327,7 @@ fn is_unfinished(fleet: &Fleet, service: &Service) -> bool {
     health.is_serving() && health.revision() < service.intent.revision
 }
 
-pub async fn update(
+async fn update(
     cluster: &Cluster,
     fleet: &Fleet,
     service: &Service,

@@ -121,6 +121,8 @@ pub enum Event {
     Listening(Vec<u16>),
     /// These may have changed.
     Named(NamedPorts),
+    /// The TCP ports of operators' commands and of checks. It comes before each [`Self::Listening`].
+    OutsidersListening(Vec<u16>),
 }
 
 /// The ports that clients can reach, and whose numbers the program has chosen.

@@ -26,10 +26,17 @@ impl Step<'_> {
 
     /// Whether the service has not passed its last trial, and still has those options or is put at risk again.
     pub(super) fn is_retrial(&self) -> bool {
-        let has_not_passed =
-            self.service.history.probation.as_ref().is_some_and(|it| it.verdict != Verdict::Passed);
+        let not_passed = self.service.history.probation.as_ref().filter(|it| it.verdict != Verdict::Passed);
         let is_risky = self.starts_program() || self.changes_checks() || self.narrows();
-        !self.service.intent.stopped && (self.is_unsettled() || has_not_passed && is_risky)
+        let is_at_risk = not_passed.is_some_and(|it| is_risky || it.spec == SpecDigest::of(self.new));
+        !self.service.intent.stopped && (self.is_unsettled() || is_at_risk)
+    }
+
+    /// An undo to options that had not passed, as `spec`, brings their verdict back too.
+    pub(super) fn probation_after_undo(&self, spec: SpecDigest) -> Option<Probation> {
+        let before = self.service.probation().filter(|_| self.is_unsettled())?;
+        let restarts = if self.starts_program() { 0 } else { before.restarts };
+        Some(Probation { spec, restarts, ..before.clone() })
     }
 
     /// A canary that has ended could show nothing, so the next service would take its place.

@@ -3,13 +3,14 @@
 //! An undo is a restart. Unless the operator asks for more, it is made only where no client can miss what is lost.
 
 use anyhow::{Result, ensure};
-use control::fleet::Fleet;
+use control::api::Change;
+use control::fleet::{Fleet, SpecDigest};
 use futures::{StreamExt, stream};
 use model::{ProgramState, ServiceSpec};
 
 use super::trial::Failure;
 use super::{CALLS_AT_ONCE, Rollout, Step, Taken};
-use crate::update::update;
+use crate::update::make_update;
 
 impl Rollout<'_> {
     /// Undoes those that may be, and says of each what happened. With `quotes_output`, the first has its program's last lines.
@@ -100,7 +101,9 @@ impl Rollout<'_> {
             self.cluster.fetch_blob(fleet, service, listing, self.blobs).await?;
         }
         let spec = ServiceSpec { overrides: step.new.overrides.for_undo(), ..step.old.clone() };
-        update(self.cluster, fleet, service, spec, step.service.reserve, self.grace, self.blobs).await
+        let probation = step.probation_after_undo(SpecDigest::of(&spec));
+        let change = Change::Update { spec: Box::new(spec), reserve: step.service.reserve, probation };
+        make_update(self.cluster, fleet, service, change, self.grace, self.blobs).await
     }
 }
 

@@ -78,8 +78,10 @@ impl Ledger {
     pub(super) fn note_events(&mut self, image: &mut Image, index: u64, events: &[Event]) {
         for event in events {
             match event {
+                Event::OutsidersListening(ports) => self.health.ports().note_outsiders(ports),
                 Event::Listening(ports) => {
-                    self.record.ports = ports.iter().copied().take(MAX_LISTED).collect();
+                    let ports = self.health.ports().with_stand_ins(ports);
+                    self.record.ports = ports.into_iter().take(MAX_LISTED).collect();
                     self.health.note_ports(&self.record.ports);
                     self.changed = true;
                 }

@@ -255,7 +255,7 @@ impl Transport for Inet {
         if state == tcp::State::Listen || cx.kernel.net.stack.is_named_for_udp(self.id) {
             cx.kernel.operator.note_listener_change();
         } else if state == tcp::State::SynSent {
-            cx.kernel.note_abandoned_call(now, self.id);
+            cx.kernel.note_unanswered_call(now, self.id);
         }
         cx.kernel.net.open_sockets -= 1;
         cx.kernel.net.held_closes.forget(self.id);

@@ -1,4 +1,4 @@
-//! The ports at which the program serves. Those of operators' commands and of checks are none of them.
+//! The ports at which the program serves. Those of operators' commands and of checks are told apart.
 
 use std::collections::BTreeSet;
 
@@ -10,14 +10,18 @@ use crate::file::{Body, Descriptors};
 use crate::net::Socket;
 
 impl Kernel {
-    pub(super) fn port_events(&self) -> [Event; 2] {
+    pub(super) fn port_events(&self) -> [Event; 3] {
         let (foreign, stack) = (self.outsiders_sockets(), &self.net.stack);
-        let own = |ports: &mut dyn Iterator<Item = (SocketId, u16)>| {
-            let own = ports.filter(|(id, _)| !foreign.contains(id)).map(|(_, port)| port);
-            Vec::from_iter(BTreeSet::from_iter(own).into_iter().take(MAX_LISTED))
+        let list = |outsiders: bool, ports: &mut dyn Iterator<Item = (SocketId, u16)>| {
+            let theirs = ports.filter(|(id, _)| foreign.contains(id) == outsiders).map(|(_, port)| port);
+            Vec::from_iter(BTreeSet::from_iter(theirs).into_iter().take(MAX_LISTED))
         };
-        let [tcp, udp] = [Protocol::Tcp, Protocol::Udp].map(|it| own(&mut stack.named_ports(it)));
-        [Event::Listening(own(&mut stack.listeners())), Event::Named(NamedPorts { tcp, udp })]
+        let [tcp, udp] = [Protocol::Tcp, Protocol::Udp].map(|it| list(false, &mut stack.named_ports(it)));
+        [
+            Event::OutsidersListening(list(true, &mut stack.listeners())),
+            Event::Listening(list(false, &mut stack.listeners())),
+            Event::Named(NamedPorts { tcp, udp }),
+        ]
     }
 
     /// Those that no process of the program has too.

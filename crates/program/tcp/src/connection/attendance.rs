@@ -1,12 +1,13 @@
 //! Which peers are in touch. They are asked only while the program seems to fail, and their silence ends nothing.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use state::Moment;
 
 use super::Stream;
 use crate::socket::Owner;
-use crate::{SocketId, Stack};
+use crate::{SocketId, Stack, State};
 
 /// A connection whose peer has been asked, and has not shown that both ends have all that the other has sent.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -19,6 +20,13 @@ pub struct Absentee {
 }
 
 impl Stack {
+    /// The server outside that has yet to answer this socket's SYN.
+    pub fn callee(&self, id: SocketId) -> Option<SocketAddr> {
+        let connection = self.saved.connections.get(&id)?;
+        (connection.state == State::SynSent && !connection.route.is_internal())
+            .then_some(connection.route.peer)
+    }
+
     /// Probes the program's peers outside, and gives those that have not caught up since an earlier call.
     pub fn ask_peers(&mut self, now: Moment) -> Vec<Absentee> {
         let outside = self.saved.connections.iter().filter(|(id, it)| {

@@ -84,6 +84,25 @@ fn a_failed_canary_counts_though_it_has_other_labels_and_looks_well_again() {
 }
 
 #[test]
+fn an_undo_to_options_that_had_failed_brings_back_their_verdict() {
+    let check = "--health-cmd 'test ! -e /tmp/ill' --health-interval 200ms --health-start-period 5m";
+    let cluster = cluster_with(&lines(&["a", "b"], &format!("{check} --memory 300M")));
+    let other = cluster.connect("b", 7);
+    let ask_for = |memory| write(&cluster, &["a", "b"], &format!("{check} -e NEW=1 --memory {memory}M"));
+    ask_for(300);
+    let (_rollout, said) = begin(&cluster, &format!("{APPLY} --healthy-for 10m"));
+    await_value(|| cluster.status("a").health.to_string(), |health| health == "healthy");
+    assert_eq!(count(&cluster.connect("a", 7)), 1);
+    cluster.ok("exec a -- touch /tmp/ill");
+    assert!(String::from_iter(said).contains("is left running"));
+    for (memory, outcome) in [(400, "is undone"), (400, "is undone"), (500, "is undone"), (300, CASUALTY)] {
+        ask_for(memory);
+        cluster.refused(APPLY, outcome);
+    }
+    assert_eq!(count(&other), 1);
+}
+
+#[test]
 fn a_rollout_that_stops_with_no_failure_undoes_nothing() {
     let cluster = cluster_with(&lines(&["a", "b"], ""));
     write(&cluster, &["a", "b"], "-e NEW=1");

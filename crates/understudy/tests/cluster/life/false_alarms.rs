@@ -9,7 +9,7 @@ use control::status::ProgramHealth::Healthy;
 use control::status::ServiceDescription;
 use lab::dev::Machine;
 
-use super::health::{AILING, await_health, cluster_with, count};
+use super::health::{AILING, await_health, cluster_with, count, tell};
 use crate::harness::{TestCluster, await_value, machine};
 use crate::operating::Companion;
 
@@ -98,4 +98,49 @@ fn ports_of_exec_are_not_the_programs_and_no_process_outlives_its_check() {
     await_value(|| number("cat /tmp/checks | wc -l"), |checks: &u32| *checks >= 4);
     // The last check's may still be dying.
     assert_eq!((ports, number("pgrep -c -x -f sleep.999").max(2)), (Some(Vec::new()), 2));
+}
+
+#[test]
+fn a_server_that_exec_starts_again_stands_in_at_the_programs_port() {
+    let cluster = cluster_with(&format!("kv {AILING}"));
+    let describe = || serde_json::from_str::<ServiceDescription>(&cluster.ok("status kv --json")).unwrap();
+    let await_ports = |wanted: &[u16]| await_value(|| describe().ports, |it| it.as_deref() == Some(wanted));
+    await_ports(&[7]);
+    let _client = tell(&cluster, "kv", "deafen\n");
+    await_ports(&[]);
+    let _server = Companion(cluster.command("exec kv -- python3 -S /ailing").spawn().unwrap());
+    assert_eq!(count(&cluster.connect("kv", 7)), 1);
+    await_ports(&[7]);
+}
+
+#[test]
+fn a_program_waits_for_its_server_though_it_polls_or_gives_up_at_once() {
+    let cluster = cluster_with("idle -- sleep 600");
+    let outside = Machine::Clients.address();
+    let _server = cluster.among_clients(|| TcpListener::bind((outside, 7001)).unwrap());
+    let programs = [
+        ("polling", "it.send(bytes(1))"),
+        (
+            "hasty",
+            "it.close(); it = socket.socket(); it.settimeout(0.05); it.connect_ex((host, 7002)); it.close()",
+        ),
+    ];
+    for (name, step) in programs {
+        let program = format!(
+            "import socket, time\nhost = '{outside}'\nit = socket.create_connection((host, 7001))\n\
+             print('connected')\nwhile True: {step}; time.sleep(0.2)\n"
+        );
+        std::fs::write(cluster.scratch(name), program).unwrap();
+        cluster.ok(&format!("run {name} --copy {name}:/app -- python3 -Su /app"));
+        await_value(|| cluster.ok(&format!("logs {name}")), |log| log.contains("connected"));
+    }
+    let gateways = [1, 2].map(|number| Machine::Gateway(number).into());
+    cluster.lab.partition(&[Machine::Clients.into()], &gateways).unwrap();
+    for (name, _) in programs {
+        cluster.ok(&format!("update {name} {STRICT} {PING}"));
+    }
+    let logs = programs.map(|(name, _)| {
+        await_value(|| cluster.ok(&format!("logs {name}")), |log| log.contains("restarted"))
+    });
+    assert!(logs.iter().all(|log| !log.contains("it is restarted")), "{logs:?}");
 }

@@ -137,6 +137,10 @@ impl Health {
         self.tell(|monitor, now| monitor.configure(now, spec));
     }
 
+    pub fn ports(&mut self) -> &mut signs::Ports {
+        &mut self.monitor.ports
+    }
+
     pub fn note_ports(&mut self, ports: &[u16]) {
         self.tell(|monitor, now| monitor.note_ports(now, ports));
     }

@@ -1,5 +1,6 @@
 //! What shows without any setting: whether a program listens, attends to its clients, and keeps running.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use model::Condition;
@@ -15,6 +16,8 @@ const SHORT_RUN: Duration = Duration::from_secs(60);
 const SHORT_RUNS_IN_A_LOOP: u32 = 3;
 /// The kernel's choice for a program that names no port, which is another at each start.
 const EPHEMERAL: std::ops::Range<u16> = 32768..61000;
+/// No program picks one of these at random.
+const WELL_KNOWN: std::ops::Range<u16> = 1..1024;
 
 /// The ports that the program lacks. All are empty while all is well.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -36,17 +39,29 @@ impl MissingPorts {
 }
 
 #[derive(Default)]
-pub(super) struct Ports {
+pub(in crate::program) struct Ports {
     open: Vec<u16>,
+    /// Those at which operators' commands and checks listen.
+    outsiders: Vec<u16>,
     /// Of the TCP ports, only those that could pass for the kernel's choice.
     pub named: NamedPorts,
-    pub missing: MissingPorts,
+    pub(super) missing: MissingPorts,
     changed_at: Moment,
 }
 
 impl Ports {
-    pub fn new(open: Vec<u16>, named: NamedPorts, missing: MissingPorts) -> Self {
-        Self { open, named, missing, changed_at: Moment(0) }
+    pub(super) fn new(open: Vec<u16>, named: NamedPorts, missing: MissingPorts) -> Self {
+        Self { open, named, missing, ..Self::default() }
+    }
+
+    pub fn note_outsiders(&mut self, ports: &[u16]) {
+        self.outsiders = ports.iter().copied().take(MAX_LISTED).collect();
+    }
+
+    /// An outsider adds no port to the program's `own`, but may take one over, as a daemon that `exec` starts again does.
+    pub fn with_stand_ins(&self, own: &[u16]) -> BTreeSet<u16> {
+        let was_own = |port: &&u16| self.open.contains(port) || self.missing.lost.contains(port);
+        own.iter().chain(self.outsiders.iter().filter(was_own)).copied().collect()
     }
 
     pub fn note(&mut self, now: Moment, open: &[u16]) {
@@ -88,7 +103,10 @@ impl Ports {
             named.tcp = tcp;
         }
         if named.udp.is_empty() || cause == super::Cause::Restart {
+            // Beside a TCP server's ports, any other may be a resolver's, which is another at each start.
+            let serves_tcp = !named.tcp.is_empty() || awaited.iter().any(|port| !EPHEMERAL.contains(port));
             named.udp = udp;
+            named.udp.retain(|port| !serves_tcp || WELL_KNOWN.contains(port) || awaited.contains(port));
         }
         if cause != super::Cause::Exit {
             lost.clear();

@@ -225,3 +225,20 @@ fn three_short_runs_are_a_loop_until_one_lasts() {
     trial.fail_over(&[7]);
     assert_eq!(trial.run(30, IDLE), "healthy 0");
 }
+
+#[test]
+fn a_tcp_server_need_not_come_back_to_a_udp_port_that_may_be_random() {
+    let after_a_move = |tcp: &[u16], udp: u16| {
+        let mut trial = Trial::new(None);
+        trial.monitor.ports = signs::Ports::default();
+        for port in [udp, udp + 1] {
+            trial.start(Cause::NewProgram, tcp);
+            trial.monitor.ports.note_named(&NamedPorts { tcp: tcp.to_vec(), udp: vec![port] });
+        }
+        trial.run(1, IDLE)
+    };
+    assert_eq!(after_a_move(&[6379], 1779), "healthy 0");
+    for (tcp, udp) in [(&[][..], 1779), (&[6379], 53), (&[6379], 6379)] {
+        assert_eq!(after_a_move(tcp, udp), "unproven 0", "{udp}");
+    }
+}

@@ -16,7 +16,7 @@ state::saved! {
     }
     derived {
         last_look: neglect::LastLook,
-        abandoned_call: Option<state::Moment>,
+        unanswered: absence::UnansweredCalls,
     }
 }
 
