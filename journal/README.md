@@ -371,6 +371,10 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A failover during `cp` left an earlier copy half old and half new](bug-copy-out-by-half.md).
 - [Half an executable passed the rehearsal](bug-half-an-executable.md).
 - [After `update --user`, the program could not read its own copies](bug-copies-keep-the-old-user.md).
+- [An update put a folder in the place of the program's link](bug-folder-returns-over-a-link.md).
+- [`restore --refresh-system` turned a link away from the program's data](bug-restore-turns-a-link.md).
+- [A crashed canary stayed down, since it had opened a new SQLite file](bug-opened-file-blocks-undo.md).
+- [`cp` replaced the link to the program's data](bug-copy-replaces-a-link.md).
 - [`update` could not mend a program that had never started](bug-program-that-never-started.md).
 - [A stop killed a server behind a start script, with no grace](bug-server-behind-a-script.md).
 - [After an old release had finished a stop, a crash was never restarted](bug-stale-stop.md).

@@ -67,7 +67,9 @@ pub async fn warn_of_lost_files(cluster: &Cluster, name: ServiceName) {
         );
     };
     let log = String::from_utf8_lossy(&log);
-    for line in log.lines().filter(|line| line.ends_with(sandbox::CONTENTS_LOST)) {
+    let is_warning =
+        |line: &&str| line.ends_with(sandbox::CONTENTS_LOST) || line.ends_with(sandbox::LINK_KEPT);
+    for line in log.lines().filter(is_warning) {
         eprintln!("warning: in {name}, {}", printable(line.trim_start_matches("understudy: "), MOST_LETTERS));
     }
 }

@@ -51,7 +51,7 @@ pub use crate::life::{KnownTime, Purpose, Setup, environment};
 use crate::mailbox::Mailbox;
 pub use crate::memory::EmptySandbox;
 use crate::memory::Memory;
-pub use crate::other_tree::{CONTENTS_LOST, change_tree, claimed_system_files};
+pub use crate::other_tree::{CONTENTS_LOST, LINK_KEPT, change_tree, claimed_system_files};
 pub use crate::output::Output;
 use crate::records::Records;
 pub use crate::rehearsal::rehearse;

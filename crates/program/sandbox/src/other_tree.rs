@@ -17,6 +17,8 @@ use crate::{Error, Sandbox, Setup};
 /// How the remark on such a file ends. Only an earlier release's export can lack one.
 pub const CONTENTS_LOST: &str =
     " can't be opened, since neither the export nor this cluster has its contents";
+/// How the remark ends on a link that is not the new tree's.
+pub const LINK_KEPT: &str = " stays the link that it was, since it leads to the program's files";
 
 /// The system files that the program has made its own, and that the image doesn't need yet. They are put in `blobs`.
 pub fn claimed_system_files(
@@ -48,7 +50,7 @@ pub fn change_tree(
     let mut new =
         BaseFiles::new(&setup.program, setup.blobs.clone()).beginning_with(source.base.first_files());
     let differences = system_changes(&mut source.base, &mut new).map_err(Error::SystemFile)?;
-    let outdated = kernel.change_tree(&mut source, &claimed, &mut new, &differences);
+    let (outdated, links) = kernel.change_tree(&mut source, &claimed, &mut new, &differences);
     new.take_failure().map_or(Ok(()), |cause| Err(Error::SystemFile(cause)))?;
     let pinned = source.base.take_pinned();
 
@@ -63,7 +65,8 @@ pub fn change_tree(
     let kept = format!(
         "system files that the program had opened, and that stay as they were until it starts again: {outdated}"
     );
-    Ok(lost.chain((outdated > 0).then_some(kept)).collect())
+    let links = links.iter().map(|path| format!("{path}{LINK_KEPT}"));
+    Ok(lost.chain(links).chain((outdated > 0).then_some(kept)).collect())
 }
 
 fn tree_of(program: &ProgramSpec, image: &Image) -> Option<ContentHash> {

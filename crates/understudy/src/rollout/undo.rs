@@ -2,10 +2,13 @@
 //!
 //! An undo is a restart. Unless the operator asks for more, it is made only where no client can miss what is lost.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use control::api::Change;
 use control::fleet::{Fleet, SpecDigest};
 use futures::{StreamExt, stream};
+use image::listing;
 use model::{ProgramState, ServiceSpec};
 
 use super::trial::Failure;
@@ -100,10 +103,27 @@ impl Rollout<'_> {
         if let Some(listing) = step.old.program.listing {
             self.cluster.fetch_blob(fleet, service, listing, self.blobs).await?;
         }
-        let spec = ServiceSpec { overrides: step.new.overrides.for_undo(), ..step.old.clone() };
+        let mut spec = ServiceSpec { overrides: step.new.overrides.for_undo(), ..step.old.clone() };
+        let added = self.freely_added(step)?;
+        if !added.is_empty() {
+            // The old program never had these, so it can run with them left in place.
+            let written =
+                self.cluster.written_in_the_way(fleet, service, (step.new, &spec), self.blobs).await?;
+            spec.overrides.keep.extend(written.into_iter().filter(|path| added.contains(path)));
+        }
         let probation = step.probation_after_undo(SpecDigest::of(&spec));
         let change = Change::Update { spec: Box::new(spec), reserve: step.service.reserve, probation };
         make_update(self.cluster, fleet, service, change, self.grace, self.blobs).await
+    }
+
+    /// The paths that an update has added without `--overwrite`, and so not among the old program's data.
+    fn freely_added(&self, Step { old, new, .. }: &Step) -> Result<BTreeSet<String>> {
+        let paths = |spec: &ServiceSpec| -> Result<BTreeSet<String>> {
+            Ok(listing::unstow(&spec.program, self.blobs)?.copies.iter().map(|it| it.path.clone()).collect())
+        };
+        let mut added = &paths(new)? - &paths(old)?;
+        added.retain(|path| new.overrides.of(path).is_none());
+        Ok(added)
     }
 }
 

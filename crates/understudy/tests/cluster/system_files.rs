@@ -193,6 +193,11 @@ fn an_import_onto_another_tree_keeps_what_the_program_has_moved_and_then_has_onl
                 fs::create_dir_all(file.parent().unwrap()).unwrap();
                 fs::write(file, format!("{release}-{path}\n")).unwrap();
             }
+            for link in ["live", "idle"] {
+                let (top, target) = (machines.path(node, "opt/app"), format!("../{release}-{link}"));
+                fs::create_dir_all(top.join(&target).join("data")).unwrap();
+                std::os::unix::fs::symlink(target, top.join(link)).unwrap();
+            }
         }
     };
     let shell =
@@ -205,6 +210,7 @@ fn an_import_onto_another_tree_keeps_what_the_program_has_moved_and_then_has_onl
     shell(
         "mv rates /tmp; ln terms /tmp; mv maps /tmp; echo paid > db/log/redo; ls lib; cat lib/base.py lib/used.py",
     );
+    shell("echo mine > live/data/rows; ls idle/data");
     cluster.ok("export reader saved");
     cluster.ok("rm reader");
     install("new", "rates terms db/tables/rows db/tables/more lib/base.py lib/extra.py");
@@ -212,8 +218,8 @@ fn an_import_onto_another_tree_keeps_what_the_program_has_moved_and_then_has_onl
 
     cluster.ok("import reader saved --refresh-system");
     cluster.ok(&format!("dev fault kill {}", machines.primary()));
-    let own = "cat /tmp/rates /tmp/terms /tmp/maps/deep/roads db/*/*";
-    let as_before = "old-rates old-terms old-maps/deep/roads paid old-db/tables/rows\n";
+    let own = "cat /tmp/rates /tmp/terms /tmp/maps/deep/roads db/*/* live/data/rows; readlink idle";
+    let as_before = "old-rates old-terms old-maps/deep/roads paid old-db/tables/rows mine ../new-idle\n";
     assert_eq!(shell(own), as_before);
     assert_eq!(shell("cat lib/*"), "old-lib/base.py new-lib/extra.py old-lib/used.py\n");
     cluster.ok("restart reader");

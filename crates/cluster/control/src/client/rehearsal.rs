@@ -39,7 +39,21 @@ impl Cluster {
         self.objections(fleet, service, spec).await
     }
 
-    /// The same, once its nodes have the files.
+    /// The files that such an update may not change because the program has written them, as far as a refusal names them.
+    pub async fn written_in_the_way(
+        &self,
+        fleet: &Fleet,
+        service: &Service,
+        specs: (&ServiceSpec, &ServiceSpec),
+        blobs: &BlobStore,
+    ) -> Result<Vec<String>> {
+        let refusal = self.rehearse(fleet, service, specs, blobs).await?.unwrap_or_default();
+        let paths =
+            refusal.lines().filter_map(|it| it.trim_start().strip_suffix(WAS_WRITTEN)?.strip_suffix(": "));
+        Ok(paths.map(str::to_owned).collect())
+    }
+
+    /// As [`Cluster::rehearse`], once its nodes have the files.
     pub(super) async fn objections(
         &self,
         fleet: &Fleet,

@@ -53,6 +53,55 @@ fn nothing_of_the_programs_is_deleted_to_make_way() {
 }
 
 #[test]
+fn a_folder_with_a_new_mode_or_owner_does_not_come_back_over_the_programs_link_or_file() {
+    let script = "mkdir -m 7$v$v linked filed; [ $v = 1 ] || touch linked/new.py filed/new.py";
+    let cluster = with_releases(script, "--user 0 -- sleep 600");
+    shell(&cluster, "mv linked /store; ln -s /store linked; rmdir filed; echo mine | tee linked/rows filed");
+    for (options, path) in [("--keep /app/filed", "linked"), ("--keep /app/linked --user 1000", "filed")] {
+        cluster
+            .refused(&format!("update app --copy 2:/app {options}"), &format!("in its way is /app/{path}"));
+    }
+    cluster.ok("update app --copy 2:/app --keep /app/linked/new.py --keep /app/filed");
+    assert_eq!(shell(&cluster, "cat linked/rows filed"), "mine mine");
+}
+
+#[test]
+fn a_rollouts_undo_leaves_a_new_file_that_was_written_or_opened_for_that() {
+    let script = "[ $v = 1 ] || echo seed | tee opened written
+        echo \"[ $v = 1 ] && exec sleep 600; : 3<> opened; echo row > written; exit 1\" > server.sh";
+    let cluster = with_releases(script, "--label a=b -- sh server.sh");
+    cluster.refused("update -l a=b --copy 2:/app --healthy-for 10m", "Its update is undone");
+    assert_eq!(shell(&cluster, "cat opened written; head -c 3 server.sh"), "seed row [ 1");
+}
+
+#[test]
+fn a_rollouts_undo_brings_back_a_setting_beside_a_new_file_that_was_only_opened() {
+    let script = "echo $v > app.conf; [ $v = 1 ] || echo seed > opened
+        echo \"[ $v = 1 ] && exec sleep 600; : 3<> opened; exit 1\" > server.sh";
+    let cluster = with_releases(script, "--label a=b -- sh server.sh");
+    cluster.refused("update -l a=b --copy 2:/app --healthy-for 10m", "undone");
+    cluster.ok("cp app:app.conf found");
+    let found = fs::read_to_string(cluster.scratch("found")).unwrap();
+    known_bug::shows("opened-file-blocks-undo", if found == "1\n" { Ok(()) } else { Err(found) });
+}
+
+#[test]
+fn a_copy_replaces_no_link_to_the_programs_data_unless_told_to() {
+    let cluster = with_releases("echo $v | tee data rows; mkdir v$v; ln -s v$v now", "-- sleep 600");
+    shell(
+        &cluster,
+        "mkdir /store; echo mine > /store/db; ln -s store /data; ln -s store /now; ln -s store/db /rows",
+    );
+    prepare(&cluster, "mkdir links; cp -P 2/now links");
+    for source in ["2/data", "2/rows", "links/."] {
+        cluster.refused(&format!("cp {source} app:/"), "is a link to /store");
+    }
+    cluster.ok("cp links/. app:/app");
+    cluster.ok("cp --overwrite 2/rows app:/");
+    assert_eq!(shell(&cluster, "cat /data/db /now/db /rows; readlink now"), "mine mine 2 v2");
+}
+
+#[test]
 fn an_images_volume_takes_a_copy_inside_it_and_makes_no_way_for_a_link() {
     let cluster = three_nodes();
     let script = r#"mkdir -p 1/bin 2/bin 2/store; ln -s store 2/data; echo acl > acl

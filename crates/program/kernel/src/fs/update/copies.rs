@@ -8,13 +8,13 @@ use operations::Content;
 
 use super::files::Files;
 use super::sorts::{has_code, is_code, is_named_as_library, is_named_as_settings};
-use super::view::View;
+use super::view::{Entry, View};
 use super::written::{PYTHONS_CACHE, may_be_database};
 use super::{folders_above, shown};
 use crate::call::Call;
-use crate::fs::InodeId;
 use crate::fs::open::is_being_written;
 use crate::fs::tree::Tree;
+use crate::fs::{InodeId, Kind};
 
 /// How many are looked at in one folder and beneath it. Clients wait meanwhile.
 const MOST_NAMES: usize = 30_000;
@@ -37,8 +37,25 @@ pub(in crate::fs) fn check_copy(cx: &mut Call, replaced: &[Replaced]) -> Result<
     if let Some(Replaced { path, .. }) = replaced.iter().find(|it| is_being_written(cx.kernel, it.id)) {
         return refusal(path, "is open for writing, and later writes would be lost: stop the service first");
     }
-    Files::of(cx, |files| part_of_a_database(files, replaced))
+    Files::of(cx, |files| link_to_data(files, replaced).or_else(|| part_of_a_database(files, replaced)))
         .map_or(Ok(()), |(path, cause)| refusal(path, &cause))
+}
+
+/// A link that would no longer lead to what the program has written, or to the folder in which it may.
+fn link_to_data<'a>(files: &mut Files, replaced: &'a [Replaced]) -> Option<(&'a [u8], String)> {
+    replaced.iter().find_map(|Replaced { path, id, by }| {
+        if !matches!(files.kind(*id), Kind::Symlink(_)) || files.holds(*id, by) {
+            return None;
+        }
+        let Ok((end, Entry::Present(id))) = View::default().resolve(files, path) else { return None };
+        let is_needed = if files.is_folder(id) {
+            matches!(by, Content::File { .. }) || left_in(&files.fs.tree, &end, &BTreeSet::new()).is_some()
+        } else {
+            files.fs.tree.inodes[id].has_own_bytes()
+        };
+        is_needed
+            .then(|| (&path[..], format!("is a link to {}, which may hold the program's data", shown(&end))))
+    })
 }
 
 /// A file of data that would change, and why that may not fit the rest.

@@ -11,7 +11,7 @@ use state::{ContentHash, RecordSink, Saved};
 
 use super::files::{FileSource, Files};
 use super::sorts::is_code;
-use super::view::View;
+use super::view::{Entry, View};
 use super::written::Written;
 use super::{abridged, folders_above, shown};
 use crate::Kernel;
@@ -58,18 +58,22 @@ impl Kernel {
         Claimed { lost: abridged(claimed.lost), ..claimed }
     }
 
-    /// Follows [`Kernel::claim_system_files`]. Says how many files are outdated.
+    /// Follows [`Kernel::claim_system_files`]. Says how many files are outdated, and which links stay for good.
     pub fn change_tree(
         &mut self,
         source: &mut dyn FileSource,
         claimed: &Claimed,
         new: &mut dyn Base,
         differences: &BTreeSet<String>,
-    ) -> usize {
+    ) -> (usize, Vec<String>) {
         let files = &mut self.files_beside(source);
+        // Before anything changes, which would look like the program's doing.
+        let written = &mut Written::default();
+        let links = differences.iter().filter(|it| is_link_to_data(files, written, &path_text::to_bytes(it)));
+        let links = BTreeSet::from_iter(links);
         let deleted = BTreeSet::from_iter(files.fs.whiteouts.values().cloned());
         // A folder must be empty before it can go.
-        for text in differences.iter().rev().filter(|it| !deleted.contains(*it)) {
+        for text in differences.iter().rev().filter(|it| !deleted.contains(*it) && !links.contains(it)) {
             let path = &path_text::to_bytes(text);
             let Some((folder, _)) = place(&files.fs.tree, path) else { continue };
             match (files.fs.tree.known(path), entry(files.source.base(), path)) {
@@ -88,7 +92,7 @@ impl Kernel {
                 _ => {}
             }
         }
-        files.fs.outdated.len()
+        (files.fs.outdated.len(), abridged(links.iter().map(|it| shown(it.as_bytes())).collect()))
     }
 
     pub fn save_files(&mut self, sink: &mut dyn RecordSink) {
@@ -219,6 +223,16 @@ fn is_untouched(files: &mut Files, id: InodeId, path: &[u8], old: &BaseEntry) ->
         }
         _ => false,
     }
+}
+
+/// Whether it is a system link by which the program may have come to what it has written.
+fn is_link_to_data(files: &mut Files, written: &mut Written, path: &[u8]) -> bool {
+    let link = files.fs.tree.known(path).filter(|id| matches!(files.kind(*id), Kind::Symlink(_)));
+    if link.is_none_or(|id| files.is_own(id, path)) {
+        return false;
+    }
+    let Ok((end, Entry::Present(id))) = View::default().resolve(files, path) else { return false };
+    written.at_end_of_link(files, &end, id).is_some()
 }
 
 fn is_in_use(tree: &Tree, id: InodeId) -> bool {

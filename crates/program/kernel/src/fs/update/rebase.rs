@@ -161,11 +161,13 @@ fn make(cx: &mut Call, Change { path, file, .. }: &Change, is_dated: bool) -> Re
     };
     let mut names = path.split('/').filter(|name| is_name(name)).map(path_text::to_bytes);
     let Some(name) = &names.next_back() else { return Ok(()) };
-    let mut directory = InodeId::ROOT;
+    let (mut directory, mut above) = (InodeId::ROOT, b"/".to_vec());
     for name in names {
+        above = join(&above, &name);
         directory = match child(cx, directory, &name)? {
             Some(id) if cx.kernel.fs.tree.inodes[id].is_directory() => id,
             _ if file.is_none() => return stay_deleted(cx),
+            Some(id) if Files::of(cx, |files| files.is_own(id, &above)) => return Err(Errno::ENOTDIR),
             _ => put_new(cx, directory, &name, Kind::EMPTY_DIRECTORY, 0o755)?,
         };
     }

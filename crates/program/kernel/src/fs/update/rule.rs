@@ -153,10 +153,13 @@ impl Judge<'_, '_> {
             .map(|it| format!("it can be kept only with all of {}", shown(it)))
     }
 
-    /// A file or link where a path needs a folder, unless the update has its own change for that.
+    /// A file or link where a path needs a folder, unless the update has its own change for that. Another mode or owner
+    /// for a folder that is gone is no such change, since it is never made.
     fn obstacle<'p>(&mut self, path: &'p [u8]) -> Option<(&'p [u8], InodeId)> {
-        folders_above(path).filter(|folder| self.after.brought(folder).is_none()).find_map(|folder| {
-            Some((folder, self.files.find(folder).filter(|id| !self.files.is_folder(*id))?))
+        folders_above(path).find_map(|folder| {
+            let id = self.files.find(folder).filter(|id| !self.files.is_folder(*id))?;
+            let stays = self.after.brought(folder).is_none_or(|it| self.files.base_has(folder, &it.content));
+            stays.then_some((folder, id))
         })
     }
 
@@ -172,17 +175,8 @@ impl Judge<'_, '_> {
                 };
                 if self.after.resolve(self.files, path).is_ok_and(|(new_end, _)| new_end == end) {
                     None
-                } else if self.files.is_folder(id) {
-                    let inside = [&end[..], b"/."].concat();
-                    self.written
-                        .behind(self.files, &end, id)
-                        .or_else(|| self.written.around(self.files, &inside))
-                } else if self.files.is_own(id, &end) {
-                    Some(end)
-                } else if self.files.bytes(id).is_ok() && !is_code(self.files, &View::default(), &end) {
-                    self.written.around(self.files, &end)
                 } else {
-                    None
+                    self.written.at_end_of_link(self.files, &end, id)
                 }
             }
             _ => None,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::files::Files;
 use super::folders_above;
-use super::sorts::{has_code, is_named_as_settings};
+use super::sorts::{has_code, is_code, is_named_as_settings};
 use super::view::{Entry, View};
 use crate::fs::tree::join;
 use crate::fs::{BaseKind, InodeId, Kind, is_standard_directory};
@@ -78,8 +78,20 @@ impl Written {
         None
     }
 
+    /// What would be out of reach, or parted from the rest, if a link no longer led to `end`.
+    pub fn at_end_of_link(&mut self, files: &mut Files, end: &[u8], id: InodeId) -> Option<Vec<u8>> {
+        if files.is_folder(id) {
+            self.behind(files, end, id).or_else(|| self.around(files, &[end, b"/."].concat()))
+        } else if files.is_own(id, end) {
+            Some(end.to_vec())
+        } else {
+            let own = self.around(files, end)?;
+            (files.bytes(id).is_ok() && !is_code(files, &View::default(), end)).then_some(own)
+        }
+    }
+
     /// As [`Written::beneath`], through the links there too. Nothing tells by which way the program went.
-    pub fn behind(&mut self, files: &mut Files, path: &[u8], folder: InodeId) -> Option<Vec<u8>> {
+    fn behind(&mut self, files: &mut Files, path: &[u8], folder: InodeId) -> Option<Vec<u8>> {
         let (mut remaining, mut seen) = (vec![(path.to_vec(), folder)], BTreeSet::new());
         while let Some((path, id)) = remaining.pop() {
             let found = match (files.kind(id), self.behind.get(&id)) {

@@ -1,0 +1,10 @@
+# A crashed canary stayed down, since it had opened a new SQLite file
+
+- **Found by** an independent check of updates and rollouts, by a model.
+- **Showed.** A release added a lookup table, and code that crashed. The rollout's undo was refused, though no byte had been written.
+- **Cause.** [A file that is opened for writing counts as written](bug-update-mixes-tables.md), and the undo would have deleted it.
+- **Fix.** The undo is rehearsed first, and keeps each written file that the update had added (`understudy/src/rollout/undo.rs`). That leaves out one that took `--overwrite`, since it may lie among the old program's data.
+- **Test.** `life::own_files::a_rollouts_undo_leaves_a_new_file_*`.
+- **Cost.** One more rehearsal. The file stays the program's, so the next release that brings it needs `--keep` or `--overwrite`.
+- **Still open.** The undo is refused if the release had also changed a setting or data in that folder, or had replaced the opened file. `a_rollouts_undo_brings_back_a_setting_*` is expected to fail.
+  A refusal names one written file for each folder, which is too little to tell that the others may change. It also has room for only about 60 files.
