@@ -31,6 +31,7 @@ pub struct Held {
 /// What a node says of one replica. Nothing in it changes under steady load, since a change is a write to etcd.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
+    #[serde(serialize_with = "without_nulls")]
     pub replica: model::Report,
     /// The image's size in bytes, roughly.
     pub memory: u64,
@@ -51,6 +52,15 @@ pub struct Report {
     /// Those that it can't reach, and that may have a base file with which its node could salvage more.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub asked_in_vain: Vec<NodeId>,
+}
+
+/// A full node's reports must fit into one value of etcd's. A field that is left out is read as `None`.
+fn without_nulls<S: serde::Serializer>(report: &model::Report, to: S) -> Result<S::Ok, S::Error> {
+    let mut report = serde_json::to_value(report).map_err(serde::ser::Error::custom)?;
+    if let Some(fields) = report.as_object_mut() {
+        fields.retain(|_, it| !it.is_null());
+    }
+    report.serialize(to)
 }
 
 fn is_zero(figure: &u64) -> bool {
