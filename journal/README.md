@@ -336,6 +336,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### Commands and control
 
+- [A full node's reports outgrew their room](bug-reports-outgrew-their-room.md).
 - [A stop after a power cut could take a finished command for one under way](bug-revision-before-a-primary.md).
 - [`reclaim` refused a service whose first recovery had been called off](bug-reclaim-after-a-second-recovery.md).
 - [The guide's reboot, run as a script, took two nodes down at once](bug-maintenance-done-too-soon.md).

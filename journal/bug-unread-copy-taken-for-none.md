@@ -13,3 +13,4 @@
 - **Left as it is.** A tombstone that `reclaim` has made again, or that the last release wrote, names no copy. A node that first returns after that deletes its own.
   A peer that can't read a base file closes the connection, like one that lacks it.
 - **Not taken.** Letting the node decide whether a silent peer is down. It can't tell that from a cut, and a recovery must be able to do without a dead machine.
+- **Later.** A plain file in a store's place then counted as a disk that fails, so `only_recover_has_a_daemon_read_*` failed. It is now known to hold nothing.

@@ -196,7 +196,7 @@ The first keeps its assertions, but **that one figure proves less.** The benchma
 `a_folder_with_a_damaged_page_is_not_offered_for_salvage` now removes the log before its last assertion, which is unchanged. Its log still had every page as it was written,
 and salvage now [goes on from that](bug-salvage-gives-up.md). An independent check found that narrower, so it now also demands the right bytes while the log is there.
 
-`a_log_is_salvaged_as_far_as_its_damage` wrote only even indexes, which no replica does, and salvage now ends at a gap. It writes the odd ones too, and demands all entries before the same damage.
+`a_log_is_salvaged_as_far_as_its_damage` wrote only even indexes, which no replica does, and salvage now ends at a gap. It writes the odd ones too, and demands all entries before the same damage. An independent check, by a model, found it as strict.
 and salvage now [goes on from that](bug-salvage-gives-up.md). This change has had no independent check yet.
 
 ## Gateways that declare no realm
