@@ -162,6 +162,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 ## Testing and measuring
 
 - [Figures of earlier builds](earlier-figures.md). The benchmarks up to the first release.
+- [What the fixes since e60a440 cost](cost-of-the-fixes.md). A service takes 8% more CPU.
 - [Checks of earlier builds](earlier-checks.md). Each promise's verdict from outside, and every run up to a5222ff.
 - [Checking every answer](load-generator.md). Use each key on one connection, so that every request has exactly one right answer.
 - [The local cluster](local-cluster.md). Give each machine a control group and a nameless network namespace, and keep no other record.

@@ -14,3 +14,4 @@
 - **Rejected.** Taking a reference to every polled file at each sleep, which would put all of a server's connections into each epoch.
 - **Left.** A `poll` of over 4,096 descriptors takes several turns, and still reads its list anew. A sleeping `accept` reserves no descriptor.
 - **Later.** An independent check of this fix, by a model, found places where Linux does look again, as after a stop. `tests/syscalls/looks_again.c` has them.
+  Four cases of `read_once.c` once never ended, with a restore at every call. They wait until `/proc` shows their thread asleep, and it showed as running until it had made its call again. It now shows as asleep.

@@ -10,3 +10,5 @@
 - **Test.** `long_foundings::*`.
 - **Cost.** While a service is founded, its nodes' reports change every 2 s. An import can succeed as `degraded`.
 - **Left.** The source saves its copy anew under the successor's id, so a recovery waits if the best copy is on a disk that takes no writes. `status` says so. Another node would have to fetch that copy and found from it.
+  The test with a failing disk once struck before the wiped node had made its store. What that replica held was then unknown, and the recovery waited, and said to stop that node.
+  That is the safe side, and it stays. The test now waits until the replica has loaded its store. An independent check, by a model, found it as strict for this bug, and that no test now has the other order.

@@ -215,6 +215,10 @@ impl Waits {
         self.lines.sleepers(channel, events).map(|(tid, _)| tid)
     }
 
+    pub fn is_astray(&self, tid: Tid) -> bool {
+        self.astray.contains(&tid)
+    }
+
     pub fn note_astray(&mut self, tid: Tid) {
         self.astray.insert(tid);
     }

@@ -33,8 +33,13 @@ fn a_recovery_a_restore_and_an_import_do_without_a_disk_that_fails() {
     let (_, [_, emptied, failing]) = Counter::start(&cluster);
     cluster.ok("backup kv --to vault");
     cluster.ok("export kv saved");
+    let loads =
+        || std::fs::read_to_string(cluster.lab.log(failing)).unwrap().matches("loaded service=kv").count();
+    let before = loads();
     strike(&cluster, Action::Wipe, [emptied, failing]);
     await_hold(&cluster, "understudy recover");
+    // A recovery waits for a replica that can't open its store, since that may have the best copy.
+    await_value(loads, |now| *now > before);
     cluster.lab.set_disk_fault(failing, Some(DiskFault::Failing)).unwrap();
     let ways: [&[&str]; 3] = [
         &["recover kv --accept-loss"],

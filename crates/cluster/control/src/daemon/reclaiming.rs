@@ -64,7 +64,7 @@ fn write(
         // To users a recovered service is the same one, and `rm` would sound like its end.
         let is_predecessor = own.replaces.get(&rival.id) >= Some(&rival.placement.generation)
             && rival.state() == RecordState::Suspended;
-        // Its predecessor has gone on since, so it was never committed.
+        // Its predecessor has gone on since. Had it been committed all the same, it would outlive this tombstone.
         let was_called_off = rival.predecessor().is_some_and(|old| {
             rival.is_pending() && own.replaces.get(&old) > rival.placement.standing.replaces.get(&old)
         });

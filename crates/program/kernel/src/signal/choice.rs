@@ -58,7 +58,7 @@ impl Kernel {
     }
 
     /// The signals that a thread has to act on. It need not be the taker of one that ends or stops them all alike.
-    pub(super) fn deliverable_to(&self, pid: Pid, tid: Tid) -> SigSet {
+    pub(crate) fn deliverable_to(&self, pid: Pid, tid: Tid) -> SigSet {
         let is_due = |signal| {
             self.taker(pid, signal, None).is_some_and(|taker| taker == tid || self.strikes_all(taker, signal))
         };

@@ -143,6 +143,12 @@ impl Task {
             (Life::Zombie(_), _) | (_, None) => "Z (zombie)",
             (Life::Stopped, _) => "T (stopped)",
             (Life::Running, Some(tid)) if kernel.waits.is_asleep(tid) => "S (sleeping)",
+            // To make its call again after a restore is no wake-up.
+            (Life::Running, Some(tid))
+                if kernel.waits.is_astray(tid) && kernel.deliverable_to(self.pid, tid).is_empty() =>
+            {
+                "S (sleeping)"
+            }
             (Life::Running, _) => "R (running)",
         }
     }
