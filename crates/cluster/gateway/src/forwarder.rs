@@ -59,6 +59,8 @@ pub(crate) struct Forwarder {
     pub witness: Witness,
     pub reunion: Reunion,
     hop: Option<Hop>,
+    /// When the ways to its nodes were last doubted.
+    doubted: Option<Moment>,
     admitted: Admitted,
     held: VecDeque<Held>,
     /// How many of those, and of the late ACKs, are bare resets. They take no room from other packets.
@@ -111,6 +113,7 @@ impl Held {
 /// The replica that packets are sent to.
 #[derive(Clone, Copy)]
 struct Hop {
+    node: NodeId,
     address: SocketAddr,
     /// Whether it is a backup that passes them on.
     relays: bool,
@@ -140,6 +143,7 @@ impl Forwarder {
             witness: Witness::default(),
             reunion: Reunion::default(),
             hop: None,
+            doubted: None,
             admitted: Admitted::default(),
             held: VecDeque::new(),
             held_resets: 0,
@@ -178,6 +182,7 @@ impl Forwarder {
         let address = hop.address;
         if hop.relays && now >= hop.chosen + DIRECT_RETRY {
             hop.chosen = now;
+            self.doubt_ways(now, shared);
             self.ask_everyone(now, shared);
         }
         if urgency == Urgency::Idle {
@@ -212,7 +217,7 @@ impl Forwarder {
         &mut self,
         now: Moment,
         shared: &mut Shared,
-        from: SocketAddr,
+        (node, from): (NodeId, SocketAddr),
         message: Outbound,
     ) {
         if self.bear_witness(now, shared, from, &message) {
@@ -234,14 +239,14 @@ impl Forwarder {
                 }
                 return;
             }
-            Ordering::Equal => self.choose_hop(now, from, message.relayed, is_answer),
+            Ordering::Equal => self.choose_hop(now, shared, (node, from), message.relayed, is_answer),
             Ordering::Greater => {
                 shared.counters.fenced += self.held.len() as u64;
                 shared.counters.new_terms += 1;
                 (self.hop, self.admitted) = (None, Admitted::default());
                 self.held.clear();
                 (self.late_acks, self.held_resets) = (LateAcks::default(), 0);
-                self.choose_hop(now, from, message.relayed, is_answer)
+                self.choose_hop(now, shared, (node, from), message.relayed, is_answer)
             }
         };
         let granted = message.grant.and_then(|stamp| self.fence.grant(now, stamp, is_answer));
@@ -268,6 +273,9 @@ impl Forwarder {
             self.replay.note_delivered(made);
         }
 
+        // The primary's output follows a claim, and must not be led back from a detour.
+        let detour = self.hop.filter(|_| self.is_lossy(now, shared, node) && !self.is_seeking());
+        let from = detour.map_or(from, |hop| hop.address);
         match message.body {
             // Its grant is all that shows for how long a backup has had it. The next copy brings a fresh one.
             OutboundBody::Packet { .. } | OutboundBody::Packets { .. }
@@ -299,7 +307,11 @@ impl Forwarder {
             OutboundBody::Receipt(stamp) => {
                 self.fence.time_of(now, stamp).into_iter().for_each(|sent| self.replay.note_committed(sent))
             }
-            OutboundBody::Probe => self.claim(now, shared, from, Vec::new()),
+            // The primary misses a confirmation of its output.
+            OutboundBody::Probe => {
+                self.doubt_ways(now, shared);
+                self.claim(now, shared, from, Vec::new())
+            }
             OutboundBody::Answer
             | OutboundBody::HasPrimary
             | OutboundBody::Placed(_)
@@ -478,6 +490,9 @@ impl Forwarder {
             self.replay.start_over(now);
         }
         let overdue = self.replay.take_overdue(now);
+        if !overdue.is_empty() {
+            self.doubt_ways(now, shared);
+        }
         let may_be_loss = self
             .wait
             .is_none_or(|wait| (wait.first_need + restraint..wait.first_need + OUTAGE).contains(&now));
@@ -491,12 +506,41 @@ impl Forwarder {
         }
     }
 
-    /// Prefers the direct way, and takes a relay only when that has gone quiet. Returns whether the hop changed.
-    fn choose_hop(&mut self, now: Moment, address: SocketAddr, relays: bool, is_answer: bool) -> bool {
+    fn is_lossy(&self, now: Moment, shared: &Shared, node: NodeId) -> bool {
+        self.service.nodes.get(&node).is_some_and(|daemon| shared.lossy.has(now, *daemon))
+    }
+
+    fn doubt_ways(&mut self, now: Moment, shared: &mut Shared) {
+        if self.doubted.is_none_or(|at| now >= at + STICKY) {
+            self.doubted = Some(now);
+            shared.lossy.doubt(&self.service);
+            self.seek_detour(now, shared);
+        }
+    }
+
+    /// Backups pass the question on, so its answers offer them as relays.
+    pub fn seek_detour(&self, now: Moment, shared: &mut Shared) {
+        let misses_packets = self.doubted.is_some_and(|at| now < at + 2 * DIRECT_RETRY);
+        if misses_packets && self.hop.is_some_and(|hop| self.is_lossy(now, shared, hop.node)) {
+            self.ask_everyone(now, shared);
+        }
+    }
+
+    /// Prefers the direct way, and takes a relay only when that has gone quiet or is lossy. Returns whether the hop changed.
+    fn choose_hop(
+        &mut self,
+        now: Moment,
+        shared: &Shared,
+        (node, address): (NodeId, SocketAddr),
+        relays: bool,
+        is_answer: bool,
+    ) -> bool {
         let last_direct = if relays { Moment::default() } else { now };
         let proven_until = if is_answer && !relays { now + OUTAGE } else { Moment::default() };
-        let mut offered = Hop { address, relays, chosen: now, last_direct, proven_until };
+        let mut offered = Hop { node, address, relays, chosen: now, last_direct, proven_until };
         let is_seeking = self.is_seeking();
+        let other = self.hop.filter(|hop| hop.node != node);
+        let lossy = other.map(|hop| [hop.node, node].map(|it| self.is_lossy(now, shared, it)));
         let Some(hop) = &mut self.hop else {
             self.hop = Some(offered);
             return true;
@@ -504,7 +548,11 @@ impl Forwarder {
         offered.last_direct = offered.last_direct.max(hop.last_direct);
         hop.last_direct = offered.last_direct;
         hop.proven_until = hop.proven_until.max(proven_until);
-        let is_better = if relays {
+        let is_better = if lossy == Some([true, false]) {
+            is_answer
+        } else if lossy == Some([false, true]) && !is_seeking {
+            false
+        } else if relays {
             (is_answer && is_seeking && now >= hop.proven_until)
                 || now >= hop.chosen.max(hop.last_direct) + STICKY
         } else {

@@ -16,6 +16,7 @@ use wire::{Destination, NodeId, RecordState, ServiceId};
 use crate::clients::Clients;
 use crate::egress::Daemons;
 use crate::forwarder::Forwarder;
+use crate::lossy::LossyWays;
 use crate::outbox::Outbox;
 use crate::reunion::lacks_etcd;
 use crate::witness::Recovery;
@@ -54,6 +55,8 @@ pub enum Update {
     Put(Service),
     Remove(ServiceId),
     Daemons(Daemons),
+    /// A trial that ended then has found the way to each of these nodes lossy, or sound.
+    Tried(Moment, Vec<(SocketAddr, bool)>),
     /// etcd has listed this gateway at some time since then.
     Listed(Moment),
     /// The table has been etcd's at some time since then. With no such update, it is always taken to be.
@@ -135,6 +138,7 @@ pub(crate) struct Admission {
 
 pub(crate) struct Shared {
     pub outbox: Outbox,
+    pub lossy: LossyWays,
     pub counters: Counters,
     pub clients: Clients,
     pub daemons: Daemons,
@@ -194,6 +198,7 @@ impl Gateway {
     pub fn new(session: u64, is_own_client: impl Fn(Ipv4Addr) -> bool + Send + 'static) -> Self {
         let shared = Shared {
             outbox: Outbox::default(),
+            lossy: LossyWays::default(),
             counters: Counters::default(),
             clients: Clients::new(Box::new(is_own_client)),
             daemons: Daemons::default(),
@@ -230,6 +235,10 @@ impl Gateway {
         match update {
             Update::Put(service) => self.put(service),
             Update::Remove(id) => self.remove(id),
+            Update::Tried(at, verdicts) => {
+                self.shared.lossy.note_trial(at, &verdicts);
+                self.forwarders.values().for_each(|it| it.seek_detour(at, &mut self.shared));
+            }
             Update::Daemons(daemons) => self.shared.daemons = daemons,
             Update::Listed(at) => self.shared.listed_at = self.shared.listed_at.max(Some(at)),
             Update::Followed(at) => (self.shared.followed_at, self.has_missed) = (Some(at), [false; 2]),
@@ -259,6 +268,11 @@ impl Gateway {
     /// Whether a service has lately had a lease. It is asked for one too, since an idle service grants none.
     pub fn seek_lease(&mut self, now: Moment, service: ServiceId) -> bool {
         self.with(service, |forwarder, shared| forwarder.seek_lease(now, shared)).unwrap_or(false)
+    }
+
+    /// The nodes of a service whose packets may be getting lost. It wants an [`Update::Tried`] for them.
+    pub fn poll_doubted(&mut self) -> Option<Vec<SocketAddr>> {
+        self.shared.lossy.poll_doubted()
     }
 
     pub fn counters(&self) -> Counters {
@@ -315,7 +329,7 @@ impl Gateway {
                 shared.ask_to_show(id, from);
             } else if forwarder.service.nodes.contains_key(&node) {
                 forwarder.reunion.note_heard(node);
-                forwarder.on_replica_message(now, shared, from, message);
+                forwarder.on_replica_message(now, shared, (node, from), message);
             } else {
                 forwarder.on_stranger(now, shared, node, from, message.term);
             }

@@ -720,6 +720,35 @@ fn output_that_may_have_lain_for_long_in_the_gateway_or_in_a_backup_is_dropped()
 }
 
 #[test]
+fn a_backup_relays_for_as_long_as_the_direct_way_is_lossy_though_grants_come_by_that() {
+    let (backup, its_daemon, relay) = ("n2".parse().unwrap(), replica(8), replica(9));
+    let mut bench = Bench::new(1);
+    let nodes = [(node(), replica(0)), (backup, its_daemon)].into();
+    bench.gateway.update(Update::Put(Service { nodes, ..route() }));
+    bench.primary_says(1, None, OutboundBody::Answer);
+    let request = segment(CLIENT, SERVICE, ACK, 1, 0, b"request");
+    bench.gateway.handle_client(bench.now, request.clone());
+    let stamp = bench.sent().pop().unwrap().1.stamp;
+    bench.primary_says(1, Some(stamp), OutboundBody::Answer);
+    assert_eq!(bench.gateway.poll_doubted(), None);
+    bench.wait_ms(200);
+    assert_eq!(bench.gateway.poll_doubted(), Some(vec![replica(0), its_daemon]));
+    bench.grant(1);
+
+    bench.gateway.update(Update::Tried(bench.now, vec![(replica(0), true), (its_daemon, false)]));
+    let (_, ask) = bench.sent().into_iter().find(|(to, _)| *to == its_daemon).unwrap();
+    let answer = Outbound { relayed: true, ..from_primary(1, Some(ask.stamp), OutboundBody::Answer) };
+    bench.gateway.handle_replica(bench.now, backup, relay, answer);
+    assert_eq!(bench.sent_packets(relay), std::slice::from_ref(&request));
+    bench.grant(1);
+    assert!(bench.sent_packets(replica(1)).is_empty());
+
+    bench.gateway.update(Update::Tried(bench.now, vec![(replica(0), false)]));
+    bench.grant(1);
+    assert_eq!(bench.sent_packets(replica(1)), [request]);
+}
+
+#[test]
 fn a_replay_that_is_lost_after_a_long_outage_is_sent_again() {
     let mut bench = Bench::new(1);
     bench.stamp(1);

@@ -256,3 +256,17 @@ fn packets_are_large_only_while_their_fragments_get_through() {
         assert_eq!([(); 8].map(|()| largest_datagram_of_a_frame(&mut pair))[7], 1452);
     }
 }
+
+#[test]
+fn a_busy_link_goes_on_at_once_when_its_path_stops_taking_large_datagrams() {
+    for size in [3000, 30_000] {
+        let mut pair = Pair::established();
+        assert_eq!(largest_datagram_of_a_frame(&mut pair), 1452);
+        pair.path_mtu = 1400;
+        for _ in 0..100 {
+            pair.ends[0].link.send(Lane::Bulk, &[vec![0; size].into()]);
+            pair.run(5 * MS).unwrap();
+        }
+        assert!(pair.ends[1].frames.len() > 50, "{} frames of {size} bytes", pair.ends[1].frames.len());
+    }
+}

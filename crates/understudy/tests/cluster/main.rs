@@ -27,6 +27,7 @@ mod life;
 mod limits;
 mod local_cluster;
 mod long_foundings;
+mod lossy_ways;
 mod lost_etcd;
 mod maintenance;
 mod moves;

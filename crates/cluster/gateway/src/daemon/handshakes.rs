@@ -21,7 +21,9 @@ use wire::tunnel::{self, KEY_LIFETIME, SESSIONS_PER_PEER};
 
 use super::hearing::{self, Hearing};
 use super::survey::{self, Survey};
+use super::trial::Trial;
 use super::{Common, Inbox, Request};
+use crate::Update;
 
 const TUNNEL: Token = Token(1);
 /// Datagrams read before the questions for the nodes get their turn.
@@ -95,6 +97,8 @@ pub(super) struct Handshakes {
     /// Each with its next round. A gateway that serves only its own machine has no survey, and needs neither.
     survey: Option<(Survey, Instant)>,
     hearing: (Hearing, Instant),
+    /// It has the hearing's rounds.
+    trial: Trial,
 }
 
 impl Handshakes {
@@ -121,6 +125,7 @@ impl Handshakes {
             attentive_until: now,
             survey: is_shared.then(|| (Survey::default(), now)),
             hearing: (Hearing::default(), now),
+            trial: Trial::default(),
         })
     }
 
@@ -128,7 +133,7 @@ impl Handshakes {
         let mut events = Events::with_capacity(4);
         loop {
             let now = Instant::now();
-            self.follow_table(now);
+            self.take_requests(now);
             // Daemons have nothing to say to a gateway.
             let received =
                 (0..BURST).take_while(|_| self.tunnel.receive(now, |_, _| self.garbled += 1)).count();
@@ -156,8 +161,8 @@ impl Handshakes {
             }
             self.set_attentive(now < self.attentive_until)?;
             self.tunnel.flush();
-            let next =
-                if self.survey.is_some() { self.next_round.min(self.hearing.1) } else { self.next_round };
+            let has_rounds = self.survey.is_some() || self.trial.is_busy();
+            let next = if has_rounds { self.next_round.min(self.hearing.1) } else { self.next_round };
             let timeout =
                 if received == BURST { Duration::ZERO } else { next.saturating_duration_since(now) };
             match self.inbox.poll.poll(&mut events, Some(timeout)) {
@@ -167,8 +172,12 @@ impl Handshakes {
         }
     }
 
-    fn follow_table(&mut self, now: Instant) {
+    fn take_requests(&mut self, now: Instant) {
         for request in self.inbox.requests.try_iter() {
+            if let Request::Try(nodes) = request {
+                self.trial.want(nodes);
+                continue;
+            }
             let Request::Table(services, _) = request else { continue };
             let nodes_of = |is_removed| {
                 let some = services.iter().filter(|it| it.is_removed() == is_removed);
@@ -202,26 +211,35 @@ impl Handshakes {
 
     /// Returns how many probes have been answered.
     fn keep_survey(&mut self, now: Instant) -> usize {
-        let (mut reach, mut answers) = ([Reach::All; 2], 0);
-        if let Some((survey, next_round)) = &mut self.survey {
-            let (hearing, next_listening) = &mut self.hearing;
-            while let Some(node) = self.tunnel.poll_full_answer() {
+        let (mut answers, (hearing, next_listening)) = (0, &mut self.hearing);
+        while let Some(node) = self.tunnel.poll_full_answer() {
+            if let Some((survey, _)) = &mut self.survey {
                 survey.note_answer(node);
                 hearing.note_answer(node);
-                answers += 1;
             }
-            if now >= *next_listening {
-                *next_listening = now + hearing::ROUND;
-                let mut probed = hearing.next_round(survey.groups());
+            self.trial.note_answer(node);
+            answers += 1;
+        }
+        if now >= *next_listening {
+            *next_listening = now + hearing::ROUND;
+            let verdicts = self.trial.next_round();
+            for shard in self.common.shards.iter().filter(|_| !verdicts.is_empty()) {
+                shard.request(Request::Update(Update::Tried(super::shard::now(), verdicts.clone())));
+            }
+            let mut probed = BTreeSet::from_iter(self.trial.nodes());
+            if let Some((survey, next_round)) = &mut self.survey {
+                probed.extend(hearing.next_round(survey.groups()));
                 if now >= *next_round {
                     *next_round = (*next_round).max(now - hearing::ROUND) + survey::ROUND;
                     probed.extend(survey.next_round());
                 }
-                probed.into_iter().for_each(|node| self.tunnel.probe_in_full(node));
             }
-            let (surveyed, heard) = (survey.reach(), hearing.reach());
-            reach = [0, 1].map(|it| surveyed[it].max(heard[it]));
+            probed.into_iter().for_each(|node| self.tunnel.probe_in_full(node));
         }
+        let reach = self.survey.as_mut().map_or([Reach::All; 2], |(survey, _)| {
+            let (surveyed, heard) = (survey.reach(), hearing.reach());
+            [0, 1].map(|it| surveyed[it].max(heard[it]))
+        });
         self.common.standing.set_reach(if self.has_met_nodes { reach } else { [Reach::NoNode; 2] });
         answers
     }

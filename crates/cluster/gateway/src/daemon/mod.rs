@@ -23,6 +23,7 @@ mod steering;
 mod survey;
 mod tracking;
 mod tray;
+mod trial;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -97,6 +98,8 @@ enum Request {
     Table(Arc<[crate::Service]>, Vec<Update>),
     Counters(mpsc::Sender<Counters>),
     SeekLease(ServiceId, mpsc::Sender<bool>),
+    /// For a [trial] of the ways to these nodes.
+    Try(Vec<SocketAddr>),
 }
 
 /// A thread's address. Sending fails only once the daemon has ended, which `run` reports, or when packets are lost.

@@ -169,6 +169,9 @@ impl Shard {
             self.common.hold_down.step_aside();
         }
         self.gateway.advance(now());
+        while let Some(nodes) = self.gateway.poll_doubted() {
+            self.common.handshakes.request(Request::Try(nodes));
+        }
         self.write_to_clients();
         self.write_tunnel();
         Ok(left)
@@ -241,6 +244,7 @@ impl Shard {
                     self.replicas.retain_services(|service| self.gateway.has_service(service));
                 }
                 Request::Update(update) => self.gateway.update(update),
+                Request::Try(_) => {}
                 // The asker may have lost patience.
                 Request::Counters(reply) => {
                     _ = reply.send(self.gateway.counters() + self.counters + self.outlet.counters())

@@ -1,5 +1,6 @@
 //! The daemon's side: orders come from it, and reports go to it.
 
+mod copy_progress;
 mod reporting;
 mod waiting;
 

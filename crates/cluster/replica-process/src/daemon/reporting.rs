@@ -1,7 +1,5 @@
 //! Tells the daemon how the replica is, whenever that changes.
 
-use std::collections::BTreeMap;
-
 use anyhow::Result;
 use budget::Standing;
 use hosting::channel::{Copying, Notice};
@@ -11,6 +9,7 @@ use replica::{Holding, MemberStatus, Replica, Role, Status};
 use wire::NodeId;
 
 use super::Daemon;
+use super::copy_progress::CopyProgress;
 use crate::disk::Disk;
 use crate::program::records;
 use crate::service::{Founding, Service};
@@ -20,23 +19,22 @@ use crate::timed_replica::TimedReplica;
 pub(super) struct Reported {
     pub last: Option<Report>,
     copying: Copying,
-    /// On a primary: how far each copy has come.
-    copied: BTreeMap<NodeId, u8>,
+    copied: CopyProgress,
     /// Follows the counter only at each ping, since a report is a write to etcd.
     differences: u64,
     dropped_witnesses: Vec<wire::GatewayId>,
 }
 
 impl Reported {
-    fn member(&self, &MemberStatus { node, voter, current, copying }: &MemberStatus) -> MemberReport {
-        let copied_percent = copying.then(|| self.copied.get(&node).copied().unwrap_or(0));
+    fn member(&self, &MemberStatus { node, voter, current, .. }: &MemberStatus) -> MemberReport {
+        let copied_percent = self.copied.percent(node);
         MemberReport { node, voter, current, copied_percent }
     }
 }
 
 impl Daemon {
     pub fn note_copied(&mut self, node: NodeId, percent: u8) {
-        self.reported.copied.insert(node, percent);
+        self.reported.copied.note(node, percent);
     }
 
     /// The primary, as last reported.
@@ -60,7 +58,7 @@ impl Daemon {
         trace: &mut Trace,
     ) -> Result<()> {
         let (reported, program) = (&mut self.reported, service.program());
-        reported.copied.retain(|node, _| status.members.iter().any(|it| it.node == *node && it.copying));
+        reported.copied.follow(&status.members);
         if reported.dropped_witnesses != status.dropped_witnesses {
             for gateway in
                 status.dropped_witnesses.iter().filter(|it| !reported.dropped_witnesses.contains(it))

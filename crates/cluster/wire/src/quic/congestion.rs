@@ -30,6 +30,8 @@ const LOSSY: u64 = 200;
 /// From one part in this many, a path gets small packets, until it has lost none for this long.
 const TOO_LOSSY_FOR_FRAGMENTS: u64 = 500;
 pub(super) const SMALL_PACKETS_FOR: Duration = Duration::from_secs(3);
+/// So does one that has been silent for this long, beyond two round trips.
+const SILENCE: Duration = Duration::from_millis(150);
 /// Those parts are of about this many of the latest bytes.
 const REMEMBERED: u64 = 2 << 20;
 /// A round trip that is this many times the shortest shows a queue.
@@ -51,6 +53,7 @@ pub(super) struct State {
     packet_size: u16,
     earlier_size: Option<(u16, Instant)>,
     small_packets_until: Option<Instant>,
+    singly_until: Option<Instant>,
     /// The shortest round trip of the last period and of this one, and when this one began.
     shortest: Option<([Duration; 2], Instant)>,
     pub doubling: Doubling,
@@ -91,11 +94,26 @@ impl State {
         self.count(0, if self.doubling.was_on(sent) { lost * STRAY_LOSS } else { lost });
         if self.loses_one_in(STRAY_LOSS) {
             self.doubling.give_up(now);
+            self.singly_until = Some(now + SMALL_PACKETS_FOR);
         }
         self.doubling.note_loss(now, self.is_lossy());
         if self.loses_one_in(TOO_LOSSY_FOR_FRAGMENTS) {
             self.small_packets_until = Some(now + SMALL_PACKETS_FOR);
         }
+    }
+
+    /// Only an acknowledgement shows a loss, and none comes while all packets are too large for the path.
+    pub fn note_silence(&mut self, now: Instant) {
+        let round_trip = self.shortest.map_or(Duration::ZERO, |([last, this], _)| last.max(this));
+        if self.owed_since.is_some_and(|since| now >= since + SILENCE + 2 * round_trip) {
+            self.small_packets_until = Some(now + SMALL_PACKETS_FOR);
+            self.singly_until = self.small_packets_until;
+        }
+    }
+
+    /// A virtual device passes a run of datagrams on as one large packet, which may be what the path loses.
+    pub fn wants_no_runs(&self, now: Instant) -> bool {
+        self.singly_until.is_some_and(|until| now < until)
     }
 
     pub fn wants_small_packets(&self, now: Instant) -> bool {
@@ -138,6 +156,7 @@ impl Congestion {
             packet_size: SMALL_PACKET,
             earlier_size: None,
             small_packets_until: None,
+            singly_until: None,
             shortest: None,
             doubling: Doubling::default(),
             extra: 0,

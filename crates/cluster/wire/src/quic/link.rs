@@ -326,6 +326,7 @@ impl Link {
         }
         if probes {
             self.congestion.state().extra += u64::from(connection.current_mtu());
+            self.congestion.state().note_silence(now);
             self.probed_at = Some(now);
             connection.ping();
         }
@@ -353,9 +354,10 @@ impl Link {
             self.congestion.state().note_small_packets(now);
             connection.path_changed(now);
         }
+        let singly = self.congestion.state().wants_no_runs(now);
         loop {
             self.packets.clear();
-            let at_once = LONGEST_RUN / usize::from(connection.current_mtu());
+            let at_once = if singly { 1 } else { LONGEST_RUN / usize::from(connection.current_mtu()) };
             let Some(run) = connection.poll_transmit(now, at_once, &mut self.packets) else { return };
             let (packets, fragment) = (&self.packets[..run.size], usize::from(self.fragmenter.datagram));
             let (datagrams, size) = match run.segment_size.unwrap_or(run.size) {

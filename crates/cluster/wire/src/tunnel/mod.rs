@@ -95,7 +95,8 @@ struct Session {
     confirmed: bool,
     /// Whether data has come, which shows that the other end has confirmed it too.
     heard: bool,
-    awaits_full_answer: bool,
+    /// How many full probes have had no answer.
+    full_probes: u8,
     made: Instant,
     /// Between a node and a gateway, until it is handed out.
     master: Option<Master>,
@@ -136,7 +137,7 @@ impl Session {
             window: ReplayWindow::default(),
             confirmed: false,
             heard: false,
-            awaits_full_answer: false,
+            full_probes: 0,
             made: now,
             master,
         })
@@ -233,7 +234,9 @@ impl Tunnel {
 
     /// The same, with datagrams of the greatest length both ways.
     pub fn probe_in_full(&mut self, to: SocketAddr) {
-        self.send_probe(to, &FULL_PROBE).into_iter().for_each(|session| session.awaits_full_answer = true);
+        if let Some(session) = self.send_probe(to, &FULL_PROBE) {
+            session.full_probes = session.full_probes.saturating_add(1);
+        }
     }
 
     fn send_probe(&mut self, to: SocketAddr, probe: &[u8]) -> Option<&mut Session> {
@@ -352,7 +355,8 @@ impl Tunnel {
             [&PROBE[..], &FULL_PROBE, &FULL_ANSWER].map(|it| batch[..length] == *it);
         if is_full_probe {
             self.datagrams.push_back((sender.address, session.seal(&FULL_ANSWER)));
-        } else if is_full_answer && std::mem::take(&mut session.awaits_full_answer) {
+        } else if is_full_answer && session.full_probes > 0 {
+            session.full_probes -= 1;
             self.full_answers.push(sender.address);
         }
         self.masters.extend(session.master.take());
