@@ -27,7 +27,7 @@ pub(crate) struct Following {
     pub confirmed: bool,
     /// When it was first heard as the leader, or is due to be.
     leads_from: Moment,
-    last_heard: Moment,
+    pub last_heard: Moment,
     pub gone: Gone,
     /// Set while someone else has doubts about the leader, and it hasn't spoken since.
     pub expected_by: Option<Moment>,
@@ -160,7 +160,9 @@ impl Replica {
         // It answers each call for pre-votes, and would end the campaign before the other backups' answers came.
         let is_failing = |it: &Following| {
             (it.leader, it.term) == (from, leader_state.term)
-                && (it.withholds_blobs() || it.is_isolated() && leader_state.isolated)
+                && (self.local.suspects(from.node)
+                    || it.withholds_blobs()
+                    || it.is_isolated() && leader_state.isolated)
         };
         if !self.part.following().is_some_and(is_failing) {
             self.local.consensus.follow(leader_state.term);

@@ -41,7 +41,7 @@ pub(crate) struct Election {
     candidacy_ends: Moment,
     /// What the last primary said about leases, and the one term that this is good for.
     handed_over: Option<(Term, Fence)>,
-    /// The last term that this replica has voted in since it had a primary, and how many came before that.
+    /// The last term that this replica has voted in since it had a primary that committed, and how many came before that.
     unfinished: Option<(Term, u32)>,
     /// When it last got a primary, and what that was then.
     finished: Option<(Moment, (Term, u32))>,
@@ -87,7 +87,8 @@ impl Election {
     /// One that follows a long election at once waits for the same disks, and so starts with as much time.
     fn note_handover(&mut self, now: Moment) {
         let is_fresh = |at: Moment, before: u32| before > 0 && now < at + CANDIDACY * (2 << before);
-        self.unfinished = self.finished.filter(|(at, (_, before))| is_fresh(*at, *before)).map(|it| it.1);
+        let finished = self.unfinished.map(|terms| (now, terms)).or(self.finished);
+        self.unfinished = finished.filter(|(at, (_, before))| is_fresh(*at, *before)).map(|it| it.1);
     }
 
     /// One term may fail by chance. After more, the disks may be slow: this says by how much to stretch their time.
@@ -106,7 +107,9 @@ impl Election {
 impl Replica {
     pub(crate) fn advance_election(&mut self, now: Moment) {
         if self.has_primary(now) {
-            let just_finished = self.election.unfinished.take().map(|terms| (now, terms));
+            // One that is deposed while it saves its first entry has shown only that the disks need more time.
+            let has_led = self.local.consensus.committed_position().term == self.local.term();
+            let just_finished = self.election.unfinished.take_if(|_| has_led).map(|terms| (now, terms));
             self.election.finished = just_finished.or(self.election.finished);
             self.election.handovers *= u32::from(self.part.primary().is_some());
         }
@@ -189,6 +192,7 @@ impl Replica {
             return;
         }
         let my_rank = self.rank(self.local.me());
+        let last = if pre_vote && self.is_outrun(now, last) { last.max(self.last()) } else { last };
         let (answer_term, granted) = self.local.consensus.consider(from.id, pre_vote, term, last);
         self.shed_old_roles();
         let leases = self.local.backed.leases(now);
@@ -206,11 +210,21 @@ impl Replica {
         } else if !self.election.has_deferred && self.part.primary().is_none() {
             if granted && (last > own_last || self.rank(from) < my_rank) {
                 self.local.consensus.step_down(self.local.term());
-                (self.election.next_try, self.election.has_deferred) = (Some(now + DEFERENCE), true);
+                // Its answer, or another voter's, may have to wait for a slow disk.
+                let deference = self.election.slowness().map_or(DEFERENCE, |times| CANDIDACY * times);
+                (self.election.next_try, self.election.has_deferred) = (Some(now + deference), true);
             } else if last < own_last {
                 self.election.next_try = Some(now);
             }
         }
+    }
+
+    /// A suspected primary that goes on feeding its backups makes each one's word of its log stale before it arrives.
+    /// A new term stops that, and the real votes are then given by the logs as they are.
+    fn is_outrun(&self, now: Moment, last: Position) -> bool {
+        let still_feeds =
+            |it: &Following| it.confirmed && it.term == last.term && now < it.last_heard + FIRST_RETRY;
+        self.election.tries > 2 && self.part.following().is_some_and(still_feeds)
     }
 
     /// Whether this replica, too, sees no primary and no election under way.

@@ -79,9 +79,9 @@ impl Regroup {
         (self.leaderless_since, self.without_primary_since) = (None, None);
     }
 
-    /// From when a rally may start that not all disks take part in.
-    pub fn goes_without_a_disk(&self) -> Moment {
-        self.had_all_disks + CANDIDACY * ((1 << self.hasty_rallies) - 1)
+    /// From when a rally may start that not all disks take part in. It must not cut short a slow election.
+    pub fn goes_without_a_disk(&self, slowness: Option<u32>) -> Moment {
+        self.had_all_disks + CANDIDACY * slowness.unwrap_or(0).max((1 << self.hasty_rallies) - 1)
     }
 
     pub fn trust(&self, now: Moment) -> Option<Trust> {

@@ -927,6 +927,30 @@ fn a_backup_applies_at_once_when_its_image_is_wanted_or_its_primary_is_suspected
     }
 }
 
+#[test]
+fn a_suspected_primary_that_keeps_talking_is_deposed_by_backups_that_are_far_apart() {
+    let mut group = Group::new(Durability::Disk);
+    for backup in [1, 2] {
+        group.lateness[backup] = Duration::from_millis(40);
+        group.replicas[backup].handle(group.now, Input::Suspected(node(0)));
+    }
+    let deadline = group.now + Duration::from_secs(1);
+    while group.replicas[0].status().role == Role::Primary && group.now < deadline {
+        if group.replicas[0].next_epoch().is_some() {
+            group.replicas[0].propose(Epoch {
+                payload: vec![7],
+                synced: false,
+                is_reported: false,
+                output: vec![],
+            });
+        }
+        group.wait(Duration::from_millis(5));
+    }
+    assert_ne!(group.replicas[0].status().role, Role::Primary);
+    group.wait(Duration::from_millis(500));
+    assert!(group.replicas[1..].iter().any(|it| it.status().role == Role::Primary));
+}
+
 /// A backup's copy takes 20 s, while the program makes an epoch of `size` bytes every 10 ms if it may.
 /// Returns how many copies it took, and the widest gap between epochs.
 fn copy_beside_a_writer(size: usize) -> (usize, Duration) {

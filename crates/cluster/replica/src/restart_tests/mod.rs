@@ -528,21 +528,15 @@ fn a_rally_ends_though_syncs_take_seconds() {
 
 #[test]
 fn two_disks_whose_syncs_take_three_seconds_seat_a_backup_that_has_rebooted() {
-    let serves = |millis: [u64; 4]| {
+    for millis in [[3141, 19, 2839, 0], [3972, 79, 2931, 0], [3927, 40, 2913, 0], [3676, 18, 3102, 0]] {
         let mut group = Group { sync_times: millis.map(Duration::from_millis), ..Group::with_gateway() };
         group.reboot(&[1]);
-        let mut terms = std::collections::BTreeSet::new();
         let serves = (0..120).any(|_| {
             group.wait(Duration::from_secs(1));
-            terms.insert(group.replicas[1].as_ref().unwrap().status().term);
             group.is_serving()
         });
-        assert!(serves || terms.len() > 10, "it holds, and not because one term ends another");
-        serves
-    };
-    assert!(serves([3141, 19, 2839, 0]));
-    let verdict = serves([3972, 79, 2931, 0]).then_some(()).ok_or("it held for two minutes".into());
-    known_bug::shows("endless-election", verdict);
+        assert!(serves, "{millis:?}");
+    }
 }
 
 #[test]
