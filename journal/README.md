@@ -183,6 +183,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [What the redesigns had left unused](unused-code.md). Little, by the compiler's account. Also how users' files are read.
 - [Long runs of the campaign, the simulator and the soak](long-runs.md). Each run with its commit, and a simulator that takes half the CPU.
 - [The cluster tests on two cores](two-cores.md). Mend a starved lock. Shrinking the tests' load with the cores was a mistake, and was undone.
+- [Did the eased tests hide faults?](eased-tests.md). An independent verdict on each test that was made to check less.
 - [On separate virtual machines](separate-machines.md). Run the faults on three servers and a client, under the reference load.
 
 ## Bugs, each with its cause and its test
@@ -220,7 +221,6 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [A recovery or import never ended if its copies took a minute, or one disk failed](bug-founding-starts-over.md).
 - [A busy thread took the main thread's signal, and a stop lost the save](bug-signal-to-a-busy-thread.md).
 - [A primary whose disk hung stayed `protected`](bug-hung-disk.md).
-- [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).
 - [After failures on every machine, clients wait for the next try](bug-long-back-off.md).
 - [After a drain in a crowd, clients that waited to be greeted hung for good](bug-crowd-is-never-greeted.md).
@@ -247,6 +247,7 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 
 ### Mended as far as they can be
 
+- [Beside slow disks, no election ever ended](bug-endless-election.md).
 What is left of each is a limit in the [fault model](../docs/fault-model.md#waits-that-nothing-can-end) or the [threat model](../docs/threat-model.md#signed-records).
 
 - [One client's fatal input holds the service for all](bug-fatal-input.md).
@@ -256,6 +257,9 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### Replication, and going on after a loss
 
+- [Distant backups could not depose a primary that was suspected, and still talked](bug-talking-primary-is-kept.md).
+- [A backup whose copies always failed was never replaced](bug-failing-copies-keep-seat.md).
+- [A link between replicas kept sending packets that its path had stopped taking](bug-silent-link-keeps-large-packets.md).
 - [One lost rack held a service that was growing or shrinking](bug-four-voters.md).
 - [SIGTERM to two nodes cost a service in memory its connections](bug-stopped-together.md).
 - [A recovery replaced a majority that had only paused](bug-recovery-beside-a-pause.md).
@@ -440,6 +444,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### TCP and gateways
 
+- [A primary was kept though its way to the gateways lost large packets, or a quarter of all](bug-lossy-way-to-the-primary.md).
 - [A restarted gateway cut off its machine's containers that only listen](bug-forgotten-containers.md).
 - [After 4 GiB, a gateway's old segments passed for new](bug-old-segments-after-wrap.md).
 - [An earlier connection's last ACK took another machine's route](bug-stolen-route.md).

@@ -17,9 +17,10 @@
 - **Later.** An independent check of that fix saw the node which stayed, having no primaries, get those of other services, and new services too. One bounced through 20 terms, and a `run` never ended.
   Now its replicas tell their primaries that they won't lead, and its record says that it stops, so it gets no new ones. It had also waited for its own disk, if that was full. Tests: `a_backup_that_has_resigned_*`, `*_does_not_wait_for_its_own_disk`.
 - **Tried.** Calling those that have pledged again, so that they wait for as long as the rally lasts. Where a rally crossed an election, the simulator then found a stall of over 3 s.
-- **Open.** Two voters whose syncs take 3 s may never seat a third that has rebooted: 2 of 6,000 random reboots. Their elections and rallies keep ending each other.
-  `two_disks_whose_syncs_take_three_seconds_*` is expected to fail. [Overlapping the syncs](syncs-in-a-row.md) mended its first case, so it has a second. Of reboots that were drawn to hit this, 111 of 6,000 still hold, and 153 of 1,500 without the overlap in rallies.
-  In the one that was traced, a joint membership needs both slow voters. Each stands itself while its pre-vote for the quick one is on its way.
+- **A reboot beside two such disks.** Two voters whose syncs took 3 s sometimes never seated a third that had rebooted: 61 of 1,500 reboots that were drawn to hit this. There were three causes.
+  A voter stood aside for 0.7 s, while its pre-vote still waited for its disk. A primary that was deposed before it had saved its first entry set the doubling back. And a rally without one disk cut the slow election short.
+  Now an election counts as finished only when its term has a commit, and both other waits grow with it. None of 6,000 holds, and they take 19 s on average. With any one of the three left out, 21 to 42 of 1,500 still held.
+  Giving a rally's leader the doubled time too made it worse: 246 held. Test: `two_disks_whose_syncs_take_three_seconds_*`.
 - **Tests.** In `replica`, `an_election_ends_though_*`, `a_rally_ends_though_*`, `a_handover_ends_though_*`, `a_primary_with_a_slow_disk_is_relieved_*` and `a_primary_that_has_resigned_*`. And `machines::a_node_that_is_stopped_stays_*`.
 - **Cost.** After several failed terms in a row, a rally waits longer for a candidate that has died, or for a disk that has stopped. Such an election still takes many seconds. A stopping daemon stays about 0.3 s longer, and up to a minute beside a slow disk.
 - **Later.** During a change of members, a candidate took a voter who had answered for one who was still saving, and waited 4.8 s after a split vote. The simulator found that in four seeds. Test: `seeds::a_split_vote_*`.
