@@ -184,6 +184,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [Long runs of the campaign, the simulator and the soak](long-runs.md). Each run with its commit, and a simulator that takes half the CPU.
 - [The cluster tests on two cores](two-cores.md). Mend a starved lock. Shrinking the tests' load with the cores was a mistake, and was undone.
 - [Did the eased tests hide faults?](eased-tests.md). An independent verdict on each test that was made to check less.
+- [Each kind of link with each kind of fault](links-and-faults.md). One-way cuts, lost large packets and heavy loss.
 - [On separate virtual machines](separate-machines.md). Run the faults on three servers and a client, under the reference load.
 
 ## Bugs, each with its cause and its test
@@ -212,6 +213,8 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 
 ### Still open
 
+- [Clients that don't read shrink every send buffer](bug-stuck-readers.md).
+- [A client can't use a port again for a minute](bug-no-timestamps.md).
 Many of these are mended in part, and a title tells of what first showed. The [known issues](../docs/known-issues.md) say what is left.
 
 - [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
@@ -509,6 +512,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### The kernel and memory
 
+- [`MADV_REMOVE` freed none of a service's disk](bug-removed-pages-stay-charged.md).
 - [A drain made an idle service's timers late](bug-idle-time-taken-for-an-outage.md).
 - [Answered updates were lost in a failover after Linux had moved a page](bug-moved-page.md).
 - [A write could be missed if its page's fault was logged after its window had closed](bug-fault-logged-late.md).

@@ -3,6 +3,7 @@
 
 #include <signal.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/sendfile.h>
 #include <sys/uio.h>
@@ -102,6 +103,22 @@ TEST(seeking_finds_holes_and_data) {
     CHECK_EQ(fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 2 * block, block), 0);
     CHECK_EQ(lseek(fd, block, SEEK_HOLE), 2 * block);
     CHECK_EQ(lseek(fd, 2 * block, SEEK_DATA), 3 * block);
+}
+
+TEST(removing_mapped_pages_makes_a_hole) {
+    const off_t block = 1 << 21;
+    int fd = open("file", O_RDWR | O_CREAT, 0600);
+    CHECK_EQ(ftruncate(fd, 3 * block), 0);
+    for (int is_file = 0; is_file < 2; is_file++) {
+        int flags = MAP_SHARED | (is_file ? 0 : MAP_ANONYMOUS);
+        char *map = mmap(NULL, 3 * block, PROT_READ | PROT_WRITE, flags, is_file ? fd : -1, 0);
+        CHECK(map != MAP_FAILED);
+        memset(map, 1, 3 * block);
+        CHECK_EQ(madvise(map + block, block, MADV_REMOVE), 0);
+        if (is_file) CHECK_EQ(lseek(fd, 0, SEEK_HOLE), block);
+        if (is_file) CHECK_EQ(lseek(fd, block, SEEK_DATA), 2 * block);
+        CHECK(map[block - 1] && !map[block] && !map[2 * block - 1] && map[2 * block]);
+    }
 }
 
 TEST(fallocate_grows_a_file_and_punches_holes) {

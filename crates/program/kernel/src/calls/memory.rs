@@ -278,8 +278,12 @@ fn change_on_fork(cx: &mut Call, part: &Area, from: OnFork, to: OnFork) -> Resul
 }
 
 fn punch_hole(cx: &mut Call, part: &Area) -> Result<(), Errno> {
-    match (part.view.ok_or(Errno::EINVAL)?.sharing, part.locate(cx.space, part.start)) {
+    let view = part.view.ok_or(Errno::EINVAL)?;
+    match (view.sharing, part.locate(cx.space, part.start)) {
         (Sharing::Shared { may_write: true }, (Backing::Object(object), offset)) => {
+            if let Body::Regular(file) = cx.kernel.files.open[view.file].body {
+                return crate::fs::punch_hole(cx, file.0, view.offset..view.offset + part.len());
+            }
             cx.host.zero_object(object, offset..offset + part.len());
             Ok(())
         }

@@ -1,0 +1,43 @@
+//! Where the stack is known to serve its peers worse than Linux does.
+
+use smoltcp::phy::ChecksumCapabilities;
+use smoltcp::wire::{IpProtocol, TcpPacket, TcpRepr, TcpTimestampRepr};
+
+use crate::script::{Script, ip_packet};
+use crate::{CLIENT, SERVICE};
+
+fn segment_of(packet: &[u8]) -> TcpRepr<'_> {
+    let tcp = TcpPacket::new_checked(&packet[20..]).unwrap();
+    TcpRepr::parse(&tcp, &CLIENT.into(), &SERVICE.into(), &ChecksumCapabilities::default()).unwrap()
+}
+
+/// Only then does Linux use a port again during its TIME-WAIT.
+#[test]
+fn a_client_that_offers_timestamps_gets_them() {
+    let mut script = Script::listening();
+    let plain = script.packet("S 0");
+    let syn = TcpRepr { timestamp: Some(TcpTimestampRepr::new(7, 0)), ..segment_of(&plain) };
+    let (mut body, checksums) = (vec![0; syn.buffer_len()], ChecksumCapabilities::default());
+    syn.emit(&mut TcpPacket::new_unchecked(&mut body), &CLIENT.into(), &SERVICE.into(), &checksums);
+    script.stack.receive(script.now, &ip_packet(CLIENT, SERVICE, IpProtocol::Tcp, &body));
+    let mut answers = Vec::new();
+    script.stack.transmit(script.now, &mut |packet| answers.push(segment_of(packet).timestamp));
+    known_bug::shows("no-timestamps", answers[0].map(drop).ok_or("the answer has none".into()));
+}
+
+#[test]
+fn peers_that_do_not_read_leave_others_their_send_buffers() {
+    let (mut script, id) = Script::connected();
+    let bytes = vec![0; 1 << 20];
+    for port in 1..=70 {
+        (script.peer_port, script.own_isn) = (port, 0);
+        let stuck = script.handshake();
+        while script.stack.send(script.now, stuck, &bytes, None).is_ok() {}
+        script.cut();
+    }
+    let taken = script.stack.send(script.now, id, &bytes, None).unwrap();
+    known_bug::shows(
+        "stuck-readers",
+        (taken == bytes.len()).then_some(()).ok_or(format!("it took {taken} bytes")),
+    );
+}
