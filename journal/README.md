@@ -213,6 +213,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 
 ### Still open
 
+- [A drain breaks off a copy out of a service](bug-drain-ends-a-copy.md).
 - [Clients that don't read shrink every send buffer](bug-stuck-readers.md).
 - [A client can't use a port again for a minute](bug-no-timestamps.md).
 Many of these are mended in part, and a title tells of what first showed. The [known issues](../docs/known-issues.md) say what is left.

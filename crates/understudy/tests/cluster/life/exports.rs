@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
-use std::process::Child;
+use std::process::{Child, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -157,4 +157,18 @@ fn an_export_outlasts_the_drain_of_the_node_that_sends_it() {
     cluster.ok(&format!("drain {sender}"));
     signal(Signal::CONT);
     assert!(await_value(|| export.try_wait().unwrap(), Option::is_some).unwrap().success());
+}
+
+#[test]
+fn a_copy_out_outlasts_the_drain_of_the_node_that_sends_it() {
+    let cluster = TestCluster::with(four_nodes());
+    cluster.ok("run kv -- sleep 600");
+    cluster.ok("exec kv -- dd if=/dev/urandom of=/tmp/large bs=1M count=60");
+    let sender = cluster.await_state("kv", State::Protected).primary.unwrap();
+    let mut copy = cluster.command("cp kv:/tmp/large -").stdout(Stdio::piped()).spawn().unwrap();
+    copy.stdout.as_mut().unwrap().read_exact(&mut [0; 512]).unwrap();
+    cluster.ok(&format!("drain {sender}"));
+    let output = copy.wait_with_output().unwrap();
+    assert_eq!(output.status.success(), output.stdout.len() >= 60 << 20);
+    known_bug::shows("drain-ends-a-copy", output.status.success().then_some(()).ok_or("it broke off".into()));
 }
