@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
+use smoltcp::wire::{IpProtocol, Ipv4Packet};
 use state::Moment;
 
 use crate::{SocketId, Stack};
@@ -26,7 +27,7 @@ pub struct IpOptions {
     pub link: Option<Link>,
     /// Whether it may bind to an address that the stack doesn't have (`IP_FREEBIND`).
     pub binds_freely: bool,
-    /// What a receiver in this stack is told of its datagrams.
+    /// `IP_TTL`, `IP_MULTICAST_TTL` and `IP_TOS`.
     pub hop_limit: u8,
     pub multicast_hop_limit: u8,
     pub class: u8,
@@ -55,7 +56,45 @@ static USUAL: IpOptions = IpOptions {
     multicast_loops: true,
 };
 
+/// What a socket has chosen for the IP headers of its packets.
+#[derive(Clone, Copy)]
+pub(crate) struct Marking {
+    hop_limit: u8,
+    class: u8,
+}
+
+impl Marking {
+    pub fn apply(self, packet: &mut [u8]) {
+        if (self.hop_limit, self.class) == (USUAL.hop_limit, USUAL.class) {
+            return;
+        }
+        let mut ip = Ipv4Packet::new_unchecked(packet);
+        if self.hop_limit != USUAL.hop_limit {
+            // The gateway is a hop that the program knows nothing of.
+            ip.set_hop_limit(self.hop_limit.saturating_add(1));
+        }
+        ip.set_dscp(self.class >> 2);
+        if ip.next_header() != IpProtocol::Tcp {
+            ip.set_ecn(self.class & 3);
+        }
+        ip.fill_checksum();
+    }
+}
+
 impl Stack {
+    pub(crate) fn marking(&self, id: SocketId) -> Marking {
+        let &IpOptions { hop_limit, class, .. } = self.ip_options(id);
+        Marking { hop_limit, class }
+    }
+
+    pub(crate) fn inherit_marking(&mut self, listener: SocketId, accepted: SocketId) {
+        let Marking { hop_limit, class } = self.marking(listener);
+        let options = IpOptions { hop_limit, class, ..USUAL.clone() };
+        if options != USUAL {
+            self.saved.ip_options.insert(accepted, options);
+        }
+    }
+
     pub fn ip_options(&self, id: SocketId) -> &IpOptions {
         self.saved.ip_options.get(&id).unwrap_or(&USUAL)
     }

@@ -261,11 +261,13 @@ impl Stack {
         (self.outbox.bytes, self.has_silent_change) = (0, false);
         std::mem::take(&mut self.outbox.packets).iter().for_each(|packet| emit(packet));
         for id in std::mem::take(&mut self.due) {
+            let marking = self.marking(id);
             let asked = self.drive(id, now, |stream, outbox| {
                 stream.unsaved.is_due = false;
                 let route = stream.connection.route;
                 stream.output(mark, &mut |segment| {
                     segment.write(route, &mut outbox.scratch);
+                    marking.apply(&mut outbox.scratch);
                     emit(&outbox.scratch);
                 })
             });

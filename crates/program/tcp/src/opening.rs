@@ -178,6 +178,7 @@ impl Stack {
         }
         let child = self.backlogs.get_mut(&id).and_then(|backlog| backlog.ready.pop_first());
         let child = child.ok_or(Error::WouldBlock)?;
+        self.inherit_marking(id, child);
         let socket = &mut self.saved.sockets[child];
         socket.owner = Owner::Program;
         // Both ends of the service's own connections are in every state.

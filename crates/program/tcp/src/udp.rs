@@ -63,14 +63,14 @@ impl Stack {
                 self.queue_datagram(receiver, route.local, arrival, bytes);
             }
         } else if !route.is_internal() {
-            self.send_udp_packet(now, route, bytes);
+            self.send_udp_packet(now, id, route, bytes);
         } else if !self.deliver_datagram(route.reversed(), arrival, bytes) {
             self.refuse_datagram(route);
         }
         Ok(bytes.len())
     }
 
-    fn send_udp_packet(&mut self, now: Moment, route: Route, bytes: &[u8]) {
+    fn send_udp_packet(&mut self, now: Moment, id: SocketId, route: Route, bytes: &[u8]) {
         let (from, to) = route.ipv4();
         let udp = UdpRepr { src_port: route.local.port(), dst_port: route.peer.port() };
         let mut packet = Vec::new();
@@ -85,6 +85,7 @@ impl Stack {
             fill,
             &checksums,
         );
+        self.marking(id).apply(&mut packet);
         self.send_in_fragments(now, packet);
     }
 

@@ -7,6 +7,7 @@ mod fuzz;
 mod last_words;
 mod linux;
 mod lossy;
+mod marking;
 mod patience;
 mod provenance;
 mod reminders;
