@@ -72,9 +72,14 @@ impl Call<'_> {
     /// Call before making the kernel keep something, with the error that Linux gives for lack of memory there.
     /// However many pages a program has, it may have a few objects.
     pub fn require_memory(&self, otherwise: Errno) -> Result<(), Errno> {
-        let is_modest =
-            self.kernel.counted_object_bytes() < self.host.machine().memory_limit / FREE_BESIDE_OBJECTS;
-        require(is_modest || self.room_leaving(FREE_BESIDE_OBJECTS) > 0, otherwise)
+        self.require_memory_for(0, otherwise)
+    }
+
+    /// The same, for something so large that it could take all that is left.
+    pub fn require_memory_for(&self, bytes: u64, otherwise: Errno) -> Result<(), Errno> {
+        let is_modest = self.kernel.counted_object_bytes() + bytes
+            < self.host.machine().memory_limit / FREE_BESIDE_OBJECTS;
+        require(is_modest || self.room_leaving(FREE_BESIDE_OBJECTS) > bytes, otherwise)
     }
 
     fn room_leaving(&self, part: u64) -> u64 {

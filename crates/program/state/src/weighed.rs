@@ -21,6 +21,13 @@ impl<T> Weight for Vec<T> {
     }
 }
 
+/// Its nodes are about half full.
+impl<K, V> Weight for BTreeMap<K, V> {
+    fn weight(&self) -> usize {
+        2 * self.len() * size_of::<(K, V)>()
+    }
+}
+
 /// Its keys are not negative.
 #[derive(Debug)]
 pub struct Weighed<K, V, const KIND: u8, R = BTreeMap<K, V>> {

@@ -15,6 +15,9 @@ use crate::wait::{Channel, OnSignal, Wait};
 
 calls![semget, semop, semtimedop, semctl];
 
+/// What a semaphore counts against the memory limit.
+const MEMBER_FOOTPRINT: u64 = 192;
+
 abi::user_struct! {
     struct Status {
         permissions: Permissions,
@@ -49,6 +52,7 @@ fn semget(cx: &mut Call, key: i32, size: i32, flags: u32) -> Outcome {
     require(size > 0, Errno::EINVAL)?;
     let total = cx.kernel.system_v.semaphores.members.len() as u64 + size as u64;
     require(total <= cx.kernel.sysctl(Sysctl::MostSemaphores), Errno::ENOSPC)?;
+    cx.require_memory_for(u64::from(size) * MEMBER_FOOTPRINT, Errno::ENOMEM)?;
     let id = cx.create_resource(Family::Semaphores, key, flags)?;
     let semaphores = &mut cx.kernel.system_v.semaphores;
     semaphores.sets.insert(id, Set { size, operated: 0 });
@@ -102,6 +106,9 @@ fn operate(
     let access = if alters { WRITE } else { READ };
     // The permission is checked only at the start.
     let channel = cx.resource(Family::Semaphores, id, if cx.progress.resumed { 0 } else { access })?.channel;
+    if !cx.progress.resumed && cx.kernel.system_v.semaphores.adds_undo((id, cx.pid), &operations) {
+        cx.require_memory(Errno::ENOMEM)?;
+    }
     let semaphores = &mut cx.kernel.system_v.semaphores;
     let size = semaphores.sets[id].size;
     require(operations.iter().all(|operation| operation.member < size), Errno::EFBIG)?;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use abi::Errno;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use state::{Table, WeighedMap};
+use state::{Table, Weighed, WeighedMap};
 
 use super::{IpcId, NO_WAIT};
 use crate::file::Ready;
@@ -70,7 +70,7 @@ state::saved! {
         pub sets: Table<IpcId, Set, 25>,
         pub members: Table<(IpcId, u16), Semaphore, 26>,
         /// What to add to which member.
-        pub undo: Table<(Pid, IpcId), BTreeMap<u16, i32>, 27>,
+        pub undo: Weighed<(Pid, IpcId), BTreeMap<u16, i32>, 27>,
         /// The operations of the calls that have slept.
         pub wanted: WeighedMap<Tid, Vec<Operation>, 93>,
     }
@@ -102,6 +102,12 @@ impl Semaphores {
             }
         }
         Ok(values)
+    }
+
+    /// Whether the process would have more members to undo.
+    pub fn adds_undo(&self, (id, pid): (IpcId, Pid), operations: &[Operation]) -> bool {
+        let is_new = |member| self.undo.get(&(pid, id)).is_none_or(|undo| !undo.contains_key(member));
+        operations.iter().any(|operation| operation.flags & UNDO != 0 && is_new(&operation.member))
     }
 
     /// For values that [`try_out`](Self::try_out) has just given. Returns the members that have changed.
