@@ -3,8 +3,11 @@
 #include "../syscalls/streams.h"
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/inotify.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/sem.h>
+#include <sys/stat.h>
 #include <sys/sysinfo.h>
 #include <sys/xattr.h>
 
@@ -101,6 +104,68 @@ TEST(record_locks) {
     int file = creat("locked", 0600);
     while (fcntl(file, F_SETLK, &lock) == 0) lock.l_start += 2;
     CHECK(errno == ENOLCK && lock.l_start > 2 * 10000);
+}
+
+enum { MEMBERS = 32000, AT_ONCE = 500 };
+
+static int make_semaphores(long number) { return semget(IPC_PRIVATE, MEMBERS, 0600); }
+
+TEST(semaphores) {
+    for (int count = 0; make_semaphores(0) >= 0;) CHECK(++count < 20);
+    CHECK_EQ(errno, ENOMEM);
+    CHECK(eventfd(0, 0) >= 0);
+}
+
+TEST(changes_of_semaphores_to_undo) {
+    int set = make_semaphores(0), turns[2], reports[2], error = 0;
+    CHECK(!pipe(turns) && !pipe(reports));
+    for (int count = 0; count < 80; count++) {
+        IN_CHILD({
+            struct sembuf changes[AT_ONCE];
+            expect(turns[0], "t");
+            for (int first = 0; first < MEMBERS && !error; first += AT_ONCE) {
+                for (int i = 0; i < AT_ONCE; i++) changes[i] = (struct sembuf){first + i, 1, SEM_UNDO};
+                error = semop(set, changes, AT_ONCE) ? errno : 0;
+            }
+            write(reports[1], &error, sizeof error), pause();
+        });
+    }
+    for (int count = 0; count < 80 && !error; count++) {
+        put(turns[1], "t");
+        CHECK_EQ(read(reports[0], &error, sizeof error), sizeof error);
+    }
+    CHECK_EQ(error, ENOMEM);
+    kill(-1, SIGKILL);
+}
+
+static int send_nothing(long number) {
+    static int ends[2];
+    if (number % 400 == 0 && make_sockets(ends) < 0) return -1;
+    return send(ends[1], "", 0, 0);
+}
+
+TEST(empty_datagrams) { hoard(send_nothing, 200, ENOBUFS); }
+
+static void leave_megabytes(long left) {
+    while (free_megabytes() > left) CHECK(semget(IPC_PRIVATE, 2000, 0600) >= 0);
+}
+
+static int queue_signal(long number) { return sigqueue(getpid(), SIGRTMIN, (union sigval){0}); }
+
+TEST(queued_signals) {
+    sigset_t all;
+    sigfillset(&all), sigprocmask(SIG_BLOCK, &all, NULL);
+    CHECK_EQ(setrlimit(RLIMIT_SIGPENDING, &(struct rlimit){1 << 20, 1 << 20}), 0);
+    leave_megabytes(5);
+    CHECK(hoard(queue_signal, 200, EAGAIN) < 30000);
+}
+
+TEST(inotify_events) {
+    int file = creat(long_name(0), 0600);
+    for (int i = 0; i < 32; i++) CHECK(inotify_add_watch(inotify_init(), ".", IN_ALL_EVENTS) > 0);
+    leave_megabytes(5);
+    for (int i = 0; i < 1000; i++) CHECK(!fchmod(file, 0600) && !ftruncate(file, 0));
+    CHECK(int_ioctl(file + 1, FIONREAD) < 200000);
 }
 
 TEST(sockets) { hoard_descriptors(make_socket, 1000); }

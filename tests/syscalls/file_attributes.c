@@ -134,3 +134,13 @@ TEST(reading_changes_an_old_access_time) {
     CHECK_EQ(read(fd, &(char){0}, 1), 1);
     CHECK(stat_of_fd(fd).st_atime > 1 || system.f_flag & ST_NOATIME);
 }
+
+TEST(a_program_that_is_changed_no_longer_runs_as_its_owner) {
+    become_nobody();
+    int fd = make_file("program", "text");
+    for (int way = 0; way < 4; way++) {
+        CHECK(!fchmod(fd, 06755) && (stat_of_fd(fd).st_mode & 07777) == 06755);
+        CHECK((way == 0 ? write(fd, "x", 1) : way == 1 ? ftruncate(fd, 1) : way == 2 ? fallocate(fd, 0, 0, 9) : creat("program", 0)) >= 0);
+        CHECK_EQ(stat_of_fd(fd).st_mode & 07777, 0755);
+    }
+}

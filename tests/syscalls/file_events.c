@@ -48,3 +48,47 @@ TEST(a_watch_wakes_a_poller_and_ends_with_its_file) {
     expect_event(fd, watch, IN_IGNORED, "");
     await_child(remover);
 }
+
+TEST(a_file_is_reported_under_the_name_by_which_it_was_reached) {
+    CHECK(!mkdir("store", 0700) && !mkdir("inbox", 0700) && !close(make_file("store/blob", "")) && !link("store/blob", "inbox/job"));
+    int wanted = IN_OPEN | IN_MODIFY | IN_ATTRIB | IN_CLOSE_WRITE, fd = inotify_init1(IN_NONBLOCK);
+    int store = inotify_add_watch(fd, "store", wanted), inbox = inotify_add_watch(fd, "inbox", wanted);
+    int job = open("inbox/job", O_WRONLY), blob = open("store/blob", O_WRONLY);
+    CHECK(write(job, "x", 1) == 1 && !chmod("inbox/job", 0600) && !truncate("inbox/job", 0));
+    CHECK(!rename("inbox/job", "inbox/done") && !fchmod(job, 0644) && !close(job) && !close(blob));
+    expect_event(fd, inbox, IN_OPEN, "job");
+    expect_event(fd, store, IN_OPEN, "blob");
+    expect_event(fd, inbox, IN_MODIFY, "job");
+    expect_event(fd, inbox, IN_ATTRIB, "job");
+    expect_event(fd, inbox, IN_MODIFY, "job");
+    expect_event(fd, inbox, IN_ATTRIB, "done");
+    expect_event(fd, inbox, IN_CLOSE_WRITE, "done");
+    expect_event(fd, store, IN_CLOSE_WRITE, "blob");
+}
+
+TEST(reserving_room_setting_one_time_and_listing_are_reported) {
+    int file = make_file("f", "text"), fd = inotify_init1(IN_NONBLOCK), watch = inotify_add_watch(fd, ".", IN_ACCESS | IN_MODIFY | IN_ATTRIB);
+    struct timespec times[] = {{.tv_sec = 1}, {.tv_nsec = UTIME_OMIT}, {.tv_sec = 1}};
+    CHECK(!fallocate(file, 0, 0, 1) && !futimens(file, times) && !futimens(file, times + 1) && count_entries(".") == 3);
+    expect_event(fd, watch, IN_MODIFY, "f");
+    expect_event(fd, watch, IN_ACCESS, "f");
+    expect_event(fd, watch, IN_MODIFY, "f");
+    expect_event(fd, watch, IN_ACCESS | IN_ISDIR, "");
+}
+
+TEST(a_watched_fifo_reports_its_use) {
+    CHECK_EQ(mkfifo("fifo", 0600), 0);
+    int fd = inotify_init1(IN_NONBLOCK), watch = inotify_add_watch(fd, "fifo", IN_ALL_EVENTS), fifo = open("fifo", O_RDWR);
+    CHECK(write(fifo, "x", 1) == 1 && read(fifo, &(char){0}, 1) == 1);
+    expect_event(fd, watch, IN_OPEN, "");
+    expect_event(fd, watch, IN_MODIFY, "");
+    expect_event(fd, watch, IN_ACCESS, "");
+}
+
+TEST(a_file_that_has_lost_its_name_is_reported_unless_a_watch_excludes_it) {
+    int file = make_file("f", ""), all = inotify_init1(IN_NONBLOCK), named = inotify_init1(IN_NONBLOCK);
+    int watch = inotify_add_watch(all, ".", IN_MODIFY);
+    CHECK(inotify_add_watch(named, ".", IN_MODIFY | IN_EXCL_UNLINK) > 0 && !unlink("f") && write(file, "x", 1) == 1);
+    CHECK_ERRNO(read(named, events, sizeof events), EAGAIN);
+    expect_event(all, watch, IN_MODIFY, "f");
+}

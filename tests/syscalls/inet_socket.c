@@ -462,3 +462,13 @@ TEST(a_largest_segment_binds_both_ends) {
     CHECK(get_option(accept(server, NULL, NULL), IPPROTO_TCP, TCP_MAXSEG) <= 600);
     CHECK_ERRNO(setsockopt(server, IPPROTO_TCP, TCP_MAXSEG, &(int){10}, sizeof(int)), EINVAL);
 }
+
+TEST(a_read_that_finds_only_the_urgent_byte_goes_past_it) {
+    int ends[2];
+    tcp_pair(ends);
+    CHECK_EQ(send(ends[0], "!", 1, MSG_OOB), 1);
+    await_events(ends[1], POLLPRI);
+    CHECK_ERRNO(recv(ends[1], &(char){0}, 1, MSG_DONTWAIT), EAGAIN);
+    CHECK_EQ(events_now(ends[1]), POLLOUT);
+    put(ends[0], "next"), expect(ends[1], "next");
+}

@@ -33,6 +33,7 @@ mod run;
 mod signal;
 mod sysctl;
 mod system_v;
+mod takeover;
 mod task;
 mod terminal;
 mod turn;
@@ -95,6 +96,7 @@ impl Kernel {
         kernel.net.rebuild_index(&kernel.files);
         kernel.rebuild_signal_driven();
         kernel.wake_misnamed_futexes();
+        kernel.rebuild_heirs();
         kernel.rebuild_schedule();
         Ok(kernel)
     }

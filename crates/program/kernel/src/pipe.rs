@@ -169,6 +169,8 @@ impl Pipe {
         kernel.pipes.bytes.get_mut(self.0).consume(count);
         if was_full {
             kernel.notify(self.changes(), Ready::WRITE);
+        } else {
+            kernel.signal_owners(self.changes(), Ready::WRITE);
         }
     }
 

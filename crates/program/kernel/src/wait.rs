@@ -145,15 +145,22 @@ state::saved! {
         astray: BTreeSet<Tid>,
         /// The threads that [watch everything](Waits::watch_everything), and have had no news since.
         watchful: Vec<Tid>,
+        /// The threads that wait for an inheriting lock, and some that have.
+        pub heirs: BTreeSet<Tid>,
     }
 }
 
 impl Waits {
-    pub fn rebuild_index(&mut self) {
+    /// Those of these threads that sleep, each after its ticket, longest first.
+    pub fn in_order(&self, threads: impl Iterator<Item = Tid>) -> Vec<(u64, Tid)> {
         let mut sleepers =
-            Vec::from_iter(self.calls.iter().filter_map(|(&tid, call)| Some((call.ticket?, tid))));
+            Vec::from_iter(threads.filter_map(|tid| Some((self.calls.get(&tid)?.ticket?, tid))));
         sleepers.sort_unstable();
-        for (ticket, tid) in sleepers {
+        sleepers
+    }
+
+    pub fn rebuild_index(&mut self) {
+        for (ticket, tid) in self.in_order(self.calls.keys().copied()) {
             self.last_ticket = ticket;
             self.lines.join(tid, ticket, &self.calls[tid].channels);
         }
@@ -198,7 +205,9 @@ impl Waits {
     }
 
     pub fn note_stop(&mut self, tid: Tid) {
-        if let Some([(Channel::Futex(..), _)]) = self.channels_of(tid) {
+        if let Some([(Channel::Futex(..), _)]) = self.channels_of(tid)
+            && self.calls[tid].progress.note == 0
+        {
             self.calls[tid].progress.note = WAS_STOPPED;
         }
     }

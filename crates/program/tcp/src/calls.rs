@@ -179,6 +179,13 @@ impl Stack {
         self.saved.buffers.readable(id, self.options(id))
     }
 
+    /// A read that finds nothing else still goes past an urgent byte.
+    pub fn pass_urgent_byte(&mut self, id: SocketId) {
+        if self.saved.buffers.passed_over(id, self.options(id)) > 0 {
+            self.saved.buffers.consume_incoming(id, 1);
+        }
+    }
+
     /// `recv` with `MSG_OOB`, which never waits.
     pub fn recv_urgent(&mut self, id: SocketId, peek: bool) -> Result<u8> {
         match (self.options(id).urgent_inline, peek) {

@@ -4,13 +4,12 @@ use std::process::Command;
 
 use libtest_mimic::Trial;
 
-use crate::programs::{Running, compile, compile_for_i386, folder, sandbox_with};
+use crate::programs::{Running, compile_for_i386, folder, sandbox_with};
 
 pub fn all() -> Vec<Trial> {
     crate::trials![
         a_local_selector_that_is_read_means_the_same_in_another_thread,
-        local_segments_are_refused_unless_asked_for,
-        a_worker_takes_signals_while_the_first_thread_is_in_vfork
+        local_segments_are_refused_unless_asked_for
     ]
 }
 
@@ -30,12 +29,4 @@ fn local_segments_are_refused_unless_asked_for() {
     for words in ["no segment: Function not implemented", "--sysctl kernel.modify_ldt=1"] {
         assert!(run.stderr.contains(words), "{}", run.stderr);
     }
-}
-
-fn a_worker_takes_signals_while_the_first_thread_is_in_vfork() {
-    let program = compile(&folder("sandbox/signals_in_vfork.c"));
-    let [native, sandboxed] = [Command::new(&program), sandbox_with(&[], &program)]
-        .map(|mut command| Running::start(&mut command).finish().expect_success());
-    assert_eq!(native, "handled\n");
-    known_bug::shows("signal-to-a-busy-thread", (sandboxed == native).then_some(()).ok_or(sandboxed));
 }

@@ -7,7 +7,7 @@ use super::calls;
 use crate::call::{Call, Outcome, require};
 use crate::file::Body;
 use crate::file::Fd;
-use crate::fs::{self, Access, Identity, Inode, Node, Timestamp};
+use crate::fs::{self, Access, Identity, Inode, Node, Timestamp, Via};
 use crate::net::Socket;
 use crate::task::CapabilitySet;
 
@@ -26,7 +26,7 @@ fn fchmod(cx: &mut Call, fd: Fd, mode: u32) -> Outcome {
         socket.set_permissions(cx.kernel, mode & 0o7777);
         return Ok(0);
     }
-    change_mode(cx, cx.node(fd)?, mode)
+    change_mode(cx, cx.reach_open(fd)?, mode)
 }
 
 fn fchmodat(cx: &mut Call, from: Fd, path: GuestAddr, mode: u32) -> Outcome {
@@ -38,7 +38,7 @@ fn fchmodat2(cx: &mut Call, from: Fd, path: GuestAddr, mode: u32, flags: u32) ->
     change_mode(cx, node, mode)
 }
 
-fn change_mode(cx: &mut Call, node: Node, mode: u32) -> Outcome {
+fn change_mode(cx: &mut Call, (node, via): (Node, Via), mode: u32) -> Outcome {
     let (identity, status) = (Identity::effective(cx), node.stat(cx.kernel));
     require(status.mode & S_IFMT != S_IFLNK, Errno::EOPNOTSUPP)?;
     require(identity.acts_as_owner(&status), Errno::EPERM)?;
@@ -47,7 +47,7 @@ fn change_mode(cx: &mut Call, node: Node, mode: u32) -> Outcome {
     } else {
         0o7777 & !S_ISGID
     };
-    change(cx, node, |inode| inode.permissions = mode & allowed)
+    change(cx, node, &via, IN_ATTRIB, |inode| inode.permissions = mode & allowed)
 }
 
 fn chown(cx: &mut Call, path: GuestAddr, uid: u32, gid: u32) -> Outcome {
@@ -59,7 +59,7 @@ fn lchown(cx: &mut Call, path: GuestAddr, uid: u32, gid: u32) -> Outcome {
 }
 
 fn fchown(cx: &mut Call, fd: Fd, uid: u32, gid: u32) -> Outcome {
-    change_owner(cx, cx.node(fd)?, uid, gid)
+    change_owner(cx, cx.reach_open(fd)?, uid, gid)
 }
 
 fn fchownat(cx: &mut Call, from: Fd, path: GuestAddr, uid: u32, gid: u32, flags: u32) -> Outcome {
@@ -67,7 +67,7 @@ fn fchownat(cx: &mut Call, from: Fd, path: GuestAddr, uid: u32, gid: u32, flags:
     change_owner(cx, node, uid, gid)
 }
 
-fn change_owner(cx: &mut Call, node: Node, uid: u32, gid: u32) -> Outcome {
+fn change_owner(cx: &mut Call, (node, via): (Node, Via), uid: u32, gid: u32) -> Outcome {
     let (identity, status) = (Identity::effective(cx), node.stat(cx.kernel));
     let is_owner = identity.acts_as_owner(&status);
     require(
@@ -80,12 +80,12 @@ fn change_owner(cx: &mut Call, node: Node, uid: u32, gid: u32) -> Outcome {
             || is_owner && (gid == status.gid || identity.is_member(cx, gid)),
         Errno::EPERM,
     )?;
-    change(cx, node, |inode| {
+    change(cx, node, &via, IN_ATTRIB, |inode| {
         inode.uid = if uid == UNCHANGED { inode.uid } else { uid };
         inode.gid = if gid == UNCHANGED { inode.gid } else { gid };
         // chown(2): a program loses the powers that it had from its old owner.
         if !inode.is_directory() {
-            inode.permissions &= !(S_ISUID | if inode.permissions & S_IXGRP != 0 { S_ISGID } else { 0 });
+            inode.permissions &= !inode.powers();
         }
     })
 }
@@ -125,9 +125,9 @@ fn change_times(
     if times.iter().all(|time| time.nanos == OMIT) {
         return Ok(0);
     }
-    let node = if path.is_null() && from != Fd::WORKING_DIRECTORY {
+    let (node, via) = if path.is_null() && from != Fd::WORKING_DIRECTORY {
         require(flags == 0, Errno::EINVAL)?;
-        cx.node(from)?
+        cx.reach_open(from)?
     } else {
         find(cx, from, path, flags)?
     };
@@ -150,26 +150,37 @@ fn change_times(
         }
         cx.kernel.fs.tree.pin(cx.host.base(), id)?;
     }
-    change(cx, node, |inode| {
+    let event = match (accessed, modified) {
+        (_, None) => IN_ACCESS,
+        (None, _) => IN_MODIFY,
+        _ => IN_ATTRIB,
+    };
+    change(cx, node, &via, event, |inode| {
         inode.accessed = accessed.unwrap_or(inode.accessed);
         inode.modified = modified.unwrap_or(inode.modified);
     })
 }
 
-fn find(cx: &mut Call, from: Fd, path: GuestAddr, flags: u32) -> Result<Node, Errno> {
+fn find(cx: &mut Call, from: Fd, path: GuestAddr, flags: u32) -> Result<(Node, Via), Errno> {
     require(flags & !(AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH) == 0, Errno::EINVAL)?;
-    cx.find(from, path, flags)
+    cx.reach(from, path, flags)
 }
 
 /// Pipes and most sockets accept a change and forget it, since no path leads to them.
-pub(super) fn change(cx: &mut Call, node: Node, apply: impl FnOnce(&mut Inode)) -> Outcome {
+pub(super) fn change(
+    cx: &mut Call,
+    node: Node,
+    via: &Via,
+    event: u32,
+    apply: impl FnOnce(&mut Inode),
+) -> Outcome {
     require(!matches!(node, Node::Proc(_)), Errno::EPERM)?;
     if let Node::Inode(id) = node {
         let now = cx.wall_time().into();
         let inode = &mut cx.kernel.fs.tree.inodes[id];
         apply(inode);
         inode.changed = now;
-        fs::report(cx, id, IN_ATTRIB);
+        fs::report(cx, id, via, event);
     }
     Ok(0)
 }

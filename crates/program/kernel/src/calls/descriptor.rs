@@ -83,6 +83,7 @@ pub(super) fn receive(cx: &mut Call, fd: Fd, mut buffer: Buffer, offset: Option<
     file.body
         .read(cx, &file, &mut buffer, how)
         .inspect(|&count| cx.kernel.tasks.traffic[cx.pid].read.count(count))
+        .inspect(|&count| crate::fs::report_transfer(cx, &file, count, IN_ACCESS))
 }
 
 pub(super) fn send(cx: &mut Call, fd: Fd, mut buffer: Buffer, offset: Option<i64>, flags: u32) -> Outcome {
@@ -91,6 +92,7 @@ pub(super) fn send(cx: &mut Call, fd: Fd, mut buffer: Buffer, offset: Option<i64
     file.body
         .write(cx, &file, &mut buffer, how)
         .inspect(|&count| cx.kernel.tasks.traffic[cx.pid].written.count(count))
+        .inspect(|&count| crate::fs::report_transfer(cx, &file, count, IN_MODIFY))
 }
 
 /// The file as this one transfer is to see it.

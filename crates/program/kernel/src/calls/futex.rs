@@ -64,15 +64,22 @@ fn channel(cx: &Call, word: GuestAddr) -> Result<Channel, Errno> {
 
 impl Kernel {
     /// State version 1 names a private futex in shared memory by that memory, where no waker would now look.
+    /// Version 2 also names a shared one in a file of the base by its address.
     pub(crate) fn wake_misnamed_futexes(&mut self) {
         let is_misnamed = |&tid: &Tid| match self.waits.channels_of(tid) {
-            Some([(Channel::Futex(object, _), _)]) => {
-                *object != self.space_of(tid).object() && is_private(self.registers(tid))
+            Some(&[(name @ Channel::Futex(object, offset), _)]) => {
+                let space = self.space_of(tid);
+                match is_private(self.registers(tid)) {
+                    true => object != space.object(),
+                    false => object == space.object() && name != self.shared_futex(space, GuestAddr(offset)),
+                }
             }
             _ => false,
         };
         for tid in Vec::from_iter(self.tasks.threads.keys().copied().filter(is_misnamed)) {
-            self.wake(tid, true);
+            // One that has not been requeued can just look at its word again.
+            let own = Channel::Futex(self.space_of(tid).object(), self.registers(tid).call_arguments()[0]);
+            self.wake(tid, !matches!(self.waits.channels_of(tid), Some([(it, _)]) if *it == own));
         }
     }
 }
@@ -149,22 +156,31 @@ fn change_and_compare(cx: &mut Call, word: GuestAddr, code: u32) -> Result<bool,
 /// holder will come to the kernel to unlock it, and so wake the next in line.
 fn try_lock(cx: &mut Call, word: GuestAddr) -> Result<Option<Tid>, Errno> {
     let own = cx.tid.0 as u32;
-    let others_wait = cx.kernel.waits.waiters(channel(cx, word)?, ANY_WAITER).next().is_some();
+    let channel = channel(cx, word)?;
+    let others_wait = cx.kernel.waits.waiters(channel, ANY_WAITER).next().is_some();
+    let named = cx.read(word.cast::<u32>())? & OWNER_MASK;
+    // A lock that nobody waited for when its owner ended stays that owner's.
+    let is_left = u64::from(named) == std::mem::take(&mut cx.progress.note)
+        || !cx.kernel.tasks.threads.contains_key(&Tid(named as i32))
+            && (cx.progress.resumed || cx.kernel.has_heir(channel));
+    let dead = if is_left { named } else { 0 };
     let taken = own | if others_wait { WAITERS } else { 0 };
     let owner = OWNER_MASK
         & cx.update_word(word, |old| match old & OWNER_MASK {
             0 => old & OWNER_DIED | taken,
             owner if owner == own => old,
+            owner if owner == dead => OWNER_DIED | WAITERS | own,
             _ => old | WAITERS,
         })?;
     require(owner != own, Errno::EDEADLK)?;
-    Ok((owner != 0).then_some(Tid(owner as i32)))
+    Ok((owner != 0 && owner != dead).then_some(Tid(owner as i32)))
 }
 
 fn lock(cx: &mut Call, word: GuestAddr, deadline: Option<Moment>) -> Outcome {
     let Some(owner) = try_lock(cx, word)? else { return Ok(0) };
     require(cx.kernel.tasks.threads.contains_key(&owner), Errno::ESRCH)?;
     require(deadline.is_none_or(|deadline| cx.now() < deadline), Errno::ETIMEDOUT)?;
+    cx.kernel.waits.heirs.insert(cx.tid);
     Wait::on(channel(cx, word)?).until(deadline).on_signal(OnSignal::AlwaysRestart).block()
 }
 

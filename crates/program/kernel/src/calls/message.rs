@@ -1,6 +1,7 @@
 //! Sending and receiving on sockets, with names, flags and control messages.
 
 use abi::{Errno, GuestAddr, IoVec, TimeSpec, UserPtr};
+use state::Moment;
 
 use super::socket::{LONGEST_NAME, read_name, write_name};
 use super::{Argument, calls};
@@ -153,15 +154,23 @@ fn recvmmsg(
     time: UserPtr<TimeSpec>,
 ) -> Outcome {
     let socket = cx.socket(fd)?;
-    let timeout = cx.read_timeout(time)?;
-    let deadline = timeout.map(|timeout| cx.deadline_after(timeout));
+    // The call's own deadline is each message's, so the batch's is kept among its arguments.
+    let mut kept = [0; 8];
+    let deadline = match !time.is_null() && cx.recall(time.addr, &mut kept) {
+        true => Some(Moment(u64::from_le_bytes(kept))),
+        false => cx.read_timeout(time)?.map(|timeout| cx.now() + timeout),
+    };
     let received = each_message(cx, batch, count, |cx, message| {
         require(cx.progress.note == 0 || !socket.has_only_error(cx.kernel), Errno::EAGAIN)?;
         let has_enough = flags.contains(Flags::WAIT_FOR_ONE) && cx.progress.note > 0;
         let length = recvmsg(cx, fd, message, if has_enough { flags | Flags::DONT_WAIT } else { flags })?;
         // recvmmsg(2): the timeout is only looked at after a message.
         Ok((length, deadline.is_none_or(|deadline| cx.now() + MESSAGE_TIME < deadline)))
-    })?;
+    });
+    if let Some(deadline) = deadline.filter(|_| !cx.recall(time.addr, &mut kept)) {
+        cx.remember(time.addr, &deadline.0.to_le_bytes());
+    }
+    let received = received?;
     deadline.map_or(Ok(()), |deadline| cx.write(time, &(deadline - (cx.now() + MESSAGE_TIME)).into()))?;
     Ok(received)
 }
@@ -192,7 +201,7 @@ fn each_message(
         cx.forget_arguments();
         cx.kernel.forget_terms(cx.tid);
         cx.progress.note += 1;
-        cx.progress.done = 0;
+        (cx.progress.done, cx.progress.deadline) = (0, None);
         if !go_on {
             break;
         }

@@ -164,6 +164,7 @@ fn list(
     cx.kernel.files.open[file.id].position = position;
     if let fs::Node::Inode(id) = directory.0 {
         fs::note_access(cx, &file, id);
+        fs::report(cx, id, &fs::Via::Home, IN_ACCESS);
     }
     Ok(records.len() as u64)
 }

@@ -151,7 +151,7 @@ fn kill(cx: &mut Call, target: i32, number: i32) -> Outcome {
 
 fn tkill(cx: &mut Call, tid: Tid, number: i32) -> Outcome {
     require(tid.0 > 0, Errno::EINVAL)?;
-    tgkill(cx, cx.kernel.tasks.threads.get(&tid).ok_or(Errno::ESRCH)?.pid, tid, number)
+    tgkill(cx, cx.kernel.tasks.process_of(tid), tid, number)
 }
 
 fn tgkill(cx: &mut Call, pid: Pid, tid: Tid, number: i32) -> Outcome {
@@ -199,7 +199,11 @@ fn send(cx: &mut Call, (named, tid): Recipient, info: Option<SigInfo>) -> Outcom
     let tasks = &cx.kernel.tasks;
     let pid = if tid == ANY_THREAD { tasks.process_of(named.first_thread()) } else { named };
     let process = tasks.visible_process(pid).ok_or(Errno::ESRCH)?;
-    require(tid == ANY_THREAD || tasks.thread_in(pid, tid).is_some(), Errno::ESRCH)?;
+    // A first thread that has ended can be named for as long as its process, and takes nothing.
+    require(
+        tid == ANY_THREAD || tid == pid.first_thread() || tasks.thread_in(pid, tid).is_some(),
+        Errno::ESRCH,
+    )?;
 
     let own = cx.credentials().user;
     let saved = tasks.leader(pid).map_or(process.uid, |thread| thread.credentials.user.saved);
@@ -211,6 +215,9 @@ fn send(cx: &mut Call, (named, tid): Recipient, info: Option<SigInfo>) -> Outcom
         Errno::EPERM,
     )?;
 
+    if info.is_some_and(|info| info.signal().is_real_time() && info.code == SI_QUEUE) {
+        cx.require_memory(Errno::EAGAIN)?;
+    }
     match info {
         Some(info) if tid == ANY_THREAD => cx.kernel.signal_process_of(named.first_thread(), info)?,
         Some(info) => cx.kernel.send_signal((pid, tid), info)?,

@@ -6,7 +6,7 @@ use linux_raw_sys::general::*;
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Body, Fd};
-use crate::fs::{self, Access, Identity, Node};
+use crate::fs::{self, Access, Identity, Node, Via};
 
 calls![
     truncate, ftruncate, fallocate: "no collapsing or inserting",
@@ -15,7 +15,7 @@ calls![
 
 fn truncate(cx: &mut Call, path: GuestAddr, size: i64) -> Outcome {
     require(size >= 0, Errno::EINVAL)?;
-    let node = cx.find(Fd::WORKING_DIRECTORY, path, 0)?;
+    let (node, via) = cx.reach(Fd::WORKING_DIRECTORY, path, 0)?;
     let id = match (node, node.file_type(cx.kernel)) {
         (Node::Inode(id), S_IFREG) => id,
         (_, S_IFDIR) => return fail(Errno::EISDIR),
@@ -25,6 +25,7 @@ fn truncate(cx: &mut Call, path: GuestAddr, size: i64) -> Outcome {
     require(!fs::is_running(cx.kernel, id), Errno::ETXTBSY)?;
     fs::await_writers(cx, id)?;
     fs::resize(cx, id, size as u64)?;
+    fs::note_change(cx, id, &via);
     Ok(0)
 }
 
@@ -36,6 +37,7 @@ fn ftruncate(cx: &mut Call, fd: Fd, size: i64) -> Outcome {
     };
     fs::await_writers(cx, regular.0)?;
     fs::resize(cx, regular.0, size as u64)?;
+    fs::note_change(cx, regular.0, &Via::File(file.id));
     Ok(0)
 }
 
@@ -67,6 +69,7 @@ fn fallocate(cx: &mut Call, fd: Fd, mode: u32, offset: i64, len: i64) -> Outcome
         (true, false) => fs::punch_hole(cx, regular.0, bytes)?,
         (false, _) => {}
     }
+    fs::note_change(cx, regular.0, &Via::File(file.id));
     fs::sync_if_asked(cx, &file);
     Ok(0)
 }

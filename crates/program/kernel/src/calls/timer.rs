@@ -107,11 +107,7 @@ fn timer_create(cx: &mut Call, clock: i32, event: UserPtr<Event>, to: UserPtr<i3
     let timers = &cx.kernel.signals.timers;
     require(timers.len() < MAX_TIMERS, Errno::EAGAIN)?;
     cx.require_memory(Errno::EAGAIN)?;
-    let id = timers
-        .range((cx.pid, 0)..=(cx.pid, i32::MAX))
-        .zip(0..)
-        .take_while(|(((_, id), _), next)| id == next)
-        .count() as i32;
+    let id = cx.kernel.fresh_timer_id(cx.pid).ok_or(Errno::EAGAIN)?;
 
     let usual = Event { value: id as u64, signal: SIGALRM as i32, notify: SIGEV_SIGNAL, ..Event::default() };
     let event = cx.read_unless_null(event)?.unwrap_or(usual);

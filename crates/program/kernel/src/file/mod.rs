@@ -158,6 +158,8 @@ state::saved! {
         terms: Table<(Tid, FileId), terms::Terms, 195>,
         /// The descriptors that waiting calls will give, and that nothing else may take.
         reserved: Table<(TableId, Fd), Tid, 52>,
+        /// Unix sockets and terminals with `O_ASYNC` that a write has found full. They owe one signal for room.
+        found_full: Table<FileId, (), 220>,
     }
     derived {
         /// References that [`Call::release_files`] is about to give up. Empty between calls.
@@ -255,6 +257,7 @@ impl Call<'_> {
             self.kernel.files.open.remove(&file);
             self.kernel.epolls.forget_file(file);
             self.kernel.forget_signal_driven(&open);
+            self.kernel.files.found_full.remove(&file);
             crate::fs::drop_file_locks(self, &open);
             open.body.close(self, &open);
             crate::fs::file_released(self, &open);

@@ -94,10 +94,51 @@ impl Kernel {
             return;
         }
         for file in self.owned_files(channel).iter().filter(|file| file.flags.contains(OpenFlags::ASYNC)) {
-            let news = events & news_for(file);
+            let news = self.take_news(file, events);
             if let Some(&(band, code)) = NEWS.iter().find(|(band, _)| news.intersects(*band)) {
                 self.signal_owner(file.owner, code, band.bits());
             }
+        }
+    }
+
+    fn take_news(&mut self, file: &OpenFile, events: Ready) -> Ready {
+        let if_any = |causes, news| if events.intersects(causes) { news } else { Ready::empty() };
+        let input = events & (Ready::READ | Ready::HANG_UP);
+        match file.body {
+            Body::Pipe(_) => {
+                let mut ways = Ready::empty();
+                ways.set(Ready::READ, file.flags.readable());
+                ways.set(Ready::WRITE, file.flags.writable());
+                ways & (if_any(input, Ready::READ) | if_any(Ready::WRITE | Ready::ERROR, Ready::WRITE))
+            }
+            Body::Socket(Socket::Inet(_)) => events,
+            _ if events.intersects(Ready::WRITE)
+                && self.files.found_full.contains_key(&file.id)
+                && self.has_room(file) =>
+            {
+                self.files.found_full.remove(&file.id);
+                input | Ready::WRITE
+            }
+            _ => input,
+        }
+    }
+
+    fn has_room(&self, file: &OpenFile) -> bool {
+        file.body.readiness(self, file, Tid(0)).contains(Ready::WRITE)
+    }
+
+    /// A write has found no room for all of its bytes.
+    pub(crate) fn note_short_write(&mut self, id: FileId) {
+        let is_owed = |file: &OpenFile| file.flags.contains(OpenFlags::ASYNC) && signals_room_once(file);
+        if self.files.open.get(&id).is_some_and(is_owed) {
+            self.files.found_full.insert(id, ());
+        }
+    }
+
+    pub(crate) fn presume_short_writes(&mut self) {
+        let files = self.files.signal_driven.iter().map(|&(_, id)| id);
+        for id in Vec::from_iter(files.filter(|&id| !self.has_room(&self.files.open[id]))) {
+            self.note_short_write(id);
         }
     }
 
@@ -133,11 +174,7 @@ impl Kernel {
     }
 }
 
-fn news_for(file: &OpenFile) -> Ready {
-    match file.body {
-        Body::Pipe(_) if file.flags.writable() => Ready::WRITE | Ready::ERROR,
-        Body::Socket(Socket::Inet(_)) => Ready::all(),
-        // The others announce room after every read, which would be no news.
-        _ => Ready::READ | Ready::HANG_UP,
-    }
+/// These announce room after every read, which is news only to a writer that has found none.
+fn signals_room_once(file: &OpenFile) -> bool {
+    matches!(file.body, Body::Socket(Socket::Unix(_)) | Body::Terminal(_))
 }

@@ -9,11 +9,12 @@ use state::ObjectId;
 
 use super::inode::Data;
 use super::space::pages_of;
-use super::{Blob, InodeId, Regular, report};
+use super::{Blob, InodeId, Regular, Via, report};
 use crate::Kernel;
 use crate::call::{Call, require};
 use crate::file::{Body, Contents};
 use crate::memory::{Area, SpaceId, View};
+use crate::task::CapabilitySet;
 
 /// Well inside an object, even with a mapping that runs past the end.
 pub(super) const LARGEST_FILE: u64 = 1 << 46;
@@ -118,7 +119,6 @@ pub(crate) fn resize(cx: &mut Call, id: InodeId, size: u64) -> Result<(), Errno>
     }
     let file = cx.kernel.fs.tree.inodes[id].regular_mut();
     (file.size, file.base_bytes) = (size, file.base_bytes.min(size));
-    note_change(cx, id);
     Ok(())
 }
 
@@ -141,7 +141,6 @@ pub(crate) fn zero_range(cx: &mut Call, id: InodeId, bytes: Range<u64>) -> Resul
         let object = object_of(cx, id)?;
         cx.host.zero_object(object, bytes.start..end);
     }
-    note_change(cx, id);
     Ok(())
 }
 
@@ -183,9 +182,13 @@ fn move_mappings_off_blob(cx: &mut Call, id: InodeId) -> Result<(), Errno> {
     let is_this_file = |file| matches!(cx.kernel.files.open[file].body, Body::Regular(open) if open.0 == id);
     let stale =
         mappings(cx.kernel, |view| matches!(view.contents, Contents::Blob(_)) && is_this_file(view.file));
+    if stale.is_empty() {
+        return Ok(());
+    }
+    let object = object_of(cx, id)?;
+    cx.kernel.fs.tree.inodes[id].regular_mut().was_mapped = true;
+    cx.kernel.move_futexes(id, object);
     for (space, area) in stale {
-        let object = object_of(cx, id)?;
-        cx.kernel.fs.tree.inodes[id].regular_mut().was_mapped = true;
         cx.kernel.memory.set_contents(space, &area, Contents::Object(object));
         cx.host.unmap(space, area.start..area.end);
     }
@@ -205,10 +208,15 @@ pub(super) fn require_unsealed(cx: &Call, id: InodeId, seals: u32) -> Result<(),
     require(regular(cx, id).seals.unwrap_or(0) & seals == 0, Errno::EPERM)
 }
 
-pub(super) fn note_change(cx: &mut Call, id: InodeId) {
+/// Call after any change to a file's bytes or length.
+pub(crate) fn note_change(cx: &mut Call, id: InodeId, via: &Via) {
+    let powers = cx.kernel.fs.tree.inodes[id].powers();
+    if powers != 0 && !cx.credentials().has(CapabilitySet::FSETID) {
+        cx.kernel.fs.tree.inodes[id].permissions &= !powers;
+    }
     let now = cx.wall_time().into();
     cx.kernel.fs.tree.inodes[id].mark_modified(now);
-    report(cx, id, IN_MODIFY);
+    report(cx, id, via, IN_MODIFY);
 }
 
 pub(super) fn mappings_of(kernel: &Kernel, object: ObjectId) -> Vec<(SpaceId, Area)> {

@@ -139,7 +139,7 @@ pub(super) fn put(cx: &mut Call, directory: InodeId, name: &[u8], file: &File) -
     if let Content::File { hash, .. } = file.content {
         inode.kind = model.kind;
         inode.regular_mut().data = Data::Blob(hash);
-        report(cx, id, IN_CLOSE_WRITE);
+        report(cx, id, &super::Via::Home, IN_CLOSE_WRITE);
     }
     Ok(id)
 }

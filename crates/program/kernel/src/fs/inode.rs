@@ -216,6 +216,11 @@ impl Inode {
         regular
     }
 
+    /// Those of its permissions that make a program run as its owner or group.
+    pub fn powers(&self) -> u32 {
+        self.permissions & (S_ISUID | if self.permissions & S_IXGRP != 0 { S_ISGID } else { 0 })
+    }
+
     pub fn mark_modified(&mut self, now: Timestamp) {
         (self.modified, self.changed) = (now, now);
     }

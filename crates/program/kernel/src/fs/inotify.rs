@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use state::{Queues, Table};
 use zerocopy::IntoBytes;
 
-use super::InodeId;
+use super::{InodeId, Via};
 use crate::Kernel;
 use crate::call::{Call, Outcome, require};
 use crate::file::{Buffer, FileOps, OpenFile, OpenFlags, Ready, Transfer};
@@ -18,6 +18,8 @@ use crate::wait::{Channel, Wait};
 const MAX_INSTANCES: usize = 128;
 const MAX_WATCHES: usize = 1 << 16;
 const MAX_QUEUED_BYTES: usize = 512 << 10;
+/// Beyond these, a queue overflows when memory is short.
+const ALWAYS_QUEUED_BYTES: usize = 1 << 10;
 
 state::id! {
     /// An inotify instance.
@@ -52,16 +54,28 @@ abi::user_struct! {
 }
 
 /// Tells those who watch a file, or the directory that it is in, what happened to it.
-pub(crate) fn report(cx: &mut Call, id: InodeId, event: u32) {
+pub(crate) fn report(cx: &mut Call, id: InodeId, via: &Via, event: u32) {
     let fs = &cx.kernel.fs;
     if fs.inotify.watches.is_empty() && fs.directory_watches.is_empty() {
         return;
     }
-    if id != InodeId::ROOT && fs.tree.is_at_home(id) {
-        let (parent, name) = (fs.tree.inodes[id].parent, fs.tree.inodes[id].name.clone());
-        report_entry(cx, parent, &name, id, event, 0);
+    let place = fs.place_of(id, via);
+    let event =
+        if matches!(place, Some((_, true))) && event != IN_ATTRIB { event | IN_EXCL_UNLINK } else { event };
+    if let Some((place, _)) = place {
+        report_entry(cx, place.directory, &place.name, id, event, 0);
     }
     report_entry(cx, id, b"", id, event, 0);
+}
+
+/// For a FIFO or a terminal, whose body knows nothing of its inode. Its directory is not told.
+pub(crate) fn report_transfer(cx: &mut Call, file: &OpenFile, count: u64, event: u32) {
+    if count > 0
+        && !cx.kernel.fs.inotify.watches.is_empty()
+        && let Some(&id) = cx.kernel.fs.special_files.get(&file.id)
+    {
+        report_self(cx, id, event);
+    }
 }
 
 pub(super) fn report_self(cx: &mut Call, id: InodeId, event: u32) {
@@ -81,9 +95,14 @@ pub(super) fn report_entry(
     deliver(cx, directory, event | kind, cookie, name);
 }
 
-pub(super) fn report_close(cx: &mut Call, id: InodeId, flags: OpenFlags) {
-    if !flags.contains(OpenFlags::PATH) {
-        report(cx, id, if flags.writable() { IN_CLOSE_WRITE } else { IN_CLOSE_NOWRITE });
+pub(super) fn report_close(cx: &mut Call, id: InodeId, file: &OpenFile) {
+    if !file.flags.contains(OpenFlags::PATH) {
+        report(
+            cx,
+            id,
+            &Via::File(file.id),
+            if file.flags.writable() { IN_CLOSE_WRITE } else { IN_CLOSE_NOWRITE },
+        );
     }
 }
 
@@ -100,11 +119,12 @@ fn watches_on(kernel: &Kernel, id: InodeId) -> SmallVec<[(Inotify, Watch); 2]> {
     watches.map(|(&(_, instance), &watch)| (instance, watch)).collect()
 }
 
+/// An event with `IN_EXCL_UNLINK` is for no watch that has it.
 fn deliver(cx: &mut Call, watched: InodeId, event: u32, cookie: u32, name: &[u8]) {
     super::dnotify::deliver(cx, watched, event);
     for (instance, watch) in watches_on(cx.kernel, watched) {
-        if watch.mask & event & IN_ALL_EVENTS != 0 {
-            instance.enqueue(cx.kernel, encode(watch.number, event, cookie, name));
+        if watch.mask & event & IN_ALL_EVENTS != 0 && watch.mask & event & IN_EXCL_UNLINK == 0 {
+            instance.enqueue(cx, encode(watch.number, event & !IN_EXCL_UNLINK, cookie, name));
             if watch.mask & IN_ONESHOT != 0 {
                 instance.remove_watch(cx, watch.number);
             }
@@ -148,14 +168,18 @@ impl Inotify {
         let watchers = &mut cx.kernel.fs.inotify;
         let Some(inode) = watchers.watched.remove(&(self, number)) else { return false };
         watchers.watches.remove(&(inode, self));
-        self.enqueue(cx.kernel, encode(number, IN_IGNORED, 0, b""));
+        self.enqueue(cx, encode(number, IN_IGNORED, 0, b""));
         true
     }
 
     /// An event that repeats the last unread one is dropped.
-    fn enqueue(self, kernel: &mut Kernel, event: Vec<u8>) {
+    fn enqueue(self, cx: &mut Call, event: Vec<u8>) {
+        let queued = cx.kernel.fs.inotify.events.get(self).len();
+        let has_room = queued < ALWAYS_QUEUED_BYTES
+            || queued < MAX_QUEUED_BYTES && cx.require_memory(Errno::ENOMEM).is_ok();
+        let kernel = &mut *cx.kernel;
         let queue = kernel.fs.inotify.events.get_mut(self);
-        let event = if queue.len() < MAX_QUEUED_BYTES { event } else { encode(-1, IN_Q_OVERFLOW, 0, b"") };
+        let event = if has_room { event } else { encode(-1, IN_Q_OVERFLOW, 0, b"") };
         if queue.slices(queue.len().saturating_sub(event.len()), event.len()).concat() != event {
             queue.push(&event);
             kernel.notify(Channel::Object(self.0), Ready::READ);

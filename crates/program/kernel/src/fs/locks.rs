@@ -13,7 +13,7 @@ use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Descriptors, FileId, OpenFile, OpenFlags, Ready, Stat, TableId};
 use crate::task::{Pid, Tid};
-use crate::wait::{Channel, Wait};
+use crate::wait::{Channel, Wait, Waits};
 
 /// A file's locks are looked through one by one, as on Linux.
 const MAX_LOCKS_PER_FILE: usize = 1 << 14;
@@ -65,7 +65,7 @@ struct Lock {
     exclusive: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum Owner {
     Process(Pid),
     OpenFile(FileId),
@@ -160,7 +160,7 @@ pub(crate) fn lock_records(cx: &mut Call, file: &OpenFile, command: u32, argumen
 
     if matches!(command, F_GETLK | F_OFD_GETLK) {
         require(kind != F_UNLCK, Errno::EINVAL)?;
-        let answer = first_conflict(cx, target, &lock)
+        let answer = first_conflict(cx.kernel, target, &lock)
             .map_or(Request { kind: F_UNLCK as u16, ..request }, |held| Request::of(cx.kernel, held));
         cx.write(pointer, &answer)?;
         return Ok(0);
@@ -272,16 +272,16 @@ fn require_room(cx: &Call, target: Lockable) -> Result<(), Errno> {
     cx.require_memory(Errno::ENOLCK)
 }
 
-fn first_conflict<'a>(cx: &'a Call, target: Lockable, lock: &Lock) -> Option<&'a Lock> {
-    let others = held(cx, target).map(|(_, other)| other);
+fn first_conflict<'a>(kernel: &'a Kernel, target: Lockable, lock: &Lock) -> Option<&'a Lock> {
+    let others = kernel.fs.locks.held.range(target.rows()).map(|(_, other)| other);
     others.filter(|other| other.conflicts_with(lock)).min_by_key(|other| other.bytes.start)
 }
 
 fn acquire(cx: &mut Call, target: Lockable, mut lock: Lock, wait: bool) -> Outcome {
-    if first_conflict(cx, target, &lock).is_some() {
+    if first_conflict(cx.kernel, target, &lock).is_some() {
         require(wait, Errno::EAGAIN)?;
         forget_ended_waits(cx);
-        require(lock.owner.is_a_file() || !would_deadlock(cx, target, &lock), Errno::EDEADLK)?;
+        require(!would_deadlock(cx.kernel, &wishes(cx.kernel), target, &lock), Errno::EDEADLK)?;
         cx.kernel.fs.locks.wanted.insert(cx.tid, (target, lock));
         return Wait::on(Channel::Locks(target)).block();
     }
@@ -306,15 +306,15 @@ pub(crate) fn is_wanted_lock_free(kernel: &Kernel, tid: Tid) -> bool {
     wanted.get(&tid).is_none_or(is_free)
 }
 
+fn still_waits(waits: &Waits, tid: Tid, target: Lockable) -> bool {
+    waits.is_asleep(tid) && matches!(waits.channels_of(tid), Some([(it, _)]) if *it == Channel::Locks(target))
+}
+
 fn forget_ended_waits(cx: &mut Call) {
     let (wanted, waits) = (&mut cx.kernel.fs.locks.wanted, &cx.kernel.waits);
-    let still_waits = |tid, target| {
-        waits.is_asleep(tid)
-            && matches!(waits.channels_of(tid), Some([(it, _)]) if *it == Channel::Locks(target))
-    };
     let ended: Vec<_> = wanted
         .iter()
-        .filter(|&(&tid, &(target, _))| !still_waits(tid, target))
+        .filter(|&(&tid, &(target, _))| !still_waits(waits, tid, target))
         .map(|(&tid, _)| tid)
         .collect();
     for tid in ended {
@@ -322,23 +322,46 @@ fn forget_ended_waits(cx: &mut Call) {
     }
 }
 
+/// For each owner that has a sleeping thread, the record lock that the oldest of those wants.
+type Wishes<'a> = FxHashMap<Owner, &'a (Lockable, Lock)>;
+
+fn sleepers(kernel: &Kernel) -> impl DoubleEndedIterator<Item = (&Tid, &(Lockable, Lock))> {
+    let wanted = kernel.fs.locks.wanted.iter();
+    wanted
+        .filter(|&(&tid, (target, lock))| !lock.owner.is_a_file() && still_waits(&kernel.waits, tid, *target))
+}
+
+fn wishes(kernel: &Kernel) -> Wishes<'_> {
+    sleepers(kernel).rev().map(|(_, wish)| (wish.1.owner, wish)).collect()
+}
+
+/// When a holder leaves, those behind it wait for another, who may wait for them. They find that out themselves.
+pub(crate) fn wake_deadlocked(kernel: &mut Kernel, is_concerned: impl Fn(Lockable) -> bool) {
+    let wishes = wishes(kernel);
+    let stuck = sleepers(kernel).filter(|(_, (target, lock))| {
+        is_concerned(*target) && would_deadlock(kernel, &wishes, *target, lock)
+    });
+    for tid in Vec::from_iter(stuck.map(|(&tid, _)| tid)) {
+        kernel.wake(tid, true);
+    }
+}
+
 /// Whether the holder of a lock waits, perhaps through others, for the process that wants it.
 /// Like Linux, this follows one holder at each step, and not far.
-fn would_deadlock(cx: &Call, target: Lockable, lock: &Lock) -> bool {
+fn would_deadlock(kernel: &Kernel, wishes: &Wishes, target: Lockable, lock: &Lock) -> bool {
     const MAX_STEPS: usize = 10;
-    let holders = std::iter::successors(first_conflict(cx, target, lock), |held| {
-        let mut wanted = cx.kernel.fs.locks.wanted.values().filter(|(_, wanted)| !wanted.owner.is_a_file());
-        let (target, wanted) = wanted.find(|(_, wanted)| wanted.owner == held.owner)?;
-        first_conflict(cx, *target, wanted)
+    let holders = std::iter::successors(first_conflict(kernel, target, lock), |held| {
+        let (target, wanted) = wishes.get(&held.owner)?;
+        first_conflict(kernel, *target, wanted)
     });
-    holders.take(MAX_STEPS).any(|held| held.owner == lock.owner)
+    !lock.owner.is_a_file() && holders.take(MAX_STEPS).any(|held| held.owner == lock.owner)
 }
 
 fn release(cx: &mut Call, target: Lockable, owner: Owner, bytes: Range<u64>) {
     let overlaps = |lock: &Lock| lock.bytes.start < bytes.end && bytes.start < lock.bytes.end;
     let released = take_where(cx, target, |lock| lock.owner == owner && overlaps(lock));
-    if !released.is_empty() {
-        cx.kernel.notify(Channel::Locks(target), Ready::WRITE);
+    if released.is_empty() {
+        return;
     }
     for lock in released {
         let Range { start, end } = lock.bytes;
@@ -346,6 +369,8 @@ fn release(cx: &mut Call, target: Lockable, owner: Owner, bytes: Range<u64>) {
             add(cx, target, Lock { bytes, ..lock });
         }
     }
+    cx.kernel.notify(Channel::Locks(target), Ready::WRITE);
+    wake_deadlocked(cx.kernel, |other| other == target);
 }
 
 impl Request {

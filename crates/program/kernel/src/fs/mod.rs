@@ -27,13 +27,16 @@ mod start;
 mod terminals;
 mod tree;
 mod update;
+mod via;
 mod walk;
 
 use state::{Table, Weighed};
 
 pub use self::base::{Base, BaseEntry, BaseKind, Blob};
 pub(crate) use self::claims::{await_writers, pause_writing, release_claim};
-pub(crate) use self::contents::{CHUNK, LARGEST_SMALL_FILE, STEP, allocate, punch_hole, resize, zero_range};
+pub(crate) use self::contents::{
+    CHUNK, LARGEST_SMALL_FILE, STEP, allocate, note_change, punch_hole, resize, zero_range,
+};
 pub(crate) use self::context::{ContextId, first_context, inherit_context, release_context};
 pub(crate) use self::core_file::CoreFile;
 pub(crate) use self::device::{Device, DeviceFile};
@@ -42,10 +45,10 @@ pub(crate) use self::dnotify::watch_directory;
 pub use self::export::{ExportedFile, ExportedKind};
 pub(crate) use self::import::copy_in;
 pub(crate) use self::inode::{Inode, InodeId, Kind, Regular, Timestamp};
-pub(crate) use self::inotify::{Inotify, report};
+pub(crate) use self::inotify::{Inotify, report, report_transfer};
 pub(crate) use self::locks::{
     Lockable, drop_file_locks, drop_process_locks, forget_table, has_locks, is_wanted_lock_free,
-    lock_records, lock_whole_file, set_table_apart, share_process_locks,
+    lock_records, lock_whole_file, set_table_apart, share_process_locks, wake_deadlocked,
 };
 pub(crate) use self::names::{Renaming, create, find_socket, free_inodes, link, make_socket, remove, rename};
 pub(crate) use self::node::{Node, note_access};
@@ -61,6 +64,7 @@ pub(crate) use self::start::{change_own_name, start};
 pub(crate) use self::terminals::{add_slave_device, is_among_terminals, remove_slave_device};
 pub(crate) use self::update::rebase;
 pub use self::update::{Claimed, FileSource};
+pub(crate) use self::via::Via;
 pub(crate) use self::walk::{Follow, NAME_MAX, Restrictions, Target, Walk};
 use crate::call::Call;
 use crate::file::{FileId, OpenFile};
@@ -84,6 +88,8 @@ state::saved! {
         whiteouts: Table<u64, String, 122>,
         /// What the program had opened of the system files that it had before an import, each with its path.
         outdated: Table<InodeId, String, 200>,
+        /// The files that were opened by another name than the one that their inode remembers.
+        opened_as: Weighed<(InodeId, FileId), via::Place, 226>,
     }
     derived {
         /// The calls that wait for a claim to end, longest first.
@@ -98,7 +104,8 @@ pub(crate) fn file_released(cx: &mut Call, file: &OpenFile) {
         return;
     }
     if let Node::Inode(inode) = node {
-        inotify::report_close(cx, inode, file.flags);
+        inotify::report_close(cx, inode, file);
+        cx.kernel.fs.opened_as.remove(&(inode, file.id));
     }
     dnotify::forget(cx, node, file.id);
     cx.kernel.fs.special_files.remove(&file.id);

@@ -276,6 +276,7 @@ fn detach(cx: &mut Call, directory: InodeId, name: &[u8], id: InodeId) {
 /// Gives a detached inode its new name, and tells the watchers that it moved.
 fn arrive(cx: &mut Call, id: InodeId, from: (InodeId, &[u8]), to: (InodeId, &[u8])) {
     attach(cx, to.0, to.1, id);
+    cx.kernel.fs.note_move(id, from, to);
     let cookie = cx.kernel.fresh_id() as u32;
     report_entry(cx, from.0, from.1, id, IN_MOVED_FROM, cookie);
     report_entry(cx, to.0, to.1, id, IN_MOVED_TO, cookie);

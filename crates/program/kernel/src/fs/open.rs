@@ -11,7 +11,7 @@ use super::inode::Data;
 use super::names::{create_nameless, writable_directory};
 use super::{
     Access, Device, DeviceFile, DirectoryFile, Follow, Identity, InodeId, Kind, Node, ProcFile, Regular,
-    RegularFile, Restrictions, Walk, await_writers, create, report, resize,
+    RegularFile, Restrictions, Via, Walk, await_writers, create, note_change, report, resize,
 };
 use crate::Kernel;
 use crate::call::{Call, Outcome, Stop, fail, require};
@@ -72,7 +72,7 @@ pub(crate) fn open(
         cx.free_descriptor(Fd(0))?;
     }
     if let Some(Node::Inode(fifo)) = cx.kept_node() {
-        return open_fifo(cx, fifo, flags);
+        return open_fifo(cx, fifo, Via::Home, flags);
     }
 
     let exclusive = flags.contains(OpenFlags::CREATE | OpenFlags::EXCLUSIVE);
@@ -89,7 +89,7 @@ pub(crate) fn open(
         Some(node) => node,
         None if flags.contains(OpenFlags::CREATE) => {
             let id = create(cx, &target, Kind::empty_file(), mode)?;
-            return Ok(install(cx, Node::Inode(id), Body::Regular(RegularFile(id)), flags)?);
+            return Ok(install(cx, Node::Inode(id), Via::Home, Body::Regular(RegularFile(id)), flags)?);
         }
         None => {
             if path.strip_prefix(b"/dev/").is_some_and(|name| !name.contains(&b'/')) {
@@ -115,7 +115,7 @@ pub(crate) fn open(
     if is_foreign && !flags.contains(OpenFlags::PATH) {
         note_refused_device(cx, path);
     }
-    open_existing(cx, node, flags)
+    open_existing(cx, node, target.into(), flags)
 }
 
 fn is_known_device(number: u64) -> bool {
@@ -126,9 +126,9 @@ fn note_refused_device(cx: &mut Call, path: &[u8]) {
     cx.kernel.tasks.note_unsupported(format!("open of the device {}", path.escape_ascii()));
 }
 
-fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
+fn open_existing(cx: &mut Call, node: Node, via: Via, flags: OpenFlags) -> Outcome<Fd> {
     if flags.contains(OpenFlags::PATH) {
-        return Ok(install(cx, node, Body::Path(PathFile(node)), flags)?);
+        return Ok(install(cx, node, via, Body::Path(PathFile(node)), flags)?);
     }
     let (status, identity) = (node.stat(cx.kernel), Identity::effective(cx));
     let mut access = Access::empty();
@@ -156,6 +156,7 @@ fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
             if flags.contains(OpenFlags::TRUNCATE) {
                 await_writers(cx, id)?;
                 resize(cx, id, 0)?;
+                note_change(cx, id, &via);
             }
             if cx.kernel.fs.tree.is_preparing(cx.host.base(), id) {
                 return wait_for_base_file(cx);
@@ -171,10 +172,10 @@ fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
             Some(device) => Body::Device(DeviceFile { inode, device }),
             None => {
                 let terminal = TerminalFile::open(cx, status.special_device, flags)?;
-                return install_special(cx, inode, Body::Terminal(terminal), flags);
+                return install_special(cx, inode, via, Body::Terminal(terminal), flags);
             }
         },
-        (Node::Inode(id), S_IFIFO) => return open_fifo(cx, id, flags),
+        (Node::Inode(id), S_IFIFO) => return open_fifo(cx, id, via, flags),
         (Node::Proc(proc), _) => {
             require(!access.contains(Access::WRITE) || status.mode & S_IWUSR != 0, Errno::EACCES)?;
             Body::Proc(ProcFile(proc))
@@ -182,17 +183,17 @@ fn open_existing(cx: &mut Call, node: Node, flags: OpenFlags) -> Outcome<Fd> {
         (Node::Nameless(file), S_IFIFO) => return Ok(reopen_pipe(cx, file, flags)?),
         _ => return fail(Errno::ENXIO),
     };
-    Ok(install(cx, node, body, flags)?)
+    Ok(install(cx, node, via, body, flags)?)
 }
 
-fn open_fifo(cx: &mut Call, id: InodeId, flags: OpenFlags) -> Outcome<Fd> {
+fn open_fifo(cx: &mut Call, id: InodeId, via: Via, flags: OpenFlags) -> Outcome<Fd> {
     let Kind::Fifo(pipe) = cx.kernel.fs.tree.inodes[id].kind else { return fail(Errno::ENXIO) };
     let opened = Pipe::open_named(cx, pipe, flags);
     if let Err(Stop::Block(_)) = opened {
         cx.keep_node(Node::Inode(id));
     }
     let pipe = opened?;
-    let fd = install_special(cx, id, Body::Pipe(pipe), flags)?;
+    let fd = install_special(cx, id, via, Body::Pipe(pipe), flags)?;
     // A reader that did not wait for a writer is told only of the end of one that it has met.
     if flags.contains(OpenFlags::NONBLOCK) && pipe.has_hung_up(cx.kernel) {
         let file = cx.descriptor(fd)?.file;
@@ -207,10 +208,13 @@ fn open_fifo(cx: &mut Call, id: InodeId, flags: OpenFlags) -> Outcome<Fd> {
     Ok(fd)
 }
 
-fn install_special(cx: &mut Call, id: InodeId, body: Body, flags: OpenFlags) -> Outcome<Fd> {
+fn install_special(cx: &mut Call, id: InodeId, via: Via, body: Body, flags: OpenFlags) -> Outcome<Fd> {
     let fd = cx.install(body, flags - ONLY_FOR_OPENING)?;
     Node::Inode(id).hold(cx);
-    cx.kernel.fs.special_files.insert(cx.descriptor(fd)?.file, id);
+    let file = cx.descriptor(fd)?.file;
+    cx.kernel.fs.special_files.insert(file, id);
+    report(cx, id, &via, IN_OPEN);
+    cx.kernel.fs.note_opening(id, file, via);
     Ok(fd)
 }
 
@@ -231,7 +235,7 @@ fn open_temporary(cx: &mut Call, directory: Node, flags: OpenFlags, mode: u32) -
     let id = create_nameless(cx, directory, Kind::Regular(regular), mode)?;
     cx.kernel.fs.tree.inodes[id].name = format!("#{}", id.0).into_bytes();
     cx.kernel.fs.tree.keep_device(id);
-    install(cx, Node::Inode(id), Body::Regular(RegularFile(id)), flags)
+    install(cx, Node::Inode(id), Via::Home, Body::Regular(RegularFile(id)), flags)
 }
 
 pub(crate) fn open_memory_file(
@@ -247,6 +251,7 @@ pub(crate) fn open_memory_file(
     install(
         cx,
         Node::Inode(id),
+        Via::Home,
         Body::Regular(RegularFile(id)),
         flags | OpenFlags::READ_WRITE | OpenFlags::LARGE_FILE,
     )
@@ -277,6 +282,7 @@ pub(crate) fn open_executable(
     require(!(may_wait && cx.kernel.fs.tree.is_preparing(cx.host.base(), id)), Errno::EAGAIN)?;
     cx.kernel.fs.tree.pin(cx.host.base(), id)?;
     node.hold(cx);
+    report(cx, id, &Via::Home, IN_OPEN);
     Ok(cx.open_file(Body::Regular(RegularFile(id)), OpenFlags::LARGE_FILE))
 }
 
@@ -296,10 +302,15 @@ pub(super) fn is_being_written(kernel: &Kernel, id: InodeId) -> bool {
 }
 
 /// The hold lasts until [`super::file_released`].
-fn install(cx: &mut Call, node: Node, body: Body, flags: OpenFlags) -> Result<Fd, Errno> {
+fn install(cx: &mut Call, node: Node, via: Via, body: Body, flags: OpenFlags) -> Result<Fd, Errno> {
     node.hold(cx);
     if let (Node::Inode(id), false) = (node, flags.contains(OpenFlags::PATH)) {
-        report(cx, id, IN_OPEN);
+        report(cx, id, &via, IN_OPEN);
     }
-    cx.install(body, flags - ONLY_FOR_OPENING)
+    let fd = cx.install(body, flags - ONLY_FOR_OPENING)?;
+    if let Node::Inode(id) = node {
+        let file = cx.descriptor(fd)?.file;
+        cx.kernel.fs.note_opening(id, file, via);
+    }
+    Ok(fd)
 }

@@ -135,7 +135,9 @@ pub(crate) fn change_own_name(cx: &mut Call, old: Ipv4Addr, new: Ipv4Addr, name:
         return Ok(());
     }
     contents::write_at(cx, hosts, 0, &changed)?;
-    contents::resize(cx, hosts, changed.len() as u64)
+    contents::resize(cx, hosts, changed.len() as u64)?;
+    contents::note_change(cx, hosts, &super::Via::Home);
+    Ok(())
 }
 
 /// The machine's `/etc/shadow` is private, and PAM refuses an account that has no line there, even to root.

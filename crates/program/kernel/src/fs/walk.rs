@@ -5,7 +5,7 @@ use linux_raw_sys::general::{AT_EMPTY_PATH, AT_FDCWD, AT_SYMLINK_NOFOLLOW, S_IFD
 
 use super::node::Link;
 use super::proc::ProcNode;
-use super::{Access, Identity, InodeId, Node};
+use super::{Access, Identity, InodeId, Node, Via};
 use crate::call::{Call, require};
 use crate::file::Fd;
 
@@ -73,12 +73,19 @@ impl<'c, 'a> Walk<'c, 'a> {
 
     /// What a path names, given `AT_SYMLINK_NOFOLLOW` and `AT_EMPTY_PATH`.
     pub fn find(self, path: &[u8], flags: u32) -> Result<Node, Errno> {
+        Ok(self.reach(path, flags)?.0)
+    }
+
+    fn reach(self, path: &[u8], flags: u32) -> Result<(Node, Via), Errno> {
         if path.is_empty() && flags & AT_EMPTY_PATH != 0 {
-            return self.start();
+            return Ok((
+                self.start()?,
+                self.cx.file_or_path(self.from).map_or(Via::Home, |file| Via::File(file.id)),
+            ));
         }
         let follow = flags & AT_SYMLINK_NOFOLLOW == 0 || path.ends_with(b"/");
         let target = self.target(path, if follow { Follow::Yes } else { Follow::No })?;
-        target.node.ok_or(Errno::ENOENT)
+        Ok((target.node.ok_or(Errno::ENOENT)?, target.into()))
     }
 
     /// With [`Follow::No`] it is left to the caller to judge a slash at the end.
@@ -192,9 +199,14 @@ impl Call<'_> {
 
     /// What a path in the caller's memory names, given `AT_SYMLINK_NOFOLLOW` and `AT_EMPTY_PATH`.
     pub fn find(&mut self, from: Fd, path: GuestAddr, flags: u32) -> Result<Node, Errno> {
+        Ok(self.reach(from, path, flags)?.0)
+    }
+
+    /// As [`Call::find`], for a call that changes the file.
+    pub fn reach(&mut self, from: Fd, path: GuestAddr, flags: u32) -> Result<(Node, Via), Errno> {
         let omitted = path.is_null() && flags & AT_EMPTY_PATH != 0;
         let path = if omitted { Vec::new() } else { self.read_path(path)? };
-        Walk::new(self, from).find(&path, flags)
+        Walk::new(self, from).reach(&path, flags)
     }
 
     /// The directory entry that a path in the caller's memory names.
@@ -206,6 +218,11 @@ impl Call<'_> {
     /// What is open under a descriptor, unless with `O_PATH`.
     pub fn node(&self, fd: Fd) -> Result<Node, Errno> {
         Ok(Node::of(self.kernel, &self.file(fd)?))
+    }
+
+    /// As [`Call::node`], for a call that changes the file.
+    pub fn reach_open(&self, fd: Fd) -> Result<(Node, Via), Errno> {
+        Ok((self.node(fd)?, Via::File(self.file_id(fd)?)))
     }
 }
 

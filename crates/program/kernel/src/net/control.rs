@@ -80,9 +80,12 @@ pub(crate) struct Delivery {
 impl Delivery {
     /// Gives descriptors to those of the envelope's files that fit, and gives up its references.
     pub fn new(cx: &mut Call, open: OpenSocket, received: Received, room: usize, flags: Flags) -> Delivery {
-        let Received { envelope, arrival, .. } = received;
+        let Received { envelope, arrival, queued_at, .. } = received;
         let mut delivery = Delivery { bytes: Vec::new(), truncated: false, room, dialect: cx.dialect };
-        for (name, data) in packet_reports::for_datagram(cx, open, arrival).unwrap_or_default() {
+        let times = packet_reports::times(cx, open, queued_at.or(arrival.map(|it| it.at)));
+        for (name, data) in
+            [times, packet_reports::for_datagram(cx, open, arrival)].into_iter().flatten().flatten()
+        {
             delivery.add(name, &data);
         }
         if let Some(credentials) = envelope.credentials {

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use abi::Errno;
 use serde::{Deserialize, Serialize};
-use state::{Queues, Single, Table};
+use state::{Moment, Queues, Single, Table};
 
 use super::transport::{Envelope, Received};
 use crate::Kernel;
@@ -33,6 +33,9 @@ state::saved! {
         /// Numbered without gaps within each inbox.
         messages: Table<(Inbox, u64), Message, 75>,
         files_in_flight: Single<usize, 76>,
+        /// The inboxes whose sockets have asked when messages come, and when each came.
+        stamping: Table<Inbox, (), 222>,
+        stamps: Table<(Inbox, u64), Moment, 223>,
     }
 }
 
@@ -70,13 +73,22 @@ impl Inbox {
             + ends.map_or(0, |((first, _), (last, _))| (last - first + 1) as usize) * MESSAGE_OVERHEAD
     }
 
+    pub fn set_stamping(self, kernel: &mut Kernel, is_on: bool) {
+        let stamping = &mut kernel.net.inboxes.stamping;
+        if !is_on {
+            stamping.remove(&self);
+        } else if !stamping.contains_key(&self) {
+            stamping.insert(self, ());
+        }
+    }
+
     pub fn files(self, kernel: &Kernel) -> impl Iterator<Item = FileId> {
         self.messages(kernel).flat_map(|(_, message)| message.envelope.files.iter().copied())
     }
 
     /// Adds a message, or with `may_merge` lengthens the last one if nothing tells the two apart.
     pub fn push(self, cx: &mut Call, bytes: &[u8], envelope: Envelope, may_merge: bool) -> Result<(), Errno> {
-        cx.check_buffer_budget(bytes.len())?;
+        cx.check_buffer_budget(bytes.len() + MESSAGE_OVERHEAD)?;
         if !envelope.files.is_empty() {
             let in_flight = *cx.kernel.net.inboxes.files_in_flight + envelope.files.len();
             require(in_flight <= MAX_FILES_IN_FLIGHT, Errno::ETOOMANYREFS)?;
@@ -92,6 +104,9 @@ impl Inbox {
             _ => {
                 let number = last.map_or(0, |(number, _)| number + 1);
                 inboxes.messages.insert((self, number), Message { len: bytes.len(), envelope });
+                if inboxes.stamping.contains_key(&self) {
+                    inboxes.stamps.insert((self, number), cx.host.now());
+                }
             }
         }
         Ok(())
@@ -101,6 +116,10 @@ impl Inbox {
     pub fn read_message(self, cx: &mut Call, buffer: &mut Buffer, peek: bool) -> Result<Received, Errno> {
         let (number, message) = self.messages(cx.kernel).next().ok_or(Errno::EAGAIN)?;
         let received = self.copy(cx, buffer, message.len, message.envelope.clone())?;
+        // Linux too stamps one that came before its socket asked when it is read.
+        let inboxes = &cx.kernel.net.inboxes;
+        let stamp = || inboxes.stamps.get(&(self, number)).copied().unwrap_or_else(|| cx.now());
+        let received = Received { queued_at: inboxes.stamping.contains_key(&self).then(stamp), ..received };
         if !peek {
             self.consume(cx, number, received.length);
         }
@@ -145,7 +164,7 @@ impl Inbox {
         let wanted = cx.kernel.net.inboxes.bytes.get(self).slices(0, length.min(buffer.remaining()));
         let copied = buffer.put_both(&mut guest!(cx), wanted)?;
         envelope.files.iter().for_each(|&file| cx.retain_file(file));
-        Ok(Received { copied, length, envelope, arrival: None })
+        Ok(Received { copied, length, envelope, ..Received::default() })
     }
 
     /// Drops bytes of the first message. Its files go with its first byte.
@@ -157,6 +176,7 @@ impl Inbox {
         let files = std::mem::take(&mut message.envelope.files);
         if message.len == 0 {
             inboxes.messages.remove(&(self, number));
+            inboxes.stamps.remove(&(self, number));
         }
         land(cx, files);
     }
@@ -166,6 +186,7 @@ impl Inbox {
         let mut files = Vec::new();
         for inbox in all {
             cx.kernel.net.inboxes.bytes.clear(inbox);
+            cx.kernel.net.inboxes.stamps.remove_range(inbox.numbers());
             let messages = cx.kernel.net.inboxes.messages.remove_range(inbox.numbers());
             files.extend(messages.into_iter().flat_map(|(_, message)| message.envelope.files));
         }

@@ -93,6 +93,9 @@ impl Inet {
         let unread = cx.kernel.net.stack.unread(self.id, buffer.remaining().max(1));
         let available = unread[0].len() + unread[1].len();
         if available == 0 {
+            if !flags.contains(Flags::PEEK) {
+                cx.kernel.net.stack.pass_urgent_byte(self.id);
+            }
             let end = cx.kernel.net.stack.peek(self.id, &mut []);
             return end.map(|_| Received::default()).map_err(|error| self.stop(error, Ready::READ));
         }
@@ -122,7 +125,7 @@ impl Inet {
         let copied = buffer.put(&mut cx.guest(), &bytes)?;
         let name = datagram.from.map(inet_address::to_name).unwrap_or_default();
         let envelope = Envelope { name, ..Envelope::default() };
-        Ok(Received { copied, length: datagram.length, envelope, arrival: datagram.arrival })
+        Ok(Received { copied, length: datagram.length, envelope, arrival: datagram.arrival, queued_at: None })
     }
 }
 

@@ -27,7 +27,7 @@ mod unix;
 
 use std::net::Ipv4Addr;
 
-use state::{Map, Moment, Table};
+use state::{Moment, Table, WeighedMap};
 use tcp::Mark;
 
 pub(crate) use self::inet::{Inet, close_and_linger};
@@ -43,7 +43,7 @@ state::saved! {
     pub(crate) struct Network {
         pub stack: tcp::Stack,
         /// Only for sockets on which something was set.
-        settings: Map<FileId, options::Settings, 72>,
+        settings: WeighedMap<FileId, options::Settings, 72>,
         corked: state::Weighed<FileId, cork::Corked, 84>,
         inboxes: inbox::Inboxes,
         unix: unix::Endpoints,
@@ -67,7 +67,7 @@ impl Network {
     fn new(config: tcp::Config) -> Network {
         Network {
             stack: tcp::Stack::new(config),
-            settings: Map::default(),
+            settings: WeighedMap::default(),
             corked: Default::default(),
             inboxes: inbox::Inboxes::default(),
             unix: unix::Endpoints::default(),
@@ -166,7 +166,7 @@ impl Kernel {
         options::apply_remembered(self, now);
         self.with_stack(|stack| stack.resume_after_takeover(now));
         self.guess_held_closes(now);
-        self.offer_all_signals();
+        self.make_up_for_wake_ups();
     }
 
     /// Resets every connection with the outside. Listeners stay.

@@ -29,7 +29,17 @@ pub(super) struct Settings {
     remembered: BTreeMap<OptionName, i32>,
 }
 
+impl state::Weight for Settings {
+    fn weight(&self) -> usize {
+        self.remembered.weight()
+    }
+}
+
 impl Settings {
+    fn wants_times(&self) -> bool {
+        self.is_on((SOL_SOCKET, SO_TIMESTAMP)) || self.is_on((SOL_SOCKET, SO_TIMESTAMPNS))
+    }
+
     /// What a connection takes from its listener: all on TCP, and else only its wish for credentials.
     pub fn inherited_by(&self, accepted: Socket) -> Self {
         if let Socket::Inet(_) = accepted {
@@ -174,6 +184,13 @@ pub(super) fn apply_remembered(kernel: &mut Kernel, now: Moment) {
     for (id, options) in Vec::from_iter(changes) {
         kernel.net.stack.set_ip_options(now, id, options);
     }
+    // Version 2 has only the number for a unix socket's times.
+    let timed = kernel.net.settings.iter().filter(|(_, settings)| settings.wants_times());
+    for body in Vec::from_iter(timed.filter_map(|(file, _)| Some(kernel.files.open.get(file)?.body))) {
+        if let Body::Socket(Socket::Unix(socket)) = body {
+            socket.stamp_arrivals(kernel);
+        }
+    }
 }
 
 /// The option as it is remembered, and its number.
@@ -215,6 +232,9 @@ fn set_common(cx: &mut Call, open: OpenSocket, option: OptionName, value: &[u8])
             }
             settings.remembered.insert(option, value);
         }
+    }
+    if let (Socket::Unix(socket), true) = (open.socket, settings.wants_times()) {
+        socket.stamp_arrivals(cx.kernel);
     }
     cx.kernel.net.settings.insert(open.file, settings);
     if option == UDP_CORK {

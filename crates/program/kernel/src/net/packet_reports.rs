@@ -1,4 +1,4 @@
-//! The control messages that a UDP socket can ask to get with each datagram.
+//! The control messages that a socket can ask to get with each datagram.
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -28,21 +28,27 @@ pub(super) fn last_arrival(cx: &mut Call, socket: Inet) -> Duration {
 }
 
 /// Each message's level and type, and its data.
-pub(super) fn for_datagram(
-    cx: &Call,
-    open: OpenSocket,
-    arrival: Option<Arrival>,
-) -> Option<Vec<(OptionName, Vec<u8>)>> {
-    let (Arrival { at, to, link, hop_limit, class }, settings) =
-        (arrival?, cx.kernel.net.settings.get(&open.file)?);
-    let interface = interfaces::all(cx.kernel).find(|it| it.link() == link)?;
-    let (index, time, hop_limit) = (interface.index.as_bytes(), wall_time_of(cx, at), i32::from(hop_limit));
+type Reports = Vec<(OptionName, Vec<u8>)>;
+
+pub(super) fn times(cx: &Call, open: OpenSocket, arrival: Option<Moment>) -> Option<Reports> {
+    let (time, settings) = (wall_time_of(cx, arrival?), cx.kernel.net.settings.get(&open.file)?);
     // The option decides how long these times are, and not the call.
     let dialect = if cx.dialect.is_i386() { cx.dialect | abi::Dialect::SHORT_TIMES } else { cx.dialect };
-    let mut offered = vec![
-        (SO_TIMESTAMP, (SOL_SOCKET, SCM_TIMESTAMP), dialect.encode(TimeVal::from(time))),
-        (SO_TIMESTAMPNS, (SOL_SOCKET, SCM_TIMESTAMPNS), dialect.encode(TimeSpec::from(time))),
+    // Each message has its option's number.
+    let offered = [
+        ((SOL_SOCKET, SO_TIMESTAMP), dialect.encode(TimeVal::from(time))),
+        ((SOL_SOCKET, SO_TIMESTAMPNS), dialect.encode(TimeSpec::from(time))),
     ];
+    Some(offered.into_iter().filter(|(option, _)| settings.is_on(*option)).collect())
+}
+
+/// Those that only UDP has.
+pub(super) fn for_datagram(cx: &Call, open: OpenSocket, arrival: Option<Arrival>) -> Option<Reports> {
+    let (Arrival { to, link, hop_limit, class, .. }, settings) =
+        (arrival?, cx.kernel.net.settings.get(&open.file)?);
+    let interface = interfaces::all(cx.kernel).find(|it| it.link() == link)?;
+    let (index, hop_limit) = (interface.index.as_bytes(), i32::from(hop_limit));
+    let mut offered = Vec::new();
     let as_v6 = match to {
         IpAddr::V4(to) => {
             let own = if to.is_loopback() { to } else { interface.address };
@@ -61,7 +67,7 @@ pub(super) fn for_datagram(
             to
         }
     };
-    offered.insert(2, (IPV6_RECVPKTINFO, (SOL_IPV6, IPV6_PKTINFO), [&as_v6.octets(), index].concat()));
+    offered.insert(0, (IPV6_RECVPKTINFO, (SOL_IPV6, IPV6_PKTINFO), [&as_v6.octets(), index].concat()));
     let wanted = offered.into_iter().filter(|&(option, (level, _), _)| settings.is_on((level, option)));
     Some(wanted.map(|(_, name, data)| (name, data)).collect())
 }

@@ -113,7 +113,11 @@ impl OpenSocket {
                         return cx.pause(sent);
                     }
                 }
-                Err(stop) => break self.with(flags).limit_wait(cx, Ready::WRITE, stop),
+                Err(stop @ Stop::Block(_)) => {
+                    cx.kernel.note_short_write(self.file);
+                    break self.with(flags).limit_wait(cx, Ready::WRITE, stop);
+                }
+                Err(stop) => break stop,
             }
         };
         let is_broken = matches!(stop, Stop::Fail(Errno::EPIPE)) && self.socket.kind() == Kind::Stream;

@@ -10,6 +10,7 @@ use syscalls::x86_64::Sysno;
 
 use super::{ANY_THREAD, DEFAULT_HANDLER, HARMLESS, STOPPING};
 use crate::dump::crash::DUMPING;
+use crate::wait::Channel;
 use crate::{Kernel, Pid, Tid};
 
 fn each(signals: SigSet) -> impl Iterator<Item = Signal> {
@@ -48,6 +49,26 @@ impl Kernel {
         for signal in each(signals & self.signals.pending.signals((pid, ANY_THREAD))) {
             self.taker(pid, signal, None).into_iter().for_each(|tid| self.nudge(tid));
         }
+    }
+
+    fn is_in_vfork(&self, tid: Tid) -> bool {
+        let call = || Sysno::new(self.registers(tid).call_number() as usize);
+        matches!(self.waits.channels_of(tid), Some([(Channel::Departure(_), _)]))
+            && matches!(call(), Some(Sysno::vfork | Sysno::clone | Sysno::clone3))
+    }
+
+    /// This signal has just come for the process. As on Linux, a thread in `vfork` is left one to take afterwards.
+    /// A second rouses another thread, which takes all that it can.
+    pub(super) fn pass_over_forker(&mut self, pid: Pid, signal: Signal) {
+        let Some(forker) = self.taker(pid, signal, None).filter(|&tid| self.is_in_vfork(tid)) else { return };
+        let is_second = self.signals.pending.of((pid, ANY_THREAD), signal).nth(1).is_some()
+            || !(self.deliverable_to(pid, forker) & !SigSet::from(signal)).is_empty();
+        let accepted = |tid| !self.tasks.threads[tid].mask | self.awaited_by(tid);
+        let is_free = |&tid: &Tid| is_second && !self.is_in_vfork(tid) && accepted(tid).contains(signal);
+        let Some(other) = self.tasks.threads_of(pid).find(is_free) else { return };
+        let signals = accepted(other);
+        self.signals.pending.readdress(pid, signals, other);
+        self.offer_signals(pid, signals);
     }
 
     /// After a restore. An image of state version 2 has lost its addressees, so a taker may be one that nobody has told.

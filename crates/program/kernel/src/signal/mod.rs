@@ -53,6 +53,8 @@ state::saved! {
         pub timers: Table<(Pid, i32), Timer, 21>,
         /// The timers that were last set for a time of day.
         pub times_of_day: Table<(Pid, i32), (), 86>,
+        /// Where each process's search for a timer's id begins.
+        next_timer: Table<Pid, i32, 224>,
     }
 }
 
@@ -107,8 +109,10 @@ impl Signals {
     }
 
     /// Returns every signal that has a handler to its default, as `execve` does, for this process alone.
+    /// Its timers are gone, and so are their signals.
     pub fn reset_handlers(&mut self, pid: Pid) {
         self.stop_sharing(pid);
+        self.pending.discard_where(pid, |info| info.code == SI_TIMER);
         for (signal, action) in self.actions_of(pid) {
             let handler = if action.handler == IGNORING_HANDLER { IGNORING_HANDLER } else { DEFAULT_HANDLER };
             self.set_action(pid, signal, SigAction { handler, ..SigAction::default() });
@@ -124,6 +128,7 @@ impl Signals {
         self.stop_sharing(pid);
         self.actions.remove_range((pid, 0)..=(pid, i32::MAX));
         self.pending.discard(pid, !SigSet::EMPTY);
+        self.next_timer.remove(&pid);
     }
 }
 
@@ -181,6 +186,7 @@ impl Kernel {
         self.signals.pending.push((pid, tid), is_unusual.then_some(addressee), info);
         self.notify(Channel::Signals(pid), Ready::READ);
         if tid == ANY_THREAD {
+            self.pass_over_forker(pid, signal);
             self.offer_signals(pid, signal.into());
         } else if !mask.contains(signal) {
             self.nudge(tid);
@@ -232,6 +238,7 @@ impl Kernel {
     pub(crate) fn stop_process(&mut self, pid: Pid, signal: Signal) {
         self.tasks.processes[pid].life = Life::Stopped;
         self.tasks.may_have_stopped = true;
+        self.end_terminal_writes_of(pid);
         self.tasks.threads_of(pid).for_each(|tid| self.scheduler.interrupt(tid));
         self.tasks.processes[pid].unreported = Some((CLD_STOPPED, signal.number()));
         self.finish_stopping(pid);

@@ -82,10 +82,26 @@ impl Pending {
 
     /// Drops these signals from all of a process's lines.
     pub fn discard(&mut self, pid: Pid, signals: SigSet) {
-        let rows = self.rows.range((line((pid, Tid(0))), 0)..=(line((pid, Tid(i32::MAX))), u64::MAX));
-        let keys: Vec<_> =
-            rows.filter(|(_, info)| signals.contains(info.signal())).map(|(key, _)| *key).collect();
+        self.discard_where(pid, |info| signals.contains(info.signal()));
+    }
+
+    pub fn discard_where(&mut self, pid: Pid, holds: impl Fn(&SigInfo) -> bool) {
+        let keys = Vec::from_iter(self.all_of(pid).filter(|(_, info)| holds(info)).map(|(key, _)| *key));
         keys.iter().for_each(|&key| _ = self.remove(key));
+    }
+
+    pub fn all_of(&self, pid: Pid) -> impl Iterator<Item = (&Key, &SigInfo)> {
+        self.rows.range((line((pid, Tid(0))), 0)..=(line((pid, Tid(i32::MAX))), u64::MAX))
+    }
+
+    /// Gives these of a whole process's signals another addressee.
+    pub fn readdress(&mut self, pid: Pid, signals: SigSet, to: Tid) {
+        let shared = line((pid, ANY_THREAD));
+        for (&key, info) in self.rows.range((shared, 0)..=(shared, u64::MAX)) {
+            if signals.contains(info.signal()) {
+                self.addressees.insert(key, to);
+            }
+        }
     }
 
     pub fn forget(&mut self, recipient: Recipient) {

@@ -8,6 +8,7 @@ use linux_raw_sys::general::{RLIMIT_CPU, SI_TIMER};
 use serde::{Deserialize, Serialize};
 use state::Moment;
 
+use super::Signals;
 use crate::alarm::Alarm;
 use crate::clock::{CPU_TICK, Clock};
 use crate::task::Limit;
@@ -49,7 +50,25 @@ impl Timer {
     }
 }
 
+fn is_from(timer: i32, info: &SigInfo) -> bool {
+    info.code == SI_TIMER && info.fields[0] == timer as u64
+}
+
 impl Kernel {
+    /// As on Linux they rise, so that no timer is taken for one that has been deleted.
+    pub(crate) fn fresh_timer_id(&mut self, pid: Pid) -> Option<i32> {
+        let Signals { timers, pending, next_timer, .. } = &mut self.signals;
+        // State version 2 has no such record, and may have the signals of deleted timers.
+        let signalled = pending.all_of(pid).filter(|(_, info)| info.code == SI_TIMER);
+        let beyond = signalled.map(|(_, info)| (info.fields[0] as i32).saturating_add(1).max(0));
+        let first = next_timer.get(&pid).copied().or_else(|| beyond.max());
+        let id = (first.unwrap_or(0)..=i32::MAX)
+            .chain(0..i32::MAX)
+            .find(|&id| !timers.contains_key(&(pid, id)))?;
+        next_timer.insert(pid, id.checked_add(1).unwrap_or(0));
+        Some(id)
+    }
+
     fn timer_reading(&self, timer: &Timer, now: Moment) -> Duration {
         if timer.clock.is_cpu() {
             timer.clock.run_time(&self.tasks).unwrap_or_default()
@@ -71,6 +90,7 @@ impl Kernel {
         let timer = &mut self.signals.timers[(pid, id)];
         timer.due = setting.remaining.map(|remaining| reading.saturating_add(remaining));
         timer.interval = if timer.due.is_some() { setting.interval } else { Duration::ZERO };
+        (timer.missed, timer.overrun) = (0, 0);
         // The first look at a CPU clock finds when the next is due.
         let longest = if timer.clock.is_cpu() { CPU_TICK } else { Duration::MAX };
         self.alarms.set(Alarm::Timer(pid, id), setting.remaining.map(|left| now + left.min(longest)));
@@ -153,8 +173,7 @@ impl Kernel {
         } else {
             SigInfo::new(signal, SI_TIMER, id as u64, value)
         };
-        let is_own = |other: &SigInfo| other.code == SI_TIMER && other.fields[0] == id as u64;
-        if self.signals.pending.of((pid, thread), signal).any(is_own) {
+        if self.signals.pending.of((pid, thread), signal).any(|other| is_from(id, other)) {
             return false;
         }
         match self.thread_on_clock(pid, timer.clock).filter(|_| thread == super::ANY_THREAD) {

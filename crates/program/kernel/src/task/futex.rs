@@ -2,11 +2,15 @@
 
 use abi::{Errno, GuestAddr};
 use smallvec::SmallVec;
+use state::ObjectId;
 
 use super::Tid;
 use crate::call::{Call, require};
+use crate::file::Body;
+use crate::fs::InodeId;
 use crate::memory::Backing;
 use crate::wait::Channel;
+use crate::{Kernel, SpaceId};
 
 pub(crate) const ANY_WAITER: u32 = u32::MAX;
 
@@ -31,15 +35,41 @@ abi::on_i386! {
     RobustList { word(first), long(offset), word(pending) };
 }
 
-impl Call<'_> {
+/// Stands for the object that a file of the base gets once it is changed. Real ones count up from zero.
+fn future_object(file: InodeId) -> ObjectId {
+    ObjectId(!file.0)
+}
+
+impl Kernel {
     /// A futex is named by where its word is kept, so processes that share the word share the futex.
+    pub(crate) fn shared_futex(&self, space: SpaceId, word: GuestAddr) -> Channel {
+        let area = self.memory.area_at(space, word).filter(|area| area.is_shared());
+        let body = || Some(self.files.open.get(&area?.view?.file)?.body);
+        match area.map(|area| area.locate(space, word)) {
+            Some((Backing::Object(object), offset)) => Channel::Futex(object, offset),
+            Some((_, offset)) if let Some(Body::Regular(file)) = body() => {
+                Channel::Futex(future_object(file.0), offset)
+            }
+            _ => Channel::Futex(space.object(), word.0),
+        }
+    }
+
+    /// A file of the base has got this object.
+    pub(crate) fn move_futexes(&mut self, file: InodeId, object: ObjectId) {
+        for (_, tid) in self.waits.in_order(self.tasks.threads.keys().copied()) {
+            if let Some(&[(Channel::Futex(old, offset), _)]) = self.waits.channels_of(tid)
+                && old == future_object(file)
+            {
+                self.waits.requeue(tid, Channel::Futex(object, offset));
+            }
+        }
+    }
+}
+
+impl Call<'_> {
     pub fn futex_channel(&self, word: GuestAddr) -> Result<Channel, Errno> {
         require(word.0.is_multiple_of(4), Errno::EINVAL)?;
-        let area = self.kernel.memory.area_at(self.space, word).filter(|area| area.is_shared());
-        Ok(match area.map(|area| area.locate(self.space, word)) {
-            Some((Backing::Object(object), offset)) => Channel::Futex(object, offset),
-            _ => Channel::Futex(self.space.object(), word.0),
-        })
+        Ok(self.kernel.shared_futex(self.space, word))
     }
 
     /// Those of a stopped process would keep a wake-up from others. They look at the word again when it continues.
@@ -74,6 +104,7 @@ impl Call<'_> {
         if !list.is_null() {
             let _ = self.abandon_robust_list(list);
         }
+        self.bequeath_locks();
         if !word.is_null()
             && self.write(word.cast(), &0u32).is_ok()
             && let Ok(channel) = self.futex_channel(word)

@@ -4,6 +4,7 @@ mod capabilities;
 mod credentials;
 mod exit;
 mod futex;
+mod heirs;
 mod limits;
 mod main_process;
 mod orphans;

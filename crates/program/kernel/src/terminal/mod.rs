@@ -6,6 +6,7 @@ mod line;
 mod requests;
 mod screen;
 mod settings;
+mod writers;
 
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -57,6 +58,8 @@ state::saved! {
         screens: Queues<u8, 82>,
         /// Only those that differ from the default.
         lines: Table<u8, Line, 87>,
+        /// The threads that are in the middle of a write.
+        writers: Table<Tid, TerminalFile, 225>,
     }
 }
 
@@ -250,6 +253,10 @@ impl TerminalFile {
             false => unread > 0 && (how.nonblocking || unread >= least.min(buffer.remaining())),
         };
         if !has_enough && !self.is_hung_up(cx.kernel) {
+            // `VTIME` counts from the last byte. The call's note is how many it has seen.
+            if std::mem::replace(&mut cx.progress.note, unread as u64) < unread as u64 {
+                cx.progress.deadline = None;
+            }
             let is_timed = !settings.is_canonical() && (least == 0 || tenths > 0 && unread > 0);
             let deadline = is_timed.then(|| cx.deadline_after(Duration::from_millis(100) * tenths));
             if deadline.is_none_or(|deadline| cx.now() < deadline) {
@@ -262,12 +269,19 @@ impl TerminalFile {
         Ok(count)
     }
 
+    fn has_input_for_poll(self, kernel: &Kernel) -> bool {
+        let discipline = &self.terminal(kernel).discipline;
+        let settings = discipline.settings();
+        let counts = !settings.is_canonical() && settings.key(VTIME) == 0;
+        discipline.next_input().is_some() && !(counts && discipline.unread() < settings.key(VMIN).into())
+    }
+
     fn write_some(self, cx: &mut Call, buffer: &mut Buffer, how: Transfer) -> Outcome<()> {
         require(self.is_master || !self.is_hung_up(cx.kernel), Errno::EIO)?;
         if self.terminal(cx.kernel).discipline.settings().has(TOSTOP) {
             self.require_foreground(cx, Signal::SIGTTOU, Errno::EIO)?;
         }
-        let room = self.room(cx.kernel);
+        let room = if self.has_other_writer(cx.kernel, cx.tid) { 0 } else { self.room(cx.kernel) };
         let most = if room > 0 && !self.is_master { room.max(LONGEST_WHOLE_WRITE) } else { room };
         let mut bytes = vec![0; most.min(buffer.remaining())];
         if bytes.is_empty() {
@@ -352,29 +366,35 @@ impl FileOps for TerminalFile {
         Ok(count as u64)
     }
 
-    fn write(&self, cx: &mut Call, _: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
+    fn write(&self, cx: &mut Call, file: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
         buffer.skip(cx.progress.done as usize);
         while buffer.remaining() > 0 {
-            if let Err(stop) = self.write_some(cx, buffer, how) {
-                return cx.stop_after(buffer.done(), stop);
+            let outcome = match self.write_some(cx, buffer, how) {
+                Err(stop) => {
+                    cx.kernel.note_short_write(file.id);
+                    cx.stop_after(buffer.done(), stop)
+                }
+                Ok(()) if cx.is_turn_over() && buffer.remaining() > 0 => cx.pause_transfer(buffer),
+                Ok(()) => continue,
+            };
+            if outcome.is_err() && buffer.done() > 0 && !self.has_other_writer(cx.kernel, cx.tid) {
+                cx.kernel.terminals.writers.insert(cx.tid, *self);
             }
-            if cx.is_turn_over() && buffer.remaining() > 0 {
-                return cx.pause_transfer(buffer);
-            }
+            return outcome;
         }
         Ok(buffer.done())
     }
 
-    fn readiness(&self, kernel: &Kernel, _: &OpenFile, _: Tid) -> Ready {
+    fn readiness(&self, kernel: &Kernel, _: &OpenFile, asker: Tid) -> Ready {
         let has_input = match self.is_master {
             true => !kernel.terminals.screens.get(self.number).is_empty(),
-            false => self.terminal(kernel).discipline.next_input().is_some() || self.is_hung_up(kernel),
+            false => self.has_input_for_poll(kernel) || self.is_hung_up(kernel),
         };
         let mut ready = Ready::empty();
         let has_notices = self.is_master && self.line(kernel).has_notices();
         ready.set(Ready::READ, has_input || has_notices);
         ready.set(Ready::PRIORITY, has_notices);
-        ready.set(Ready::WRITE, self.room(kernel) > 0);
+        ready.set(Ready::WRITE, self.room(kernel) > 0 && !self.has_other_writer(kernel, asker));
         ready.set(Ready::HANG_UP, self.is_hung_up(kernel));
         ready
     }
@@ -397,6 +417,7 @@ impl FileOps for TerminalFile {
             terminal.discipline.discard_input();
             if let Some((leader, _)) = terminal.job.take() {
                 cx.kernel.signal_process(leader, SigInfo::from_kernel(Signal::SIGHUP));
+                cx.kernel.signal_process(leader, SigInfo::from_kernel(Signal::SIGCONT));
             }
             fs::remove_slave_device(cx, self.number);
         } else {

@@ -2,6 +2,7 @@
 
 use abi::Registers;
 use kernel::{Kernel, Launch, Next, Objects, Tid, Trap};
+use state::{Format, MemoryRecords, Saved, StateVersion};
 use syscalls::x86_64::Sysno;
 
 use crate::fake_host::FakeHost;
@@ -57,6 +58,14 @@ impl Caller {
         let mut kernel = Kernel::start(&mut host, &launch()).expect("the program starts");
         let tid = kernel.poll_runnable(&mut host).expect("it has a thread");
         Caller { kernel, host, tid, turns: 0, longest_turn: 0 }
+    }
+
+    /// Goes on with only the records that state version 2 has.
+    pub fn take_over_version_2(&mut self) {
+        let mut records = MemoryRecords::default();
+        self.kernel.save_changes(&mut records);
+        self.kernel = Format::to_begin_with(StateVersion(2)).read(&records, Kernel::restore).unwrap();
+        self.kernel.resume_after_takeover(self.host.now);
     }
 
     pub fn trap(&mut self, tid: Tid, number: Sysno, arguments: &[u64]) -> Next {

@@ -6,6 +6,7 @@ mod clock_steps;
 mod fake_host;
 mod guided;
 mod operator;
+mod owed;
 mod placement;
 mod reports;
 mod takers;

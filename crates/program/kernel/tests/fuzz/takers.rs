@@ -1,7 +1,6 @@
 //! A signal that is pending for a process finds a thread, though a restore has lost its addressee.
 
-use kernel::{Kernel, Next};
-use state::{Format, MemoryRecords, Saved, StateVersion};
+use kernel::Next;
 use syscalls::x86_64::Sysno;
 
 use crate::caller::{Caller, SCRATCH};
@@ -19,9 +18,6 @@ fn a_sleeping_thread_is_told_of_a_signal_that_a_restore_of_version_2_leaves_to_i
     caller.call(Sysno::kill, &[id, SIGUSR1]);
     assert_eq!(caller.trap(caller.tid, Sysno::pause, &[]), Next::Leave);
 
-    let mut records = MemoryRecords::default();
-    caller.kernel.save_changes(&mut records);
-    let mut kernel = Format::to_begin_with(StateVersion(2)).read(&records, Kernel::restore).unwrap();
-    kernel.resume_after_takeover(caller.host.now);
-    assert!(std::iter::from_fn(|| kernel.poll_woken()).any(|tid| tid == caller.tid));
+    caller.take_over_version_2();
+    assert!(std::iter::from_fn(|| caller.kernel.poll_woken()).any(|tid| tid == caller.tid));
 }

@@ -3,7 +3,7 @@
 use abi::Errno;
 use linux_raw_sys::net::AF_UNSPEC;
 
-use super::{Endpoint, Peer, Unix, name, paired_with};
+use super::{Endpoint, Inbox, Peer, Unix, name, paired_with};
 use crate::Kernel;
 use crate::call::{Call, Outcome, require};
 use crate::file::Ready;
@@ -43,12 +43,24 @@ impl Unix {
 
     /// `connect` on a datagram socket.
     pub(super) fn choose_peer(self, cx: &mut Call, name: &[u8]) -> Result<(), Errno> {
+        let (had_peer, old) = (self.endpoint(cx.kernel).peer.is_some(), self.peer(cx.kernel));
         if family_of(name)? == AF_UNSPEC {
             self.set_peer(cx.kernel, None);
         } else {
+            self.bind_for_credentials(cx)?;
             let peer = name::find(cx, self.kind, name)?;
             peer.check_admits(cx.kernel, self)?;
             self.point_at(cx.kernel, peer, None);
+        }
+        let has_parted = had_peer && (old.is_none() || old != self.peer(cx.kernel));
+        if has_parted && !self.inbox.is_empty(cx.kernel) {
+            // What the old peer has sent is lost, and it is told so if it counts on this socket.
+            if let Some(old) = old.filter(|old| old.peer(cx.kernel) == Some(self)) {
+                old.endpoint_mut(cx.kernel).error = Some(Errno::ECONNRESET);
+                cx.kernel.notify(old.changes(), Ready::ERROR);
+            }
+            Inbox::clear_all(cx, [self.inbox]);
+            self.announce_room(cx.kernel);
         }
         cx.kernel.notify(self.changes(), Ready::WRITE);
         Ok(())
@@ -65,6 +77,7 @@ impl Unix {
 
     /// The connection works from here on, before it is accepted.
     pub(super) fn call_listener(self, cx: &mut Call, name: &[u8]) -> Outcome<()> {
+        self.bind_for_credentials(cx)?;
         let listener = name::find(cx, self.kind, name)?;
         let model = listener.endpoint(cx.kernel).clone();
         let (backlog, owner) =
@@ -116,6 +129,8 @@ impl Unix {
             peer.stop(kernel, true, true);
         }
         self.set_peer(kernel, None);
+        self.forget_refusals(kernel);
+        self.inbox.set_stamping(kernel, false);
         if let Some(binding) = kernel.net.unix.all.remove(&self.inbox).and_then(|own| own.binding) {
             kernel.net.unix.bound.remove(&binding);
         }

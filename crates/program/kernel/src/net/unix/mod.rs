@@ -2,6 +2,7 @@
 
 mod connection;
 mod name;
+mod room;
 mod system_log;
 
 use std::collections::BTreeMap;
@@ -10,7 +11,6 @@ use std::net::Shutdown;
 use abi::Errno;
 use linux_raw_sys::net::*;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use state::{Map, Single, Table};
 use zerocopy::IntoBytes;
 
@@ -71,6 +71,8 @@ state::saved! {
         /// Each listener with its connections that are not yet accepted, which ids put in order of age.
         unaccepted: Table<(Inbox, Inbox), (), 79>,
         system_log: Single<Option<Unix>, 83>,
+        /// Each datagram socket with those that have found it full, and whose peer it is not.
+        refused: Table<(Inbox, Inbox), (), 221>,
     }
     derived {
         bound: BTreeMap<Binding, Unix>,
@@ -119,6 +121,13 @@ impl Unix {
         self.endpoint(kernel).listening.is_some()
     }
 
+    /// `SO_TIMESTAMP` has been set.
+    pub(super) fn stamp_arrivals(self, kernel: &mut Kernel) {
+        if self.kind != Kind::Stream {
+            self.inbox.set_stamping(kernel, true);
+        }
+    }
+
     pub fn permissions(self, kernel: &Kernel) -> u32 {
         self.endpoint(kernel).permissions
     }
@@ -139,24 +148,6 @@ impl Unix {
     fn peer(self, kernel: &Kernel) -> Option<Unix> {
         let inbox = self.endpoint(kernel).peer.as_ref()?.inbox;
         kernel.net.unix.all.contains_key(&inbox).then_some(Unix { inbox, ..self })
-    }
-
-    fn room(self) -> Channel {
-        Channel::UnixRoom(self.inbox.0)
-    }
-
-    fn is_writable(self, kernel: &Kernel) -> bool {
-        let load = self.peer(kernel).map_or(0, |peer| peer.inbox.load(kernel));
-        load <= self.endpoint(kernel).send_buffer as usize / 4
-    }
-
-    /// Tells those who send or connect to this socket that they may get further now.
-    fn announce_room(self, kernel: &mut Kernel) {
-        kernel.notify(self.room(), Ready::WRITE);
-        let senders = paired_with(&kernel.net.unix.senders, self.inbox).map(|inbox| Unix { inbox, ..self });
-        for sender in senders.filter(|sender| sender.is_writable(kernel)).collect::<SmallVec<[Unix; 1]>>() {
-            kernel.notify(sender.changes(), Ready::WRITE);
-        }
     }
 
     fn take_error(self, kernel: &mut Kernel) -> Option<Errno> {
@@ -193,6 +184,12 @@ impl Unix {
         receiver.check_admits(cx.kernel, self)?;
         require(!receiver.endpoint(cx.kernel).stopped_reading, Errno::EPIPE)?;
         Ok(receiver)
+    }
+
+    /// unix(7): one with `SO_PASSCRED` gets a name before others hear of it.
+    fn bind_for_credentials(self, cx: &mut Call) -> Result<(), Errno> {
+        let own = self.endpoint(cx.kernel);
+        if own.wants_credentials && own.name.is_empty() { self.bind(cx, &name::unnamed()) } else { Ok(()) }
     }
 
     /// A socket with a peer hears no one else.
@@ -276,6 +273,9 @@ impl Transport for Unix {
     }
 
     fn send(&self, cx: &mut Call, buffer: &mut Buffer, envelope: &Envelope) -> Outcome<usize> {
+        if self.kind != Kind::Stream {
+            self.bind_for_credentials(cx)?;
+        }
         let receiver = self.receiver(cx, &envelope.name)?;
         let (is_stream, own) = (self.kind == Kind::Stream, self.endpoint(cx.kernel));
         if is_stream && buffer.remaining() == 0 {
@@ -284,6 +284,7 @@ impl Transport for Unix {
         require(is_stream || buffer.remaining() < own.send_buffer as usize, Errno::EMSGSIZE)?;
         let room = (own.send_buffer as usize).saturating_sub(receiver.inbox.load(cx.kernel));
         if room == 0 {
+            self.note_refusal(cx.kernel, receiver);
             return self.wait_for(Ready::WRITE).or(receiver.room(), Ready::WRITE).block();
         }
         let (user, group) = (cx.credentials().user, cx.credentials().group);
@@ -359,7 +360,10 @@ impl Transport for Unix {
         match name {
             SO_PASSCRED => self.endpoint_mut(cx.kernel).wants_credentials = integer(value)? != 0,
             SO_SNDBUF | SO_SNDBUFFORCE => {
-                self.endpoint_mut(cx.kernel).send_buffer = buffer_size(cx.kernel, name, value)?
+                self.endpoint_mut(cx.kernel).send_buffer = buffer_size(cx.kernel, name, value)?;
+                if self.is_writable(cx.kernel) {
+                    cx.kernel.notify(self.changes(), Ready::WRITE);
+                }
             }
             _ => return Err(Errno::ENOPROTOOPT),
         }
