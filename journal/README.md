@@ -219,7 +219,6 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [An update replaced a database's tables, and kept its log](bug-update-mixes-tables.md).
 - [Three seconds of read errors cost replicas their memory and stores](bug-passing-read-errors.md).
 - [A recovery or import never ended if its copies took a minute, or one disk failed](bug-founding-starts-over.md).
-- [A busy thread took the main thread's signal, and a stop lost the save](bug-signal-to-a-busy-thread.md).
 - [A primary whose disk hung stayed `protected`](bug-hung-disk.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).
 - [After failures on every machine, clients wait for the next try](bug-long-back-off.md).
@@ -568,6 +567,13 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A `ppoll` with no time left let no signal in](bug-timeout-before-signal.md).
 - [A killed worker took one more job](bug-killed-worker-takes-a-job.md).
 - [A failover made a sleeping `select` fail](bug-blocked-call-begins-anew.md).
+- [A busy thread took the main thread's signal, and a stop lost the save](bug-signal-to-a-busy-thread.md).
+- [A deadlock of record locks was never reported](bug-unreported-deadlock.md).
+- [A futex's waiter slept on after its owner had ended, or its file was first written](bug-futex-waiter-is-forgotten.md).
+- [A writer was not told that there was room](bug-room-is-not-announced.md).
+- [inotify reported a hard link under another name](bug-inotify-names.md).
+- [Timers, unix datagrams and a few other calls answered otherwise than Linux's](bug-small-differences.md).
+- [`SEM_UNDO` took a program past its memory limit](bug-uncharged-undo.md).
 - [A failover cleared a bit of MXCSR, and a tick the ID flag](bug-lost-register-bits.md).
 
 ### Security

@@ -12,5 +12,7 @@
 - **Cost.** Two kinds of record. A handler waits until its thread has a turn.
 - **Rejected.** Saving each choice as it is made. That needs a record for every signal, a repair at each change of a mask, and a guess for older images.
 - **Left.** Where the addressee blocks a signal, Linux prefers the thread that took the last such one, and we the oldest.
-  While the first thread is in `vfork`, all signals wait for it. Linux passes over a thread that has one pending already: `open_bugs::a_worker_takes_signals_while_*`.
 - **Later.** An independent check of this fix, by a model, found that an image of state version 2 could leave a pending signal with no taker. The tests are `takers::*`, in `kernel`.
+- **Later still.** While the first thread was in `vfork`, all signals waited for it. Linux passes over a thread that has one pending already, so a second signal now readdresses all to another thread.
+  To pass over that thread from the first signal on would have been simpler, and would have taken Python's signal from it again.
+  `syscalls::late_signals::*_in_vfork` replace the test that was marked as expected to fail.

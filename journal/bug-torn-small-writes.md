@@ -6,4 +6,5 @@
 - **Fix.** While there is any room, a socket takes as much as Linux's (`kernel/src/net/unix/mod.rs`), and a terminal's screen takes 4 KB.
 - **Test.** `syscalls::unix_socket::a_small_write_to_a_nearly_full_stream_is_not_split`, and `syscalls::terminal::lines_of_two_writers_*`.
 - **Cost.** A socket may hold up to 36 KB more than its limit.
-- **Left as it is.** Longer writes to a full screen, and those to a terminal's master side, can still be mixed with another writer's. The list of what differs from Linux says so.
+- **Later.** Longer writes to a full screen, and those to a master, were still mixed. A write that has begun now keeps others out until it ends or its process stops (`kernel/src/terminal/writers.rs`), at the cost of one kind of record. A takeover gives that to a sleeping writer that lacks it.
+  The tests are `syscalls::room::long_writes_*`, and `*_leaves_a_terminal_to_others` for what the rule could break.
