@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use crate::error::{Error, Result};
+use crate::layout::PAGE;
 use crate::tracking::Tracking;
 
 /// For `userfaultfd(2)`, which needs no privilege with this flag.
@@ -73,7 +74,9 @@ impl Userfault {
 
     pub fn set_protected(&self, range: &Range<u64>, protected: bool) -> io::Result<()> {
         let mode = if protected { MODE_PROTECT } else { MODE_DONT_WAKE };
-        self.request(WRITE_PROTECT, [range.start, range.end - range.start, mode, 0, 0])
+        across_mappings(range.clone(), &|part| {
+            self.request(WRITE_PROTECT, [part.start, part.end - part.start, mode, 0, 0])
+        })
     }
 
     fn request(&self, request: libc::Ioctl, mut words: [u64; 5]) -> io::Result<()> {
@@ -83,5 +86,39 @@ impl Userfault {
             0 => Ok(()),
             _ => Err(io::Error::last_os_error()),
         }
+    }
+}
+
+/// Linux 6.1 refuses a range that is not within one of its mappings, so there it is halved until it is.
+fn across_mappings(range: Range<u64>, request: &impl Fn(&Range<u64>) -> io::Result<()>) -> io::Result<()> {
+    let middle = range.start + (range.end - range.start) / PAGE / 2 * PAGE;
+    match request(&range) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound && middle > range.start => {
+            [range.start..middle, middle..range.end]
+                .into_iter()
+                .try_for_each(|it| across_mappings(it, request))
+        }
+        outcome => outcome,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    #[test]
+    fn pages_in_two_mappings_are_protected_on_a_host_that_takes_one_at_a_time() {
+        let (mappings, protected) = ([0..3 * PAGE, 3 * PAGE..10 * PAGE], RefCell::new(Vec::new()));
+        let host = |part: &Range<u64>| {
+            let mapping = mappings.iter().find(|it| it.start <= part.start && part.end <= it.end);
+            mapping.ok_or(io::ErrorKind::NotFound)?;
+            protected.borrow_mut().extend(part.start / PAGE..part.end / PAGE);
+            Ok(())
+        };
+        across_mappings(PAGE..10 * PAGE, &host).unwrap();
+        assert_eq!(protected.take(), Vec::from_iter(1..10));
+        assert!(across_mappings(PAGE..11 * PAGE, &host).is_err());
     }
 }
