@@ -89,7 +89,8 @@ sysctls! {
     MostSegments: "kernel.shmmni" = 4096, 0..=32768;
     // It lets the threads of glibc 2.2 for i686 run, so turn it on for those. It is off because the emulation is
     // not exact: a selector that one thread reads means something else in another. See journal/bug-reloaded-selector.md.
-    LocalSegments: "kernel.modify_ldt" = 0, 0..=1;
+    // A new kernel sets it to 0. The 1 here is for services that are older than the setting.
+    LocalSegments: "kernel.modify_ldt" = 1, 0..=1;
 }
 
 impl Sysctl {

@@ -57,6 +57,7 @@ impl Kernel {
         host.fill_random(&mut kernel.tasks.system.boot_id);
         host.fill_random(&mut *kernel.fs.tree.hash_key);
         kernel.fs.tree.has_only_base_times.insert(0, true);
+        kernel.refuse_local_segments();
         crate::net::start(&mut kernel, host, launch);
         kernel.restart(host, launch)?;
         Ok(kernel)
@@ -68,7 +69,7 @@ impl Kernel {
             && self.tasks.system.hostname != launch.hostname.as_bytes();
         self.tasks.system.hostname = launch.hostname.clone().into_bytes();
         crate::net::interfaces::set_hardware_address(self, launch.mac_address);
-        self.sysctls.remove_range(..);
+        self.reset_sysctls();
         for (name, value) in &launch.sysctls {
             // The command has checked them. One that is refused all the same shows in `status`.
             let _ = self.set_sysctl(name, value);

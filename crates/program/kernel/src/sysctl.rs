@@ -10,6 +10,19 @@ impl Kernel {
         self.sysctls.get(&(sysctl as u8)).copied().unwrap_or(sysctl.initial())
     }
 
+    /// For a new service. One that began before there was such a setting keeps `modify_ldt`, through restarts too.
+    pub(crate) fn refuse_local_segments(&mut self) {
+        self.sysctls.insert(Sysctl::LocalSegments as u8, 0);
+    }
+
+    pub(crate) fn reset_sysctls(&mut self) {
+        let has_setting = self.sysctls.contains_key(&(Sysctl::LocalSegments as u8));
+        self.sysctls.remove_range(..);
+        if has_setting {
+            self.refuse_local_segments();
+        }
+    }
+
     pub(crate) fn show_sysctl(&self, name: &str) -> String {
         Vec::from_iter(Sysctl::named(name).map(|sysctl| self.sysctl(sysctl).to_string())).join("\t") + "\n"
     }
@@ -23,5 +36,21 @@ impl Kernel {
             self.sysctls.insert(sysctl as u8, number);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_service_that_is_older_than_the_setting_has_modify_ldt_unasked() {
+        let (old, mut new) = (Kernel::default(), Kernel::default());
+        new.refuse_local_segments();
+        for (mut kernel, expected) in [(old, 1), (new, 0)] {
+            assert_eq!(kernel.sysctl(Sysctl::LocalSegments), expected);
+            kernel.reset_sysctls();
+            assert_eq!(kernel.sysctl(Sysctl::LocalSegments), expected);
+        }
     }
 }
