@@ -52,6 +52,21 @@ static void stray_onto(const char *text) {
         while ((at = memmem(at, end - at, text, strlen(text)))) *at = '?';
 }
 
+/* Counts the pages that can be written among the kernel's code and statics, and at the start of each of its mail's buffers. */
+static char count_open_pages(void) {
+    static const long parts[][2] = {{0, 258}, {513, 514}, {832, 833}, {896, 897}};
+    static volatile long part, at, open;
+    char *base = kernels_heap() - (1 << 30);
+    signal(SIGSEGV, jump_back);
+    for (part = 0; part < 4; part++)
+        for (at = parts[part][0] << 20; at < parts[part][1] << 20; at += 16 * PAGE)
+            if (sigsetjmp(faulted, 1) == 0) {
+                __asm__ volatile("lock orb $0, %0" : "+m"(base[at]) : : "memory");
+                open++;
+            }
+    return '0' + (open < 9 ? open : 9);
+}
+
 /* Has the kernel keep a text in a pipe, a TCP socket or its cache of files. Gives what to read it from. */
 static int entrust(char place, const char *text) {
     struct sockaddr_in address = {AF_INET, htons(7001), {htonl(INADDR_LOOPBACK)}};
@@ -98,6 +113,7 @@ int main(int count, char **arguments) {
         if (letter == 'p' || letter == 't' || letter == 'c') source = entrust(letter, kept), take_every_key(), stray_onto(kept);
         /* A record is saved whole at its next change. */
         if (letter == 's' && symlink(kept, "/link") == 0) stray_onto(kept), lchown("/link", 0, 0);
+        if (letter == 'o') letter = count_open_pages();
         if (letter == 'r' && (source < 0 ? readlink("/link", &letter, 1) : read(source, &letter, 1)) != 1) return 1;
     }
 }

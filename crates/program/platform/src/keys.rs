@@ -1,11 +1,12 @@
-//! A protection key on the kernel's heap, where the machine has such keys.
+//! A protection key on the kernel's heap, statics and mail, where the machine has such keys.
 //!
-//! A program starts with no right to any key but the first, so a wild pointer into that heap faults. The kernel takes
+//! A program starts with no right to any key but the first, so a wild pointer into those faults. The kernel takes
 //! the right for itself at each entry. This stops accidents only: the program can take it too.
+//! Carriers' stacks and records, and the status page, have no key: the host or the entry code uses them without that right.
 
 use crate::error::{Error, Result};
 use crate::fpu::XsaveLayout;
-use crate::layout::{BOARD_KEY_RIGHTS, HEAP};
+use crate::layout::{ANSWER, BOARD_KEY_RIGHTS, HEAP, INBOX, REQUEST};
 use crate::platform::{Platform, TEMPLATE};
 
 const HEAP_KEY: i64 = 1;
@@ -43,7 +44,12 @@ impl Platform {
         }
         self.board.write(BOARD_KEY_RIGHTS as u64, &(place as u32));
         let access = (libc::PROT_READ | libc::PROT_WRITE) as u64;
-        let arguments = [self.base + HEAP.start, HEAP.end - HEAP.start, access, HEAP_KEY as u64];
-        self.demand(TEMPLATE, "guard the kernel's heap", libc::SYS_pkey_mprotect, &arguments).map(drop)
+        let (statics, thread_locals) =
+            (self.executable.statics.clone(), self.executable.thread_local_pages());
+        for part in [statics, thread_locals, INBOX, REQUEST.start..ANSWER.end, HEAP] {
+            let arguments = [self.base + part.start, part.end - part.start, access, HEAP_KEY as u64];
+            self.demand(TEMPLATE, "guard the kernel's memory", libc::SYS_pkey_mprotect, &arguments)?;
+        }
+        Ok(())
     }
 }

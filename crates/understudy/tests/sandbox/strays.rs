@@ -15,6 +15,7 @@ pub fn all() -> Vec<Trial> {
         a_stray_write_to_a_socket_ends_the_sandbox,
         a_stray_write_to_a_cached_file_is_undone,
         a_stray_write_to_a_record_faults_where_there_are_protection_keys,
+        so_does_one_to_the_kernels_statics_or_mail,
         a_host_that_refuses_any_call_for_protection_keys_runs_programs_without_them
     ]
 }
@@ -39,6 +40,12 @@ fn a_stray_write_to_a_record_faults_where_there_are_protection_keys() {
     }
 }
 
+fn so_does_one_to_the_kernels_statics_or_mail() {
+    let has_keys = std::fs::read_to_string("/proc/cpuinfo").unwrap().contains(" ospke");
+    let open_pages = last_answer(b"o").unwrap();
+    assert_eq!(open_pages == '0', has_keys, "{open_pages}");
+}
+
 fn a_host_that_refuses_any_call_for_protection_keys_runs_programs_without_them() {
     for call in [libc::SYS_pkey_alloc, libc::SYS_pkey_mprotect, libc::SYS_pkey_free] {
         on_a_host_that_refuses(call, || assert_eq!(answer_after(b'c').unwrap(), 'k'));
@@ -47,11 +54,14 @@ fn a_host_that_refuses_any_call_for_protection_keys_runs_programs_without_them()
 
 /// What `reckless.c` reads back from the place that `letter` names.
 fn answer_after(letter: u8) -> Result<char, Error> {
+    last_answer(&[letter, b'r'])
+}
+
+fn last_answer(letters: &[u8]) -> Result<char, Error> {
     let (blobs, program) = (tempfile::tempdir().unwrap(), compile(&folder("programs/reckless.c")));
     let mut sandbox =
         embedded::start(embedded::setup(&["/reckless"], &[(&program, "/reckless")], blobs.path()));
-    exchange(&mut sandbox, letter)?;
-    exchange(&mut sandbox, b'r')
+    letters.iter().try_fold(' ', |_, letter| exchange(&mut sandbox, *letter))
 }
 
 fn exchange(sandbox: &mut Sandbox, letter: u8) -> Result<char, Error> {
