@@ -1,8 +1,8 @@
 //! The processor as a program sees it: a set of features that is fixed at launch, so that the program
 //! can move to any machine that has them.
 //!
-//! A machine that has more hides the rest by trapping `cpuid`. Only such a machine does: with the trap
-//! on, every context switch writes a register that a hypervisor takes microseconds to emulate.
+//! A machine that has more hides the rest by trapping `cpuid`. So does one whose own answers would mislead, and no other:
+//! with the trap on, every context switch writes a register that a hypervisor takes microseconds to emulate.
 
 use std::arch::x86_64::{__cpuid_count, CpuidResult};
 use std::sync::{LazyLock, Mutex, PoisonError};
@@ -117,7 +117,9 @@ impl CpuFeatures {
 
     /// Whether `cpuid` has to be trapped for a program that sees these.
     pub(crate) fn needs_trap(self) -> bool {
-        self != Self::of_machine() || offers_unsaved_registers(host_cpuid(7, 1)) && can_trap_cpuid()
+        let misleads =
+            offers_unsaved_registers(host_cpuid(7, 1)) || states_a_rate(|leaf| host_cpuid(leaf, 0));
+        self != Self::of_machine() || misleads && can_trap_cpuid()
     }
 
     pub fn has_avx512(self) -> bool {
@@ -164,6 +166,13 @@ fn offers_unsaved_registers(leaf_7_1: [u32; 4]) -> bool {
     leaf_7_1[EDX] & 1 << 21 != 0
 }
 
+/// Whether a processor tells how fast its counter runs, as Intel's do. A program's `rdtsc` has another rate.
+fn states_a_rate(cpuid: impl Fn(u32) -> [u32; 4]) -> bool {
+    let name = Vec::from_iter((0x8000_0002..=0x8000_0004).flat_map(&cpuid).flat_map(u32::to_le_bytes));
+    [cpuid(0x15)[EBX], cpuid(0x16)[EAX], cpuid(0x4000_0010)[EAX]] != [0; 3]
+        || name.windows(2).any(|it| it == b"Hz")
+}
+
 /// Programs take the rate of `rdtsc` from the end of the processor's name.
 fn brand_part(part: usize) -> [u32; 4] {
     const BRAND: &[u8] = b"Understudy virtual CPU @ 1.00GHz";
@@ -194,8 +203,8 @@ pub(crate) fn host_cpuid(leaf: u32, subleaf: u32) -> [u32; 4] {
             [eax, ebx, ecx, edx]
         })
     };
-    let highest_leaf = ask(leaf & 0x8000_0000, 0)[EAX];
-    if leaf <= highest_leaf { ask(leaf, subleaf) } else { [0; 4] }
+    let highest_leaf = ask(leaf & 0xc000_0000, 0)[EAX];
+    if leaf <= highest_leaf && leaf >> 16 == highest_leaf >> 16 { ask(leaf, subleaf) } else { [0; 4] }
 }
 
 /// Whether `cpuid` can be made to fault. Many AMD processors and hypervisors can't do it.
@@ -244,6 +253,18 @@ mod tests {
         let name = (0x8000_0002..=0x8000_0004).flat_map(|leaf| features.cpuid(leaf, 0));
         let name = Vec::from_iter(name.flat_map(u32::to_le_bytes).take_while(|&byte| byte != 0));
         assert!(name.ends_with(b"@ 1.00GHz"));
+    }
+
+    #[test]
+    fn a_rate_is_noticed_wherever_a_processor_states_it() {
+        let name = [0, 0, u32::from_le_bytes(*b"0GHz"), 0];
+        let places = [(0x15, [2, 168, 0, 0]), (0x16, [2100, 0, 0, 0]), (0x4000_0010, [2_100_000, 0, 0, 0])];
+        for (place, answer) in places.into_iter().chain([(0x8000_0004, name)]) {
+            assert!(states_a_rate(|leaf| if leaf == place { answer } else { [0; 4] }), "{place:#x}");
+        }
+        assert!(!states_a_rate(|_| [0; 4]));
+        let is_wrong_here = states_a_rate(|leaf| host_cpuid(leaf, 0)) && can_trap_cpuid();
+        assert!(!is_wrong_here || CpuFeatures::of_machine().needs_trap());
     }
 
     #[test]
