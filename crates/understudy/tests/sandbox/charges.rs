@@ -19,7 +19,7 @@ fn start(case: &str) -> Running {
     Running::start(sandbox_with(&["--cpus", "3"], &compile(&folder("sandbox/charges.c"))).arg(case))
 }
 
-fn family_of(pid: Pid) -> Vec<Pid> {
+pub fn family_of(pid: Pid) -> Vec<Pid> {
     let threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap();
     let lists = threads.flat_map(|thread| std::fs::read_to_string(thread.unwrap().path().join("children")));
     let children = String::from_iter(lists);

@@ -30,6 +30,7 @@ mod syncing;
 mod syscalls;
 mod turns;
 mod unlogged;
+mod workers;
 
 use std::panic::{self, AssertUnwindSafe};
 
@@ -79,6 +80,7 @@ fn main() {
         syscalls::all(),
         turns::all(),
         unlogged::all(),
+        workers::all(),
     ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit();
 }

@@ -162,7 +162,7 @@ fn a_new_start_after_a_restore_is_not_given_the_old_exit() {
     });
 }
 
-fn run_until(sandbox: &mut Sandbox, is_done: impl Fn(&sandbox::Cut) -> bool) {
+pub fn run_until(sandbox: &mut Sandbox, is_done: impl Fn(&sandbox::Cut) -> bool) {
     let mut guard = HangGuard::new();
     loop {
         guard.check().unwrap();

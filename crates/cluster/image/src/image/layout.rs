@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use state::ObjectId;
 
@@ -15,7 +16,10 @@ use crate::{Bitmap, GRANULE, GRANULE_PAGES, PAGE};
 
 /// Reading a hole through the mapping takes memory that doesn't count against the limit. So pages that have more than this
 /// many holes for each of them are copied.
-const HOLES_FOR_A_PAGE: usize = 2;
+pub(super) const HOLES_FOR_A_PAGE: usize = 2;
+
+/// To be kept for as long as a mapping.
+pub type Hold = Arc<dyn Send + Sync>;
 
 /// Where some pages of one granule lie.
 pub struct Layout {
@@ -23,8 +27,10 @@ pub struct Layout {
     pub offset: Option<u64>,
     /// The pages that are not right in it, and must be copied, by their places in the granule.
     pub to_copy: Bitmap,
-    /// To be kept for as long as the mapping.
-    pub pin: Option<Pin>,
+    /// Keeps the pages where they are, unless that is the object's own home.
+    pub pin: Option<Hold>,
+    /// Has the copies count towards an [assembly](Image::lay_out_to_share).
+    pub tally: Option<Hold>,
 }
 
 impl Image {
@@ -40,8 +46,15 @@ impl Image {
     /// For whole pages within one granule of an object in memory.
     pub fn lay_out(&self, object: ObjectId, bytes: Range<u64>) -> Layout {
         match self.plain_offset(object, &bytes) {
-            Some(offset) => Layout { offset: Some(offset), to_copy: Bitmap::default(), pin: None },
-            None => self.lay_out_by_frames(object, bytes),
+            Some(offset) => {
+                Layout { offset: Some(offset), to_copy: Bitmap::default(), pin: None, tally: None }
+            }
+            None => match self.lay_out_by_frames(object, bytes.clone()) {
+                own if own.to_copy.is_empty() => own,
+                own => self
+                    .assembled_layouts(object, bytes)
+                    .fold(own, |best, next| std::cmp::min_by_key(best, next, |it| it.to_copy.count())),
+            },
         }
     }
 
@@ -73,15 +86,15 @@ impl Image {
         let Some((slot, shown, used)) =
             best.and_then(|(slot, shown)| Some((slot, shown, arena.used_pages(slot)?)))
         else {
-            return Layout { offset: None, to_copy: held, pin: None };
+            return Layout { offset: None, to_copy: held, pin: None, tally: None };
         };
         let mut to_copy = Bitmap::default();
         for position in pages.clone().map(|page| (page % GRANULE_PAGES) as usize) {
             to_copy.set(position, !shown.get(position) && (held.get(position) || used.get(position)));
         }
         let granule = &self.contents.granules[&(object, pages.start - pages.start % GRANULE_PAGES)];
-        let pin = (!granule.is_at_home_in(slot)).then(|| Pin::new(arena, slot));
-        Layout { offset: Some(slot as u64 * GRANULE + bytes.start % GRANULE), to_copy, pin }
+        let pin = (!granule.is_at_home_in(slot)).then(|| Arc::new(Pin::new(arena, slot)) as Hold);
+        Layout { offset: Some(slot as u64 * GRANULE + bytes.start % GRANULE), to_copy, pin, tally: None }
     }
 }
 
@@ -106,6 +119,22 @@ mod tests {
 
     #[test]
     fn a_mapping_stays_right_whatever_relatives_and_exports_do() {
+        check_mappings(|image, object| image.lay_out(object, 0..PAGES * PAGE));
+    }
+
+    #[test]
+    fn so_does_one_of_an_assembly() {
+        let mut assembled = 0;
+        check_mappings(|image, object| {
+            let before = image.assembled_bytes();
+            let [.., last] = [(); 40].map(|()| image.lay_out_to_share(object, 0..PAGES * PAGE, u64::MAX));
+            assembled += u32::from(image.assembled_bytes() > before);
+            last
+        });
+        assert!(assembled > 100, "{assembled}");
+    }
+
+    fn check_mappings(mut lay_out: impl FnMut(&mut Image, ObjectId) -> Layout) {
         for seed in 0..60 {
             let (mut random, mut image) = (StdRng::seed_from_u64(seed), Image::new().unwrap());
             let (file, mut mappings, mut exports) =
@@ -125,7 +154,7 @@ mod tests {
                         image.zero(object, page * PAGE..(page + random.random_range(0..3)) * PAGE).unwrap();
                     }
                     4..8 => {
-                        let layout = image.lay_out(object, 0..PAGES * PAGE);
+                        let layout = lay_out(&mut image, object);
                         mappings.retain(|it| it.object != object);
                         mappings.push(Mapped { object, has_copy: layout.to_copy, layout });
                     }

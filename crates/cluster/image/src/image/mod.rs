@@ -1,5 +1,6 @@
 //! The image, and what can be asked of it in any role.
 
+mod assemblies;
 mod backup;
 mod checkpoints;
 mod files;
@@ -18,12 +19,13 @@ use std::sync::Arc;
 
 use state::{ContentHash, Kind, ObjectId, RecordKey, RecordSource};
 
+use self::assemblies::Assemblies;
 use self::checkpoints::Lineage;
 pub(crate) use self::checkpoints::{Horizon, Unsaved};
 use self::files::FileVersions;
 pub(crate) use self::import::Source;
 use self::import::{Import, Suspended};
-pub use self::layout::Layout;
+pub use self::layout::{Hold, Layout};
 use self::outbox::Outbox;
 pub use self::scrub::Region;
 use self::scrub::Scrub;
@@ -50,6 +52,7 @@ pub struct Image {
     /// How many imported pages may be [repeats](repeats) of others.
     suspects: u64,
     scrub: Scrub,
+    assemblies: Assemblies,
 }
 
 impl Image {
@@ -76,6 +79,7 @@ impl Image {
             suspended: None,
             suspects: 0,
             scrub: Scrub::default(),
+            assemblies: Assemblies::default(),
         }
     }
 

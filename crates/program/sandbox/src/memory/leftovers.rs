@@ -124,8 +124,12 @@ impl Memory {
                     return Ok(false);
                 }
                 let layout = self.image.lay_out(object, range.clone());
+                // In a crowd, each would copy what all can share after a fault.
+                let most = if self.has_many_copies() { MOST_COPIED / 16 } else { MOST_COPIED };
                 let is_worth_it = layout.to_copy.count() <= MOST_COPIES
-                    || is_new && self.spaces[&space].uncharged < MOST_COPIED;
+                    || is_new
+                        && self.spaces[&space].uncharged + layout.to_copy.count() as u64 * image::PAGE
+                            <= most;
                 if *origin != Origin::in_image(&layout, range, access) || !is_worth_it {
                     return Ok(false);
                 }

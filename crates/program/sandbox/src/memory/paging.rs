@@ -18,7 +18,7 @@ use crate::base::BaseFiles;
 
 /// Half of what the host allows one process by default.
 const MAX_WINDOWS: usize = 32_000;
-const MAX_WINDOWS_IN_ALL: usize = 16 * MAX_WINDOWS;
+pub(super) const MAX_WINDOWS_IN_ALL: usize = 16 * MAX_WINDOWS;
 pub(super) const MAX_GRANULES: usize = 4 * MAX_WINDOWS;
 /// A fault costs about as much as copying the first of these, so a small program gets that much at once. A large
 /// one gets only the page, since its neighbours may never be used. One that goes through memory in order gets
@@ -81,6 +81,11 @@ impl Memory {
                 return self.page_in_private(fault).map(|()| true);
             }
         }
+        if is_write {
+            self.close_run_for_reading(fault, object, offset)?;
+        } else {
+            self.open_runs_for_reading(fault, object)?;
+        }
         // Once a window has nothing more to get from the image, the host can fill its holes without us.
         // And a hole in a file is mapped read-only until it is first written.
         if let Some(window) = self
@@ -121,7 +126,12 @@ impl Memory {
         self.windows.gap(fault.space, page, around)
     }
 
-    fn open_window(&mut self, fault: &PageIn, object: ObjectId, offset: u64) -> Result<Window, Error> {
+    pub(super) fn open_window(
+        &mut self,
+        fault: &PageIn,
+        object: ObjectId,
+        offset: u64,
+    ) -> Result<Window, Error> {
         let (protection, page) = (fault.mapping.protection, fault.address - fault.address % PAGE);
         self.live.get_or_add(&self.image, object, offset)?;
         let room = self.room_for_window(fault, offset);
@@ -290,12 +300,16 @@ impl Memory {
             self.empty(space)?;
         }
         let allowed = |memory: &Self| memory.image.touched_bytes() + memory.unshipped_bytes() + ALLOWANCE;
-        while self.uncharged > allowed(self)
+        let for_drafts =
+            |memory: &Self| allowed(memory).saturating_sub(memory.image.assembled_bytes()).max(ALLOWANCE / 2);
+        while self.uncharged > for_drafts(self)
             && let Some((&space, _)) = self.spaces.iter().max_by_key(|(_, space)| space.uncharged)
         {
             self.empty(space)?;
         }
-        self.image.free_filled_holes(ALLOWANCE).map_err(image::Error::from)?;
+        // Holes that are read all the time would come back at once, so they may have what drafts leave.
+        let for_holes = ALLOWANCE.max(for_drafts(self).saturating_sub(self.uncharged));
+        self.image.free_filled_holes(for_holes).map_err(image::Error::from)?;
         if self.unmeasured < ALLOWANCE / 8 && self.live.len() < MAX_GRANULES {
             return Ok(());
         }

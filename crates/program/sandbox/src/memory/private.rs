@@ -14,6 +14,7 @@ use state::ObjectId;
 
 use super::Memory;
 use super::live::position;
+use super::paging::ALLOWANCE;
 use super::tracking::suspects_in;
 use super::windows::{Origin, Shows, Window};
 use crate::Error;
@@ -48,11 +49,21 @@ impl Memory {
             write: protection.contains(Protection::WRITE),
             execute: protection.contains(Protection::EXECUTE),
         };
-        let layout = self.image.lay_out(space.object(), range.clone());
+        let layout = self.lay_out(space, range.clone());
         let (mapping, window) = self.plan_private(space, range, layout, access)?;
         self.platform.map_private(process, &mapping, fault.has_company)?;
         self.windows.insert(space, window);
         Ok(())
+    }
+
+    /// Relatives share their copies, once those take much memory.
+    fn lay_out(&mut self, space: SpaceId, range: Range<u64>) -> Layout {
+        let allowed = if self.has_many_copies() { self.image.touched_bytes() + ALLOWANCE / 2 } else { 0 };
+        self.image.lay_out_to_share(space.object(), range, allowed)
+    }
+
+    pub(super) fn has_many_copies(&self) -> bool {
+        self.uncharged + self.image.assembled_bytes() > ALLOWANCE / 8
     }
 
     /// For a window that is about to be opened.
@@ -64,7 +75,7 @@ impl Memory {
         access: Access,
     ) -> Result<(PrivateMapping, Window), Error> {
         let (object, origin) = (space.object(), Some(Origin::in_image(&layout, &range, access)));
-        let Layout { offset, to_copy, pin } = layout;
+        let Layout { offset, to_copy, pin, tally } = layout;
         let pages =
             Vec::from_iter(range.clone().step_by(PAGE as usize).filter(|&it| to_copy.get(position(it))));
         let mut copies = Vec::new();
@@ -79,7 +90,7 @@ impl Memory {
         let mapping = PrivateMapping { range: range.clone(), source, copies, access, is_read_ahead };
         let shows = Shows::Private { object, over_zeros: source.is_none() };
         self.note_uncharged(space, pages.len() as u64 * PAGE);
-        Ok((mapping, Window { _pin: pin.map(Into::into), origin, ..Window::new(range, shows, access.write) }))
+        Ok((mapping, Window { _holds: [pin, tally], origin, ..Window::new(range, shows, access.write) }))
     }
 
     /// Ships the drafts in a range that is about to be unmapped. Threads may be running, and can write there no more.

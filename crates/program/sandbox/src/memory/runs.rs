@@ -6,16 +6,28 @@ use std::ops::Range;
 
 use abi::Protection;
 use image::{GRANULE, Layout, PAGE};
-use platform::{Access, PrivateMapping};
+use platform::{Access, PrivateMapping, Tracking};
 use runtime::protocol::PageIn;
 use state::ObjectId;
 
 use super::Memory;
+use super::paging::MAX_WINDOWS_IN_ALL;
+use super::private::runs_of;
 use super::windows::{Shows, Window};
 use crate::Error;
 
 pub(super) const LONGEST_RUN: u64 = 16 * GRANULE;
 const FEW_WINDOWS: usize = 2;
+const FEW_SPACES: usize = 8;
+const WINDOWS_IN_A_RUN: usize = (LONGEST_RUN / GRANULE) as usize;
+const MOST_WINDOWS_AT_ONCE: usize = 32 * WINDOWS_IN_A_RUN;
+
+/// The addresses in a fault's mapping that a run may cover, if it has this one, which shows that offset.
+fn block_around(fault: &PageIn, address: u64, offset: u64) -> Range<u64> {
+    let (whole, into_block) = (&fault.mapping.range, offset % LONGEST_RUN);
+    address.saturating_sub(into_block).max(whole.start.0)
+        ..(address + LONGEST_RUN - into_block).min(whole.end.0)
+}
 
 impl Memory {
     /// Says whether the fault is in a run, which is then open.
@@ -27,7 +39,7 @@ impl Memory {
         let place_of = |start: u64| {
             (room.start <= start && start + GRANULE <= room.end).then_some(())?;
             self.live.get(object, start).is_none().then_some(())?;
-            let Layout { offset, to_copy, pin } = self.image.lay_out(object, start..start + GRANULE);
+            let Layout { offset, to_copy, pin, .. } = self.image.lay_out(object, start..start + GRANULE);
             offset.filter(|_| to_copy.count() == 0 && pin.is_none())
         };
         let own = fault.address - fault.address % GRANULE;
@@ -52,6 +64,60 @@ impl Memory {
         Ok(true)
     }
 
+    /// Watching a run for writes takes an entry for each page in each process, which stalls a crowd for seconds. So one
+    /// of a crowd that mostly reads a shared heap gets it read-only, and at each fault as much again as it has.
+    pub(super) fn open_runs_for_reading(&mut self, fault: &PageIn, object: ObjectId) -> Result<(), Error> {
+        let (space, whole) = (fault.space, fault.mapping.range.start.0..fault.mapping.range.end.0);
+        let offset_of = |address: u64| fault.mapping.offset + (address - whole.start);
+        let is_wanted = |memory: &Self, address| {
+            memory.windows.at(space, address).is_none()
+                && memory.live.complete_place(object, offset_of(address)).is_some()
+        };
+        let page = fault.address - fault.address % PAGE;
+        if self.spaces.len() <= FEW_SPACES || !self.is_shared_heap(fault, object) || !is_wanted(self, page) {
+            return Ok(());
+        }
+        let windows = || self.windows.overlapping(space, &whole).take(MOST_WINDOWS_AT_ONCE);
+        let (all, writable) = (windows().count(), windows().filter(|it| it.is_writable).count());
+        if all <= FEW_WINDOWS || 2 * writable > all + WINDOWS_IN_A_RUN {
+            return Ok(());
+        }
+        let mut mapping = fault.mapping.clone();
+        mapping.protection.remove(Protection::WRITE);
+        let enough = self.windows.len() + if self.windows.len() < MAX_WINDOWS_IN_ALL / 2 { all } else { 0 };
+        let [above, below] = [page..whole.end, whole.start..page].map(|it| it.step_by(GRANULE as usize));
+        for address in above.chain(below).take(2 * MOST_WINDOWS_AT_ONCE) {
+            if is_wanted(self, address) && self.windows.len() <= enough {
+                let read = PageIn { address, mapping: mapping.clone(), ..*fault };
+                self.open_window(&read, object, offset_of(address))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For a write there, which then opens the whole run again.
+    pub(super) fn close_run_for_reading(
+        &mut self,
+        fault: &PageIn,
+        object: ObjectId,
+        offset: u64,
+    ) -> Result<(), Error> {
+        let (space, page) = (fault.space, fault.address - fault.address % PAGE);
+        if !self.is_shared_heap(fault, object) || self.windows.at(space, page).is_none_or(|it| it.is_writable)
+        {
+            return Ok(());
+        }
+        let is_for_reading = |it: &Window| !it.is_writable && matches!(it.shows, Shows::Shared(..));
+        let windows = self.windows_within(space, &block_around(fault, page, offset), is_for_reading);
+        runs_of(&windows).find(|run| run.contains(&page)).map_or(Ok(()), |run| self.unmap(space, run))
+    }
+
+    fn is_shared_heap(&self, fault: &PageIn, object: ObjectId) -> bool {
+        self.platform.tracking() == Tracking::Logged
+            && object != fault.space.object()
+            && !self.image.is_file(object)
+    }
+
     /// Widens the room for a window on live pages, which begins at `offset`, over the whole granules beside it that
     /// follow it in the memfd and lack nothing. A process that has none of them near may want only this one.
     pub(super) fn shared_run(
@@ -61,9 +127,7 @@ impl Memory {
         object: ObjectId,
         offset: u64,
     ) -> Range<u64> {
-        let (whole, block) = (&fault.mapping.range, offset - offset % LONGEST_RUN);
-        let near = room.start.saturating_sub(offset - block).max(whole.start.0)
-            ..(room.start + (block + LONGEST_RUN - offset)).min(whole.end.0);
+        let (whole, near) = (&fault.mapping.range, block_around(fault, room.start, offset));
         let mapping = whole.start.0..whole.end.0;
         let (Some(place), true) = (
             self.live.complete_place(object, offset),

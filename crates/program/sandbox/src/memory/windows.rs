@@ -5,10 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 
 use abi::Protection;
-use image::{GRANULE, Layout, Pin};
+use image::{GRANULE, Hold, Layout};
 use kernel::{Mapping, SpaceId};
 use platform::Access;
 use serde::{Deserialize, Serialize};
@@ -20,7 +19,7 @@ pub(super) struct Window {
     pub shows: Shows,
     pub is_writable: bool,
     pub traps_holes: bool,
-    pub _pin: Option<Arc<Pin>>,
+    pub _holds: [Option<Hold>; 2],
     /// Only those that have one can be left over for another space.
     pub origin: Option<Origin>,
 }
@@ -77,7 +76,7 @@ impl Shows {
 
 impl Window {
     pub fn new(range: Range<u64>, shows: Shows, is_writable: bool) -> Self {
-        Self { range, shows, is_writable, traps_holes: false, _pin: None, origin: None }
+        Self { range, shows, is_writable, traps_holes: false, _holds: [None, None], origin: None }
     }
 
     pub fn is_private(&self) -> bool {
