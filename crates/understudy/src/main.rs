@@ -181,6 +181,11 @@ enum Command {
     Publish(publish::Arguments),
 }
 
+shortage::start_threads_safely!();
+
+#[global_allocator]
+static HEAP: shortage::Patient<std::alloc::System> = shortage::Patient(std::alloc::System);
+
 fn main() -> ExitCode {
     completions::answer_shell(Arguments::command);
     match dispatch(Arguments::read()) {

@@ -81,6 +81,8 @@ pub struct Watchdog {
     endless_loops: u32,
     primary_since: Option<Moment>,
     pub usage: Usage,
+    /// The host has no memory for the process. It is then suspected, but not killed: another would get none either.
+    pub awaits_memory: bool,
 }
 
 impl Watchdog {
@@ -137,6 +139,9 @@ impl Watchdog {
         } else {
             late.asleep += LOOK;
         }
+        if self.awaits_memory {
+            (late.asleep, late.working) = (late.asleep.min(BLOCKED), late.working.min(LONG_WORK));
+        }
         let is_endless = late.working >= ENDLESS.saturating_mul(2u32.saturating_pow(self.endless_loops));
         self.endless_loops += u32::from(is_endless);
         (is_endless || late.asleep >= KILLED).then_some(Duty::Kill(late.total))
@@ -174,6 +179,17 @@ mod tests {
     use super::*;
 
     const INCARNATION: Incarnation = Incarnation(1);
+
+    #[test]
+    fn a_process_that_awaits_memory_is_suspected_and_never_killed() {
+        let mut watchdog = Watchdog { awaits_memory: true, ..Watchdog::default() };
+        watchdog.note_answer(Moment(0), INCARNATION, true);
+        let (end, sample) = (Moment(0) + 2 * KILLED, Sample { state: ThreadState::Asleep, has_run: LOOK });
+        while let Some(now) = watchdog.deadline().filter(|now| *now < end) {
+            assert!(!matches!(watchdog.advance(now, Some(sample)), Some(Duty::Kill(_))));
+        }
+        assert_eq!(watchdog.verdict(end), Some(Verdict::Stuck));
+    }
 
     /// A process that never answers its ping, and runs this much between looks. Returns the milliseconds until
     /// it is busy, suspected and killed, within ten minutes.

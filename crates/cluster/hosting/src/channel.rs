@@ -1,9 +1,10 @@
 //! What the daemon and a replica process say to each other, over a socket pair. No request waits on it.
 
 use std::fs::File;
-use std::io::{self, IoSlice, IoSliceMut, Read, Seek, Write};
+use std::io::{self, IoSlice, IoSliceMut, Read};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 pub use detector::{Incarnation, Verdict};
@@ -227,8 +228,8 @@ impl Channel {
         if bytes.len() <= MAX_QUEUED_ORDER {
             return self.try_send(order, None);
         }
-        let mut file = File::from(rustix::fs::memfd_create("order", MemfdFlags::CLOEXEC)?);
-        file.write_all(&bytes).and_then(|()| file.rewind())?;
+        let file = File::from(shortage::outlast(|| rustix::fs::memfd_create("order", MemfdFlags::CLOEXEC))?);
+        shortage::outlast(|| file.write_all_at(&bytes, 0))?;
         self.try_send(&Order::Enclosed, Some(file.as_fd()))
     }
 
@@ -236,8 +237,8 @@ impl Channel {
     pub fn next_order(&self) -> io::Result<Option<(Order, Option<OwnedFd>)>> {
         match self.try_receive()? {
             Some((Order::Enclosed, Some(file))) => {
-                let mut bytes = Vec::new();
-                File::from(file).read_to_end(&mut bytes)?;
+                let (mut file, mut bytes) = (File::from(file), Vec::new());
+                shortage::outlast(|| file.read_to_end(&mut bytes))?;
                 Ok(Some((postcard::from_bytes(&bytes).map_err(io::Error::other)?, None)))
             }
             other => Ok(other),
@@ -260,7 +261,8 @@ impl Channel {
             control.push(SendAncillaryMessage::ScmRights(file.as_slice()));
         }
         let flags = flags | SendFlags::NOSIGNAL;
-        retry_on_intr(|| rustix::net::sendmsg(&self.0, &[IoSlice::new(&bytes)], &mut control, flags))?;
+        let mut send = || rustix::net::sendmsg(&self.0, &[IoSlice::new(&bytes)], &mut control, flags);
+        shortage::outlast(|| retry_on_intr(&mut send))?;
         Ok(())
     }
 
@@ -270,7 +272,8 @@ impl Channel {
         let mut bytes = match rustix::net::recv(&self.0, &mut [0u8; 0], peek) {
             Ok((_, 0)) => return Err(io::ErrorKind::UnexpectedEof.into()),
             Ok((_, length)) if length > MAX_MESSAGE => return Err(Errno::MSGSIZE.into()),
-            Ok((_, length)) => vec![0; length],
+            // Zeros may have no memory yet, and the message would be lost if the host had none to give.
+            Ok((_, length)) => vec![u8::MAX; length],
             Err(Errno::AGAIN) => return Ok(None),
             Err(error) => return Err(error.into()),
         };

@@ -222,8 +222,10 @@ pub fn in_memory(value: &impl Serialize) -> io::Result<File> {
     file.rewind().map(|()| file)
 }
 
-pub fn from_memory<T: DeserializeOwned>(file: File) -> Result<T> {
-    Ok(serde_json::from_str(&io::read_to_string(file)?)?)
+pub fn from_memory<T: DeserializeOwned>(mut file: File) -> Result<T> {
+    let mut bytes = Vec::new();
+    shortage::outlast(|| io::Read::read_to_end(&mut file, &mut bytes))?;
+    Ok(serde_json::from_slice(&bytes)?)
 }
 
 fn checksum(text: &str) -> String {

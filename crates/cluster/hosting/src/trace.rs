@@ -105,6 +105,9 @@ impl Trace {
         let micros = (self.clock)().as_micros() as u64;
         let mut line = serde_json::to_vec(&Line { micros, event: event() })?;
         line.push(b'\n');
-        file.write_all(&line)
+        while !line.is_empty() {
+            line.drain(..shortage::outlast(|| file.write(&line))?);
+        }
+        Ok(())
     }
 }

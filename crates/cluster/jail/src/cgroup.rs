@@ -161,10 +161,19 @@ impl Cgroup {
 
     /// Whether Linux has killed one of its processes for want of memory.
     pub fn ran_out_of_memory(&self) -> bool {
+        self.has_memory_event("oom_kill ")
+    }
+
+    /// Whether Linux has its processes wait for memory, since it may kill none of them.
+    pub fn awaits_memory(&self) -> bool {
+        self.has_memory_event("under_oom ")
+    }
+
+    fn has_memory_event(&self, name: &str) -> bool {
         let (path, version) = &self.0[0];
         let file = if *version == Version::One { "memory.oom_control" } else { "memory.events" };
         let events = fs::read_to_string(path.join(file)).unwrap_or_default();
-        events.lines().filter_map(|line| line.strip_prefix("oom_kill ")).any(|count| count != "0")
+        events.lines().filter_map(|line| line.strip_prefix(name)).any(|count| count != "0")
     }
 }
 

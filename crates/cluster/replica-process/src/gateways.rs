@@ -131,7 +131,7 @@ impl Gateways {
         // Any interest at all would have each datagram wake us, if only to find nothing.
         let socket = &mut SourceFd(&self.port.as_fd().as_raw_fd());
         if wanted {
-            registry.register(socket, self.token, Interest::READABLE)
+            shortage::outlast(|| registry.register(socket, self.token, Interest::READABLE))
         } else {
             registry.deregister(socket)
         }

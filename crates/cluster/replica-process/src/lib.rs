@@ -8,7 +8,8 @@
 //! delivered to the service's program. The answer waits for the next cut. The replica sends that epoch to
 //! the peers and the disk, and once it is committed, asks for the answer to go to a gateway.
 //!
-//! If the sandbox fails, the replica goes on as a backup. Any other error ends the process, and nothing is committed or released on the way out. The daemon starts another.
+//! If the sandbox fails, the replica goes on as a backup. A [`shortage`] of memory is waited out.
+//! Any other error ends the process, and nothing is committed or released on the way out. The daemon starts another.
 
 #![forbid(unsafe_code)]
 
@@ -591,7 +592,7 @@ impl Process {
             Some(Attention::Interrupt | Attention::Deadline) => Some(Duration::ZERO),
             Some(Attention::Output | Attention::Idle | Attention::Dirty | Attention::Input) => return Ok(()),
         };
-        match self.poll.poll(events, timeout) {
+        match shortage::outlast(|| self.poll.poll(events, timeout)) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
             polled => polled?,
         }

@@ -102,7 +102,7 @@ fn best(network: Ipv4Net, ways: &[(Rank, Ipv4Addr)]) -> Option<Vec<Ipv4Addr>> {
 /// The blocks that an earlier run has routed, which would go on leading to one gateway.
 fn left_behind(settings: &Settings) -> Result<Routes> {
     let shown = tools::command("ip").args(["route", "show", "proto", PROTOCOL]).output();
-    let shown = String::from_utf8(shown.context("can't run ip: install the package iproute2")?.stdout)?;
+    let shown = String::from_utf8(shown.map_err(crate::tools::not_run("ip", "iproute2"))?.stdout)?;
     let networks = shown.lines().filter_map(|line| line.split(' ').next()?.parse().ok());
     Ok(networks.filter(|it| settings.covers(it)).map(|it| (it, Vec::new())).collect())
 }

@@ -1,9 +1,9 @@
 //! The host's programs that configure its network.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::process::{Command, Stdio};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 
 /// Each of them reads a script.
 #[derive(Clone, Copy)]
@@ -26,11 +26,19 @@ impl Tool {
             .stdout(Stdio::null())
             .stderr(Stdio::piped())
             .spawn()
-            .with_context(|| format!("can't run {program}: install the package {package}"))?;
+            .map_err(not_run(program, package))?;
         let written = writeln!(child.stdin.take().expect("it is piped"), "{script}");
         let output = child.wait_with_output()?;
         ensure!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr).trim());
         Ok(written?)
+    }
+}
+
+/// Says why a program didn't start.
+pub fn not_run(program: &str, package: &str) -> impl FnOnce(io::Error) -> anyhow::Error {
+    move |error| match error.kind() {
+        io::ErrorKind::NotFound => anyhow!("can't run {program}: install the package {package}"),
+        _ => anyhow!("can't run {program}: {error}"),
     }
 }
 

@@ -95,7 +95,10 @@ impl Host {
         ensure!(rules.len() <= USUAL_RULES, "this machine has rules for routing");
         let policies = self.ipsec.as_mut().map(|it| it.list(GET_POLICY, &[])).transpose()?;
         ensure!(policies.is_none_or(|it| it.is_empty()), "this machine has IPsec policies");
-        ensure!(!has_old_firewall(), "this machine has a firewall of iptables-legacy");
+        ensure!(
+            !has_old_firewall().context("can't read the firewall")?,
+            "this machine has a firewall of iptables-legacy"
+        );
         self.has_output_chain()
     }
 
@@ -173,11 +176,12 @@ fn head<const LENGTH: usize>(start: &[u8]) -> [u8; LENGTH] {
     std::array::from_fn(|place| start.get(place).copied().unwrap_or(0))
 }
 
-fn has_old_firewall() -> bool {
+fn has_old_firewall() -> io::Result<bool> {
     let is_loaded = |table: &&str| fs::exists(format!("/sys/module/iptable_{table}")).unwrap_or(true);
     match fs::read("/proc/thread-self/net/ip_tables_names") {
-        Ok(tables) => !tables.is_empty(),
+        Ok(tables) => Ok(!tables.is_empty()),
+        Err(error) if shortage::is_cause_of(&error) => Err(error),
         // Only root may read that.
-        Err(_) => ["filter", "nat", "mangle", "raw", "security"].iter().any(is_loaded),
+        Err(_) => Ok(["filter", "nat", "mangle", "raw", "security"].iter().any(is_loaded)),
     }
 }

@@ -67,7 +67,7 @@ macro_rules! in_our_heap {
         unsafe {
             if IS_SUPERVISOR.load(Relaxed) {
                 LazyLock::force(&FIRST);
-                MiMalloc.$($call)*
+                shortage::Patient(MiMalloc).$($call)*
             } else {
                 System.$($call)*
             }

@@ -35,6 +35,7 @@ pub(crate) fn all() -> Vec<(&'static str, u64)> {
         ("__xpg_strerror_r", describe_error as _),
         ("malloc", malloc as _),
         ("calloc", calloc as _),
+        ("__libc_calloc", calloc as _),
         ("realloc", realloc as _),
         ("posix_memalign", posix_memalign as _),
         ("free", free as _),

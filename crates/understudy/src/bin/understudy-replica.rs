@@ -2,6 +2,8 @@
 
 use std::process::ExitCode;
 
+shortage::start_threads_safely!();
+
 #[global_allocator]
 static HEAP: sandbox::Heap = sandbox::Heap;
 

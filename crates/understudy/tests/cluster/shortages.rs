@@ -1,14 +1,15 @@
-//! The way of a client's bytes stays open, and carries less than it should.
+//! The way of a client's bytes stays open, and carries less than it should, or has no memory for a while.
 
-use std::thread;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use control::health::State;
 use lab::dev::{Lag, Layout, Machine};
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::excuses::{Excuse, Sign};
-use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed};
+use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load};
 use crate::sizes::{Size, at_both_sizes};
 
 /// It runs for 1 ms in every 100 for a second, and then for half of the time.
@@ -47,3 +48,74 @@ fn a_service_goes_on_with_200_ms_between_its_nodes_and_one_packet_in_twenty_lost
     known_bug::may_show("long-lossy-path", excuse.verdict_on(load));
 }
 at_both_sizes!(a_service_goes_on_with_200_ms_between_its_nodes_and_one_packet_in_twenty_lost);
+
+#[test]
+fn all_replicas_keep_their_memory_through_a_shortage_of_the_hosts() {
+    let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
+    let load = cluster.load(&[cluster.run_redis("kv", "--durability memory")], light_load());
+    let nodes = cluster.await_state("kv", State::Protected).members;
+    let replicas = || Vec::from_iter(nodes.iter().map(|node| cluster.supervisor("kv", *node)));
+    let before = replicas();
+    let Some(groups) = before.iter().map(memory_group).collect::<Option<Vec<_>>>() else {
+        return eprintln!(
+            "skipped: only memory groups of version 1 can have Linux refuse memory and kill nobody"
+        );
+    };
+
+    load.outage_begins();
+    let famines = Vec::from_iter(groups.into_iter().map(Famine::begin));
+    for _ in 0..150 {
+        famines.iter().for_each(Famine::take_what_is_free);
+        thread::sleep(Duration::from_millis(10));
+    }
+    await_value(|| famines.iter().filter(|it| it.has_struck()).count(), |count| *count >= 2);
+    drop(famines);
+    cluster.await_state("kv", State::Protected);
+    load.outage_ends();
+    assert_eq!(replicas(), before);
+    assert_unharmed(load);
+}
+
+/// The replica's own, if that is of version 1.
+fn memory_group(replica: &Pid) -> Option<PathBuf> {
+    let groups = fs::read_to_string(format!("/proc/{replica}/cgroup")).unwrap();
+    let (_, path) = groups.lines().find_map(|line| line.split_once(":memory:"))?;
+    let group = PathBuf::from(format!("/sys/fs/cgroup/memory{path}"));
+    (path.contains("understudy-jails") && group.exists()).then_some(group)
+}
+
+struct Famine {
+    group: PathBuf,
+    usual_limit: String,
+}
+
+impl Famine {
+    fn begin(group: PathBuf) -> Self {
+        fs::write(group.join("memory.oom_control"), "1").unwrap();
+        Self { usual_limit: fs::read_to_string(group.join("memory.limit_in_bytes")).unwrap(), group }
+    }
+
+    fn figure(&self, file: &str) -> u64 {
+        fs::read_to_string(self.group.join(file)).expect("the replica has ended").trim().parse().unwrap()
+    }
+
+    fn take_what_is_free(&self) {
+        let mut limit = self.figure("memory.usage_in_bytes");
+        // Linux frees what it can, and then refuses.
+        while fs::write(self.group.join("memory.limit_in_bytes"), limit.to_string()).is_ok() && limit > 0 {
+            limit = self.figure("memory.usage_in_bytes").saturating_sub(4096);
+        }
+    }
+
+    fn has_struck(&self) -> bool {
+        self.take_what_is_free();
+        self.figure("memory.failcnt") > 0
+    }
+}
+
+impl Drop for Famine {
+    fn drop(&mut self) {
+        // The group is gone if its replica has ended.
+        _ = fs::write(self.group.join("memory.limit_in_bytes"), &self.usual_limit);
+    }
+}

@@ -160,7 +160,7 @@ impl Handshakes {
                 if self.survey.is_some() { self.next_round.min(self.hearing.1) } else { self.next_round };
             let timeout =
                 if received == BURST { Duration::ZERO } else { next.saturating_duration_since(now) };
-            match self.inbox.poll.poll(&mut events, Some(timeout)) {
+            match shortage::outlast(|| self.inbox.poll.poll(&mut events, Some(timeout))) {
                 Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
                 _ => {}
             }
@@ -190,7 +190,7 @@ impl Handshakes {
     /// Probes' answers can wait for the next round, and waking for each would be most of this thread's work.
     fn set_attentive(&mut self, is_attentive: bool) -> io::Result<()> {
         match (std::mem::replace(&mut self.is_attentive, is_attentive), is_attentive) {
-            (false, true) => self.tunnel.register(self.inbox.poll.registry(), TUNNEL),
+            (false, true) => shortage::outlast(|| self.tunnel.register(self.inbox.poll.registry(), TUNNEL)),
             (true, false) => self.tunnel.deregister(self.inbox.poll.registry()),
             _ => Ok(()),
         }

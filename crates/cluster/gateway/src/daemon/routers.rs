@@ -79,7 +79,7 @@ impl Common {
 pub(super) fn answer(socket: &UdpSocket, common: &Common) -> anyhow::Result<Infallible> {
     let standing = &common.standing;
     loop {
-        match Asked::receive(socket) {
+        match shortage::outlast(|| Asked::receive(socket)) {
             Ok(Some(asked)) if standing.pulses.iter().all(|pulse| pulse.is_within(STUCK)) => {
                 standing.asked.note(now());
                 let rank = common.rank();

@@ -202,7 +202,7 @@ impl Shard {
         if !has_more {
             self.set_timer(began + LOOK_EVERY)?;
         }
-        match self.inbox.poll.poll(events, has_more.then_some(Duration::ZERO)) {
+        match shortage::outlast(|| self.inbox.poll.poll(events, has_more.then_some(Duration::ZERO))) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => {}
         }
@@ -300,7 +300,7 @@ impl Shard {
         let (outlet, mut take) = self.intake(now, came);
         while count < BATCH * DEFERRED_FOR_ONE {
             let mut is_deferred = false;
-            match outlet.device.read(kind, |packet| is_deferred = take(packet)) {
+            match shortage::outlast(|| outlet.device.read(kind, |packet| is_deferred = take(packet))) {
                 Ok(packets) => {
                     let work = packets.max(1) * if is_deferred { 1 } else { DEFERRED_FOR_ONE };
                     (count, reads) = (count + work, reads + 1);

@@ -292,7 +292,7 @@ impl Log {
                 earlier.map(Removal::end).transpose()?;
                 names.iter().try_for_each(|name| disk.remove(name, || hurried.load(Ordering::Relaxed)))
             };
-            let thread = std::thread::Builder::new().name("store-remove".into()).spawn(remove)?;
+            let thread = shortage::spawn("store-remove", remove)?;
             self.removing = Some(Removal { is_hurried, thread });
         }
         Ok(())
@@ -309,8 +309,9 @@ impl Log {
         });
         if filling && self.spare.is_empty() && self.preparing.is_none() {
             let (disk, segment) = (Arc::clone(&self.disk), self.new_segment());
-            let thread = std::thread::Builder::new().name("store-prepare".into());
-            self.preparing = Some(thread.spawn(move || fill_with_zeros(&disk, &segment).map(|()| segment))?);
+            self.preparing = Some(shortage::spawn("store-prepare", move || {
+                fill_with_zeros(&disk, &segment).map(|()| segment)
+            })?);
         }
         Ok(())
     }

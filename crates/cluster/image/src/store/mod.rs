@@ -136,6 +136,8 @@ pub enum StoreError {
     Disk(String),
     #[error("the disk is full")]
     Full,
+    #[error("the machine is short of memory")]
+    NoMemory,
 }
 
 impl From<io::Error> for StoreError {
@@ -146,7 +148,11 @@ impl From<io::Error> for StoreError {
 
 impl From<&io::Error> for StoreError {
     fn from(error: &io::Error) -> Self {
-        if error.kind() == io::ErrorKind::StorageFull { Self::Full } else { Self::Disk(error.to_string()) }
+        match error.kind() {
+            io::ErrorKind::StorageFull => Self::Full,
+            _ if shortage::is_cause_of(error) => Self::NoMemory,
+            _ => Self::Disk(error.to_string()),
+        }
     }
 }
 

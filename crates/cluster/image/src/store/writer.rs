@@ -328,7 +328,7 @@ impl Writer {
 
         self.checkpoints += 1;
         let (number, jobs) = (self.checkpoints, self.jobs.clone());
-        let thread = std::thread::Builder::new().name("store-checkpoint".into()).spawn(move || {
+        let thread = shortage::spawn("store-checkpoint", move || {
             let outcome = work();
             let _ = jobs.send(Job::CheckpointEnded(number));
             outcome

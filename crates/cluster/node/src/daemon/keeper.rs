@@ -139,7 +139,7 @@ impl Keeper {
                 let (intent, spec) = self.hosted.status().wanted.clone();
                 self.daemon.jailer.follow_spec(cell, &intent, &spec)?;
                 self.count_waits(child, &mut cores, spec.millicores);
-                self.check_on(child)?;
+                self.check_on(child, cell)?;
                 continue;
             }
             let Ok(Some((notice, file))) = channel.try_receive() else { return Ok(()) };
@@ -195,9 +195,11 @@ impl Keeper {
         usage.into_iter().for_each(|usage| self.hosted.status().watchdog.usage = usage);
     }
 
-    fn check_on(&self, child: &Child) -> Result<()> {
+    fn check_on(&self, child: &Child, cell: &Cell) -> Result<()> {
         let is_late = self.hosted.status().watchdog.owes_answer();
         let sample = is_late.then(|| main_thread::sample(child.id())).flatten();
+        let awaits_memory = is_late && cell.cgroup.awaits_memory();
+        self.hosted.status().watchdog.awaits_memory = awaits_memory;
         let duty = self.hosted.status().watchdog.advance(uptime(), sample);
         match duty {
             Some(Duty::Ping) => self.hosted.tell(&Order::Ping),

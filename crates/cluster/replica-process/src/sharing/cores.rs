@@ -70,7 +70,7 @@ impl Cores {
 
 fn start_bystander() -> io::Result<Pid> {
     let (tell, told) = std::sync::mpsc::channel();
-    std::thread::Builder::new().name("bystander".into()).spawn(move || {
+    shortage::spawn("bystander", move || {
         // The receiver is waiting.
         let _ = tell.send(rustix::thread::gettid());
         loop {

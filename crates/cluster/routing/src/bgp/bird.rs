@@ -40,7 +40,7 @@ impl Bird {
         command.arg("-f").arg("-c").arg(file).arg("-s").arg(&socket).stdin(Stdio::null());
         // SAFETY: it makes one system call, and allocates nothing.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        let mut process = Process(command.spawn().context("can't run bird: install the package bird2")?);
+        let mut process = Process(command.spawn().map_err(crate::tools::not_run("bird", "bird2"))?);
         let console = loop {
             process.check()?;
             match UnixStream::connect(&socket) {

@@ -51,7 +51,7 @@ impl Settings {
             ensure!(!self.peers[..place].iter().any(|it| it.address == *address), "{address} is named twice");
             ensure!(UdpSocket::bind((*address, 0)).is_err(), "{address} is this machine: name its router");
             let way = tools::command("ip").args(["route", "get", &address.to_string()]).output();
-            let way = way.context("can't run ip: install the package iproute2")?;
+            let way = way.map_err(crate::tools::not_run("ip", "iproute2"))?;
             ensure!(
                 way.status.success() && !String::from_utf8_lossy(&way.stdout).contains(" via "),
                 "{address} is on none of this machine's links: name the router by its address on one"
