@@ -508,6 +508,12 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [Answered updates were lost in a failover after Linux had moved a page](bug-moved-page.md).
 - [A write could be missed if its page's fault was logged after its window had closed](bug-fault-logged-late.md).
 - [A store that the host made for the program ended the tracking of its page](bug-host-store-ends-tracking.md).
+- [After a failover, forked workers stayed slow for good](bug-workers-copy-their-table.md).
+- [A failover stalled many workers that share a large heap](bug-workers-map-a-shared-heap.md).
+- [A passing shortage of memory cost a service its state](bug-passing-shortage.md).
+- [On Linux 6.1 a sandbox failed when two neighbouring mappings were written](bug-protection-across-mappings.md).
+- [`cpuid` gave the host's rate for `rdtsc`](bug-stated-rate.md).
+- [An upgrade ended a program that calls `modify_ldt`](bug-upgrade-refuses-modify-ldt.md).
 - [An adoption hid a missed write from the scrub](bug-adoption-hid-a-missed-write.md).
 - [A program is charged for time that it waited for a core](bug-throttled-time-is-charged.md).
 - [Terminals and sockets accepted requests, and ignored them](bug-accepted-and-ignored.md).
