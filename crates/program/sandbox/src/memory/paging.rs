@@ -83,8 +83,9 @@ impl Memory {
         }
         if is_write {
             self.close_run_for_reading(fault, object, offset)?;
+        } else {
+            self.open_runs_for_reading(fault, object)?;
         }
-        self.open_runs_in_a_crowd(fault, object)?;
         // Once a window has nothing more to get from the image, the host can fill its holes without us.
         // And a hole in a file is mapped read-only until it is first written.
         if let Some(window) = self

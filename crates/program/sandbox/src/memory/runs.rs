@@ -64,9 +64,9 @@ impl Memory {
         Ok(true)
     }
 
-    /// A fault for each run of a shared heap in each process stalls a crowd for seconds. So each gets as much again as
-    /// it has. One that mostly reads gets that read-only, since watching for writes takes an entry for each page.
-    pub(super) fn open_runs_in_a_crowd(&mut self, fault: &PageIn, object: ObjectId) -> Result<(), Error> {
+    /// Watching a run for writes takes an entry for each page in each process, which stalls a crowd for seconds. So one
+    /// of a crowd that mostly reads a shared heap gets it read-only, and at each fault as much again as it has.
+    pub(super) fn open_runs_for_reading(&mut self, fault: &PageIn, object: ObjectId) -> Result<(), Error> {
         let (space, whole) = (fault.space, fault.mapping.range.start.0..fault.mapping.range.end.0);
         let offset_of = |address: u64| fault.mapping.offset + (address - whole.start);
         let is_wanted = |memory: &Self, address| {
@@ -79,19 +79,17 @@ impl Memory {
         }
         let windows = || self.windows.overlapping(space, &whole).take(MOST_WINDOWS_AT_ONCE);
         let (all, writable) = (windows().count(), windows().filter(|it| it.is_writable).count());
-        if all <= FEW_WINDOWS {
+        if all <= FEW_WINDOWS || 2 * writable > all + WINDOWS_IN_A_RUN {
             return Ok(());
         }
-        let mut ahead = fault.mapping.clone();
-        if 2 * writable <= all + WINDOWS_IN_A_RUN {
-            ahead.protection.remove(Protection::WRITE);
-        }
+        let mut mapping = fault.mapping.clone();
+        mapping.protection.remove(Protection::WRITE);
         let enough = self.windows.len() + if self.windows.len() < MAX_WINDOWS_IN_ALL / 2 { all } else { 0 };
         let [above, below] = [page..whole.end, whole.start..page].map(|it| it.step_by(GRANULE as usize));
         for address in above.chain(below).take(2 * MOST_WINDOWS_AT_ONCE) {
             if is_wanted(self, address) && self.windows.len() <= enough {
-                let mapping = if fault.is_write && address == page { &fault.mapping } else { &ahead }.clone();
-                self.open_window(&PageIn { address, mapping, ..*fault }, object, offset_of(address))?;
+                let read = PageIn { address, mapping: mapping.clone(), ..*fault };
+                self.open_window(&read, object, offset_of(address))?;
             }
         }
         Ok(())
