@@ -270,9 +270,8 @@ pub fn user_option(program: &ProgramSpec) -> Option<String> {
 
 /// A private blob store that lasts as long as the folder beside it.
 pub fn scratch_blobs() -> Result<(BlobStore, TempDir)> {
-    let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
-    let folder = tempfile::Builder::new().prefix("understudy-").permissions(private).tempdir();
-    let folder = folder.context("can't make a temporary folder: set TMPDIR to one that has room")?;
+    let folder = files::temporary_folder()
+        .context("can't make a temporary folder: set TMPDIR to one that has room")?;
     Ok((BlobStore::open(folder.path())?, folder))
 }
 

@@ -30,7 +30,7 @@ pub fn unpack(archive: impl Read, top: Option<&OsStr>, destination: &Path, keep_
     if destination.is_dir() {
         return unpack_into(Folder(File::open(destination)?), archive, top, keep_owners);
     }
-    let scratch = tempfile::tempdir_in(std::path::absolute(destination)?.with_file_name(""))?;
+    let scratch = files::temporary_folder_in(&std::path::absolute(destination)?.with_file_name(""))?;
     let whole = scratch.path().join("whole");
     fs::create_dir(&whole)?;
     unpack_into(Folder(File::open(&whole)?), archive, top, keep_owners)?;

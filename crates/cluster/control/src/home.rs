@@ -3,10 +3,8 @@
 //! Every home has `cluster.toml` and `credentials/`. The one that made the cluster also has `authority/`,
 //! and issues the others; those that it issues for daemons also have `machine.toml`.
 
-use std::fs::{self, DirBuilder};
-use std::io::Write;
+use std::fs;
 use std::net::{IpAddr, SocketAddr};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -253,20 +251,10 @@ impl Home {
 }
 
 pub fn create_private_folder(folder: &Path) -> Result<()> {
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(folder);
-    created.with_context(|| format!("can't make the folder {}", folder.display()))
+    files::create_private_folder(folder)
+        .with_context(|| format!("can't make the folder {}", folder.display()))
 }
 
-/// Leaves either the old contents or the new, whenever the power is cut.
 pub fn replace_file(path: &Path, contents: &[u8]) -> Result<()> {
-    let folder = path.parent().context("a file is in a folder")?;
-    create_private_folder(folder)?;
-    let write = || -> std::io::Result<()> {
-        let mut temporary = tempfile::NamedTempFile::new_in(folder)?;
-        temporary.write_all(contents)?;
-        temporary.as_file().sync_all()?;
-        temporary.persist(path)?;
-        fs::File::open(folder)?.sync_all()
-    };
-    write().with_context(|| format!("can't write {}", path.display()))
+    files::replace(path, contents).with_context(|| format!("can't write {}", path.display()))
 }

@@ -1,15 +1,35 @@
 //! A file that follows a value, without holding up whoever changes that.
 
 use std::convert::Infallible;
+use std::io;
 use std::time::Duration;
 
 use anyhow::Result;
+use files::Mirrored;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
 use crate::time::stretched;
 
 /// Bounds the work that a stream of changes makes, since each saves the whole value.
 const BETWEEN_SAVES: Duration = Duration::from_millis(200);
+
+/// A file that holds one value.
+pub trait JsonFile {
+    fn load<T: DeserializeOwned>(&self) -> io::Result<Option<T>>;
+    fn save(&self, value: &impl Serialize) -> io::Result<()>;
+}
+
+impl JsonFile for Mirrored {
+    fn load<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
+        self.load_with(|json| Ok(serde_json::from_str(json)?))
+    }
+
+    fn save(&self, value: &impl Serialize) -> io::Result<()> {
+        self.save_text(&serde_json::to_string(value)?)
+    }
+}
 
 /// Saves the value now, and whenever it changes. `saved` gets each that is on disk. A save that fails is tried again.
 pub async fn keep<T: Clone + Send + 'static>(

@@ -3,8 +3,8 @@
 //! ```text
 //! lock
 //! node
-//! gateways
-//! roster
+//! gateways, gateways.copy
+//! roster, roster.copy
 //! blobs/
 //! discarded/
 //! kept/SERVICE_ID/
@@ -15,12 +15,14 @@
 //! ```
 
 use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{self, Seek, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use files::Mirrored;
+pub use files::create_private_folder as create_private;
 use rustix::fs::MemfdFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -126,12 +128,12 @@ impl Folder {
         self.0.join("discarded")
     }
 
-    pub fn gateways(&self) -> PathBuf {
-        self.0.join("gateways")
+    pub fn gateways(&self) -> Mirrored {
+        Mirrored::at(self.0.join("gateways"))
     }
 
-    pub fn roster(&self) -> PathBuf {
-        self.0.join("roster")
+    pub fn roster(&self) -> Mirrored {
+        Mirrored::at(self.0.join("roster"))
     }
 
     pub fn blobs(&self) -> PathBuf {
@@ -179,40 +181,17 @@ fn delete_later(folder: PathBuf) {
     });
 }
 
-pub fn create_private(folder: &Path) -> io::Result<()> {
-    if folder.is_dir() {
-        return Ok(());
-    }
-    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    File::open(folder.join(".."))?.sync_all()
-}
-
-/// The first line is a checksum of the rest: a flipped bit could otherwise be another valid address.
+/// For a file that must be there.
 pub fn load<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let read = || -> Result<T> {
-        let text = fs::read_to_string(path)?;
-        let (_, json) =
-            text.split_once('\n').filter(|(sum, json)| *sum == checksum(json)).context("damaged")?;
-        Ok(serde_json::from_str(json)?)
-    };
-    read().with_context(|| format!("can't read {}", path.display()))
+    let value = files::load(path, |json| Ok(serde_json::from_str(json)?))
+        .and_then(|value| value.ok_or(io::ErrorKind::NotFound.into()));
+    value.with_context(|| format!("can't read {}", path.display()))
 }
 
-/// Replaces a file durably, and as a whole.
 pub fn save(path: &Path, value: &impl Serialize) -> Result<()> {
-    let write = || -> Result<()> {
-        let (folder, json) = (path.parent().context("no folder")?, serde_json::to_string(value)?);
-        create_private(folder)?;
-        // By that name it is kept from a replica, if the folder is being lent just now.
-        let mut temporary = NamedTempFile::with_prefix_in(path.file_name().context("no name")?, folder)?;
-        temporary.write_all(format!("{}\n{json}", checksum(&json)).as_bytes())?;
-        // A jailed replica reads its assignment. The node's folder keeps all others out.
-        temporary.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
-        temporary.as_file().sync_all()?;
-        temporary.persist(path)?;
-        Ok(File::open(folder)?.sync_all()?)
-    };
-    write().with_context(|| format!("can't write {}", path.display()))
+    // A jailed replica reads its assignment. The node's folder keeps all others out.
+    files::save(path, &serde_json::to_string(value)?, 0o644)
+        .with_context(|| format!("can't write {}", path.display()))
 }
 
 /// For what is too large for a message. It is read with [`from_memory`].
@@ -224,10 +203,6 @@ pub fn in_memory(value: &impl Serialize) -> io::Result<File> {
 
 pub fn from_memory<T: DeserializeOwned>(file: File) -> Result<T> {
     Ok(serde_json::from_str(&io::read_to_string(file)?)?)
-}
-
-fn checksum(text: &str) -> String {
-    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
 }
 
 #[cfg(test)]

@@ -5,7 +5,8 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use image::create_private;
+use files::create_private_folder;
+pub use files::sync_folder as sync;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -36,7 +37,7 @@ pub struct Folder {
 impl Folder {
     /// Of two that do so at once, one's format counts.
     pub fn create(path: &Path, key: Option<&Key>) -> io::Result<()> {
-        create_durably(&path.join(INCOMING))?;
+        create_private_folder(&path.join(INCOMING))?;
         if !has_chunks(path) && !path.join(FORMAT).exists() {
             let format = serde_json::to_vec(&Format { version: VERSION, key: key.map(KeyCheck::new) })?;
             match unnamed(path, &Sealer::Plain.seal(&format))?.persist_noclobber(path.join(FORMAT)) {
@@ -68,7 +69,7 @@ impl Folder {
     pub fn write(&self, path: &Path, contents: &[u8]) -> Result<u64> {
         let sealed = self.sealer.seal(contents);
         let write = || {
-            create_durably(path.parent().expect("it is in the folder"))?;
+            create_private_folder(path.parent().expect("it is in the folder"))?;
             io::Result::Ok(unnamed(&self.path, &sealed)?.persist(path)?)
         };
         write().with_context(|| format!("can't write in {}", self.path.display()))?;
@@ -88,14 +89,6 @@ pub fn damaged(path: &Path) -> String {
     format!("{} is damaged or cut off", path.display())
 }
 
-pub fn sync(folder: &Path) -> io::Result<()> {
-    match File::open(folder)?.sync_all() {
-        // Some network file systems have nothing to sync for a folder.
-        Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
-        outcome => outcome,
-    }
-}
-
 /// Those that `parse` makes sense of. A folder that is missing has none.
 pub fn names_in<T>(folder: &Path, parse: impl Fn(&str) -> Option<T>) -> Result<Vec<T>> {
     let entries = match fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>) {
@@ -113,14 +106,4 @@ fn unnamed(top: &Path, bytes: &[u8]) -> io::Result<NamedTempFile> {
     let mut file = NamedTempFile::with_prefix_in(UNFINISHED, top.join(INCOMING))?;
     file.write_all(bytes)?;
     file.as_file().sync_all().map(|()| file)
-}
-
-fn create_durably(folder: &Path) -> io::Result<()> {
-    if folder.is_dir() {
-        return Ok(());
-    }
-    let folder = std::path::absolute(folder)?;
-    let new = folder.ancestors().take_while(|it| !it.exists()).count();
-    create_private(&folder)?;
-    folder.ancestors().skip(1).take(new).try_for_each(sync)
 }

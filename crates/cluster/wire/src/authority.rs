@@ -42,8 +42,9 @@ impl Authority {
             });
         }
         let authority = Self::generate()?;
-        write_private(&key, &authority.issuer.key().serialize_pem())?;
-        write_private(&certificate, &authority.certificate)?;
+        // One after the other, since the certificate stands for both.
+        write_private(folder, &[(Self::KEY_FILE, &authority.issuer.key().serialize_pem())])?;
+        write_private(folder, &[(Credentials::AUTHORITY_FILE, &authority.certificate)])?;
         Ok(authority)
     }
 

@@ -1,12 +1,10 @@
 //! One holder's certificate and key, and the authority by which it judges everyone else's.
 
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::thread;
 use std::time::{Duration, SystemTime};
+use std::{fs, io, thread};
 
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
@@ -90,9 +88,12 @@ impl Credentials {
     }
 
     pub fn save(&self, folder: &Path) -> Result<(), CredentialsError> {
-        write_private(&folder.join(Self::AUTHORITY_FILE), self.authority_pem())?;
-        write_private(&folder.join(Self::CERTIFICATE_FILE), self.certificate_pem())?;
-        write_private(&folder.join(Self::KEY_FILE), self.key_pem())
+        let all = [
+            (Self::AUTHORITY_FILE, self.authority_pem()),
+            (Self::CERTIFICATE_FILE, self.certificate_pem()),
+            (Self::KEY_FILE, self.key_pem()),
+        ];
+        write_private(folder, &all)
     }
 
     pub fn from_pem(
@@ -302,18 +303,9 @@ pub(crate) fn read(path: &Path) -> Result<String, CredentialsError> {
     fs::read_to_string(path).map_err(|cause| CredentialsError::File { path: path.to_owned(), cause })
 }
 
-/// Replaces a file as a whole, with one that only its owner can read.
-pub(crate) fn write_private(path: &Path, text: &str) -> Result<(), CredentialsError> {
-    let write = || {
-        if let Some(folder) = path.parent() {
-            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        }
-        let temporary = path.with_extension("new");
-        let mut file =
-            File::options().write(true).create(true).truncate(true).mode(0o600).open(&temporary)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(temporary, path)
-    };
-    write().map_err(|cause| CredentialsError::File { path: path.to_owned(), cause })
+/// Each is a name and its text. They need no checksum, since a damaged key or certificate fails its signature.
+pub(crate) fn write_private(folder: &Path, all: &[(&str, &str)]) -> Result<(), CredentialsError> {
+    let all = Vec::from_iter(all.iter().map(|(name, text)| (name, text.as_bytes())));
+    files::replace_all(folder, &all, files::PRIVATE)
+        .map_err(|cause| CredentialsError::File { path: folder.to_owned(), cause })
 }

@@ -71,8 +71,7 @@ impl FromStr for Restores {
 
 pub fn main(arguments: Arguments) -> Result<ExitCode> {
     start_logging(arguments.trace);
-    let folder =
-        tempfile::Builder::new().prefix("understudy-").tempdir().context("can't make a temporary folder")?;
+    let folder = files::temporary_folder().context("can't make a temporary folder")?;
     let blobs = BlobStore::open(&folder.path().join("blobs"))?;
     let program = arguments.program.into_spec(&mut Default::default(), &blobs)?;
     let setup = Setup {

@@ -9,6 +9,7 @@ use std::{fs, thread};
 use control::fleet::{Fleet, Reports, Scope};
 use control::health::{Report, State};
 use control::home::Home;
+use control::kept_file::JsonFile;
 use control::status::ServiceStatus;
 use control::store::{self, keys};
 use etcd_client::Txn;
@@ -37,8 +38,8 @@ pub fn restore(cluster: &TestCluster) {
 
 /// The records in force on a gateway's disk, as text.
 pub fn routes_at(cluster: &TestCluster, gateway: u16) -> String {
-    let file = fs::read(cluster.lab.disk(Machine::Gateway(gateway)).join("records.json"));
-    let mut records: Vec<Record> = file.map_or(Vec::new(), |file| serde_json::from_slice(&file).unwrap());
+    let file = files::Mirrored::at(cluster.lab.disk(Machine::Gateway(gateway)).join("records.json"));
+    let mut records: Vec<Record> = file.once_bare_json().load().ok().flatten().unwrap_or_default();
     records.retain(|it| it.claim().is_in_force());
     serde_json::to_string(&records).unwrap()
 }

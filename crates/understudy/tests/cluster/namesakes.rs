@@ -165,8 +165,9 @@ fn a_new_gateway_keeps_clients_from_a_removed_service_that_only_other_nodes_know
     let old = run(&cluster, "old");
     strike(&cluster, "kill", &old);
     cluster.as_operator(async |cluster| cluster.remove(old.id).await);
-    let roster =
-        |node| fs::read_to_string(Folder(cluster.lab.disk(Machine::Node(node))).roster()).unwrap_or_default();
+    let roster = |node| {
+        fs::read_to_string(Folder(cluster.lab.disk(Machine::Node(node))).roster().path()).unwrap_or_default()
+    };
     await_value(|| (1..=5).filter(|node| roster(*node).contains("removed")).count(), |nodes| *nodes == 2);
     cluster.ok("dev fault kill g1");
     cluster.ok("dev fault wipe etcd");

@@ -4,14 +4,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
-use std::path::Path;
 
+use files::Mirrored;
 use records::{Claim, Verdict, merge};
 use serde::{Deserialize, Serialize};
 use wire::{NodeId, ServiceId, ServiceName};
 
 use crate::fleet::{Bearers, Fleet, Members, Service};
-use crate::home::replace_file;
+use crate::kept_file::JsonFile;
 use crate::time::Time;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -49,12 +49,13 @@ impl LastSeen {
         self.0.values().filter_map(|seen| seen.claim.as_ref())
     }
 
-    pub fn load(file: &Path) -> Self {
-        std::fs::read(file).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()
+    /// A home that has lost both copies knows as little as a new operator's.
+    pub fn load(file: &Mirrored) -> Self {
+        file.load().ok().flatten().unwrap_or_default()
     }
 
     /// `fleet` is as etcd has it.
-    pub fn update(file: &Path, fleet: &Fleet) {
+    pub fn update(file: &Mirrored, fleet: &Fleet) {
         let (mut all, mut has_changed) = (Self::load(file), false);
         for service @ Service { id, name, address, history, placement, .. } in fleet.services.values() {
             let same = all.0.get(name).filter(|it| it.id == *id || it.created == history.created);
@@ -77,7 +78,7 @@ impl LastSeen {
         }
         if has_changed {
             // A home that is read-only loses nothing but this check.
-            let _ = replace_file(file, &serde_json::to_vec(&all).expect("it is plain data"));
+            let _ = file.save(&all);
         }
     }
 

@@ -5,11 +5,11 @@
 //! nothing. With the control plane down, all of them are.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use axum::http::Method;
+use files::Mirrored;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 use wire::{NodeId, ServiceId, ServiceName};
@@ -21,8 +21,8 @@ use crate::agent::Holdings;
 use crate::api::Admission;
 use crate::fleet::{CommandId, Fleet, Scope, Service};
 use crate::health::State;
-use crate::home::replace_file;
 use crate::https::{Failure, cut_to_size};
+use crate::kept_file::JsonFile;
 use crate::status::UNCONFIRMED;
 
 const FAILOVER: Duration = Duration::from_secs(3);
@@ -295,7 +295,7 @@ impl Cluster {
 
     /// Pieces the fleet together from the nodes that an earlier command heard of, if any of them answers.
     async fn survey_nodes(&self) -> Option<Fleet> {
-        let mut fleet: Fleet = serde_json::from_slice(&std::fs::read(self.roster_file()).ok()?).ok()?;
+        let mut fleet: Fleet = self.roster_file().load().ok()??;
         let answers = self.ask(&fleet, fleet.nodes.keys().copied().collect(), |_| ANSWER_TIMEOUT).await;
         let claims = answers.iter().flat_map(|(node, it)| it.services.iter().map(|service| (*node, service)));
         fleet.services = piece_together(&self.credentials, claims);
@@ -356,10 +356,10 @@ impl Cluster {
         LastSeen::update(&self.placements_file(), fleet);
         let roster =
             Fleet { nodes: fleet.nodes.clone(), draining: fleet.draining.clone(), ..Fleet::default() };
-        let roster = serde_json::to_vec(&roster).expect("a fleet is plain data");
-        if std::fs::read(self.roster_file()).ok().as_ref() != Some(&roster) {
+        let roster = serde_json::to_string(&roster).expect("a fleet is plain data");
+        if !matches!(self.roster_file().load_with(|saved| Ok(saved == roster)), Ok(Some(true))) {
             // A home that is read-only loses nothing but the fallback.
-            let _ = replace_file(&self.roster_file(), &roster);
+            let _ = self.roster_file().save_text(&roster);
         }
     }
 
@@ -372,11 +372,11 @@ impl Cluster {
         }
     }
 
-    fn placements_file(&self) -> PathBuf {
-        self.home.cache_folder().join("placements.json")
+    fn placements_file(&self) -> Mirrored {
+        Mirrored::at(self.home.cache_folder().join("placements.json")).once_bare_json()
     }
 
-    fn roster_file(&self) -> PathBuf {
-        self.home.cache_folder().join("nodes.json")
+    fn roster_file(&self) -> Mirrored {
+        Mirrored::at(self.home.cache_folder().join("nodes.json")).once_bare_json()
     }
 }

@@ -5,39 +5,44 @@ use std::fs;
 use std::net::Ipv4Addr;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use files::Mirrored;
 use records::{Claims, Record, Table};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use wire::{Destination, Placement, ServiceId};
 
 use crate::fleet::Service;
-use crate::home::replace_file;
+use crate::kept_file::JsonFile;
 use crate::reporting::nameless;
 
 const FILE: &str = "records.json";
 /// The last release kept its table in these.
 const EARLIER: [&str; 4] = ["routes.json", "shown.json", "provisional.json", "removed.json"];
 
-/// A table that can't be read is none, as on a new disk.
-pub fn load(data: &Path) -> Option<Table<Record>> {
-    if data.join(FILE).exists() { read(data, FILE) } else { migrate(data) }
+/// There is none on a new disk.
+pub fn load(data: &Path) -> Result<Option<Table<Record>>> {
+    file(data).load()?.map_or_else(|| migrate(data), |table| Ok(Some(table)))
 }
 
 pub fn save(data: &Path, table: &Table<Record>) -> Result<()> {
-    replace_file(&data.join(FILE), &serde_json::to_vec(table)?)?;
+    file(data).save(table).with_context(|| format!("can't write {}", data.join(FILE).display()))?;
     let earlier = Vec::from_iter(EARLIER.map(|name| data.join(name)).into_iter().filter(|it| it.exists()));
-    if !earlier.is_empty() && load(data).as_ref() == Some(table) {
+    if !earlier.is_empty() && load(data)?.as_ref() == Some(table) {
         earlier.into_iter().try_for_each(fs::remove_file)?;
     }
     Ok(())
 }
 
-fn read<T: DeserializeOwned>(data: &Path, name: &str) -> Option<T> {
-    serde_json::from_slice(&fs::read(data.join(name)).ok()?).ok()
+fn file(data: &Path) -> Mirrored {
+    Mirrored::at(data.join(FILE)).once_bare_json()
 }
 
-fn migrate(data: &Path) -> Option<Table<Record>> {
+fn read<T: DeserializeOwned>(data: &Path, name: &str) -> Result<Option<T>> {
+    Mirrored::at(data.join(name)).once_bare_json().load().context(name.to_owned())
+}
+
+fn migrate(data: &Path) -> Result<Option<Table<Record>>> {
     #[derive(Deserialize)]
     struct Provisional {
         id: ServiceId,
@@ -46,10 +51,10 @@ fn migrate(data: &Path) -> Option<Table<Record>> {
         instead_of: Option<ServiceId>,
     }
     let [routes, shown, provisional, removed] = EARLIER;
-    let routes: BTreeMap<ServiceId, Service> = read(data, routes)?;
-    let shown: BTreeMap<ServiceId, Placement> = read(data, shown).unwrap_or_default();
-    let provisional: BTreeMap<Ipv4Addr, Provisional> = read(data, provisional).unwrap_or_default();
-    let removed: Vec<(Service, u64)> = read(data, removed).unwrap_or_default();
+    let Some(routes) = read::<BTreeMap<ServiceId, Service>>(data, routes)? else { return Ok(None) };
+    let shown: BTreeMap<ServiceId, Placement> = read(data, shown)?.unwrap_or_default();
+    let provisional: BTreeMap<Ipv4Addr, Provisional> = read(data, provisional)?.unwrap_or_default();
+    let removed: Vec<(Service, u64)> = read(data, removed)?.unwrap_or_default();
 
     let mut table = Table::from_iter(routes.values().map(Service::record));
     for (id, placement) in shown {
@@ -71,7 +76,7 @@ fn migrate(data: &Path) -> Option<Table<Record>> {
             table.merge(service.record().removed_at(generation));
         }
     }
-    Some(table)
+    Ok(Some(table))
 }
 
 #[cfg(test)]
@@ -88,15 +93,28 @@ mod tests {
         for file in fs::read_dir(stored).unwrap().map(Result::unwrap) {
             fs::copy(file.path(), data.join(file.file_name())).unwrap();
         }
-        let table = load(data).unwrap();
+        let table = load(data).unwrap().unwrap();
         let found = table.iter().map(|it| {
             (it.name.as_str(), (it.generation(), it.state(), it.placement.standing.connect_to.len()))
         });
         let removed = ["a1", "a2", "a3"].map(|name| (name, (2, Removed, 0)));
         let expected = removed.into_iter().chain([("app", (5, Live, 0)), ("db", (4, Live, 1))]);
         assert_eq!(BTreeMap::from_iter(found), expected.collect());
-        assert_eq!(load(data).as_ref(), Some(&table));
+        assert_eq!(load(data).unwrap().as_ref(), Some(&table));
         save(data, &table).unwrap();
-        assert_eq!((fs::read_dir(data).unwrap().count(), load(data)), (1, Some(table)));
+        assert_eq!((fs::read_dir(data).unwrap().count(), load(data).unwrap()), (2, Some(table)));
+    }
+
+    #[test]
+    fn a_table_with_no_checksum_opens_and_once_saved_outlasts_a_flipped_bit() {
+        let data = tempfile::tempdir().unwrap();
+        let (data, address) = (data.path(), Ipv4Addr::new(10, 200, 0, 1));
+        let table = Table::from_iter([Record::without_nodes(nameless(ServiceId(7), address))]);
+        fs::write(data.join(FILE), serde_json::to_vec(&table).unwrap()).unwrap();
+        save(data, &load(data).unwrap().unwrap()).unwrap();
+        let text = fs::read_to_string(data.join(FILE)).unwrap();
+        assert!(text.contains("10.200.0.1"));
+        fs::write(data.join(FILE), text.replace("10.200.0.1", "10.200.0.3")).unwrap();
+        assert_eq!(load(data).unwrap(), Some(table));
     }
 }

@@ -35,6 +35,7 @@ use crate::{https, kept_file, membership, metrics};
 
 /// Bounds the work that a stream of changes makes, since each is found by comparing whole tables.
 const BETWEEN_UPDATES: Duration = Duration::from_millis(20);
+const READ_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub struct Config {
@@ -49,7 +50,7 @@ struct Routes {
     name: GatewayId,
     config: Config,
     gateway: Handle,
-    /// There is none on a new disk, until etcd has been read.
+    /// There is none on a disk that is new or has lost it, until etcd has been read.
     table: watch::Sender<Option<Table<Record>>>,
     /// The table as the disk has it, and as the forwarding threads have it.
     saved: watch::Sender<Table<Claim>>,
@@ -63,7 +64,14 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     gateway.update(Update::Saved(recoveries::load(&config.data)?));
     let health = https::bind(second_port(config.listen)).await?;
     let name = config.credentials.identity().gateway().context("these are not a gateway's credentials")?;
-    let (table, data) = (watch::Sender::new(file::load(&config.data)), config.data.clone());
+    let loaded = file::load(&config.data).inspect_err(|error| {
+        let data = config.data.display();
+        tracing::error!(
+            "can't read the table in {data} ({error:#}): nothing is routed until it or etcd is read"
+        );
+    });
+    let is_unread = loaded.is_err();
+    let (table, data) = (watch::Sender::new(loaded.unwrap_or(None)), config.data.clone());
     let (saved, obeyed, contact) = Default::default();
     let routes = &Routes { name, config, gateway, table, saved, obeyed, contact };
     let Routes { config, gateway, .. } = routes;
@@ -85,6 +93,7 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
         never = confirm_listing(config, gateway) => Ok(never),
         outcome = routes.keep_installed() => outcome,
         outcome = keep_saved => outcome,
+        Err(error) = routes.read_again(), if is_unread => Err(error),
         outcome = from_replicas::follow(routes) => outcome,
         never = serve_counters(health, &config.credentials, gateway.clone()) => Ok(never),
     }
@@ -99,6 +108,18 @@ impl Routes {
     fn is_news(&self, claim: &Claim) -> bool {
         claim.is_in_force()
             && matches!(self.read(|it| it.judge(claim)), Outcome::Taken | Outcome::Conflict(_))
+    }
+
+    /// A read error may pass sooner than etcd comes back.
+    async fn read_again(&self) -> Result<()> {
+        while self.table.borrow().is_none() {
+            tokio::time::sleep(READ_AGAIN_AFTER).await;
+            let data = self.config.data.clone();
+            if let Ok(Some(read)) = tokio::task::spawn_blocking(move || file::load(&data)).await? {
+                self.table.send_modify(|table| _ = table.get_or_insert(read));
+            }
+        }
+        Ok(())
     }
 
     async fn keep_installed(&self) -> Result<Infallible> {

@@ -5,19 +5,19 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::path::PathBuf;
 
 use anyhow::Result;
+use control::kept_file::{self, JsonFile};
+use control::reporting;
 use control::store::{Session, Watch, keys};
-use control::{kept_file, reporting};
-use hosting::folder;
+use files::Mirrored;
 use records::{Claim, Listing, Machine, Record, RecordState, Table};
 use tokio::sync::watch;
 
 use super::Agent;
 
 pub struct Roster {
-    file: PathBuf,
+    file: Mirrored,
     /// The suspended records in that file.
     saved: watch::Sender<Vec<Claim>>,
 }
@@ -31,7 +31,7 @@ pub struct Following<'a> {
 }
 
 impl Roster {
-    pub fn at(file: PathBuf) -> Self {
+    pub fn at(file: Mirrored) -> Self {
         Self { file, saved: watch::Sender::default() }
     }
 
@@ -42,7 +42,7 @@ impl Roster {
             let suspended = roster.claims().filter(|it| it.state == RecordState::Suspended);
             self.saved.send_replace(suspended.cloned().collect());
         };
-        kept_file::keep(roster, Table::count, move |roster| folder::save(&file, roster), saved).await
+        kept_file::keep(roster, Table::count, move |roster| Ok(file.save(roster)?), saved).await
     }
 
     /// Tells etcd what it has lost. This comes before the reports, by which the node counts as alive.

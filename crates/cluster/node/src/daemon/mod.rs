@@ -36,6 +36,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use control::health::Held;
+use control::kept_file::JsonFile;
 use hosting::channel::{Answer, Extent, Order, Question};
 use hosting::folder::{self, Folder};
 use hosting::frames::FrameReader;
@@ -144,9 +145,9 @@ impl Node {
             early_tick: heartbeat::EarlyTick::new()?,
             _keeps_fault_logs_ready,
             replicas: Mutex::default(),
-            gateways: Mutex::new(folder::load(&folder.gateways()).unwrap_or_default()),
+            gateways: Mutex::new(standing::load_gateways(&folder)),
             forgotten_gateways: Mutex::default(),
-            roster: watch::Sender::new(standing::load_roster(&folder)),
+            roster: watch::Sender::new(standing::load_roster(&folder)?),
             saves: watch::Sender::default(),
             tickets: tickets::Tickets::default(),
             changing: Changing::default(),
@@ -239,8 +240,9 @@ impl Node {
             self.0.all_hosted().iter().for_each(|hosted| hosted.tell(&Order::Gateways(gateways.clone())));
         }
         // Last, so that a full disk keeps no gateway from the replicas. The caller tries again.
-        if folder::load(&self.0.folder.gateways()).ok().as_ref() != Some(&gateways) {
-            folder::save(&self.0.folder.gateways(), &gateways)?;
+        let file = self.0.folder.gateways();
+        if folder::load(file.path()).ok().as_ref() != Some(&gateways) {
+            file.save(&gateways).with_context(|| format!("can't write {}", file.path().display()))?;
         }
         Ok(())
     }

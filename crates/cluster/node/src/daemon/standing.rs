@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+use control::kept_file::JsonFile;
 use control::reporting::nameless;
 use hosting::folder::{self, Folder};
 use records::{Claim, Digest, Outcome, Record, RecordState, Table, Verdict, merge};
@@ -12,13 +13,40 @@ use wire::ServiceId;
 
 use super::hosted::Hosted;
 use super::{Daemon, Node};
-use crate::Placement;
+use crate::{Assignment, GatewayAddress, Placement};
 
-/// The last release kept only each service's address.
-pub(super) fn load_roster(folder: &Folder) -> Table<Claim> {
-    folder::load(&folder.roster()).unwrap_or_else(|_| {
-        let addresses: BTreeMap<ServiceId, Ipv4Addr> = folder::load(&folder.roster()).unwrap_or_default();
-        addresses.into_iter().map(|(id, address)| nameless(id, address)).collect()
+/// A roster that is lost comes back from etcd, but only the roster can tell that etcd has forgotten a successor.
+pub(super) fn load_roster(folder: &Folder) -> Result<Table<Claim>> {
+    let file = folder.roster();
+    // An earlier release kept only each service's address.
+    let addresses = |_| {
+        let addresses = file.load::<BTreeMap<ServiceId, Ipv4Addr>>()?.unwrap_or_default();
+        std::io::Result::Ok(addresses.into_iter().map(|(id, address)| nameless(id, address)).collect())
+    };
+    file.load().map(Option::unwrap_or_default).or_else(addresses).or_else(|error| {
+        let cause = format!("can't read {} or its copy ({error})", file.path().display());
+        for service in folder.services()? {
+            if let Ok(Assignment { name, placement, .. }) = folder::load(&folder.assignment(service)) {
+                ensure!(
+                    placement.standing.state != RecordState::Suspended,
+                    "{cause}, which tells whether a recovery has replaced {name}: put another node's in its place"
+                );
+            }
+        }
+        tracing::error!("{cause}: this node remembers only its own services until it has read etcd");
+        Ok(Table::default())
+    })
+}
+
+/// Each replica also knows its service's gateways, from its membership.
+pub(super) fn load_gateways(folder: &Folder) -> Vec<GatewayAddress> {
+    let file = folder.gateways();
+    file.load().map(Option::unwrap_or_default).unwrap_or_else(|error| {
+        let path = file.path().display();
+        tracing::error!(
+            "can't read {path} or its copy ({error}): this node lacks that list until it has read etcd"
+        );
+        Vec::new()
     })
 }
 
@@ -74,5 +102,34 @@ impl Daemon {
         hosted.place(&self.folder, placement);
         self.saves.send_replace(());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_roster_is_not_taken_for_an_empty_one() {
+        let scratch = files::temporary_folder().unwrap();
+        let (folder, claim) = (Folder(scratch.path().into()), nameless(ServiceId(7), Ipv4Addr::LOCALHOST));
+        let mut placement = Placement::default();
+        placement.standing.state = RecordState::Suspended;
+        let assignment = serde_json::json!({
+            "service": claim.id, "name": "kv", "address": claim.address, "placement": placement,
+            "spec": model::ServiceSpec::default(),
+        });
+        folder::save(
+            &folder.assignment(claim.id),
+            &serde_json::from_value::<Assignment>(assignment).unwrap(),
+        )
+        .unwrap();
+        let roster = Table::from_iter([claim]);
+        folder.roster().save(&roster).unwrap();
+
+        std::fs::write(scratch.path().join("roster"), "damage").unwrap();
+        assert_eq!(load_roster(&folder).unwrap(), roster);
+        std::fs::write(scratch.path().join("roster.copy"), "damage").unwrap();
+        assert!(load_roster(&folder).unwrap_err().to_string().contains("has replaced kv"));
     }
 }

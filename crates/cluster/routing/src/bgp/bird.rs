@@ -32,8 +32,7 @@ pub(super) struct Bird {
 
 impl Bird {
     pub fn start(settings: &str) -> Result<Self> {
-        let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
-        let folder = tempfile::Builder::new().prefix("understudy-bird").permissions(private).tempdir()?;
+        let folder = files::temporary_folder()?;
         let (file, socket) = (folder.path().join(SETTINGS_FILE), folder.path().join(SOCKET_FILE));
         fs::write(&file, settings)?;
         let mut command = tools::command("bird");
