@@ -11,6 +11,7 @@ use state::Moment;
 use wire::packet::Headers;
 use wire::refusal::{self, Reason};
 use wire::traffic::{Inbound, MTU, Outbound, Scope, Sought};
+use wire::witness::Record;
 use wire::{Destination, NodeId, RecordState, ServiceId};
 
 use crate::clients::Clients;
@@ -62,6 +63,8 @@ pub enum Update {
     Forgotten,
     /// What the last release has left on its disk. This must come before any route.
     Saved(BTreeMap<ServiceId, Recovery>),
+    /// The [`Gateway::positions`] of its last run. This too must come before any route.
+    Recalled(BTreeMap<ServiceId, Record>),
 }
 
 impl Update {
@@ -178,6 +181,7 @@ pub struct Gateway {
     removed: FxHashMap<Ipv4Addr, ServiceId>,
     /// Also of services that are not in the table, and may come back.
     saved: FxHashMap<ServiceId, Recovery>,
+    recalled: BTreeMap<ServiceId, Record>,
     /// At most one for each service, and never later than it needs.
     timers: BTreeSet<(Moment, ServiceId)>,
     /// Services that may have a packet to admit.
@@ -206,8 +210,8 @@ impl Gateway {
             is_questioned: false,
             addresses: FxHashMap::default(),
         };
-        let (forwarders, removed, saved, timers, ready, refusals, has_missed) = Default::default();
-        Self { session, forwarders, removed, saved, timers, ready, refusals, has_missed, shared }
+        let (forwarders, removed, saved, recalled, timers, ready, refusals, has_missed) = Default::default();
+        Self { session, forwarders, removed, saved, recalled, timers, ready, refusals, has_missed, shared }
     }
 
     /// Says in which realm each client is.
@@ -234,6 +238,7 @@ impl Gateway {
             Update::Listed(at) => self.shared.listed_at = self.shared.listed_at.max(Some(at)),
             Update::Followed(at) => (self.shared.followed_at, self.has_missed) = (Some(at), [false; 2]),
             Update::Forgotten => self.forwarders.values_mut().for_each(|it| it.witness.note_forgotten()),
+            Update::Recalled(positions) => self.recalled = positions,
             Update::Saved(recoveries) => {
                 for (id, recovery) in recoveries {
                     self.saved.insert(id, recovery);
@@ -259,6 +264,11 @@ impl Gateway {
     /// Whether a service has lately had a lease. It is asked for one too, since an idle service grants none.
     pub fn seek_lease(&mut self, now: Moment, service: ServiceId) -> bool {
         self.with(service, |forwarder, shared| forwarder.seek_lease(now, shared)).unwrap_or(false)
+    }
+
+    /// How far it has heard each service to be committed.
+    pub fn positions(&self) -> Vec<(ServiceId, Record)> {
+        self.forwarders.iter().filter_map(|(id, it)| Some((*id, it.witness.memory()?))).collect()
     }
 
     pub fn counters(&self) -> Counters {
@@ -442,6 +452,7 @@ impl Gateway {
         let mut forwarder = Forwarder::new(service, self.session);
         let id = forwarder.service.id;
         forwarder.witness.saved = self.saved.get(&id).copied().unwrap_or_default();
+        self.recalled.get(&id).inspect(|memory| forwarder.witness.recall(**memory));
         self.forwarders.insert(id, forwarder);
     }
 

@@ -25,7 +25,7 @@ pub struct Recovery {
 
 #[derive(Default)]
 pub(crate) struct Witness {
-    /// Since this gateway started.
+    /// Since this gateway started, and in its last run up to the last save.
     heard: Record,
     /// It says nothing of what has been let out since, so it only stands in until a later commit is heard.
     pub saved: Recovery,
@@ -35,6 +35,16 @@ impl Witness {
     pub fn record(&self, is_listed: bool) -> Record {
         let Recovery { committed, proof } = self.latest();
         Record { committed, proof, is_listed, ..self.heard }
+    }
+
+    /// What its next run should go on from, if it has heard anything.
+    pub fn memory(&self) -> Option<Record> {
+        (self.heard.committed.index > 0).then_some(Record { is_complete: false, ..self.heard })
+    }
+
+    /// It is then as a gateway that has been cut off since: it can object, but not vouch.
+    pub fn recall(&mut self, memory: Record) {
+        self.heard = Record { is_complete: false, ..memory };
     }
 
     fn latest(&self) -> Recovery {

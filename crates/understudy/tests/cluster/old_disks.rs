@@ -1,5 +1,6 @@
 //! Disks that come back old or empty while the third copy lags: the service remembers every answer, or holds.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::process::Stdio;
@@ -8,8 +9,11 @@ use std::{fs, thread};
 
 use control::fleet::NodeState;
 use control::health::State;
+use control::kept_file::JsonFile;
 use control::status::ServiceStatus;
 use lab::dev::{Action, DiskFault, Layout, Machine, Target};
+use wire::ServiceId;
+use wire::witness::Record;
 
 use crate::harness::{PROMISED_STALL, TestCluster, await_value, machine};
 use crate::power::three_nodes;
@@ -112,6 +116,37 @@ fn two_old_disks_hold_the_service_once_a_gateway_has_known_better_until_the_loss
     cluster.refused("recover kv --trust-disks", "knows of later answers");
     cluster.ok("recover kv --accept-loss");
     Counter::resume(&cluster, 11).count(1);
+}
+
+#[test]
+fn two_old_disks_hold_the_service_though_the_gateways_have_restarted_too() {
+    let cluster = three_nodes();
+    let saved = || {
+        let of = |gateway| {
+            let file = files::Mirrored::at(cluster.lab.disk(Machine::Gateway(gateway)).join("positions"));
+            file.load::<BTreeMap<ServiceId, Record>>().ok()??.into_values().map(|it| it.committed).next()
+        };
+        of(1).max(of(2))
+    };
+    let (mut counter, nodes @ [primary, backup, lagging]) = Counter::start(&cluster);
+    strike(&cluster, Action::Kill, [lagging]);
+    counter.count(1);
+    [primary, backup].into_iter().for_each(|node| cluster.lab.save_disk(node).unwrap());
+    counter.count(14);
+    // Each gateway may be saving an earlier position just now, and a save is sure to be synced once the next is seen.
+    for _ in 0..5 {
+        let last = saved();
+        let count_on = || {
+            counter.count(1);
+            saved()
+        };
+        await_value(count_on, |it| *it > last);
+    }
+    strike(&cluster, Action::Kill, [primary, backup]);
+    cluster.lab.fault(Action::Restart, &[Target::Gateways]).unwrap();
+    [primary, backup].into_iter().for_each(|node| cluster.lab.roll_back_disk(node).unwrap());
+    strike(&cluster, Action::Restart, nodes);
+    await_hold(&cluster, "knows of later answers");
 }
 
 #[test]

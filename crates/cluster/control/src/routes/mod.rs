@@ -8,6 +8,7 @@ mod daemons;
 mod file;
 mod from_etcd;
 mod from_replicas;
+mod positions;
 mod recoveries;
 
 use std::collections::BTreeMap;
@@ -62,6 +63,8 @@ struct Routes {
 /// it is ready, and while the forwarding threads answer. `GET /metrics` gives the same to Prometheus.
 pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     gateway.update(Update::Saved(recoveries::load(&config.data)?));
+    let positions = positions::load(&config.data);
+    gateway.update(Update::Recalled(positions.clone()));
     let health = https::bind(second_port(config.listen)).await?;
     let name = config.credentials.identity().gateway().context("these are not a gateway's credentials")?;
     let loaded = file::load(&config.data).inspect_err(|error| {
@@ -93,6 +96,7 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
         never = confirm_listing(config, gateway) => Ok(never),
         outcome = routes.keep_installed() => outcome,
         outcome = keep_saved => outcome,
+        outcome = positions::keep_saved(routes, positions) => outcome,
         Err(error) = routes.read_again(), if is_unread => Err(error),
         outcome = from_replicas::follow(routes) => outcome,
         never = serve_counters(health, &config.credentials, gateway.clone()) => Ok(never),

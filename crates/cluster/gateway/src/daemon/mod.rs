@@ -43,6 +43,7 @@ use state::Moment;
 use wire::showing::Piece;
 use wire::traffic::Scope;
 use wire::tunnel::{self, Port, ticket};
+use wire::witness::Record;
 use wire::{Credentials, NodeId, Role, ServiceId};
 
 use self::containers::Containers;
@@ -96,6 +97,7 @@ enum Request {
     /// All of it, and how it differs from the last.
     Table(Arc<[crate::Service]>, Vec<Update>),
     Counters(mpsc::Sender<Counters>),
+    Positions(mpsc::Sender<Vec<(ServiceId, Record)>>),
     SeekLease(ServiceId, mpsc::Sender<bool>),
 }
 
@@ -247,6 +249,14 @@ impl Handle {
                 break;
             }
         }
+    }
+
+    /// See [`Gateway::positions`]. Blocks until every forwarding thread has answered.
+    pub fn positions(&self) -> Vec<(ServiceId, Record)> {
+        let (reply, answers) = mpsc::channel();
+        self.0.shards.iter().for_each(|shard| shard.request(Request::Positions(reply.clone())));
+        drop(reply);
+        answers.into_iter().flatten().collect()
     }
 
     /// See [`Gateway::seek_lease`].

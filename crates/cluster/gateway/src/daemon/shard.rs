@@ -245,6 +245,7 @@ impl Shard {
                 Request::Counters(reply) => {
                     _ = reply.send(self.gateway.counters() + self.counters + self.outlet.counters())
                 }
+                Request::Positions(reply) => _ = reply.send(self.gateway.positions()),
                 Request::SeekLease(service, reply) => _ = reply.send(self.gateway.seek_lease(now(), service)),
             }
         }
