@@ -30,6 +30,7 @@ pub struct Arguments {
 
 pub fn main(home: &Home, Arguments { trust, keep }: Arguments) -> Result<()> {
     with_cluster(home, async |cluster| {
+        cluster.repeat_revocations().await?;
         let (mut fleet, mut failures) = (cluster.fleet(Scope::All).await?, Vec::new());
         let known_as = |fleet: &Fleet, id| {
             let held = fleet.ahead.get(&id).and_then(|ahead| ahead.values().next());

@@ -10,7 +10,8 @@ use crate::operator::with_cluster;
 /// Shut out every certificate of one holder, for good
 #[derive(clap::Args)]
 #[command(after_help = "\
-The name can't be used again. A daemon that runs under it stops.
+The name can't be used again. A daemon that runs under it stops, and its open connections end.
+Each daemon that does not confirm the revocation is named.
 
 Examples:
   understudy revoke admin alice
@@ -36,6 +37,15 @@ pub fn main(home: &Home, Arguments { role, name, force }: Arguments) -> Result<(
                 "{count} services count on {node}: run `understudy drain {node}` first, or add --force"
             );
         }
-        cluster.revoke(holder).await.map(|()| println!("{holder} is revoked"))
+        cluster.revoke(holder).await?;
+        println!("{holder} is revoked");
+        let unasked = |error| vec![format!("can't ask the daemons to confirm it: {error:#}")];
+        cluster
+            .unconfirmed(holder)
+            .await
+            .unwrap_or_else(unasked)
+            .iter()
+            .for_each(|it| eprintln!("warning: {it}"));
+        Ok(())
     })
 }

@@ -146,13 +146,15 @@ impl Home {
 
     /// Fills `into` with all that one daemon or operator needs.
     pub fn issue(&self, holder: Identity, machine: Option<&MachineConfig>, into: &Home) -> Result<()> {
-        let (cluster, revoked) = (self.cluster()?, Revoked::in_folder(&self.credentials_folder()).holders()?);
-        ensure!(!revoked.contains(&holder), "{holder} has been revoked for good: choose another name");
+        let (cluster, revoked) = (self.cluster()?, Revoked::in_folder(&self.credentials_folder())?);
+        ensure!(!revoked.contains(holder), "{holder} has been revoked for good: choose another name");
         let authority = self.authority()?;
         let addresses: Vec<IpAddr> = machine.iter().map(|machine| machine.listen.ip()).collect();
         create_private_folder(&into.0)?;
         authority.issue(holder, &addresses)?.save(&into.credentials_folder())?;
-        Revoked::in_folder(&into.credentials_folder()).extend(&revoked)?;
+        let list = Revoked::in_folder(&into.credentials_folder())?;
+        list.extend(revoked.holders().into_iter().map(|holder| (holder, None)));
+        list.save()?;
         into.write(CLUSTER_FILE, &cluster)?;
         machine.map_or(Ok(()), |machine| into.write(MACHINE_FILE, machine))
     }

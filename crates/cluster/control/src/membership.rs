@@ -2,18 +2,22 @@
 //! suit the control daemons', or its certificate has been revoked.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use tokio::time::sleep;
-use wire::{Credentials, Identity};
+use axum::http::Method;
+use tokio::time::{sleep, timeout};
+use wire::{Credentials, Identity, Revocation, Role};
 
 use crate::home::ClusterConfig;
-use crate::https;
+use crate::https::{self, Connection, Failure};
 use crate::store::{Change, Session, Store, keys};
 use crate::time::POLL;
 use crate::versions::Versions;
 
 const POLLS_FOR_A_WARNING: u32 = 200;
+const SHOW_TIMEOUT: Duration = Duration::from_secs(3);
+const SHOW_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 /// Runs `work` as [`Store::while_connected`] does, until this member is turned away, and then says why.
 ///
@@ -37,7 +41,7 @@ pub async fn take_part<F: Future<Output = Result<Infallible>>>(
         }
         tokio::select! {
             Err(error) = work(session.clone()) => Err(error),
-            outcome = follow_revocations(&session, credentials) => outcome.map(|()| https::revoked(name).into()),
+            outcome = follow_revocations(&session, cluster, credentials) => outcome.map(|()| https::revoked(name).into()),
         }
     };
     Store::new(&cluster.etcd, credentials).while_connected(attend).await.unwrap_or_else(|revoked| revoked)
@@ -58,27 +62,65 @@ async fn await_standard(session: &Session) -> Result<Versions> {
     }
 }
 
-/// Keeps this daemon's list of revoked holders up to date. Succeeds only if it finds itself there.
-pub async fn follow_revocations(session: &Session, credentials: &Credentials) -> Result<()> {
+/// Keeps this daemon's list of revoked holders up to date, and gives back those that etcd has lost.
+/// Succeeds only if it finds itself there.
+pub async fn follow_revocations(
+    session: &Session,
+    cluster: &ClusterConfig,
+    credentials: &Credentials,
+) -> Result<()> {
     let mut changes = session.watch(keys::REVOKED.0).await?;
-    loop {
-        let holders = revoked_in(&changes.next().await?);
-        if holders.contains(&credentials.identity()) {
-            return Ok(());
+    let mut news = revoked_in(&changes.next().await?);
+    let lost = lost_revocations(credentials, &news);
+    let follow = async {
+        while news.iter().all(|(holder, _)| *holder != credentials.identity()) {
+            remember_revoked(credentials, news)?;
+            news = revoked_in(&changes.next().await?);
         }
-        remember_revoked(credentials, holders).await?;
+        Ok(())
+    };
+    tokio::select! {
+        outcome = follow => outcome,
+        never = give_back(lost, cluster, credentials) => match never {},
     }
 }
 
-pub(crate) fn revoked_in(changes: &[Change]) -> Vec<Identity> {
-    let holder = |change: &Change| Identity::from_dns_name(change.key().strip_prefix(keys::REVOKED.0)?);
-    changes.iter().filter_map(holder).collect()
+pub(crate) type Revocations = Vec<(Identity, Option<Revocation>)>;
+
+/// The last release signed none.
+pub(crate) fn revoked_in(changes: &[Change]) -> Revocations {
+    let entry = |change: &Change| {
+        let holder = Identity::from_dns_name(change.key().strip_prefix(keys::REVOKED.0)?)?;
+        Some((holder, change.value().ok().flatten()))
+    };
+    changes.iter().filter_map(entry).collect()
 }
 
-pub(crate) async fn remember_revoked(credentials: &Credentials, holders: Vec<Identity>) -> Result<()> {
-    let revoked = credentials.revoked().clone();
-    if let Err(error) = tokio::task::spawn_blocking(move || revoked.extend(&holders)).await? {
-        tracing::error!("revoked certificates still count here: {error}");
+pub(crate) fn lost_revocations(credentials: &Credentials, listed: &Revocations) -> Revocations {
+    let mut own = credentials.revoked().entries();
+    own.retain(|(holder, _)| listed.iter().all(|(it, _)| it != holder));
+    own
+}
+
+pub(crate) fn remember_revoked(credentials: &Credentials, news: Revocations) -> Result<()> {
+    credentials.revoked().extend(news);
+    let warn = |error| tracing::warn!("a revocation holds only in memory until it can be saved: {error}");
+    Ok(credentials.revoked().save_in_time(warn)?)
+}
+
+/// Shows each signature to the control daemons in turn, until one has judged it.
+async fn give_back(lost: Revocations, cluster: &ClusterConfig, credentials: &Credentials) -> Infallible {
+    for signed in lost.into_iter().filter_map(|(holder, proof)| Some((holder.dns_name(), proof?))) {
+        for &address in cluster.control.iter().cycle() {
+            let show = async {
+                let mut control = Connection::open(credentials, address, Role::Control.dns_name()).await?;
+                control.call::<()>(Method::POST, "/v1/lost-revocations", &signed).await
+            };
+            if let Ok(Ok(()) | Err(Failure::Refused(_))) = timeout(SHOW_TIMEOUT, show).await {
+                break;
+            }
+            sleep(SHOW_AGAIN_AFTER).await;
+        }
     }
-    Ok(())
+    std::future::pending().await
 }

@@ -97,6 +97,11 @@ pub enum Order {
     },
     /// Takes the place of the credentials that came with `Start`.
     Renew(Delegation),
+    /// All the machines whose certificates no longer count.
+    Revoked {
+        nodes: Vec<NodeId>,
+        gateways: Vec<GatewayId>,
+    },
 }
 
 /// From a replica process, which may have been taken over: nothing here may reach beyond its own service.

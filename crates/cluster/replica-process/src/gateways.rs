@@ -108,6 +108,11 @@ impl Gateways {
         });
     }
 
+    pub fn shut_out(&mut self, revoked: &[GatewayId]) {
+        self.masters.retain(|gateway, _| !revoked.contains(gateway));
+        self.keys.retain(|_, key| !revoked.contains(&key.gateway.gateway));
+    }
+
     pub fn place(&mut self, &Assignment { service, name, address, .. }: &Assignment, placement: &Placement) {
         let encode = |piece| {
             let mut bytes = Vec::new();

@@ -119,8 +119,7 @@ fn live(daemon: Arc<Channel>, device: Option<store::Device>) -> Result<()> {
     let first = daemon.try_receive().context("only a node starts replicas: run `understudy node`")?;
     let mut process = match first {
         Some((Order::Start { config, service, incarnation, jail, credentials }, Some(shared_times))) => {
-            let credentials =
-                credentials.into_credentials(Revoked::in_folder(&config.credentials).opened()?)?;
+            let credentials = credentials.into_credentials(Revoked::default())?;
             let receive = || {
                 daemon.wait(Duration::MAX);
                 let Some((Order::Marker, Some(file))) = daemon.try_receive()? else { bail!("no marker") };
@@ -323,7 +322,16 @@ impl Process {
                 replica.tell(Input::Gateways(all));
             }
             Order::ForgottenGateways(all) => replica.tell(Input::ForgottenGateways(all)),
-            Order::Tickets(tickets) => gateways.take_tickets(now, tickets),
+            Order::Tickets(mut tickets) => {
+                tickets.retain(|(to, _)| !self.credentials.revoked().contains(to.gateway.into()));
+                gateways.take_tickets(now, tickets)
+            }
+            Order::Revoked { nodes, gateways: names } => {
+                let all = nodes.into_iter().map(Into::into).chain(names.iter().map(|it| (*it).into()));
+                self.credentials.revoked().extend(all.map(|holder| (holder, None)));
+                gateways.shut_out(&names);
+                peers.links.shut_out_revoked(now);
+            }
             Order::FromGateway(from, bytes) => match Inbound::decode(&bytes) {
                 Some(Inbound { body: InboundBody::Stranger, .. }) => gateways.show_again(from),
                 Some(message) => replica.tell(Input::Gateway { from, message }),

@@ -77,13 +77,11 @@ impl Credentials {
         let authority = read(&folder.join(Self::AUTHORITY_FILE))?;
         let credentials =
             Self::from_pem(authority, read(&folder.join(Self::CERTIFICATE_FILE))?, read(&key)?)?;
-        // A list that can't be read would turn every peer away, and not say why.
-        let revoked = Revoked::in_folder(folder);
-        revoked.holders()?;
-        Ok(credentials.following(revoked))
+        Ok(credentials.following(Revoked::in_folder(folder)?))
     }
 
-    pub(crate) fn following(self, revoked: Revoked) -> Self {
+    /// For a process that has loaded its credentials twice, and must have one list.
+    pub fn following(self, revoked: Revoked) -> Self {
         Self(self.0, revoked)
     }
 
@@ -159,7 +157,7 @@ impl Credentials {
         (old.identity, old.service, &old.authority_pem)
             == (parts.identity, parts.service, &parts.authority_pem)
             && old.expiry < parts.expiry
-            && old.successor.set(new).is_ok()
+            && old.successor.set(new.following(self.1.clone())).is_ok()
     }
 
     pub fn latest(&self) -> &Self {
@@ -223,7 +221,7 @@ impl Credentials {
         }
         let signer = EndEntityCert::try_from(&chain[0]).ok()?;
         signer.verify_signature(ECDSA_P256_SHA256, message, signature).ok()?;
-        (!self.revoked().may_contain(identity)).then_some(identity)
+        (!self.revoked().contains(identity)).then_some(identity)
     }
 }
 

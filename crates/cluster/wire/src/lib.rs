@@ -33,4 +33,4 @@ pub use model::{
 pub use placement::{covers_whole_record, signers_certificate};
 pub use protocol::{Protocol, Topic};
 pub use recent::Recent;
-pub use revoked::Revoked;
+pub use revoked::{Revocation, Revoked};

@@ -229,6 +229,7 @@ impl Connection {
 
     /// As [`flush`](Self::flush), but takes at most `limit` bytes from the backlog. Returns how many it took.
     pub fn flush_at_most(&mut self, limit: usize) -> Result<usize, Error> {
+        self.require_unrevoked()?;
         let mut left = limit;
         match self.write_all(&mut left) {
             Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error.into()),
@@ -274,6 +275,7 @@ impl Connection {
 
     /// The next whole frame, or `None` when the socket has no more for now.
     pub fn receive(&mut self) -> Result<Option<Bytes>, Error> {
+        self.require_unrevoked()?;
         loop {
             let limit = if self.peer.is_some() { MAX_FRAME } else { MAX_HELLO };
             match self.next_frame(limit)? {
@@ -290,6 +292,12 @@ impl Connection {
                 None => return Ok(None),
             }
         }
+    }
+
+    fn require_unrevoked(&self) -> Result<(), Error> {
+        self.peer
+            .filter(|peer| self.revoked.contains(*peer))
+            .map_or(Ok(()), |peer| Err(Error::Forbidden(peer)))
     }
 
     fn next_frame(&mut self, limit: usize) -> Result<Option<Bytes>, Error> {
@@ -337,7 +345,7 @@ impl Connection {
     fn admit(&mut self, hello: &[u8]) -> Result<(), Error> {
         let certificate = self.tls.peer_certificates().and_then(<[_]>::first);
         let peer = certificate.and_then(Identity::of).ok_or(Error::Garbled)?;
-        if !self.roles.contains(&peer.role()) || self.revoked.may_contain(peer) {
+        if !self.roles.contains(&peer.role()) || self.revoked.contains(peer) {
             return Err(Error::Forbidden(peer));
         }
         let (version, route) = hello.split_first_chunk().ok_or(Error::Garbled)?;

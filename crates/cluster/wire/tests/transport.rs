@@ -40,16 +40,74 @@ fn credentials_are_private_and_survive_adding_a_holder() {
 }
 
 #[test]
-fn a_list_of_the_revoked_that_cannot_be_read_clears_nobody_and_is_not_replaced() {
+fn a_list_of_the_revoked_that_cannot_be_read_clears_nobody() {
     let folder = tempfile::tempdir().unwrap();
     issue(&Authority::generate().unwrap(), Role::Node, "n1").save(folder.path()).unwrap();
-    let list = Credentials::load(folder.path()).unwrap().revoked().clone();
-    assert!(!list.may_contain(node("n2")));
-    std::fs::write(folder.path().join("revoked"), [node("n2").dns_name().as_bytes(), b"\n\xff"].concat())
-        .unwrap();
-    assert!(list.may_contain(node("n2")));
-    assert!(list.extend(&[node("n3")]).is_err());
-    assert!(matches!(Credentials::load(folder.path()), Err(CredentialsError::File { .. })));
+    let (file, load) = (folder.path().join("revoked"), || Credentials::load(folder.path()));
+    std::fs::write(&file, [node("n2").dns_name().as_bytes(), b"\n\xff"].concat()).unwrap();
+    assert!(matches!(load(), Err(CredentialsError::File { .. })));
+
+    // As the last release wrote it.
+    std::fs::write(&file, format!("\n{}", node("n2").dns_name())).unwrap();
+    let list = load().unwrap().revoked().clone();
+    list.extend([(node("n4"), None)]);
+    list.save().unwrap();
+    let flipped = std::fs::read_to_string(&file).unwrap().replace("n2.", "n3.");
+    std::fs::write(&file, &flipped).unwrap();
+    let list = load().unwrap().revoked().clone();
+    assert_eq!(["n2", "n3", "n4"].map(|it| list.contains(node(it))), [true, false, true]);
+    std::fs::write(file.with_extension("copy"), flipped).unwrap();
+    assert!(matches!(load(), Err(CredentialsError::File { .. })));
+}
+
+#[test]
+fn only_a_control_daemon_of_the_cluster_can_sign_a_revocation() {
+    let (authority, other) = (Authority::generate().unwrap(), Authority::generate().unwrap());
+    let judge = issue(&authority, Role::Control, "c1");
+    let counts = |issuer, role, named| {
+        judge
+            .can_trace_revocation(node("n2"), &issue(issuer, role, "x").sign_revocation(node(named)).unwrap())
+    };
+    assert!(counts(&authority, Role::Control, "n2") && !counts(&authority, Role::Control, "n3"));
+    assert!(!counts(&authority, Role::Node, "n2") && !counts(&other, Role::Control, "n2"));
+}
+
+#[test]
+fn a_revocation_ends_an_open_connection() {
+    let authority = Authority::generate().unwrap();
+    let ((address, _server), own) = (echo_server(&authority), issue(&authority, Role::Node, "n2"));
+    let mut client = Connection::connect(&own, address, node("n1"), Route::Daemon).unwrap();
+    let mut echo = || {
+        client.send(Bytes::from_static(b"frame"));
+        client.receive_blocking(PATIENCE)
+    };
+    echo().unwrap();
+    own.revoked().extend([(node("n1"), None)]);
+    assert!(matches!(echo(), Err(Error::Forbidden(_))));
+}
+
+#[test]
+fn a_revocation_ends_a_tunnels_sessions() {
+    let (authority, now) = (Authority::generate().unwrap(), Instant::now());
+    let (own, address) = (issue(&authority, Role::Node, "n1"), SocketAddr::from(([127, 0, 0, 1], 1)));
+    let [mut near, mut far] =
+        [own.clone(), issue(&authority, Role::Node, "n2")].map(|it| Tunnel::new(it, &[Role::Node]).unwrap());
+    let mut is_heard = || {
+        let mut is_heard = false;
+        far.send(now, address, b"message");
+        for _ in 0..4 {
+            while let Some((_, datagram)) = far.poll_transmit() {
+                near.handle(now, address, &datagram, |_, _| is_heard = true);
+            }
+            while let Some((_, datagram)) = near.poll_transmit() {
+                far.handle(now, address, &datagram, |_, _| {});
+            }
+        }
+        is_heard
+    };
+    assert!(is_heard());
+    own.revoked().extend([(node("n2"), None)]);
+    assert!(!is_heard());
 }
 
 #[test]

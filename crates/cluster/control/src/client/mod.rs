@@ -48,6 +48,7 @@ use crate::events::Event;
 use crate::fleet::parts::Parts;
 use crate::fleet::{CommandId, Fleet, Scope, Service};
 use crate::home::{ClusterConfig, Home};
+use crate::https::revocations::path_to_confirm;
 use crate::https::{Connection, Failure};
 use crate::overview::Overview;
 pub use crate::time::POLL;
@@ -162,7 +163,24 @@ impl Cluster {
 
     pub async fn revoke(&self, holder: Identity) -> Result<()> {
         self.decide::<()>(Method::POST, "/v1/revocations", &(holder.role(), holder.name())).await?;
-        Ok(self.credentials.revoked().extend(&[holder])?)
+        self.credentials.revoked().extend([(holder, None)]);
+        self.credentials
+            .revoked()
+            .save()
+            .with_context(|| format!("{holder} is revoked, but this folder can't note that"))
+    }
+
+    /// Revokes again all whom this home knows to be revoked.
+    pub async fn repeat_revocations(&self) -> Result<()> {
+        for holder in self.credentials.revoked().holders() {
+            self.revoke(holder).await?;
+        }
+        Ok(())
+    }
+
+    /// A sentence for each daemon that has not saved a revocation within a few seconds.
+    pub async fn unconfirmed(&self, holder: Identity) -> Result<Vec<String>> {
+        self.decide(Method::GET, &format!("{}/unconfirmed", path_to_confirm(holder)), &()).await
     }
 
     /// Oldest first.

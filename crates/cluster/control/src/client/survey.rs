@@ -353,6 +353,9 @@ impl Cluster {
         if !fleet.services.is_empty() || !fleet.ahead.is_empty() {
             let _ = std::fs::remove_file(self.home.new_cluster_token());
         }
+        self.credentials.revoked().extend(fleet.revoked.iter().map(|node| ((*node).into(), None)));
+        // A home that is read-only learns of them again.
+        let _ = self.credentials.revoked().save();
         LastSeen::update(&self.placements_file(), fleet);
         let roster =
             Fleet { nodes: fleet.nodes.clone(), draining: fleet.draining.clone(), ..Fleet::default() };

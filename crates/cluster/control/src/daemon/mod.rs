@@ -11,6 +11,7 @@ mod archive;
 mod backups;
 mod changes;
 mod commands;
+mod confirmations;
 mod controller;
 mod founding;
 mod history;
@@ -65,13 +66,17 @@ pub async fn run(
         parts: Default::default(),
     };
     let mut routes = observation::routes(api.clone(), credentials.clone(), history.clone());
+    routes.for_operators = routes
+        .for_operators
+        .merge(operators::routes(api.clone()))
+        .merge(holders::for_operators(api.clone(), credentials.clone()));
     routes.for_operators =
-        routes.for_operators.merge(operators::routes(api.clone())).merge(holders::for_operators(api.clone()));
+        routes.for_operators.merge(confirmations::routes(api.clone(), &cluster, credentials.clone()));
     routes.for_operators = routes.for_operators.merge(joining::for_operators(api.clone()));
     routes.for_viewers = routes.for_viewers.merge(operators::for_viewers(api.clone()));
-    routes.for_members = Some(holders::for_members(api.clone()));
+    routes.for_members = Some(holders::for_members(api.clone(), credentials.clone()));
     let (name, credentials, current, history) = (credentials.identity(), &credentials, &current, &history);
-    let store = Store::new(&cluster.etcd, credentials);
+    let (store, cluster) = (Store::new(&cluster.etcd, credentials), &cluster);
     let (last_lease, last_mirror) = (&Cell::new(None), &RefCell::new(None));
     let follow = store.while_connected(|session| async move {
         // What took this daemon's lease may have taken the nodes' too, and a new view would show them all as down.
@@ -88,7 +93,7 @@ pub async fn run(
         *current.lock().expect("nothing panics while holding it") = Arc::downgrade(&view);
         tokio::select! {
             outcome = feed => outcome,
-            Err(error) = membership::follow_revocations(&session, credentials) => Err(error),
+            Err(error) = membership::follow_revocations(&session, cluster, credentials) => Err(error),
             outcome = history.follow(&view) => outcome,
             outcome = archive.keep(&view) => outcome,
             outcome = controller::stand(&view, name.name(), timeouts) => outcome,
@@ -96,7 +101,7 @@ pub async fn run(
     });
     tokio::select! {
         outcome = follow => outcome,
-        never = probes::run(&cluster, credentials, &api, history) => Ok(never),
+        never = probes::run(cluster, credentials, &api, history) => Ok(never),
         never = upkeep::run(&store, &cluster.etcd, &api) => Ok(never),
         never = https::serve_openly(door, joining::for_strangers(api.clone())) => Ok(never),
         never = https::serve(listener, credentials, routes) => Ok(never),

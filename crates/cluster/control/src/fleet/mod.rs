@@ -54,6 +54,9 @@ pub struct Fleet {
     /// Nor is this: what the records that machines hold say against etcd's, or against each other.
     #[serde(default)]
     pub disputes: BTreeMap<ServiceId, Dispute>,
+    /// The nodes among these that no command may speak to any more.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked: BTreeSet<NodeId>,
     /// Only control daemons have these.
     #[serde(skip)]
     pub acknowledgements: Acknowledgements,

@@ -59,7 +59,7 @@ pub async fn serve(
     tls.alpn_protocols = vec![HTTP2.to_vec(), b"http/1.1".to_vec()];
     let acceptor = TlsAcceptor::from(Arc::new(tls));
     let (revocations, allowances, refusals) =
-        (Revocations::new(&credentials)?, Default::default(), Default::default());
+        (Revocations::new(&credentials), Default::default(), Default::default());
     let front =
         Arc::new(Front { credentials, socket, revocations, allowances, refusals, listings: Listings::new() });
     let attend = |stream: TcpStream| {

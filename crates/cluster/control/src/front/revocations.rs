@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use wire::{Credentials, Identity};
 
 use crate::membership;
-use crate::store::{Session, Store, keys};
+use crate::store::{self, Session, Store, keys};
 
 /// No node is served meanwhile, so a question that was lost in an election is not waited for.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -26,9 +26,9 @@ struct Known {
 }
 
 impl Revocations {
-    pub fn new(credentials: &Credentials) -> Result<Self> {
-        let revoked = HashSet::from_iter(credentials.revoked().holders()?);
-        Ok(Self(watch::Sender::new(Known { revoked, member: None })))
+    pub fn new(credentials: &Credentials) -> Self {
+        let revoked = HashSet::from_iter(credentials.revoked().holders());
+        Self(watch::Sender::new(Known { revoked, member: None }))
     }
 
     pub async fn follow(&self, own: SocketAddr, credentials: &Credentials) -> Infallible {
@@ -50,13 +50,19 @@ impl Revocations {
     ) -> Result<Infallible> {
         let member = store.without_lease(own).await?;
         let mut changes = timeout(LISTING_TIMEOUT, member.watch(keys::REVOKED.0)).await??;
+        let mut news = membership::revoked_in(&changes.next().await?);
+        for (holder, proof) in membership::lost_revocations(credentials, &news) {
+            let write = store::put(&keys::REVOKED.key(holder.dns_name()), &proof);
+            // An etcd that is full must still serve, and the control daemons give these back too.
+            let _ = timeout(LISTING_TIMEOUT, member.transact(Vec::new(), vec![write])).await;
+        }
         loop {
-            let holders = membership::revoked_in(&changes.next().await?);
             self.0.send_modify(|known| {
-                known.revoked.extend(&holders);
+                known.revoked.extend(news.iter().map(|(holder, _)| holder));
                 known.member = Some(member.clone());
             });
-            membership::remember_revoked(credentials, holders).await?;
+            membership::remember_revoked(credentials, news)?;
+            news = membership::revoked_in(&changes.next().await?);
         }
     }
 

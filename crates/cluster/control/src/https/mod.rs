@@ -1,6 +1,7 @@
 //! JSON over HTTP over mutual TLS, as control daemons and agents serve it to the cluster's operators.
 
 mod audit;
+pub mod revocations;
 
 use std::convert::Infallible;
 use std::io::{self, Read};
@@ -12,7 +13,7 @@ use anyhow::{Context, Result, bail};
 use axum::body::Body;
 use axum::extract::DefaultBodyLimit;
 use axum::http::{Method, Request, StatusCode, header};
-use axum::middleware::{self, Next};
+use axum::middleware;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
 use hyper::client::conn::http1::SendRequest;
@@ -154,12 +155,11 @@ pub async fn serve(listener: TcpListener, credentials: &Credentials, routes: Rou
                 (Role::Node | Role::Gateway, Some(for_members)) => for_members,
                 _ => bail!("{peer} is not an operator"),
             };
-            // At each call, since a connection can be kept open for ever.
-            let check = middleware::from_fn(move |request, next: Next| {
-                let holders = list.holders().map_err(anyhow::Error::from);
-                async move {
-                    if holders?.contains(&peer) { Err(revoked(peer)) } else { Ok(next.run(request).await) }
-                }
+            let may_confirm = matches!(peer.role(), Role::Admin | Role::Control);
+            let routes =
+                if may_confirm { routes.merge(revocations::confirmations(list.clone())) } else { routes };
+            let check = middleware::from_fn(move |request, next| {
+                revocations::check(list.clone(), peer, request, next)
             });
             converse(stream, routes.layer(check).layer(Extension(peer))).await
         }
@@ -238,6 +238,10 @@ fn notice_silence(stream: &TcpStream) -> rustix::io::Result<()> {
 impl Connection {
     /// `name` is one that the server's certificate must hold.
     pub async fn open(credentials: &Credentials, address: SocketAddr, name: String) -> Result<Self> {
+        if let Some(server) = Identity::from_dns_name(&name).filter(|it| credentials.revoked().contains(*it))
+        {
+            bail!("{server} has been revoked");
+        }
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         notice_silence(&stream)?;

@@ -62,6 +62,7 @@ struct Routes {
 /// Keeps a gateway's table up to date, and answers `GET /health` for routers: with its counters once
 /// it is ready, and while the forwarding threads answer. `GET /metrics` gives the same to Prometheus.
 pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
+    let config = Config { credentials: config.credentials.following(gateway.revoked()), ..config };
     gateway.update(Update::Saved(recoveries::load(&config.data)?));
     let positions = positions::load(&config.data);
     gateway.update(Update::Recalled(positions.clone()));
@@ -202,6 +203,7 @@ async fn serve_counters(listener: TcpListener, credentials: &Credentials, gatewa
             _ => Err(StatusCode::SERVICE_UNAVAILABLE),
         }
     };
+    let confirmations = https::revocations::confirmations(credentials.revoked().clone());
     let (check, credentials) = (count.clone(), credentials.clone());
     let routes = Router::new().route("/health", get(move || async move { check().await.map(Json) })).route(
         "/metrics",
@@ -209,5 +211,5 @@ async fn serve_counters(listener: TcpListener, credentials: &Credentials, gatewa
             count().await.map(|it| metrics::of_gateway(&credentials, &it.counters, it.rank))
         }),
     );
-    https::serve_openly(listener, routes.route("/leases/{id}", get(seek_lease))).await
+    https::serve_openly(listener, routes.route("/leases/{id}", get(seek_lease)).merge(confirmations)).await
 }

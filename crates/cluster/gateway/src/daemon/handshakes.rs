@@ -15,9 +15,9 @@ use mio::{Events, Token};
 use rand::seq::IteratorRandom;
 use routing::Reach;
 use rustc_hash::FxHashMap;
-use wire::Identity;
 use wire::tunnel::ticket::{Master, MasterId};
 use wire::tunnel::{self, KEY_LIFETIME, SESSIONS_PER_PEER};
+use wire::{Identity, Revoked};
 
 use super::hearing::{self, Hearing};
 use super::survey::{self, Survey};
@@ -68,9 +68,9 @@ impl Masters {
         by_id.insert(master.id, Arc::new(master));
     }
 
-    fn expire(&self, now: Instant) {
+    pub fn expire(&self, now: Instant, revoked: &Revoked) {
         let Known { by_id, by_node } = &mut *self.0.write().unwrap_or_else(PoisonError::into_inner);
-        by_id.retain(|_, master| now < master.made + KEY_LIFETIME);
+        by_id.retain(|_, master| now < master.made + KEY_LIFETIME && !revoked.contains(master.peer.identity));
         by_node.retain(|_, ids| ids.back().is_some_and(|latest| by_id.contains_key(latest)));
     }
 }
@@ -227,7 +227,7 @@ impl Handshakes {
     }
 
     fn greet_nodes(&mut self, now: Instant) {
-        self.common.masters.expire(now);
+        self.common.masters.expire(now, &self.common.revoked);
         if let Some(nodes) = &self.nodes {
             nodes.iter().chain(&self.former_nodes).for_each(|node| self.tunnel.prepare(now, *node));
             self.has_met_nodes |=

@@ -44,7 +44,7 @@ use wire::showing::Piece;
 use wire::traffic::Scope;
 use wire::tunnel::{self, Port, ticket};
 use wire::witness::Record;
-use wire::{Credentials, NodeId, Role, ServiceId};
+use wire::{Credentials, NodeId, Revoked, Role, ServiceId};
 
 use self::containers::Containers;
 use self::handshakes::{Handshakes, Masters};
@@ -144,6 +144,7 @@ struct Common {
     /// This takes messages for nodes' daemons.
     handshakes: Mailbox<(SocketAddr, Vec<u8>)>,
     masters: Masters,
+    revoked: Revoked,
     shortcut: Option<Arc<xdp::Shortcut>>,
     reaches_nodes: AtomicBool,
     is_questioned: AtomicBool,
@@ -210,6 +211,11 @@ impl Handle {
     /// What to tell it once etcd has answered a question that is asked now.
     pub fn followed_now(&self) -> Update {
         Update::Followed(shard::now())
+    }
+
+    /// The list by which it admits nodes, and ends their sessions.
+    pub fn revoked(&self) -> Revoked {
+        self.0.revoked.clone()
     }
 
     /// For a placement that was forged.
@@ -307,7 +313,7 @@ impl Daemon {
         credentials.follow_renewals(config.credentials.clone(), || {})?;
         let (sockets, for_handshakes) = steering::bind(config.listen, config.threads)
             .with_context(|| format!("can't listen on {}", config.listen))?;
-        let tunnel = tunnel::Socket::new(for_handshakes, credentials, &[Role::Node])?;
+        let tunnel = tunnel::Socket::new(for_handshakes, credentials.clone(), &[Role::Node])?;
         let checks =
             UdpSocket::bind(config.checks).with_context(|| format!("can't listen on {}", config.checks))?;
         let queues = device::open(&config)?;
@@ -333,6 +339,7 @@ impl Daemon {
             shards,
             handshakes,
             masters,
+            revoked: credentials.revoked().clone(),
             shortcut,
             reaches_nodes,
             is_questioned: Default::default(),
@@ -343,6 +350,9 @@ impl Daemon {
             shown: Tray::new(),
             rejected_placements: Default::default(),
         });
+
+        let all = common.clone();
+        common.revoked.listen(move || all.masters.expire(Instant::now(), &all.revoked));
 
         let load = || Containers::load(&config.data).map(Arc::new);
         let containers = config.clients.is_empty().then(load).transpose()?;

@@ -228,6 +228,7 @@ impl Keeper {
         for file in marker.files() {
             line.channel.try_send(&Order::Marker, Some(file))?;
         }
+        line.tell(&self.daemon.revoked());
         line.tell(&Order::Gateways(gateways.clone()));
         line.tell(&Order::ForgottenGateways(forgotten.clone()));
         self.daemon.tickets.enrol(&self.hosted.original, line);

@@ -161,6 +161,11 @@ impl Node {
         let living = Arc::downgrade(&daemon);
         let pass_on = move || living.upgrade().iter().for_each(|daemon| daemon.pass_on_renewal());
         daemon.credentials.follow_renewals(daemon.config.credentials.clone(), pass_on)?;
+        let living = Arc::downgrade(&daemon);
+        daemon
+            .credentials
+            .revoked()
+            .listen(move || living.upgrade().iter().for_each(|it| it.pass_on_revoked()));
         let listening = || format!("can't listen on {}", daemon.config.listen);
         listener::start(daemon.clone()).with_context(listening)?;
         heartbeat::start(daemon.clone()).with_context(listening)?;
@@ -394,6 +399,19 @@ impl Daemon {
                 Err(error) => tracing::warn!(service = %hosted.original.name, "{error}"),
             }
         }
+    }
+
+    fn revoked(&self) -> Order {
+        let all = self.credentials.revoked().holders();
+        Order::Revoked {
+            nodes: all.iter().filter_map(|it| it.node()).collect(),
+            gateways: all.iter().filter_map(|it| it.gateway()).collect(),
+        }
+    }
+
+    fn pass_on_revoked(&self) {
+        let order = self.revoked();
+        self.all_hosted().iter().for_each(|hosted| hosted.tell(&order));
     }
 
     fn host(self: &Arc<Self>, assignment: Assignment) -> Result<()> {

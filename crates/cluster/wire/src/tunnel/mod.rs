@@ -36,7 +36,7 @@ pub use self::port::Port;
 pub use self::socket::Socket;
 use self::ticket::Master;
 use self::window::ReplayWindow;
-use crate::{Credentials, CredentialsError, Identity, Protocol, Role, Topic};
+use crate::{Credentials, CredentialsError, Identity, Protocol, Revoked, Role, Topic};
 
 /// Fits an MTU of 1500 under IPv4 or IPv6.
 pub const MAX_DATAGRAM: usize = 1452;
@@ -72,7 +72,7 @@ pub const SESSIONS_PER_PEER: usize = 4;
 const MAX_WAITING: usize = 256;
 /// Datagrams under one key, well within what AES-GCM allows.
 const REKEY_AFTER: u64 = 1 << 28;
-/// A session is replaced at half this age, and refused beyond it. So a stolen key, or a revoked holder's, is of no use for long.
+/// A session is replaced at half this age, and refused beyond it. So a stolen key is of no use for long.
 pub const KEY_LIFETIME: Duration = Duration::from_secs(30 * 60);
 /// How often those are looked for, along with peers that are no longer written to.
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
@@ -184,7 +184,9 @@ pub struct Tunnel {
     /// Peers that may have batches to seal.
     ready: Vec<SocketAddr>,
     datagrams: VecDeque<(SocketAddr, Vec<u8>)>,
-    last_swept: Option<Instant>,
+    revoked: Revoked,
+    /// When, and by which version of that list.
+    last_swept: Option<(Instant, usize)>,
     rejected: u64,
     has_heard: bool,
     full_answers: Vec<SocketAddr>,
@@ -194,6 +196,7 @@ impl Tunnel {
     /// A tunnel that talks only to holders of `roles`.
     pub fn new(credentials: Credentials, roles: &'static [Role]) -> Result<Self, CredentialsError> {
         Ok(Self {
+            revoked: credentials.revoked().clone(),
             handshaker: Handshaker::new(credentials, roles)?,
             peers: HashMap::new(),
             sessions: FxHashMap::default(),
@@ -461,12 +464,14 @@ impl Tunnel {
     }
 
     fn sweep(&mut self, now: Instant) {
-        if self.last_swept.is_some_and(|last| now < last + SWEEP_EVERY) {
+        let version = self.revoked.version();
+        if self.last_swept.is_some_and(|(last, by)| now < last + SWEEP_EVERY && by == version) {
             return;
         }
-        self.last_swept = Some(now);
-        self.sessions.retain(|_, session| now < session.made + KEY_LIFETIME);
-        self.masters.retain(|master| now < master.made + KEY_LIFETIME);
+        self.last_swept = Some((now, version));
+        let counts = |made, peer: Sender| now < made + KEY_LIFETIME && !self.revoked.contains(peer.identity);
+        self.sessions.retain(|_, session| counts(session.made, session.peer));
+        self.masters.retain(|master| counts(master.made, master.peer));
         self.peers.retain(|_, peer| {
             peer.sessions.retain(|id| self.sessions.contains_key(id));
             let is_wanted = !peer.sessions.is_empty() || now < peer.last_used + KEY_LIFETIME;

@@ -91,8 +91,8 @@ fn a_revocation_ends_a_running_watch_and_outlasts_a_wiped_etcd_that_no_control_d
         Ok(())
     });
 
-    let list = credentials_of(&cluster, Machine::Etcd(1)).revoked().clone();
-    await_value(|| list.holders().unwrap(), |holders| holders.contains(&thief.identity()));
+    let saved = || credentials_of(&cluster, Machine::Etcd(1)).revoked().holders();
+    await_value(saved, |holders| holders.contains(&thief.identity()));
     cluster.ok("dev fault kill control");
     cluster.ok("dev fault wipe etcd");
     await_value(|| cluster.as_operator(async |_| Ok(reads(&node).await)), |is_up| *is_up);

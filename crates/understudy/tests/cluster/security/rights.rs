@@ -5,13 +5,14 @@ use std::fs;
 use control::health::State;
 use control::https::Connection;
 use etcd_client::{Certificate, Client, ConnectOptions, GetOptions, Identity, TlsOptions};
-use lab::dev::{Layout, Machine};
+use lab::dev::{Layout, Machine, Target};
 use wire::tls::Route;
 use wire::{Credentials, Role};
 
 use super::doors::{Door, Kind, credentials_of};
 use super::visitor::{Tunneller, issue, visit};
 use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, machine};
+use crate::old_disks::Counter;
 
 const CALLS_OF_OPERATORS: [&str; 12] = [
     "GET /metrics",
@@ -152,6 +153,105 @@ fn a_revoked_operator_is_cut_off_in_mid_conversation() {
         assert!(tokio::time::timeout(crate::harness::PATIENCE, refusal).await?.contains("has been revoked"));
         Ok(())
     });
+}
+
+/// Returns what the command has warned of.
+fn revoke(cluster: &TestCluster, holder: &str) -> String {
+    let output = cluster.command(&format!("revoke {holder}")).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+/// At the first control daemon, which is waited for.
+fn await_refusal(cluster: &TestCluster, thief: &Credentials) {
+    let address = cluster.lab.home().cluster().unwrap().control[0];
+    let ask = async |_: &_| {
+        let Ok(mut control) = Connection::open(thief, address, Role::Control.dns_name()).await else {
+            return Ok(None);
+        };
+        Ok(control.get::<()>("/v1/alive").await.err().map(|it| it.to_string()))
+    };
+    await_value(
+        || cluster.as_operator(ask),
+        |it| it.as_ref().is_some_and(|it| it.contains("has been revoked")),
+    );
+}
+
+fn list_at(cluster: &TestCluster, machine: Machine) -> std::path::PathBuf {
+    cluster.lab.folder(machine).join("credentials/revoked")
+}
+
+#[test]
+fn a_revocation_holds_at_a_daemon_that_cannot_save_it_which_is_named_and_saves_it_later() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let (thief, list) = (issue(&cluster, Role::Admin), list_at(&cluster, Machine::Control(1)));
+    // No file can take the place of a folder.
+    fs::create_dir(&list).unwrap();
+    cluster.ok("dev fault kill n3");
+    let warnings = revoke(&cluster, "admin visitor");
+    let control = cluster.lab.home().cluster().unwrap().control[0];
+    for daemon in [format!("the control daemon at {control}"), "node n3".to_owned()] {
+        assert!(warnings.contains(&format!("{daemon} has not confirmed")), "{warnings}");
+    }
+    fs::remove_dir(&list).unwrap();
+    await_refusal(&cluster, &thief);
+    await_value(
+        || credentials_of(&cluster, Machine::Control(1)).revoked().holders(),
+        |it| *it == [thief.identity()],
+    );
+    cluster.ok("dev fault restart n3");
+    await_value(|| revoke(&cluster, "admin visitor"), String::is_empty);
+}
+
+#[test]
+fn nodes_give_a_revocation_back_to_a_control_plane_that_is_set_up_anew() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let thief = issue(&cluster, Role::Admin);
+    await_value(|| revoke(&cluster, "admin visitor"), String::is_empty);
+    cluster.ok("dev fault kill control");
+    cluster.ok("dev fault kill etcd");
+    for machine in (1..=3).flat_map(|it| [Machine::Control(it), Machine::Etcd(it)]) {
+        fs::write(list_at(&cluster, machine), "").unwrap();
+    }
+    cluster.ok("dev fault wipe etcd");
+    cluster.ok("dev fault restart control");
+    await_refusal(&cluster, &thief);
+}
+
+/// The primary's node hears nothing of it, and so goes on as a thief's would. With three nodes, none can take its place.
+#[test]
+fn a_revoked_primary_that_goes_on_loses_the_links_and_tunnels_that_it_has() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let (mut counter, [thief, ..]) = Counter::start(&cluster);
+    cluster.lab.partition(&[thief.into()], &[Target::Etcd]).unwrap();
+    revoke(&cluster, &format!("node {thief} --force"));
+    await_value(|| cluster.status("kv").primary.map(machine), |it| it.is_some_and(|it| it != thief));
+    counter.count(5);
+    assert!(cluster.lab.is_running(thief));
+}
+
+#[test]
+fn a_request_that_was_begun_before_a_revocation_is_not_carried_out_after_it() {
+    let cluster = TestCluster::with(Layout { nodes: 4, ..Layout::default() });
+    let thief = issue(&cluster, Role::Admin);
+    cluster.as_operator(async |operator| {
+        let (mut control, mut other) = (control_as(&thief).await, control_as(&thief).await);
+        let (pieces, body) = futures::channel::mpsc::unbounded::<std::io::Result<&str>>();
+        pieces.unbounded_send(Ok("[\"n"))?;
+        let finish = async {
+            other.get::<()>("/v1/ready").await?;
+            operator.revoke(thief.identity()).await?;
+            while other.get::<()>("/v1/alive").await.is_ok() {}
+            // The daemon may have hung up.
+            let _ = { pieces }.unbounded_send(Ok("4\"]"));
+            anyhow::Ok(())
+        };
+        let (outcome, finished) =
+            tokio::join!(control.upload::<()>("/v1/drains", axum::body::Body::from_stream(body)), finish);
+        assert!(outcome.is_err());
+        finished
+    });
+    assert!(cluster.fleet().draining.is_empty());
 }
 
 #[test]

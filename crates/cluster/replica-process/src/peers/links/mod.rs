@@ -96,6 +96,15 @@ impl Links {
         self.send_to_all(Header::Placement(placement.clone()));
     }
 
+    /// No handshake gives those a link again.
+    pub fn shut_out_revoked(&mut self, now: Instant) {
+        for (&node, peer) in &mut self.peers {
+            if self.own.credentials.revoked().contains(node.into()) {
+                peer.hang_up(now, &mut self.sockets);
+            }
+        }
+    }
+
     /// Whether what a peer has passed on is later than the placement here, and more than that peer's word.
     pub fn is_news(&mut self, from: NodeId, placement: &Placement) -> bool {
         if placement.generation <= self.placement.generation {

@@ -109,3 +109,15 @@ fn the_link_that_a_failover_needs_carries_a_backlog_before_its_first_acknowledge
     assert!(received > 2 << 20, "{received}");
     Ok(())
 }
+
+#[test]
+fn a_revocation_ends_only_that_nodes_link() -> Result<()> {
+    let ([_, other, third], now) = (nodes(), Instant::now());
+    let (mut links, ..) = linked(now)?;
+    for (revoked, left) in [(third, 1), (other, 0)] {
+        links.own.credentials.revoked().extend([(revoked.into(), None)]);
+        links.shut_out_revoked(now);
+        assert_eq!(links.links().count(), left);
+    }
+    Ok(())
+}
