@@ -572,6 +572,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [`cp` out let a program write the operator's other files](bug-copy-out-follows-links.md).
 - [Two rolled-back disks forgot answers once the gateways had restarted](bug-restarted-witness.md).
 - [A revoked admin removed a service](bug-lost-revocation.md).
+- [Secrets reached the audit log, a temporary folder and cores](bug-leaked-secrets.md).
 - [One flipped bit on a gateway's disk stopped a service](bug-damaged-table.md).
 - [A gateway that had lost etcd believed any node](bug-gateway-trusts-strangers.md).
 - [One replica's forged placement made its neighbours fail over without end](bug-forged-placement.md).

@@ -155,6 +155,23 @@ fn controls_modules_import_each_other_one_way() {
     assert!(imports.is_empty(), "these import each other in a circle: {:?}", imports.keys());
 }
 
+/// The sandbox's root is the exception: it is removed before anything is in it.
+#[test]
+fn temporary_folders_come_only_from_the_function_that_makes_them_private() {
+    for name in crates("program/ cluster/ understudy")
+        .iter()
+        .filter(|it| !["files", "platform"].contains(&it.as_str()))
+    {
+        for (module, file) in sources(&Path::new(&manifest_of(name)).with_file_name("src"), &[]) {
+            let source = fs::read_to_string(&file).unwrap();
+            let code = source.split("#[cfg(test)]").next().unwrap();
+            let is_for_tests = module.iter().any(|it| it == "tests" || it == "hostile");
+            let makes_one = ["tempdir(", "tempdir_in(", "TempDir::"].iter().any(|it| code.contains(it));
+            assert!(is_for_tests || !makes_one, "{} must use files::temporary_folder", file.display());
+        }
+    }
+}
+
 /// Without its feature, `sabotage` is a function that returns `false`.
 #[test]
 fn the_packaged_executables_link_no_test_equipment() {

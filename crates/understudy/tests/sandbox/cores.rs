@@ -13,6 +13,7 @@ pub fn all() -> Vec<Trial> {
         that_of_a_32_bit_program_has_too,
         the_kept_core_leaves_the_program_its_disk_and_still_has_the_stacks,
         a_forked_worker_is_kept_from_ending_only_by_a_short_core,
+        a_core_leaves_out_what_linux_leaves_out,
     ]
 }
 
@@ -59,4 +60,24 @@ fn a_forked_worker_is_kept_from_ending_only_by_a_short_core() {
     };
     assert_eq!(size_of_core(r#"(eval "$0")"#), 16 << 20);
     assert!(size_of_core(r#"bash -c "$0""#) > 20_000_000);
+}
+
+fn a_core_leaves_out_what_linux_leaves_out() {
+    let program = compile_as(&folder("programs/guarded_key.c"), "", &[]);
+    let script = "ulimit -c unlimited; $0 $1; for core in core /dev/last-core; do test -e $core || echo none; \
+                  grep -qs zyxwvutsrqp $core && echo key; grep -qs ZYXWVUTSRQP $core && echo note; done; true";
+    let ways = [
+        ("madvise", "note\n"),
+        ("fork", "note\n"),
+        ("mremap", "note\n"),
+        ("mapped-anew", "key\nnote\n"),
+        ("setuid", "none\n"),
+    ];
+    for (way, in_each) in ways {
+        let mut command = sandbox(&["--restore-every", "10ms", "--user", "0"]);
+        command.args(["--copy", &format!("{0}:{0}", program.display()), "--workdir", "/tmp"]);
+        command.args(["--", "sh", "-c", script]).arg(&program).arg(way);
+        let output = Running::start(&mut command).finish().expect_success();
+        assert_eq!(output, in_each.repeat(2), "{way}");
+    }
 }

@@ -20,9 +20,9 @@ const QUESTIONS: &[&str] =
     &["/v1/fleet", "/v1/events", "/v1/events/of", "/v1/specs", "/v1/blobs/missing", "/v1/commands"];
 /// Their bodies are streams of any length.
 const UPLOADS: &[&str] = &["/v1/blobs", "/v1/imports"];
-/// Commands, environments and contents may be secret.
-const UNLOGGED_FIELDS: &[&str] =
-    &["specs", "spec", "program", "arguments", "env", "environment", "listing", "token", "sealed"];
+/// Any other may be a command, an environment or contents, and so be secret. Some are variants of enums.
+const LOGGED_FIELDS: &str = "address after change destination gid grace held hostname id index is_import keep length \
+    name nodes reserve revision service services term time uid verdict Adopt CopyIn Exec Session Signal Terminate Update";
 /// Of a list, and of a text.
 const MOST_ITEMS: usize = 100;
 
@@ -65,11 +65,32 @@ pub(crate) async fn log(
 fn abridge(value: Value) -> Value {
     match value {
         Value::Object(fields) => {
-            let logged = fields.into_iter().filter(|(name, _)| !UNLOGGED_FIELDS.contains(&name.as_str()));
-            logged.map(|(name, value)| (name, abridge(value))).collect()
+            let is_variant = fields.len() == 1 && fields.keys().all(|it| it.starts_with(char::is_uppercase));
+            let logged = |(name, value): (String, Value)| match LOGGED_FIELDS.split(' ').any(|it| it == name)
+            {
+                true => Some((name, abridge(value))),
+                false => is_variant.then_some((name, Value::Null)),
+            };
+            fields.into_iter().filter_map(logged).collect()
         }
         Value::Array(items) => items.into_iter().take(MOST_ITEMS).map(abridge).collect(),
         Value::String(text) => text.chars().take(MOST_ITEMS).collect::<String>().into(),
         other => other,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn only_listed_fields_are_logged() {
+        let mut spec = wire::ServiceSpec::default();
+        spec.health.check = Some(model::Check::Shell("redis-cli -a sesame ping".into()));
+        assert_eq!(abridge(json!(spec)), json!({}));
+        let later = json!({ "name": "kv", "new_field": "sesame", "change": { "NewKind": "sesame" } });
+        assert_eq!(abridge(later), json!({ "name": "kv", "change": { "NewKind": null } }));
     }
 }

@@ -105,9 +105,11 @@ trait Kind {
     fn put(cx: &mut Call, ids: Ids) -> Outcome {
         let credentials = &mut cx.thread_mut().credentials;
         let old_user = credentials.user;
-        *Self::ids(credentials) = ids;
+        let old = std::mem::replace(Self::ids(credentials), ids);
         credentials.capabilities.follow_user(old_user, credentials.user);
         cx.process_mut().uid = cx.credentials().user.real;
+        // Its memory may hold what the new user must not read: see PR_SET_DUMPABLE in prctl(2).
+        cx.process_mut().undumpable |= (old.effective, old.file_system) != (ids.effective, ids.file_system);
         Ok(0)
     }
 }

@@ -253,7 +253,15 @@ fn madvise(cx: &mut Call, addr: GuestAddr, len: u64, advice: u32) -> Outcome {
             change_on_fork(cx, part, OnFork::Keep, OnFork::Wipe)
         },
         MADV_KEEPONFORK => |cx, part| change_on_fork(cx, part, OnFork::Wipe, OnFork::Keep),
-        MADV_NORMAL..=MADV_WILLNEED | MADV_MERGEABLE..=MADV_DODUMP | MADV_COLD..=MADV_POPULATE_WRITE => {
+        MADV_DONTDUMP => |cx, part| {
+            cx.kernel.memory.undumped.add(cx.space, &(part.start..part.end));
+            Ok(())
+        },
+        MADV_DODUMP => |cx, part| {
+            cx.kernel.memory.undumped.remove(cx.space, &(part.start..part.end));
+            Ok(())
+        },
+        MADV_NORMAL..=MADV_WILLNEED | MADV_MERGEABLE..=MADV_NOHUGEPAGE | MADV_COLD..=MADV_POPULATE_WRITE => {
             |_, _| Ok(())
         }
         _ => return fail(Errno::EINVAL),

@@ -66,8 +66,11 @@ impl Kernel {
         let threads =
             Vec::from_iter([first].into_iter().chain(self.tasks.threads_of(pid).filter(|&it| it != first)));
         let mut written = FxHashMap::default();
-        let areas = Vec::from_iter(self.memory.areas_from(space, GuestAddr(0)).map(|area| {
+        let areas = self.memory.areas_from(space, GuestAddr(0));
+        let areas = Vec::from_iter(areas.flat_map(|area| self.memory.undumped.split(space, area)));
+        let areas = Vec::from_iter(areas.iter().map(|(area, is_dumped)| {
             let parts = match (self.stored_bytes(area), area.locate(space, area.start)) {
+                _ if !is_dumped => Vec::new(),
                 (None, (Backing::Object(object), offset)) => {
                     parts_in(written.entry(object).or_insert_with(|| source.written_in(object)), offset, area)
                 }

@@ -146,6 +146,7 @@ impl Call<'_> {
         let parts = self.kernel.memory.parts(self.space, range);
         if !parts.is_empty() {
             self.host.discard(self.space, range.clone());
+            self.kernel.memory.undumped.remove(self.space, range);
         }
         for part in parts {
             if part.is_private_memory() {

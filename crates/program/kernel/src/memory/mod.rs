@@ -12,6 +12,7 @@ mod guest;
 mod remap;
 mod replacing;
 mod space;
+mod undumped;
 
 use std::ops::Range;
 
@@ -165,6 +166,7 @@ state::saved! {
         /// By where they end, so that the first key above an address finds its area.
         areas: Table<(SpaceId, u64), Area, 18>,
         pub aio: aio::Contexts,
+        pub undumped: undumped::Undumped,
         replacers: Table<crate::Tid, SpaceId, 51>,
     }
     derived {
