@@ -573,6 +573,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [Two rolled-back disks forgot answers once the gateways had restarted](bug-restarted-witness.md).
 - [A revoked admin removed a service](bug-lost-revocation.md).
 - [Secrets reached the audit log, a temporary folder and cores](bug-leaked-secrets.md).
+- [Any user could stop backups, and seven smaller gaps in the guards](bug-open-lock.md).
 - [One flipped bit on a gateway's disk stopped a service](bug-damaged-table.md).
 - [A gateway that had lost etcd believed any node](bug-gateway-trusts-strangers.md).
 - [One replica's forged placement made its neighbours fail over without end](bug-forged-placement.md).

@@ -6,8 +6,6 @@ use model::{Check, HealthOptions, OnUnhealthy, ServiceSpec};
 
 use crate::lifecycle::parse_duration;
 
-const SHORTEST: Duration = Duration::from_millis(100);
-
 #[derive(clap::Args)]
 #[command(next_help_heading = "Health")]
 pub struct HealthArguments {
@@ -75,6 +73,6 @@ fn parse_command(text: &str) -> Result<Choice, String> {
 fn parse_period(text: &str) -> Result<Duration, &'static str> {
     parse_duration(text)
         .ok()
-        .filter(|it| *it >= SHORTEST)
+        .filter(|it| *it >= HealthOptions::SHORTEST)
         .ok_or("give a duration from 100ms to a day, such as 5s")
 }

@@ -228,7 +228,11 @@ async fn find_again(cluster: &Cluster, service: &Service) -> Result<Option<Surve
     };
     let mut looks = 0;
     loop {
-        if let Ok(survey) = cluster.survey(Scope::Service(service.name)).await {
+        let survey = match cluster.survey(Scope::Service(service.name)).await {
+            Err(error) if cluster.is_revoked_by(&error) => return Err(error),
+            survey => survey,
+        };
+        if let Ok(survey) = survey {
             if survey.service(service.name).is_ok_and(|found| found.id == service.id) {
                 return Ok(Some(survey));
             } else if survey.service(service.name).is_ok_and(is_successor) {

@@ -28,16 +28,27 @@ pub fn unpack(archive: impl Read, top: Option<&OsStr>, destination: &Path, keep_
         "it is a link, which an earlier copy may have made: end it with / to copy to where it leads"
     );
     if destination.is_dir() {
-        return unpack_into(Folder(File::open(destination)?), archive, top, keep_owners);
+        return unpack_into(Folder(File::open(destination)?), archive, top, keep_owners).map(drop);
     }
     let scratch = files::temporary_folder_in(&std::path::absolute(destination)?.with_file_name(""))?;
     let whole = scratch.path().join("whole");
     fs::create_dir(&whole)?;
-    unpack_into(Folder(File::open(&whole)?), archive, top, keep_owners)?;
-    Ok(fs::rename(top.map_or(whole.clone(), |top| whole.join(top)), destination)?)
+    let folder = File::open(&whole)?;
+    let about = unpack_into(Folder(folder.try_clone()?), archive, top, keep_owners)?;
+    // Until it has its own mode, which may forbid moving it.
+    about.iter().try_for_each(|_| folder.set_permissions(Permissions::from_mode(0o700)))?;
+    fs::rename(top.map_or(whole.clone(), |top| whole.join(top)), destination)?;
+    Ok(about.iter().try_for_each(|about| about.give_to(&folder))?)
 }
 
-fn unpack_into(root: Folder, archive: impl Read, top: Option<&OsStr>, keep_owners: bool) -> Result<()> {
+/// `root` keeps its own mode and owner. Returns those that the archive has for it.
+fn unpack_into(
+    root: Folder,
+    archive: impl Read,
+    top: Option<&OsStr>,
+    keep_owners: bool,
+) -> Result<Option<About>> {
+    let mut of_root = None;
     let allowed = Cell::new(MOST_HEADER_BYTES);
     let (mut archive, mut folders) = (tar::Archive::new(Limited(archive, &allowed)), Vec::new());
     let mut staged = Staged { root: &root, made: Vec::new() };
@@ -46,8 +57,10 @@ fn unpack_into(root: Folder, archive: impl Read, top: Option<&OsStr>, keep_owner
         allowed.set(member.size().saturating_add(MOST_HEADER_BYTES));
         let (names, about) = (names_under(top, &member.path()?)?, About::of(member.header(), keep_owners)?);
         let kind = member.header().entry_type();
-        // The destination itself keeps its own mode and owner.
-        let Some((name, above)) = names.split_last() else { continue };
+        let Some((name, above)) = names.split_last() else {
+            of_root = Some(about);
+            continue;
+        };
         let folder = root.descend(above)?;
         let written = match kind {
             EntryType::Directory => folder.make_folder(name).map(|()| None),
@@ -64,7 +77,11 @@ fn unpack_into(root: Folder, archive: impl Read, top: Option<&OsStr>, keep_owner
     io::copy(&mut archive.into_inner(), &mut io::sink())?;
     staged.put_in_place()?;
     // Last and from the inside out, since a folder's mode may forbid filling it.
-    folders.iter().rev().try_for_each(|(names, about)| Ok(about.give_to(&root.descend(names)?.0)?))
+    folders
+        .iter()
+        .rev()
+        .try_for_each(|(names, about)| anyhow::Ok(about.give_to(&root.descend(names)?.0)?))?;
+    Ok(of_root)
 }
 
 fn names_under(top: Option<&OsStr>, path: &Path) -> Result<Vec<OsString>> {
@@ -311,5 +328,13 @@ mod tests {
         let endless = header.as_bytes().chain(io::repeat(b'a').take(64 << 20));
         let refusal = unpack(endless, None, home().0.path(), false).unwrap_err();
         assert!(refusal.to_string().contains("without end"), "{refusal}");
+    }
+
+    #[test]
+    fn a_new_folder_for_anothers_contents_is_as_private_as_that() {
+        let (home, _) = home();
+        let new = home.path().join("new");
+        unpack(&archive(&[(Directory, ".", ""), (Regular, "./key", "mine")])[..], None, &new, false).unwrap();
+        assert_eq!(new.metadata().unwrap().mode() & 0o777, 0o750);
     }
 }

@@ -30,6 +30,9 @@ pub struct Schedule {
 }
 
 impl HealthOptions {
+    /// For an interval or a timeout.
+    pub const SHORTEST: Duration = Duration::from_millis(100);
+
     pub fn is_unset(&self) -> bool {
         *self == Self::default()
     }

@@ -74,14 +74,16 @@ impl View {
     /// The view inside one of the names in this view, if that can be seen at all.
     pub fn of(self, name: &[u8], stat: &Stat) -> Option<View> {
         let (view, others) = (self.inside(name)?, Mode::from_raw_mode(stat.st_mode));
-        let is_public = others.contains(Mode::ROTH | Mode::XOTH);
+        // Its group may be denied what all others may do.
+        let is_readable = others.contains(Mode::ROTH | Mode::RGRP);
+        let is_public = is_readable && others.contains(Mode::XOTH | Mode::XGRP);
         match (FileType::from_raw_mode(stat.st_mode), view) {
             // What is in a directory that anyone may write to is someone's scratch work.
             (FileType::Directory, View::Directories) if !is_public || others.contains(Mode::WOTH) => {
                 Some(View::Nothing)
             }
             (FileType::Directory, _) if is_public => Some(view),
-            (FileType::RegularFile, View::AllThatIsPublic) if others.contains(Mode::ROTH) => Some(view),
+            (FileType::RegularFile, View::AllThatIsPublic) if is_readable => Some(view),
             (FileType::Symlink, View::AllThatIsPublic) => Some(view),
             _ => None,
         }
@@ -196,5 +198,20 @@ impl About {
         };
         let modified = stat.st_mtime.saturating_mul(1_000_000_000).saturating_add(stat.st_mtime_nsec as i64);
         Ok(Self { shape, permissions: stat.st_mode & 0o7777, uid: stat.st_uid, gid: stat.st_gid, modified })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_its_group_may_not_read_is_not_public() {
+        let file = tempfile::tempfile().unwrap();
+        let is_public = |mode| {
+            rustix::fs::fchmod(&file, Mode::from_raw_mode(mode)).unwrap();
+            View::AllThatIsPublic.of(b"file", &rustix::fs::fstat(&file).unwrap()).is_some()
+        };
+        assert_eq!([0o644, 0o604, 0o640].map(is_public), [true, false, false]);
     }
 }

@@ -1,7 +1,8 @@
 //! Opening the folder, and putting a file in it.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -60,9 +61,7 @@ impl Folder {
         let format: Format = serde_json::from_slice(&format)?;
         ensure!(format.version == VERSION, "it is from a later release");
         let sealer = Sealer::new(format.key, key)?;
-        let lock = File::options().read(true).append(true).create(true).open(path.join(LOCK));
-        let lock = lock.or_else(|_| File::open(path.join(LOCK)));
-        Ok(Self { path: path.into(), sealer, lock: lock.and_then(|lock| lock.lock_shared().map(|()| lock)) })
+        Ok(Self { path: path.into(), sealer, lock: share_lock(&path.join(LOCK)) })
     }
 
     /// Returns the file's size. Its name is durable once its folder has been [synced](sync).
@@ -83,6 +82,25 @@ impl Folder {
         };
         self.sealer.unseal(sealed).with_context(|| damaged(path))
     }
+}
+
+/// Whoever can open the file can hold it, so it is private. The last release left it open to all.
+fn share_lock(path: &Path) -> io::Result<File> {
+    let lock = File::options().read(true).append(true).create(true).mode(files::PRIVATE).open(path);
+    let lock = lock.or_else(|_| File::open(path))?;
+    let (opened, named) = (lock.metadata()?, path.symlink_metadata()?);
+    // It may be a link to any other file, and the folder may be read-only.
+    if (opened.dev(), opened.ino()) == (named.dev(), named.ino()) && opened.mode() & 0o077 != 0 {
+        let _ = lock.set_permissions(PermissionsExt::from_mode(files::PRIVATE));
+    }
+    match lock.try_lock_shared() {
+        Err(TryLockError::WouldBlock) => {
+            eprintln!("waiting for {}, which is held while old backups are deleted", path.display());
+            lock.lock_shared()?;
+        }
+        outcome => outcome?,
+    }
+    Ok(lock)
 }
 
 pub fn damaged(path: &Path) -> String {

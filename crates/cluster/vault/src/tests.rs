@@ -241,3 +241,15 @@ impl Vault {
         self.times(name)?.into_iter().rev().skip(latest).try_for_each(|time| self.forget(name, time))
     }
 }
+
+#[test]
+fn no_other_user_can_hold_the_lock_even_if_the_last_release_made_it() {
+    use std::os::unix::fs::PermissionsExt;
+    let rig = Rig::new(None);
+    let lock = rig.path().join("lock");
+    for _ in 0..2 {
+        rig.open();
+        assert_eq!(lock.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        fs::set_permissions(&lock, PermissionsExt::from_mode(0o644)).unwrap();
+    }
+}

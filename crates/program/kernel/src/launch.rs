@@ -86,6 +86,11 @@ impl Kernel {
     }
 }
 
+/// For an error that viewers may see. A whole command line, with its passwords, may have been given as one word.
+pub(crate) fn first_word(name: &str) -> String {
+    name.split_once(char::is_whitespace).map_or(name.to_owned(), |(first, _)| format!("\"{first} ...\""))
+}
+
 fn run_first_program(cx: &mut Call, launch: &Launch, is_renamed: bool) -> Result<(), LaunchError> {
     let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
     fs::start(cx, launch).map_err(|errno| LaunchError::Workdir(text(&launch.workdir), errno))?;
@@ -97,6 +102,7 @@ fn run_first_program(cx: &mut Call, launch: &Launch, is_renamed: bool) -> Result
 
     let name = launch.command.first().map_or(&[][..], Vec::as_slice);
     let lacks_i386 = cx.host.machine().vdso_of_i386.is_none();
+    let text = |name| first_word(&text(name));
     let failed = |errno| match errno {
         Errno::ENOEXEC if lacks_i386 => LaunchError::FormatWithoutI386(text(name)),
         Errno::ENOEXEC => LaunchError::Format(text(name)),

@@ -54,9 +54,13 @@ impl Archive {
         if let core @ Some(_) = crate::dump::core_at(&path, &kernel, image)? {
             return Ok(Self { top: top.to_owned(), files: Vec::new(), core, base });
         }
-        let files = kernel.export_files(&mut base, path.as_os_str().as_bytes());
-        if files.is_err() && path == Path::new(LAST_CORE) {
-            return Err(io::Error::other("it has kept no core of a crash"));
+        let mut files = kernel.export_files(&mut base, path.as_os_str().as_bytes());
+        if path == Path::new(LAST_CORE) {
+            // The program may have put anything there.
+            match files.as_deref_mut() {
+                Ok([core]) if matches!(core.kind, ExportedKind::File { .. }) => core.permissions = 0o600,
+                _ => return Err(io::Error::other("it has kept no core of a crash")),
+            }
         }
         let files = files.map_err(|errno| io::Error::other(format!("{}: {errno}", path.display())))?;
         let is_folder = files.first().is_none_or(|it| matches!(it.kind, ExportedKind::Directory));

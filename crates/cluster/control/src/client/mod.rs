@@ -170,6 +170,11 @@ impl Cluster {
             .with_context(|| format!("{holder} is revoked, but this folder can't note that"))
     }
 
+    /// Whether a call has failed because this operator is revoked.
+    pub fn is_revoked_by(&self, error: &anyhow::Error) -> bool {
+        error.root_cause().to_string() == crate::https::revoked(self.credentials.identity()).to_string()
+    }
+
     /// Revokes again all whom this home knows to be revoked.
     pub async fn repeat_revocations(&self) -> Result<()> {
         for holder in self.credentials.revoked().holders() {

@@ -3,18 +3,19 @@
 use super::api::Api;
 use super::view::View;
 use super::{admission, backups, machines, networks, reclaiming, recovery, revisions};
-use crate::fleet::{CommandId, Fleet, Scope};
+use crate::fleet::{CommandId, Fleet, Scope, Service};
 use crate::https::{self, Failure};
 use crate::store::{self, keys};
 use axum::extract::State;
 use axum::routing::{delete, get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use model::RecordState;
+use wire::{Identity, Role};
 
 pub fn for_viewers(api: Api) -> Router {
     Router::new()
         .route("/v1/ready", get(async |State(api): State<Api>| api.view().await.map(|_| Json(()))))
-        .route("/v1/fleet", get(fleet).post(fleet))
+        .route("/v1/fleet", get(fleet_for).post(fleet_for))
         .route("/v1/networks", get(networks::list))
         .with_state(api)
 }
@@ -40,6 +41,18 @@ pub fn routes(api: Api) -> Router {
         .route("/v1/gateways", delete(machines::forget_gateway))
         .route("/v1/addresses", delete(machines::forget_address))
         .with_state(api)
+}
+
+async fn fleet_for(
+    api: State<Api>,
+    Extension(caller): Extension<Identity>,
+    scope: Option<Json<Scope>>,
+) -> Result<Json<Fleet>, Failure> {
+    let Json(mut fleet) = fleet(api, scope).await?;
+    if caller.role() != Role::Admin {
+        fleet.services.values_mut().chain(fleet.successors.values_mut()).for_each(Service::mask_specs);
+    }
+    Ok(Json(fleet))
 }
 
 async fn fleet(State(api): State<Api>, scope: Option<Json<Scope>>) -> Result<Json<Fleet>, Failure> {

@@ -177,6 +177,7 @@ impl Fleet {
         };
         let disputes = self.disputes.iter().filter(|(id, _)| is_kept(id));
         Self {
+            revoked: self.revoked.clone(),
             disputes: disputes.map(|(id, dispute)| (*id, dispute.clone())).collect(),
             acknowledgements: Acknowledgements::default(),
             nodes: self.nodes.clone(),

@@ -232,6 +232,18 @@ impl Placement {
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SpecDigest(pub String);
 
+impl Service {
+    /// A password could be guessed against a digest. Afterwards they tell only which of this service's are the same.
+    pub fn mask_specs(&mut self) {
+        let (key, History { previous_spec, probation, restore, .. }) = (rand::random(), &mut self.history);
+        let tried = probation.as_mut().map(|it| &mut it.spec);
+        for SpecDigest(digest) in [&mut self.spec].into_iter().chain(previous_spec).chain(tried) {
+            *digest = blake3::keyed_hash(&key, digest.as_bytes()).to_string();
+        }
+        restore.iter_mut().for_each(|successor| successor.mask_specs());
+    }
+}
+
 impl SpecDigest {
     pub fn of(spec: &ServiceSpec) -> Self {
         Self(blake3::hash(&serde_json::to_vec(spec).expect("a spec is plain data")).to_string())

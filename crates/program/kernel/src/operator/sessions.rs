@@ -90,7 +90,7 @@ impl Kernel {
             .and_then(|()| {
                 launch::execute(&mut cx, &bytes(&command.arguments), &bytes(&command.environment)).map_err(
                     |errno| {
-                        let name = command.arguments.first().map_or("", String::as_str);
+                        let name = launch::first_word(command.arguments.first().map_or("", String::as_str));
                         failure(126 + u8::from(errno == Errno::ENOENT), format!("can't run {name}"), errno)
                     },
                 )

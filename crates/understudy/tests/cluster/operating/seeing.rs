@@ -126,6 +126,7 @@ fn a_viewer_changes_nothing_and_reads_no_programs_data() {
     // The daemons don't rely on the command.
     let viewer = Home::new(&folder).unwrap().credentials(Role::Viewer).unwrap();
     let replica = format!("/v1/replicas/{}", cluster.fleet().services.keys().next().unwrap());
+    let digest = cluster.fleet().services.pop_first().unwrap().1.spec;
     let doors = [
         (
             (machine(cluster.await_state("kv", State::Protected).primary.unwrap()), 7401, Role::Node),
@@ -150,7 +151,7 @@ fn a_viewer_changes_nothing_and_reads_no_programs_data() {
         };
         for path in allowed.split(' ') {
             let answer = await_value(|| call(Method::GET, path), Result::is_ok).unwrap().to_string();
-            assert!(!answer.contains(SECRET), "{path}: {answer}");
+            assert!(!answer.contains(SECRET) && !answer.contains(&digest.0), "{path}: {answer}");
         }
         for (method, path) in forbidden.split(", ").map(|it| it.split_once(' ').unwrap()) {
             let is_answer = |it: &Result<_, _>| !matches!(it, Err(Failure::Unavailable(_)));

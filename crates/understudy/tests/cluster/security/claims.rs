@@ -106,3 +106,13 @@ fn a_programs_links_lead_a_copy_to_none_of_the_operators_files() {
     assert_eq!(fs::read_dir(private).unwrap().count(), 0);
     cluster.refused("cp web:logs home", "is a link here");
 }
+
+#[test]
+fn no_folder_passes_for_a_core_and_no_error_quotes_a_whole_command_line() {
+    let cluster = three_nodes();
+    cluster.ok("run app --user 0 -- sleep 600");
+    cluster.ok("exec app -- mkdir /dev/last-core");
+    let core = cluster.scratch("core");
+    cluster.refused(&format!("dump app {} --crashed", core.display()), "kept no core");
+    cluster.refused("exec app -- 'redis-cli -a sesame ping'", "can't run \"redis-cli ...\"");
+}

@@ -1,6 +1,8 @@
 //! What each holder may do in etcd and at the API, and that a revoked one may do nothing.
 
 use std::fs;
+use std::io::Read;
+use std::process::Stdio;
 
 use control::health::State;
 use control::https::Connection;
@@ -252,6 +254,21 @@ fn a_request_that_was_begun_before_a_revocation_is_not_carried_out_after_it() {
         finished
     });
     assert!(cluster.fleet().draining.is_empty());
+}
+
+#[test]
+fn a_revoked_operator_who_follows_a_log_is_told_so() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("run app -- sh -c 'while sleep 0.1; do echo line; done'");
+    let (home, command) = (cluster.scratch("alice").display().to_string(), env!("CARGO_BIN_EXE_understudy"));
+    cluster.ok(&format!("issue admin alice --out {home}"));
+    let mut command = cluster.command(&format!("dev exec -- {command} --home {home} logs -f app"));
+    let mut follower = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    follower.stdout.as_mut().unwrap().read_exact(&mut [0; 4]).unwrap();
+    revoke(&cluster, "admin alice");
+    await_value(|| follower.try_wait().unwrap(), Option::is_some);
+    let complaint = String::from_utf8(follower.wait_with_output().unwrap().stderr).unwrap();
+    assert!(complaint.contains("admin alice has been revoked"), "{complaint}");
 }
 
 #[test]

@@ -29,11 +29,12 @@ impl HealthCheck {
         let given = |number: Option<i64>| u64::try_from(number?).ok().filter(|number| *number > 0);
         let [interval, timeout, start_period] =
             [self.interval, self.timeout, self.start_period].map(|it| given(it).map(Duration::from_nanos));
-        let interval = interval.unwrap_or(USUAL);
+        let [interval, timeout] =
+            [interval, timeout].map(|it| it.unwrap_or(USUAL).max(HealthOptions::SHORTEST));
         HealthOptions {
             check: Some(check),
             interval: Some(interval),
-            timeout: timeout.or(Some(USUAL)),
+            timeout: Some(timeout),
             retries: given(self.retries).and_then(|count| count.try_into().ok()),
             // Docker makes its first check only after an interval.
             start_period: Some(start_period.unwrap_or_default() + interval),
@@ -56,5 +57,11 @@ mod tests {
         assert!(
             [r#"{"Test": ["NONE"]}"#, r#"{"Test": null}"#, "{}"].map(read).iter().all(|it| it.is_unset())
         );
+    }
+
+    #[test]
+    fn an_image_has_its_check_made_no_more_often_than_an_operator_could() {
+        let hasty: HealthCheck = serde_json::from_str(r#"{"Test": ["CMD", "a"], "Interval": 30}"#).unwrap();
+        assert_eq!(hasty.into_options().interval, Some(HealthOptions::SHORTEST));
     }
 }
