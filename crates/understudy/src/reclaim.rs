@@ -62,6 +62,13 @@ pub fn main(home: &Home, Arguments { trust, keep }: Arguments) -> Result<()> {
         }
         cluster.finish_reclaiming().await?;
         let after = cluster.fleet(Scope::All).await?;
+        for (id, nodes) in fleet.ahead.iter().filter(|(id, _)| !after.ahead.contains_key(id)) {
+            if matches!(fleet.disputes.get(id), Some(records::Dispute::Removed(by)) if by.id == *id) {
+                let nodes = Vec::from_iter(nodes.keys().map(ToString::to_string)).join(", ");
+                let (name, folder) = (known_as(&fleet, *id)?.0, model::kept_folder(*id));
+                println!("{name} was removed: its files stay in {folder} on {nodes} until you delete them");
+            }
+        }
         for &id in after.ahead.keys().filter(|id| fleet.was_removed(**id)) {
             let (name, address) = known_as(&after, id)?;
             let others =

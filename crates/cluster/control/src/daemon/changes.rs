@@ -101,9 +101,12 @@ impl Changes {
         self.step(Self::removal_of(service, None));
     }
 
-    /// For a removal that etcd has lost.
+    /// For a removal that etcd has lost. Only machines' word bears that out, so nodes keep the service's files, as they do
+    /// with a copy that is newer than a recovery's.
     pub fn restore_tombstone(&mut self, tombstone: &Claim) {
-        self.step(Self::withdrawal(tombstone, None).into());
+        let none =
+            Surviving { term: Default::default(), index: 0, was_set_aside: false, keeps_failing: false };
+        self.step(Self::withdrawal(tombstone, Some(none)).into());
     }
 
     pub fn declare_whole(&mut self, last_address: Option<Ipv4Addr>) {

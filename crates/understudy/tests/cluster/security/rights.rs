@@ -167,7 +167,7 @@ fn revoke(cluster: &TestCluster, holder: &str) -> String {
 /// At the first control daemon, which is waited for.
 fn await_refusal(cluster: &TestCluster, thief: &Credentials) {
     let address = cluster.lab.home().cluster().unwrap().control[0];
-    let ask = async |_: &_| {
+    let ask = async |_: control::client::Cluster| {
         let Ok(mut control) = Connection::open(thief, address, Role::Control.dns_name()).await else {
             return Ok(None);
         };

@@ -1,0 +1,11 @@
+# Two stolen keys can have a service taken for removed
+
+- **Showed.** A gateway's key and one more say that a service was removed. That stops its repairs and commands. If etcd has lost the service, `reclaim` then deleted it.
+- **Found by** reading the threat model, by a model.
+- **Cause.** A removal that etcd has lost counts on the word of two machines, since no signature covers a tombstone.
+- **Mended in part.** The nodes of a service that `reclaim` removes on such word move its files to `kept/ID`, and the command says so.
+- **Open.** The service still stops. Revoking either key before `reclaim` ends that.
+- **Test.** `security::impostors::two_stolen_keys_and_a_lost_etcd_*`. It asserts that the files stay, and is marked for the stop.
+- **Cost.** The files of a service that really was removed while its nodes were away, and whose removal etcd then lost, stay until an operator deletes them.
+- **Weighed and left.** Signing tombstones was designed, and not built. Nodes keep only claims, in a form to which the last release accepts no further field. Its tombstones have no signature, and must still count,
+  or a removed service would answer again; so a thief would forge that kind. Each record would first have to say that only a signed tombstone ends it.
