@@ -1,8 +1,9 @@
 //! What each holder may do in etcd and at the API, and that a revoked one may do nothing.
 
 use std::fs;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::process::Stdio;
+use std::time::Duration;
 
 use control::health::State;
 use control::https::Connection;
@@ -220,14 +221,20 @@ fn nodes_give_a_revocation_back_to_a_control_plane_that_is_set_up_anew() {
     await_refusal(&cluster, &thief);
 }
 
-/// The primary's node hears nothing of it, and so goes on as a thief's would. With three nodes, none can take its place.
+/// That node hears nothing of it, and so goes on as a thief's would. With three nodes, none can take its place.
 #[test]
-fn a_revoked_primary_that_goes_on_loses_the_links_and_tunnels_that_it_has() {
+fn a_revoked_backup_that_goes_on_makes_no_majority_over_the_link_that_it_has() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
-    let (mut counter, [thief, ..]) = Counter::start(&cluster);
+    let (mut counter, [_, thief, other]) = Counter::start(&cluster);
+    let mut client = cluster.connect("kv", 6379);
     cluster.lab.partition(&[thief.into()], &[Target::Etcd]).unwrap();
-    revoke(&cluster, &format!("node {thief} --force"));
-    await_value(|| cluster.status("kv").primary.map(machine), |it| it.is_some_and(|it| it != thief));
+    await_value(|| revoke(&cluster, &format!("node {thief} --force")), String::is_empty);
+    counter.count(5);
+    cluster.ok(&format!("dev fault pause {other}"));
+    client.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+    client.write_all(b"PING\r\n").unwrap();
+    assert!(client.read_exact(&mut [0]).is_err(), "the revoked node has stored the answer's epoch");
+    cluster.ok(&format!("dev fault resume {other}"));
     counter.count(5);
     assert!(cluster.lab.is_running(thief));
 }
