@@ -64,6 +64,13 @@ pub fn strike<const N: usize>(cluster: &TestCluster, action: Action, machines: [
     cluster.lab.fault(action, &machines.map(Target::from)).unwrap();
 }
 
+/// Turns them off, as if they had not got to save how far services have come.
+pub fn have_gateways_forget(cluster: &TestCluster) {
+    cluster.lab.fault(Action::Kill, &[Target::Gateways]).unwrap();
+    let files = [1, 2].map(|it| cluster.lab.disk(Machine::Gateway(it)).join("positions"));
+    files.iter().filter(|file| file.exists()).for_each(|file| fs::remove_file(file).unwrap());
+}
+
 #[track_caller]
 pub fn await_hold(cluster: &TestCluster, why: &str) {
     let says_why = |it: &ServiceStatus| it.reason.as_ref().is_some_and(|reason| reason.contains(why));
@@ -96,6 +103,7 @@ fn leave_one_behind(cluster: &TestCluster) -> [Machine; 3] {
 fn an_old_disk_beside_an_empty_one_holds_the_service_though_no_gateway_remembers() {
     let cluster = three_nodes();
     let [old, empty, lagging] = leave_one_behind(&cluster);
+    have_gateways_forget(&cluster);
     cluster.lab.roll_back_disk(old).unwrap();
     cluster.lab.fault(Action::Restart, &[Target::Gateways]).unwrap();
     strike(&cluster, Action::Wipe, [empty]);
@@ -205,6 +213,7 @@ fn one_old_disk_and_two_drains_lose_nothing() {
     commands.push(drain(newcomer));
     wait_at_most(Duration::from_secs(2), &|| has_replica(drained));
 
+    have_gateways_forget(&cluster);
     cluster.lab.roll_back_disk(old).unwrap();
     cluster.lab.fault(Action::Restart, &[Target::Gateways, old.into(), lagging.into()]).unwrap();
     wait_at_most(Duration::from_secs(4), &|| cluster.status("kv").state != State::Holding);
@@ -246,6 +255,7 @@ fn a_copy_that_the_service_went_on_without_is_not_exported() {
     cluster.lab.save_disk(old).unwrap();
     counter.count(300);
     strike(&cluster, Action::Kill, [forked, old]);
+    have_gateways_forget(&cluster);
     cluster.lab.roll_back_disk(old).unwrap();
     cluster.lab.fault(Action::Restart, &[Target::Gateways, old.into(), lagging.into()]).unwrap();
     await_hold(&cluster, "back to compare logs");

@@ -170,6 +170,7 @@ fn the_old_majority_answers_nobody_after_a_recovery_though_all_that_knew_of_it_h
     let control_plane = [Target::Etcd, Target::Control];
     cluster.lab.fault(Action::Kill, &control_plane).unwrap();
     cluster.lab.fault(Action::Kill, &[Target::Gateways, founder.into(), partner.into()]).unwrap();
+    crate::old_disks::have_gateways_forget(&cluster);
     cluster.lab.roll_back_disk(partner).unwrap();
     cluster.lab.fault(Action::Restart, &[Target::Gateways, partner.into(), late.into()]).unwrap();
     cluster.await_route_via(&[1, 2]);
