@@ -23,6 +23,7 @@ mod steering;
 mod survey;
 mod tracking;
 mod tray;
+mod trial;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -99,6 +100,8 @@ enum Request {
     Counters(mpsc::Sender<Counters>),
     Positions(mpsc::Sender<Vec<(ServiceId, Record)>>),
     SeekLease(ServiceId, mpsc::Sender<bool>),
+    /// For a [trial] of the ways to these nodes.
+    Try(Vec<SocketAddr>),
 }
 
 /// A thread's address. Sending fails only once the daemon has ended, which `run` reports, or when packets are lost.
