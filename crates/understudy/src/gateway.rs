@@ -96,6 +96,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         offloads: !arguments.no_offloads,
         xdp: arguments.xdp.unwrap_or(!arguments.no_offloads),
     })?;
+    let credentials = handle.credentials();
     control::block_on(async {
         let (mut told_to_stop, leaver) = (signal(SignalKind::terminate())?, handle.clone());
         let leave = async {

@@ -80,8 +80,7 @@ impl Credentials {
         Ok(credentials.following(Revoked::in_folder(folder)?))
     }
 
-    /// For a process that has loaded its credentials twice, and must have one list.
-    pub fn following(self, revoked: Revoked) -> Self {
+    pub(crate) fn following(self, revoked: Revoked) -> Self {
         Self(self.0, revoked)
     }
 

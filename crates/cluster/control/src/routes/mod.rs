@@ -62,7 +62,6 @@ struct Routes {
 /// Keeps a gateway's table up to date, and answers `GET /health` for routers: with its counters once
 /// it is ready, and while the forwarding threads answer. `GET /metrics` gives the same to Prometheus.
 pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
-    let config = Config { credentials: config.credentials.following(gateway.revoked()), ..config };
     gateway.update(Update::Saved(recoveries::load(&config.data)?));
     let positions = positions::load(&config.data);
     gateway.update(Update::Recalled(positions.clone()));

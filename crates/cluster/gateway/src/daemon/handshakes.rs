@@ -245,7 +245,7 @@ impl Handshakes {
     }
 
     fn greet_nodes(&mut self, now: Instant) {
-        self.common.masters.expire(now, &self.common.revoked);
+        self.common.masters.expire(now, self.common.credentials.revoked());
         if let Some(nodes) = &self.nodes {
             nodes.iter().chain(&self.former_nodes).for_each(|node| self.tunnel.prepare(now, *node));
             self.has_met_nodes |=

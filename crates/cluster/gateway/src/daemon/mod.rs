@@ -45,7 +45,7 @@ use wire::showing::Piece;
 use wire::traffic::Scope;
 use wire::tunnel::{self, Port, ticket};
 use wire::witness::Record;
-use wire::{Credentials, NodeId, Revoked, Role, ServiceId};
+use wire::{Credentials, NodeId, Role, ServiceId};
 
 use self::containers::Containers;
 use self::handshakes::{Handshakes, Masters};
@@ -147,7 +147,7 @@ struct Common {
     /// This takes messages for nodes' daemons.
     handshakes: Mailbox<(SocketAddr, Vec<u8>)>,
     masters: Masters,
-    revoked: Revoked,
+    credentials: Credentials,
     shortcut: Option<Arc<xdp::Shortcut>>,
     reaches_nodes: AtomicBool,
     is_questioned: AtomicBool,
@@ -216,9 +216,9 @@ impl Handle {
         Update::Followed(shard::now())
     }
 
-    /// The list by which it admits nodes, and ends their sessions.
-    pub fn revoked(&self) -> Revoked {
-        self.0.revoked.clone()
+    /// The whole process must use these, so that it has one list of the revoked, and follows a renewal.
+    pub fn credentials(&self) -> Credentials {
+        self.0.credentials.clone()
     }
 
     /// For a placement that was forged.
@@ -342,7 +342,7 @@ impl Daemon {
             shards,
             handshakes,
             masters,
-            revoked: credentials.revoked().clone(),
+            credentials,
             shortcut,
             reaches_nodes,
             is_questioned: Default::default(),
@@ -355,7 +355,10 @@ impl Daemon {
         });
 
         let all = common.clone();
-        common.revoked.listen(move || all.masters.expire(Instant::now(), &all.revoked));
+        common
+            .credentials
+            .revoked()
+            .listen(move || all.masters.expire(Instant::now(), all.credentials.revoked()));
 
         let load = || Containers::load(&config.data).map(Arc::new);
         let containers = config.clients.is_empty().then(load).transpose()?;

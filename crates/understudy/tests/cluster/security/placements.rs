@@ -348,3 +348,16 @@ fn a_node_and_a_running_backup_go_on_with_credentials_that_were_renewed_after_th
     await_value(is_alive, |is_alive| *is_alive);
     await_value(rounds, |rounds| *rounds > before);
 }
+
+#[test]
+fn a_gateway_reaches_etcd_with_credentials_that_were_renewed_after_they_expired() {
+    let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
+    let (folder, old) =
+        (cluster.lab.folder(GATEWAY), old_credentials(&cluster, GATEWAY, Duration::from_secs(15)));
+    old.save(&Home::new(&folder).unwrap().credentials_folder()).unwrap();
+    cluster.ok("dev fault restart g1");
+    await_value(SystemTime::now, |now| *now > old.expiry() + Duration::from_secs(1));
+    cluster.ok(&format!("renew {}", folder.display()));
+    cluster.ok("dev fault wipe etcd");
+    await_value(|| cluster.fleet().gateways.len(), |listed| *listed == 1);
+}
