@@ -592,6 +592,13 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [Any certificate could read and write all of etcd](bug-etcd-rights.md).
 - [One false figure ended every control daemon](bug-false-figures.md).
 - [`cp` out let a program write the operator's other files](bug-copy-out-follows-links.md).
+- [Two rolled-back disks forgot answers once the gateways had restarted](bug-restarted-witness.md).
+- [A revoked admin removed a service](bug-lost-revocation.md).
+- [Secrets reached the audit log, a temporary folder and cores](bug-leaked-secrets.md).
+- [Any user could stop backups, and seven smaller gaps in the guards](bug-open-lock.md).
+- [Two stolen keys can have a service taken for removed](bug-unsigned-tombstones.md).
+- [A gateway that was renewed in place never reached etcd again](bug-gateway-misses-renewal.md).
+- [One flipped bit on a gateway's disk stopped a service](bug-damaged-table.md).
 - [A gateway that had lost etcd believed any node](bug-gateway-trusts-strangers.md).
 - [One replica's forged placement made its neighbours fail over without end](bug-forged-placement.md).
 - [A replica's sparse file ended its daemon at every start](bug-sparse-file-ends-daemon.md).

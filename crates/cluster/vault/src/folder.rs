@@ -1,11 +1,13 @@
 //! Opening the folder, and putting a file in it.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use image::create_private;
+use files::create_private_folder;
+pub use files::sync_folder as sync;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -36,7 +38,7 @@ pub struct Folder {
 impl Folder {
     /// Of two that do so at once, one's format counts.
     pub fn create(path: &Path, key: Option<&Key>) -> io::Result<()> {
-        create_durably(&path.join(INCOMING))?;
+        create_private_folder(&path.join(INCOMING))?;
         if !has_chunks(path) && !path.join(FORMAT).exists() {
             let format = serde_json::to_vec(&Format { version: VERSION, key: key.map(KeyCheck::new) })?;
             match unnamed(path, &Sealer::Plain.seal(&format))?.persist_noclobber(path.join(FORMAT)) {
@@ -59,16 +61,14 @@ impl Folder {
         let format: Format = serde_json::from_slice(&format)?;
         ensure!(format.version == VERSION, "it is from a later release");
         let sealer = Sealer::new(format.key, key)?;
-        let lock = File::options().read(true).append(true).create(true).open(path.join(LOCK));
-        let lock = lock.or_else(|_| File::open(path.join(LOCK)));
-        Ok(Self { path: path.into(), sealer, lock: lock.and_then(|lock| lock.lock_shared().map(|()| lock)) })
+        Ok(Self { path: path.into(), sealer, lock: share_lock(&path.join(LOCK)) })
     }
 
     /// Returns the file's size. Its name is durable once its folder has been [synced](sync).
     pub fn write(&self, path: &Path, contents: &[u8]) -> Result<u64> {
         let sealed = self.sealer.seal(contents);
         let write = || {
-            create_durably(path.parent().expect("it is in the folder"))?;
+            create_private_folder(path.parent().expect("it is in the folder"))?;
             io::Result::Ok(unnamed(&self.path, &sealed)?.persist(path)?)
         };
         write().with_context(|| format!("can't write in {}", self.path.display()))?;
@@ -84,16 +84,27 @@ impl Folder {
     }
 }
 
-pub fn damaged(path: &Path) -> String {
-    format!("{} is damaged or cut off", path.display())
+/// Whoever can open the file can hold it, so it is private. The last release left it open to all.
+fn share_lock(path: &Path) -> io::Result<File> {
+    let lock = File::options().read(true).append(true).create(true).mode(files::PRIVATE).open(path);
+    let lock = lock.or_else(|_| File::open(path))?;
+    let (opened, named) = (lock.metadata()?, path.symlink_metadata()?);
+    // It may be a link to any other file, and the folder may be read-only.
+    if (opened.dev(), opened.ino()) == (named.dev(), named.ino()) && opened.mode() & 0o077 != 0 {
+        let _ = lock.set_permissions(PermissionsExt::from_mode(files::PRIVATE));
+    }
+    match lock.try_lock_shared() {
+        Err(TryLockError::WouldBlock) => {
+            eprintln!("waiting for {}, which is held while old backups are deleted", path.display());
+            lock.lock_shared()?;
+        }
+        outcome => outcome?,
+    }
+    Ok(lock)
 }
 
-pub fn sync(folder: &Path) -> io::Result<()> {
-    match File::open(folder)?.sync_all() {
-        // Some network file systems have nothing to sync for a folder.
-        Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
-        outcome => outcome,
-    }
+pub fn damaged(path: &Path) -> String {
+    format!("{} is damaged or cut off", path.display())
 }
 
 /// Those that `parse` makes sense of. A folder that is missing has none.
@@ -113,14 +124,4 @@ fn unnamed(top: &Path, bytes: &[u8]) -> io::Result<NamedTempFile> {
     let mut file = NamedTempFile::with_prefix_in(UNFINISHED, top.join(INCOMING))?;
     file.write_all(bytes)?;
     file.as_file().sync_all().map(|()| file)
-}
-
-fn create_durably(folder: &Path) -> io::Result<()> {
-    if folder.is_dir() {
-        return Ok(());
-    }
-    let folder = std::path::absolute(folder)?;
-    let new = folder.ancestors().take_while(|it| !it.exists()).count();
-    create_private(&folder)?;
-    folder.ancestors().skip(1).take(new).try_for_each(sync)
 }

@@ -1,5 +1,6 @@
 //! Disks that come back old or empty while the third copy lags: the service remembers every answer, or holds.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::process::Stdio;
@@ -8,8 +9,11 @@ use std::{fs, thread};
 
 use control::fleet::NodeState;
 use control::health::State;
+use control::kept_file::JsonFile;
 use control::status::ServiceStatus;
 use lab::dev::{Action, DiskFault, Layout, Machine, Target};
+use wire::ServiceId;
+use wire::witness::Record;
 
 use crate::harness::{PROMISED_STALL, TestCluster, await_value, machine};
 use crate::power::three_nodes;
@@ -60,6 +64,13 @@ pub fn strike<const N: usize>(cluster: &TestCluster, action: Action, machines: [
     cluster.lab.fault(action, &machines.map(Target::from)).unwrap();
 }
 
+/// Turns them off, as if they had not got to save how far services have come.
+pub fn have_gateways_forget(cluster: &TestCluster) {
+    cluster.lab.fault(Action::Kill, &[Target::Gateways]).unwrap();
+    let files = [1, 2].map(|it| cluster.lab.disk(Machine::Gateway(it)).join("positions"));
+    files.iter().filter(|file| file.exists()).for_each(|file| fs::remove_file(file).unwrap());
+}
+
 #[track_caller]
 pub fn await_hold(cluster: &TestCluster, why: &str) {
     let says_why = |it: &ServiceStatus| it.reason.as_ref().is_some_and(|reason| reason.contains(why));
@@ -92,6 +103,7 @@ fn leave_one_behind(cluster: &TestCluster) -> [Machine; 3] {
 fn an_old_disk_beside_an_empty_one_holds_the_service_though_no_gateway_remembers() {
     let cluster = three_nodes();
     let [old, empty, lagging] = leave_one_behind(&cluster);
+    have_gateways_forget(&cluster);
     cluster.lab.roll_back_disk(old).unwrap();
     cluster.lab.fault(Action::Restart, &[Target::Gateways]).unwrap();
     strike(&cluster, Action::Wipe, [empty]);
@@ -112,6 +124,37 @@ fn two_old_disks_hold_the_service_once_a_gateway_has_known_better_until_the_loss
     cluster.refused("recover kv --trust-disks", "knows of later answers");
     cluster.ok("recover kv --accept-loss");
     Counter::resume(&cluster, 11).count(1);
+}
+
+#[test]
+fn two_old_disks_hold_the_service_though_the_gateways_have_restarted_too() {
+    let cluster = three_nodes();
+    let saved = || {
+        let of = |gateway| {
+            let file = files::Mirrored::at(cluster.lab.disk(Machine::Gateway(gateway)).join("positions"));
+            file.load::<BTreeMap<ServiceId, Record>>().ok()??.into_values().map(|it| it.committed).next()
+        };
+        of(1).max(of(2))
+    };
+    let (mut counter, nodes @ [primary, backup, lagging]) = Counter::start(&cluster);
+    strike(&cluster, Action::Kill, [lagging]);
+    counter.count(1);
+    [primary, backup].into_iter().for_each(|node| cluster.lab.save_disk(node).unwrap());
+    counter.count(14);
+    // Each gateway may be saving an earlier position just now, and a save is sure to be synced once the next is seen.
+    for _ in 0..5 {
+        let last = saved();
+        let count_on = || {
+            counter.count(1);
+            saved()
+        };
+        await_value(count_on, |it| *it > last);
+    }
+    strike(&cluster, Action::Kill, [primary, backup]);
+    cluster.lab.fault(Action::Restart, &[Target::Gateways]).unwrap();
+    [primary, backup].into_iter().for_each(|node| cluster.lab.roll_back_disk(node).unwrap());
+    strike(&cluster, Action::Restart, nodes);
+    await_hold(&cluster, "knows of later answers");
 }
 
 #[test]
@@ -170,6 +213,7 @@ fn one_old_disk_and_two_drains_lose_nothing() {
     commands.push(drain(newcomer));
     wait_at_most(Duration::from_secs(2), &|| has_replica(drained));
 
+    have_gateways_forget(&cluster);
     cluster.lab.roll_back_disk(old).unwrap();
     cluster.lab.fault(Action::Restart, &[Target::Gateways, old.into(), lagging.into()]).unwrap();
     wait_at_most(Duration::from_secs(4), &|| cluster.status("kv").state != State::Holding);
@@ -211,6 +255,7 @@ fn a_copy_that_the_service_went_on_without_is_not_exported() {
     cluster.lab.save_disk(old).unwrap();
     counter.count(300);
     strike(&cluster, Action::Kill, [forked, old]);
+    have_gateways_forget(&cluster);
     cluster.lab.roll_back_disk(old).unwrap();
     cluster.lab.fault(Action::Restart, &[Target::Gateways, old.into(), lagging.into()]).unwrap();
     await_hold(&cluster, "back to compare logs");

@@ -3,18 +3,19 @@
 use super::api::Api;
 use super::view::View;
 use super::{admission, backups, machines, networks, reclaiming, recovery, revisions};
-use crate::fleet::{CommandId, Fleet, Scope};
+use crate::fleet::{CommandId, Fleet, Scope, Service};
 use crate::https::{self, Failure};
 use crate::store::{self, keys};
 use axum::extract::State;
 use axum::routing::{delete, get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use model::RecordState;
+use wire::{Identity, Role};
 
 pub fn for_viewers(api: Api) -> Router {
     Router::new()
         .route("/v1/ready", get(async |State(api): State<Api>| api.view().await.map(|_| Json(()))))
-        .route("/v1/fleet", get(fleet).post(fleet))
+        .route("/v1/fleet", get(fleet_for).post(fleet_for))
         .route("/v1/networks", get(networks::list))
         .with_state(api)
 }
@@ -42,6 +43,18 @@ pub fn routes(api: Api) -> Router {
         .with_state(api)
 }
 
+async fn fleet_for(
+    api: State<Api>,
+    Extension(caller): Extension<Identity>,
+    scope: Option<Json<Scope>>,
+) -> Result<Json<Fleet>, Failure> {
+    let Json(mut fleet) = fleet(api, scope).await?;
+    if caller.role() != Role::Admin {
+        fleet.services.values_mut().chain(fleet.successors.values_mut()).for_each(Service::mask_specs);
+    }
+    Ok(Json(fleet))
+}
+
 async fn fleet(State(api): State<Api>, scope: Option<Json<Scope>>) -> Result<Json<Fleet>, Failure> {
     let view = api.view().await?;
     let scope = scope.map_or(Scope::All, |scope| scope.0);
@@ -66,6 +79,8 @@ impl Api {
         fleet.successors = fleet.services.extract_if(.., |_, it| it.predecessor().is_some()).collect();
         let suspended = fleet.services.values().filter(|it| it.state() == RecordState::Suspended);
         fleet.recoveries = suspended.map(|it| (it.id, recovery::explain(&mirror, it))).collect();
+        let revoked = view.credentials.revoked().holders().into_iter().filter_map(|it| it.node());
+        fleet.revoked = revoked.filter(|node| fleet.nodes.contains_key(node)).collect();
         fleet.parts = self.parts.borrow().with_gateways(&fleet.gateways);
         fleet
     }

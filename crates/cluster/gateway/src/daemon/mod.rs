@@ -44,6 +44,7 @@ use state::Moment;
 use wire::showing::Piece;
 use wire::traffic::Scope;
 use wire::tunnel::{self, Port, ticket};
+use wire::witness::Record;
 use wire::{Credentials, NodeId, Role, ServiceId};
 
 use self::containers::Containers;
@@ -97,6 +98,7 @@ enum Request {
     /// All of it, and how it differs from the last.
     Table(Arc<[crate::Service]>, Vec<Update>),
     Counters(mpsc::Sender<Counters>),
+    Positions(mpsc::Sender<Vec<(ServiceId, Record)>>),
     SeekLease(ServiceId, mpsc::Sender<bool>),
     /// For a [trial] of the ways to these nodes.
     Try(Vec<SocketAddr>),
@@ -145,6 +147,7 @@ struct Common {
     /// This takes messages for nodes' daemons.
     handshakes: Mailbox<(SocketAddr, Vec<u8>)>,
     masters: Masters,
+    credentials: Credentials,
     shortcut: Option<Arc<xdp::Shortcut>>,
     reaches_nodes: AtomicBool,
     is_questioned: AtomicBool,
@@ -213,6 +216,11 @@ impl Handle {
         Update::Followed(shard::now())
     }
 
+    /// The whole process must use these, so that it has one list of the revoked, and follows a renewal.
+    pub fn credentials(&self) -> Credentials {
+        self.0.credentials.clone()
+    }
+
     /// For a placement that was forged.
     pub fn count_rejection(&self) {
         self.0.rejected_placements.fetch_add(1, Ordering::Relaxed);
@@ -250,6 +258,14 @@ impl Handle {
                 break;
             }
         }
+    }
+
+    /// See [`Gateway::positions`]. Blocks until every forwarding thread has answered.
+    pub fn positions(&self) -> Vec<(ServiceId, Record)> {
+        let (reply, answers) = mpsc::channel();
+        self.0.shards.iter().for_each(|shard| shard.request(Request::Positions(reply.clone())));
+        drop(reply);
+        answers.into_iter().flatten().collect()
     }
 
     /// See [`Gateway::seek_lease`].
@@ -300,7 +316,7 @@ impl Daemon {
         credentials.follow_renewals(config.credentials.clone(), || {})?;
         let (sockets, for_handshakes) = steering::bind(config.listen, config.threads)
             .with_context(|| format!("can't listen on {}", config.listen))?;
-        let tunnel = tunnel::Socket::new(for_handshakes, credentials, &[Role::Node])?;
+        let tunnel = tunnel::Socket::new(for_handshakes, credentials.clone(), &[Role::Node])?;
         let checks =
             UdpSocket::bind(config.checks).with_context(|| format!("can't listen on {}", config.checks))?;
         let queues = device::open(&config)?;
@@ -326,6 +342,7 @@ impl Daemon {
             shards,
             handshakes,
             masters,
+            credentials,
             shortcut,
             reaches_nodes,
             is_questioned: Default::default(),
@@ -336,6 +353,12 @@ impl Daemon {
             shown: Tray::new(),
             rejected_placements: Default::default(),
         });
+
+        let all = common.clone();
+        common
+            .credentials
+            .revoked()
+            .listen(move || all.masters.expire(Instant::now(), all.credentials.revoked()));
 
         let load = || Containers::load(&config.data).map(Arc::new);
         let containers = config.clients.is_empty().then(load).transpose()?;

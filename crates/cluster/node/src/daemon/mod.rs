@@ -36,6 +36,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use control::health::Held;
+use control::kept_file::JsonFile;
 use hosting::channel::{Answer, Extent, Order, Question};
 use hosting::folder::{self, Folder};
 use hosting::frames::FrameReader;
@@ -144,9 +145,9 @@ impl Node {
             early_tick: heartbeat::EarlyTick::new()?,
             _keeps_fault_logs_ready,
             replicas: Mutex::default(),
-            gateways: Mutex::new(folder::load(&folder.gateways()).unwrap_or_default()),
+            gateways: Mutex::new(standing::load_gateways(&folder)),
             forgotten_gateways: Mutex::default(),
-            roster: watch::Sender::new(standing::load_roster(&folder)),
+            roster: watch::Sender::new(standing::load_roster(&folder)?),
             saves: watch::Sender::default(),
             tickets: tickets::Tickets::default(),
             changing: Changing::default(),
@@ -160,6 +161,11 @@ impl Node {
         let living = Arc::downgrade(&daemon);
         let pass_on = move || living.upgrade().iter().for_each(|daemon| daemon.pass_on_renewal());
         daemon.credentials.follow_renewals(daemon.config.credentials.clone(), pass_on)?;
+        let living = Arc::downgrade(&daemon);
+        daemon
+            .credentials
+            .revoked()
+            .listen(move || living.upgrade().iter().for_each(|it| it.pass_on_revoked()));
         let listening = || format!("can't listen on {}", daemon.config.listen);
         listener::start(daemon.clone()).with_context(listening)?;
         heartbeat::start(daemon.clone()).with_context(listening)?;
@@ -239,8 +245,9 @@ impl Node {
             self.0.all_hosted().iter().for_each(|hosted| hosted.tell(&Order::Gateways(gateways.clone())));
         }
         // Last, so that a full disk keeps no gateway from the replicas. The caller tries again.
-        if folder::load(&self.0.folder.gateways()).ok().as_ref() != Some(&gateways) {
-            folder::save(&self.0.folder.gateways(), &gateways)?;
+        let file = self.0.folder.gateways();
+        if folder::load(file.path()).ok().as_ref() != Some(&gateways) {
+            file.save(&gateways).with_context(|| format!("can't write {}", file.path().display()))?;
         }
         Ok(())
     }
@@ -392,6 +399,19 @@ impl Daemon {
                 Err(error) => tracing::warn!(service = %hosted.original.name, "{error}"),
             }
         }
+    }
+
+    fn revoked(&self) -> Order {
+        let all = self.credentials.revoked().holders();
+        Order::Revoked {
+            nodes: all.iter().filter_map(|it| it.node()).collect(),
+            gateways: all.iter().filter_map(|it| it.gateway()).collect(),
+        }
+    }
+
+    fn pass_on_revoked(&self) {
+        let order = self.revoked();
+        self.all_hosted().iter().for_each(|hosted| hosted.tell(&order));
     }
 
     fn host(self: &Arc<Self>, assignment: Assignment) -> Result<()> {
