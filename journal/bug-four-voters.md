@@ -6,3 +6,5 @@
 - **Fix.** Both seats are added or dropped in one joint membership. The three and the five each keep a majority without any one rack.
 - **Test.** `a_group_never_has_four_voters_*`, in `replica`.
 - **Cost.** The first newcomer has no vote until the second is current.
+- **Later.** An independent check of lost racks, by a model, drained a backup's node during the growth. Its seat went to the first newcomer, which had been placed as a fourth copy, in another voter's rack.
+  Now a group of another size than its placement goes to that in one step, and before then replaces only a voter that isn't current. So such a drain waits for all newcomers. Test: `a_drain_during_growth_*`.

@@ -53,12 +53,9 @@ impl Succession {
     }
 }
 
-/// For a group that is to be larger, once there is a newcomer for each further seat.
-fn grown(local: &Local, newcomers: &[Member]) -> Option<Vec<Member>> {
-    let (old, size) = (local.membership(), local.placement()?.members.len());
-    let added = newcomers.iter().filter(|it| local.wants(it.node) && !old.has_node(it.node));
-    let voters = Vec::from_iter(old.voters.iter().chain(added).take(size).copied());
-    (old.voters.len() < size && voters.len() == size).then_some(voters)
+fn is_to_be_resized(local: &Local) -> bool {
+    let size = local.placement().map(|it| it.members.len());
+    size.is_some_and(|size| size >= SMALLEST_GROUP && size != local.membership().voters.len())
 }
 
 impl Primary {
@@ -115,9 +112,8 @@ impl Primary {
         } else {
             let newcomers = self.feeds.iter().filter(|feed| feed.is_current() && !feed.is_voter(local));
             let newcomers = Vec::from_iter(newcomers.filter_map(Feed::member));
-            let seated =
-                grown(local, &newcomers).or_else(|| newcomers.iter().find_map(|it| self.seat(local, *it)));
-            let voters = seated.or_else(|| self.shrunk(local))?;
+            let seated = || newcomers.iter().find_map(|it| self.seat(local, *it));
+            let voters = self.resized(local, &newcomers).or_else(seated)?;
             Membership { voters, outgoing: membership.voters.clone(), generation, ..membership.clone() }
         };
         (next.is_valid() && next.is_quorum(|voter| self.is_current(local, voter))).then_some(next)
@@ -136,18 +132,22 @@ impl Primary {
         Some(voters)
     }
 
-    /// For a group that is to be smaller, once all that stay are current voters.
-    fn shrunk(&self, local: &Local) -> Option<Vec<Member>> {
-        let (_, staying) = (self.first_to_go(local)?, &local.placement()?.members);
-        let mut voters = local.membership().voters.clone();
-        voters.retain(|voter| staying.contains(&voter.node));
-        let is_ready = |node: &NodeId| voters.iter().any(|it| it.node == *node && self.is_current(local, it));
-        (staying.len() >= SMALLEST_GROUP && staying.iter().all(is_ready)).then_some(voters)
+    /// The whole placement, if that has another size, once each of its nodes is ready.
+    fn resized(&self, local: &Local, newcomers: &[Member]) -> Option<Vec<Member>> {
+        let (old, wanted) = (local.membership(), &local.placement()?.members);
+        let grows = wanted.len() > old.voters.len();
+        let staying = old.voters.iter().filter(|it| grows || self.is_current(local, it));
+        let ready = staying.chain(newcomers.iter().filter(|it| !old.has_node(it.node)));
+        let voters = Vec::from_iter(ready.filter(|it| wanted.contains(&it.node)).copied());
+        (is_to_be_resized(local) && voters.len() == wanted.len()).then_some(voters)
     }
 
-    /// The seat of the least useful voter that the placement has no place for.
+    /// The seat of the least useful voter that the placement has no place for. One of another size may have a
+    /// newcomer in any voter's rack, so that is no fair exchange for a voter that works.
     fn first_to_go(&self, local: &Local) -> Option<usize> {
-        let unwanted = local.membership().voters.iter().enumerate().filter(|(_, it)| !local.wants(it.node));
+        let may_go =
+            |it: &Member| !(local.wants(it.node) || is_to_be_resized(local) && self.is_current(local, it));
+        let unwanted = local.membership().voters.iter().enumerate().filter(|(_, it)| may_go(it));
         unwanted.min_by_key(|(_, it)| (self.is_current(local, it), **it == local.me())).map(|(seat, _)| seat)
     }
 
