@@ -11,7 +11,8 @@ use model::ServiceName;
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
-use crate::folder::{SERVICES, damaged, names_in, sync};
+use crate::folder::{INCOMING, SERVICES, damaged, names_in, sync};
+use crate::turns::Turn;
 use crate::{Backup, Vault};
 
 /// The end of the name of a file which says that the service had been removed by then.
@@ -49,7 +50,8 @@ impl Vault {
     }
 
     pub fn note_removal(&self, name: ServiceName) -> Result<()> {
-        self.write_for(name, &(format_time(self.next_time(name, now()?)?) + REMOVED), &[]).map(drop)
+        let file = format_time(self.next_time(name, now()?)?) + REMOVED;
+        self.write_for(&self.0.path.join(INCOMING), name, &file, &[]).map(drop)
     }
 
     /// Removed services are left out, since an operator may delete their backups.
@@ -102,8 +104,8 @@ impl Vault {
         Ok(backup)
     }
 
-    pub(crate) fn add(&self, backup: &Backup<impl Serialize>) -> Result<u64> {
-        self.write_for(backup.name, &format_time(backup.time), &serde_json::to_vec(backup)?)
+    pub(crate) fn add(&self, turn: &Turn, backup: &Backup<impl Serialize>) -> Result<u64> {
+        self.write_for(turn.path(), backup.name, &format_time(backup.time), &serde_json::to_vec(backup)?)
     }
 
     /// After a clock has been set back, the newest backup must not pass for the oldest, and be pruned.
@@ -124,9 +126,9 @@ impl Vault {
         self.folder_of(name).join(format_time(time))
     }
 
-    fn write_for(&self, name: ServiceName, file: &str, contents: &[u8]) -> Result<u64> {
+    fn write_for(&self, staging: &Path, name: ServiceName, file: &str, contents: &[u8]) -> Result<u64> {
         let folder = self.folder_of(name);
-        let size = self.0.write(&folder.join(file), contents)?;
+        let size = self.0.write_through(staging, &folder.join(file), contents)?;
         folder.ancestors().take(3).try_for_each(sync)?;
         Ok(size)
     }

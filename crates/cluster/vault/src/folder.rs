@@ -31,6 +31,8 @@ pub struct Folder {
     pub sealer: Sealer,
     /// There is none if the file system has no locks, or is read-only and lacks the file.
     pub lock: io::Result<File>,
+    /// Stands for all who are sure to share that lock.
+    pub machine: String,
 }
 
 impl Folder {
@@ -39,7 +41,9 @@ impl Folder {
         create_durably(&path.join(INCOMING))?;
         if !has_chunks(path) && !path.join(FORMAT).exists() {
             let format = serde_json::to_vec(&Format { version: VERSION, key: key.map(KeyCheck::new) })?;
-            match unnamed(path, &Sealer::Plain.seal(&format))?.persist_noclobber(path.join(FORMAT)) {
+            match unnamed(&path.join(INCOMING), &Sealer::Plain.seal(&format))?
+                .persist_noclobber(path.join(FORMAT))
+            {
                 Err(failure) if !path.join(FORMAT).exists() => return Err(failure.error),
                 _ => sync(path)?,
             }
@@ -61,15 +65,25 @@ impl Folder {
         let sealer = Sealer::new(format.key, key)?;
         let lock = File::options().read(true).append(true).create(true).open(path.join(LOCK));
         let lock = lock.or_else(|_| File::open(path.join(LOCK)));
-        Ok(Self { path: path.into(), sealer, lock: lock.and_then(|lock| lock.lock_shared().map(|()| lock)) })
+        Ok(Self {
+            path: path.into(),
+            sealer,
+            machine: crate::turns::this_machine(),
+            lock: lock.and_then(|lock| lock.lock_shared().map(|()| lock)),
+        })
     }
 
     /// Returns the file's size. Its name is durable once its folder has been [synced](sync).
     pub fn write(&self, path: &Path, contents: &[u8]) -> Result<u64> {
+        self.write_through(&self.path.join(INCOMING), path, contents)
+    }
+
+    /// Until it is whole, the file is in the folder `staging`.
+    pub fn write_through(&self, staging: &Path, path: &Path, contents: &[u8]) -> Result<u64> {
         let sealed = self.sealer.seal(contents);
         let write = || {
             create_durably(path.parent().expect("it is in the folder"))?;
-            io::Result::Ok(unnamed(&self.path, &sealed)?.persist(path)?)
+            io::Result::Ok(unnamed(staging, &sealed)?.persist(path)?)
         };
         write().with_context(|| format!("can't write in {}", self.path.display()))?;
         Ok(sealed.len() as u64)
@@ -109,8 +123,8 @@ fn has_chunks(path: &Path) -> bool {
     path.join(CHUNKS).exists()
 }
 
-fn unnamed(top: &Path, bytes: &[u8]) -> io::Result<NamedTempFile> {
-    let mut file = NamedTempFile::with_prefix_in(UNFINISHED, top.join(INCOMING))?;
+fn unnamed(staging: &Path, bytes: &[u8]) -> io::Result<NamedTempFile> {
+    let mut file = NamedTempFile::with_prefix_in(UNFINISHED, staging)?;
     file.write_all(bytes)?;
     file.as_file().sync_all().map(|()| file)
 }

@@ -5,7 +5,7 @@
 //! services/NAME/TIME   one backup: the service's particulars, and the chunk that leads to all its others
 //! latest               each service's last backup when a round ended, which shows if a copy of the folder lacks any
 //! chunks/HA/HASH       a piece of any number of backups
-//! incoming/            what is being written
+//! incoming/            what is being written, and a folder for each save or sweep that is under way
 //! lock                 shared by all who read or write, so that no chunk is swept from under them
 //! ```
 //!
@@ -20,6 +20,7 @@ mod streams;
 mod sweeping;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::io::{self, Read, Write};
 use std::path::Path;
@@ -37,6 +38,7 @@ use serde::{Deserialize, Serialize};
 use crate::folder::Folder;
 pub use crate::sealing::Key;
 use crate::streams::{Saving, Stream};
+use crate::turns::Turn;
 
 /// A folder of backups, while it is open.
 #[derive(Clone)]
@@ -80,13 +82,14 @@ impl Vault {
 
     /// The `export` has been begun, so its instant lies before the time that it is given here.
     pub fn save(&self, name: ServiceName, about: impl Serialize, export: &mut dyn Read) -> Result<Saved> {
-        let dated = catalogue::now()?;
+        let (dated, turn) = (catalogue::now()?, Turn::to_save(&self.0)?);
         let (time, saving) = (self.next_time(name, dated)?, Saving::new(&self.0)?);
         let [mut head, mut state, mut seams] = [(); 3].map(|()| saving.stream());
         seams.write_all(&postcard::to_stdvec(&bundle::take_apart(export, &mut head, &mut state)?)?)?;
         let (head, state, seams) = (head.finish()?, state.finish()?, seams.finish()?);
         let (size, in_chunks) = (head.length + state.length, saving.finish()?);
-        let in_catalogue = self.add(&Backup { name, time, dated: Some(dated), about, head, state, seams })?;
+        let in_catalogue =
+            self.add(&turn, &Backup { name, time, dated: Some(dated), about, head, state, seams })?;
         Ok(Saved { time, dated, size, stored: in_chunks + in_catalogue })
     }
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use serde::de::IgnoredAny;
 
-use crate::catalogue::remove;
 use crate::folder::{INCOMING, UNFINISHED, names_in, sync};
+use crate::turns::Turn;
 use crate::{Backup, Vault};
 
 impl Vault {
@@ -26,6 +26,7 @@ impl Vault {
             Err(TryLockError::WouldBlock) => return Ok(false),
             outcome => outcome?,
         }
+        let Some(turn) = Turn::to_sweep(folder)? else { return Ok(false) };
         let mut used = HashSet::new();
         for name in self.services()? {
             // A power cut must not bring back a backup whose chunks are gone.
@@ -41,13 +42,18 @@ impl Vault {
                 })?;
             }
         }
+        let incoming = folder.path.join(INCOMING);
+        let mut unused =
+            names_in(&incoming, |file| file.starts_with(UNFINISHED).then(|| incoming.join(file)))?;
         for shelf in 0..=u8::MAX {
             let chunks = names_in(&folder.shelf(shelf), image::parse_hash)?.into_iter();
-            chunks.filter(|it| !used.contains(&(*it, 0))).try_for_each(|it| remove(&folder.path_of(it)))?;
+            unused.extend(chunks.filter(|it| !used.contains(&(*it, 0))).map(|it| folder.path_of(it)));
         }
-        let incoming = folder.path.join(INCOMING);
-        let unfinished =
-            names_in(&incoming, |file| file.starts_with(UNFINISHED).then(|| incoming.join(file)))?;
-        unfinished.iter().try_for_each(|file| remove(file)).map(|()| true)
+        for file in unused {
+            if !turn.delete(&file)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }

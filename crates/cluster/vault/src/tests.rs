@@ -241,3 +241,40 @@ impl Vault {
         self.times(name)?.into_iter().rev().skip(latest).try_for_each(|time| self.forget(name, time))
     }
 }
+
+/// Does something once all else has been read.
+struct AtTheEnd<F>(Option<F>);
+
+impl<F: FnOnce()> Read for AtTheEnd<F> {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        self.0.take().into_iter().for_each(|act| act());
+        Ok(0)
+    }
+}
+
+#[test]
+fn a_machine_that_shares_no_locks_sweeps_nothing_from_under_a_save() {
+    // With this machine's name, it takes the save for dead.
+    for (machine, is_saved) in [("other".to_owned(), true), (turns::this_machine(), false)] {
+        let (rig, image) = (Rig::new(None), image_of(5000));
+        let (export, here) = (rig.export(&image), rig.open());
+        let sweep_elsewhere = || {
+            let folder = Folder::open(&rig.path(), None).unwrap();
+            Vault(Folder { lock: tempfile::tempfile(), machine, ..folder }.into()).sweep().unwrap();
+        };
+        let (most, rest) = export.split_at(export.len() - 1);
+        let saved = here.save(name(), "", &mut most.chain(AtTheEnd(Some(sweep_elsewhere))).chain(rest));
+        let listed = here.times(name()).unwrap();
+        assert!(listed.iter().all(|time| rig.restore(*time).is_ok()));
+        assert_eq!((saved.is_ok(), !listed.is_empty()), (is_saved, is_saved));
+    }
+}
+
+#[test]
+fn a_save_stops_a_sweep_that_is_under_way() {
+    let rig = Rig::new(None);
+    let sweep = Turn::to_sweep(&rig.open().0).unwrap().unwrap();
+    let time = rig.save(&image_of(50)).time;
+    assert!(rig.files().iter().all(|file| !sweep.delete(file).unwrap()));
+    rig.restore(time).unwrap();
+}
