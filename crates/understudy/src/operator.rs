@@ -38,6 +38,7 @@ pub fn with_cluster<T>(home: &Home, work: impl AsyncFnOnce(&Cluster) -> Result<T
     enter_its_network(home)?;
     let mut cluster = Cluster::open(home)?;
     cluster.show_system_files = crate::system_files::show_progress;
+    cluster.show_note = |name, note| eprintln!("note: {name} {note}");
     cluster.show_kill = crate::lifecycle::show_kill;
     control::block_on(work(&cluster))
 }

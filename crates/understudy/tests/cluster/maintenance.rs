@@ -67,3 +67,12 @@ fn of_two_that_ask_at_once_one_is_refused_and_the_other_is_replaced_when_its_tim
     assert_eq!(cluster.node(away).maintenance, None);
     assert_unharmed(load);
 }
+
+#[test]
+fn the_maintenance_of_a_node_with_no_replica_ends() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("maintain n1");
+    let mut done = cluster.command("maintain n1 --done").spawn().unwrap();
+    await_value(|| done.try_wait().unwrap(), Option::is_some);
+    assert!(done.wait().unwrap().success());
+}

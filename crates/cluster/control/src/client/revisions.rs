@@ -22,6 +22,8 @@ use crate::health::State;
 /// How long a primary may take, beyond the program's grace.
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(60);
 const USUAL_GRACE: Duration = Duration::from_secs(10);
+/// How long a removal waits for a primary, where there are enough copies to elect one.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
 const PAST_ANY_LOG: u64 = 1 << 56;
 const LINES_SHOWN: usize = 15;
 const SPECS_ON_A_CONNECTION: usize = 64;
@@ -117,10 +119,13 @@ impl Cluster {
         let has_started = intent.run > service.intent.run && !intent.stopped;
 
         let (began, mut running_since) = (Instant::now(), None);
-        let mut told_until = finished;
+        let (mut told_until, mut id) = (finished, service.id);
         loop {
             let survey = self.survey(Scope::Service(name)).await?;
             let (fleet, service) = (&survey.fleet, survey.same_service(service)?);
+            if std::mem::replace(&mut id, service.id) != service.id {
+                stock.nodes.clear();
+            }
             let health = fleet.health(service);
             if let Some(revision) = health.killed_by().filter(|revision| *revision > told_until) {
                 (self.show_kill)(name);
@@ -219,10 +224,11 @@ impl Cluster {
     /// Ends programs as `stop` does, so that their clients learn of it, and then removes their services.
     pub async fn retire(&self, fleet: &Fleet, services: &[&Service], grace: Option<Duration>) -> Result<()> {
         let (mut stopping, mut finished) = (Vec::new(), BTreeMap::new());
+        let is_forced = grace == Some(Duration::ZERO);
+        let patience = Instant::now() + if is_forced { Duration::ZERO } else { ELECTION_TIMEOUT };
         for service in services {
             let is_up = |fleet: &Fleet| fleet.health(service).is_serving();
-            // Its primary may have lost only etcd.
-            let fleet = if is_up(fleet) { fleet } else { &self.survey_patiently(service.name).await? };
+            let fleet = if is_up(fleet) { fleet } else { &self.await_election(service, patience).await? };
             self.require_generation(service, fleet.health(service).latest_generation()).await?;
             finished.insert(service.id, fleet.health(service).revision());
             let grace = grace_for(service, finished[&service.id], grace);
@@ -234,9 +240,17 @@ impl Cluster {
                 State::Exited if is_up(fleet) => {
                     stopping.extend(self.record(service, Change::Remove, grace).await?)
                 }
+                State::Holding if !is_forced => {
+                    (self.show_note)(
+                        service.name,
+                        "has no majority, so its program and its clients are told nothing",
+                    );
+                    self.remove(service.id).await?
+                }
                 State::Starting | State::Holding | State::Exited => self.remove(service.id).await?,
             }
         }
+        let mut last_served = Instant::now();
         while let Some(first) = stopping.first() {
             let fleet =
                 self.fleet(if stopping.len() == 1 { Scope::Service(first.name) } else { Scope::All }).await?;
@@ -255,9 +269,32 @@ impl Cluster {
                 }
                 self.remove(service.id).await?;
             }
+            if stopping.iter().any(|it| fleet.health(it).is_serving()) {
+                last_served = Instant::now();
+            } else if let Some(Service { name, .. }) = stopping.first() {
+                ensure!(
+                    last_served.elapsed() < UPDATE_TIMEOUT,
+                    "{name} holds, and will be removed once its program has had its grace. To do without that: \
+                     `understudy rm --force {name}`"
+                );
+            }
             sleep(POLL / 4).await;
         }
         Ok(())
+    }
+
+    /// For a service that seems not to serve. Its primary may have lost only etcd, or a failover be under way.
+    async fn await_election(&self, service: &Service, until: Instant) -> Result<Fleet> {
+        let mut note = Some("has no primary, and gets a moment to elect one");
+        loop {
+            let fleet = self.survey_patiently(service.name).await?;
+            let health = fleet.health(service);
+            if health.is_serving() || health.latest_revision().is_none() || Instant::now() >= until {
+                return Ok(fleet);
+            }
+            note.take().into_iter().for_each(|it| (self.show_note)(service.name, it));
+            sleep(POLL).await;
+        }
     }
 
     /// Nodes would keep a service that has moved on from its record, though that is removed.

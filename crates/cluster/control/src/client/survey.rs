@@ -85,11 +85,23 @@ impl Survey {
         Ok(service)
     }
 
-    /// For a command that waits. The name may have gone to another meanwhile.
+    /// For a command that waits. The name may have gone to another meanwhile. A recovery keeps all that was ordered.
     pub(super) fn same_service(&self, earlier: &Service) -> Result<&Service> {
         let service = self.service(earlier.name)?;
+        let is_restored = service.id != earlier.id
+            && service.placement.standing.is_import
+            && service.history.restored_from.is_some();
         ensure!(
-            service.id == earlier.id,
+            !is_restored,
+            "{} was restored from a backup meanwhile, and has that one's options",
+            service.name
+        );
+        // Only etcd's record says when a service was created. The nodes' may be a successor's or a namesake's.
+        let may_be_successor = self.control_plane_trouble.is_some()
+            && service.placement.standing.replaces.contains_key(&earlier.id)
+            && service.intent.revision > earlier.intent.revision;
+        ensure!(
+            service.is_same_to_users(earlier) || may_be_successor,
             "{} was removed meanwhile, and another service has its name",
             service.name
         );
@@ -194,6 +206,9 @@ impl Cluster {
                         .flat_map(Service::holders)
                         .collect(),
                 };
+                if let Scope::Node(node) = scope {
+                    concerned.insert(node);
+                }
                 let last_seen = self.last_seen();
                 let namesakes = last_seen.namesakes(&fleet);
                 concerned.extend(namesakes.values().flat_map(BTreeMap::values).flatten());

@@ -4,9 +4,11 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use wire::{NodeId, ServiceId};
+use model::{Intent, ProgramState};
+use wire::{NodeId, ServiceId, Term};
 
 use crate::fleet::{Fleet, Maintenance, Service};
+use crate::health::Health;
 use crate::time::Time;
 
 /// Beyond its grace, a program that is being removed has this long to be killed, with a failover on the way.
@@ -18,6 +20,8 @@ const TIME_TO_RELIEVE: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
     Removal(ServiceId, u64),
+    /// The part of a removal in which one primary has had its majority. Each begins the grace anew.
+    Grace(ServiceId, u64, Term),
     Maintenance(NodeId, Time, Option<Duration>),
 }
 
@@ -31,7 +35,9 @@ impl Countdowns {
     pub(super) fn observe(&mut self, fleet: &Fleet, now: Instant) {
         let step = self.last_look.replace(now).map_or(Duration::ZERO, |last| now - last);
         let removals = fleet.services.values().filter(|it| it.history.remove_by.is_some());
-        let removals = removals.map(|it| Subject::Removal(it.id, it.intent.revision));
+        let removals = removals.flat_map(|it| {
+            grace_of(it, &fleet.health(it)).into_iter().chain([Subject::Removal(it.id, it.intent.revision)])
+        });
         let absences =
             fleet.maintained.iter().map(|(&node, it)| Subject::Maintenance(node, it.until, it.left));
         let count = |subject| (subject, self.passed.get(&subject).map_or(Duration::ZERO, |it| *it + step));
@@ -49,8 +55,25 @@ impl Countdowns {
         self.passed.get(&Subject::Removal(service.id, intent.revision)).is_some_and(|&passed| {
             let health = fleet.health(service);
             let extra = if health.followers().next().is_some() { TIME_TO_RELIEVE } else { Duration::ZERO };
-            health.revision() >= intent.revision && health.killed_by() != Some(intent.revision)
-                || passed >= intent.grace.saturating_add(TIME_TO_KILL + extra)
+            let has_had =
+                |time: Duration, grace: Duration| time >= grace.saturating_add(TIME_TO_KILL + extra);
+            if health.revision() >= intent.revision && health.killed_by() != Some(intent.revision) {
+                true
+            } else if intent.grace.is_zero() || matches!(health.program(), ProgramState::Exited(_)) {
+                has_had(passed, intent.grace)
+            } else {
+                // Only its primary knows how much of the grace is left, so this is the most that there can be.
+                let served = grace_of(service, &health).and_then(|it| self.passed.get(&it));
+                served.is_some_and(|it| has_had(*it, intent.grace.saturating_mul(Intent::MOST_STRETCH)))
+            }
         })
     }
+}
+
+/// A primary that has lost etcd is known only by its followers.
+fn grace_of(service: &Service, health: &Health) -> Option<Subject> {
+    let is_led =
+        health.primary().is_none() && service.placement.members.is_majority(health.followers().count() + 1);
+    (health.is_serving() || is_led)
+        .then(|| Subject::Grace(service.id, service.intent.revision, health.term()))
 }

@@ -100,6 +100,7 @@ pub(super) struct Program {
     /// When the cut began that the program has not yet resumed from.
     stopped_at: Option<Instant>,
     uncommitted: VecDeque<Uncommitted>,
+    committed_at: Instant,
     /// How many of its packets this primary has refused.
     forbidden: u64,
     pub committed: Visible,
@@ -190,6 +191,7 @@ impl Program {
             scrub: ScrubPace::new(now),
             stopped_at: None,
             uncommitted: VecDeque::new(),
+            committed_at: now,
             forbidden: 0,
             is_warming_up: committed.state == ProgramState::Starting,
             committed,
@@ -454,7 +456,7 @@ impl Program {
             if epoch.has_packets {
                 counters.hold.add(now - epoch.cut_at);
             }
-            self.committed = epoch.visible;
+            (self.committed, self.committed_at) = (epoch.visible, now);
         }
     }
 }

@@ -183,20 +183,26 @@ impl Program {
         self.take_step(None, 0, Step::Adopt, Operation::Adopt { address: assignment.address, hostname });
     }
 
+    /// Whether this time is not to be taken from a grace.
+    fn is_held(&self, now: Instant) -> bool {
+        let is_slowed = self.is_paused || self.uncommitted.front().is_some_and(|it| it.cut_at + OUTAGE < now);
+        // A removal keeps no files, so all that matters is whether output leaves, however late.
+        let is_removal = self.ledger.update.as_ref().is_some_and(|it| it.intent.is_removal);
+        is_slowed && (!is_removal || self.committed_at + OUTAGE < now)
+    }
+
     /// Says whether the program has ended.
     fn end_program(&mut self, now: Instant) -> bool {
-        let is_held = self.is_paused || self.uncommitted.front().is_some_and(|it| it.cut_at + OUTAGE < now);
+        let is_held = self.is_held(now);
         let ledger = &mut self.ledger;
         let Some(Update { intent, spec, .. }) = &ledger.update else { return false };
         match &mut ledger.stopping {
             Some(Stopping { ended: Some(_), .. }) => {}
             Some(Stopping { grace, begun_by, was_killed, .. }) => {
                 let revision = *begun_by;
-                // A removal has a deadline of its own, and keeps nothing that the program saves.
-                let is_over =
-                    grace.take_if(|grace| grace.count(now, is_held && !intent.is_removal)).is_some();
+                let is_over = grace.take_if(|grace| grace.count(now, is_held)).is_some();
                 if let (Some(grace), Run::Sandbox(sandbox)) = (grace.as_mut(), &mut self.run) {
-                    grace.watch(!sandbox.is_asleep() && !intent.is_removal, || sandbox.poll_run_time());
+                    grace.watch(!sandbox.is_asleep(), || sandbox.poll_run_time());
                 }
                 if is_over {
                     (*was_killed, ledger.changed) = (true, true);
@@ -221,9 +227,10 @@ impl Program {
 
     /// Clients have what the program has left of its grace to take its last answers.
     fn awaits_readers(&mut self, now: Instant) -> bool {
+        let is_held = self.is_held(now);
         let has_readers = self.sandbox().is_some_and(|sandbox| sandbox.may_have_last_readers());
         let grace = self.ledger.stopping.as_mut().and_then(|stopping| stopping.grace.as_mut());
-        has_readers && grace.is_some_and(|grace| !grace.count(now, false))
+        has_readers && grace.is_some_and(|grace| !grace.count(now, is_held))
     }
 
     fn pursue(&mut self, now: Instant, mut stopping: Stopping) {

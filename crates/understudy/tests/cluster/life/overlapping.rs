@@ -1,8 +1,9 @@
 //! Commands that overlap each other, or a move.
 
 use std::fs;
-use std::io::Read;
-use std::process::Child;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
 use control::health::State;
@@ -153,4 +154,74 @@ fn a_node_takes_a_new_replica_at_once_after_many_were_removed_behind_its_back() 
     cluster.ok("run next -- sleep 600");
     await_value(|| cluster.node("n3".parse().unwrap()).replicas, |replicas| *replicas == 1);
     assert!(began.elapsed() < Duration::from_secs(20), "{:?}", began.elapsed());
+}
+
+/// A client of a server that, once it has its `SIGTERM`, answers one more byte and ends.
+fn client_with_a_last_request(cluster: &TestCluster) -> TcpStream {
+    let program = "import select, signal, socket
+signal.pthread_sigmask(signal.SIG_BLOCK, [15])
+door = socket.create_server(('', 9))
+client = door.accept()[0]
+print('ready', flush=True)
+signal.sigwait([15])
+while not select.select([client], [], [], 0.1)[0]:
+    print('got TERM', flush=True)
+client.send(client.recv(1))";
+    fs::write(cluster.scratch("server.py"), program).unwrap();
+    cluster.ok("run app --copy server.py:/server.py -- /usr/bin/python3 /server.py");
+    let client = cluster.connect("app", 9);
+    await_value(|| cluster.ok("logs app"), |log| log.contains("ready"));
+    client
+}
+
+fn assert_last_answer(mut client: TcpStream) {
+    client.write_all(b"!").unwrap();
+    client.read_exact(&mut [0]).unwrap();
+}
+
+#[test]
+fn time_without_a_majority_is_not_taken_from_a_removal() {
+    let cluster = three_nodes();
+    let client = client_with_a_last_request(&cluster);
+    let backups = String::from_iter(cluster.status("app").backups.iter().map(|node| format!(" {node}")));
+    interrupt_after_sigterm(&cluster, "rm app --grace 10s");
+    cluster.ok(&format!("dev fault pause{backups}"));
+    std::thread::sleep(Duration::from_secs(17));
+    cluster.ok(&format!("dev fault resume{backups}"));
+    assert_last_answer(client);
+    await_value(|| cluster.fleet().services.len(), |left| *left == 0);
+}
+
+#[test]
+fn a_removal_that_finds_no_primary_waits_for_the_election() {
+    let cluster = three_nodes();
+    let client = client_with_a_last_request(&cluster);
+    let [first, second, third] = [1, 2, 3].map(|it| Machine::Node(it).into());
+    cluster.lab.partition(&[first], &[second, third]).unwrap();
+    cluster.lab.partition(&[second], &[third]).unwrap();
+    await_value(|| cluster.fleet(), |fleet| fleet.services.values().all(|it| !fleet.health(it).is_serving()));
+    let mut removal = cluster.command("rm app").stderr(Stdio::piped()).spawn().unwrap();
+    // It says that it waits.
+    let _ = removal.stderr.as_mut().unwrap().read_exact(&mut [0]);
+    cluster.lab.heal_all().unwrap();
+    assert_last_answer(client);
+    assert!(removal.wait().unwrap().success());
+}
+
+#[test]
+fn a_command_that_waits_goes_on_through_a_recovery() {
+    let cluster = three_nodes();
+    cluster.ok(&format!("run app -- sh -c '{SLOW_TO_END}'"));
+    await_value(|| cluster.ok("logs app"), |log| log.contains("ready"));
+    let mut stop = cluster.command("stop app --grace 1h").spawn().unwrap();
+    await_value(|| cluster.ok("logs app"), |log| log.contains("got TERM"));
+    let backups = String::from_iter(cluster.status("app").backups.iter().map(|node| format!(" {node}")));
+    cluster.ok("dev fault kill nodes");
+    cluster.ok(&format!("dev fault wipe{backups}"));
+    cluster.ok("dev fault restart nodes");
+    cluster.await_state("app", State::Holding);
+    cluster.ok("recover app --accept-loss");
+    let end = || cluster.command("exec app -- touch /tmp/go").output().and_then(|_| stop.try_wait()).unwrap();
+    await_value(end, Option::is_some);
+    assert!(stop.wait().unwrap().success());
 }

@@ -190,9 +190,25 @@ fn a_removal_that_is_never_confirmed_waits_for_its_grace_whatever_the_clock_says
         (service.history.remove_by, service.intent.revision) = (Some(remove_by), 1);
         service.intent.grace = Duration::from_secs(60);
         world.fleet.services.insert(service.id, service.clone());
-        world.pass(65);
+        world.pass(60 * u64::from(model::Intent::MOST_STRETCH) + 5);
         assert!(!world.timers.countdowns.may_go(&world.fleet, &service));
         world.pass(11);
         assert!(world.timers.countdowns.may_go(&world.fleet, &service));
+    }
+}
+
+#[test]
+fn a_removal_waits_for_as_long_as_its_service_holds_unless_it_is_forced() {
+    for (grace, may_go) in [(1, false), (0, true)] {
+        let mut world = World::new(3, 3).with_services(1);
+        let mut service = world.fleet.services.values().next().unwrap().clone();
+        (service.history.remove_by, service.intent.revision) = (Some(Time(0)), 1);
+        service.intent.grace = Duration::from_secs(grace);
+        world.fleet.services.insert(service.id, service.clone());
+        world.fleet.reports.clear();
+        for seconds in [0, 1000] {
+            world.timers.observe(&world.fleet, world.now + Duration::from_secs(seconds));
+        }
+        assert_eq!(world.timers.countdowns.may_go(&world.fleet, &service), may_go);
     }
 }
