@@ -34,6 +34,8 @@ struct Standing {
     answered: Option<Position>,
     /// If the service's was a SYN-ACK: the number of the segment that will answer it, and what that acknowledges.
     handshake: Option<(TcpSeqNumber, TcpSeqNumber)>,
+    /// Whether the service has sent its FIN.
+    is_closed: bool,
 }
 
 pub(crate) struct Clients {
@@ -86,6 +88,7 @@ impl Clients {
     pub fn note_answer(&mut self, service: ServiceId, headers: &Headers) {
         if let Some((segment, position)) = headers.tcp.zip(Position::of_outbound(headers)) {
             let standing = self.flows.entry((service, headers.outbound_flow()), Standing::default);
+            standing.is_closed = segment.fin || standing.is_closed && !segment.syn;
             standing.answered = (!segment.reset).then_some(position);
             standing.handshake = segment.ack.filter(|_| segment.syn).map(|ack| (ack, segment.end));
         }
@@ -101,6 +104,21 @@ impl Clients {
     fn heard_near(&self, service: ServiceId, flow: Flow, position: Option<Position>) -> Option<Position> {
         let position = position?;
         self.flows.get(&(service, flow))?.heard.filter(|heard| heard.is_near(position))
+    }
+
+    /// The connections that a service has answered here, and has not ended.
+    pub fn open_flows(&self, service: ServiceId) -> impl Iterator<Item = (Flow, Position)> {
+        self.flows.iter().filter(move |((id, _), it)| *id == service && !it.is_closed).filter_map(
+            |((_, flow), it)| {
+                let answered = it.answered?;
+                Some((
+                    *flow,
+                    it.heard
+                        .filter(|heard| heard.is_near(answered))
+                        .map_or(answered, |heard| answered.agreed(heard)),
+                ))
+            },
+        )
     }
 
     pub fn scope(&self, client: Ipv4Addr) -> Scope {

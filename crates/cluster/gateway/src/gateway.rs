@@ -16,6 +16,7 @@ use wire::{Destination, NodeId, RecordState, ServiceId};
 use crate::clients::Clients;
 use crate::egress::Daemons;
 use crate::forwarder::Forwarder;
+use crate::orphans::Orphans;
 use crate::outbox::Outbox;
 use crate::reunion::lacks_etcd;
 use crate::witness::Recovery;
@@ -184,6 +185,7 @@ pub struct Gateway {
     ready: VecDeque<ServiceId>,
     /// For clients, from the gateway itself.
     refusals: VecDeque<Bytes>,
+    orphans: Orphans,
     /// Since etcd last answered: whether a client has called a service that the table lacks, and a node spoken for one.
     has_missed: [bool; 2],
     shared: Shared,
@@ -206,8 +208,8 @@ impl Gateway {
             is_questioned: false,
             addresses: FxHashMap::default(),
         };
-        let (forwarders, removed, saved, timers, ready, refusals, has_missed) = Default::default();
-        Self { session, forwarders, removed, saved, timers, ready, refusals, has_missed, shared }
+        let (forwarders, removed, saved, timers, ready, refusals, orphans, has_missed) = Default::default();
+        Self { session, forwarders, removed, saved, timers, ready, refusals, orphans, has_missed, shared }
     }
 
     /// Says in which realm each client is.
@@ -390,10 +392,18 @@ impl Gateway {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.timers.first().map(|(at, _)| *at)
+        self.timers.first().map(|(at, _)| *at).into_iter().chain(self.orphans.deadline()).min()
     }
 
     pub fn advance(&mut self, now: Moment) {
+        for packet in self.orphans.take_due(now) {
+            match Headers::of(&packet)
+                .is_some_and(|it| self.shared.addresses.contains_key(it.destination.ip()))
+            {
+                true => self.handle_client(now, packet),
+                false => self.refusals.push_back(packet),
+            }
+        }
         while let Some(&(at, id)) = self.timers.first().filter(|(at, _)| now >= *at) {
             self.timers.remove(&(at, id));
             self.with(id, |forwarder, shared| {
@@ -424,6 +434,9 @@ impl Gateway {
     }
 
     fn put(&mut self, service: Service) {
+        if service.passes_packets() {
+            self.orphans.note_live(service.id, service.address, &self.shared.clients);
+        }
         let is_same =
             |known: &Service| (known.address, known.is_removed()) == (service.address, service.is_removed());
         if let Some(forwarder) = self.forwarders.get_mut(&service.id).filter(|known| is_same(&known.service))

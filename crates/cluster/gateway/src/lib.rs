@@ -13,6 +13,7 @@ mod fence;
 mod forwarder;
 mod gateway;
 mod late;
+mod orphans;
 mod outbox;
 mod replay;
 mod reunion;

@@ -8,6 +8,7 @@ mod credentials;
 mod delegation;
 mod frame;
 mod identity;
+pub mod keep_alive;
 pub mod packet;
 pub mod ping;
 mod placement;

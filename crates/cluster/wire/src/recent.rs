@@ -34,6 +34,10 @@ impl<K: Eq + Hash, V, const CAPACITY: usize> Recent<K, V, CAPACITY> {
         self.newer.entry(key).or_insert_with_key(|key| self.older.remove(key).unwrap_or_else(new))
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.newer.iter().chain(&self.older)
+    }
+
     pub fn remove(&mut self, key: &K) {
         self.newer.remove(key);
         self.older.remove(key);

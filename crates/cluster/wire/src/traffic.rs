@@ -68,8 +68,8 @@ impl Admitted {
 /// The sequence numbers that a connection has come to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
-    client: u32,
-    service: u32,
+    pub(crate) client: u32,
+    pub(crate) service: u32,
 }
 
 impl Position {
@@ -80,6 +80,11 @@ impl Position {
 
     pub fn of_outbound(headers: &Headers) -> Option<Self> {
         Self::of_inbound(headers).map(|it| Self { client: it.service, service: it.client })
+    }
+
+    /// Of two positions, the service's and the client's: what each side has acknowledged.
+    pub fn agreed(self, heard: Self) -> Self {
+        Self { client: self.client, service: heard.service }
     }
 
     /// Whether the client has acknowledged all that comes before `end`.
