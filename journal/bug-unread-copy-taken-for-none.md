@@ -10,7 +10,6 @@
 - **Tried in vain.** Telling a peer's refusal from its silence by the fetch's own error, which comes wrapped. The peer is now asked once more. The test of the cut failed, since the wiped node was awaited too.
 - **Test.** `salvage::*` among the cluster tests, and `files_that_this_release_cannot_read_*` in `hosting`.
 - **Cost.** A lasting error holds the recovery up until that node is stopped. Kept files take room, and hold the program's memory, until an operator deletes them.
-- **Left as it is.** A tombstone that `reclaim` has made again, or that the last release wrote, names no copy. A node that first returns after that deletes its own.
-  A peer that can't read a base file closes the connection, like one that lacks it.
+- **Left as it is.** A peer that can't read a base file closes the connection, like one that lacks it.
 - **Not taken.** Letting the node decide whether a silent peer is down. It can't tell that from a cut, and a recovery must be able to do without a dead machine.
 - **Later.** A plain file in a store's place then counted as a disk that fails, so `only_recover_has_a_daemon_read_*` failed. It is now known to hold nothing.

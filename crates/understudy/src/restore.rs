@@ -138,7 +138,34 @@ fn choose(
         }
     }
     ensure!(!chosen.is_empty(), "{folder} has no backup to restore: --list shows what it has");
+    settle_addresses(vault, &mut chosen, arguments.services.all)?;
     Ok(chosen)
+}
+
+/// Of two services with one address, that of the earlier backup had been removed by the time of the later.
+fn settle_addresses(
+    vault: &Vault,
+    chosen: &mut BTreeMap<ServiceName, Time>,
+    may_leave_out: bool,
+) -> Result<()> {
+    let (mut by_date, mut holders) = (Vec::from_iter(chosen.clone()), BTreeMap::new());
+    by_date.sort_by_cached_key(|&(name, time)| vault.date_of(name, time.into()));
+    for (name, time) in by_date.into_iter().rev() {
+        // One that can't be read is refused when it is checked.
+        let Ok(Particulars { address, .. }) = vault.about(name, time.into()) else { continue };
+        let later = *holders.entry(address).or_insert(name);
+        if later != name {
+            ensure!(
+                may_leave_out,
+                "nothing is restored, since {name} and {later} both have {address}: name only one"
+            );
+            eprintln!(
+                "note: {name} is left out, since {later} has its address, {address}, in a later backup"
+            );
+            chosen.remove(&name);
+        }
+    }
+    Ok(())
 }
 
 /// Refuses all that can be known to be wrong. Also gives the networks that the cluster lacks.
@@ -191,7 +218,10 @@ async fn prepare(
             settled.await.context(import.name)?;
         }
     }
-    Ok((imports, networks.into_iter().flatten().collect()))
+    // Backups of different times may have a network in different sizes.
+    let networks = BTreeSet::from_iter(networks.into_iter().flatten());
+    let is_widest = |it: &Ipv4Net| networks.iter().all(|other| other == it || !other.contains(it));
+    Ok((imports, networks.iter().copied().filter(is_widest).collect()))
 }
 
 async fn settled_fleet(cluster: &Cluster, chosen: &BTreeMap<ServiceName, Time>) -> Result<Fleet> {

@@ -18,13 +18,11 @@ const MOST_REPLACED: usize = 32;
 #[serde(untagged)]
 pub enum Tombstone {
     /// A recovery has gone on from the copy `chosen`. The last release reads it as `UpTo`.
-    Recovered {
-        generation: u64,
-        chosen: model::Surviving,
-    },
-    UpTo {
-        generation: u64,
-    },
+    Recovered { generation: u64, chosen: model::Surviving },
+    /// An operator has given up all that it had. The last release reads it as `UpTo`.
+    GivenUp { generation: u64, is_given_up: bool },
+    /// Why is not known: etcd had lost it, or the last release wrote it.
+    UpTo { generation: u64 },
     /// An older form, which the last release's etcd may still hold. It covers every generation.
     Named(ServiceName),
 }
@@ -40,13 +38,25 @@ impl Tombstone {
 
     pub fn generation(self) -> u64 {
         match self {
-            Self::Recovered { generation, .. } | Self::UpTo { generation } => generation,
+            Self::Recovered { generation, .. }
+            | Self::GivenUp { generation, .. }
+            | Self::UpTo { generation } => generation,
             Self::Named(_) => u64::MAX,
         }
     }
 
-    pub fn chosen(self) -> Option<model::Surviving> {
-        if let Self::Recovered { chosen, .. } = self { Some(chosen) } else { None }
+    /// The least that a recovery may have gone on from, for a node that has `held` its replica by that record. There is
+    /// none if the service is known to have ended otherwise.
+    pub fn chosen(self, held: Option<&model::Placement>) -> Option<model::Surviving> {
+        match self {
+            Self::Recovered { chosen, .. } => Some(chosen),
+            Self::GivenUp { .. } | Self::Named(_) => None,
+            Self::UpTo { generation } => {
+                // A recovery removes only a record that it has suspended.
+                let last = held.filter(|it| it.generation == generation);
+                last.is_none_or(|it| it.standing.state == RecordState::Suspended).then(Default::default)
+            }
+        }
     }
 }
 

@@ -35,6 +35,17 @@ pub fn restore(cluster: &TestCluster) {
     cluster.ok("dev fault restart etcd");
 }
 
+/// For a cluster with one service.
+pub fn wipe_and_reclaim(cluster: &TestCluster) {
+    cluster.ok("dev fault wipe etcd");
+    reclaim(cluster);
+}
+
+pub fn reclaim(cluster: &TestCluster) {
+    let reclaim = || String::from_utf8(cluster.command("reclaim").output().unwrap().stdout).unwrap();
+    await_value(reclaim, |said| said.contains("is reclaimed"));
+}
+
 /// The records in force on a gateway's disk, as text.
 pub fn routes_at(cluster: &TestCluster, gateway: u16) -> String {
     let file = fs::read(cluster.lab.disk(Machine::Gateway(gateway)).join("records.json"));

@@ -10,6 +10,7 @@ use wire::ServiceId;
 
 use crate::disks::{damage_last_batch_but_one, files, flip_bits};
 use crate::harness::{TestCluster, await_value, seeded_random};
+use crate::lost_etcd;
 use crate::old_disks::{Counter, await_hold, strike};
 use crate::power::three_nodes;
 
@@ -119,4 +120,15 @@ fn a_newer_copy_that_returns_after_a_recovery_is_kept_with_its_base_files() {
     strike(&ruins.cluster, Action::Restart, [ruins.newer]);
     await_value(|| ruins.store().exists(), |is_there| !is_there);
     assert!(kept.join("replica/store/format").exists() && !files(&kept.join("base-files"), "").is_empty());
+}
+
+#[test]
+fn a_newer_copy_is_kept_though_etcd_has_forgotten_which_was_chosen() {
+    let ruins @ Ruins { cluster, .. } = &Ruins::new();
+    ruins.restart([ruins.older]);
+    let kept = ruins.finish_recovery(ruins.begin_recovery());
+    lost_etcd::wipe_and_reclaim(cluster);
+    strike(cluster, Action::Restart, [ruins.newer]);
+    await_value(|| ruins.store().exists(), |is_there| !is_there);
+    assert!(kept.join("replica/store/format").exists());
 }

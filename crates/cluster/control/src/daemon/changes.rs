@@ -68,7 +68,10 @@ impl Changes {
     }
 
     fn writes_of(&self, fleet: &Fleet, service: &Service) -> Vec<TxnOp> {
-        let service = &self.signed(service.clone());
+        let mut service = self.signed(service.clone());
+        // Whichever way it has come to be live, as by `reclaim`, no restore is under way any more.
+        service.history.restore.take_if(|_| service.placement.standing.state == RecordState::Live);
+        let service = &service;
         let copies = service.holders().map(|node| keys::assignment(node, service.id));
         let mut writes = store::put_each([keys::SERVICES.key(service.id)].into_iter().chain(copies), service);
         // Every node watches the roster, so a mere move is left out. The last release kept only addresses there.
@@ -96,14 +99,15 @@ impl Changes {
         service.specs().for_each(|spec| self.release_spec(fleet, service, spec));
     }
 
-    /// Leaves its specs, which the service that takes its place may share.
-    pub fn remove_record(&mut self, service: &Service) {
-        self.step(Self::removal_of(service, None));
+    /// Leaves its specs, which the service that takes its place may share. Unless an operator has given it up, a
+    /// recovery has gone on from a copy that etcd has forgotten, so any may be newer.
+    pub fn remove_record(&mut self, service: &Service, is_given_up: bool) {
+        self.step(Self::removal_of(service, (!is_given_up).then(Surviving::default)));
     }
 
     /// For a removal that etcd has lost.
     pub fn restore_tombstone(&mut self, tombstone: &Claim) {
-        self.step(Self::withdrawal(tombstone, None).into());
+        self.step(Self::withdrawal(tombstone, Tombstone::UpTo { generation: tombstone.generation }).into());
     }
 
     pub fn declare_whole(&mut self, last_address: Option<Ipv4Addr>) {
@@ -111,12 +115,7 @@ impl Changes {
         self.step(Vec::new());
     }
 
-    fn withdrawal(
-        tombstone @ &Claim { id, generation, address, .. }: &Claim,
-        chosen: Option<Surviving>,
-    ) -> [TxnOp; 3] {
-        let left = chosen
-            .map_or(Tombstone::UpTo { generation }, |chosen| Tombstone::Recovered { generation, chosen });
+    fn withdrawal(tombstone @ &Claim { id, address, .. }: &Claim, left: Tombstone) -> [TxnOp; 3] {
         [
             store::put(&keys::REMOVED.key(id), &left),
             store::put(&keys::ROSTER.key(id), tombstone),
@@ -126,7 +125,12 @@ impl Changes {
 
     /// `chosen` is the copy from which a recovery goes on.
     fn removal_of(service: &Service, chosen: Option<Surviving>) -> Vec<TxnOp> {
-        let [tombstone, claim, address] = Self::withdrawal(&service.record().tombstone().claim(), chosen);
+        let generation = service.placement.generation;
+        let left = match chosen {
+            Some(chosen) => Tombstone::Recovered { generation, chosen },
+            None => Tombstone::GivenUp { generation, is_given_up: true },
+        };
+        let [tombstone, claim, address] = Self::withdrawal(&service.record().tombstone().claim(), left);
         let mut writes = vec![store::delete(&keys::SERVICES.key(service.id)), tombstone];
         if !service.is_pending() {
             writes.extend([claim, address]);

@@ -8,6 +8,7 @@ use axum::extract::State;
 use ipnet::Ipv4Net;
 
 use super::api::Api;
+use super::changes::Changes;
 use super::mirror::Mirror;
 use crate::api::Network;
 use crate::fleet::Fleet;
@@ -35,6 +36,8 @@ pub async fn add(State(api): State<Api>, Json(network): Json<Ipv4Net>) -> Result
             check_new(&api, mirror, network)
                 .map_err(|why| Failure::Refused(format!("can't add {network}: {why}")))?;
             changes.set_network(network, true);
+            let absorbed = mirror.networks.keys().filter(|it| absorbs(network, it));
+            absorbed.for_each(|it| changes.set_network(*it, false));
         }
         Ok(())
     });
@@ -62,6 +65,18 @@ pub async fn remove(State(api): State<Api>, Json(network): Json<Ipv4Net>) -> Res
     removed.await.map(Json)
 }
 
+/// For a service that is reclaimed. Only etcd had the network in which its address was given.
+pub fn cover(api: &Api, mirror: &Mirror, address: Ipv4Addr, changes: &mut Changes) {
+    if check_new(api, mirror, address.into()).is_ok() {
+        changes.set_network(address.into(), true);
+    }
+}
+
+/// A network takes the place of the single addresses in it, so that it can be added again after `reclaim`.
+fn absorbs(network: Ipv4Net, other: &Ipv4Net) -> bool {
+    other.prefix_len() == other.max_prefix_len() && network.contains(other)
+}
+
 fn check_new(api: &Api, mirror: &Mirror, network: Ipv4Net) -> Result<(), String> {
     let overlaps = |other: &Ipv4Net| other.contains(&network) || network.contains(other);
     let mut special =
@@ -70,7 +85,13 @@ fn check_new(api: &Api, mirror: &Mirror, network: Ipv4Net) -> Result<(), String>
         Err(format!("that is an address in {}. Name that network, or {}/32", network.trunc(), network.addr()))
     } else if let Some(special) = special.find(overlaps) {
         Err(format!("it overlaps {special}, which no router would carry to a service"))
-    } else if let Some(other) = mirror.networks.keys().chain([&api.service_network]).find(|it| overlaps(it)) {
+    } else if let Some(other) = mirror
+        .networks
+        .keys()
+        .filter(|it| !absorbs(network, it))
+        .chain([&api.service_network])
+        .find(|it| overlaps(it))
+    {
         Err(format!("it overlaps {other}, which the cluster has. `understudy network ls` lists them"))
     } else if let Some((address, machine)) =
         machines(api, &mirror.fleet).iter().find(|it| network.contains(it.0))

@@ -18,7 +18,7 @@ use crate::time::Time;
 
 pub async fn reclaim(State(api): State<Api>, Json(reclaimed): Json<Reclaimed>) -> Result<Json<()>, Failure> {
     let view = api.view().await?;
-    view.change(None, |mirror, changes| write(mirror, reclaimed.clone(), changes)).await.map(Json)
+    view.change(None, |mirror, changes| write(&api, mirror, reclaimed.clone(), changes)).await.map(Json)
 }
 
 /// The operator's word that the machines in touch are all that there is to hear from.
@@ -42,6 +42,7 @@ pub async fn finish(State(api): State<Api>) -> Result<Json<()>, Failure> {
 }
 
 fn write(
+    api: &Api,
     mirror: &Mirror,
     Reclaimed { id, held, keep }: Reclaimed,
     changes: &mut Changes,
@@ -103,7 +104,7 @@ fn write(
         // Its nodes may hold a later record than etcd does.
         let up_to = service.placement.standing.replaces.get(&rival.id).copied().unwrap_or(0);
         rival.placement.generation = rival.placement.generation.max(up_to);
-        changes.remove_record(&rival);
+        changes.remove_record(&rival, keep || rival.is_pending());
     }
     outbid(mirror, &mut service);
     changes.revoke_tombstone(&service);
@@ -113,6 +114,7 @@ fn write(
             changes.put_tombstone(replaced, up_to);
         }
     }
+    super::networks::cover(api, mirror, service.address, changes);
     changes.put_service(fleet, &service);
     let given_up =
         known.into_iter().flat_map(Service::specs).filter(|old| service.specs().all(|it| it != *old));

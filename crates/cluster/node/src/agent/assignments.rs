@@ -115,7 +115,7 @@ async fn remove_if_unwanted(
             let Some(tombstone) = session.get::<Tombstone>(&keys::REMOVED.key(id)).await? else {
                 return Ok(());
             };
-            chosen = tombstone.chosen();
+            chosen = tombstone.chosen(hosted.as_ref().map(|it| &it.placement));
             match hosted {
                 Some(hosted) => tombstone.covers(hosted.placement.generation),
                 None => tombstone.covers(u64::MAX) || is_spare(agent, id).await,

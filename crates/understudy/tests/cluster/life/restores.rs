@@ -1,7 +1,7 @@
 //! `backup` and `restore`.
 
 use std::fs;
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use model::RecordState;
 
 use super::{three_nodes, through_a_failover};
 use crate::harness::{TestCluster, await_value};
+use crate::lost_etcd;
 use crate::moves::{Steady, four_nodes, prepare};
 
 const FLEET: &str = "\
@@ -107,4 +108,74 @@ fn a_cluster_that_is_backed_up_under_load_comes_back_in_a_new_one_and_goes_back_
     assert_eq!(increment(&stream).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
     assert_count_in(&cluster, earlier);
     assert_eq!(cluster.ok("apply -f fleet --dry-run").matches("kv").count(), 0);
+}
+
+#[test]
+fn a_restore_in_place_resets_clients_that_only_wait() {
+    let cluster = three_nodes();
+    cluster.run_redis("kv", "");
+    let subscribe = || {
+        let stream = cluster.connect("kv", 6379);
+        increment(&stream).unwrap();
+        stream
+    };
+    let earlier = subscribe();
+    cluster.ok("backup kv --to vault");
+    let later = subscribe();
+    cluster.ok("restore kv --from vault --accept-loss");
+    for mut stream in [earlier, later] {
+        assert_eq!(stream.read_exact(&mut [0]).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    }
+}
+
+#[test]
+fn a_restore_that_was_called_off_stays_so_though_etcd_goes_back_to_it() {
+    let cluster = TestCluster::with(four_nodes());
+    cluster.ok("run kv -- sleep 600");
+    cluster.ok("backup kv --to vault");
+    let bystander = cluster.await_state("kv", State::Protected).backups[0];
+    cluster.ok(&format!("dev fault kill g2 {bystander}"));
+    let mut command = cluster.command("restore kv --from vault --accept-loss").spawn().unwrap();
+    await_value(|| cluster.fleet().recoveries, |all| all.values().any(|it| it.contains("for gateway g2 to")));
+    lost_etcd::back_up(&cluster);
+    command.kill().and_then(|()| command.wait()).unwrap();
+    let is_live = || cluster.fleet().services.values().all(|it| it.state() == RecordState::Live);
+    await_value(is_live, |is_live| *is_live);
+    cluster.ok(&format!("dev fault restart g2 {bystander}"));
+    cluster.await_state("kv", State::Protected);
+
+    lost_etcd::restore(&cluster);
+    let update = || {
+        cluster.command("reclaim").output().unwrap();
+        cluster.command("update kv --memory 3G").output().unwrap()
+    };
+    await_value(update, |it| it.status.success());
+}
+
+#[test]
+fn of_two_backups_with_one_address_the_later_is_restored() {
+    let cluster = three_nodes();
+    for name in ["old", "new"] {
+        cluster.ok(&format!("run {name} --address 10.200.0.9 -- sleep 600"));
+        cluster.ok(&format!("backup {name} --to vault"));
+        cluster.ok(&format!("rm {name}"));
+    }
+    cluster.refused("restore old new --from vault", "both have 10.200.0.9");
+    cluster.ok("restore --all --from vault");
+    assert_eq!(Vec::from_iter(cluster.fleet().services.values().map(|it| it.name.to_string())), ["new"]);
+}
+
+#[test]
+fn a_backup_of_a_reclaimed_service_brings_its_network_along() {
+    let cluster = three_nodes();
+    cluster.ok("network add 172.20.5.0/24");
+    cluster.ok("run app --address 172.20.5.17 -- sleep 600");
+    lost_etcd::wipe_and_reclaim(&cluster);
+    assert!(cluster.ok("network ls").contains("172.20.5.17/32"));
+    cluster.ok("backup app --to vault");
+    cluster.ok("network add 172.20.5.0/24");
+    assert!(!cluster.ok("network ls").contains("172.20.5.17/32"));
+    for command in ["rm app", "network rm 172.20.5.0/24", "restore app --from vault"] {
+        cluster.ok(command);
+    }
 }
