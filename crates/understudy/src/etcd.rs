@@ -3,8 +3,10 @@
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use control::front::founding::{Founding, has_log};
 use control::home::{Home, second_port};
 use futures::FutureExt;
 use rustix::process::{Pid, Signal};
@@ -43,7 +45,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     ensure!(cluster.etcd.contains(&own), "{own} is not among the etcd members in cluster.toml: add it there");
     let url = |address: SocketAddr| format!("https://{address}");
     // A start that the others have refused leaves the rest of that folder.
-    let rejoins = arguments.rejoin && !data.join("member/wal").exists();
+    let rejoins = arguments.rejoin && !has_log(&data);
     if rejoins {
         control::block_on(
             control::readmit_etcd_member(&cluster, &credentials, &url(second_port(own))).map(Ok),
@@ -83,16 +85,23 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     if std::env::var_os("ETCD_QUOTA_BACKEND_BYTES").is_none() {
         etcd.arg(format!("--quota-backend-bytes={QUOTA}"));
     }
-    etcd.args(arguments.flags);
 
     std::env::set_current_dir(&data).with_context(|| format!("can't enter {}", data.display()))?;
     control::block_on(async {
         let listener = control::https::bind(own).await?;
         // One that was killed leaves it behind. With the port taken, none can still be using it.
         let _ = std::fs::remove_file(SOCKET);
+        let founding = Arc::new(Founding::new(&cluster.etcd, own, std::env::current_dir()?, rejoins));
+        let front =
+            control::front::serve(listener, own, credentials.clone(), SOCKET.into(), founding.clone());
+        let start = async {
+            etcd.args(founding.agree(&credentials).await?.map(|it| format!("--initial-cluster-token={it}")));
+            etcd.args(arguments.flags);
+            run(etcd).await
+        };
         tokio::select! {
-            outcome = run(etcd) => outcome,
-            Err(error) = control::front::serve(listener, own, credentials, SOCKET.into()) => Err(error),
+            outcome = start => outcome,
+            Err(error) = front => Err(error),
         }
     })
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use control::fleet::NodeState;
 use lab::dev::{Action, Lab, Layout, Machine, Target};
@@ -169,16 +169,22 @@ fn an_etcd_member_rejoins_though_it_was_first_started_on_its_empty_disk() {
 }
 
 #[test]
-fn two_empty_etcd_members_do_not_begin_anew_without_the_third() {
+fn two_empty_etcd_members_begin_an_etcd_that_the_third_does_not_take_for_its_own() {
     let cluster = small();
+    cluster.ok("run app -- sleep 600");
     cluster.ok("dev fault kill etcd");
     (1..=2).for_each(|it| fs::remove_dir_all(cluster.lab.disk(Machine::Etcd(it))).unwrap());
     cluster.ok("dev fault restart e1 e2");
-    let has_begun = || (1..=2).all(|it| cluster.lab.disk(Machine::Etcd(it)).join("member/wal").exists());
-    let end = Instant::now() + Duration::from_secs(20);
-    let has_begun = await_value(has_begun, |has_begun| *has_begun || Instant::now() > end);
-    let seen = "they began a log that the third will take for its own";
-    known_bug::may_show("split-etcd", if has_begun { Err(seen.into()) } else { Ok(()) });
+    crate::lost_etcd::reclaim(&cluster);
+    cluster.ok("dev fault restart e3");
+    let log = || fs::read_to_string(cluster.lab.log(Machine::Etcd(3))).unwrap();
+    await_value(|| log().contains("cluster ID mismatch"), |is_a_stranger| *is_a_stranger);
+    cluster.ok("stop app");
+
+    cluster.ok("dev fault wipe e3");
+    await_value(|| cluster.lab.disk(Machine::Etcd(3)).join("member/wal").exists(), |joined| *joined);
+    cluster.ok("dev fault kill e1");
+    await_value(|| cluster.command("start app").output().unwrap(), |start| start.status.success());
 }
 
 #[test]

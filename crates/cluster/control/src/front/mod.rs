@@ -6,6 +6,7 @@
 
 mod allowance;
 mod calls;
+pub mod founding;
 mod listings;
 mod refusals;
 mod relay;
@@ -28,6 +29,7 @@ use wire::{Credentials, Role};
 
 use crate::https;
 use allowance::Allowances;
+use founding::Founding;
 use listings::{Listings, Recording};
 use refusals::Refusals;
 use revocations::Revocations;
@@ -42,6 +44,7 @@ struct Front {
     /// The member's own.
     credentials: Credentials,
     socket: PathBuf,
+    founding: Arc<Founding>,
     revocations: Revocations,
     allowances: Allowances,
     refusals: Refusals,
@@ -54,14 +57,22 @@ pub async fn serve(
     address: SocketAddr,
     credentials: Credentials,
     socket: PathBuf,
+    founding: Arc<Founding>,
 ) -> Result<Infallible> {
     let mut tls = Arc::unwrap_or_clone(credentials.server_config());
-    tls.alpn_protocols = vec![HTTP2.to_vec(), b"http/1.1".to_vec()];
+    tls.alpn_protocols = vec![founding::PROTOCOL.to_vec(), HTTP2.to_vec(), b"http/1.1".to_vec()];
     let acceptor = TlsAcceptor::from(Arc::new(tls));
     let (revocations, allowances, refusals) =
         (Revocations::new(&credentials)?, Default::default(), Default::default());
-    let front =
-        Arc::new(Front { credentials, socket, revocations, allowances, refusals, listings: Listings::new() });
+    let front = Arc::new(Front {
+        credentials,
+        socket,
+        founding,
+        revocations,
+        allowances,
+        refusals,
+        listings: Listings::new(),
+    });
     let attend = |stream: TcpStream| {
         let (front, acceptor) = (front.clone(), acceptor.clone());
         async move {
@@ -90,6 +101,9 @@ impl Front {
         sockopt::set_tcp_keepidle(&stream, PROBE_SILENCE_AFTER)?;
         let (holder, mut stream) = https::identify(acceptor, stream).await?;
         let ending = match holder.role() {
+            Role::Etcd if stream.get_ref().1.alpn_protocol() == Some(founding::PROTOCOL) => {
+                self.founding.answer(stream, async { self.connect(Some(HTTP2)).await.is_ok() }).await
+            }
             Role::Control | Role::Etcd => match self.connect(stream.get_ref().1.alpn_protocol()).await {
                 Ok(mut etcd) => {
                     tokio::io::copy_bidirectional(&mut stream, &mut etcd).await.map(drop).map_err(Into::into)

@@ -29,8 +29,6 @@ const BGP_PATHS: usize = 64;
 const NICENESS: i32 = -15;
 /// So many can't crowd etcd and control out. Those would only hold up a new primary, with each report of it.
 const FEW_NODES: u16 = 12;
-/// To wait longer for a member of etcd would cost more than it saves.
-const FOUNDING: Duration = Duration::from_secs(2);
 const READY_TIMEOUT: Duration = Duration::from_secs(180);
 
 impl Lab {
@@ -50,22 +48,9 @@ impl Lab {
         let machines = [vec![Machine::Clients], self.layout().machines()].concat();
         for_each_at_once(&machines, |machine| {
             self.issue(machine)?;
-            let network = self.plug_in(&switch, machine)?;
-            if let Machine::Etcd(number @ 2..) = machine {
-                self.await_founding_of(Machine::Etcd(number - 1));
-            }
-            self.start_daemon(&network, machine)
+            self.boot(&switch, machine)
         })?;
         self.network(Machine::Clients)?.block_on(self.await_ready(&machines))
-    }
-
-    /// A new member first asks the others who they are, and answers nobody meanwhile. So those that start together
-    /// wait a second for each other. One that has begun its log is past that.
-    fn await_founding_of(&self, member: Machine) {
-        let (logs, deadline) = (["member/wal.tmp", "member/wal"], Instant::now() + FOUNDING);
-        while !logs.iter().any(|log| self.disk(member).join(log).exists()) && Instant::now() < deadline {
-            std::thread::sleep(Duration::from_millis(5));
-        }
     }
 
     /// Starts a machine that is off and unplugged.
