@@ -6,5 +6,6 @@
 - **Fix.** The undo is rehearsed first, and keeps each written file that the update had added (`understudy/src/rollout/undo.rs`). That leaves out one that took `--overwrite`, since it may lie among the old program's data.
 - **Test.** `life::own_files::a_rollouts_undo_leaves_a_new_file_*`.
 - **Cost.** One more rehearsal. The file stays the program's, so the next release that brings it needs `--keep` or `--overwrite`.
-- **Still open.** The undo is refused if the release had also changed a setting or data in that folder, or had replaced the opened file. `a_rollouts_undo_brings_back_a_setting_*` is expected to fail.
-  A refusal names one written file for each folder, which is too little to tell that the others may change. It also has room for only about 60 files.
+- **Then** the undo was still refused if the release had also changed a setting in that folder. A file that the next release lacks, and that is kept by its own name, now doesn't count against settings (`kernel/src/fs/update/rule.rs`).
+  Test: `a_rollouts_undo_brings_back_a_setting_*`.
+- **Refused on purpose.** Other data beside it doesn't go back, since the new file may be the log of those tables. Nor does an opened file that the release had replaced, whose log may be anywhere.

@@ -11,5 +11,9 @@
 - **Tests.** `life::own_files::an_update_changes_no_part_*` and `a_copy_replaces_no_part_*`.
 - **Cost.** More refusals. SQLite opens even a file that it only reads for writing, so the data beside that takes `--overwrite`.
   A `cp` that replaces data looks through the folders above it while clients wait. With 300,000 names that took 1.2 s, so it now stops at 30,000 in each.
-- **Still open.** With `app/server.py`, `app/log`, and an `app/tables` that is only ever read, the tables change freely. `an_update_leaves_tables_that_are_only_read_*` is expected to fail.
-  Files and calls are the same as those of a server with `app/templates` beside `app/data`, whose update must go on working. Whether the log is synced doesn't tell them apart either, since that server syncs its data too.
+- **Then** there remained an `app/tables` that is only ever read, beside `app/server.py` and `app/log`. Its calls are those of a server with templates beside its data.
+  So doubt now refuses: a file that the program has read doesn't change freely if it has written anywhere in the same tree, unless its name marks it as code, a setting or a page (`may_be_table`).
+  The time of access tells what was read, so there is no new saved state. That a file is pinned would not do, since an update pins all that it brings.
+  Tests: `an_update_leaves_tables_that_are_only_read_*`, and `code_pages_and_unread_files_*` for what must go on working.
+  It costs an `--overwrite` for a lookup table beside a log, and a rollout doesn't undo that by itself.
+- **Left.** Tables and a log with no folder of their own in common, as in `/opt/app` and `/var/lib/app`, look like any program and its data. So do tables that are named like pages, or read with `O_NOATIME`.

@@ -21,6 +21,8 @@ pub const MAX_PIECE: usize = 28 << 10;
 pub const MAX_LISTED: usize = 64;
 /// How the objection to a change ends if `--overwrite` must name the very file, and if nothing allows it.
 pub const WAS_WRITTEN: &str = "the program has written it, or opened it for writing";
+/// What follows the path in one about data that may belong with a written file. That one's path comes next.
+pub const WAS_READ: &str = "the program has read it, and has changed ";
 pub const WOULD_BE_DELETED: &str = ", which is the program's and would be deleted";
 
 state::id! {

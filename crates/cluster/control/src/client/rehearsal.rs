@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use image::BlobStore;
 use model::ServiceSpec;
-use operations::{Outcome, WAS_WRITTEN, WOULD_BE_DELETED};
+use operations::{Outcome, WAS_READ, WAS_WRITTEN, WOULD_BE_DELETED};
 use state::ContentHash;
 use tokio::time::sleep;
 
@@ -39,7 +39,7 @@ impl Cluster {
         self.objections(fleet, service, spec).await
     }
 
-    /// The files that such an update may not change because the program has written them, as far as a refusal names them.
+    /// The files that such an update may not change because the program has written or read them, as far as a refusal names them.
     pub async fn written_in_the_way(
         &self,
         fleet: &Fleet,
@@ -48,8 +48,9 @@ impl Cluster {
         blobs: &BlobStore,
     ) -> Result<Vec<String>> {
         let refusal = self.rehearse(fleet, service, specs, blobs).await?.unwrap_or_default();
-        let paths =
-            refusal.lines().filter_map(|it| it.trim_start().strip_suffix(WAS_WRITTEN)?.strip_suffix(": "));
+        let paths = refusal.lines().map(str::trim_start).filter_map(|line| {
+            line.strip_suffix(WAS_WRITTEN).or_else(|| Some(line.split_once(WAS_READ)?.0))?.strip_suffix(": ")
+        });
         Ok(paths.map(str::to_owned).collect())
     }
 

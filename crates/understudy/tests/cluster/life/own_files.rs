@@ -81,8 +81,7 @@ fn a_rollouts_undo_brings_back_a_setting_beside_a_new_file_that_was_only_opened(
     let cluster = with_releases(script, "--label a=b -- sh server.sh");
     cluster.refused("update -l a=b --copy 2:/app --healthy-for 10m", "undone");
     cluster.ok("cp app:app.conf found");
-    let found = fs::read_to_string(cluster.scratch("found")).unwrap();
-    known_bug::shows("opened-file-blocks-undo", if found == "1\n" { Ok(()) } else { Err(found) });
+    assert_eq!(fs::read_to_string(cluster.scratch("found")).unwrap(), "1\n");
 }
 
 #[test]
@@ -182,8 +181,22 @@ fn an_update_leaves_tables_that_are_only_read_though_code_lies_above_them_and_th
     let cluster = with_releases("mkdir tables log; echo $v | tee server.py tables/rows", "-- sleep 600");
     shell(&cluster, "cat tables/rows > log/redo");
     cluster.command("update app --copy 2:/app").output().unwrap();
-    let found = shell(&cluster, "cat tables/rows log/redo");
-    known_bug::shows("update-mixes-tables", if found == "1 1" { Ok(()) } else { Err(found) });
+    assert_eq!(shell(&cluster, "cat tables/rows log/redo"), "1 1");
+    cluster.refused("cp 2/tables/rows app:tables/", "/app/log/redo");
+    cluster.ok("update app --copy 2:/app --keep /app/tables");
+    assert_eq!(shell(&cluster, "cat tables/rows log/redo server.py"), "1 1 2");
+}
+
+#[test]
+fn code_pages_and_unread_files_change_again_and_again_beside_a_log() {
+    let script = "mkdir templates log lib maps
+        echo $v | tee server.py lib/util.js lib/package.json templates/mail.txt page.j2 maps/roads";
+    let cluster = with_releases(script, "-- sleep 600");
+    for release in [2, 1, 2] {
+        shell(&cluster, "cat server.py lib/* templates/* page.j2 > log/seen");
+        cluster.ok(&format!("update app --copy {release}:/app"));
+    }
+    assert_eq!(shell(&cluster, "cat templates/* maps/roads"), "2 2");
 }
 
 #[test]

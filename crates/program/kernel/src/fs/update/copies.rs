@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use operations::Content;
 
 use super::files::Files;
-use super::sorts::{has_code, is_code, is_named_as_library, is_named_as_settings};
+use super::sorts::{has_code, is_code, is_named_as_library, is_named_as_settings, may_be_table};
 use super::view::{Entry, View};
 use super::written::{PYTHONS_CACHE, may_be_database};
 use super::{folders_above, shown};
@@ -67,11 +67,13 @@ fn part_of_a_database<'a>(files: &mut Files, replaced: &'a [Replaced]) -> Option
             return None;
         }
         let is_written = files.fs.tree.inodes[*id].has_own_bytes();
+        let is_table = !is_written && may_be_table(files, path, *id);
         let mut folders = folders_above(path).enumerate().filter(|(_, folder)| may_be_database(folder));
         let cause = folders.find_map(|(depth, folder)| {
             let cause =
                 left.entry(folder).or_insert_with(|| left_in(&files.fs.tree, folder, &going)).clone()?;
             let is_database = depth == 0 && is_written
+                || is_table
                 || !*with_code.entry(folder).or_insert_with(|| has_code(files, folder, MOST_NAMES));
             is_database.then_some(cause)
         })?;

@@ -1,13 +1,14 @@
 //! The one rule of updates: in a folder where the program has written, only executables and libraries change
 //! freely. Any other change there, or to a link that leads there, takes the operator's word.
 //!
-//! The files of a database make sense only together, and no name tells which they are.
+//! The files of a database make sense only together, and no name tells which they are. So data that the program has
+//! read is held to the same rule if it has written anywhere in the same tree.
 
 use model::{Override, path_text};
-use operations::{Change, Content, File, FileUpdate, WAS_WRITTEN, WOULD_BE_DELETED};
+use operations::{Change, Content, File, FileUpdate, WAS_READ, WAS_WRITTEN, WOULD_BE_DELETED};
 
 use super::files::Files;
-use super::sorts::is_code;
+use super::sorts::{is_code, is_named_as_settings, may_be_table};
 use super::view::{Entry, View};
 use super::written::{Written, is_pythons_cache, own_file_beneath};
 use super::{abridged, folders_above, shown};
@@ -28,7 +29,10 @@ enum Harm {
 /// A line for each change that may not be made.
 pub(super) fn objections(files: &mut Files, written: &mut Written, update: &FileUpdate) -> Vec<String> {
     let deleted = files.fs.whiteouts.values().cloned().collect();
-    let mut judge = Judge { files, written, after: View::after(update), deleted };
+    let is_left_behind = |it: &&Change| it.file.is_none() && update.overrides.keep.contains(&it.path);
+    let left_behind = update.changes.iter().filter(is_left_behind).map(|it| path_text::to_bytes(&it.path));
+    let near_settings = Written::but_for(left_behind.collect());
+    let mut judge = Judge { files, written, near_settings, after: View::after(update), deleted };
     let objection = |change: &Change| {
         let (harm, cause) = match update.overrides.of(&change.path) {
             Some(Override::Keep) => {
@@ -46,6 +50,8 @@ pub(super) fn objections(files: &mut Files, written: &mut Written, update: &File
 struct Judge<'a, 'f> {
     files: &'a mut Files<'f>,
     written: &'a mut Written,
+    /// The next program's settings can't be about a file that its release lacks, and that stays only by name.
+    near_settings: Written,
     after: View<'a>,
     /// What the program deleted from an earlier base.
     deleted: std::collections::BTreeSet<String>,
@@ -124,7 +130,11 @@ impl Judge<'_, '_> {
                 }
             }
         }
-        let own = self.written.around(self.files, path)?;
+        let written = if is_named_as_settings(path) { &mut self.near_settings } else { &mut *self.written };
+        let Some(own) = written.around(self.files, path) else {
+            present.filter(|id| !is_of_system && may_be_table(self.files, path, *id))?;
+            return Some(format!("{WAS_READ}{}", shown(&self.written.in_same_tree(self.files, path)?)));
+        };
         let is_free = match (present, content) {
             // Machines differ in their empty folders, under `/run` above all.
             _ if is_of_system

@@ -6,7 +6,7 @@ use super::files::{Bytes, Files};
 use super::view::View;
 use crate::Backing;
 use crate::fs::tree::join;
-use crate::fs::{BaseKind, Blob};
+use crate::fs::{BaseKind, Blob, InodeId};
 
 /// Of code that does not begin as an executable does. A mode says nothing: many a copy makes every file executable.
 const LIBRARIES: &[&str] = &[
@@ -39,6 +39,24 @@ const SETTINGS: &[&str] = &[
     "yml",
 ];
 
+/// Of templates, fonts and what else a server only shows to its clients.
+const PAGES: &[&str] = &[
+    "ejs", "erb", "hbs", "j2", "jinja", "jinja2", "jpeg", "jsp", "mo", "mustache", "pug", "tmpl", "tpl",
+    "ts", "ttf", "twig", "webp", "woff", "woff2",
+];
+/// Folders of those, and of libraries.
+const FOLDERS_OF_PAGES: &[&str] = &[
+    "assets",
+    "dist-packages",
+    "locale",
+    "node_modules",
+    "public",
+    "site-packages",
+    "static",
+    "templates",
+    "views",
+];
+
 fn ends_in(endings: &[&str], path: &[u8]) -> bool {
     path.rsplit(|byte| *byte == b'.').next().is_some_and(|end| endings.iter().any(|it| it.as_bytes() == end))
 }
@@ -51,6 +69,15 @@ pub(super) fn is_named_as_settings(path: &[u8]) -> bool {
     let name = path.rsplit(|byte| *byte == b'/').next().unwrap_or_default();
     let stem = name.split(|byte| *byte == b'.').next().unwrap_or_default();
     path.starts_with(b"/etc/") || matches!(stem, b"config" | b"settings") || ends_in(SETTINGS, path)
+}
+
+/// Whether a file that the program has read, and nothing marks as anything else, may be one of its tables.
+pub(super) fn may_be_table(files: &mut Files, path: &[u8], id: InodeId) -> bool {
+    let mut names = path.split(|byte| *byte == b'/');
+    files.fs.tree.inodes[id].has_been_read()
+        && !(is_named_as_settings(path) || ends_in(PAGES, path) || path.ends_with(b"/package.json"))
+        && !names.any(|name| FOLDERS_OF_PAGES.iter().any(|it| it.as_bytes() == name))
+        && !is_code(files, &View::default(), path)
 }
 
 /// Whether a path leads to an executable or a library.

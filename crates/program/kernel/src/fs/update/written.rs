@@ -39,9 +39,28 @@ pub(super) struct Written {
     directly: BTreeMap<InodeId, Option<Vec<u8>>>,
     behind: BTreeMap<InodeId, Option<Vec<u8>>>,
     databases: BTreeMap<InodeId, Option<Vec<u8>>>,
+    trees: BTreeMap<InodeId, Option<Vec<u8>>>,
+    /// Files that don't count.
+    disregarded: BTreeSet<Vec<u8>>,
 }
 
 impl Written {
+    pub fn but_for(disregarded: BTreeSet<Vec<u8>>) -> Self {
+        Self { disregarded, ..Self::default() }
+    }
+
+    /// At any depth of a folder that `path` lies in, though that has code.
+    pub fn in_same_tree(&mut self, files: &mut Files, path: &[u8]) -> Option<Vec<u8>> {
+        folders_above(path).filter(|it| may_be_database(it)).find_map(|folder| {
+            let id = files.find(folder).filter(|id| files.is_folder(*id))?;
+            if !self.trees.contains_key(&id) {
+                let found = self.beneath(files, folder, id);
+                self.trees.insert(id, found);
+            }
+            self.trees[&id].clone()
+        })
+    }
+
     /// In a folder that `path` lies in, at any depth: a database's tables may be in folders beside its log.
     pub fn around(&mut self, files: &mut Files, path: &[u8]) -> Option<Vec<u8>> {
         let folders = folders_above(path).enumerate().filter(|(depth, it)| *depth == 0 || !is_shared(it));
@@ -120,7 +139,8 @@ impl Written {
     }
 
     fn directly_in(&mut self, files: &mut Files, path: &[u8], folder: InodeId) -> Option<Vec<u8>> {
-        let look = || made_in(files, path, folder).or_else(|| deleted_from(files, path, folder));
+        let look =
+            || made_in(files, path, folder, &self.disregarded).or_else(|| deleted_from(files, path, folder));
         self.directly.entry(folder).or_insert_with(look).clone()
     }
 }
@@ -133,7 +153,12 @@ fn known_in(files: &Files, path: &[u8], folder: InodeId) -> Vec<(Vec<u8>, InodeI
     known
 }
 
-fn made_in(files: &mut Files, folder_path: &[u8], folder: InodeId) -> Option<Vec<u8>> {
+fn made_in(
+    files: &mut Files,
+    folder_path: &[u8],
+    folder: InodeId,
+    disregarded: &BTreeSet<Vec<u8>>,
+) -> Option<Vec<u8>> {
     known_in(files, folder_path, folder).into_iter().find_map(|(path, id)| match files.kind(id) {
         Kind::Directory { .. } if is_shared(folder_path) => None,
         Kind::Directory { origin: Some(origin) } => (*origin != path).then_some(path),
@@ -141,7 +166,7 @@ fn made_in(files: &mut Files, folder_path: &[u8], folder: InodeId) -> Option<Vec
             Some(BaseKind::Directory) => None,
             _ => any_file(files, path, id),
         },
-        _ => files.is_own(id, &path).then_some(path),
+        _ => (files.is_own(id, &path) && !disregarded.contains(&path)).then_some(path),
     })
 }
 
