@@ -7,3 +7,6 @@
 - **Weighed.** To wait for the last writer, as ssh does, would hang `exec -- sh -c 'daemon &'`.
 - **Test.** `life::inside::a_command_has_not_succeeded_*`.
 - **Cost.** Starting a daemon that keeps the output takes 2 s. One that keeps writing there keeps `exec` too, until Ctrl-C.
+- **Later,** further checks by models found that a filter which slept for 2 s was still cut off, with status 0. So was one that wrote every 0.7 s, since output never began the count anew.
+  Now it does. And a filter is told from a daemon: it reads from a pipe that the command has made, and writes to the session. One whose input has ended may be silent for a minute. If any is cut off, the status is 141.
+  So `exec -- sh -c 'daemon | tee log &'` now fails, as its `tee` will. Test: `life::inside::a_filter_is_waited_for_*`.

@@ -24,9 +24,11 @@ const MAX_SESSIONS: usize = 64;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// An operator who stays away for this long has gone.
 const ABANDONED_AFTER: Duration = Duration::from_secs(120);
-/// What a command has left with its output, such as a filter, is waited for until so many calls have waited in vain, and
+/// What a command has left with its output is waited for until so many calls have waited in vain, and
 /// found it asleep. It is then taken for a daemon.
 const IDLE_LOOKS: u8 = 4;
+/// The same for a filter whose input has ended. It is then cut off, and the command has failed.
+const IDLE_LOOKS_AT_A_FILTER: u8 = 120;
 const LEFT_OPEN: &[u8] =
     b"understudy: the command has left a process that has its output open, and no more of that is read\n";
 
@@ -132,7 +134,7 @@ impl Kernel {
                     signal.into_iter().for_each(|it| self.signal_group(pid, SigInfo::from_kernel(it)));
                 }
                 SessionCall::Signal { .. } if is_running => {}
-                SessionCall::Signal { .. } => _ = sessions.idle_looks.insert(id, IDLE_LOOKS),
+                SessionCall::Signal { .. } => _ = sessions.idle_looks.insert(id, IDLE_LOOKS_AT_A_FILTER),
                 SessionCall::Close => self.close_session(host, id),
             }
         }
@@ -273,20 +275,39 @@ impl Kernel {
 
     fn is_over(&self, id: OperationId) -> bool {
         let Sessions { open, idle_looks, .. } = &self.operator.sessions;
-        open[id].exit.is_some() && (!self.has_writer(&open[id]) || idle_looks.get(&id) >= Some(&IDLE_LOOKS))
+        open[id].exit.is_some()
+            && (!self.has_writer(&open[id]) || idle_looks.get(&id) >= Some(&IDLE_LOOKS_AT_A_FILTER))
+    }
+
+    /// A filter reads from a pipe of the command's own making, and writes to the session's output.
+    fn inputs_of_filters<'a>(&'a self, session: &'a Session) -> impl Iterator<Item = Pipe> + 'a {
+        let pipe_at = |file| self.body(file)?.as_pipe();
+        self.tasks.threads.values().filter_map(move |thread| {
+            let [input, output] =
+                [0, 1].map(|fd| pipe_at(self.files.descriptors.get(thread.files, Fd(fd)).map(|it| it.file)));
+            let own = session.outputs.map(pipe_at);
+            // Pipes are ordered by age, and the session's input, which may be closed by now, is the oldest of its three.
+            input.filter(|_| output.is_some() && own.contains(&output) && input > own[0])
+        })
     }
 
     fn look_at_leftovers(&mut self, id: OperationId) {
-        let Some(&Session { pid: leader, exit: Some(_), .. }) = self.operator.sessions.open.get(&id) else {
+        let Some(session @ &Session { pid: leader, exit: Some(_), .. }) =
+            self.operator.sessions.open.get(&id)
+        else {
             return;
         };
         let is_at_work = self.tasks.threads.iter().any(|(tid, thread)| {
             self.tasks.processes[thread.pid].session == leader && !self.waits.is_asleep(*tid)
         });
+        let has_last_words = self.inputs_of_filters(session).any(|pipe| !pipe.has_writer(self));
         let looks = self.operator.sessions.idle_looks.entry(id).or_default();
-        if *looks < IDLE_LOOKS {
-            *looks = if is_at_work { 0 } else { *looks + 1 };
-        }
+        *looks = match *looks {
+            IDLE_LOOKS_AT_A_FILTER => return,
+            _ if is_at_work => 0,
+            so_far if so_far + 1 < IDLE_LOOKS || has_last_words => so_far + 1,
+            _ => IDLE_LOOKS_AT_A_FILTER,
+        };
     }
 
     fn answer(&mut self, host: &mut dyn Host, waiting: &Waiting, is_due: bool) -> Option<Outcome> {
@@ -313,7 +334,12 @@ impl Kernel {
                     streams[1].truncate(MAX_PIECE - LEFT_OPEN.len());
                     streams[1].extend(LEFT_OPEN);
                 }
-                let exit = session.exit.filter(|_| is_last);
+                let exit = session.exit.filter(|_| is_last).map(|status| match status {
+                    0 if self.inputs_of_filters(session).next().is_some() => {
+                        128 + Signal::SIGPIPE.number() as u8
+                    }
+                    status => status,
+                });
                 Outcome::Output { streams, exit }
             }
             (SessionCall::Write { offset, .. }, Some(session)) if *offset > session.taken => {

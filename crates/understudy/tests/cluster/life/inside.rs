@@ -297,3 +297,15 @@ fn a_command_has_not_succeeded_until_its_filters_have_ended_nor_if_its_reader_le
     let cut_short = cluster.command("exec box -- sh -c 'echo begun; sleep 600'").stdout(unread).status();
     assert_eq!(cut_short.unwrap().code(), Some(141));
 }
+
+#[test]
+fn a_filter_is_waited_for_though_it_sleeps_and_one_that_is_cut_off_fails_the_command() {
+    let cluster = three_nodes();
+    cluster.ok("run box -- sleep infinity");
+    assert_eq!(
+        cluster.ok("exec box -- bash -c 'exec > >(all=$(cat); sleep 4; echo $all); seq 3'"),
+        "1 2 3\n"
+    );
+    let held_open = "exec box -- bash -c 'exec > >(sort); seq 3; sleep 600 &'";
+    assert_eq!(cluster.command(held_open).output().unwrap().status.code(), Some(141));
+}
