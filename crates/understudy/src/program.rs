@@ -346,5 +346,13 @@ mod tests {
             after_three_images("run -e DATA=1 -w /1 -u 1:1 serve1"),
             r#"["serve1"] ["DATA=1", "OTHER=2"] /1 1"#
         );
+
+        let mut spec = ProgramSpec::default();
+        image(1).unwrap().lay_under(&mut spec);
+        spec.env.retain(|pair| pair != "DATA=1");
+        for number in [2, 3] {
+            image(number).unwrap().lay_under(&mut spec);
+            assert_eq!(spec.env, [format!("OTHER={number}")], "a variable that was unset is back");
+        }
     }
 }

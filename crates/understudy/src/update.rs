@@ -217,6 +217,13 @@ impl Reviser<'_> {
         spec.millicores = program.millicores.or(spec.millicores);
         program.apply_to(&mut spec.program, program.read_image(inputs, blobs)?, inputs, blobs)?;
         unset.iter().try_for_each(|key| unset_variable(*name, &mut spec.program, key))?;
+        let doubtful = if *undo { Vec::new() } else { doubtful_changes(&old.program, &spec.program, unset) };
+        ensure!(
+            doubtful.is_empty(),
+            "{name} is left as it is, since the new image would change {}, and an earlier release has not recorded \
+             whether you had asked for those. Name each with the value that you want, or use `understudy apply`",
+            doubtful.join(", ")
+        );
         spec.program = listing::stow(spec.program, blobs)?;
         policies.apply_to(&mut spec)?;
         if *refresh_system {
@@ -235,6 +242,28 @@ impl Reviser<'_> {
         }
         Ok(spec)
     }
+}
+
+/// What a new image changes in a spec that doesn't tell the operator's settings from equal ones of its image.
+/// Those are the specs that don't name their image either.
+fn doubtful_changes(old: &ProgramSpec, new: &ProgramSpec, unset: &[String]) -> Vec<String> {
+    let (Some(before), Some(asked), None) = (&old.image, &new.image, &old.origins.image) else {
+        return Vec::new();
+    };
+    let now = new.variables();
+    let is_unasked = |(key, value): &(&str, &str)| match now.get(key) {
+        Some(next) => next != value && asked.env.contains(&format!("{key}={next}")),
+        None => !unset.iter().any(|it| it == key),
+    };
+    let variables = old.variables().into_iter().filter(is_unasked).map(|(key, _)| format!("--env {key}"));
+    let [arguments, next_arguments] =
+        [(old, before), (new, asked)].map(|(it, image)| it.command.get(image.entrypoint.len()..));
+    let others = [
+        ("--workdir", old.workdir != new.workdir && new.workdir == asked.workdir),
+        ("--user", old.user != new.user && new.user == asked.user),
+        ("the command", arguments != next_arguments && next_arguments == Some(&asked.arguments[..])),
+    ];
+    variables.chain(others.into_iter().filter(|it| it.1).map(|it| it.0.to_owned())).collect()
 }
 
 /// One that is not there is no error, since the command may be a repeat.
@@ -391,4 +420,29 @@ pub async fn with_files(
         cluster.fetch_blob(fleet, service, blob, blobs).await?;
     }
     Ok(program)
+}
+
+#[cfg(test)]
+mod tests {
+    use model::ImageDefaults;
+    use sandbox::base::OciImage;
+
+    use super::*;
+
+    #[test]
+    fn a_new_image_changes_no_setting_unasked_where_an_old_spec_may_have_named_it() {
+        let with_image = |mut spec: ProgramSpec, folder: &str| {
+            let (env, workdir) = (vec![format!("DATA={folder}"), "SAME=1".into()], Some(folder.into()));
+            let defaults = ImageDefaults { env, workdir, ..Default::default() };
+            OciImage { defaults, files: Vec::new(), hard_links: Vec::new() }.lay_under(&mut spec);
+            spec
+        };
+        let mut old = with_image(ProgramSpec::default(), "/1");
+        let mut new = with_image(old.clone(), "/2");
+        assert_eq!(doubtful_changes(&old, &new, &[]), ["--env DATA", "--workdir"]);
+        new.image.as_mut().unwrap().yield_to(&[], &["DATA=/2".into()], None, None);
+        assert_eq!(doubtful_changes(&old, &new, &[]), ["--workdir"]);
+        old.origins.image = Some("named".into());
+        assert!(doubtful_changes(&old, &new, &[]).is_empty());
+    }
 }

@@ -11,11 +11,11 @@ use state::ContentHash;
 
 use crate::BlobStore;
 
-/// Moves `copies`, and after them an image's `hard_links`, into `blobs`.
+/// Moves `copies`, and after them their `hard_links`, into `blobs`.
 pub fn stow(mut program: ProgramSpec, blobs: &BlobStore) -> Result<ProgramSpec> {
     if !program.copies.is_empty() {
         let mut listing = postcard::to_stdvec(&std::mem::take(&mut program.copies))?;
-        if program.whole_base {
+        if program.whole_base || !program.hard_links.is_empty() {
             listing = postcard::to_extend(&std::mem::take(&mut program.hard_links), listing)?;
         }
         program.listing = Some(blobs.ingest(&listing[..], None).context("can't store the list of files")?.0);

@@ -34,7 +34,7 @@ pub use report::{
 };
 pub use signature::Signature;
 pub use spec::{
-    Account, CopiedContent, CopiedFile, Durability, ImageDefaults, OnUnhealthy, Origins, ProgramSpec,
+    Account, CopiedContent, CopiedFile, Durability, Fifo, ImageDefaults, OnUnhealthy, Origins, ProgramSpec,
     RestartPolicy, ServiceSpec, User,
 };
 pub use standing::{Fence, RecordState, Recovery, Standing};

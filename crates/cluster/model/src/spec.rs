@@ -142,10 +142,20 @@ pub struct ImageDefaults {
     pub account: Account,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub volumes: Vec<String>,
+    /// They are made at each start, as its volumes are.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub fifos: Vec<Fifo>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stop_signal: Option<u8>,
     #[serde(default, skip_serializing_if = "crate::HealthOptions::is_unset")]
     pub health: crate::HealthOptions,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fifo {
+    pub path: String,
+    pub mode: u32,
+    pub owner: User,
 }
 
 impl ImageDefaults {

@@ -23,6 +23,7 @@ pub struct Launch {
     pub workdir: Vec<u8>,
     /// Folders that are made for it, if they are missing.
     pub volumes: Vec<Vec<u8>>,
+    pub fifos: Vec<model::Fifo>,
     pub hostname: String,
     pub mac_address: Option<model::MacAddress>,
     pub sysctls: BTreeMap<String, String>,

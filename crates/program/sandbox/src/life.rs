@@ -90,6 +90,7 @@ impl Setup {
                 .flat_map(|it| &it.volumes)
                 .map(|it| bytes(it.trim_end_matches('/')))
                 .collect(),
+            fifos: self.program.image.iter().flat_map(|it| it.fifos.clone()).collect(),
             workdir: bytes(workdir.as_deref().unwrap_or("/")),
             hostname: identity.hostname.as_ref().unwrap_or(&self.hostname).clone(),
             mac_address: identity.mac_address,

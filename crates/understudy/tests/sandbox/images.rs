@@ -22,6 +22,8 @@ pub fn all() -> Vec<Trial> {
         a_tag_is_named_or_latest_and_never_guessed,
         the_build_that_asks_least_of_the_processor_is_run,
         hard_links_are_one_file_until_a_layer_replaces_a_name,
+        hard_links_in_a_copy_are_one_file_until_another_copy_replaces_a_name,
+        fifos_are_there_unless_a_later_layer_takes_them_away,
         the_user_has_its_home_its_groups_and_its_volumes,
         a_whiteout_does_not_follow_a_link_that_its_layer_replaces,
         names_need_not_be_utf_8,
@@ -42,7 +44,7 @@ fn tar(members: &[Member]) -> Vec<u8> {
         header.set_mode(0o755);
         header.set_size(if kind == Regular { bytes.len() as u64 } else { 0 });
         match kind {
-            Regular => archive.append_data(&mut header, name, bytes).unwrap(),
+            Regular | EntryType::Fifo => archive.append_data(&mut header, name, bytes).unwrap(),
             _ => archive.append_link(&mut header, name, OsStr::from_bytes(bytes)).unwrap(),
         }
     }
@@ -175,6 +177,26 @@ fn hard_links_are_one_file_until_a_layer_replaces_a_name() {
     let image = studio.image(script, json!({}), &[lower, &[(Regular, b"a", b"old ")]]);
     studio.save(&[image]);
     studio.assert_prints("image.tar --restore-every call", "old new 1\n2");
+}
+
+fn hard_links_in_a_copy_are_one_file_until_another_copy_replaces_a_name() {
+    let (mut studio, folder) = (Studio::new(), TempDir::new().unwrap());
+    let at = |name| folder.path().join(name);
+    fs::write(at("a"), "old ").unwrap();
+    ["b", "c"].into_iter().for_each(|name| fs::hard_link(at("a"), at(name)).unwrap());
+    let image = studio.image("echo -n 'new ' > /x/a; busybox cat /x/b /x/c; echo .", json!({}), &[]);
+    studio.save(&[image]);
+    let options = format!("image.tar --copy {0}:/x --copy {0}/a:/x/c", folder.path().display());
+    studio.assert_prints(&options, "new old .");
+}
+
+fn fifos_are_there_unless_a_later_layer_takes_them_away() {
+    let mut studio = Studio::new();
+    let lower = [b"x/a", b"x/b", b"x/c"].map(|name| (EntryType::Fifo, &name[..], &b""[..]));
+    let upper: &[Member] = &[(Regular, b"x/.wh.b", b""), (Regular, b"x/c", b"text")];
+    let image = studio.image("busybox stat -c '%n %F %a' /x/*", json!({}), &[&lower, upper]);
+    studio.save(&[image]);
+    studio.assert_prints("image.tar", "/x/a fifo 755\n/x/c regular file 755");
 }
 
 fn the_user_has_its_home_its_groups_and_its_volumes() {

@@ -73,6 +73,10 @@ pub(crate) fn start(cx: &mut Call, launch: &Launch) -> Result<(), Errno> {
     for volume in &launch.volumes {
         let _ = ensure(cx, volume, Kind::EMPTY_DIRECTORY, 0o755, owner);
     }
+    for &model::Fifo { ref path, mode, owner: model::User { uid, gid } } in &launch.fifos {
+        let kind = Kind::Fifo(cx.kernel.fresh_id());
+        let _ = ensure(cx, &model::path_text::to_bytes(path), kind, mode, Identity { uid, gid, ..ROOT_USER });
+    }
     let working = ensure(cx, &launch.workdir, Kind::EMPTY_DIRECTORY, 0o755, owner)?;
     cx.change_working_directory(working)
 }

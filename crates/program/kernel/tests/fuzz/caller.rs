@@ -15,6 +15,7 @@ pub fn launch() -> Launch {
         pid_file: None,
         groups: Vec::new(),
         volumes: Vec::new(),
+        fifos: Vec::new(),
         command: vec![b"/program".to_vec()],
         environment: Vec::new(),
         workdir: b"/tmp".to_vec(),

@@ -22,7 +22,14 @@ pub fn changes(
     let in_the_way = folders_in_the_way(old, new);
     paths.extend(&in_the_way);
     let [old_links, new_links] = [old, new].map(|spec| BTreeSet::from_iter(&spec.hard_links));
-    let relinked = old_links.symmetric_difference(&new_links).flat_map(|paths| paths.iter());
+    let copied = BTreeSet::from_iter(new.copies.iter().filter(|it| !it.is_from_image).map(|it| &it.path));
+    let of_images = old.copies.iter().chain(&new.copies).filter(|it| it.is_from_image).map(|it| &it.path);
+    let (copied, of_images) = (&copied, BTreeSet::from_iter(of_images));
+    // A copy that lies over one of an image's names has no part in that link.
+    let relinked = old_links.symmetric_difference(&new_links).flat_map(|paths| {
+        let is_of_image = paths.iter().any(|it| of_images.contains(it));
+        paths.iter().filter(move |it| !(is_of_image && copied.contains(it)))
+    });
     let relinked = BTreeSet::from_iter(relinked.map(String::as_str));
     let jars = Vec::from_iter(
         new.copies.iter().map(|it| it.path.as_str()).filter(|it| operations::is_jar(it.as_bytes())),
@@ -35,7 +42,7 @@ pub fn changes(
     let (mut changed, mut retimed) = (BTreeSet::new(), Vec::new());
     for path in paths {
         if in_the_way.contains(path)
-            || relinked.contains(path) && new.manifest.get(path).is_some_and(|file| file.is_from_image)
+            || relinked.contains(path) && new.manifest.get(path).is_some()
             || old.manifest.get(path).map(essence) != new.manifest.get(path).map(essence)
         {
             changed.insert(path.to_owned());

@@ -1,6 +1,6 @@
 //! `--copy`: files of the caller's machine, laid over the base.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
@@ -79,7 +79,23 @@ pub fn hand_over_copies(program: &mut ProgramSpec, former: User) {
 
 /// The files and folders that a command has read into one store. A fleet file names the same few on thousands of lines.
 #[derive(Default)]
-pub struct Originals(BTreeMap<PathBuf, Vec<CopiedFile>>);
+pub struct Originals(BTreeMap<PathBuf, Original>);
+
+/// With paths relative to itself.
+#[derive(Default)]
+struct Original {
+    files: Vec<CopiedFile>,
+    /// Those of each file that has several, by its device and inode.
+    names: BTreeMap<(u64, u64), BTreeSet<String>>,
+}
+
+impl Original {
+    fn read(host: &Path, blobs: &BlobStore) -> Result<Self, CopyError> {
+        let metadata = fs::metadata(host).map_err(|cause| CopyError { path: host.to_owned(), cause })?;
+        let mut original = Self::default();
+        add_tree(&mut original, host, &metadata, String::new(), blobs).map(|()| original)
+    }
+}
 
 impl Originals {
     /// As [`add_copy`], for each in turn.
@@ -95,13 +111,27 @@ impl Originals {
             let guest = destination(program, &manifest, copy, copy.host.is_dir());
             let guest = guest.map_err(|cause| CopyError { path: copy.host.clone(), cause })?;
             if !self.0.contains_key(&copy.host) {
-                self.0.insert(copy.host.clone(), list_files(Owners::Kept, program, &copy.host, blobs)?);
+                self.0.insert(copy.host.clone(), Original::read(&copy.host, blobs)?);
             }
-            for mut file in self.0[&copy.host].iter().cloned() {
+            let (Original { files, names }, mut brought) = (&self.0[&copy.host], BTreeSet::new());
+            let is_of_image = |manifest: &Manifest, names: &[String]| {
+                names.iter().any(|it| manifest.get(it).is_some_and(|file| file.is_from_image))
+            };
+            let (mut of_image, mut copied): (Vec<_>, Vec<_>) =
+                program.hard_links.drain(..).partition(|names| is_of_image(&manifest, names));
+            for mut file in files.iter().cloned() {
                 owners.assign(program, &mut file);
                 let path = if file.path.is_empty() { guest.clone() } else { join(&guest, &file.path) };
+                brought.insert(path.clone());
                 manifest.insert(CopiedFile { path, ..file });
             }
+            of_image.retain(|names| is_of_image(&manifest, names));
+            let stays = |path: &String| !brought.contains(path) && manifest.get(path).is_some();
+            copied.iter_mut().for_each(|names| names.retain(stays));
+            copied.extend(names.values().map(|names| names.iter().map(|it| join(&guest, it)).collect()));
+            copied.retain(|names| names.len() > 1);
+            copied.sort();
+            program.hard_links = [of_image, copied].concat();
             Ok(())
         });
         program.copies = manifest.into_files();
@@ -116,9 +146,7 @@ pub fn list_files(
     host: &Path,
     blobs: &BlobStore,
 ) -> Result<Vec<CopiedFile>, CopyError> {
-    let metadata = fs::metadata(host).map_err(|cause| CopyError { path: host.to_owned(), cause })?;
-    let mut files = Vec::new();
-    add_tree(&mut files, host, &metadata, String::new(), blobs)?;
+    let mut files = Original::read(host, blobs)?.files;
     files.iter_mut().for_each(|file| owners.assign(program, file));
     Ok(files)
 }
@@ -161,7 +189,7 @@ fn destination(
 }
 
 fn add_tree(
-    files: &mut Vec<CopiedFile>,
+    original: &mut Original,
     host: &Path,
     metadata: &Metadata,
     guest: String,
@@ -174,7 +202,18 @@ fn add_tree(
     let modified = super::nanoseconds(metadata.mtime(), metadata.mtime_nsec());
     let mode = metadata.mode() & 0o7777;
     let (uid, gid) = (metadata.uid(), metadata.gid());
-    files.push(CopiedFile { path: guest.clone(), mode, uid, gid, modified, content, is_from_image: false });
+    if metadata.is_file() && metadata.nlink() > 1 {
+        original.names.entry((metadata.dev(), metadata.ino())).or_default().insert(guest.clone());
+    }
+    original.files.push(CopiedFile {
+        path: guest.clone(),
+        mode,
+        uid,
+        gid,
+        modified,
+        content,
+        is_from_image: false,
+    });
     if metadata.is_dir() {
         for child in fs::read_dir(host).map_err(failed)? {
             let child = child.map_err(failed)?;
@@ -182,7 +221,7 @@ fn add_tree(
             let guest = text(&Path::new(&guest).join(name)).map_err(failed)?.to_owned();
             // What a server that ran here has left behind means nothing anywhere else.
             if !metadata.file_type().is_socket() {
-                add_tree(files, &child.path(), &metadata, guest, blobs)?;
+                add_tree(original, &child.path(), &metadata, guest, blobs)?;
             }
         }
     }

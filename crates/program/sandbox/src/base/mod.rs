@@ -298,10 +298,15 @@ impl Base for BaseFiles {
     }
 
     fn hard_links(&mut self) -> Vec<Vec<Vec<u8>>> {
-        // A copy may lie over one of the names.
+        // A copy may lie over one of an image's names. If all are copies, they came as one file.
         let is_the_images = |path: &&String| self.manifest.get(path).is_some_and(|file| file.is_from_image);
         let paths = |names: &Vec<String>| {
-            names.iter().filter(is_the_images).map(|it| path_text::to_bytes(it)).collect()
+            let is_copied = !names.iter().any(|it| is_the_images(&it));
+            names
+                .iter()
+                .filter(|it| is_copied || is_the_images(it))
+                .map(|it| path_text::to_bytes(it))
+                .collect()
         };
         self.hard_links.iter().map(paths).collect()
     }

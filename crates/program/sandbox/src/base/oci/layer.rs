@@ -30,6 +30,7 @@ const MEMBER_BYTES: u64 = 2 * LONGEST_PATH as u64;
 
 enum Addition {
     File(CopiedFile),
+    Fifo(CopiedFile),
     HardLink { path: String, target: String },
 }
 
@@ -40,9 +41,20 @@ pub(super) struct Layers {
     /// A number for each path that a hard link has named, which the names of one file share.
     linked: BTreeMap<String, usize>,
     links_made: usize,
+    /// The manifest has an empty file for each, so that later layers treat them as they do any other.
+    fifos: BTreeSet<String>,
 }
 
 impl Layers {
+    pub fn take_fifos(&mut self) -> Vec<model::Fifo> {
+        let take = |path: String| {
+            let &CopiedFile { mode, uid, gid, .. } = self.manifest.get(&path)?;
+            self.manifest.remove(&path);
+            Some(model::Fifo { path, mode, owner: model::User { uid, gid } })
+        };
+        std::mem::take(&mut self.fifos).into_iter().filter_map(take).collect()
+    }
+
     pub fn hard_links(&self) -> Vec<Vec<String>> {
         let mut by_file = BTreeMap::<_, Vec<_>>::new();
         for (path, file) in self.linked.iter().filter(|(path, _)| self.manifest.get(path).is_some()) {
@@ -78,7 +90,7 @@ pub(super) fn apply(
 
 /// For a layer that the image has named before. It is stored once, so only the first time earns room.
 pub(super) fn apply_again(
-    Layers { manifest, linked, links_made }: &mut Layers,
+    Layers { manifest, linked, links_made, fifos }: &mut Layers,
     packed: impl Read,
     room: &Cell<u64>,
     blobs: &BlobStore,
@@ -124,8 +136,9 @@ pub(super) fn apply_again(
         }
     }
     for addition in additions {
+        let is_fifo = matches!(addition, Addition::Fifo(_));
         let (file, number) = match addition {
-            Addition::File(file) => (file, None),
+            Addition::File(file) | Addition::Fifo(file) => (file, None),
             Addition::HardLink { path, target } => {
                 let target = locate(manifest, &target)?;
                 let Some(original) = manifest.get(&target) else { return Err(ImageError::BadPath(target)) };
@@ -134,6 +147,8 @@ pub(super) fn apply_again(
             }
         };
         let path = locate(manifest, &file.path)?;
+        fifos.remove(&path);
+        fifos.extend(is_fifo.then(|| path.clone()));
         linked.remove(&path);
         linked.extend(number.map(|number| (path.clone(), number)));
         manifest.insert(CopiedFile { path, ..file });
@@ -167,7 +182,7 @@ fn decompress<'a>(layer: impl Read + 'a) -> io::Result<Box<dyn Read + 'a>> {
     })
 }
 
-/// Devices and FIFOs are left out: the sandbox has its own.
+/// Devices are left out: the sandbox has its own.
 fn read(
     member: &mut tar::Entry<impl Read>,
     path: String,
@@ -179,14 +194,15 @@ fn read(
         EntryType::Regular if member.path_bytes().ends_with(b"/") => CopiedContent::Directory,
         EntryType::Symlink => CopiedContent::Symlink { target: text(&link)? },
         EntryType::Link => return Ok(Some(Addition::HardLink { path, target: confine(&link)? })),
-        EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
+        EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse | EntryType::Fifo => {
             let (hash, size) = blobs.ingest(&mut *member, None)?;
             CopiedContent::File { hash, size }
         }
         _ => return Ok(None),
     };
     let header = member.header();
-    Ok(Some(Addition::File(CopiedFile {
+    let addition = if header.entry_type() == EntryType::Fifo { Addition::Fifo } else { Addition::File };
+    Ok(Some(addition(CopiedFile {
         is_from_image: true,
         path,
         mode: header.mode()? & 0o7777,

@@ -103,7 +103,7 @@ impl OciImage {
             let apply = if seen.insert(&layer.digest) { layer::apply } else { layer::apply_again };
             apply(&mut layers, source.layer(layer)?, &room, blobs)?;
         }
-        let hard_links = layers.hard_links();
+        let (fifos, hard_links) = (layers.take_fifos(), layers.hard_links());
         let bare =
             ProgramSpec { copies: layers.manifest.into_files(), whole_base: true, ..ProgramSpec::default() };
         let Defaults { entrypoint, cmd, env, working_dir, user, volumes, stop_signal, healthcheck } =
@@ -122,6 +122,7 @@ impl OciImage {
             user,
             account,
             volumes: volumes.into_iter().flat_map(BTreeMap::into_keys).collect(),
+            fifos,
             stop_signal: stop_signal.map(signal).transpose()?.map(|signal| signal.number() as u8),
             health: healthcheck.map(HealthCheck::into_options).unwrap_or_default(),
         };
@@ -136,20 +137,28 @@ impl OciImage {
         let (old, mut new) = (program.image.take().unwrap_or_default(), self.defaults);
         let arguments = program.command.strip_prefix(&old.entrypoint[..]).unwrap_or(&program.command);
         let arguments = if arguments == old.arguments { Vec::new() } else { arguments.to_vec() };
+        let key_of = |pair: &str| pair.split('=').next().unwrap_or_default().to_owned();
+        let mut unset = BTreeSet::from_iter(old.env.iter().map(|pair| key_of(pair)));
+        program.env.iter().for_each(|pair| _ = unset.remove(&key_of(pair)));
         let env = Vec::from_iter(program.env.drain(..).filter(|pair| !old.env.contains(pair)));
         let workdir = program.workdir.take().filter(|own| Some(own) != old.workdir.as_ref());
         let user = Some(program.user).filter(|own| *own != old.user);
 
         program.command =
             [&new.entrypoint[..], if arguments.is_empty() { &new.arguments } else { &arguments }].concat();
-        program.env.clone_from(&new.env);
+        program.env = new.env.iter().filter(|pair| !unset.contains(&key_of(pair))).cloned().collect();
         env.iter().for_each(|pair| program.set_variable(pair.clone()));
         program.workdir = workdir.clone().or(new.workdir.clone());
         program.user = user.unwrap_or(new.user);
         if user.is_some() {
             new.account = old.account;
         }
-        program.hard_links = self.hard_links;
+        let copied =
+            BTreeSet::from_iter(program.copies.iter().filter(|it| !it.is_from_image).map(|it| &it.path));
+        program.hard_links.retain(|names| names.iter().all(|it| copied.contains(it)));
+        program
+            .hard_links
+            .extend(self.hard_links.into_iter().filter(|names| !names.iter().all(|it| copied.contains(it))));
         new.yield_to(&arguments, &env, workdir.as_deref(), user);
 
         let mut manifest = Manifest::new(&self.files);
