@@ -215,7 +215,6 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 
 - [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
 - [Two machines with one address got each other's datagrams](bug-twin-gets-datagrams.md).
-- [An update replaced a database's tables, and kept its log](bug-update-mixes-tables.md).
 - [Three seconds of read errors cost replicas their memory and stores](bug-passing-read-errors.md).
 - [A recovery or import never ended if its copies took a minute, or one disk failed](bug-founding-starts-over.md).
 - [A busy thread took the main thread's signal, and a stop lost the save](bug-signal-to-a-busy-thread.md).
@@ -239,7 +238,6 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [New clients once waited 60 s for a service that was protected](bug-late-second-load.md).
 - [After an outage, a connection that has just moved gigabytes waits for its own timer](bug-replay-after-gigabytes.md).
 - [A `cp` of very many files holds up clients](bug-copy-of-many-files.md).
-- [Two empty members of etcd and an old one keep different records](bug-split-etcd.md).
 - [Clients wait for a primary that has no core, or works without end](bug-busy-replica-is-kept.md).
 - [A 32-bit program that saved gs and loaded it again got the wrong segment](bug-reloaded-selector.md).
 - [A few simulated storms end in a wait, or in a recovery that is given up](bug-rare-holds.md).
@@ -375,6 +373,17 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [After `update --user`, the program could not read its own copies](bug-copies-keep-the-old-user.md).
 - [An update put a folder in the place of the program's link](bug-folder-returns-over-a-link.md).
 - [`restore --refresh-system` turned a link away from the program's data](bug-restore-turns-a-link.md).
+- [An update replaced a database's tables, and kept its log](bug-update-mixes-tables.md).
+- [Two empty members of etcd and an old one keep different records](bug-split-etcd.md).
+- [`rm` cut a program's last work short if its service held or failed over](bug-removal-by-the-clock.md).
+- [A node that returned after a recovery and a `reclaim` deleted the newest copy](bug-tombstone-names-no-copy.md).
+- [`restore --accept-loss` reset no client that only waited](bug-restore-leaves-clients-waiting.md).
+- [After etcd was restored, a service was "being restored" for good](bug-restore-that-never-ends.md).
+- [`restore` was refused for an address that two backups had, or that `reclaim` had left without a network](bug-restore-and-addresses.md).
+- [`maintain --done` never returned for a node with no replica](bug-empty-node-is-never-done.md).
+- [A command that waited through a recovery said that its service had been removed](bug-recovery-taken-for-a-removal.md).
+- [One machine's pruning spoiled the backup that another was making](bug-sweep-without-shared-locks.md).
+- [`cp` out of a service put a regular file in the place of a device](bug-copy-replaces-a-device.md).
 - [A crashed canary stayed down, since it had opened a new SQLite file](bug-opened-file-blocks-undo.md).
 - [`cp` replaced the link to the program's data](bug-copy-replaces-a-link.md).
 - [`update` could not mend a program that had never started](bug-program-that-never-started.md).

@@ -6,3 +6,5 @@
 - **Fix.** It takes only backups that are known to be the same service's: by id, by time of creation across a recovery, or as the one that it was restored from (`understudy/src/retention.rs`). The last in which the program ran stays. A service that is being removed is not saved.
 - **Test.** `life::dying_programs::the_last_backup_*`, `*::a_service_that_is_being_removed_*`, and those in `retention.rs`.
 - **Cost.** A stopped service keeps one backup more. Those that e60a440 made before a recovery can't be told from a namesake's, and stay.
+- **Later.** An independent check, by a model, found that the last release's backup of a crashed program passed for a running one, so the good one before it was pruned.
+  Those don't say which they are, and now stay until a later one has the program running. Test: `backups_that_do_not_say_*`.

@@ -228,3 +228,14 @@ and salvage now [goes on from that](bug-salvage-gives-up.md). This change has ha
 
 **An independent check, by a model, read that change,** and did not run it. It is as strict about what it is named for: the program, the limit and both assertions are the same, and the first still proves that the copy is over the limit.
 But it no longer covers the newest version. It doesn't show that this program, restored from a copy of that version, stays within its limit.
+
+## Removals, updates and a new etcd
+
+No independent check has judged these yet.
+
+| Test | Change |
+|---|---|
+| `two_empty_etcd_members_*` | It was expected to fail, and asked that two empty members never begin. They may now, and it asks that the third stays a stranger until it rejoins. |
+| `a_removal_that_is_never_confirmed_*`, in `control` | The controller must wait for ten graces, and not one. |
+| `an_update_leaves_tables_that_are_only_read_*`, `a_rollouts_undo_brings_back_a_setting_*` | They are no longer expected to fail. |
+| The tests in `retention.rs` | Their backups say that the program ran, as all new ones do. |
