@@ -13,6 +13,7 @@ mod fence;
 mod forwarder;
 mod gateway;
 mod late;
+mod lossy;
 mod orphans;
 mod outbox;
 mod replay;
