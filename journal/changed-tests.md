@@ -239,3 +239,4 @@ No independent check has judged these yet.
 | `a_removal_that_is_never_confirmed_*`, in `control` | The controller must wait for ten graces, and not one. |
 | `an_update_leaves_tables_that_are_only_read_*`, `a_rollouts_undo_brings_back_a_setting_*` | They are no longer expected to fail. |
 | The tests in `retention.rs` | Their backups say that the program ran, as all new ones do. |
+| The simulator's gateways | Every packet was judged by the epoch written in it, and a [gateway's keep-alive](bug-restore-leaves-clients-waiting.md) has none. That must now acknowledge no more than the same gateway had let out. |

@@ -40,6 +40,8 @@ pub struct Edge {
     pub is_disk_full: bool,
     /// The latest epoch that it has let out since it started.
     pub let_out: EpochId,
+    /// The most that it has let out an acknowledgement of, for each client.
+    acknowledged: std::collections::BTreeMap<std::net::SocketAddrV4, u32>,
     /// The latest commit that it has been asked to record since then.
     pub told: Position,
     /// That, when it last had a question from each machine.
@@ -69,6 +71,7 @@ impl Edge {
             routed: None,
             is_disk_full: false,
             let_out: EpochId::default(),
+            acknowledged: Default::default(),
             told: Position::default(),
             knew: Default::default(),
             last_output: None,
@@ -211,6 +214,13 @@ impl World {
         gateway.advance(now);
         while let Some(packet) = gateway.admit(now) {
             let Some(segment) = Segment::decode(&packet) else { continue };
+            let acknowledged = self.edges[index].acknowledged.entry(segment.client_endpoint()).or_default();
+            if Segment::is_keep_alive(&packet) {
+                self.oracle
+                    .require(segment.received <= *acknowledged, "a keep-alive acknowledged something new");
+                continue;
+            }
+            *acknowledged = segment.received.max(*acknowledged);
             self.oracle.check_admission(EpochId(segment.epoch));
             self.edges[index].let_out = EpochId(segment.epoch.max(self.edges[index].let_out.0));
             if self.setup.shared_gateways || home_gateway(segment.client) == index {

@@ -62,6 +62,12 @@ impl Segment {
         bytes.into()
     }
 
+    /// A gateway's keep-alive is of no epoch. It is empty, and lies one byte before a message.
+    pub fn is_keep_alive(bytes: &[u8]) -> bool {
+        bytes.len() == IP_HEADER + usize::from(TCP_HEADER)
+            && TcpPacket::new_unchecked(&bytes[IP_HEADER..]).seq_number().0.rem_euclid(MESSAGE) == MESSAGE - 1
+    }
+
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let ip = Ipv4Packet::new_checked(bytes).ok()?;
         let tcp = TcpPacket::new_checked(ip.payload()).ok()?;
