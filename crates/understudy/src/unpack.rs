@@ -30,6 +30,7 @@ pub fn unpack(archive: impl Read, top: Option<&OsStr>, destination: &Path, keep_
     if destination.is_dir() {
         return unpack_into(Folder(File::open(destination)?), archive, top, keep_owners);
     }
+    require_replaceable(destination)?;
     let scratch = tempfile::tempdir_in(std::path::absolute(destination)?.with_file_name(""))?;
     let whole = scratch.path().join("whole");
     fs::create_dir(&whole)?;
@@ -49,6 +50,7 @@ fn unpack_into(root: Folder, archive: impl Read, top: Option<&OsStr>, keep_owner
         // The destination itself keeps its own mode and owner.
         let Some((name, above)) = names.split_last() else { continue };
         let folder = root.descend(above)?;
+        require_replaceable(&folder.path().join(name)).with_context(|| format!("at {name:?}"))?;
         let written = match kind {
             EntryType::Directory => folder.make_folder(name).map(|()| None),
             _ if folder.enter(name).is_ok() => Err(io::Error::from(rustix::io::Errno::ISDIR).into()),
@@ -65,6 +67,16 @@ fn unpack_into(root: Folder, archive: impl Read, top: Option<&OsStr>, keep_owner
     staged.put_in_place()?;
     // Last and from the inside out, since a folder's mode may forbid filling it.
     folders.iter().rev().try_for_each(|(names, about)| Ok(about.give_to(&root.descend(names)?.0)?))
+}
+
+fn require_replaceable(path: &Path) -> Result<()> {
+    let is_special =
+        path.symlink_metadata().is_ok_and(|it| !(it.is_file() || it.is_dir() || it.is_symlink()));
+    ensure!(
+        !is_special,
+        "it is a device, a FIFO or a socket, which the copy would replace: name a regular file"
+    );
+    Ok(())
 }
 
 fn names_under(top: Option<&OsStr>, path: &Path) -> Result<Vec<OsString>> {
@@ -230,6 +242,16 @@ mod tests {
             archive.append(&header, contents.as_bytes()).unwrap();
         }
         archive.into_inner().unwrap()
+    }
+
+    #[test]
+    fn nothing_takes_the_place_of_a_fifo() {
+        let folder = tempfile::tempdir().unwrap();
+        let fifo = folder.path().join("logs");
+        rustix::fs::mkfifoat(rustix::fs::CWD, &fifo, Mode::RWXU).unwrap();
+        for destination in [&fifo, folder.path()] {
+            assert!(copy_logs(&[(Regular, "logs", "text")], destination).is_err() && !fifo.is_file());
+        }
     }
 
     fn copy_logs(members: &[(EntryType, &str, &str)], to: &Path) -> Result<()> {
