@@ -388,6 +388,10 @@ impl Kernel {
                 continue;
             }
             self.operator.sessions.open[id].freed[stream] += count;
+            self.operator
+                .sessions
+                .idle_looks
+                .retain(|of, looks| *of != id || *looks == IDLE_LOOKS_AT_A_FILTER);
             match self.body(end) {
                 Some(Body::Terminal(master)) => master.consume_screen(self, count as usize),
                 Some(Body::Pipe(pipe)) => pipe.consume(self, count as usize),
