@@ -10,5 +10,6 @@
 - **Test.** `long_foundings::*`.
 - **Cost.** While a service is founded, its nodes' reports change every 2 s. An import can succeed as `degraded`.
 - **Left.** The source saves its copy anew under the successor's id, so a recovery waits if the best copy is on a disk that takes no writes. `status` says so. Another node would have to fetch that copy and found from it.
+  That alone would not be safe. The source must also save the successor's record, or a restored etcd can have it give its copy to a second one: the model of the records finds two histories without that wait (`Flaw::SourceIsNotAwaited`).
   The test with a failing disk once struck before the wiped node had made its store. What that replica held was then unknown, and the recovery waited, and said to stop that node.
   That is the safe side, and it stays. The test now waits until the replica has loaded its store. An independent check, by a model, found it as strict for this bug, and that no test now has the other order.

@@ -17,9 +17,12 @@ pub fn superfluous(all: Vec<Listed>, saved: SystemTime, keep: usize) -> Vec<Syst
         own.extend(related);
     }
     own.sort_by_key(|(time, _)| std::cmp::Reverse(*time));
-    let last_running = own.iter().position(|(_, it)| !it.is_stopped && !it.has_ended);
+    let last_running = own.iter().position(|(_, it)| !it.is_stopped && it.has_ended == Some(false));
+    let may_be_last_running = |place: usize, it: &Particulars| {
+        !it.is_stopped && it.has_ended != Some(true) && last_running.is_none_or(|last| place <= last)
+    };
     let (kept, older): (Vec<_>, Vec<_>) =
-        own.iter().enumerate().partition(|(place, _)| *place < keep || Some(*place) == last_running);
+        own.iter().enumerate().partition(|(place, (_, it))| *place < keep || may_be_last_running(*place, it));
     // Only the one that it was restored from shows that those which followed it are its own.
     let is_link = |(time, it): &Listed| {
         kept.iter().any(|(_, (_, new))| new.restored_from == Some(Time::from(*time)))
@@ -47,12 +50,22 @@ mod tests {
     fn pruned(keep: usize, backups: &[Value]) -> Vec<u64> {
         let time = |second| SystemTime::UNIX_EPOCH + Duration::from_secs(second);
         let listed = (1..).zip(backups).map(|(second, fields)| {
-            let mut all = json!({ "address": "10.200.0.1", "reserve": 0, "is_stopped": false });
+            let mut all =
+                json!({ "address": "10.200.0.1", "reserve": 0, "is_stopped": false, "has_ended": false });
             all.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+            all.as_object_mut().unwrap().retain(|_, it| !it.is_null());
             (time(second), serde_json::from_value(all).unwrap())
         });
         let gone = superfluous(listed.collect(), time(backups.len() as u64), keep);
         (1..=backups.len() as u64).filter(|second| gone.contains(&time(*second))).collect()
+    }
+
+    #[test]
+    fn backups_that_do_not_say_whether_the_program_ran_stay_until_a_later_one_has_it_running() {
+        let [old, running, ended] =
+            [None, Some(false), Some(true)].map(|it| json!({ "id": 1, "has_ended": it }));
+        assert!(pruned(1, &[old.clone(), old.clone(), ended]).is_empty());
+        assert_eq!(pruned(1, &[old.clone(), old, running]), [1, 2]);
     }
 
     #[test]

@@ -29,9 +29,9 @@ pub struct Particulars {
     /// An export has the processor features that were granted in the place of these.
     pub asked_cpu: Option<Vec<String>>,
     pub is_stopped: bool,
-    /// Whether its program may have ended by then, by itself or not.
+    /// Whether its program may have ended by then, by itself or not. The last release did not say.
     #[serde(default)]
-    pub has_ended: bool,
+    pub has_ended: Option<bool>,
     /// These two tell a service that has had several ids from its namesakes.
     #[serde(default)]
     pub created: Option<Time>,
@@ -86,7 +86,7 @@ impl Cluster {
             reserve,
             asked_cpu,
             is_stopped,
-            has_ended,
+            has_ended: Some(has_ended),
             created,
             restored_from,
         };

@@ -306,6 +306,8 @@ fn a_filter_is_waited_for_though_it_sleeps_and_one_that_is_cut_off_fails_the_com
         cluster.ok("exec box -- bash -c 'exec > >(all=$(cat); sleep 4; echo $all); seq 3'"),
         "1 2 3\n"
     );
+    let steady = "exec box -- sh -c 'for it in 1 2 3 4 5 6; do sleep 0.7; printf $it; done &'";
+    assert_eq!(cluster.ok(steady), "123456");
     let held_open = "exec box -- bash -c 'exec > >(sort); seq 3; sleep 600 &'";
     assert_eq!(cluster.command(held_open).output().unwrap().status.code(), Some(141));
 }
