@@ -62,16 +62,21 @@ fn link_to_data<'a>(files: &mut Files, replaced: &'a [Replaced]) -> Option<(&'a 
 fn part_of_a_database<'a>(files: &mut Files, replaced: &'a [Replaced]) -> Option<(&'a [u8], String)> {
     let going = BTreeSet::from_iter(replaced.iter().map(|it| it.id));
     let (mut left, mut with_code) = (BTreeMap::new(), BTreeMap::new());
+    let written = replaced.iter().filter(|it| files.fs.tree.inodes[it.id].has_own_bytes());
+    let with_new_log = BTreeSet::from_iter(written.flat_map(|it| folders_above(&it.path)));
     replaced.iter().find_map(|Replaced { path, id, by }| {
         if files.holds(*id, by) || is_named_as_settings(path) || is_named_as_library(path) {
             return None;
         }
         let is_written = files.fs.tree.inodes[*id].has_own_bytes();
-        let is_table = !is_written && may_be_table(files, path, *id);
+        let mut is_table = !is_written && may_be_table(files, path, *id);
         let mut folders = folders_above(path).enumerate().filter(|(_, folder)| may_be_database(folder));
         let cause = folders.find_map(|(depth, folder)| {
             let cause =
-                left.entry(folder).or_insert_with(|| left_in(&files.fs.tree, folder, &going)).clone()?;
+                left.entry(folder).or_insert_with(|| left_in(&files.fs.tree, folder, &going)).clone();
+            // The copy replaces the tables together with all that was written nearest to them.
+            is_table &= cause.is_some() || !with_new_log.contains(folder);
+            let cause = cause?;
             let is_database = depth == 0 && is_written
                 || is_table
                 || !*with_code.entry(folder).or_insert_with(|| has_code(files, folder, MOST_NAMES));
