@@ -388,6 +388,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A command that waited through a recovery said that its service had been removed](bug-recovery-taken-for-a-removal.md).
 - [One machine's pruning spoiled the backup that another was making](bug-sweep-without-shared-locks.md).
 - [`cp` out of a service put a regular file in the place of a device](bug-copy-replaces-a-device.md).
+- [Beside a dead machine, a restore took effect and then reported failure](bug-restore-waits-for-the-dead.md).
 - [A crashed canary stayed down, since it had opened a new SQLite file](bug-opened-file-blocks-undo.md).
 - [`cp` replaced the link to the program's data](bug-copy-replaces-a-link.md).
 - [`update` could not mend a program that had never started](bug-program-that-never-started.md).

@@ -231,7 +231,9 @@ impl Cluster {
                     && running_since.entry(service.id).or_insert_with(Instant::now).elapsed() >= probation;
                 // An import's program has been tried already, and may have ended long ago.
                 let is_import = asked.placement.standing.is_import;
-                let is_done = |node: &NodeId| health.copies().contains(node) || health.is_out_of_order(*node);
+                let is_done = |node: &NodeId| {
+                    health.copies().contains(node) || health.is_out_of_order(*node) || !fleet.is_alive(*node)
+                };
                 let outcome = match (health.program(), refusals.get(&service.id)) {
                     _ if service.is_pending() && fleet.is_behind_on(service.id) => {
                         Err(anyhow!("{name}: {ADVICE}"))

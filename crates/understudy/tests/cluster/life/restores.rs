@@ -179,3 +179,15 @@ fn a_backup_of_a_reclaimed_service_brings_its_network_along() {
         cluster.ok(command);
     }
 }
+
+#[test]
+fn a_restore_in_place_ends_beside_a_dead_machine_that_has_no_spare() {
+    let cluster = three_nodes();
+    cluster.ok("run app -- sleep 600");
+    cluster.ok("backup app --to vault");
+    cluster.ok(&format!("dev fault kill {}", cluster.await_state("app", State::Protected).backups[0]));
+    await_value(|| cluster.fleet().reports.len(), |alive| *alive == 2);
+    let mut restore = cluster.command("restore app --from vault --accept-loss").spawn().unwrap();
+    await_value(|| restore.try_wait().unwrap(), Option::is_some);
+    assert!(restore.wait().unwrap().success());
+}
