@@ -8,3 +8,5 @@
 - **Cost.** A stopped service keeps one backup more. Those that e60a440 made before a recovery can't be told from a namesake's, and stay.
 - **Later.** An independent check, by a model, found that the last release's backup of a crashed program passed for a running one, so the good one before it was pruned.
   Those don't say which they are, and now stay until a later one has the program running. Test: `backups_that_do_not_say_*`.
+  The same check found that a program in a loop of restarts passed for a running one. Its primary now says whether it waits for a restart, or has run for under 30 s since one.
+  Test: `life::dying_programs::those_of_a_program_that_keeps_restarting_*`. It costs one more call for each backup.

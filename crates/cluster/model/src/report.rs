@@ -178,6 +178,9 @@ pub struct Details {
     /// Whether nobody can have since it was last started.
     #[serde(default)]
     pub is_silent: bool,
+    /// Whether it waits to be restarted by its policy, or has not run for long since. Only a primary knows.
+    #[serde(default)]
+    pub has_just_ended: bool,
     /// The manifest of the system files that it began with.
     #[serde(default)]
     pub first_tree: Option<state::ContentHash>,

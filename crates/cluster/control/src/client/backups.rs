@@ -29,7 +29,7 @@ pub struct Particulars {
     /// An export has the processor features that were granted in the place of these.
     pub asked_cpu: Option<Vec<String>>,
     pub is_stopped: bool,
-    /// Whether its program may have ended by then, by itself or not. The last release did not say.
+    /// Whether its program may have ended by then, by itself or not. The last release did not say, and a primary may not.
     #[serde(default)]
     pub has_ended: Option<bool>,
     /// These two tell a service that has had several ids from its namesakes.
@@ -74,6 +74,14 @@ impl Cluster {
         let has_ended = [&survey, &later]
             .iter()
             .any(|it| !matches!(it.fleet.health(service).program(), ProgramState::Running { .. }));
+        // One that is restarted again and again counts as running.
+        let has_ended = match later.fleet.health(service).primary() {
+            _ if has_ended => Some(true),
+            Some(node) => {
+                self.details_from(&later.fleet, service, node).await.ok().map(|(_, it)| it.has_just_ended)
+            }
+            None => None,
+        };
         // A record that was reclaimed from the nodes has no time.
         let created = Some(service.history.created).filter(|time| *time != Time::default());
         let restored_from = service.history.restored_from;
@@ -86,7 +94,7 @@ impl Cluster {
             reserve,
             asked_cpu,
             is_stopped,
-            has_ended: Some(has_ended),
+            has_ended,
             created,
             restored_from,
         };

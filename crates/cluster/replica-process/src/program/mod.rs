@@ -211,6 +211,14 @@ impl Program {
         image
     }
 
+    /// See [`model::Details::has_just_ended`].
+    pub fn has_just_ended(&self) -> bool {
+        let Ledger { state, restart_at, started_at, .. } = &self.ledger;
+        restart_at.is_some()
+            || matches!(state, ProgramState::Running { restarts: 1.. })
+                && started_at.elapsed() <= LONGEST_RESTART_DELAY
+    }
+
     pub fn image(&self) -> &Image {
         match &self.run {
             Run::Sandbox(sandbox) => sandbox.image(),

@@ -75,6 +75,7 @@ impl Service {
             has_udp_port: health::has_udp_port(self.image()),
             has_spoken,
             is_silent,
+            has_just_ended: self.program().is_some_and(|it| it.has_just_ended()),
             first_tree,
         })
     }

@@ -75,3 +75,20 @@ fn begin_endless(cluster: &TestCluster, command: &str) -> Companion {
     await_lines(cluster, "ending", 1);
     command
 }
+
+#[test]
+fn those_of_a_program_that_keeps_restarting_do_not_displace_the_last_good_one() {
+    let cluster = three_nodes();
+    let program = "echo ready; [ -e /tmp/ran ] && exit 1; touch /tmp/ran; echo sound; exec sleep 600";
+    cluster.ok(&format!("run app --restart on-failure -- sh -c '{program}'"));
+    await_lines(&cluster, "sound", 1);
+    let back_up = || {
+        cluster.ok("backup app --to vault --keep 1");
+        Vec::from_iter(cluster.ok("restore app --from vault --list").lines().skip(1).map(str::to_owned))
+    };
+    let good = back_up().remove(0);
+    cluster.ok("kill -s KILL app");
+    await_value(|| cluster.ok("logs app"), |log| log.matches("ready\n").count() > 1);
+    let kept = back_up();
+    assert!(kept.len() == 2 && kept.contains(&good), "{kept:?}");
+}

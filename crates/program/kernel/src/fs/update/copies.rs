@@ -72,8 +72,7 @@ fn part_of_a_database<'a>(files: &mut Files, replaced: &'a [Replaced]) -> Option
         let mut is_table = !is_written && may_be_table(files, path, *id);
         let mut folders = folders_above(path).enumerate().filter(|(_, folder)| may_be_database(folder));
         let cause = folders.find_map(|(depth, folder)| {
-            let cause =
-                left.entry(folder).or_insert_with(|| left_in(&files.fs.tree, folder, &going)).clone();
+            let cause = left.entry(folder).or_insert_with(|| left_in(&files.fs.tree, folder, &going)).clone();
             // The copy replaces the tables together with all that was written nearest to them.
             is_table &= cause.is_some() || !with_new_log.contains(folder);
             let cause = cause?;
