@@ -74,10 +74,11 @@ pub(super) fn is_named_as_settings(path: &[u8]) -> bool {
 /// Whether a file that the program has read, and nothing marks as anything else, may be one of its tables.
 pub(super) fn may_be_table(files: &mut Files, path: &[u8], id: InodeId) -> bool {
     let mut names = path.split(|byte| *byte == b'/');
-    files.fs.tree.inodes[id].has_been_read()
-        && !(is_named_as_settings(path) || ends_in(PAGES, path) || path.ends_with(b"/package.json"))
-        && !names.any(|name| FOLDERS_OF_PAGES.iter().any(|it| it.as_bytes() == name))
-        && !is_code(files, &View::default(), path)
+    let is_named_as_other = is_named_as_settings(path)
+        || ends_in(PAGES, path)
+        || path.ends_with(b"/package.json")
+        || names.any(|name| FOLDERS_OF_PAGES.iter().any(|it| it.as_bytes() == name));
+    files.fs.tree.inodes[id].has_been_read() && !is_named_as_other && !is_code(files, &View::default(), path)
 }
 
 /// Whether a path leads to an executable or a library.
