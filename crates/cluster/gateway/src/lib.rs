@@ -14,6 +14,7 @@ mod forwarder;
 mod gateway;
 mod late;
 mod lossy;
+mod orphans;
 mod outbox;
 mod replay;
 mod reunion;

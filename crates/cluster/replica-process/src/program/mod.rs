@@ -100,6 +100,7 @@ pub(super) struct Program {
     /// When the cut began that the program has not yet resumed from.
     stopped_at: Option<Instant>,
     uncommitted: VecDeque<Uncommitted>,
+    committed_at: Instant,
     /// How many of its packets this primary has refused.
     forbidden: u64,
     pub committed: Visible,
@@ -190,6 +191,7 @@ impl Program {
             scrub: ScrubPace::new(now),
             stopped_at: None,
             uncommitted: VecDeque::new(),
+            committed_at: now,
             forbidden: 0,
             is_warming_up: committed.state == ProgramState::Starting,
             committed,
@@ -207,6 +209,14 @@ impl Program {
         };
         image.roll_back();
         image
+    }
+
+    /// See [`model::Details::has_just_ended`].
+    pub fn has_just_ended(&self) -> bool {
+        let Ledger { state, restart_at, started_at, .. } = &self.ledger;
+        restart_at.is_some()
+            || matches!(state, ProgramState::Running { restarts: 1.. })
+                && started_at.elapsed() <= LONGEST_RESTART_DELAY
     }
 
     pub fn image(&self) -> &Image {
@@ -454,7 +464,7 @@ impl Program {
             if epoch.has_packets {
                 counters.hold.add(now - epoch.cut_at);
             }
-            self.committed = epoch.visible;
+            (self.committed, self.committed_at) = (epoch.visible, now);
         }
     }
 }
