@@ -8,6 +8,7 @@ mod last_words;
 mod linux;
 mod lossy;
 mod marking;
+mod open_bugs;
 mod patience;
 mod provenance;
 mod reminders;
