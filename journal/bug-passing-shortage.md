@@ -11,6 +11,8 @@
   - The store says "the machine is short of memory". A tool that can't start is called missing only if it is, and an unread firewall is not called iptables-legacy.
   - A sandbox that gets no memory still fails, and its replica goes on as a backup, with its image.
 - **Tests.** `shortages::all_replicas_keep_their_memory_*`, which needs memory groups of version 1; `a_process_that_awaits_memory_*`, in `detector`; and those of `shortage`.
+- **Runs.** No replica ended in 23 further shortages of the replicas' groups. No replica, node or gateway ended in 21 of the whole cluster's.
 - **Cost.** An overflow of our own stack is a plain `SIGSEGV`, with no message. A limit on threads looks like a shortage, and is waited out too.
 - **In vain.** The first fix left the C library's allocator alone, and one replica aborted in 23 shortages: "failed to register TLS destructor".
-- **Not mended.** If Linux's killer takes two replicas, `memory` mode loses its state, as it does when two machines crash. etcd 3.4 was once seen alive and useless after a shortage, and that was not looked into.
+- **Not mended.** If Linux's killer takes two replicas, `memory` mode loses its state, as it does when two machines crash. etcd 3.4 ends when `accept` gets no memory. Its unit starts it again, but `dev` does not, so that last run could start no new service.
+  It was also once seen alive and useless after a shortage, and that was not looked into.
