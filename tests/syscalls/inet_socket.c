@@ -113,6 +113,15 @@ TEST(waiting_for_all_stops_at_the_urgent_byte) {
     CHECK_EQ(recv(ends[1], buffer, 9, MSG_WAITALL), 2);
 }
 
+TEST(a_close_with_only_an_urgent_byte_unread_resets) {
+    tcp_pair(ends);
+    CHECK_EQ(send(ends[0], "!", 1, MSG_OOB), 1);
+    await_events(ends[1], POLLPRI);
+    close(ends[1]);
+    CHECK_EQ(recv(ends[0], buffer, 9, 0), -1);
+    CHECK_EQ(errno, ECONNRESET);
+}
+
 TEST(a_read_that_waits_for_more_ends_when_an_urgent_byte_comes) {
     alarm(20);
     for (int flags = 0; flags <= MSG_WAITALL; flags += MSG_WAITALL) {

@@ -3,7 +3,11 @@
 //! The SYN-ACK's sequence number holds the client's options and a keyed hash. The key is saved, so a new
 //! primary honours it, and gives the same to the same SYN. Unlike Linux's, a cookie is good only once, since
 //! gateways replay whole connections. Its time starts at its release, and again at a takeover or after an outage.
+//!
+//! A client that waits to be greeted never repeats its last ACK. So the latest cookies are sent again until they are
+//! spent. That is not saved, and a flood only shortens the list.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use state::{Moment, Table};
@@ -18,6 +22,11 @@ const GIVEN_FOR: Duration = Duration::from_secs(10);
 const TAKEN_FOR: Duration = Duration::from_secs(120);
 /// A generation ends when this many are spent in it. Its cookies are good until the next one ends.
 const SPENT_IN_A_GENERATION: u32 = 16_384;
+
+/// By then a client's route has left a gateway that has died.
+const REPEAT_AFTER: Duration = Duration::from_secs(1);
+const REPEATS: u8 = 2;
+const MOST_TO_REPEAT: usize = 16_384;
 
 /// A cookie's low byte has three bits for one of these, four for the window scale, and one for SACK.
 const SEGMENT_SIZES: [u16; 8] = [64, 256, 536, 1000, 1200, 1260, 1308, 1460];
@@ -37,6 +46,17 @@ impl Departure {
     }
 }
 
+struct Given {
+    route: Route,
+    peer_isn: u32,
+    generation: u64,
+    options: u8,
+    /// The mark before that of its cut.
+    after: Option<Mark>,
+    repeats: u8,
+    due: Moment,
+}
+
 state::saved! {
     #[derive(Default)]
     pub(crate) struct Cookies {
@@ -48,6 +68,8 @@ state::saved! {
     derived {
         last_overflow: Departure,
         last_cookie: Departure,
+        given: VecDeque<Given>,
+        released: Option<Mark>,
     }
 }
 
@@ -87,9 +109,11 @@ impl Cookies {
     pub fn void_all(&mut self) {
         self.generations.remove_range(..);
         self.spent.remove_range(..);
+        self.given = VecDeque::new();
     }
 
     pub fn released(&mut self, mark: Mark, now: Moment) {
+        self.released = Some(mark);
         for departure in [&mut self.last_overflow, &mut self.last_cookie] {
             if departure.held_after.take_if(|before| *before < mark).is_some() {
                 departure.at = now;
@@ -107,13 +131,63 @@ impl Cookies {
     }
 
     /// The cookie for a SYN, and as much of the SYN as the cookie tells.
-    pub fn make(&self, secret: &[u8; 32], route: Route, syn: &Segment) -> (u32, Segment<'static>) {
+    pub fn make(
+        &mut self,
+        now: Moment,
+        secret: &[u8; 32],
+        route: Route,
+        syn: &Segment,
+    ) -> (u32, Segment<'static>) {
         let offered = syn.max_segment.unwrap_or(DEFAULT_SEGMENT);
         let size = SEGMENT_SIZES.iter().rposition(|size| *size <= offered).unwrap_or(0) as u8;
         let scale = syn.window_shift.map_or(NO_SCALE, |shift| shift.min(NO_SCALE - 1));
         let options = size << 5 | scale << 1 | u8::from(syn.sack_permitted);
         let hash = hash(secret, self.latest(), route, syn.seq, options);
+        if self.given.len() == MOST_TO_REPEAT {
+            self.given.pop_front();
+        }
+        let (peer_isn, generation, due) = (syn.seq, self.latest(), now + REPEAT_AFTER);
+        self.given.push_back(Given {
+            route,
+            peer_isn,
+            generation,
+            options,
+            after: self.last_cookie.held_after,
+            repeats: 0,
+            due,
+        });
         (cookie(hash, options), syn_with(syn.seq, options))
+    }
+
+    pub fn next_repeat(&self) -> Option<Moment> {
+        self.given.front().map(|it| it.due)
+    }
+
+    /// The next that is due and still unspent, as `make` gave it.
+    pub fn take_repeat(
+        &mut self,
+        now: Moment,
+        secret: &[u8; 32],
+        is_cut_off: bool,
+    ) -> Option<(Route, u32, Segment<'static>)> {
+        loop {
+            let given @ Given { route, peer_isn, generation, options, .. } =
+                self.given.pop_front_if(|it| it.due <= now)?;
+            let hash = hash(secret, generation, route, peer_isn, options);
+            if !self.generations.contains_key(&generation) || self.spent.contains_key(&(generation, hash)) {
+                continue;
+            }
+            let is_unanswered = !is_cut_off && given.after < self.released;
+            let repeats = given.repeats + u8::from(is_unanswered);
+            self.given.extend((repeats < REPEATS).then_some(Given {
+                repeats,
+                due: now + REPEAT_AFTER,
+                ..given
+            }));
+            if is_unanswered {
+                return Some((route, cookie(hash, options), syn_with(peer_isn, options)));
+            }
+        }
     }
 
     /// If the segment acknowledges a cookie that is good: that, and the SYN that it answered.

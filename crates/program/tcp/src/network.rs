@@ -303,7 +303,9 @@ impl Stack {
     /// When `advance` next has something to do.
     pub fn next_deadline(&self) -> Option<Moment> {
         let after_loading = (!self.due_internally.is_empty()).then_some(Moment(0));
-        after_loading.or(self.timers.earliest().into_iter().chain(self.saved.time_wait.repeats_due()).min())
+        let due =
+            [self.timers.earliest(), self.saved.time_wait.repeats_due(), self.saved.cookies.next_repeat()];
+        after_loading.or(due.into_iter().flatten().min())
     }
 
     /// Runs the timers that are due.
@@ -313,6 +315,7 @@ impl Stack {
             self.drive(id, now, |stream, _| stream.expire());
         }
         self.repeat_some_resets(now);
+        self.repeat_cookies(now);
         self.loop_back(now);
     }
 
@@ -337,7 +340,7 @@ impl Stack {
                 if idle < NAT_TIMEOUT && !stream.connection.state.is_opening() {
                     stream.remind_later();
                 }
-                if idle < RECENT && !stream.connection.route.is_internal() {
+                if idle < RECENT && stream.connection.may_be_prompted() {
                     stream.ack_within(if is_crowded { idle / IDLE_TO_DELAY } else { Duration::ZERO });
                 }
             });

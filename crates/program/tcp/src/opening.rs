@@ -84,7 +84,7 @@ impl Stack {
         if ready > backlog {
             // The client will send its SYN again.
         } else if !route.is_internal() && self.saved.cookies.are_given(now, is_full, self.last_mark) {
-            let (cookie, agreed) = self.saved.cookies.make(&self.saved.config.secret, route, syn);
+            let (cookie, agreed) = self.saved.cookies.make(now, &self.saved.config.secret, route, syn);
             let connection = self.connection_from_cookie(now, listener, route, cookie, &agreed);
             self.outbox.push_segment(route, &connection.syn());
         } else {
@@ -94,6 +94,18 @@ impl Stack {
             self.add_connection(id, now, connection);
         }
         true
+    }
+
+    pub(crate) fn repeat_cookies(&mut self, now: Moment) {
+        while let Some((route, cookie, syn)) =
+            self.saved.cookies.take_repeat(now, &self.saved.config.secret, self.is_cut_off)
+        {
+            if let Some((listener, _)) = self.listener_of(route).filter(|_| !self.routes.contains_key(&route))
+            {
+                let connection = self.connection_from_cookie(now, listener, route, cookie, &syn);
+                self.outbox.push_segment(route, &connection.syn());
+            }
+        }
     }
 
     /// Returns whether the segment has opened a connection, or `None` if no cookie for its port can be about.

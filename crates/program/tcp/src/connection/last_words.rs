@@ -7,8 +7,8 @@
 //! close, and nothing at all is kept for a peer that has stopped taking it. An answer is sent again for as long as the
 //! loss of a gateway may take, and a request that was aborted only by a new primary.
 //!
-//! A server that only leaves some of a request unread takes nothing back. Linux would have sent on while it wrote,
-//! where ours was held. So all of that answer goes, for as long as its client keeps taking it.
+//! A program that only leaves some input unread takes nothing back. Linux would have sent on while it wrote,
+//! where ours was held. So all that it wrote goes, for as long as its peer keeps taking it.
 
 use std::time::Duration;
 
@@ -30,12 +30,12 @@ impl Socket {
     /// Whether it was closed with a linger of zero, or with data unread (RFC 2525, 2.17).
     pub fn owes_reset(&self, id: SocketId, buffers: &Buffers) -> bool {
         self.owner == Owner::Nobody
-            && (self.options.linger == Some(Duration::ZERO) || buffers.readable(id, &self.options) > 0)
+            && (self.options.linger == Some(Duration::ZERO) || !buffers.incoming(id).is_empty())
     }
 
-    /// Whether it is a client's connection that owes a reset only for unread input.
+    /// Whether it owes a reset only for unread input.
     pub fn finishes_answer(&self, id: SocketId, buffers: &Buffers) -> bool {
-        self.owes_reset(id, buffers) && !self.holds_port && self.options.linger != Some(Duration::ZERO)
+        self.owes_reset(id, buffers) && self.options.linger != Some(Duration::ZERO)
     }
 
     /// Whether the program opened it, and has closed it with a linger of zero.
@@ -83,7 +83,9 @@ impl Stream<'_> {
         let has_waited = self.next_new().is_none() && self.now >= self.connection.last_active + LEAST_TIMEOUT;
         let is_given_up =
             if self.is_taken_back() { retries.has_repeated() || has_waited } else { retries.is_overdue() };
-        if is_given_up && self.socket.options.linger == Some(Duration::ZERO) {
+        // Linux too would drop the rest of a request that its server has stopped taking.
+        let is_stuck_call = self.socket.holds_port && self.unsaved.is_peer_full;
+        if is_stuck_call || is_given_up && self.socket.options.linger == Some(Duration::ZERO) {
             self.abort(Error::ConnectionAborted);
         }
     }

@@ -230,6 +230,8 @@ pub(crate) struct Unsaved {
     is_challenged: bool,
     presence: Presence,
     reminder: Option<Reminder>,
+    /// How much had been received and sent at the last one.
+    reminded_at: Option<(i64, i64)>,
     kept_back: Option<Box<KeptBack>>,
     /// Whether the peer's last window was zero. It may have offered more before, and dropped what came.
     is_peer_full: bool,
@@ -262,6 +264,7 @@ impl Unsaved {
             is_challenged: false,
             presence: Presence::default(),
             reminder: None,
+            reminded_at: None,
             kept_back: None,
             is_peer_full: false,
             reset_at: None,

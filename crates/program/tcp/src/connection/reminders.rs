@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use state::Moment;
 
-use super::Stream;
 use super::stale::PROBE_EVERY;
+use super::{Connection, Stream};
 
 const PROBES: u8 = 4;
 const BEFORE_A_NAT_FORGETS: Duration = Duration::from_secs(120);
@@ -22,15 +22,27 @@ pub(super) struct Reminder {
     left: u8,
 }
 
+impl Connection {
+    /// Whether its peer may be sent an ACK that Linux would not send. One that has finished needs none, and may have
+    /// forgotten the connection. Its reset would fail a write that succeeds on Linux.
+    pub fn may_be_prompted(&self) -> bool {
+        !self.route.is_internal() && !self.state.peer_has_finished()
+    }
+}
+
 impl Stream<'_> {
-    /// A bare ACK may be the last packet that the peer has had.
+    /// A bare ACK may be the last packet that the peer has had. Once in a pause is enough: two services would else
+    /// answer each other's probes with ACKs, and follow those with probes, for ever.
     pub fn remind_later(&mut self) {
+        if self.unsaved.reminded_at == Some((self.connection.received, self.connection.sent)) {
+            return;
+        }
         self.remind_in(BEFORE_A_NAT_FORGETS + Duration::from_secs(self.id.0 % SPREAD));
     }
 
     pub(super) fn remind_in(&mut self, wait: Duration) {
         let due = self.now + wait;
-        if !self.connection.route.is_internal() && self.unsaved.reminder.is_none_or(|it| due < it.due) {
+        if self.connection.may_be_prompted() && self.unsaved.reminder.is_none_or(|it| due < it.due) {
             self.unsaved.reminder = Some(Reminder { due, left: PROBES });
         }
     }
@@ -41,6 +53,7 @@ impl Stream<'_> {
             let left = left - u8::from(has_way_out);
             self.unsaved.reminder = (left > 0).then_some(Reminder { due: self.now + PROBE_EVERY, left });
             if has_way_out {
+                self.unsaved.reminded_at = Some((self.connection.received, self.connection.sent));
                 self.challenge();
             }
         }

@@ -95,6 +95,21 @@ fn a_cookies_client_is_greeted_though_its_last_ack_is_lost() {
     script.inject("S 0");
     assert_eq!(answers(&mut script), ["S. 0 ack 1"]);
     script.wait_ms(3000);
+    assert_eq!(answers(&mut script), ["S. 0 ack 1"]);
+    script.inject(". 1 ack 1");
+    script.stack.accept(script.listener).unwrap();
+    script.wait_ms(3000);
+    assert_eq!(answers(&mut script), [""; 0]);
+}
+
+#[test]
+fn a_cookies_client_is_greeted_though_its_last_ack_is_lost_with_the_primary() {
+    let mut script = Script::listening();
+    flood_with_syns(&mut script);
+    script.inject("S 0");
+    assert_eq!(answers(&mut script), ["S. 0 ack 1"]);
+    script.take_over();
+    script.wait_ms(3000);
     let is_asked_again = !answers(&mut script).is_empty();
     known_bug::shows(
         "crowd-is-never-greeted",

@@ -391,3 +391,23 @@ fn a_request_that_is_aborted_just_after_a_failover_stays_ahead_of_its_successor(
         assert!(sent.len() == 2 && sent[0] == "R. 4 ack 1" && sent[1].starts_with("S "), "{sent:?}");
     }
 }
+
+#[test]
+fn an_upload_before_a_close_with_a_greeting_unread_goes_on_unless_its_server_had_stopped_reading() {
+    for (window, next) in [(1000, ". 60001:61001 ack 3"), (0, "R. 60001 ack 3")] {
+        let (mut script, id) = called();
+        script.inject(". 1:3 ack 1");
+        script.write(id, 70_000);
+        assert_eq!(script.cut().last().unwrap(), ". 59001:60001 ack 3");
+        script.release();
+        script.peer_window = window;
+        if window == 0 {
+            script.inject(". 3 ack 60001");
+        }
+        script.stack.close(script.now, id);
+        if window > 0 {
+            script.inject(". 3 ack 60001");
+        }
+        script.expect(&[next]);
+    }
+}
