@@ -17,7 +17,7 @@ const BYTES_FOR_A_NETWORK: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Question {
-    /// Random, so that only those on the path can answer.
+    /// Another for each gateway and round, so that only one who has seen this very question can answer it.
     pub asker: u64,
     pub round: u64,
     pub first_network: u32,

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use ipnet::Ipv4Net;
 
+use crate::news::News;
 use crate::tools::{self, Tool};
 use crate::watch::{USUAL_ROUND, Watch};
 use crate::{Rank, blocks};
@@ -45,7 +46,7 @@ pub fn keep_routes(settings: &Settings) -> Result<Infallible> {
     if let Some(network) = networks.iter().find(|it| hops.iter().any(|hop| it.contains(hop))) {
         anyhow::bail!("{network} has a gateway's own address in it: name the services' network");
     }
-    let mut watch = Watch::new(gateways, settings.interval)?;
+    let (mut watch, mut news) = (Watch::new(gateways, settings.interval)?, News::follow()?);
     // After a restart, the routes that are there are better than a guess.
     while !watch.has_waited() {
         watch.turn();
@@ -56,15 +57,14 @@ pub fn keep_routes(settings: &Settings) -> Result<Infallible> {
         "can't set the routes: that takes root or CAP_NET_ADMIN, and gateways on this machine's own links",
     )?;
     let (mut installed, mut retry) = (routes.clone(), None);
-    let answering = |watch: &Watch| Vec::from_iter(watch.gateways.iter().map(|it| it.rank.is_some()));
     loop {
-        let before = answering(&watch);
-        if !watch.turn() && retry.is_none_or(|at| Instant::now() < at) {
+        let (has_ranks, has_news) = (watch.turn(), news.take());
+        let has_lost_any = has_news && lacks_any(&installed).unwrap_or(true);
+        if !has_ranks && !has_lost_any && retry.is_none_or(|at| Instant::now() < at) {
             continue;
         }
         choose(settings, &watch, &mut routes);
-        // Linux drops the routes of a link that goes down.
-        if retry.is_some() || answering(&watch).into_iter().zip(before).any(|(now, before)| now && !before) {
+        if retry.is_some() || has_lost_any {
             installed.values_mut().for_each(Vec::clear);
         }
         let script = changes(&installed, &routes);
@@ -101,10 +101,14 @@ fn best(network: Ipv4Net, ways: &[(Rank, Ipv4Addr)]) -> Option<Vec<Ipv4Addr>> {
 
 /// The blocks that an earlier run has routed, which would go on leading to one gateway.
 fn left_behind(settings: &Settings) -> Result<Routes> {
-    let shown = tools::command("ip").args(["route", "show", "proto", PROTOCOL]).output();
-    let shown = String::from_utf8(shown.context("can't run ip: install the package iproute2")?.stdout)?;
-    let networks = shown.lines().filter_map(|line| line.split(' ').next()?.parse().ok());
+    let networks = tools::routed(&["proto", PROTOCOL])?.into_iter();
     Ok(networks.filter(|it| settings.covers(it)).map(|it| (it, Vec::new())).collect())
+}
+
+/// A route that an operator has replaced is not lacking. The whole table may be long, so it is read last.
+fn lacks_any(installed: &Routes) -> Result<bool> {
+    let lacks_any = |present: BTreeSet<Ipv4Net>| installed.keys().any(|it| !present.contains(it));
+    Ok(lacks_any(tools::routed(&["proto", PROTOCOL])?) && lacks_any(tools::routed(&[])?))
 }
 
 fn changes(old: &Routes, new: &Routes) -> String {

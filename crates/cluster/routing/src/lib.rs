@@ -8,6 +8,8 @@ pub mod bgp;
 mod blocks;
 pub mod check;
 pub mod kernel;
+pub mod netlink;
+pub mod news;
 mod rank;
 pub mod tools;
 mod watch;

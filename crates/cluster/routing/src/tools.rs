@@ -1,9 +1,12 @@
 //! The host's programs that configure its network.
 
+use std::collections::BTreeSet;
 use std::io::Write;
+use std::net::Ipv4Addr;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use ipnet::Ipv4Net;
 
 /// Each of them reads a script.
 #[derive(Clone, Copy)]
@@ -32,6 +35,20 @@ impl Tool {
         ensure!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr).trim());
         Ok(written?)
     }
+}
+
+/// The networks of the routes that `ip route show` selects by these words. One with a metric only stands by.
+pub fn routed(selectors: &[&str]) -> Result<BTreeSet<Ipv4Net>> {
+    let shown = ask_ip(&[&["route", "show"], selectors].concat())?;
+    let names = shown.lines().filter(|it| !it.contains(" metric ")).filter_map(|it| it.split(' ').next());
+    Ok(names.filter_map(|it| it.parse().ok().or(it.parse::<Ipv4Addr>().ok().map(Ipv4Net::from))).collect())
+}
+
+pub fn ask_ip(arguments: &[&str]) -> Result<String> {
+    let output =
+        command("ip").args(arguments).output().context("can't run ip: install the package iproute2")?;
+    ensure!(output.status.success(), "ip: {}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
 }
 
 /// A program that may be in a folder which only root's `PATH` has.

@@ -1,5 +1,6 @@
 //! Asking gateways for their ranks, round after round.
 
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::time::{Duration, Instant};
@@ -36,11 +37,10 @@ impl Watched {
 
     /// Returns whether its networks have changed.
     fn hear(&mut self, Answer { to, rank, digest, networks }: Answer) -> bool {
-        self.silent_rounds = 0;
-        if to.round < self.latest_answered {
+        if to.round <= self.latest_answered {
             return false;
         }
-        self.latest_answered = to.round;
+        (self.latest_answered, self.silent_rounds) = (to.round, 0);
         self.coming.take_if(|coming| coming.digest != digest || coming.networks.len() > MOST_NETWORKS);
         let mut is_new = false;
         if self.offer.as_ref().is_none_or(|offer| offer.digest != digest) {
@@ -60,7 +60,8 @@ impl Watched {
 
 pub(crate) struct Watch {
     socket: UdpSocket,
-    asker: u64,
+    /// The key from which each question gets a number of its own.
+    secret: RandomState,
     round: u64,
     length: Duration,
     pub gateways: Vec<Watched>,
@@ -80,7 +81,7 @@ impl Watch {
         socket.set_nonblocking(true)?;
         Ok(Self {
             socket,
-            asker: rand::random(),
+            secret: RandomState::new(),
             round: 0,
             length,
             gateways: gateways.iter().map(watched).collect(),
@@ -98,8 +99,8 @@ impl Watch {
         self.round += 1;
         for gateway in &mut self.gateways {
             let first_network = gateway.coming.as_ref().map_or(0, |it| it.networks.len() as u32);
-            let mut question =
-                check::encode(&Question { asker: self.asker, round: self.round, first_network });
+            let asker = self.secret.hash_one((SocketAddr::V4(gateway.address), self.round));
+            let mut question = check::encode(&Question { asker, round: self.round, first_network });
             // Only every other, or a path that loses long packets would hide the rank too.
             let is_long = gateway.coming.is_some() && self.round.is_multiple_of(2);
             question.resize(if is_long { LONG } else { SHORT }, 0);
@@ -125,7 +126,8 @@ impl Watch {
         // Bounded, so that a flood of others' datagrams stops no round.
         for _ in 0..1024 + 8 * self.gateways.len() {
             let Ok((length, from)) = self.socket.recv_from(&mut datagram) else { break };
-            let answer = check::decode::<Answer>(&datagram[..length]).filter(|it| it.to.asker == self.asker);
+            let answer = check::decode::<Answer>(&datagram[..length])
+                .filter(|it| it.to.asker == self.secret.hash_one((from, it.to.round)));
             let gateway = self.gateways.iter_mut().find(|it| SocketAddr::V4(it.address) == from);
             has_news |= gateway.zip(answer).is_some_and(|(gateway, answer)| gateway.hear(answer));
         }
@@ -167,5 +169,29 @@ mod tests {
         }
         (0..=SILENT_ROUNDS).for_each(|_| _ = watch.turn());
         assert_eq!((watch.gateways[0].rank, watch.gateways[0].networks().len()), (None, 3));
+    }
+
+    #[test]
+    fn an_overheard_question_is_good_for_one_answer() {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let SocketAddr::V4(address) = socket.local_addr().unwrap() else { unreachable!() };
+        let (mut watch, mut bytes) = (Watch::new(&[address], Duration::from_millis(1)).unwrap(), [0; LONG]);
+        watch.turn();
+        let router = socket.recv_from(&mut bytes).unwrap().1;
+        let (seen, digest) = (check::decode::<Question>(&bytes).unwrap(), Offer::new(Vec::new()).digest);
+        let answer = |round| {
+            let answer =
+                Answer { to: Question { round, ..seen }, rank: Rank::BEST, digest, networks: Vec::new() };
+            socket.send_to(&check::encode(&answer), router).unwrap();
+        };
+        while watch.gateways[0].rank.is_none() {
+            answer(seen.round);
+            watch.turn();
+        }
+        for _ in 0..=SILENT_ROUNDS {
+            [seen.round, watch.round + 1, u64::MAX].into_iter().for_each(answer);
+            watch.turn();
+        }
+        assert_eq!(watch.gateways[0].rank, None);
     }
 }

@@ -5,16 +5,13 @@
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::time::Duration;
 use std::{fs, io};
 
 use ahash::HashMap;
 use anyhow::{Context, Result, ensure};
 use libc::*;
-use rustix::event::{PollFd, PollFlags, poll};
+use routing::netlink::{Message, Netlink};
 use rustix::net::netlink::{NETFILTER, XFRM};
-
-use crate::netlink::{Message, Netlink};
 
 pub(crate) type Hardware = [u8; 6];
 
@@ -75,16 +72,16 @@ impl Host {
         self.news.iter().chain([&self.news_of_neighbours]).map(AsFd::as_fd)
     }
 
-    /// Says whether the firewall or IPsec has news that is yet to be taken. Routes may have some all the time.
-    pub fn await_news_of_filters(&self, timeout: Duration) -> bool {
-        let mut sources = Vec::from_iter(self.news[1..].iter().map(|it| PollFd::new(it, PollFlags::IN)));
-        poll(&mut sources, timeout.try_into().ok().as_ref()) != Ok(0)
+    /// Of the firewall and of IPsec.
+    pub fn news_of_filters(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.news[1..].iter().map(AsFd::as_fd)
     }
 
     /// Whether anything but neighbours has changed since the last call.
-    pub fn take_news(&mut self) -> bool {
+    pub fn take_news(&mut self, of_filters_too: bool) -> bool {
         self.news_of_neighbours.take_news();
-        self.news.iter_mut().fold(false, |any, source| source.take_news() | any)
+        let count = if of_filters_too { self.news.len() } else { 1 };
+        self.news[..count].iter_mut().fold(false, |any, source| source.take_news() | any)
     }
 
     /// Fails if forwarded packets have rules to pass. Otherwise, says whether the machine's own have any.

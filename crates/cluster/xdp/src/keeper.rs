@@ -15,6 +15,7 @@ use mio::{Registry, Token};
 use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 
+use crate::barrier::Barrier;
 use crate::card::{Card, Sockets};
 use crate::host::{Host, Link, Neighbour};
 use crate::program::Key;
@@ -45,6 +46,7 @@ pub struct Settings {
 pub struct Shortcut {
     pub(crate) view: Mutex<Arc<View>>,
     pub(crate) version: AtomicU64,
+    pub(crate) barrier: Barrier,
     wishes: Mutex<HashSet<Party>>,
     services: Mutex<Arc<BTreeSet<Ipv4Addr>>>,
     standing: Mutex<Standing>,
@@ -92,11 +94,10 @@ impl Keeper {
         let (view, version, wishes, services, routes, cards, retired) = Default::default();
         let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let standing = Mutex::new(Err(NO_CLIENTS.to_owned()));
-        let shortcut = Arc::new(Shortcut { view, version, wishes, services, standing, bell });
-        Ok((
-            Self { settings, shortcut: shortcut.clone(), host: Host::open()?, routes, cards, retired },
-            shortcut,
-        ))
+        let host = Host::open()?;
+        let barrier = Barrier::new(host.news_of_filters())?;
+        let shortcut = Arc::new(Shortcut { view, version, barrier, wishes, services, standing, bell });
+        Ok((Self { settings, shortcut: shortcut.clone(), host, routes, cards, retired }, shortcut))
     }
 
     /// Returns once nothing else has the [`Shortcut`].
@@ -108,11 +109,12 @@ impl Keeper {
             let _ = rustix::io::read(&self.shortcut.bell, &mut [0; 8]);
             let began = Instant::now();
             self.review();
-            self.host.await_news_of_filters((began.elapsed() * REST).min(LOOK_EVERY / 10));
+            self.shortcut.barrier.await_news((began.elapsed() * REST).min(LOOK_EVERY / 10));
         }
     }
 
-    fn review(&mut self) {
+    /// One round of [`run`](Self::run).
+    pub fn review(&mut self) {
         let standing = self.follow_host().unwrap_or_else(|error| {
             self.routes.values_mut().for_each(|route| *route = Err(String::new()));
             self.attach_cards(&BTreeMap::new());
@@ -130,7 +132,11 @@ impl Keeper {
 
     /// After an error, nobody may take the shortcut. A route that has no reason for its absence is looked up again.
     fn follow_host(&mut self) -> Result<Standing> {
-        let has_changed = self.host.take_news();
+        let have_filters_changed = self.shortcut.barrier.await_news(Duration::ZERO);
+        if have_filters_changed {
+            self.shortcut.barrier.set(true);
+        }
+        let has_changed = self.host.take_news(have_filters_changed);
         if self.routes.len() > MOST_PARTIES {
             self.routes.clear();
         }
@@ -139,6 +145,7 @@ impl Keeper {
         }
         ensure!(self.routes.keys().any(|it| matches!(it, Party::Client(_))), NO_CLIENTS);
         let (filters_own_packets, links) = (self.host.filters_own_packets()?, self.host.links()?);
+        self.shortcut.barrier.set(false);
         let is_open = |route: &Result<_, String>| has_changed || route.as_ref().is_err_and(String::is_empty);
         for party in Vec::from_iter(self.routes.iter().filter(|(_, it)| is_open(it)).map(|(party, _)| *party))
         {
@@ -149,8 +156,8 @@ impl Keeper {
             self.routes.insert(party, route.map_err(|error| error.to_string()));
         }
         self.attach_cards(&links);
-        // That may have taken long.
-        if self.host.await_news_of_filters(Duration::ZERO) {
+        // That may have taken long, and the barrier would drop what Linux could pass.
+        if self.shortcut.barrier.await_news(Duration::ZERO) {
             self.host.filters_own_packets()?;
         }
         self.publish(&links)?;

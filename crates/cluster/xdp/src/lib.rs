@@ -6,15 +6,15 @@
 //!
 //! | to see | read |
 //! |---|---|
-//! | when the shortcut is allowed | `host` |
+//! | when the shortcut is allowed | `host`, `barrier` |
 //! | which frames are taken from a card | `program` |
 //! | why no frame leaves after its lease | `socket` |
 
+mod barrier;
 mod bpf;
 mod card;
 mod host;
 mod keeper;
-mod netlink;
 mod program;
 mod ring;
 mod rings;

@@ -49,6 +49,8 @@ pub struct Rings {
     view: Arc<View>,
     version: u64,
     has_staged: bool,
+    /// As of the last `receive`.
+    is_barred: bool,
     pub lost: Unsent,
 }
 
@@ -60,6 +62,7 @@ impl Rings {
             view: Arc::default(),
             version: 0,
             has_staged: false,
+            is_barred: false,
             lost: Unsent::default(),
         }
     }
@@ -71,11 +74,15 @@ impl Rings {
         if version != self.version && !self.has_staged {
             (self.view, self.version) = (self.shortcut.view.lock().clone(), version);
         }
+        self.is_barred = !self.view.cards.is_empty() && self.shortcut.barrier.bars();
         let mut has_more = false;
         for card in &self.view.cards {
             for socket in card[self.thread].lock().iter_mut() {
-                has_more |= socket
-                    .receive(most, |frame| deliver(frame.get_mut(ETHERNET_HEADER..).unwrap_or_default()));
+                has_more |= socket.receive(most, |frame| {
+                    if !self.is_barred {
+                        deliver(frame.get_mut(ETHERNET_HEADER..).unwrap_or_default());
+                    }
+                });
             }
         }
         has_more
@@ -93,7 +100,7 @@ impl Rings {
             self.shortcut.wish_for(to);
             return false;
         };
-        let Some(Hop { card, header }) = hop else { return false };
+        let Some(Hop { card, header }) = hop.as_ref().filter(|_| !self.is_barred) else { return false };
         let sockets = &mut self.view.cards[*card][self.thread].lock();
         let socket = sender(sockets, self.thread);
         self.has_staged = true;

@@ -29,6 +29,12 @@ struct Bench {
 
 impl Bench {
     fn new() -> Self {
+        let (bench, keeper) = Self::with_idle_keeper();
+        thread::spawn(|| keeper.run());
+        bench
+    }
+
+    fn with_idle_keeper() -> (Self, Keeper) {
         enter_new_network();
         let (far, client) =
             (File::open("/proc/thread-self/ns/net").unwrap(), UdpSocket::bind("0.0.0.0:9").unwrap());
@@ -51,16 +57,17 @@ impl Bench {
 
         let threads = vec![(mio::Poll::new().unwrap().registry().try_clone().unwrap(), mio::Token(0))];
         let (tun, address) = ("services".to_owned(), Ipv4Addr::UNSPECIFIED);
-        let (keeper, shortcut) = Keeper::new(Settings { tun, address, longest: [1500; 2], threads }).unwrap();
+        let (mut keeper, shortcut) =
+            Keeper::new(Settings { tun, address, longest: [1500; 2], threads }).unwrap();
         shortcut.set_services(Arc::new([SERVICE].into()));
-        thread::spawn(|| keeper.run());
         let (mut bench, began) = (Self { rings: Rings::new(shortcut.clone(), 0), client }, Instant::now());
         while !bench.stage(0, LEASE_ENDS) {
             assert!(began.elapsed() < PATIENCE, "{:?}", shortcut.standing());
+            keeper.review();
             bench.rings.receive(1, |_| {});
         }
         assert_eq!(bench.arrivals(), []);
-        bench
+        (bench, keeper)
     }
 
     /// A datagram of one byte.
@@ -108,4 +115,21 @@ fn a_frame_that_the_card_has_refused_does_not_leave_with_later_ones() {
     bench.rings.flush(|| Moment(0));
     Tool::Ip.run("link set card up").unwrap();
     assert_eq!((bench.arrivals(), bench.rings.lost.refused), (vec![], 1));
+}
+
+#[test]
+fn a_new_firewall_bars_the_rings_before_the_keeper_has_seen_it() {
+    let (mut bench, mut keeper) = Bench::with_idle_keeper();
+    let mut is_open = || {
+        bench.rings.receive(1, |_| {});
+        bench.stage(1, LEASE_ENDS)
+    };
+    for (hook, is_harmless) in [("input", true), ("forward", false)] {
+        Tool::Nft
+            .run(&format!("table ip wall {{ chain on_{hook} {{ type filter hook {hook} priority 0; }}; }}"))
+            .unwrap();
+        assert!(!is_open());
+        keeper.review();
+        assert_eq!(is_open(), is_harmless);
+    }
 }

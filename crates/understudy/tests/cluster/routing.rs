@@ -161,3 +161,27 @@ fn wrong_peers_and_gateways_are_refused_with_the_cause() {
     cluster.lab.spawn(FIRST, announce.env("TMPDIR", cluster.scratch(""))).unwrap();
     await_value(|| fs::read_to_string(cluster.lab.log(FIRST)).unwrap(), |log| log.contains("Bad peer AS"));
 }
+
+#[test]
+fn routes_that_linux_drops_come_back_and_a_gateway_that_cannot_forward_gives_way() {
+    let cluster = three_nodes(false);
+    cluster.run_redis("kv", "");
+    for (machine, device) in [(Machine::Clients, "eth0"), (FIRST, "understudy0")] {
+        let network = cluster.lab.network(machine).unwrap();
+        let routes = || network.within(|| routing::tools::routed(&["root", "10.200.0.0/16"])).unwrap();
+        for fault in
+            [format!("link set {device} down\nlink set {device} up"), "route del 10.200.0.0/16".into()]
+        {
+            cluster.await_route_via(&[1, 2]);
+            let before = routes();
+            assert!(!before.is_empty());
+            network.within(|| routing::tools::Tool::Ip.run(&fault)).unwrap();
+            await_value(routes, |now| now.is_superset(&before));
+        }
+    }
+    for (setting, gateways) in [(0, &[2][..]), (1, &[1, 2])] {
+        cluster.ok(&format!("dev exec --on g1 -- sysctl net.ipv4.ip_forward={setting}"));
+        cluster.await_route_via(gateways);
+        cluster.connect("kv", 6379);
+    }
+}

@@ -215,10 +215,11 @@ impl Handle {
         self.0.rejected_placements.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// Whether it has a table, and the keys for every node in it that answers. Until then it would stall clients,
+    /// Whether it has a table, its routes, and the keys for every node in it that answers. Until then it would stall clients,
     /// and so it would while no node answers, or if it has just started, stood still or starved.
     pub fn is_ready(&self) -> bool {
-        self.0.reaches_nodes.load(Ordering::Relaxed) && self.0.hold_down.is_over()
+        let has_routes = !self.0.standing.lacks_routes.load(Ordering::Relaxed);
+        has_routes && self.0.reaches_nodes.load(Ordering::Relaxed) && self.0.hold_down.is_over()
     }
 
     /// What routers are told.
@@ -381,11 +382,8 @@ impl Daemon {
             spawn(format!("forward-{index}"), Box::new(|| shard.run()))?;
         }
         spawn("handshakes".into(), Box::new(|| self.handshakes.run()))?;
-        let (common, Config { device, blocks, .. }) = (self.common.clone(), self.config);
-        spawn(
-            "routes".into(),
-            Box::new(move || served::keep_routed(&self.tables, (&device, blocks), &common)),
-        )?;
+        let (common, config) = (self.common.clone(), self.config);
+        spawn("routes".into(), Box::new(move || served::keep_routed(&self.tables, &config, &common)))?;
         spawn("routers".into(), Box::new(move || routers::answer(&self.checks, &self.common)))?;
         failures.recv()?.context("a thread panicked")?
     }

@@ -42,13 +42,23 @@ pub(super) struct Standing {
     /// There is none until it has a table. Routers would take the lack of an address for its removal.
     offer: Mutex<Option<Offer>>,
     pub is_leaving: AtomicBool,
+    pub lacks_routes: AtomicBool,
+    pub lacks_forwarding: AtomicBool,
     asked: Pulse,
 }
 
 impl Standing {
     pub fn new(threads: usize) -> Self {
-        let (reach, offer, is_leaving, asked) = Default::default();
-        Self { pulses: (0..threads).map(|_| Pulse::default()).collect(), reach, offer, is_leaving, asked }
+        let (reach, offer, is_leaving, lacks_routes, lacks_forwarding, asked) = Default::default();
+        Self {
+            pulses: (0..threads).map(|_| Pulse::default()).collect(),
+            reach,
+            offer,
+            is_leaving,
+            lacks_routes,
+            lacks_forwarding,
+            asked,
+        }
     }
 
     pub fn set_reach(&self, new @ [reach, _]: [Reach; 2]) {
@@ -70,7 +80,12 @@ impl Standing {
 
 impl Common {
     pub(super) fn rank(&self) -> Rank {
-        let [reach, sure_reach] = *self.standing.reach.lock().unwrap_or_else(PoisonError::into_inner);
+        let Standing { reach, lacks_routes, lacks_forwarding, .. } = &self.standing;
+        let [reach, sure_reach] = match [lacks_routes, lacks_forwarding].map(|it| it.load(Ordering::Relaxed))
+        {
+            [false, false] => *reach.lock().unwrap_or_else(PoisonError::into_inner),
+            _ => [Reach::NoNode; 2],
+        };
         let is_leaving = self.standing.is_leaving.load(Ordering::Relaxed);
         Rank { is_leaving, reach, sure_reach, is_held_down: !self.hold_down.is_over() }
     }

@@ -6,20 +6,24 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use ipnet::Ipv4Net;
 use routing::check::Offer;
+use routing::news::News;
 use routing::tools::{self, Tool};
+use wire::traffic::MTU;
 
-use super::Common;
+use super::{Common, Config};
 use crate::Service;
 
 /// Marks the routes that are ours to delete. No routing daemon is known by this number.
 const PROTOCOL: &str = "117";
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Served {
@@ -49,55 +53,72 @@ impl Served {
         self.addresses.iter().copied().filter(|it| !self.network.contains(it))
     }
 
+    fn routes(&self) -> BTreeSet<Ipv4Net> {
+        self.further().map(Ipv4Net::from).chain([self.network]).collect()
+    }
+
     fn offer(&self, by_blocks: bool) -> Offer {
         let inside = self.addresses.iter().filter(|it| by_blocks && self.network.contains(*it));
         let blocks = inside.map(|it| routing::block_of(*it)).filter(|it| self.network.contains(it));
-        let all = BTreeSet::from_iter(blocks.chain(self.further().map(Ipv4Net::from)).chain([self.network]));
+        let all = BTreeSet::from_iter(blocks.chain(self.routes()));
         Offer::new(all.into_iter().collect())
     }
 }
 
-/// Routers are offered an address only once its route here has been seen to.
+/// Routers are offered an address only once its route here has been seen to. What the machine drops is put back, and
+/// until that has worked the gateway is not fit.
 pub(super) fn keep_routed(
     tables: &mpsc::Receiver<Served>,
-    (device, by_blocks): (&str, bool),
+    config: &Config,
     common: &Common,
 ) -> Result<Infallible> {
-    let (mut served, mut routed, mut has_warned) = (tables.recv()?, None, false);
+    let (mut news, mut served) = (News::follow()?, tables.recv()?);
+    let (mut retry, mut is_new, mut routed) = (None, true, None);
     loop {
-        served = tables.try_iter().last().unwrap_or(served);
-        let wanted = BTreeSet::from_iter(served.further());
-        routed = change_routes(device, routed, &wanted).map(|()| wanted).map_or_else(
-            |error| {
-                if !std::mem::replace(&mut has_warned, true) {
-                    tracing::warn!(
-                        "can't route further addresses to {device}, and will try again: {error:#}"
-                    );
-                }
-                None
-            },
-            Some,
-        );
-        common.standing.set_offer(served.offer(by_blocks));
-        served = if routed.is_some() {
-            tables.recv()?
-        } else {
-            tables.recv_timeout(RETRY_AFTER).unwrap_or(served)
-        };
+        let has_other_routes = is_new && routed.replace(served.routes()) != routed;
+        if news.take() || has_other_routes || retry.is_some_and(|at| Instant::now() >= at) {
+            let outcome = mend_routes(&config.device, &served);
+            note_forwarding(config, common);
+            match (&outcome, common.standing.lacks_routes.swap(outcome.is_err(), Ordering::Relaxed)) {
+                (Err(error), false) => tracing::warn!("clients can't get through this gateway: {error:#}"),
+                (Ok(()), true) => tracing::info!("clients can get through this gateway again"),
+                _ => {}
+            }
+            retry = outcome.is_err().then(|| Instant::now() + RETRY_AFTER);
+        }
+        if is_new {
+            common.standing.set_offer(served.offer(config.blocks));
+        }
+        let next = tables.recv_timeout(LOOK_EVERY).into_iter().chain(tables.try_iter()).last();
+        (is_new, served) = (next.is_some(), next.unwrap_or(served));
     }
 }
 
-fn change_routes(device: &str, known: Option<BTreeSet<Ipv4Addr>>, wanted: &BTreeSet<Ipv4Addr>) -> Result<()> {
+fn mend_routes(device: &str, served: &Served) -> Result<()> {
+    let (link, wanted) = (tools::ask_ip(&["link", "show", "dev", device])?, served.routes());
+    let mut script = String::new();
+    if !link.contains(",UP") || !link.contains(&format!(" mtu {MTU} ")) {
+        script += &format!("link set dev {device} up mtu {MTU}\n");
+    }
+    for network in wanted.difference(&tools::routed(&["dev", device])?) {
+        let protocol = if *network == served.network { "boot" } else { PROTOCOL };
+        script += &format!("route replace {network} dev {device} proto {protocol}\n");
+    }
     // The device and its routes outlive the process.
-    let list = || {
-        let shown = tools::command("ip").args(["route", "show", "dev", device, "proto", PROTOCOL]).output();
-        let shown = String::from_utf8(shown.context("can't run ip")?.stdout)?;
-        anyhow::Ok(shown.lines().filter_map(|line| line.split(' ').next()?.parse().ok()).collect())
-    };
-    let known = known.map_or_else(list, Ok)?;
-    let line = |verb, address| format!("route {verb} {address} dev {device} proto {PROTOCOL}\n");
-    let (new, gone) = (wanted.difference(&known), known.difference(wanted));
-    let script =
-        String::from_iter(new.map(|it| line("replace", it)).chain(gone.map(|it| line("delete", it))));
-    if script.is_empty() { Ok(()) } else { Tool::Ip.run(&script) }
+    for network in tools::routed(&["dev", device, "proto", PROTOCOL])?.difference(&wanted) {
+        script += &format!("route delete {network} dev {device} proto {PROTOCOL}\n");
+    }
+    if script.is_empty() {
+        return Ok(());
+    }
+    Tool::Ip.run(&script).with_context(|| format!("can't route the services to {device}, and will try again"))
+}
+
+/// That is the operator's setting, and clients on this machine do without it.
+fn note_forwarding(config: &Config, common: &Common) {
+    let setting = std::fs::read(format!("/proc/sys/net/ipv4/conf/{}/forwarding", config.device));
+    let is_off = !config.clients.is_empty() && setting.is_ok_and(|it| it.starts_with(b"0"));
+    if !common.standing.lacks_forwarding.swap(is_off, Ordering::Relaxed) && is_off {
+        tracing::warn!("clients on other machines get no answer: run `sysctl net.ipv4.ip_forward=1`");
+    }
 }

@@ -13,7 +13,7 @@ use rustix::net::{self, AddressFamily, Protocol, RecvFlags, SendFlags, SocketFla
 const HEADER: usize = 16;
 
 /// An answer: a fixed part like the question's, and attributes.
-pub(crate) struct Message {
+pub struct Message {
     pub head: Vec<u8>,
     attributes: Vec<u8>,
 }
@@ -44,7 +44,7 @@ impl Message {
     }
 }
 
-pub(crate) struct Netlink {
+pub struct Netlink {
     socket: OwnedFd,
     sequence: u32,
     buffer: Vec<u8>,
