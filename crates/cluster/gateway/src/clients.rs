@@ -12,6 +12,8 @@ use wire::{Recent, ServiceId};
 const FLOWS: usize = 200_000;
 const HOSTS: usize = 100_000;
 const TAKEN: usize = 1024;
+/// Linux adds the choice of a segment size to its cookie, so the next few numbers may pass too.
+const COOKIE_SLACK: i32 = 4;
 
 #[derive(Clone)]
 pub(crate) struct ClientPacket {
@@ -34,6 +36,8 @@ struct Standing {
     answered: Option<Position>,
     /// If the service's was a SYN-ACK: the number of the segment that will answer it, and what that acknowledges.
     handshake: Option<(TcpSeqNumber, TcpSeqNumber)>,
+    /// If the service has called: the number of its first byte.
+    first_of_call: Option<TcpSeqNumber>,
 }
 
 pub(crate) struct Clients {
@@ -66,6 +70,8 @@ impl Clients {
         if let Some(position) = Position::of_inbound(headers) {
             let standing = self.flows.entry((service, headers.inbound_flow()), Standing::default);
             standing.heard = Some(position);
+            standing.first_of_call =
+                headers.tcp.filter(|it| it.syn).and_then(|it| it.ack).or(standing.first_of_call);
             is_stranger = !standing.answered.is_some_and(|answered| answered.is_near(position));
             ends_handshake =
                 headers.tcp.is_some_and(|it| standing.handshake == it.ack.map(|ack| (it.start, ack)));
@@ -96,6 +102,15 @@ impl Clients {
         let data = headers.tcp.filter(|segment| headers.matters() && !segment.syn);
         let heard = self.heard_near(service, headers.outbound_flow(), Position::of_outbound(headers));
         data.zip(heard).is_some_and(|(segment, heard)| heard.covers(segment.end))
+    }
+
+    /// Whether a server could take a service's segment for the start of a connection, if it uses SYN cookies.
+    pub fn begins_call(&self, service: ServiceId, headers: &Headers) -> bool {
+        let first = || self.flows.get(&(service, headers.outbound_flow()))?.first_of_call;
+        headers.tcp.filter(|it| !it.reset).is_some_and(|segment| {
+            segment.opens()
+                || first().is_some_and(|it| (0..COOKIE_SLACK).contains(&segment.start.0.wrapping_sub(it.0)))
+        })
     }
 
     fn heard_near(&self, service: ServiceId, flow: Flow, position: Option<Position>) -> Option<Position> {

@@ -12,7 +12,7 @@ use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::refusal::{self, Reason};
 use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Scope, Sought, Source};
 use wire::witness::LISTING_LASTS;
-use wire::{NodeId, Term};
+use wire::{NodeId, ServiceId, Term};
 
 use crate::Service;
 use crate::clients::ClientPacket;
@@ -40,6 +40,8 @@ const DIRECT_RETRY: Duration = Duration::from_secs(1);
 /// The primary sends again what is dropped for want of a lease. Much older output could be from before its
 /// connection's numbers came round, and pass for new.
 const HELD_FOR: Duration = Duration::from_secs(2);
+/// Soon after this the primary tries another gateway, and the call may be over. Its start would then be served again.
+const START_OF_CALL_HELD_FOR: Duration = Duration::from_millis(400);
 /// Idle ACKs go with the service's next packet. If none has come after this long, they go at the next multiple of it,
 /// which one timer serves for all.
 const IDLE_ACKS_EVERY: Duration = Duration::from_millis(10);
@@ -103,8 +105,9 @@ impl Held {
         self.packet.len() == HEADERS && self.headers.tcp.is_some_and(|segment| segment.reset)
     }
 
-    fn has_expired(&self, now: Moment) -> bool {
+    fn has_expired(&self, now: Moment, shared: &Shared, service: ServiceId) -> bool {
         now >= self.came + HELD_FOR
+            || now >= self.came + START_OF_CALL_HELD_FOR && shared.clients.begins_call(service, &self.headers)
     }
 }
 
@@ -399,7 +402,7 @@ impl Forwarder {
     }
 
     pub fn drop_expired(&mut self, now: Moment, shared: &mut Shared) {
-        while let Some(held) = self.held.pop_front_if(|held| held.has_expired(now)) {
+        while let Some(held) = self.held.pop_front_if(|held| held.has_expired(now, shared, self.service.id)) {
             self.held_resets -= usize::from(held.is_bare_reset());
             shared.counters.unleased += 1;
         }
@@ -407,7 +410,7 @@ impl Forwarder {
 
     /// The [next output](Self::next_output), if it may go at `now`. Without a lease, one is asked for.
     pub fn admit(&mut self, now: Moment, shared: &mut Shared) -> Option<Admission> {
-        self.held.front().filter(|held| !held.has_expired(now))?;
+        self.held.front().filter(|held| !held.has_expired(now, shared, self.service.id))?;
         if !self.fence.is_open(now) {
             self.need_at_once(now, shared);
             return None;

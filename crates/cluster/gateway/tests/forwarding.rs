@@ -974,3 +974,19 @@ fn a_new_table_comes_to_its_changed_lines_and_then_its_missing_ones() {
     };
     assert_eq!([first, second], [&changed, &added]);
 }
+
+#[test]
+fn a_gateway_that_has_stood_still_lets_out_no_start_of_a_call() {
+    let mut bench = Bench::new(1);
+    bench.gateway.handle_client(bench.now, segment(CLIENT, SERVICE, SYN | ACK, 0, 1, b""));
+    bench.wait_ms(500);
+    let grant = bench.stamp(1);
+    for (flags, start, data) in [(SYN, 0, &b""[..]), (ACK, 1, b""), (ACK, 1, b"request"), (ACK, 8, b"more")] {
+        for (came, is_admitted) in [(Moment(0), start == 8), (bench.now, true)] {
+            bench.gateway.note_queued_since(came);
+            let packet = segment(SERVICE, CLIENT, flags, start, 1, data);
+            bench.primary_says(1, grant, OutboundBody::Packet { serial: 1, packet });
+            assert_eq!(bench.gateway.admit(bench.now).is_some(), is_admitted);
+        }
+    }
+}
