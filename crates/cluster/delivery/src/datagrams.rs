@@ -5,11 +5,12 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use state::Moment;
+use state::{Moment, Realm};
 use wire::Recent;
 use wire::packet::Flow;
 
 use crate::LinkId;
+use crate::homes::Homes;
 use crate::hosts::{Hosts, Silence};
 use crate::routes::{ROUTES, Via};
 use crate::search::DOUBT_AFTER;
@@ -42,6 +43,7 @@ pub(crate) struct Datagrams {
     silences: Recent<(Ipv4Addr, usize), Silence, ROUTES>,
     /// The gateways that have been given up, and have not answered since.
     lost: Vec<LinkId>,
+    pub homes: Homes,
 }
 
 impl Datagrams {
@@ -76,7 +78,9 @@ impl Datagrams {
             writer.via
         });
         let own = own.filter(|it| !self.lost.contains(&it.link) || self.is_contested(now, flow));
-        let host = hosts.way_to(address);
+        let home = self.home(now, flow);
+        let host =
+            hosts.way_to(address).filter(|it| home.is_none_or(|home| it.is_declared && it.realm == home));
         let Some(own) = own.filter(|it| !it.is_declared) else {
             let via = host.filter(|it| own.is_none_or(|own| own.is_surely(*it))).or(own);
             return [via, via.filter(|_| may_ping && via == host && hosts.take_ping(now, address))];
@@ -88,6 +92,31 @@ impl Datagrams {
         let detour =
             answer.filter(|it| first_ping.is_some_and(|at| it.heard >= at + DOUBT_AFTER)).map(|it| it.via);
         [detour.filter(|it| it.realm == own.realm && !self.lost.contains(&it.link)).or(Some(own)), ping]
+    }
+
+    /// Where a flow that has no gateway must be sought.
+    fn home(&self, now: Moment, flow: Flow) -> Option<Realm> {
+        let Some(Writer { via, .. }) = self.writers.get(&flow) else {
+            return self.homes.of(now, flow.client);
+        };
+        (self.lost.contains(&via.link) && matches!(via.realm, Realm::Named(_))).then_some(via.realm)
+    }
+
+    /// A gateway of `realm` reaches the flow's address. Returns whether that will do. If the search `has_lasted`,
+    /// any gateway does, but for a named realm: that says that the address means another machine elsewhere.
+    pub fn claim(&mut self, now: Moment, flow: Flow, via: Via, realm: Realm, has_lasted: bool) -> bool {
+        match self.home(now, flow) {
+            None => {}
+            Some(home) if home == realm => {
+                let writer = Writer { via, heard: Moment(0), unanswered: 0, contested_until: Moment(0) };
+                *self.writers.entry(flow, || writer) = writer;
+            }
+            Some(home) if has_lasted && !matches!(home, Realm::Named(_)) => {
+                self.homes.note_missing(now, home)
+            }
+            Some(_) => return false,
+        }
+        true
     }
 
     pub fn note_lost(&mut self, link: LinkId, is_lost: bool) {

@@ -5,7 +5,7 @@
 //!
 //! | to see how | read |
 //! |---|---|
-//! | a packet finds its gateway | `router`, `routes`, `datagrams`, `hosts` |
+//! | a packet finds its gateway | `router`, `routes`, `datagrams`, `homes`, `hosts` |
 //! | two machines with one address are kept apart | `routes`, `moves`, `echoes`, `turns` |
 //! | one that has none gets one, or its call fails | `search`, `calls` |
 //! | a dead gateway is noticed, or the loss of all | `link`, `outage` |
@@ -18,6 +18,7 @@ mod age;
 mod calls;
 mod datagrams;
 mod echoes;
+mod homes;
 mod hosts;
 mod link;
 mod moves;

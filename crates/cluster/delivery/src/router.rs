@@ -1,17 +1,19 @@
 //! A primary's packets on their way out, and its clients' on their way in.
 
 use std::collections::VecDeque;
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use state::{Journey, Moment};
+use state::{Journey, Moment, Realm};
 use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::traffic::{Inbound, InboundBody, MAX_SOUGHT, OutboundBody, Scope, Sought};
 use wire::{GatewayId, NodeId};
 
 use crate::calls::Calls;
 use crate::echoes::{self, Echoes};
+use crate::homes::Homes;
 use crate::link::{Link, Step};
 use crate::outage::Outage;
 use crate::packet::{has_data, place_in_stream, takes_back, without_repeats};
@@ -76,6 +78,11 @@ impl<P: Packet> Router<P> {
             given: 0,
             events: VecDeque::new(),
         }
+    }
+
+    /// Those who have sent datagrams to earlier primaries, each with the [realm](Journey::realm) of its last.
+    pub fn inherit(&mut self, writers: Vec<(SocketAddrV4, Realm)>) {
+        self.routes.datagrams.homes = Homes::new(writers);
     }
 
     pub fn way_to(&self, gateway: GatewayId) -> Way {
@@ -153,7 +160,7 @@ impl<P: Packet> Router<P> {
                 if link.is_probed() {
                     self.repeat_unconfirmed(now, id);
                 }
-                claimed.into_iter().for_each(|sought| self.on_claim(now, via, sought));
+                claimed.into_iter().for_each(|sought| self.on_claim(now, via, realm, sought));
             }
             _ => {}
         }
@@ -261,10 +268,12 @@ impl<P: Packet> Router<P> {
         }
         self.spent.heard(&headers);
         // What has lain in a gateway says nothing of the way to its client now.
-        if !(journey.is_late() && self.routes.has_other_carrier(&headers, id)) {
-            if !self.routes.heard(now, &headers, via) {
-                return;
-            }
+        let is_news = !(journey.is_late() && self.routes.has_other_carrier(&headers, id));
+        if is_news && !self.routes.heard(now, &headers, via) {
+            return;
+        }
+        self.routes.note_ack(&headers, self.given);
+        if is_news {
             let shows_the_way = match headers.tcp {
                 // TCP may yet find that it is another machine's.
                 Some(segment) if is_bare_reset(segment) => false,
@@ -280,7 +289,7 @@ impl<P: Packet> Router<P> {
         self.events.push_back(Event::Deliver(packet, journey));
     }
 
-    fn on_claim(&mut self, now: Moment, via: Via, Sought { flow, position }: Sought) {
+    fn on_claim(&mut self, now: Moment, via: Via, realm: Realm, Sought { flow, position }: Sought) {
         let id = via.link;
         if let Some(position) = position {
             self.routes.claim_flow(flow, position, via);
@@ -301,8 +310,10 @@ impl<P: Packet> Router<P> {
             // One packet shows whether this gateway is the way, so that goes even without a try left.
             packets.next().into_iter().for_each(|first| self.send_packet(now, id, first));
             return packets.for_each(|packet| self.send_or_keep(now, id, packet));
-        } else {
+        } else if self.routes.datagrams.claim(now, flow, via, realm, self.unrouted.has_lasted(now, flow)) {
             self.routes.claim_host(now, *flow.client.ip(), via);
+        } else {
+            return;
         }
         self.stop_waiting(now, flow, id);
     }
@@ -350,6 +361,7 @@ impl<P: Packet> Router<P> {
         for packet in without_repeats(packets) {
             match packet.has_tries_left() {
                 _ if self.routes.is_obsolete(packet.headers()) => {}
+                _ if self.routes.has_arrived(packet.headers(), packet.order) => {}
                 true => self.route(now, packet),
                 false => self.spent.keep(now, packet),
             }

@@ -87,6 +87,8 @@ struct Route {
     unanswered: Option<(TcpSeqNumber, Moment)>,
     /// When a packet last went a way that may lead to another machine.
     guessed: Moment,
+    /// Where the client stood when it last acknowledged more, and how many packets the router had been given then.
+    acknowledged: Option<(Position, u64)>,
 }
 
 #[derive(Clone, Copy)]
@@ -220,7 +222,7 @@ impl Route {
 pub(crate) struct Routes {
     flows: Recent<Flow, Route, ROUTES>,
     /// Apart from connections, since the same ports may be another machine's.
-    datagrams: Datagrams,
+    pub datagrams: Datagrams,
     hosts: Hosts,
     moves: Moves,
 }
@@ -318,6 +320,31 @@ impl Routes {
     pub fn is_obsolete(&self, headers: &Headers) -> bool {
         let sent = self.flows.get(&headers.outbound_flow()).and_then(|route| route.sent);
         sent.zip(Position::of_outbound(headers)).is_some_and(|(sent, position)| !sent.is_near(position))
+    }
+
+    pub fn note_ack(&mut self, headers: &Headers, given: u64) {
+        let Some((ack, position)) = headers.tcp.and_then(|it| it.ack).zip(Position::of_inbound(headers))
+        else {
+            return;
+        };
+        if let Some(route) = self.flows.get_mut(&headers.inbound_flow())
+            && route.acknowledged.is_none_or(|(old, _)| !(old.is_near(position) && old.covers(ack)))
+        {
+            route.acknowledged = Some((position, given));
+        }
+    }
+
+    /// Whether the client has acknowledged a segment since that was made, or what came after a bare ACK.
+    /// A copy could then only do harm: a server that uses SYN cookies would take it for a new connection.
+    pub fn has_arrived(&self, headers: &Headers, order: u64) -> bool {
+        let known = self.flows.get(&headers.outbound_flow()).and_then(|route| route.acknowledged);
+        known.zip(headers.tcp).is_some_and(|((position, given), segment)| {
+            order <= given
+                && !segment.reset
+                && position.covers(segment.start + 1)
+                && position.covers(segment.end)
+                && Position::of_outbound(headers).is_none_or(|it| it.is_near(position))
+        })
     }
 
     /// Whether a guess through `link` could show the connection to a machine that wants its port, before its own client

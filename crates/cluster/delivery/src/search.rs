@@ -171,6 +171,11 @@ impl<P: Packet> Unrouted<P> {
         true
     }
 
+    /// Whether a gateway that is well would have answered by now.
+    pub fn has_lasted(&self, now: Moment, flow: Flow) -> bool {
+        self.flows.get(&flow).is_some_and(|waiting| now >= waiting.since + FIRST_RETRY)
+    }
+
     pub fn is_doubted(&self, flow: Flow) -> bool {
         self.flows.get(&flow).is_some_and(|waiting| waiting.doubted.is_some())
     }

@@ -285,3 +285,13 @@ fn an_aborted_request_does_not_turn_up_when_its_way_has_mended_or_with_a_later_r
         assert_eq!(segments, 1, "lost for {before} and {after} ms");
     }
 }
+
+#[test]
+fn what_a_client_has_acknowledged_through_another_gateway_is_not_sent_again() {
+    let (mut bench, mut ack) = (Bench::with_lost_answer(50), segment(client(0), SERVICE, 0).0.to_vec());
+    ack[28..32].copy_from_slice(&(SEGMENTS - 1).to_be_bytes());
+    bench.say(1, InboundBody::Packet(ack.into()));
+    bench.loses_packets = false;
+    bench.wait_ms(3000);
+    assert_eq!(Vec::from_iter(bench.let_out.iter().map(|(_, it)| it.start.0 as u32)), [SEGMENTS - 1]);
+}

@@ -33,7 +33,7 @@ impl Process {
                     // A backup may have passed its message on.
                     journey.postmark.into_iter().for_each(|postmark| program.note_gateway(now, postmark));
                     if let Some(admitted) = self.intake.admit(now, packet, journey) {
-                        program.let_in(now, &mut [admitted]);
+                        program.let_in(now, [admitted]);
                     }
                 }
                 (Action::Missed(age), _) => self.intake.note_missed(now, age),
@@ -145,6 +145,9 @@ impl Process {
             self.service.program_mut().and_then(|it| it.sandbox()).filter(|_| start != Start::Fresh);
         self.intake.promote(began, Instant::now(), sandbox.map(|it| it.since_last_cut()).unwrap_or_default());
         self.receipts = Default::default();
+        if let Some(program) = self.service.program() {
+            self.replica.tell(Input::Writers(program.writers()));
+        }
         let handed_over = self.replica.status().handed_over;
         self.counters.handovers += u64::from(handed_over);
         self.counters.failovers += u64::from(!handed_over && start != Start::Fresh);

@@ -421,6 +421,9 @@ impl Process {
 
     /// Hands the replica all that the gateways have sent, unless that is to gather for longer.
     fn take_input(&mut self) -> Result<()> {
+        if let Some(program) = self.service.program_mut().filter(|it| it.input_due().is_some()) {
+            program.let_in(Instant::now(), []);
+        }
         if self.plan().is_some_and(|plan| !plan.takes_input) {
             return self.gather_replay();
         }
@@ -457,7 +460,7 @@ impl Process {
             if self.replica.has_passed_fence(self.replica.clock.moment(now)) {
                 self.intake.note_fence_passed(now);
             }
-            program.let_in(now, &mut self.intake.take_gathered(now));
+            program.let_in(now, self.intake.take_gathered(now));
             self.act()?;
         }
         Ok(())
@@ -480,7 +483,9 @@ impl Process {
             Event::Cut { term: *term, index, synced: epoch.synced, packets }
         })?;
         self.replica.propose(epoch);
-        self.receipts.note_cut(now, index);
+        if program.input_due().is_none() {
+            self.receipts.note_cut(now, index);
+        }
         if self.service.note_cut_for_commits() {
             self.replica.require_witness();
         }
@@ -567,12 +572,14 @@ impl Process {
         let replica = self.replica.wake_at();
         let primary = self.service.program_mut().zip(plan);
         let review = primary.as_ref().and_then(|(program, plan)| program.review_at(*plan));
+        let input = primary.as_ref().and_then(|(program, _)| program.input_due());
         let look = self.disk.base_files.deadline();
         let deadline = [
             busy.then(Instant::now),
             replica,
             self.peers.links.deadline(),
             review,
+            input,
             look,
             self.intake.deadline(),
             self.sharing.deadline(),

@@ -308,6 +308,9 @@ impl Replica {
         let must_go = primary.must_leave(now, &self.local) || !self.local.wants(self.local.config.node);
         let handover = Handover { term, leases: primary.leases(now), desired: self.local.desired.clone() };
         self.local.send(successor, Body::Handover(Box::new(handover)));
+        for (gateway, message) in self.part.primary_mut().into_iter().flat_map(|it| it.uncut.take(now)) {
+            self.local.send(successor, Body::FromGateway { gateway, message });
+        }
         self.local.consensus.step_down(term);
         self.shed_old_roles();
         let earlier = if must_go { self.election.handovers } else { 0 };

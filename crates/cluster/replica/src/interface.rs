@@ -159,6 +159,8 @@ pub enum Input {
     LacksFiles(bool),
     /// The program could not be restored, or its sandbox has failed. A primary steps down, and keeps its vote.
     ProgramFailed,
+    /// Follows a promotion: who has sent datagrams to earlier primaries, and from where.
+    Writers(Vec<(std::net::SocketAddrV4, state::Realm)>),
     /// Every gateway of the cluster, for all that this node knows.
     Gateways(Vec<GatewayId>),
     /// Those that etcd says were forgotten. One that is listed has come back since.

@@ -19,6 +19,7 @@ mod backoff;
 mod backup;
 mod consensus;
 mod copy;
+mod datagrams;
 mod disk;
 mod election;
 mod entry;

@@ -9,6 +9,7 @@ use wire::{Durability, GatewayId, NodeId, Term};
 
 use crate::backoff::Backoff;
 use crate::consensus::RaftRole;
+use crate::datagrams::Datagrams;
 use crate::election::Election;
 use crate::fence::Fence;
 use crate::local::Local;
@@ -27,6 +28,8 @@ pub struct Replica {
     pub(crate) election: Election,
     pub(crate) backoff: Backoff,
     pub(crate) regroup: Regroup,
+    /// Those that others have passed on while this replica ran no program.
+    early_datagrams: Datagrams,
     /// Copies alternate between sources after a failure.
     pub(crate) failed_copies: u32,
     /// Whether something has happened since the last `advance`.
@@ -52,6 +55,7 @@ impl Replica {
             part: Part::Seeking,
             backoff: Backoff::default(),
             regroup: Regroup::new(now),
+            early_datagrams: Datagrams::default(),
             failed_copies: 0,
             stirred: true,
             latest: now,
@@ -84,6 +88,11 @@ impl Replica {
             Input::Tell { gateway, body } => {
                 if let Some(primary) = self.part.primary_mut() {
                     primary.tell(&mut self.local, gateway, body);
+                }
+            }
+            Input::Writers(writers) => {
+                if let Some(primary) = self.part.primary_mut() {
+                    primary.inherit(writers);
                 }
             }
             Input::Linked(node) => self.repeat_hello(now, node),
@@ -396,6 +405,9 @@ impl Replica {
             Body::Rallied { term, leases } => self.on_rallied(now, from, term, leases),
             Body::Dismiss { term, generation, index } => self.on_dismiss(term, generation, index),
             Body::FromGateway { gateway, message } => {
+                if !self.serves() {
+                    self.early_datagrams.keep(now, gateway, &message);
+                }
                 if let Some(primary) = self.part.primary_mut() {
                     primary.on_gateway(now, &mut self.local, gateway, Some(node), message);
                 }
@@ -507,9 +519,19 @@ impl Replica {
         self.backoff.note_promoted();
     }
 
+    fn serves(&self) -> bool {
+        self.part.primary().is_some_and(|primary| primary.serves(&self.local))
+    }
+
     /// Everything that a replica does of its own accord follows from its state here.
     fn advance(&mut self, now: Moment) {
         (self.stirred, self.latest, self.local.deadline) = (false, now, None);
+        // Not in the turn that asks for the program, which may fail to start.
+        if let Some(primary) = self.part.primary_mut().filter(|it| it.serves(&self.local)) {
+            for (gateway, message) in self.early_datagrams.take(now) {
+                primary.on_gateway(now, &mut self.local, gateway, None, message);
+            }
+        }
         self.advance_founding(now);
         self.advance_regroup(now);
         self.advance_rally(now);
@@ -521,6 +543,7 @@ impl Replica {
         {
             self.hand_over(now, successor);
         }
+        self.stirred |= !self.early_datagrams.is_empty() && self.serves();
         // One that waits for its own disk before it can run the program makes way for another. Nobody with a
         // shorter log would get its vote, so it first has to pass its own on.
         let could_make_way = |primary: &Primary| primary.has_equal(&self.local);

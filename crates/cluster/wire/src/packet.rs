@@ -44,6 +44,11 @@ impl Segment {
     }
 }
 
+/// Or a fragment of one.
+pub fn is_datagram(packet: &[u8]) -> bool {
+    Ipv4Packet::new_checked(packet).is_ok_and(|ip| ip.next_header() == IpProtocol::Udp)
+}
+
 pub fn is_later_fragment(packet: &[u8]) -> bool {
     Ipv4Packet::new_checked(packet).is_ok_and(|ip| ip.frag_offset() != 0)
 }

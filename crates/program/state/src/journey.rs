@@ -22,6 +22,8 @@ pub struct Journey {
     pub elapsed: Duration,
     /// Newer input has overtaken it, or the service could answer others for more than [`Self::STALE_AFTER`] of that time.
     pub is_stale: bool,
+    /// The former. So it can't even show that its client was still there when that input was sent.
+    pub is_overtaken: bool,
     /// It came before a reset, and an earlier copy has reached a primary in time, unless just that was lost.
     pub was_delivered: bool,
     pub realm: Realm,
@@ -68,7 +70,7 @@ impl Journey {
 }
 
 /// Where an address means one machine. Machines of different realms may use the same addresses.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Realm {
     /// Of the gateways that are told that their clients' addresses are unique.
     #[default]

@@ -1,71 +1,61 @@
 //! `--connect-to`, which the primary enforces outside the sandbox, by the rule in its image.
 //!
 //! A service may also answer whoever has sent it a datagram or a ping. Those writers are in the image too, so that no
-//! fault makes it forget a subscriber.
+//! fault makes it forget a subscriber, or where that is. And so are its own calls, since an answer makes nobody a writer.
 
-use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddrV4;
 use std::time::Instant;
 
 use bytes::Bytes;
 use model::ServiceId;
-use state::{Kind, RecordKey, RecordSink, RecordSource};
+use state::{Kind, Realm, RecordSink, RecordSource};
 use wire::Destination;
-use wire::packet::{Headers, answerable};
+use wire::packet::{Flow, Headers, answerable};
 use wire::refusal::{self, Reason};
 
 use super::Program;
+use super::ring::Ring;
 
-/// A ring of records, each with a service, a writer's number and its address.
 const WRITERS: Kind = Kind(180);
-/// A writer is remembered until at least half as many have come since it last wrote.
+const CALLS: Kind = Kind(183);
 const MOST_WRITERS: u64 = 1 << 17;
+const MOST_CALLS: u64 = 1 << 16;
 
-/// Port 0 stands for a whole host, as it does in the headers of ICMP and of a later fragment.
 pub(super) struct Writers {
-    service: ServiceId,
-    numbers: HashMap<SocketAddrV4, u64>,
-    /// In the order of their numbers, of which the last is the one before `next`.
-    ring: VecDeque<SocketAddrV4>,
-    next: u64,
-    saved: u64,
+    /// Port 0 stands for a whole host, as it does in the headers of ICMP and of a later fragment.
+    heard: Ring<SocketAddrV4, Realm, MOST_WRITERS>,
+    /// The flows of datagrams in which the service wrote first.
+    calls: Ring<Flow, (), MOST_CALLS>,
 }
 
 impl Writers {
     /// An import has none: it must not speak to the original's subscribers.
     pub fn load(records: &dyn RecordSource, service: ServiceId) -> Self {
-        let rows = records.records(WRITERS).filter_map(|(_, bytes)| postcard::from_bytes(bytes).ok());
-        let mut rows: Vec<(ServiceId, u64, SocketAddrV4)> = rows.collect();
-        rows.retain(|(owner, ..)| *owner == service);
-        rows.sort_unstable();
-        let next = rows.last().map_or(0, |(_, number, _)| number.saturating_add(1));
-        let numbers = rows.iter().map(|(_, number, writer)| (*writer, *number)).collect();
-        Self { service, numbers, ring: rows.iter().map(|(.., writer)| *writer).collect(), next, saved: next }
+        Self { heard: Ring::load(records, WRITERS, service), calls: Ring::load(records, CALLS, service) }
     }
 
-    pub fn hear(&mut self, packet: &[u8]) {
+    pub fn hear(&mut self, packet: &[u8], realm: Realm) {
         let Some(sender) = answerable(packet) else { return };
-        for writer in [SocketAddrV4::new(*sender.ip(), 0), sender] {
-            if self.numbers.get(&writer).is_none_or(|number| self.next - number > MOST_WRITERS / 2) {
-                if let Some(oldest) = self.ring.front().filter(|_| self.ring.len() as u64 >= MOST_WRITERS) {
-                    if self.numbers.get(oldest).is_some_and(|number| self.next - number >= MOST_WRITERS) {
-                        self.numbers.remove(oldest);
-                    }
-                    self.ring.pop_front();
-                }
-                self.numbers.insert(writer, self.next);
-                self.ring.push_back(writer);
-                self.next += 1;
+        match Headers::of(packet).map(|it| it.inbound_flow()).filter(|it| self.calls.contains(it)) {
+            Some(call) => self.calls.note(call, ()),
+            None => {
+                self.heard.note(SocketAddrV4::new(*sender.ip(), 0), realm);
+                self.heard.note(sender, realm);
             }
         }
     }
 
-    pub fn save(&mut self, records: &mut dyn RecordSink) {
-        for (number, writer) in (self.saved..self.next).rev().zip(self.ring.iter().rev()) {
-            let row = postcard::to_stdvec(&(self.service, number, writer)).expect("plain data serializes");
-            records.put(RecordKey { kind: WRITERS, id: number % MOST_WRITERS, part: 0 }, &row);
+    pub fn note_sent(&mut self, connect_to: &[Destination], packet: &[u8]) {
+        let Some(headers) = answerable(packet).and_then(|_| Headers::of(packet)) else { return };
+        let to = headers.destination;
+        if to.port() != 0 && !self.heard.contains(&to) && Destination::admit(connect_to, to) {
+            self.calls.note(headers.outbound_flow(), ());
         }
-        self.saved = self.next;
+    }
+
+    pub fn save(&mut self, records: &mut dyn RecordSink) {
+        self.heard.save(records);
+        self.calls.save(records);
     }
 
     /// A connection is judged by its SYN alone.
@@ -73,7 +63,7 @@ impl Writers {
         let to = headers.destination;
         match headers.tcp {
             Some(segment) => !segment.opens() || Destination::admit(connect_to, to),
-            None if self.numbers.contains_key(&to) => true,
+            None if self.heard.contains(&to) => true,
             None if to.port() == 0 => connect_to.iter().any(|it| it.network.contains(to.ip())),
             None => Destination::admit(connect_to, to),
         }
@@ -81,6 +71,10 @@ impl Writers {
 }
 
 impl Program {
+    pub fn writers(&self) -> Vec<(SocketAddrV4, Realm)> {
+        self.ledger.writers.heard.iter().collect()
+    }
+
     /// Takes out what may not leave, and refuses it as a firewall does.
     pub(super) fn refuse_forbidden(&mut self, now: Instant, output: &mut Vec<Bytes>) {
         if self.ledger.spec.connect_to.is_empty() {
@@ -125,7 +119,7 @@ mod tests {
     fn a_service_answers_a_datagram_only_at_the_port_that_it_came_from() {
         let reaches = |heard, port| {
             let mut writers = Writers::load(&MemoryRecords::default(), ServiceId(1));
-            writers.hear(&packet(CLIENT, SERVICE, heard));
+            writers.hear(&packet(CLIENT, SERVICE, heard), Realm::Shared);
             reaches(&writers, CLIENT, port)
         };
         let (unreachable, ping) = ((1, [3, 3, 0, 0, 0, 0, 0, 0]), (1, [8, 0, 0, 0, 0, 0, 0, 0]));
@@ -137,17 +131,45 @@ mod tests {
     fn the_latest_writers_outlast_a_takeover_and_are_not_an_imports() {
         let (mut records, silent) = (MemoryRecords::default(), [10, 1, 0, 2]);
         let mut writers = Writers::load(&records, ServiceId(1));
-        writers.hear(&packet(silent, SERVICE, DATAGRAM));
+        writers.hear(&packet(silent, SERVICE, DATAGRAM), Realm::Shared);
         for stranger in 0..MOST_WRITERS as u32 {
-            writers.hear(&packet(stranger.to_be_bytes(), SERVICE, DATAGRAM));
+            writers.hear(&packet(stranger.to_be_bytes(), SERVICE, DATAGRAM), Realm::Shared);
             if stranger % 30_000 == 0 {
-                writers.hear(&packet(CLIENT, SERVICE, DATAGRAM));
+                writers.hear(&packet(CLIENT, SERVICE, DATAGRAM), Realm::Shared);
                 writers.save(&mut records);
                 writers = Writers::load(&records, ServiceId(1));
             }
         }
         assert!(reaches(&writers, CLIENT, 53) && !reaches(&writers, silent, 53));
-        assert!(writers.numbers.len().max(records.records(WRITERS).count()) as u64 <= MOST_WRITERS);
+        assert!(writers.heard.iter().count().max(records.records(WRITERS).count()) as u64 <= MOST_WRITERS);
         assert!(!reaches(&Writers::load(&records, ServiceId(2)), CLIENT, 53));
+    }
+
+    #[test]
+    fn an_answer_makes_no_client_of_its_sender_even_after_a_takeover() {
+        for (own_port, is_client) in [(9, false), (10, true)] {
+            let mut records = MemoryRecords::default();
+            let mut writers = Writers::load(&records, ServiceId(1));
+            writers.note_sent(&[], &packet(SERVICE, CLIENT, (17, [0, own_port, 0, 53, 0, 8, 0, 0])));
+            writers.save(&mut records);
+            writers = Writers::load(&records, ServiceId(1));
+            writers.hear(&packet(CLIENT, SERVICE, DATAGRAM), Realm::Shared);
+            assert_eq!(reaches(&writers, CLIENT, 53), is_client);
+        }
+    }
+
+    #[test]
+    fn a_writers_last_realm_is_saved_in_a_row_that_the_last_release_shares() {
+        let (mut records, writer) = (MemoryRecords::default(), SocketAddrV4::new(CLIENT.into(), 53));
+        let old_row = postcard::to_stdvec(&(ServiceId(1), 0u64, writer)).unwrap();
+        records.put(state::RecordKey::first(WRITERS), &old_row);
+        for realm in [Realm::Named(1), Realm::Private(2)] {
+            let mut writers = Writers::load(&records, ServiceId(1));
+            assert!(reaches(&writers, CLIENT, 53));
+            writers.hear(&packet(CLIENT, SERVICE, DATAGRAM), realm);
+            writers.save(&mut records);
+            assert!(Writers::load(&records, ServiceId(1)).heard.iter().any(|it| it == (writer, realm)));
+            assert!(records.records(WRITERS).any(|(_, row)| row.starts_with(&old_row)));
+        }
     }
 }

@@ -7,7 +7,9 @@ mod machines;
 mod operator;
 mod overtaking;
 pub mod records;
+mod ring;
 mod scrub;
+mod stragglers;
 mod updates;
 
 use std::collections::VecDeque;
@@ -291,13 +293,19 @@ impl Program {
     }
 
     /// Clients' packets, in the order in which they have reached the gateways.
-    pub fn let_in(&mut self, now: Instant, packets: &mut [(Bytes, state::Journey)]) {
-        self.ledger.overtaking.judge(now, packets);
-        packets.iter().for_each(|(packet, journey)| self.deliver(now, packet, *journey));
+    pub fn let_in(&mut self, now: Instant, packets: impl IntoIterator<Item = (Bytes, state::Journey)>) {
+        for (packet, journey) in self.ledger.overtaking.admit(now, packets) {
+            self.deliver(now, &packet, journey);
+        }
+    }
+
+    /// When `let_in` is next to be called, if some of those wait for a gateway that runs late.
+    pub fn input_due(&self) -> Option<Instant> {
+        self.ledger.overtaking.deadline()
     }
 
     fn deliver(&mut self, now: Instant, packet: &[u8], journey: state::Journey) {
-        self.ledger.writers.hear(packet);
+        self.ledger.writers.hear(packet, journey.realm);
         match Headers::of(packet) {
             Some(Headers { source, tcp: Some(segment), .. }) if segment.fin || segment.reset => {
                 self.budget.note_closed(source)
@@ -390,6 +398,10 @@ impl Program {
                 ledger.origins.note_opened(sandbox.take_system_files());
                 let cut = sandbox.cut_with(index, |image, output| {
                     ledger.origins.save(image);
+                    output
+                        .packets
+                        .iter()
+                        .for_each(|it| ledger.writers.note_sent(&ledger.spec.connect_to, it));
                     ledger.writers.save(image);
                     ledger.overtaking.save(image);
                     output.console.iter().for_each(|(_, text)| ledger.log.append(image, text));

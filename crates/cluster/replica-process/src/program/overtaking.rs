@@ -12,12 +12,14 @@ use serde::{Deserialize, Serialize};
 use state::{Journey, Kind, Postmark, RecordKey, RecordSink, RecordSource};
 use wire::packet::Headers;
 
+use super::stragglers::Stragglers;
+
 const KIND: Kind = Kind(178);
 const NEWEST: RecordKey = RecordKey::first(KIND);
 const OFFSETS: RecordKey = RecordKey { id: 1, ..NEWEST };
 
 /// Nanoseconds from this primary's start, or between two clocks.
-type Nanos = i128;
+pub(super) type Nanos = i128;
 
 /// Packets whose dates differ by less may have come in either order: a gateway looks at its queues in turn.
 const TOGETHER: Nanos = nanos(Duration::from_millis(30));
@@ -28,7 +30,7 @@ const DRIFT: Nanos = 1000;
 /// Each run of a gateway has a clock of its own. Beyond so many, the one that has been silent longest is forgotten.
 const MAX_CLOCKS: usize = 256;
 
-const fn nanos(span: Duration) -> Nanos {
+pub(super) const fn nanos(span: Duration) -> Nanos {
     span.as_nanos() as Nanos
 }
 
@@ -64,6 +66,28 @@ struct Tie {
     heard: Nanos,
 }
 
+struct Arrival {
+    packet: Bytes,
+    journey: Journey,
+    at: Instant,
+    /// Unless the primary has made it itself.
+    dated: Option<Dated>,
+}
+
+#[derive(Clone, Copy)]
+struct Dated {
+    headers: Headers,
+    session: u64,
+    date: Date,
+}
+
+impl Dated {
+    /// A journey tells only of a delay that has begun in the last few seconds.
+    fn is_late(&self, now: Nanos, journey: Journey) -> bool {
+        !journey.is_prompt() || now - self.date.likely >= nanos(Journey::PROMPT_WITHIN)
+    }
+}
+
 pub(crate) struct Overtaking {
     began: Instant,
     /// By the gateway's session, as are the other maps.
@@ -74,6 +98,7 @@ pub(crate) struct Overtaking {
     last_epoch: Nanos,
     newest: Option<Date>,
     saved: Option<(Date, BTreeMap<u64, Nanos>)>,
+    stragglers: Stragglers<Arrival>,
 }
 
 impl Overtaking {
@@ -86,7 +111,8 @@ impl Overtaking {
             Some((session, i64::try_from(reading).ok()?.into()))
         };
         let inherited = offsets.into_iter().filter_map(on_its_clock).collect();
-        Self { began: now, ties: BTreeMap::new(), inherited, last_epoch: 0, newest: None, saved: None }
+        let (ties, stragglers) = (BTreeMap::new(), Stragglers::new());
+        Self { began: now, ties, inherited, last_epoch: 0, newest: None, saved: None, stragglers }
     }
 
     pub fn note_last_epoch(&mut self, now: Instant, age: Duration) {
@@ -119,22 +145,59 @@ impl Overtaking {
         self.newest = Some(self.newest.map_or(date, |it| it.max(date)));
     }
 
-    /// For packets that go to the program together, and in order, so that none of them overtakes another.
-    pub fn judge(&mut self, now: Instant, packets: &mut [(Bytes, Journey)]) {
-        let before = self.newest;
+    /// Returns what goes to the program now, together and in order, so that none of it overtakes the rest.
+    pub fn admit(
+        &mut self,
+        now: Instant,
+        packets: impl IntoIterator<Item = (Bytes, Journey)>,
+    ) -> Vec<(Bytes, Journey)> {
+        let (reading, before, mut admitted) = (self.reading(now), self.newest, Vec::new());
         for (packet, journey) in packets {
-            let Some((headers, postmark)) = Headers::of(packet).zip(journey.postmark) else { continue };
-            let date = self.date(now, postmark, journey);
+            let arrival = self.arrive(now, packet, journey);
+            admitted.extend(arrival.map(|it| self.judge(now, before, it)));
+        }
+        while let Some(arrival) = self.stragglers.take_due(reading) {
+            admitted.push(self.judge(now, before, arrival));
+        }
+        admitted
+    }
+
+    /// When `admit` next has something to return, if any input waits.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.stragglers.deadline().map(|due| self.began + Duration::from_nanos(due.max(0) as u64))
+    }
+
+    fn arrive(&mut self, now: Instant, packet: Bytes, journey: Journey) -> Option<Arrival> {
+        let dated = Headers::of(&packet).zip(journey.postmark).map(|(headers, postmark)| Dated {
+            headers,
+            session: postmark.session,
+            date: self.date(now, postmark, &journey),
+        });
+        let (arrival, now) = (Arrival { packet, journey, at: now, dated }, self.reading(now));
+        let Some(dated @ Dated { headers, session, date }) = dated else { return Some(arrival) };
+        self.stragglers.note_packet(now, session, date.likely, dated.is_late(now, journey));
+        let is_bare_ack = headers.tcp.is_some_and(|it| it.start == it.end && !it.reset);
+        if is_bare_ack { Some(arrival) } else { self.stragglers.admit(session, date.likely, arrival) }
+    }
+
+    fn judge(&mut self, now: Instant, before: Option<Date>, arrival: Arrival) -> (Bytes, Journey) {
+        let mut journey = arrival.journey.after(now.saturating_duration_since(arrival.at));
+        if let Some(dated @ Dated { headers, session, date }) = arrival.dated {
             // A datagram's sender can't be asked, and must expect any order.
-            if headers.tcp.is_some() && !journey.is_prompt() {
-                let own = before.map(|it| it.seen_from(postmark.session));
-                let newest = own.max(Some(self.inheritance(Some(postmark.session))));
-                journey.is_stale |= Some(date.likely + TOGETHER) < newest;
+            if headers.tcp.is_some() && dated.is_late(self.reading(now), journey) {
+                let newest =
+                    before.map(|it| it.seen_from(session)).max(Some(self.inheritance(Some(session))));
+                journey.is_overtaken = Some(date.likely + TOGETHER) < newest;
+            }
+            if journey.is_overtaken {
+                journey.is_stale = true;
+                self.stragglers.note_overtaken(self.reading(arrival.at), session, date.likely);
             }
             if has_data(&headers) {
                 self.note_input(date);
             }
         }
+        (arrival.packet, journey)
     }
 
     fn date(&mut self, now: Instant, postmark: Postmark, journey: &Journey) -> Date {
@@ -207,6 +270,7 @@ mod tests {
         zero: Instant,
         primary: Overtaking,
         records: MemoryRecords,
+        admitted: Vec<Journey>,
     }
 
     /// Its gateway, when it came there, and when it was passed on.
@@ -220,28 +284,43 @@ mod tests {
         /// Both gateways have brought something at 1000.
         fn new() -> Self {
             let (zero, records) = (Instant::now(), MemoryRecords::default());
-            let mut bench = Self { zero, primary: Overtaking::load(zero, &records), records };
+            let mut bench =
+                Self { zero, primary: Overtaking::load(zero, &records), records, admitted: Vec::new() };
             bench.bring(1000, b"x", [(1, 1000, 1000), (2, 1000, 1000)]);
             bench
         }
 
         /// Returns which are stale.
-        fn bring<const N: usize>(&mut self, now: u64, data: &[u8], ways: [Way; N]) -> [bool; N] {
+        fn bring<const N: usize>(&mut self, now: u64, data: &[u8], ways: [Way; N]) -> Vec<bool> {
             let ip = [0x45, 0, 0, 40 + data.len() as u8, 0, 0, 0, 0, 64, 6, 0, 0, 10, 1, 0, 1, 10, 200, 0, 1];
             let tcp = [0, 9, 0, 80, 0, 0, 0, 1, 0, 0, 0, 1, 0x50, 0x10, 0, 0, 0, 0, 0, 0];
-            let mut packets = ways.map(|(session, came, sent)| {
+            let packets = ways.map(|(session, came, sent)| {
                 let postmark = Postmark { session, at: Moment(session << 50) + millis(sent) };
                 self.primary.note_message(self.zero + millis(now), postmark);
                 let (waited, elapsed, postmark) = (millis(sent - came), millis(now - came), Some(postmark));
                 let journey = Journey { waited, elapsed, age: Duration::MAX, postmark, ..Journey::default() };
                 (Bytes::from([&ip[..], &tcp, data].concat()), journey)
             });
-            self.primary.judge(self.zero + millis(now), &mut packets);
-            packets.map(|(_, journey)| journey.is_stale)
+            let admitted = self.primary.admit(self.zero + millis(now), packets);
+            self.admitted.extend(admitted.iter().map(|(_, journey)| *journey));
+            admitted.iter().map(|(_, journey)| journey.is_stale).collect()
         }
 
         fn is_stale(&mut self, way: Way) -> bool {
             self.bring(way.2, b"x", [way])[0]
+        }
+
+        /// Both gateways are busy, and the first's way here takes `queue`. Returns how many of its segments were
+        /// stale, and the longest that one of the second's has waited.
+        fn run(&mut self, times: std::ops::Range<u64>, queue: u64) -> (usize, u128) {
+            self.admitted.clear();
+            for now in times.step_by(50) {
+                self.bring(now, b"x", [(2, now, now)]);
+                self.bring(now, b"x", [(1, now - queue, now - queue)]);
+            }
+            let of = |session| self.admitted.iter().filter(move |it| it.postmark.unwrap().session == session);
+            assert!(of(2).all(|it| !it.is_stale));
+            (of(1).filter(|it| it.is_stale).count(), of(2).map(|it| it.elapsed.as_millis()).max().unwrap())
         }
 
         fn fail_over(&mut self, now: u64, epoch_age: u64) {
@@ -298,5 +377,25 @@ mod tests {
             bench.bring(2500, b"", [(2, 2500, 2500)]);
             assert_eq!(bench.bring(2500, b"x", [(3, 2000, 2500), (3, 2070, 2500)]), [true, false]);
         }
+    }
+
+    #[test]
+    fn others_wait_for_a_gateway_that_steadily_runs_late_until_its_queue_is_gone() {
+        let mut bench = Bench::new();
+        assert!(bench.run(5000..7000, 1000).0 > 0);
+        assert_eq!(bench.run(7000..30_000, 1000), (0, 1000));
+        bench.run(30_000..30_050, 0);
+        assert_eq!((bench.run(30_050..31_000, 0), bench.primary.deadline()), ((0, 0), None));
+    }
+
+    #[test]
+    fn nobody_waits_for_one_that_is_seconds_late_nor_long_for_one_that_has_died() {
+        assert_eq!(Bench::new().run(5000..10_000, 2500), (100, 0));
+        let mut bench = Bench::new();
+        bench.run(5000..7000, 1000);
+        assert!(bench.primary.deadline().is_some());
+        bench.bring(8100, b"", []);
+        assert_eq!(bench.primary.deadline(), None);
+        assert_eq!(bench.bring(10_000, b"x", [(2, 10_000, 10_000)]), [false]);
     }
 }

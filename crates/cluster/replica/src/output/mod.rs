@@ -147,6 +147,10 @@ impl Output {
         self.follow_router(now, local);
     }
 
+    pub fn inherit(&mut self, writers: Vec<(std::net::SocketAddrV4, state::Realm)>) {
+        self.router.inherit(writers);
+    }
+
     pub fn tell(&self, local: &mut Local, gateway: GatewayId, body: OutboundBody) {
         send(local, [gateway], self.router.way_to(gateway), None, body);
     }

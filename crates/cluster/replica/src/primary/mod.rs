@@ -24,6 +24,7 @@ pub use self::roll_call::Turnout;
 pub(crate) use self::roll_call::spare_witnesses;
 pub(crate) use self::witness::is_enrolled;
 use self::witness::{Witnesses, fit_to_record, is_forgotten};
+use crate::datagrams::Datagrams;
 use crate::entry::{Kind, LastEpoch};
 use crate::fence::Fence;
 use crate::local::Local;
@@ -54,6 +55,8 @@ pub(crate) struct Primary {
     feeds: Vec<Feed>,
     output: Output,
     succession: Succession,
+    /// Those that no epoch has yet.
+    pub uncut: Datagrams,
     hedge: Hedge,
     witnesses: Witnesses,
     roll_call: RollCall,
@@ -74,6 +77,7 @@ impl Primary {
             feeds: Vec::new(),
             output: Output::new(now, leases),
             succession: Succession::default(),
+            uncut: Datagrams::default(),
             hedge: Hedge::new(opening),
             witnesses: Witnesses::default(),
             roll_call: RollCall::default(),
@@ -148,7 +152,7 @@ impl Primary {
 
     pub fn propose(&mut self, local: &mut Local, epoch: Epoch) {
         assert!(self.running, "only a promoted replica has epochs");
-        self.has_epochs = true;
+        (self.has_epochs, self.uncut) = (true, Datagrams::default());
         if self.succession.is_near() {
             self.feeds.iter_mut().for_each(Feed::probe_soon);
         }
@@ -224,7 +228,12 @@ impl Primary {
         if message.body == InboundBody::Ask {
             self.feeds.iter_mut().for_each(Feed::probe_soon);
         }
+        self.uncut.keep(now, gateway, &message);
         self.output.on_gateway(now, local, gateway, via, message);
+    }
+
+    pub fn inherit(&mut self, writers: Vec<(std::net::SocketAddrV4, state::Realm)>) {
+        self.output.inherit(writers);
     }
 
     pub fn tell(&self, local: &mut Local, gateway: GatewayId, body: wire::traffic::OutboundBody) {
@@ -325,7 +334,7 @@ impl Primary {
         self.feeds.iter().filter(is_fit).any(|feed| feed.stored == local.log().last().index)
     }
 
-    fn serves(&self, local: &Local) -> bool {
+    pub fn serves(&self, local: &Local) -> bool {
         self.running && !self.is_suspended(local) && local.overtaken().is_none()
     }
 

@@ -869,3 +869,18 @@ fn a_gateway_holds_a_service_only_with_what_a_primary_has_said() {
     }
     assert!(is_held_by(later));
 }
+
+#[test]
+fn a_successor_gets_just_the_datagrams_that_no_epoch_has() {
+    let mut bench = Bench::new(Scope::SHARED);
+    let write = |bench: &mut Bench| bench.edge_says(0, InboundBody::Packet(datagram(CLIENT, SERVICE)));
+    write(&mut bench);
+    bench.service_cuts(Vec::new(), 10);
+    (0..3).for_each(|_| write(&mut bench));
+    bench.wait_ms(1);
+    bench.delivered.clear();
+    bench.replicas[0].handle(bench.now, Input::Resign);
+    bench.wait_ms(2000);
+    assert!(bench.replicas[1..].iter().any(|it| it.status().handed_over));
+    assert_eq!(bench.delivered.len(), 3);
+}

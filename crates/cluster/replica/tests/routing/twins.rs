@@ -117,6 +117,41 @@ fn datagrams_leave_a_dead_gateway_and_return_to_it() {
     assert_eq!(answer(&mut bench, 80, 1000), [1, 0]);
 }
 
+/// A new primary, whose predecessor has heard two listeners, each through a gateway of its own.
+fn with_inherited_listeners(scope: Scope) -> Bench {
+    let (mut old, mut new) = (Bench::new(scope), Bench::new(scope));
+    assert!(asks(&mut old, 0, 80) && asks(&mut old, 1, 81));
+    let writers = (80..)
+        .zip(old.delivered)
+        .map(|(port, it)| (std::net::SocketAddrV4::new(CLIENT.into(), port), it.realm));
+    new.replicas[0].handle(new.now, Input::Writers(writers.collect()));
+    new
+}
+
+#[test]
+fn a_new_primary_finds_each_listener_where_it_has_written() {
+    for scope in [Scope::default(), APART, Scope::Private] {
+        let mut bench = with_inherited_listeners(scope);
+        for _ in 0..10 {
+            assert_eq!([80, 81].map(|port| answer(&mut bench, port, 500)), [[1, 0], [0, 1]]);
+        }
+    }
+}
+
+#[test]
+fn a_listener_whose_gateway_is_away_is_sought_in_no_other_realm_and_found_when_that_is_back() {
+    for (scope, meanwhile) in [(Scope::default(), [1, 0]), (APART, [0, 0])] {
+        let mut bench = with_inherited_listeners(scope);
+        for _ in 0..2 {
+            bench.edges[1].is_dead = true;
+            assert_eq!(answer(&mut bench, 81, 2000), meanwhile);
+            bench.edges[1].is_dead = false;
+            bench.edge_says(1, InboundBody::Claim(Vec::new()));
+            assert!(matches!(answer(&mut bench, 81, 1000), [0, (1..)]));
+        }
+    }
+}
+
 #[test]
 fn machines_that_ask_from_the_same_port_take_turns() {
     for scope in [Scope::default(), APART, Scope::Private] {

@@ -1,7 +1,8 @@
 //! [Stale](Journey::is_stale) bytes, which their peer may have given up unheard.
 //!
 //! It may since have had a newer request confirmed, which they would undo. So they are kept back, unacknowledged, and
-//! the peer is probed. They go in as soon as it shows that it still has the connection, through whichever gateway.
+//! the peer is probed. They go in as soon as it shows that it still has the connection, through whichever gateway,
+//! by a segment that nothing has overtaken.
 //! They are dropped at its reset, or if it stays silent. None of this is saved: the peer and its gateway have copies.
 
 use std::time::Duration;
@@ -41,10 +42,12 @@ pub(super) struct Presence {
 
 impl Presence {
     /// Whether a probe would show no more. Behind a gateway that runs late, its answer would be as old as the bytes.
+    /// That excuses their age, but not that newer input has gone ahead.
     fn covers(&self, now: Moment, journey: Journey) -> bool {
         let (heard, took) = self.last_word;
         let runs_late = took >= Journey::PROMPT_WITHIN && now < heard + Journey::STALE_AFTER;
-        now < self.sure_until || runs_late && journey.elapsed < took + Journey::PROMPT_WITHIN
+        let is_as_usual = runs_late && journey.elapsed < took + Journey::PROMPT_WITHIN;
+        now < self.sure_until || is_as_usual && !journey.is_overtaken
     }
 }
 
@@ -83,7 +86,7 @@ impl Stream<'_> {
     fn note_peer(&mut self, journey: Journey) {
         let is_answer =
             self.unsaved.kept_back.as_ref().is_some_and(|it| journey.elapsed <= self.now - it.since);
-        if !is_answer && !journey.is_prompt() {
+        if journey.is_overtaken || !is_answer && !journey.is_prompt() {
             return;
         }
         let presence = &mut self.unsaved.presence;

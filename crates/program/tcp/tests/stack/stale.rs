@@ -170,8 +170,12 @@ fn a_stale_datagram_is_dropped_and_another_is_committed_though_nothing_answers_i
 }
 
 fn bring_overtaken(script: &mut Script, milliseconds: u64, text: &str) {
+    bring_stale(script, milliseconds, true, text);
+}
+
+fn bring_stale(script: &mut Script, milliseconds: u64, is_overtaken: bool, text: &str) {
     let elapsed = Duration::from_millis(milliseconds);
-    let journey = Journey { waited: elapsed, elapsed, is_stale: true, ..Journey::default() };
+    let journey = Journey { waited: elapsed, elapsed, is_stale: true, is_overtaken, ..Journey::default() };
     script.stack.receive_after(script.now, &script.packet(text), journey);
 }
 
@@ -194,7 +198,7 @@ fn a_peer_whose_answers_are_as_slow_as_its_requests_is_not_asked_about_each() {
         [(". 1:2 ack 1", Err(Error::WouldBlock)), (". 2 ack 1", Ok(vec![1])), (". 2:3 ack 1", Ok(vec![2]))]
     {
         script.wait_ms(400);
-        bring_overtaken(&mut script, 400, text);
+        bring_stale(&mut script, 400, false, text);
         assert_eq!(script.read(id), read);
     }
 }
@@ -207,6 +211,19 @@ fn no_aborted_request_goes_in_behind_a_gateway_that_runs_late() {
         script.wait_ms(after_ms);
         bring_overtaken(&mut script, 1000, text);
     }
-    let verdict = (script.read(id) == Err(Error::ConnectionReset)).then_some(());
-    known_bug::shows("overtaken-request", verdict.ok_or("the program has read it".into()));
+    assert_eq!(script.read(id), Err(Error::ConnectionReset));
+}
+
+#[test]
+fn a_slow_answer_lets_in_its_own_request_and_no_later_one_that_is_overtaken() {
+    let (mut script, id) = Script::connected();
+    for (is_overtaken, text, read) in [
+        (true, ". 1:2 ack 1", Err(Error::WouldBlock)),
+        (false, ". 2 ack 1", Ok(vec![1])),
+        (true, ". 2:3 ack 1", Err(Error::WouldBlock)),
+    ] {
+        script.wait_ms(1000);
+        bring_stale(&mut script, 1000, is_overtaken, text);
+        assert_eq!(script.read(id), read);
+    }
 }

@@ -1,0 +1,99 @@
+//! Input that waits for a gateway which steadily runs late.
+//!
+//! All that such a gateway brings would be [overtaken](super::overtaking), and so would its clients' answers to probes.
+//! They would never be served. So the other gateways' input is made as late, and all goes in by its date.
+//! Nothing is safe only because of this wait, so it may end at any time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use state::Journey;
+
+use super::overtaking::{Nanos, nanos};
+
+/// A queue that is gone sooner, as after a freeze, holds nobody up. A client's first repeat comes later than this.
+const LASTING: Nanos = nanos(Duration::from_millis(150));
+/// A gateway that is later still is not waited for, or every client would stall for longer than is promised.
+const LATEST: Nanos = nanos(Duration::from_millis(2200));
+/// A queue's length varies.
+const MARGIN: Nanos = nanos(Journey::PROMPT_WITHIN);
+const FORGOTTEN_AFTER: Nanos = nanos(Journey::STALE_AFTER);
+const MOST_WAITING: usize = 1 << 16;
+
+/// A packet's date, and when it came here.
+#[derive(Clone, Copy)]
+struct Passage {
+    date: Nanos,
+    came: Nanos,
+}
+
+/// A gateway that has been overtaken, and has brought nothing promptly since.
+struct Straggler {
+    first: Passage,
+    newest: Passage,
+}
+
+impl Straggler {
+    /// Until when it may yet bring something from before `date`, if that is worth waiting for.
+    fn awaited_until(&self, date: Nanos) -> Option<Nanos> {
+        let Self { first, newest } = self;
+        let lasts = (newest.date - first.date).min(newest.came - first.came) >= LASTING;
+        let lateness = newest.came - newest.date;
+        (lasts && lateness <= LATEST && newest.date < date)
+            .then(|| (date + lateness + MARGIN).min(newest.came + FORGOTTEN_AFTER))
+    }
+}
+
+/// Gateways go by their sessions.
+pub(super) struct Stragglers<T> {
+    gateways: BTreeMap<u64, Straggler>,
+    /// By its turn, which is a date, and then by its arrival.
+    waiting: BTreeMap<(Nanos, u64), T>,
+    /// The last turn of each gateway, whose packets keep their order.
+    turns: BTreeMap<u64, Nanos>,
+    arrivals: u64,
+}
+
+impl<T> Stragglers<T> {
+    pub fn new() -> Self {
+        Self { gateways: BTreeMap::new(), waiting: BTreeMap::new(), turns: BTreeMap::new(), arrivals: 0 }
+    }
+
+    pub fn note_overtaken(&mut self, now: Nanos, session: u64, date: Nanos) {
+        let first = Passage { date, came: now };
+        self.gateways.entry(session).or_insert(Straggler { first, newest: first });
+    }
+
+    pub fn note_packet(&mut self, now: Nanos, session: u64, date: Nanos, is_late: bool) {
+        self.gateways.retain(|id, it| (is_late || *id != session) && now < it.newest.came + FORGOTTEN_AFTER);
+        if let Some(straggler) = self.gateways.get_mut(&session).filter(|it| date > it.newest.date) {
+            straggler.newest = Passage { date, came: now };
+        }
+    }
+
+    /// Returns the packet, unless it has to wait or others do.
+    pub fn admit(&mut self, session: u64, date: Nanos, packet: T) -> Option<T> {
+        if self.waiting.is_empty() && self.awaited_until(date).is_none() {
+            self.turns.clear();
+            return Some(packet);
+        }
+        let turn = self.turns.entry(session).or_insert(date);
+        (*turn, self.arrivals) = (date.max(*turn), self.arrivals + 1);
+        self.waiting.insert((*turn, self.arrivals), packet);
+        None
+    }
+
+    fn awaited_until(&self, date: Nanos) -> Option<Nanos> {
+        self.gateways.values().filter_map(|it| it.awaited_until(date)).max()
+    }
+
+    /// `None` if nothing waits.
+    pub fn deadline(&self) -> Option<Nanos> {
+        self.waiting.first_key_value().map(|((turn, _), _)| self.awaited_until(*turn).unwrap_or(0))
+    }
+
+    pub fn take_due(&mut self, now: Nanos) -> Option<T> {
+        self.deadline().filter(|due| now >= *due || self.waiting.len() > MOST_WAITING)?;
+        self.waiting.pop_first().map(|(_, packet)| packet)
+    }
+}
