@@ -498,6 +498,15 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A server that waited for a whole message hung above 64 kB](bug-small-first-buffer.md).
 - [A call failed for want of a route, though a good gateway carried it](bug-one-gateways-refusal.md).
 - [After a move, a NAT forgot an idle client's connection](bug-nat-forgets-a-client.md).
+- [A link's bounce took routes away for good](bug-dropped-routes.md).
+- [A gateway's fault had a service's call served twice](bug-call-served-twice.md).
+- [After a failover, a UDP listener heard nothing more](bug-listener-in-another-realm.md).
+- [Nearly every drain dropped datagrams](bug-drain-drops-datagrams.md).
+- [`--connect-to` stayed open to any UDP server that had answered](bug-answer-makes-a-client.md).
+- [An unasked ACK ended a half-closed connection](bug-probe-ends-a-half-closed-connection.md).
+- [A close with an urgent byte unread sent no reset](bug-unread-urgent-byte.md).
+- [AF_XDP went round a new firewall](bug-rings-pass-a-new-firewall.md).
+- [One overheard question let anyone speak for a gateway for good](bug-overheard-check.md).
 - [After a drain, an uploader waited 15 s beside a good gateway](bug-lone-window-update.md).
 - [Clients that connected as SYN cookies ended were never answered](bug-last-cookies.md).
 - [An imported copy sent its own datagrams to the original](bug-import-writes-to-the-original.md).

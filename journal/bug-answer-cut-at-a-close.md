@@ -7,3 +7,4 @@
   A linger of zero, and connections that the program has opened, are as before: those may be taking something back.
 - **Test.** `patience::an_answer_before_a_close_*` and `such_an_answer_*`, in `tcp`.
 - **Cost.** Such a connection keeps its buffer for as long as its client reads, as after an orderly close.
+- **Later.** A second such check found the same for a service's upload, with the server's greeting unread: none of 20 was whole. Those now follow the window too, unless it is closed at the close. The test is `last_words::an_upload_before_a_close_*`.

@@ -7,6 +7,7 @@
   Handshakes that end in that time are included: the SYNs that gather in an outage all get cookies at once, which left 3,676 of 12,000 beyond a backlog of 128.
 - **Test.** `a_new_primary_gets_a_crowds_handshakes_*`, `a_handshake_that_ends_soon_*` and `a_handshake_outlasts_a_long_outage`, in `gateway`.
 - **Cost.** Up to 16 MiB more for a service in a gateway, and one more look-up for each packet; not measured. A gateway can't tell a cookie, so after a replay any new connection that stays silent gets those copies. They put off its keepalive or deferred `accept` by 16 s.
-- **Open.** If the gateway dies with that ACK, such a client still waits for good, as it does on Linux when the network loses it. `a_cookies_client_is_greeted_though_*`, in `tcp`, is expected to fail.
-  So does one whose ACK finds 8,192 connections beyond the backlog, with no fault or in the last round.
-  Only state for each SYN would let the service ask again, and cookies are for when there is no room for that.
+- **Later.** A client whose ACK died with its gateway still waited for good. TCP now remembers its last 16,384 cookies, unsaved, and sends the unspent ones again after 1 and 2 s (`tcp/src/cookies.rs`). The client's answer completes the handshake.
+  The test is `a_cookies_client_is_greeted_though_its_last_ack_is_lost`. It costs 2 MB during a flood, and up to two more SYN-ACKs for a forged SYN.
+- **Open.** It still waits, as it does on Linux, if the primary dies too, or if over 16,384 cookies are given in a second. `a_cookies_client_is_greeted_though_*_with_the_primary`, in `tcp`, is expected to fail.
+  Only saved state for each SYN would mend that, and cookies are for when there is no room for it.

@@ -17,6 +17,10 @@
 - **What no rule can mend.** One client sends a request and a reset at once, and 1 ms later another client's request passes another gateway and is committed. The primary dies. The first request must still arrive.
   The same packets come from one client that aborts at once and writes again, and then it must not. The line is drawn at 30 ms between the two, and at a delay of 0.1 s, since an idle gateway dates a packet up to 50 ms early.
 - **Left as it is.** A frozen gateway dates all of its queue by the start of the freeze, so requests in two frozen gateways can't be ordered. The program's own aborted request is [another matter](bug-aborted-write-comes-late.md).
-- **Open: a gateway that steadily runs late.** A second independent check, by a model, gave one gateway a queue of 1 to 2 s. Ten clients had slow requests answered, wrote `old`, aborted after 0.36 s, and had `new` confirmed through another gateway. Nine or ten keys ended as `old`, as with the release.
-  A slow answer had covered those requests. To ask about each would only move the gap: a client may answer the probe and then abort, and its reset lies in the queue behind that answer. `stale::no_aborted_request_goes_in_behind_*` has those steps, and is expected to fail.
-  To close the gap, all other gateways' input would have to wait for the slowest. That was not built.
+- **Later: a gateway that steadily runs late.** A second independent check, by a model, gave one gateway a queue of 1 to 2 s. Ten clients had slow requests answered, wrote `old`, aborted after 0.36 s, and had `new` confirmed through another gateway. Nine or ten keys ended as `old`, as with the release.
+  A slow answer had covered those requests. To ask about each would only move the gap: a client may answer the probe and then abort, and its reset lies in the queue behind that answer. `stale::no_aborted_request_goes_in_behind_*` has those steps.
+- **The fix for that.** An overtaken segment no longer shows that its client is there, and no slow answer covers it. Lateness now goes by the tie of the gateway's clock, since a journey's own estimate forgets a queue within 6 s.
+  That alone would starve such a gateway's clients. So once its queue has lasted 0.15 s, other gateways' input waits as long, and all goes in by date (`stragglers.rs`).
+  Further tests: `stale::a_slow_answer_*`, and `overtaking::tests::others_wait_*` and `nobody_waits_*`.
+- **Its cost.** One slow gateway slows all of a service's clients, by up to 2.3 s. With a queue of 2 s, its own clients' first three requests took 5.0, 3.5 and 2.5 s, and others' at most 2.1 s. Behind a longer queue they wait while others write.
+- **Its limit.** A delay that a primary has never seen absent is a long path to it, and it can't order requests across that. A tie gives way by 1 ms a second, so a queue of 1 s that never shortens becomes such a path in 17 minutes.

@@ -15,3 +15,4 @@
 - **Open.** Nothing repeats a last packet that is lost once the service is gone. A failover begins the grace anew, and the service is deleted 15 s after the first grace all the same, so after a failover late in a longer grace a reader may not be told.
   An independent check of the fix saw that, and the same when the majority was lost. With two clusters on one core, 6 removals of 89 left a client untold, and 5 of 86 before the fix; the cause of that is not known.
   `life::updates::a_client_learns_of_a_removal_though_*` is expected to fail. The same check's reader of 10 kB a second was reset after 3.5 s, since its window opened too seldom.
+- **Weighed, and not built.** A gateway could reset a removed service's clients. But a later record can outdo a tombstone, and those resets would then end sound connections. And a gateway that has restarted knows no idle client.
