@@ -67,6 +67,11 @@ impl Stream<'_> {
         let (connection, kept) = (&self.connection, self.unsaved.kept_back.as_ref());
         let start = connection.peer_offset(segment.seq);
         let end = (start + segment.payload.len() as i64).min(connection.edge);
+        // A gateway replays the last bare ACK. If a FIN has followed that, an answer could draw a reset.
+        let is_outdated = connection.state.peer_has_finished() && start < connection.received;
+        if is_outdated && segment.length() == 0 && journey.waited > Journey::STALE_AFTER {
+            return false;
+        }
         if end <= start.max(connection.received) {
             return self.input(segment);
         }

@@ -48,6 +48,8 @@ fn a_peer_that_has_finished_is_sent_nothing_unasked() {
         script.wait_ms(200_000);
         script.expect(&[]);
         script.take_over();
+        let replayed = state::Journey { waited: std::time::Duration::from_secs(270), ..Default::default() };
+        script.stack.receive_after(script.now, &script.packet(". 1 ack 1"), replayed);
     }
     // That ACK may never have left.
     script.inject("F. 50001 ack 1");
