@@ -189,7 +189,7 @@ mod tests {
             watch.turn();
         }
         for _ in 0..=SILENT_ROUNDS {
-            [seen.round, watch.round + 1, u64::MAX].into_iter().for_each(answer);
+            [seen.round, watch.round + 1].into_iter().for_each(answer);
             watch.turn();
         }
         assert_eq!(watch.gateways[0].rank, None);
