@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use detector::settings::replica::OVERDUE;
 use state::Moment;
-use wire::NodeId;
 
 use super::Primary;
 use super::feed::Feed;
