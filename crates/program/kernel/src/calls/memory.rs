@@ -282,7 +282,9 @@ fn punch_hole(cx: &mut Call, part: &Area) -> Result<(), Errno> {
     match (view.sharing, part.locate(cx.space, part.start)) {
         (Sharing::Shared { may_write: true }, (Backing::Object(object), offset)) => {
             if let Body::Regular(file) = cx.kernel.files.open[view.file].body {
-                return crate::fs::punch_hole(cx, file.0, view.offset..view.offset + part.len());
+                crate::fs::punch_hole(cx, file.0, view.offset..view.offset + part.len())?;
+                crate::fs::note_change(cx, file.0, &crate::fs::Via::File(view.file));
+                return Ok(());
             }
             cx.host.zero_object(object, offset..offset + part.len());
             Ok(())
