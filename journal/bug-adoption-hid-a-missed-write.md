@@ -23,5 +23,8 @@ In the first 41, no adoption before epoch 200 dropped a page.
 
 **Test.** `unlogged::a_missed_first_write_outlasts_the_adoption_of_its_granule`, in the sandbox's tests, failed before the fix.
 
+The scrub's test then passed 404 times of 406, on four cores that it shared with builds, an emulator and other clusters. Redis never hung.
+Once a request waited 4.1 s, across a failover for want of cores. Once `run` gave up after 120 s with no first primary, while e60a440's beside it took over 85 s; that was not traced.
+
 **In vain.** The first guess was an unmapping after the skip. That does take a missed write from the program, but Redis's last one came in epoch 5.
 Reporting a skipped page as changed was meant to keep it suspect. It only kept an open page open, and is gone again.
