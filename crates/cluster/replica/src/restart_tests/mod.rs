@@ -52,6 +52,8 @@ struct Group {
     unfit: Vec<usize>,
     /// Whether messages between replicas are lost.
     lacks_links: bool,
+    /// Whether a copy is of n0's image as it is, and not as it was imported.
+    copies_live_image: bool,
     /// How long each disk's syncs take, and those that are under way.
     sync_times: [Duration; 4],
     syncs: VecDeque<(Moment, NodeId, Input)>,
@@ -174,8 +176,8 @@ impl Group {
     /// All that is sent in one step arrives together in the next.
     fn wait(&mut self, span: Duration) {
         let (end, mut inputs) = (self.now + span, VecDeque::new());
-        // Only an imported one is ever copied.
-        let image = self.disks[0].mark.clone();
+        let live = self.replicas[0].as_ref().filter(|_| self.copies_live_image).and_then(Replica::mark);
+        let image = live.unwrap_or_else(|| self.disks[0].mark.clone());
         for _ in 0..MOST_STEPS {
             for (index, (replica, disk)) in self.replicas.iter_mut().zip(&mut self.disks).enumerate() {
                 while let Some(action) = replica.as_mut().and_then(|it| it.poll(self.now)) {

@@ -20,7 +20,7 @@ fn a_group_never_has_four_voters_of_which_one_rack_could_take_half() {
 fn a_drain_during_growth_gives_no_seat_of_three_to_a_fourth_copy() {
     let mut disks = vec![disk_with(&[membership(1, 1, &[0, 1, 2], &[])]); 3];
     disks.resize(6, Saved::default());
-    let mut group = Group::start(disks);
+    let mut group = Group { copies_live_image: true, ..Group::start(disks) };
     let mut voters_with = |late: bool| {
         if late {
             group.restart_process(5)
