@@ -50,6 +50,8 @@ const MAX_HELD: usize = 4096;
 const MAX_HELD_WITH_RESETS: usize = MAX_HELD + 65_536;
 /// Of IP and TCP, with no options.
 const HEADERS: usize = 40;
+/// Every path takes one of this size, tunnel and all.
+const SMALL_DATAGRAM: usize = 1000;
 const MAX_EARLY_DATAGRAMS: usize = 256;
 const MAX_REPLAY_BYTES: usize = 16 << 20;
 /// A service may keep this much whatever the others keep.
@@ -175,6 +177,11 @@ impl Forwarder {
         self.reunion.note_input(now);
         let room = MAX_REPLAY_BYTES.min(shared.replay_room()).max(LEAST_REPLAY_BYTES);
         let urgency = self.replay.note_inbound(now, headers, &packet, room);
+        // Nothing would show that it was lost.
+        let is_large_datagram = headers.tcp.is_none() && packet.bytes.len() > SMALL_DATAGRAM;
+        if is_large_datagram && self.doubted.is_none_or(|at| now >= at + DIRECT_RETRY) {
+            self.doubt_ways(now, shared);
+        }
         if self.hop.is_none() && headers.tcp.is_none() {
             self.early_datagrams.push_back(packet.clone());
             self.early_datagrams.drain(..self.early_datagrams.len().saturating_sub(MAX_EARLY_DATAGRAMS));

@@ -749,6 +749,22 @@ fn a_backup_relays_for_as_long_as_the_direct_way_is_lossy_though_grants_come_by_
 }
 
 #[test]
+fn the_ways_of_large_datagrams_are_tried_once_a_second() {
+    let mut bench = Bench::new(1);
+    bench.primary_says(1, None, OutboundBody::Answer);
+    let is_doubted = [(100u16, 0), (1300, 0), (1300, 500), (1300, 500)].map(|(length, pause)| {
+        let (ip, udp) = ([0, 0, 0, 0, 64, 17, 0, 0], (length - 20).to_be_bytes());
+        let mut datagram =
+            [&[0x45, 0][..], &length.to_be_bytes(), &ip, &CLIENT, &SERVICE, &[0, 9, 0, 9], &udp].concat();
+        datagram.resize(length.into(), 0);
+        bench.wait_ms(pause);
+        bench.gateway.handle_client(bench.now, datagram.into());
+        bench.gateway.poll_doubted().is_some()
+    });
+    assert_eq!(is_doubted, [false, true, false, true]);
+}
+
+#[test]
 fn a_replay_that_is_lost_after_a_long_outage_is_sent_again() {
     let mut bench = Bench::new(1);
     bench.stamp(1);

@@ -175,6 +175,9 @@ impl Handshakes {
     fn take_requests(&mut self, now: Instant) {
         for request in self.inbox.requests.try_iter() {
             if let Request::Try(nodes) = request {
+                if let Some((survey, _)) = &mut self.survey {
+                    nodes.iter().for_each(|node| survey.doubt(*node));
+                }
                 self.trial.want(nodes);
                 continue;
             }
@@ -222,17 +225,18 @@ impl Handshakes {
         }
         if now >= *next_listening {
             *next_listening = now + hearing::ROUND;
-            let verdicts = self.trial.next_round();
-            for shard in self.common.shards.iter().filter(|_| !verdicts.is_empty()) {
-                shard.request(Request::Update(Update::Tried(super::shard::now(), verdicts.clone())));
-            }
+            let mut verdicts = self.trial.next_round();
             let mut probed = BTreeSet::from_iter(self.trial.nodes());
             if let Some((survey, next_round)) = &mut self.survey {
                 probed.extend(hearing.next_round(survey.groups()));
                 if now >= *next_round {
                     *next_round = (*next_round).max(now - hearing::ROUND) + survey::ROUND;
                     probed.extend(survey.next_round());
+                    verdicts.extend(self.trial.settle(|node| survey.has_lost(node)));
                 }
+            }
+            for shard in self.common.shards.iter().filter(|_| !verdicts.is_empty()) {
+                shard.request(Request::Update(Update::Tried(super::shard::now(), verdicts.clone())));
             }
             probed.into_iter().for_each(|node| self.tunnel.probe_in_full(node));
         }

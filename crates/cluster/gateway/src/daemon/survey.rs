@@ -66,6 +66,10 @@ impl Survey {
         &self.groups
     }
 
+    pub fn has_lost(&self, address: &SocketAddr) -> bool {
+        self.nodes.get(address).is_some_and(|node| node.is_lost)
+    }
+
     /// Clients are waiting for one of its services.
     pub fn doubt(&mut self, address: SocketAddr) {
         self.nodes.entry(address).and_modify(|node| node.is_wanted = true);

@@ -3,7 +3,7 @@
 //! Grants are small, and one in many is enough, so they show neither a way that loses large packets nor one that loses
 //! a share of all. Only one trial runs at a time, so a gateway whose own link is jammed adds little to that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use rand::seq::IteratorRandom;
@@ -11,11 +11,14 @@ use rand::seq::IteratorRandom;
 /// Answers count only after so many rounds, so that a distant node doesn't seem lossy.
 const LEAD: u8 = 10;
 const COUNTED: u8 = 15;
+/// Enough rounds for the survey to give a node up.
+const WISH_LASTS: u8 = 75;
 
 /// Rounds are counted, and not time, so a pause of the gateway blames no node.
 #[derive(Default)]
 pub(super) struct Trial {
-    wanted: BTreeSet<Vec<SocketAddr>>,
+    /// Each with the rounds that it has left.
+    wanted: BTreeMap<Vec<SocketAddr>, u8>,
     answers: BTreeMap<SocketAddr, u8>,
     rounds: u8,
 }
@@ -23,7 +26,7 @@ pub(super) struct Trial {
 impl Trial {
     pub fn want(&mut self, nodes: Vec<SocketAddr>) {
         if !nodes.iter().all(|node| self.answers.contains_key(node)) {
-            self.wanted.insert(nodes);
+            self.wanted.insert(nodes, WISH_LASTS);
         }
     }
 
@@ -39,8 +42,11 @@ impl Trial {
 
     /// At a trial's end, says of each way that it can judge whether that is lossy.
     pub fn next_round(&mut self) -> Vec<(SocketAddr, bool)> {
+        self.wanted.values_mut().for_each(|rounds| *rounds -= 1);
+        self.wanted.retain(|_, rounds| *rounds > 0);
         if self.answers.is_empty() {
-            let chosen = std::mem::take(&mut self.wanted).into_iter().choose(&mut rand::rng());
+            let chosen = self.wanted.keys().choose(&mut rand::rng()).cloned();
+            chosen.iter().for_each(|nodes| _ = self.wanted.remove(nodes));
             (self.answers, self.rounds) = (chosen.into_iter().flatten().map(|node| (node, 0)).collect(), 0);
         }
         self.rounds += 1;
@@ -57,6 +63,13 @@ impl Trial {
             .filter(|it| is_clear(it.1))
             .map(|(node, count)| (node, !is_sound(count)))
             .collect()
+    }
+
+    /// Verdicts for the wishes that needn't wait their turn, since the survey gets no answer from some of their nodes.
+    pub fn settle(&mut self, is_lost: impl Fn(&SocketAddr) -> bool) -> Vec<(SocketAddr, bool)> {
+        let plain =
+            self.wanted.extract_if(.., |nodes, _| nodes.iter().any(&is_lost) && !nodes.iter().all(&is_lost));
+        plain.flat_map(|(nodes, _)| nodes).filter(&is_lost).map(|node| (node, true)).collect()
     }
 
     /// Each is probed once in each round.
@@ -81,6 +94,15 @@ mod tests {
         }
         assert!(!trial.is_busy());
         verdicts.into_iter().map(|(node, is_lossy)| (node.port(), is_lossy)).collect()
+    }
+
+    #[test]
+    fn a_whole_racks_services_need_no_trial_each() {
+        let (mut trial, node) = (Trial::default(), |number| SocketAddr::from(([192, 0, 2, 1], number)));
+        (0..100).for_each(|it| trial.want((3 * it..3 * it + 3).map(node).collect()));
+        (0..LEAD).for_each(|_| _ = trial.next_round());
+        assert_eq!(trial.settle(|_| true), []);
+        assert_eq!(trial.settle(|it| it.port() % 3 == 0).len(), 99);
     }
 
     #[test]
