@@ -389,6 +389,18 @@ mod tests {
     }
 
     #[test]
+    fn a_queue_that_is_older_than_the_primary_is_noticed() {
+        let mut bench = Bench::new();
+        bench.run(5000..7000, 1000);
+        bench.fail_over(7000, 0);
+        let is_noticed = bench.run(9000..12_000, 1000) != (0, 0);
+        known_bug::shows(
+            "overtaken-request",
+            is_noticed.then_some(()).ok_or("late input went in as new".into()),
+        );
+    }
+
+    #[test]
     fn nobody_waits_for_one_that_is_seconds_late_nor_long_for_one_that_has_died() {
         assert_eq!(Bench::new().run(5000..10_000, 2500), (100, 0));
         let mut bench = Bench::new();
