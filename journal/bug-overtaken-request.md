@@ -24,3 +24,6 @@
   Further tests: `stale::a_slow_answer_*`, and `overtaking::tests::others_wait_*` and `nobody_waits_*`.
 - **Its cost.** One slow gateway slows all of a service's clients, by up to 2.3 s. With a queue of 2 s, its own clients' first three requests took 5.0, 3.5 and 2.5 s, and others' at most 2.1 s. Behind a longer queue they wait while others write.
 - **Its limit.** A delay that a primary has never seen absent is a long path to it, and it can't order requests across that. A tie gives way by 1 ms a second, so a queue of 1 s that never shortens becomes such a path in 17 minutes.
+- **Later.** An independent check of that fix, by a model, still undid a write behind a queue of 8 s standing. The ACK before the request seemed prompt by its journey, and vouched for it. A late segment's journey now has the tie's age. Test: `nothing_seems_prompt_*`.
+- **Kept, as the lesser harm.** The same check measured two things that the fix has made worse. Behind a queue of 2.4 s clients got no answer for all its 16 s, where each request had taken 3 s. And beside one of 0.5 s, a drain dropped that much of datagrams.
+  Letting datagrams pass the wait was weighed: they would then either overtake requests unnoticed, or starve the late gateway's clients. Not tried: having a late gateway give up its routes, and ending the wait before a handover.

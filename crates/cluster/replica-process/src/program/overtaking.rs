@@ -188,6 +188,9 @@ impl Overtaking {
                 let newest =
                     before.map(|it| it.seen_from(session)).max(Some(self.inheritance(Some(session))));
                 journey.is_overtaken = Some(date.likely + TOGETHER) < newest;
+                // Or it would vouch for its client as if it had just been sent.
+                let elapsed = Duration::from_nanos((self.reading(now) - date.likely).max(0) as u64);
+                journey.elapsed = journey.elapsed.max(elapsed);
             }
             if journey.is_overtaken {
                 journey.is_stale = true;
@@ -271,6 +274,8 @@ mod tests {
         primary: Overtaking,
         records: MemoryRecords,
         admitted: Vec<Journey>,
+        /// How much of each packet's time on its way its journey takes for the length of the path.
+        forgotten: u64,
     }
 
     /// Its gateway, when it came there, and when it was passed on.
@@ -284,8 +289,13 @@ mod tests {
         /// Both gateways have brought something at 1000.
         fn new() -> Self {
             let (zero, records) = (Instant::now(), MemoryRecords::default());
-            let mut bench =
-                Self { zero, primary: Overtaking::load(zero, &records), records, admitted: Vec::new() };
+            let mut bench = Self {
+                zero,
+                primary: Overtaking::load(zero, &records),
+                records,
+                admitted: Vec::new(),
+                forgotten: 0,
+            };
             bench.bring(1000, b"x", [(1, 1000, 1000), (2, 1000, 1000)]);
             bench
         }
@@ -297,7 +307,8 @@ mod tests {
             let packets = ways.map(|(session, came, sent)| {
                 let postmark = Postmark { session, at: Moment(session << 50) + millis(sent) };
                 self.primary.note_message(self.zero + millis(now), postmark);
-                let (waited, elapsed, postmark) = (millis(sent - came), millis(now - came), Some(postmark));
+                let (waited, elapsed, postmark) =
+                    (millis(sent - came), millis(now - came - self.forgotten), Some(postmark));
                 let journey = Journey { waited, elapsed, age: Duration::MAX, postmark, ..Journey::default() };
                 (Bytes::from([&ip[..], &tcp, data].concat()), journey)
             });
@@ -398,6 +409,19 @@ mod tests {
             "overtaken-request",
             is_noticed.then_some(()).ok_or("late input went in as new".into()),
         );
+    }
+
+    #[test]
+    fn nothing_seems_prompt_behind_a_queue_that_journeys_have_got_used_to() {
+        let mut bench = Bench { forgotten: 500, ..Bench::new() };
+        bench.bring(9000, b"", [(1, 8500, 8500)]);
+        assert!(!bench.admitted.last().unwrap().is_prompt());
+    }
+
+    #[test]
+    fn the_clients_of_a_gateway_that_is_seconds_late_are_served_while_others_write() {
+        let (stale, _) = Bench::new().run(5000..10_000, 2400);
+        known_bug::shows("overtaken-request", (stale < 100).then_some(()).ok_or("all was kept back".into()));
     }
 
     #[test]
