@@ -4,5 +4,5 @@
 - **Found by** an independent check of files and mappings, by a model.
 - **Cause.** The call zeroed the pages, and left them allocated to the file.
 - **Fix.** It punches a hole, as `fallocate` does.
-- **Test.** `file_contents::removing_mapped_pages_makes_a_hole`, in the sandbox's tests.
+- **Test.** `files::removing_mapped_pages_frees_their_room`, in the sandbox's tests.
 - **Cost.** The file's mappings fault again after each such call.

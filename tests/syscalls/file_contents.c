@@ -105,7 +105,7 @@ TEST(seeking_finds_holes_and_data) {
     CHECK_EQ(lseek(fd, 2 * block, SEEK_DATA), 3 * block);
 }
 
-TEST(removing_mapped_pages_makes_a_hole) {
+TEST(removing_mapped_pages_zeroes_just_those) {
     const off_t block = 1 << 21;
     int fd = open("file", O_RDWR | O_CREAT, 0600);
     CHECK_EQ(ftruncate(fd, 3 * block), 0);
@@ -115,8 +115,6 @@ TEST(removing_mapped_pages_makes_a_hole) {
         CHECK(map != MAP_FAILED);
         memset(map, 1, 3 * block);
         CHECK_EQ(madvise(map + block, block, MADV_REMOVE), 0);
-        if (is_file) CHECK_EQ(lseek(fd, 0, SEEK_HOLE), block);
-        if (is_file) CHECK_EQ(lseek(fd, block, SEEK_DATA), 2 * block);
         CHECK(map[block - 1] && !map[block] && !map[2 * block - 1] && map[2 * block]);
     }
 }

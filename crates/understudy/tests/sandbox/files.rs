@@ -25,6 +25,7 @@ pub fn all() -> Vec<Trial> {
         a_file_that_has_taken_the_name_of_shared_memory_is_like_any_other,
         only_allocated_pages_count_against_the_disk_limit,
         a_read_into_a_shared_mapping_keeps_to_the_disk_limit,
+        removing_mapped_pages_frees_their_room,
         everyday_tools_give_what_they_give_natively,
         an_image_supplies_the_files_command_environment_and_user,
         written_and_copied_files_are_archived_from_an_image,
@@ -196,6 +197,21 @@ print(1 << 20 < stored <= (disk.f_blocks - disk.f_bfree) * disk.f_frsize <= 2 <<
 "#;
     let mut command = sandbox(&["--disk", "2M", "--", "python3", "-BS", "-c", program]);
     assert_eq!(Running::start(&mut command).finish().expect_success(), "Bad address\nTrue\n");
+}
+
+fn removing_mapped_pages_frees_their_room() {
+    let program = r#"
+import mmap, os
+file, step = os.open("/tmp/queue", os.O_RDWR | os.O_CREAT), 4 << 20
+os.ftruncate(file, 10 * step)
+memory = mmap.mmap(file, 0)
+for start in range(0, len(memory), step):
+    memory[start:start + step] = b"x" * step
+    memory.madvise(mmap.MADV_REMOVE, start, step)
+print(memory.find(b"x"))
+"#;
+    let mut command = sandbox(&["--disk", "16M", "--", "python3", "-BS", "-c", program]);
+    assert_eq!(Running::start(&mut command).finish().expect_success(), "-1\n");
 }
 
 fn everyday_tools_give_what_they_give_natively() {
