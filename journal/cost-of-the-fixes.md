@@ -12,3 +12,16 @@
 So a service takes 8% more CPU, mostly in its own processes. Which change costs that was not measured. [Keeping a blocked call's arguments](bug-blocked-call-begins-anew.md) is on that path, and the release build's profile was not renewed.
 
 A small cost in latency is not ruled out: only the very first run makes the old ranges so wide. Checkpoints begin later than these runs end.
+
+## With the fixes of wake-ups, guards and links
+
+The same comparison, on another such machine:
+
+| | e60a440 | ffe608e |
+|---|---|---|
+| The worst service's p50, in ms | 5.09 (5.09 to 6.60) | 5.51 (5.36 to 6.38) |
+| Its p99 | 10.15 (10.10 to 58.27) | 11.42 (10.65 to 14.17) |
+| Cores a service | 0.601 (0.598 to 0.618) | 0.648 (0.646 to 0.695) |
+| The programs' CPU, in µs a request | 43.1 (43.1 to 44.7) | 50.4 (50.4 to 55.5) |
+
+That is the same 8%, so these added no CPU that shows. Each new run had more latency than the two later old ones. The host withheld 5 s in the worst new run.
