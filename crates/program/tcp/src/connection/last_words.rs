@@ -83,9 +83,11 @@ impl Stream<'_> {
         let has_waited = self.next_new().is_none() && self.now >= self.connection.last_active + LEAST_TIMEOUT;
         let is_given_up =
             if self.is_taken_back() { retries.has_repeated() || has_waited } else { retries.is_overdue() };
-        // Linux too would drop the rest of a request that its server has stopped taking.
+        // Linux too would drop the rest of a request that its server has stopped taking, or that doesn't get there.
         let is_stuck_call = self.socket.holds_port && self.unsaved.is_peer_full;
-        if is_stuck_call || is_given_up && self.socket.options.linger == Some(Duration::ZERO) {
+        if self.socket.holds_port && (retries.is_overdue() || has_waited && retries.has_repeated()) {
+            self.abort(Error::TimedOut);
+        } else if is_stuck_call || is_given_up && self.socket.options.linger == Some(Duration::ZERO) {
             self.abort(Error::ConnectionAborted);
         }
     }

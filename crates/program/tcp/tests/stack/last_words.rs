@@ -411,3 +411,20 @@ fn an_upload_before_a_close_with_a_greeting_unread_goes_on_unless_its_server_had
         script.expect(&[next]);
     }
 }
+
+#[test]
+fn a_request_that_is_stuck_when_its_call_is_closed_with_input_unread_is_taken_back() {
+    for timeout in [200, 700] {
+        let (mut script, id) = called();
+        script.inject(". 1:3 ack 1");
+        script.write(id, 3);
+        for _ in 0..timeout {
+            script.cut();
+            script.release();
+            script.wait_ms(1);
+        }
+        script.stack.close(script.now, id);
+        script.expect(&["R. 4 ack 3"]);
+        assert_eq!(script.own_window, state::TAKES_BACK);
+    }
+}
