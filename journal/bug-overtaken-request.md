@@ -27,3 +27,5 @@
 - **Later.** An independent check of that fix, by a model, still undid a write behind a queue of 8 s standing. The ACK before the request seemed prompt by its journey, and vouched for it. A late segment's journey now has the tie's age. Test: `nothing_seems_prompt_*`.
 - **Kept, as the lesser harm.** The same check measured two things that the fix has made worse. Behind a queue of 2.4 s clients got no answer for all its 16 s, where each request had taken 3 s. And beside one of 0.5 s, a drain dropped that much of datagrams.
   Letting datagrams pass the wait was weighed: they would then either overtake requests unnoticed, or starve the late gateway's clients. Not tried: having a late gateway give up its routes, and ending the wait before a handover.
+- **Commands.** The same check saw an `exec` overtake the input that waited, so that 63 of 400 unconfirmed requests before a reset were dropped. That now goes in first. Test: `a_command_overtakes_nothing_*`.
+  Commands don't wait themselves, so one every 0.3 s held the late gateway's clients for all 10 s of its queue.

@@ -50,7 +50,10 @@ impl Program {
         }
         // A session asks for its output all the time.
         if !matches!(operation, Operation::Session(_)) {
-            self.ledger.overtaking.note_command(std::time::Instant::now());
+            let now = std::time::Instant::now();
+            for (packet, journey) in self.ledger.overtaking.note_command(now) {
+                self.deliver(now, &packet, journey);
+            }
         }
         self.submit(Some(Requester::Daemon(question)), id, operation);
         Ok(())

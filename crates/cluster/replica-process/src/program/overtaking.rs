@@ -136,9 +136,12 @@ impl Overtaking {
         }
     }
 
-    /// An operator's command is input too.
-    pub fn note_command(&mut self, now: Instant) {
+    /// An operator's command is input too. Returns what has been waiting, which must go in ahead of it.
+    pub fn note_command(&mut self, now: Instant) -> Vec<(Bytes, Journey)> {
+        self.stragglers.give_up();
+        let earlier = self.admit(now, []);
         self.note_input(Date::exactly(self.reading(now)));
+        earlier
     }
 
     fn note_input(&mut self, date: Date) {
@@ -422,6 +425,15 @@ mod tests {
     fn the_clients_of_a_gateway_that_is_seconds_late_are_served_while_others_write() {
         let (stale, _) = Bench::new().run(5000..10_000, 2400);
         known_bug::shows("overtaken-request", (stale < 100).then_some(()).ok_or("all was kept back".into()));
+    }
+
+    #[test]
+    fn a_command_overtakes_nothing_that_waits_for_a_late_gateway() {
+        let mut bench = Bench::new();
+        bench.run(5000..7000, 1000);
+        let earlier = bench.primary.note_command(bench.zero + millis(7000));
+        assert!(earlier.len() >= 19 && earlier.iter().all(|(_, journey)| !journey.is_stale));
+        assert_eq!(bench.primary.deadline(), None);
     }
 
     #[test]

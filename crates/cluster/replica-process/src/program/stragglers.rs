@@ -71,6 +71,11 @@ impl<T> Stragglers<T> {
         }
     }
 
+    /// Makes all that waits due.
+    pub fn give_up(&mut self) {
+        self.gateways.clear();
+    }
+
     /// Returns the packet, unless it has to wait or others do.
     pub fn admit(&mut self, session: u64, date: Nanos, packet: T) -> Option<T> {
         if self.waiting.is_empty() && self.awaited_until(date).is_none() {
