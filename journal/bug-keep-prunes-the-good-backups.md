@@ -10,3 +10,5 @@
   Those don't say which they are, and now stay until a later one has the program running. Test: `backups_that_do_not_say_*`.
   The same check found that a program in a loop of restarts passed for a running one. Its primary now says whether it waits for a restart, or has run for under 30 s since one.
   Test: `life::dying_programs::those_of_a_program_that_keeps_restarting_*`. It costs one more call for each backup.
+- **Later.** An independent check of that, by a model, let the program fail 36 s after each start. Backups now count restarts, and the last that follows none stays. Test: `the_last_backup_before_a_slow_loop_*`.
+  One run that spans two backups, the later of them 30 s into it, still counts as sound.

@@ -21,8 +21,17 @@ pub fn superfluous(all: Vec<Listed>, saved: SystemTime, keep: usize) -> Vec<Syst
     let may_be_last_running = |place: usize, it: &Particulars| {
         !it.is_stopped && it.has_ended != Some(true) && last_running.is_none_or(|last| place <= last)
     };
-    let (kept, older): (Vec<_>, Vec<_>) =
-        own.iter().enumerate().partition(|(place, (_, it))| *place < keep || may_be_last_running(*place, it));
+    // A program may fail a long time after each start. So one stays too that follows no restart.
+    let is_steady = |place: &usize| {
+        let (it, before) = (&own[*place].1, own.get(place + 1));
+        !it.is_stopped
+            && it.has_ended != Some(true)
+            && before.is_none_or(|(_, old)| it.restarts <= old.restarts)
+    };
+    let last_steady = (0..own.len()).find(is_steady);
+    let (kept, older): (Vec<_>, Vec<_>) = own.iter().enumerate().partition(|(place, (_, it))| {
+        *place < keep || Some(*place) == last_steady || may_be_last_running(*place, it)
+    });
     // Only the one that it was restored from shows that those which followed it are its own.
     let is_link = |(time, it): &Listed| {
         kept.iter().any(|(_, (_, new))| new.restored_from == Some(Time::from(*time)))
@@ -66,6 +75,13 @@ mod tests {
             [None, Some(false), Some(true)].map(|it| json!({ "id": 1, "has_ended": it }));
         assert!(pruned(1, &[old.clone(), old.clone(), ended]).is_empty());
         assert_eq!(pruned(1, &[old.clone(), old, running]), [1, 2]);
+    }
+
+    #[test]
+    fn the_last_backup_before_a_slow_loop_of_restarts_stays() {
+        let backups = [0, 0, 1, 2, 2].map(|restarts| json!({ "id": 1, "restarts": restarts }));
+        assert_eq!(pruned(1, &backups[..4]), [1, 3]);
+        assert_eq!(pruned(1, &backups), [1, 2, 3, 4]);
     }
 
     #[test]

@@ -32,6 +32,9 @@ pub struct Particulars {
     /// Whether its program may have ended by then, by itself or not. The last release did not say, and a primary may not.
     #[serde(default)]
     pub has_ended: Option<bool>,
+    /// How often its policy had restarted the program that ran.
+    #[serde(default)]
+    pub restarts: u32,
     /// These two tell a service that has had several ids from its namesakes.
     #[serde(default)]
     pub created: Option<Time>,
@@ -82,6 +85,10 @@ impl Cluster {
             }
             None => None,
         };
+        let restarts = match later.fleet.health(service).program() {
+            ProgramState::Running { restarts } => *restarts,
+            _ => 0,
+        };
         // A record that was reclaimed from the nodes has no time.
         let created = Some(service.history.created).filter(|time| *time != Time::default());
         let restored_from = service.history.restored_from;
@@ -95,6 +102,7 @@ impl Cluster {
             asked_cpu,
             is_stopped,
             has_ended,
+            restarts,
             created,
             restored_from,
         };
