@@ -21,8 +21,8 @@ const QUESTIONS: &[&str] =
 /// Their bodies are streams of any length.
 const UPLOADS: &[&str] = &["/v1/blobs", "/v1/imports"];
 /// Any other may be a command, an environment or contents, and so be secret. Some are variants of enums.
-const LOGGED_FIELDS: &str = "address after change destination gid grace held hostname id index is_import keep length \
-    name nodes reserve revision service services term time uid verdict Adopt CopyIn Exec Session Signal Terminate Update";
+const LOGGED_FIELDS: &str = "address after change destination expires gid grace held hostname id index is_import keep length \
+    life name nanos nodes reserve revision secs service services term time uid verdict Adopt CopyIn Exec Session Signal Terminate Update";
 /// Of a list, and of a text.
 const MOST_ITEMS: usize = 100;
 
@@ -92,5 +92,7 @@ mod tests {
         assert_eq!(abridge(json!(spec)), json!({}));
         let later = json!({ "name": "kv", "new_field": "sesame", "change": { "NewKind": "sesame" } });
         assert_eq!(abridge(later), json!({ "name": "kv", "change": { "NewKind": null } }));
+        let removal = json!({ "grace": std::time::Duration::from_secs(1) });
+        assert_eq!(abridge(removal.clone()), removal);
     }
 }
