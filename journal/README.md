@@ -185,6 +185,7 @@ Start with [the baseline](baseline.md), [when to cut an epoch](epochs.md) and [r
 - [The cluster tests on two cores](two-cores.md). Mend a starved lock. Shrinking the tests' load with the cores was a mistake, and was undone.
 - [Did the eased tests hide faults?](eased-tests.md). An independent verdict on each test that was made to check less.
 - [Each kind of link with each kind of fault](links-and-faults.md). One-way cuts, lost large packets and heavy loss.
+- [Independent checks of lost racks, clients and upgrades](checks-of-racks-and-upgrades.md). What held, and the leads.
 - [On separate virtual machines](separate-machines.md). Run the faults on three servers and a client, under the reference load.
 
 ## Bugs, each with its cause and its test
@@ -213,6 +214,9 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 
 ### Still open
 
+- [Small differences from Linux in signals, stamps and inotify](bug-small-differences-in-signals-and-events.md).
+- [Forked workers fall behind if their memory is sparse, or differs all over](bug-workers-outgrow-their-copies.md).
+- [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [A drain breaks off a copy out of a service](bug-drain-ends-a-copy.md).
 - [Clients that don't read shrink every send buffer](bug-stuck-readers.md).
 - [A client can't use a port again for a minute](bug-no-timestamps.md).
@@ -248,7 +252,6 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 
 ### Mended as far as they can be
 
-- [Beside slow disks, no election ever ended](bug-endless-election.md).
 What is left of each is a limit in the [fault model](../docs/fault-model.md#waits-that-nothing-can-end) or the [threat model](../docs/threat-model.md#signed-records).
 
 - [One client's fatal input holds the service for all](bug-fatal-input.md).

@@ -25,3 +25,5 @@
 - **Cost.** After several failed terms in a row, a rally waits longer for a candidate that has died, or for a disk that has stopped. Such an election still takes many seconds. A stopping daemon stays about 0.3 s longer, and up to a minute beside a slow disk.
 - **Later.** During a change of members, a candidate took a voter who had answered for one who was still saving, and waited 4.8 s after a split vote. The simulator found that in four seeds. Test: `seeds::a_split_vote_*`.
 - **One more cost,** which an independent check measured. If all three nodes get SIGTERM at once, the primary's daemon stays for its whole 10 s, where it left after 0.6 s. Clients wait that much longer if none is started before all have ended.
+- **Open.** An independent check on real daemons, by a model, still saw 2 of 36 services hold for two minutes after such a reboot, against 6 of 24 before. Their term rose every 5.3 s, with no doubling. The unit rig doesn't show it.
+  By reading, one refusal ends a candidacy when the slow voter's last word is over 1.5 s old. Not tried: counting a voter that isn't suspected as heard, and stretching the pause after a split.

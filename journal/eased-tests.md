@@ -36,3 +36,14 @@ An independent check of the [changed tests](changed-tests.md), by a model. Its v
 | `a_rack_that_flaps_*` | diff | It follows an intended change (stand-ins after 2 s). Seats must return, and later flaps may copy nothing. The first flap's moves have no upper bound, and `--settle=10m` leaves flaps beside balancing untested here. |
 | Polls of `fleet()`; CPython's `test_epoll` | journal | Fair. The poll keeps its deadline, and the run without restores keeps its clock. |
 | `make conformance` | journal | Not eased. `mq_timedsend.5-1` has a plausible race of its own. The asyncio case's two silent minutes are **unexplained**, and signals to the wrong thread could cause just that. |
+
+## Tests that changed with later fixes
+
+Further independent checks, by models, read these.
+
+| Test | Verdict |
+|---|---|
+| Those in `old_disks` and `recoveries` that delete gateways' positions | As strict: that restores their premise. |
+| The unreadable list of revoked names, in `wire` | Stricter on flipped bits. It doesn't check that a live list outlasts damage to its file. |
+| An unconfirmed removal, in `placement/tests/leaving.rs` | Looser: it ends after ten graces and not one. That is the fix's cost. |
+| `a_peer_whose_answers_are_as_slow_*` | Rightly changed, since it demanded the bug. Its guarantee for a slow gateway's clients has no equal replacement, and is [partly lost](bug-overtaken-request.md). |

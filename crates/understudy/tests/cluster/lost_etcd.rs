@@ -50,7 +50,7 @@ pub fn reclaim(cluster: &TestCluster) {
 /// The records in force on a gateway's disk, as text.
 pub fn routes_at(cluster: &TestCluster, gateway: u16) -> String {
     let file = files::Mirrored::at(cluster.lab.disk(Machine::Gateway(gateway)).join("records.json"));
-    let mut records: Vec<Record> = file.once_bare_json().load().ok().flatten().unwrap_or_default();
+    let mut records: Vec<Record> = file.once_bare_json().load().unwrap().unwrap_or_default();
     records.retain(|it| it.claim().is_in_force());
     serde_json::to_string(&records).unwrap()
 }
