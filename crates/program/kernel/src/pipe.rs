@@ -94,7 +94,19 @@ impl Pipe {
             require(flags.readable(), Errno::ENXIO)?;
         }
         cx.kernel.notify(meeting, own);
-        Ok(pipe.reopen(cx, flags))
+        Ok(pipe.reopen_by_name(cx, flags))
+    }
+
+    /// As [`Pipe::reopen`], for a FIFO or a path in `/dev/fd`.
+    pub fn reopen_by_name(self, cx: &mut Call, flags: OpenFlags) -> Pipe {
+        if flags.writable() {
+            cx.note_fed_pipe(self);
+        }
+        self.reopen(cx, flags)
+    }
+
+    pub fn is_open(self, kernel: &Kernel) -> bool {
+        kernel.pipes.shared.contains_key(&self.0)
     }
 
     pub fn has_hung_up(self, kernel: &Kernel) -> bool {

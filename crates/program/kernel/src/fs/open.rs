@@ -222,7 +222,7 @@ fn install_special(cx: &mut Call, id: InodeId, via: Via, body: Body, flags: Open
 fn reopen_pipe(cx: &mut Call, file: FileId, flags: OpenFlags) -> Result<Fd, Errno> {
     require(flags.readable() || flags.writable(), Errno::EINVAL)?;
     let body = match cx.kernel.files.open[file].body {
-        Body::Pipe(pipe) => Body::Pipe(pipe.reopen(cx, flags)),
+        Body::Pipe(pipe) => Body::Pipe(pipe.reopen_by_name(cx, flags)),
         console @ Body::Console(_) => console,
         _ => return Err(Errno::ENXIO),
     };

@@ -3,7 +3,7 @@
 //! Output stays in its pipe or terminal until the operator says that it has arrived, and input is counted as
 //! it is taken. So a session goes on after a failover with no byte lost or repeated.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use abi::{Errno, SigInfo, Signal};
@@ -29,6 +29,8 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(120);
 const IDLE_LOOKS: u8 = 4;
 /// The same for a filter whose input has ended. It is then cut off, and the command has failed.
 const IDLE_LOOKS_AT_A_FILTER: u8 = 120;
+/// What is no such filter is waited for no longer than this, however busy it is.
+const WAIT_FOR_A_DAEMON: Duration = Duration::from_secs(10);
 const LEFT_OPEN: &[u8] =
     b"understudy: the command has left a process that has its output open, and no more of that is read\n";
 
@@ -52,6 +54,13 @@ struct Waiting {
     until: Moment,
 }
 
+/// When to stop waiting for what a command has left.
+struct Cutoff {
+    at: Moment,
+    /// How far the outputs must have been read by then, so that a slow reader loses none of the command's own.
+    owed: [u64; 2],
+}
+
 state::saved! {
     #[derive(Default)]
     pub(super) struct Sessions {
@@ -63,6 +72,10 @@ state::saved! {
         expiry: BTreeMap<OperationId, Moment>,
         is_overdue: bool,
         idle_looks: BTreeMap<OperationId, u8>,
+        cutoffs: BTreeMap<OperationId, Cutoff>,
+        /// The pipes that a command has opened by name for writing, as for `>(sort)`, or could write to as it exited.
+        /// A new primary has no entry, and takes any pipe for one of those.
+        fed: BTreeMap<OperationId, BTreeSet<Pipe>>,
     }
 }
 
@@ -103,6 +116,7 @@ impl Kernel {
             return outcome;
         }
         self.operator.sessions.open.insert(id, session);
+        self.operator.sessions.fed.insert(id, BTreeSet::new());
         self.operator.sessions.expiry.insert(id, host.now() + ABANDONED_AFTER);
         Outcome::Done
     }
@@ -119,7 +133,10 @@ impl Kernel {
             sessions.expiry.insert(id, host.now() + ABANDONED_AFTER);
             let (pid, is_running) = (session.pid, session.exit.is_none());
             match call {
-                SessionCall::Read { received } => self.free_output(id, received),
+                SessionCall::Read { received } => {
+                    self.free_output(id, received);
+                    self.limit_wait(host.now(), id);
+                }
                 SessionCall::Write { .. } => {}
                 SessionCall::Resize(window) => {
                     if let Some(Body::Terminal(master)) =
@@ -249,6 +266,8 @@ impl Kernel {
     fn close_session(&mut self, host: &mut dyn Host, id: OperationId) {
         self.operator.sessions.expiry.remove(&id);
         self.operator.sessions.idle_looks.remove(&id);
+        self.operator.sessions.cutoffs.remove(&id);
+        self.operator.sessions.fed.remove(&id);
         let Some(mut session) = self.operator.sessions.open.remove(&id) else { return };
         if session.exit.is_none() {
             self.signal_group(session.pid, SigInfo::from_kernel(Signal::SIGHUP));
@@ -279,28 +298,58 @@ impl Kernel {
             && (!self.has_writer(&open[id]) || idle_looks.get(&id) >= Some(&IDLE_LOOKS_AT_A_FILTER))
     }
 
-    /// A filter reads from a pipe of the command's own making, and writes to the session's output.
-    fn inputs_of_filters<'a>(&'a self, session: &'a Session) -> impl Iterator<Item = Pipe> + 'a {
+    /// The standard inputs that are pipes of the command's own making, and whether their readers write to the session.
+    fn piped_inputs(&self, id: OperationId) -> impl Iterator<Item = (Pipe, bool)> {
         let pipe_at = |file| self.body(file)?.as_pipe();
+        let own = self.operator.sessions.open[id].outputs.map(pipe_at);
         self.tasks.threads.values().filter_map(move |thread| {
             let [input, output] =
                 [0, 1].map(|fd| pipe_at(self.files.descriptors.get(thread.files, Fd(fd)).map(|it| it.file)));
-            let own = session.outputs.map(pipe_at);
             // Pipes are ordered by age, and the session's input, which may be closed by now, is the oldest of its three.
-            input.filter(|_| output.is_some() && own.contains(&output) && input > own[0])
+            Some((input.filter(|_| input > own[0])?, output.is_some() && own.contains(&output)))
         })
     }
 
+    /// Those of them that the command itself has fed, unlike the one in `daemon | tee log &`.
+    fn fed_inputs(&self, id: OperationId) -> impl Iterator<Item = Pipe> {
+        let fed = self.operator.sessions.fed.get(&id);
+        self.piped_inputs(id).map(|(pipe, _)| pipe).filter(move |pipe| fed.is_none_or(|it| it.contains(pipe)))
+    }
+
+    /// A filter passes on to the session what the command has fed it, or has fed an earlier stage.
+    fn inputs_of_filters(&self, id: OperationId) -> impl Iterator<Item = Pipe> {
+        let is_fed = self.fed_inputs(id).next().is_some();
+        self.piped_inputs(id).filter_map(move |(pipe, is_heard)| (is_fed && is_heard).then_some(pipe))
+    }
+
+    /// Whether there is a filter whose input has ended.
+    fn has_last_words(&self, id: OperationId) -> bool {
+        self.inputs_of_filters(id).next().is_some()
+            && self.inputs_of_filters(id).chain(self.fed_inputs(id)).any(|pipe| !pipe.has_writer(self))
+    }
+
+    fn limit_wait(&mut self, now: Moment, id: OperationId) {
+        let Session { exit, outputs, freed, .. } = self.operator.sessions.open[id];
+        if exit.is_none() || self.has_last_words(id) {
+            self.operator.sessions.cutoffs.remove(&id);
+        } else if let Some(Cutoff { at, owed }) = self.operator.sessions.cutoffs.get(&id) {
+            if *at <= now && freed.iter().zip(owed).all(|(freed, owed)| freed >= owed) {
+                self.operator.sessions.idle_looks.insert(id, IDLE_LOOKS_AT_A_FILTER);
+            }
+        } else {
+            let owed = [0, 1].map(|it| freed[it] + self.peek(outputs[it], usize::MAX).len() as u64);
+            self.operator.sessions.cutoffs.insert(id, Cutoff { at: now + WAIT_FOR_A_DAEMON, owed });
+        }
+    }
+
     fn look_at_leftovers(&mut self, id: OperationId) {
-        let Some(session @ &Session { pid: leader, exit: Some(_), .. }) =
-            self.operator.sessions.open.get(&id)
-        else {
+        let Some(&Session { pid: leader, exit: Some(_), .. }) = self.operator.sessions.open.get(&id) else {
             return;
         };
         let is_at_work = self.tasks.threads.iter().any(|(tid, thread)| {
             self.tasks.processes[thread.pid].session == leader && !self.waits.is_asleep(*tid)
         });
-        let has_last_words = self.inputs_of_filters(session).any(|pipe| !pipe.has_writer(self));
+        let has_last_words = self.has_last_words(id);
         let looks = self.operator.sessions.idle_looks.entry(id).or_default();
         *looks = match *looks {
             IDLE_LOOKS_AT_A_FILTER => return,
@@ -335,7 +384,7 @@ impl Kernel {
                     streams[1].extend(LEFT_OPEN);
                 }
                 let exit = session.exit.filter(|_| is_last).map(|status| match status {
-                    0 if self.inputs_of_filters(session).next().is_some() => {
+                    0 if self.inputs_of_filters(waiting.id).next().is_some() => {
                         128 + Signal::SIGPIPE.number() as u8
                     }
                     status => status,
@@ -417,6 +466,36 @@ impl Kernel {
         match self.body(end)? {
             Body::Terminal(master) => Some(master.room(self)),
             body => body.as_pipe().filter(|pipe| pipe.has_reader(self)).map(|pipe| pipe.room(self)),
+        }
+    }
+}
+
+impl Call<'_> {
+    /// The session whose command is still running, and has the caller among its processes.
+    fn running_session(&self) -> Option<OperationId> {
+        let leader = self.kernel.tasks.processes[self.pid].session;
+        let mut open = self.kernel.operator.sessions.open.iter();
+        open.find(|(_, it)| it.pid == leader && it.exit.is_none()).map(|(id, _)| *id)
+    }
+
+    pub(crate) fn note_fed_pipe(&mut self, pipe: Pipe) {
+        let Some(id) = self.running_session() else { return };
+        let Some(mut fed) = self.kernel.operator.sessions.fed.remove(&id) else { return };
+        fed.retain(|it| it.is_open(self.kernel));
+        fed.insert(pipe);
+        self.kernel.operator.sessions.fed.insert(id, fed);
+    }
+
+    /// For a process that is about to end, which may be a command's first.
+    pub(crate) fn note_pipes_held_to_the_end(&mut self) {
+        if !self.kernel.operator.sessions.open.values().any(|it| it.pid == self.pid) {
+            return;
+        }
+        for (_, descriptor) in self.descriptors(Fd(0)..=Fd(i32::MAX)) {
+            let file = &self.kernel.files.open[descriptor.file];
+            if let Some(pipe) = file.body.as_pipe().filter(|_| file.flags.writable()) {
+                self.note_fed_pipe(pipe);
+            }
         }
     }
 }

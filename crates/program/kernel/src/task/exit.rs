@@ -40,6 +40,7 @@ impl Call<'_> {
         }
         self.note_peak_before_freeing(u64::MAX);
         let part = self.kernel.part_of(self.host, self.tid, status);
+        self.note_pipes_held_to_the_end();
         self.dismantle_thread();
         self.kernel.bury(self.pid, status);
         self.kernel.note_end(part, status);

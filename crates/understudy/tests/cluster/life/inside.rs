@@ -311,3 +311,22 @@ fn a_filter_is_waited_for_though_it_sleeps_and_one_that_is_cut_off_fails_the_com
     let held_open = "exec box -- bash -c 'exec > >(sort); seq 3; sleep 600 &'";
     assert_eq!(cluster.command(held_open).output().unwrap().status.code(), Some(141));
 }
+
+#[test]
+fn a_command_that_starts_a_daemon_succeeds_though_that_reads_a_pipe_or_keeps_writing() {
+    let cluster = three_nodes();
+    cluster.ok("run box -- sleep infinity");
+    cluster.ok("exec box -- sh -c 'sleep 600 | tee /tmp/log &'");
+    cluster.ok("exec box -- sh -c 'echo secret | (read it; sleep 600) & echo begun > /dev/stderr'");
+    let output = cluster.ok("exec box -- sh -c 'seq 30000; while sleep 0.2; do echo tick; done &'");
+    assert!(output.contains("\n30000\ntick\n"));
+}
+
+#[test]
+fn a_filter_is_waited_for_however_the_command_has_fed_it() {
+    let cluster = three_nodes();
+    cluster.ok("run box -- sleep infinity");
+    assert_eq!(cluster.ok("exec box -- bash -c 'seq 2 > >(sort | (sleep 3; cat)); true'"), "1\n2\n");
+    let unnamed = "pipe R, W; if (fork) { syswrite W, 7; exec q(true) } open STDIN, q(<&R); close W; sleep 3; print <STDIN>";
+    assert_eq!(cluster.ok(&format!("exec box -- perl -e '$^F = 9; {unnamed}'")), "7");
+}
