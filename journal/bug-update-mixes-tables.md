@@ -15,5 +15,7 @@
   So doubt now refuses: a file that the program has read doesn't change freely if it has written anywhere in the same tree, unless its name marks it as code, a setting or a page (`may_be_table`).
   The time of access tells what was read, so there is no new saved state. That a file is pinned would not do, since an update pins all that it brings.
   Tests: `an_update_leaves_tables_that_are_only_read_*`, and `code_pages_and_unread_files_*` for what must go on working.
-  It costs an `--overwrite` for a lookup table beside a log, and a rollout doesn't undo that by itself.
+  It costs an `--overwrite` for a lookup table beside a log.
+- **That refused the undo of a canary** which had read a bad data file and logged a line, as an independent check by a model found. A rollout's undo now disregards plain logs (`is_plain_log`). To disregard every file would put old tables under a new redo log.
+  Test: `a_rollouts_undo_brings_back_data_*`. A log of text that is replayed, and named like `events.log`, passes for a plain one.
 - **Left.** Tables and a log with no folder of their own in common, as in `/opt/app` and `/var/lib/app`, look like any program and its data. So do tables that are named like pages, or read with `O_NOATIME`.

@@ -4,6 +4,9 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+/// Stands among the paths to overwrite, and covers none, so a daemon of the first release passes it over.
+const BESIDE_LOGS: &str = "data beside plain logs";
+
 /// Each path is absolute, and stands for all that is beneath it too.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Overrides {
@@ -33,6 +36,15 @@ impl Overrides {
     /// Whether this very path is to be overwritten, and not only a folder above it.
     pub fn overwrites_by_name(&self, path: &str) -> bool {
         self.overwrite.iter().any(|named| named == path) && self.of(path) == Some(Override::Overwrite)
+    }
+
+    /// Lets data that the program has only read change, if all that it has written in that tree are plain logs.
+    pub fn disregard_logs(&mut self) {
+        self.overwrite.push(BESIDE_LOGS.to_owned());
+    }
+
+    pub fn disregards_logs(&self) -> bool {
+        self.overwrite.iter().any(|it| it == BESIDE_LOGS)
     }
 
     /// For an undo that nobody has typed. What was left is left again. But the program may have written anything

@@ -104,11 +104,14 @@ impl Rollout<'_> {
             self.cluster.fetch_blob(fleet, service, listing, self.blobs).await?;
         }
         let mut spec = ServiceSpec { overrides: step.new.overrides.for_undo(), ..step.old.clone() };
-        let added = self.freely_added(step)?;
-        if !added.is_empty() {
-            // The old program never had these, so it can run with them left in place.
+        if step.old.program.files() != step.new.program.files() {
             let written =
                 self.cluster.written_in_the_way(fleet, service, (step.new, &spec), self.blobs).await?;
+            if !written.is_empty() {
+                spec.overrides.disregard_logs();
+            }
+            // The old program never had these, so it can run with them left in place.
+            let added = self.freely_added(step)?;
             spec.overrides.keep.extend(written.into_iter().filter(|path| added.contains(path)));
         }
         let probation = step.probation_after_undo(SpecDigest::of(&spec));

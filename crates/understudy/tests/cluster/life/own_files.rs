@@ -85,6 +85,20 @@ fn a_rollouts_undo_brings_back_a_setting_beside_a_new_file_that_was_only_opened(
 }
 
 #[test]
+fn a_rollouts_undo_brings_back_data_that_was_read_if_only_plain_logs_were_written() {
+    let script = "mkdir rules log data; for it in $(seq 70); do echo $v > rules/$it.csv; done
+        echo \"[ $v = 1 ] && exec sleep 600; cat rules/* | tee -a log/app.log \\$ALSO; exit 1\" > server.sh";
+    let cluster = with_releases(script, "--label a=b -- sh server.sh");
+    let update = "update -l a=b --copy 2:/app --healthy-for 10m";
+    for options in ["", "--overwrite /app/rules"] {
+        cluster.refused(&format!("{update} {options}"), "Its update is undone");
+        assert_eq!(shell(&cluster, "sort -u rules/*; sort -u log/app.log"), "1 2");
+    }
+    let with_redo = format!("{update} --overwrite /app/rules --env ALSO=data/redo.log");
+    cluster.refused(&with_redo, "has read it, and has changed /app/data/redo.log");
+}
+
+#[test]
 fn a_copy_replaces_no_link_to_the_programs_data_unless_told_to() {
     let cluster = with_releases("echo $v | tee data rows; mkdir v$v; ln -s v$v now", "-- sleep 600");
     shell(

@@ -32,7 +32,9 @@ pub(super) fn objections(files: &mut Files, written: &mut Written, update: &File
     let is_left_behind = |it: &&Change| it.file.is_none() && update.overrides.keep.contains(&it.path);
     let left_behind = update.changes.iter().filter(is_left_behind).map(|it| path_text::to_bytes(&it.path));
     let near_settings = Written::but_for(left_behind.collect());
-    let mut judge = Judge { files, written, near_settings, after: View::after(update), deleted };
+    let but_for_logs = update.overrides.disregards_logs().then(Written::but_for_logs);
+    let mut judge =
+        Judge { files, written, near_settings, but_for_logs, after: View::after(update), deleted };
     let objection = |change: &Change| {
         let (harm, cause) = match update.overrides.of(&change.path) {
             Some(Override::Keep) => {
@@ -52,6 +54,8 @@ struct Judge<'a, 'f> {
     written: &'a mut Written,
     /// The next program's settings can't be about a file that its release lacks, and that stays only by name.
     near_settings: Written,
+    /// In a rollout's undo, what counts against data that was only read.
+    but_for_logs: Option<Written>,
     after: View<'a>,
     /// What the program deleted from an earlier base.
     deleted: std::collections::BTreeSet<String>,
@@ -133,7 +137,8 @@ impl Judge<'_, '_> {
         let written = if is_named_as_settings(path) { &mut self.near_settings } else { &mut *self.written };
         let Some(own) = written.around(self.files, path) else {
             present.filter(|id| !is_of_system && may_be_table(self.files, path, *id))?;
-            return Some(format!("{WAS_READ}{}", shown(&self.written.in_same_tree(self.files, path)?)));
+            let written = self.but_for_logs.as_mut().unwrap_or(self.written);
+            return Some(format!("{WAS_READ}{}", shown(&written.in_same_tree(self.files, path)?)));
         };
         let is_free = match (present, content) {
             // Machines differ in their empty folders, under `/run` above all.

@@ -57,6 +57,10 @@ const FOLDERS_OF_PAGES: &[&str] = &[
     "views",
 ];
 
+/// In the paths of logs that a database replays.
+const WORDS_OF_DATABASES: &[&str] =
+    &["aof", "binlog", "commit", "data", "db", "journal", "redo", "transactions", "tx", "txn", "undo", "wal"];
+
 fn ends_in(endings: &[&str], path: &[u8]) -> bool {
     path.rsplit(|byte| *byte == b'.').next().is_some_and(|end| endings.iter().any(|it| it.as_bytes() == end))
 }
@@ -79,6 +83,17 @@ pub(super) fn may_be_table(files: &mut Files, path: &[u8], id: InodeId) -> bool 
         || path.ends_with(b"/package.json")
         || names.any(|name| FOLDERS_OF_PAGES.iter().any(|it| it.as_bytes() == name));
     files.fs.tree.inodes[id].has_been_read() && !is_named_as_other && !is_code(files, &View::default(), path)
+}
+
+/// Whether a file is a log for people to read: text, named as `app.log` or `app.log.1` is, and not as `0003.log`.
+pub(super) fn is_plain_log(files: &mut Files, path: &[u8], id: InodeId) -> bool {
+    let path = String::from_utf8_lossy(path).to_lowercase();
+    let is_no_letter = |it: char| !it.is_alphabetic();
+    let name = path.rsplit('/').next().unwrap_or_default().trim_matches(is_no_letter);
+    let is_text = |head: Vec<u8>| head.iter().all(|it| *it >= b' ' || b"\t\n\r\x1b".contains(it));
+    name.ends_with(".log")
+        && !path.split(is_no_letter).any(|word| WORDS_OF_DATABASES.contains(&word))
+        && files.bytes(id).is_ok_and(|bytes| files.read(bytes, 0, 4096).is_ok_and(is_text))
 }
 
 /// Whether a path leads to an executable or a library.

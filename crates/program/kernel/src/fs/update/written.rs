@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::files::Files;
 use super::folders_above;
-use super::sorts::{has_code, is_code, is_named_as_settings};
+use super::sorts::{has_code, is_code, is_named_as_settings, is_plain_log};
 use super::view::{Entry, View};
 use crate::fs::tree::join;
 use crate::fs::{BaseKind, InodeId, Kind, is_standard_directory};
@@ -42,11 +42,16 @@ pub(super) struct Written {
     trees: BTreeMap<InodeId, Option<Vec<u8>>>,
     /// Files that don't count.
     disregarded: BTreeSet<Vec<u8>>,
+    disregards_logs: bool,
 }
 
 impl Written {
     pub fn but_for(disregarded: BTreeSet<Vec<u8>>) -> Self {
         Self { disregarded, ..Self::default() }
+    }
+
+    pub fn but_for_logs() -> Self {
+        Self { disregards_logs: true, ..Self::default() }
     }
 
     /// At any depth of a folder that `path` lies in, though that has code.
@@ -139,8 +144,10 @@ impl Written {
     }
 
     fn directly_in(&mut self, files: &mut Files, path: &[u8], folder: InodeId) -> Option<Vec<u8>> {
-        let look =
-            || made_in(files, path, folder, &self.disregarded).or_else(|| deleted_from(files, path, folder));
+        let counts = |files: &mut Files, path: &[u8], id| {
+            !(self.disregarded.contains(path) || self.disregards_logs && is_plain_log(files, path, id))
+        };
+        let look = || made_in(files, path, folder, counts).or_else(|| deleted_from(files, path, folder));
         self.directly.entry(folder).or_insert_with(look).clone()
     }
 }
@@ -157,7 +164,7 @@ fn made_in(
     files: &mut Files,
     folder_path: &[u8],
     folder: InodeId,
-    disregarded: &BTreeSet<Vec<u8>>,
+    counts: impl Fn(&mut Files, &[u8], InodeId) -> bool,
 ) -> Option<Vec<u8>> {
     known_in(files, folder_path, folder).into_iter().find_map(|(path, id)| match files.kind(id) {
         Kind::Directory { .. } if is_shared(folder_path) => None,
@@ -166,7 +173,7 @@ fn made_in(
             Some(BaseKind::Directory) => None,
             _ => any_file(files, path, id),
         },
-        _ => (files.is_own(id, &path) && !disregarded.contains(&path)).then_some(path),
+        _ => (files.is_own(id, &path) && counts(files, &path, id)).then_some(path),
     })
 }
 
