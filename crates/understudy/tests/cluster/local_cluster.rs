@@ -157,8 +157,23 @@ fn a_wiped_rack_rejoins_with_its_etcd_member() {
 #[test]
 fn an_etcd_member_rejoins_though_it_was_first_started_on_its_empty_disk() {
     let cluster = small();
-    let (member, disk) = (Machine::Etcd(1), cluster.lab.disk(Machine::Etcd(1)));
     cluster.ok("run app -- sleep 600");
+    start_e1_empty_and_then_rejoin(&cluster);
+}
+
+#[test]
+fn an_etcd_member_rejoins_after_another_has() {
+    let cluster = small();
+    cluster.ok("run app -- sleep 600");
+    cluster.ok("dev fault wipe e2");
+    await_value(|| cluster.lab.disk(Machine::Etcd(2)).join("member/wal").exists(), |joined| *joined);
+    let token = |member| fs::read_to_string(cluster.lab.disk(Machine::Etcd(member)).join("token")).ok();
+    assert_eq!(token(2), token(3));
+    start_e1_empty_and_then_rejoin(&cluster);
+}
+
+fn start_e1_empty_and_then_rejoin(cluster: &TestCluster) {
+    let (member, disk) = (Machine::Etcd(1), cluster.lab.disk(Machine::Etcd(1)));
     cluster.ok("dev fault kill e1");
     fs::remove_dir_all(&disk).unwrap();
     let _ = cluster.lab.fault(Action::Restart, &[member.into()]);

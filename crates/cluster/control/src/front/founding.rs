@@ -47,6 +47,7 @@ pub struct Founding {
     members: Vec<SocketAddr>,
     place: u8,
     was_empty: bool,
+    rejoins: bool,
     state: Mutex<State>,
 }
 
@@ -67,12 +68,13 @@ impl Founding {
         members.sort();
         let (place, was_empty) = (members.partition_point(|it| *it < own) as u8, !has_log(&data) && !rejoins);
         let state = State { has_chosen: !was_empty, ..State::default() }.into();
-        Self { data, members, place, was_empty, state }
+        Self { data, members, place, was_empty, rejoins, state }
     }
 
-    /// None is needed by a member that has a log, or that rejoins. The front must be served meanwhile.
+    /// None is needed by a member that has a log. One that rejoins needs it only to pass it on. The front must be
+    /// served meanwhile.
     pub async fn agree(&self, credentials: &Credentials) -> Result<Option<String>> {
-        if !self.was_empty {
+        if !self.was_empty && !self.rejoins {
             return Ok(None);
         }
         let (began, mut has_told) = (Instant::now(), false);
@@ -82,9 +84,11 @@ impl Founding {
             };
             let answers = join_all(self.members.iter().map(ask)).await;
             let mut state = self.state.lock().await;
-            if let Some(token) =
-                choose(&answers, self.place.into(), state.yields_until < Some(Instant::now()))
-            {
+            let token = match self.rejoins {
+                true => given(&answers),
+                false => choose(&answers, self.place.into(), state.yields_until < Some(Instant::now())),
+            };
+            if let Some(token) = token {
                 state.has_chosen = true;
                 replace_file(&self.data.join(FILE), token.as_bytes()).context("can't save etcd's token")?;
                 return Ok(Some(token));
@@ -152,24 +156,33 @@ impl Founding {
 /// `answers` has each member's, if it gave one.
 fn choose(answers: &[Option<Answer>], place: usize, may_draw: bool) -> Option<String> {
     let count = |answers: &[Option<Answer>], kind| answers.iter().flatten().filter(|it| **it == kind).count();
-    let given = answers
-        .iter()
-        .flatten()
-        .find_map(|it| if let Answer::Token(it) = it { Some(it.clone()) } else { None });
     // They start one by one, since etcd asks the others at its start, and answers nobody meanwhile.
     if count(&answers[..place], Answer::Empty) > 0 || count(answers, Answer::Unready) > 0 {
         return None;
     }
-    given.or_else(|| {
+    given(answers).or_else(|| {
         (may_draw && count(answers, Answer::Empty) > answers.len() / 2)
             .then(|| format!("{:032x}", rand::random::<u128>()))
     })
+}
+
+/// A drawn one comes first, since a member that runs the last release, or has rejoined under it, knows of none.
+fn given(answers: &[Option<Answer>]) -> Option<String> {
+    let tokens =
+        answers.iter().flatten().filter_map(|it| if let Answer::Token(it) = it { Some(it) } else { None });
+    tokens.min_by_key(|it| *it == FIXED_TOKEN).cloned()
 }
 
 #[cfg(test)]
 mod tests {
     use super::Answer::{Empty, Token, Unready};
     use super::*;
+
+    #[test]
+    fn a_drawn_token_comes_before_the_fixed_one() {
+        let answers = [Some(Token(FIXED_TOKEN.into())), Some(Empty), Some(Token("t".into()))];
+        assert_eq!(choose(&answers, 1, true).unwrap(), "t");
+    }
 
     #[test]
     fn only_the_first_of_an_empty_majority_draws_a_token_and_only_if_there_is_none() {
