@@ -8,5 +8,8 @@
   What a daemon must know when it can ask nobody has a second copy (`Mirrored`): a gateway's table, and a node's roster and gateways. So has what an operator's home has seen.
   With both copies lost, a gateway says so, and routes nothing until it has read them or etcd. A node says so too, and doesn't start if it has a suspended replica, whose fence the roster is part of.
 - **Tests.** `damage_to_one_copy_costs_nothing_*`, in `files`; `a_table_with_no_checksum_opens_*`, in `control`; `a_damaged_roster_is_not_taken_for_an_empty_one`, in `node`.
-- **Cost.** Three syncs for a save, where there were two. The last release takes the new `records.json` for none, and reads etcd as on a new disk. A table that it wrote has no checksum, and is believed once.
+- **Going back.** An independent check of the control plane, by a model, showed that the last release took a `records.json` with a checksum in digits for none, and routed nothing while etcd was away.
+  So there, and in a home's `nodes.json` and `placements.json`, the checksum is spelled in spaces and tabs, and the file stays JSON (`a_file_that_was_once_bare_json_*`, in `files`).
+  Names that the last release appends to `revoked` count as added, not as damage (`a_revoked_name_that_the_last_release_appends_*`, in `wire`). A node's files have the form that they had.
+- **Cost.** Three syncs for a save, where there were two. A table that the last release wrote has no checksum, and is believed once.
 - **Weighed and left.** A checksum alone would leave a node that has lost its roster the choice between forgetting a fence and not starting. Checking the records' signatures would miss tombstones, and drop records whose signer has expired.

@@ -6,6 +6,8 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::replacing::{PRIVATE, replace_all, split};
 
 pub fn load<T>(path: &Path, decode: impl Fn(&str) -> io::Result<T>) -> io::Result<Option<T>> {
@@ -14,7 +16,7 @@ pub fn load<T>(path: &Path, decode: impl Fn(&str) -> io::Result<T>) -> io::Resul
 
 pub fn save(path: &Path, text: &str, mode: u32) -> io::Result<()> {
     let (folder, name) = split(path)?;
-    replace_all(folder, &[(name, with_checksum(text).as_bytes())], mode)
+    replace_all(folder, &[(name, with_checksum(text, checksum_in_digits).as_bytes())], mode)
 }
 
 /// A file with a copy beside it, for what its reader must know even if it can ask nobody.
@@ -24,11 +26,12 @@ pub fn save(path: &Path, text: &str, mode: u32) -> io::Result<()> {
 pub struct Mirrored {
     path: PathBuf,
     is_unchecked: fn(&str) -> bool,
+    checksum: fn(&str) -> String,
 }
 
 impl Mirrored {
     pub fn at(path: PathBuf) -> Self {
-        Self { path, is_unchecked: |_| false }
+        Self { path, is_unchecked: |_| false, checksum: checksum_in_digits }
     }
 
     /// For a file that an earlier release wrote with no checksum, as can be told from its text.
@@ -36,8 +39,9 @@ impl Mirrored {
         Self { is_unchecked, ..self }
     }
 
+    /// It stays JSON, so that release can still read it.
     pub fn once_bare_json(self) -> Self {
-        self.once_unchecked(|text| text.starts_with(['[', '{']))
+        Self { checksum: checksum_in_blanks, ..self }.once_unchecked(|text| text.starts_with(['[', '{']))
     }
 
     pub fn path(&self) -> &Path {
@@ -54,7 +58,7 @@ impl Mirrored {
     }
 
     pub fn save_text(&self, text: &str) -> io::Result<()> {
-        let (contents, copy) = (with_checksum(text), self.copy());
+        let (contents, copy) = (with_checksum(text, self.checksum), self.copy());
         let ((folder, name), (_, copy)) = (split(&self.path)?, split(&copy)?);
         replace_all(folder, &[name, copy].map(|name| (name, contents.as_bytes())), PRIVATE)
     }
@@ -73,24 +77,43 @@ fn read<T>(
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         text => text?,
     };
-    match text.split_once('\n') {
-        Some((sum, rest)) if sum == checksum(rest) => decode(rest).map(Some),
+    match verified(&text) {
+        Some(rest) => decode(rest).map(Some),
         _ if is_unchecked(&text) => decode(&text).map(Some),
         _ => Err(io::Error::new(ErrorKind::InvalidData, "damaged")),
     }
 }
 
-fn with_checksum(text: &str) -> String {
+/// What follows the checksum, if that is right.
+pub fn verified(contents: &str) -> Option<&str> {
+    let (sum, rest) = contents.split_once('\n')?;
+    (sum == checksum_in_digits(rest) || sum == checksum_in_blanks(rest)).then_some(rest)
+}
+
+fn with_checksum(text: &str, checksum: fn(&str) -> String) -> String {
     format!("{}\n{text}", checksum(text))
 }
 
-fn checksum(text: &str) -> String {
-    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
+fn checksum_in_digits(text: &str) -> String {
+    format!("{:016x}", xxh3_64(text.as_bytes()))
+}
+
+/// A space or a tab for each bit, which a reader of JSON passes over.
+fn checksum_in_blanks(text: &str) -> String {
+    format!("{:064b}", xxh3_64(text.as_bytes())).replace('0', " ").replace('1', "\t")
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_that_was_once_bare_json_gains_only_blanks() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = Mirrored::at(folder.path().join("table.json")).once_bare_json();
+        file.save_text("[1]").unwrap();
+        assert_eq!(fs::read_to_string(file.path()).unwrap().trim_start_matches([' ', '\t', '\n']), "[1]");
+    }
 
     #[test]
     fn damage_to_one_copy_costs_nothing_and_to_both_is_an_error() {

@@ -6,6 +6,6 @@ mod checked;
 mod folders;
 mod replacing;
 
-pub use checked::{Mirrored, load, save};
+pub use checked::{Mirrored, load, save, verified};
 pub use folders::{create_private_folder, sync_folder, temporary_folder, temporary_folder_in};
 pub use replacing::{PRIVATE, replace, replace_all};

@@ -77,10 +77,7 @@ struct Shared {
 impl Revoked {
     /// A list that can't be read may name anyone, so that is an error.
     pub fn in_folder(credentials: &Path) -> Result<Self, CredentialsError> {
-        let is_only_names = |text: &str| {
-            text.lines().next().is_none_or(|it| it.is_empty() || Identity::from_dns_name(it).is_some())
-        };
-        let file = Mirrored::at(credentials.join("revoked")).once_unchecked(is_only_names);
+        let file = Mirrored::at(credentials.join("revoked")).once_unchecked(is_from_the_last_release);
         let holders =
             read(&file).map_err(|cause| CredentialsError::File { path: file.path().into(), cause })?;
         Ok(Self(Arc::new(Shared { file: Some(file), holders: RwLock::new(holders), ..Shared::default() })))
@@ -165,6 +162,12 @@ impl Revoked {
         let started = thread::Builder::new().name("revoked".into()).spawn(save);
         started.map(drop).inspect_err(|_| self.0.has_saver.store(false, Ordering::SeqCst))
     }
+}
+
+/// It writes only names, each after a line break. So where it has added to a list of ours, an empty line ends our part.
+fn is_from_the_last_release(text: &str) -> bool {
+    text.lines().next().is_none_or(|it| it.is_empty() || Identity::from_dns_name(it).is_some())
+        || text.find("\n\n").is_some_and(|end| files::verified(&text[..=end]).is_some())
 }
 
 /// The last release reads the bare names, and passes over all other lines.

@@ -61,6 +61,19 @@ fn a_list_of_the_revoked_that_cannot_be_read_clears_nobody() {
 }
 
 #[test]
+fn a_revoked_name_that_the_last_release_appends_to_a_saved_list_counts() {
+    let folder = tempfile::tempdir().unwrap();
+    issue(&Authority::generate().unwrap(), Role::Node, "n1").save(folder.path()).unwrap();
+    let (file, load) = (folder.path().join("revoked"), || Credentials::load(folder.path()).unwrap());
+    let list = load().revoked().clone();
+    list.extend([(node("n2"), None)]);
+    list.save().unwrap();
+    let appended = format!("{}\n{}", std::fs::read_to_string(&file).unwrap(), node("n4").dns_name());
+    std::fs::write(&file, appended).unwrap();
+    assert_eq!(["n2", "n4"].map(|it| load().revoked().contains(node(it))), [true; 2]);
+}
+
+#[test]
 fn only_a_control_daemon_of_the_cluster_can_sign_a_revocation() {
     let (authority, other) = (Authority::generate().unwrap(), Authority::generate().unwrap());
     let judge = issue(&authority, Role::Control, "c1");
