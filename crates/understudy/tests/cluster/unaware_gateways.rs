@@ -161,6 +161,14 @@ fn a_gateway_that_lacks_one_service_takes_over_for_the_others() {
 #[test]
 fn a_new_service_is_reached_through_an_only_gateway_that_has_no_etcd() {
     let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
+    // No address is given out until the gateway has answered the roll call.
+    let key = keys::SAVED.key(records::Machine::Gateway("g1".parse().unwrap()));
+    let written = |key: &str| {
+        with_etcd(&cluster, async |mut etcd| {
+            Ok(etcd.get(key, None).await?.kvs().first().map(|it| it.mod_revision()))
+        })
+    };
+    await_value(|| (written(&key), written(keys::ECHO)), |(answer, call)| call.is_some() && answer > call);
     cluster.lab.partition(&[FIRST], &[Target::Etcd]).unwrap();
     let address = cluster.run_redis("kv", "").address;
     let tried = cluster.among_clients(|| TcpStream::connect_timeout(&address, PROMISED_STALL));
