@@ -20,10 +20,11 @@
 - **A reboot beside two such disks.** Two voters whose syncs took 3 s sometimes never seated a third that had rebooted: 61 of 1,500 reboots that were drawn to hit this. There were three causes.
   A voter stood aside for 0.7 s, while its pre-vote still waited for its disk. A primary that was deposed before it had saved its first entry set the doubling back. And a rally without one disk cut the slow election short.
   Now an election counts as finished only when its term has a commit, and both other waits grow with it. None of 6,000 holds, and they take 19 s on average. With any one of the three left out, 21 to 42 of 1,500 still held.
+  The simulator then split a vote twice in 0.1 s, and both candidates stood aside for 4.8 s. So those waits also go by how long the last term took: `seeds::candidates_whose_votes_*`. That change had no independent check.
   Giving a rally's leader the doubled time too made it worse: 246 held. Test: `two_disks_whose_syncs_take_three_seconds_*`.
 - **Tests.** In `replica`, `an_election_ends_though_*`, `a_rally_ends_though_*`, `a_handover_ends_though_*`, `a_primary_with_a_slow_disk_is_relieved_*` and `a_primary_that_has_resigned_*`. And `machines::a_node_that_is_stopped_stays_*`.
 - **Cost.** After several failed terms in a row, a rally waits longer for a candidate that has died, or for a disk that has stopped. Such an election still takes many seconds. A stopping daemon stays about 0.3 s longer, and up to a minute beside a slow disk.
 - **Later.** During a change of members, a candidate took a voter who had answered for one who was still saving, and waited 4.8 s after a split vote. The simulator found that in four seeds. Test: `seeds::a_split_vote_*`.
 - **One more cost,** which an independent check measured. If all three nodes get SIGTERM at once, the primary's daemon stays for its whole 10 s, where it left after 0.6 s. Clients wait that much longer if none is started before all have ended.
-- **Open.** An independent check on real daemons, by a model, still saw 2 of 36 services hold for two minutes after such a reboot, against 6 of 24 before. Their term rose every 5.3 s, with no doubling. The unit rig doesn't show it.
+- **Open.** An independent check on real daemons, by a model, still saw 4 of 48 services hold for two minutes after such a reboot, against 6 of 24 before. Their term rose every 5.3 s, with no doubling. The unit rig doesn't show it.
   By reading, one refusal ends a candidacy when the slow voter's last word is over 1.5 s old. Not tried: counting a voter that isn't suspected as heard, and stretching the pause after a split.

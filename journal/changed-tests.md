@@ -240,3 +240,5 @@ No independent check has judged these yet.
 | `an_update_leaves_tables_that_are_only_read_*`, `a_rollouts_undo_brings_back_a_setting_*` | They are no longer expected to fail. |
 | The tests in `retention.rs` | Their backups say that the program ran, as all new ones do. |
 | The simulator's gateways | Every packet was judged by the epoch written in it, and a [gateway's keep-alive](bug-restore-leaves-clients-waiting.md) has none. That must now acknowledge no more than the same gateway had let out. |
+
+`unaware_gateways::a_new_service_is_reached_*` failed once under load, when `run` was refused. By its logs it had cut the gateway off before that had answered the roll call, so it now waits for that. Its limits are the same. The change has had no independent check.

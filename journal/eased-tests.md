@@ -47,3 +47,5 @@ Further independent checks, by models, read these.
 | The unreadable list of revoked names, in `wire` | Stricter on flipped bits. It doesn't check that a live list outlasts damage to its file. |
 | An unconfirmed removal, in `placement/tests/leaving.rs` | Looser: it ends after ten graces and not one. That is the fix's cost. |
 | `a_peer_whose_answers_are_as_slow_*` | Rightly changed, since it demanded the bug. Its guarantee for a slow gateway's clients has no equal replacement, and is [partly lost](bug-overtaken-request.md). |
+| The simulator's oracle, for a gateway's keep-alives | As strict for all that it judged before. A keep-alive's ACK may be up to 7 too high unnoticed. |
+| `two_disks_whose_syncs_take_three_seconds_*` | Stricter, but it passes with times that still fail on real daemons. |

@@ -43,6 +43,8 @@ pub(crate) struct Election {
     handed_over: Option<(Term, Fence)>,
     /// The last term that this replica has voted in since it had a primary that committed, and how many came before that.
     unfinished: Option<(Term, u32)>,
+    /// When it voted in that term, and how long after its vote before.
+    voted: (Moment, Duration),
     /// When it last got a primary, and what that was then.
     finished: Option<(Moment, (Term, u32))>,
     /// Those who have answered its latest candidacy.
@@ -64,6 +66,7 @@ impl Election {
             candidacy_ends: Moment::default(),
             handed_over: None,
             unfinished: None,
+            voted: Default::default(),
             finished: None,
             answered: Vec::new(),
             refused: Vec::new(),
@@ -78,7 +81,10 @@ impl Election {
     }
 
     /// Notes a vote in `term`, and says how long its candidate is given.
-    pub fn candidacy(&mut self, term: Term) -> Duration {
+    pub fn candidacy(&mut self, now: Moment, term: Term) -> Duration {
+        if self.unfinished.is_none_or(|(last, _)| last != term) {
+            self.voted = (now, now - self.voted.0);
+        }
         let before = self.unfinished.map_or(0, |(last, before)| before + u32::from(last != term));
         self.unfinished = Some((term, before.min(MOST_DOUBLINGS)));
         CANDIDACY * (1 << before.min(MOST_DOUBLINGS))
@@ -94,6 +100,11 @@ impl Election {
     /// One term may fail by chance. After more, the disks may be slow: this says by how much to stretch their time.
     pub fn slowness(&self) -> Option<u32> {
         self.unfinished.filter(|(_, before)| *before > 1).map(|(_, before)| 1 << before)
+    }
+
+    /// How long to leave another's election alone for the sake of slow disks. Terms that fail quickly show none.
+    pub fn patience(&self) -> Duration {
+        self.slowness().map_or(Duration::ZERO, |times| CANDIDACY.min(self.voted.1) * times)
     }
 
     /// Grows with each try, and varies, so that two voters don't stay in step.
@@ -201,8 +212,11 @@ impl Replica {
         let own_last = self.local.log().last();
         if granted && !pre_vote {
             if self.part.following().is_none_or(|following| !following.confirmed) {
-                self.part =
-                    Part::Following(Following::awaiting(from, term, now + self.election.candidacy(term)));
+                self.part = Part::Following(Following::awaiting(
+                    from,
+                    term,
+                    now + self.election.candidacy(now, term),
+                ));
             }
         } else if !pre_vote && last < own_last {
             // Even if it stood aside for this candidate: a primary that is only slow has sent more since then.
@@ -211,7 +225,7 @@ impl Replica {
             if granted && (last > own_last || self.rank(from) < my_rank) {
                 self.local.consensus.step_down(self.local.term());
                 // Its answer, or another voter's, may have to wait for a slow disk.
-                let deference = self.election.slowness().map_or(DEFERENCE, |times| CANDIDACY * times);
+                let deference = DEFERENCE.max(self.election.patience());
                 (self.election.next_try, self.election.has_deferred) = (Some(now + deference), true);
             } else if last < own_last {
                 self.election.next_try = Some(now);
@@ -309,7 +323,7 @@ impl Replica {
         self.election.answered.clear();
         self.election.refused.clear();
         self.part = Part::Seeking;
-        self.election.candidacy_ends = now + self.election.candidacy(self.local.term());
+        self.election.candidacy_ends = now + self.election.candidacy(now, self.local.term());
         self.election.start_over(Some(now + 2 * FIRST_RETRY));
         self.request_votes();
     }
@@ -393,5 +407,22 @@ impl Replica {
             self.election.handed_over = Some((self.local.term(), fence));
             self.stand(now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn votes_that_split_quickly_are_not_taken_for_slow_disks() {
+        let [quick, slow] = [50, 4000].map(|millis| {
+            let mut election = Election::new(ReplicaId::new(1));
+            for term in 1..=3 {
+                election.candidacy(Moment::default() + Duration::from_millis(term * millis), Term(term));
+            }
+            election.patience()
+        });
+        assert!(quick < DEFERENCE && slow > Duration::from_secs(4));
     }
 }

@@ -262,7 +262,7 @@ impl Replica {
             // After a power cut the last machine is often only a moment late.
             && (proof != Proof::Gateways || !self.is_hopeful(now) || self.absent_voters(now).is_empty())
             // One that is absent only while it saves each pledge would be outbid each time.
-            && (proof == Proof::AllDisks || now >= self.regroup.goes_without_a_disk(self.election.slowness()))
+            && (proof == Proof::AllDisks || now >= self.regroup.goes_without_a_disk(self.election.patience()))
         {
             self.start_rally(now, proof);
         }

@@ -80,8 +80,8 @@ impl Regroup {
     }
 
     /// From when a rally may start that not all disks take part in. It must not cut short a slow election.
-    pub fn goes_without_a_disk(&self, slowness: Option<u32>) -> Moment {
-        self.had_all_disks + CANDIDACY * slowness.unwrap_or(0).max((1 << self.hasty_rallies) - 1)
+    pub fn goes_without_a_disk(&self, patience: Duration) -> Moment {
+        self.had_all_disks + patience.max(CANDIDACY * ((1 << self.hasty_rallies) - 1))
     }
 
     pub fn trust(&self, now: Moment) -> Option<Trust> {

@@ -108,6 +108,11 @@ fn a_split_vote_among_five_waits_for_none_who_was_replaced() {
 }
 
 #[test]
+fn candidates_whose_votes_have_split_twice_do_not_wait_long_for_each_other() {
+    passes(812_248, Options { replicas: Replicas::Changing, ..Options::default() });
+}
+
+#[test]
 fn a_service_is_protected_again_soon_after_the_rarest_storms() {
     let runs = [
         (640_095_836, Mix::Usual),
