@@ -29,3 +29,5 @@
   Letting datagrams pass the wait was weighed: they would then either overtake requests unnoticed, or starve the late gateway's clients. Not tried: having a late gateway give up its routes, and ending the wait before a handover.
 - **Commands.** The same check saw an `exec` overtake the input that waited, so that 63 of 400 unconfirmed requests before a reset were dropped. That now goes in first. Test: `a_command_overtakes_nothing_*`.
   Commands don't wait themselves, so one every 0.3 s held the late gateway's clients for all 10 s of its queue.
+- **Repeats.** `lagging::a_primary_may_die_just_as_a_backup_200_ms_away_*` then stalled for 3.5 s as its load ended, and for over 2 s in about one run of three. With slow commits a gateway repeats what it has brought.
+  If it brought nothing else, that passed for a queue, and the other's input waited. Now only a gateway's newest packet can begin such a wait, and 24 runs had no such stall. Test: `a_gateway_that_only_repeats_*`.

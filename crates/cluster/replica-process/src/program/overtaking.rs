@@ -64,6 +64,8 @@ struct Tie {
     /// The gateway's clock is at least so far ahead of ours.
     offset: Nanos,
     heard: Nanos,
+    /// The date of the newest packet that it has brought.
+    front: Nanos,
 }
 
 struct Arrival {
@@ -79,6 +81,8 @@ struct Dated {
     headers: Headers,
     session: u64,
     date: Date,
+    /// It has come late, and yet is the newest from its gateway. A repeat is late too, but shows no queue.
+    was_queued: bool,
 }
 
 impl Dated {
@@ -126,9 +130,9 @@ impl Overtaking {
     /// Any message of a gateway's may tie its clock more closely.
     pub fn note_message(&mut self, now: Instant, Postmark { session, at }: Postmark) {
         let now = self.reading(now);
-        let new = Tie { offset: Nanos::from(at.0) - now, heard: now };
+        let new = Tie { offset: Nanos::from(at.0) - now, heard: now, front: Nanos::MIN };
         let tie = self.ties.entry(session).or_insert(new);
-        *tie = Tie { offset: new.offset.max(tie.offset - (now - tie.heard) / DRIFT), ..new };
+        *tie = Tie { offset: new.offset.max(tie.offset - (now - tie.heard) / DRIFT), heard: now, ..*tie };
         if self.ties.len() > MAX_CLOCKS
             && let Some((&silent, _)) = self.ties.iter().min_by_key(|(_, tie)| tie.heard)
         {
@@ -171,13 +175,18 @@ impl Overtaking {
     }
 
     fn arrive(&mut self, now: Instant, packet: Bytes, journey: Journey) -> Option<Arrival> {
-        let dated = Headers::of(&packet).zip(journey.postmark).map(|(headers, postmark)| Dated {
-            headers,
-            session: postmark.session,
-            date: self.date(now, postmark, &journey),
+        let dated = Headers::of(&packet).zip(journey.postmark).map(|(headers, postmark)| {
+            let (session, date) = (postmark.session, self.date(now, postmark, &journey));
+            let dated = Dated { headers, session, date, was_queued: false };
+            let is_newest = self.ties.get_mut(&session).is_some_and(|tie| {
+                let before = tie.front;
+                tie.front = before.max(date.likely);
+                date.likely > before
+            });
+            Dated { was_queued: is_newest && dated.is_late(self.reading(now), journey), ..dated }
         });
         let (arrival, now) = (Arrival { packet, journey, at: now, dated }, self.reading(now));
-        let Some(dated @ Dated { headers, session, date }) = dated else { return Some(arrival) };
+        let Some(dated @ Dated { headers, session, date, .. }) = dated else { return Some(arrival) };
         self.stragglers.note_packet(now, session, date.likely, dated.is_late(now, journey));
         let is_bare_ack = headers.tcp.is_some_and(|it| it.start == it.end && !it.reset);
         if is_bare_ack { Some(arrival) } else { self.stragglers.admit(session, date.likely, arrival) }
@@ -185,7 +194,7 @@ impl Overtaking {
 
     fn judge(&mut self, now: Instant, before: Option<Date>, arrival: Arrival) -> (Bytes, Journey) {
         let mut journey = arrival.journey.after(now.saturating_duration_since(arrival.at));
-        if let Some(dated @ Dated { headers, session, date }) = arrival.dated {
+        if let Some(dated @ Dated { headers, session, date, .. }) = arrival.dated {
             // A datagram's sender can't be asked, and must expect any order.
             if headers.tcp.is_some() && dated.is_late(self.reading(now), journey) {
                 let newest =
@@ -197,6 +206,8 @@ impl Overtaking {
             }
             if journey.is_overtaken {
                 journey.is_stale = true;
+            }
+            if journey.is_overtaken && dated.was_queued {
                 self.stragglers.note_overtaken(self.reading(arrival.at), session, date.likely);
             }
             if has_data(&headers) {
@@ -434,6 +445,18 @@ mod tests {
         let earlier = bench.primary.note_command(bench.zero + millis(7000));
         assert!(earlier.len() >= 19 && earlier.iter().all(|(_, journey)| !journey.is_stale));
         assert_eq!(bench.primary.deadline(), None);
+    }
+
+    #[test]
+    fn a_gateway_that_only_repeats_what_it_has_brought_is_not_waited_for() {
+        let mut bench = Bench::new();
+        for (session, now) in [(1, 5000), (1, 5200), (1, 5400), (2, 5500)] {
+            bench.bring(now, b"x", [(session, now, now)]);
+        }
+        for came in [5000, 5200, 5400] {
+            bench.bring(came + 600, b"x", [(1, came, came + 600)]);
+        }
+        assert_eq!(bench.bring(6010, b"x", [(2, 6010, 6010)]), [false]);
     }
 
     #[test]
