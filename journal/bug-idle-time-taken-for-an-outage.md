@@ -7,4 +7,4 @@
 - **Weighed.** An epoch every few seconds would also serve after a power cut. But idle replicas are promised to be silent.
 - **Test.** `clocks::a_move_takes_no_time_*`.
 - **Cost.** None.
-- **Left.** After a power cut of all replicas, nobody knows when the outage began.
+- **Left.** After a power cut of all replicas, nobody knew when the outage began. That was [mended later](bug-idle-time-before-a-power-cut.md).

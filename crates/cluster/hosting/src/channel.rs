@@ -22,7 +22,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use state::ContentHash;
 use wire::tunnel::ticket::{MasterId, Ticket};
-use wire::{Delegation, GatewayId, NodeId, ServiceId};
+use wire::{Delegation, GatewayId, NodeId, ServiceId, Term};
 
 use crate::Config;
 
@@ -103,6 +103,8 @@ pub enum Order {
         nodes: Vec<NodeId>,
         gateways: Vec<GatewayId>,
     },
+    /// The last [`Notice::Served`] of an earlier process, perhaps from before a power cut.
+    Served(Served),
 }
 
 /// From a replica process, which may have been taken over: nothing here may reach beyond its own service.
@@ -139,6 +141,15 @@ pub enum Notice {
         id: u64,
         answer: Result<Answer, String>,
     },
+    Served(Served),
+}
+
+/// The primary of that term was still serving at that time, though it had cut no epoch lately.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Served {
+    pub term: Term,
+    /// By the service's wall clock, in nanoseconds since 1970.
+    pub until: u64,
 }
 
 /// A replica's part in rebuilds.

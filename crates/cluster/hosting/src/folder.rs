@@ -5,6 +5,7 @@
 //! node
 //! gateways, gateways.copy
 //! roster, roster.copy
+//! served
 //! blobs/
 //! discarded/
 //! kept/SERVICE_ID/
@@ -134,6 +135,11 @@ impl Folder {
 
     pub fn roster(&self) -> Mirrored {
         Mirrored::at(self.0.join("roster"))
+    }
+
+    /// When each quiet service was last known to be served.
+    pub fn served(&self) -> PathBuf {
+        self.0.join("served")
     }
 
     pub fn blobs(&self) -> PathBuf {

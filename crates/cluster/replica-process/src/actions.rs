@@ -135,7 +135,9 @@ impl Process {
         }
         let (began, machine) = (Instant::now(), sandbox::wall_clock());
         let now = self.replica.clock.moment(began);
-        let (since_1970, outage) = (self.timekeeper.judge(now, machine), self.timekeeper.outage(now));
+        let since_1970 = self.timekeeper.judge(now, machine);
+        let outage =
+            self.replica.term_of_last_epoch().and_then(|it| self.timekeeper.outage(now, since_1970, it));
         setup.known_time = Some(sandbox::KnownTime { at: began, since_1970, outage });
         if let Err(error) = self.service.promote(began, term, start, setup, self.peers.large_files.preparer())
         {

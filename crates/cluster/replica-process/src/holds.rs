@@ -10,7 +10,7 @@ use std::time::Duration;
 use state::Moment;
 
 /// The daemon pings a replica every second, so one that has had no turn for this long has stood still.
-const STANDSTILL: Duration = Duration::from_secs(2);
+pub(super) const STANDSTILL: Duration = Duration::from_secs(2);
 /// Earlier ones are forgotten, and so count as time in which the service could answer.
 const MAX_SPANS: usize = 64;
 

@@ -345,7 +345,12 @@ impl Process {
             Order::Stocked { from, blob, has_it } => peers.links.send(from, Header::Stocked { blob, has_it }),
             Order::FavourCopies { sending, receiving } => peers.favour_copies(sending, receiving),
 
+            Order::Served(served) => self.timekeeper.served = Some(served),
             Order::Ping => {
+                let (now, running) = (replica.clock.now(), service.time_of_day());
+                if let Some(served) = self.timekeeper.note_rest(now, replica.rests_at(), running) {
+                    daemon.send(&Notice::Served(served))?;
+                }
                 daemon.pong(&self.counters, peers.links.rejected + gateways.rejected(), replica, service)?
             }
             Order::Ask { id, question } => {

@@ -3,13 +3,19 @@
 //! A clock that is ahead would end the program's timeouts at once, and with them its connections. So a backup asks the
 //! primary for the service's time, and counts on from there by its monotonic clock. Where nobody remembers
 //! that time, as after a power cut, the machines' wall clocks vote.
+//!
+//! It also knows when an outage began, which for a quiet service may be minutes after its last epoch.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hosting::channel::Served;
+use replica::Position;
 use serde::{Deserialize, Serialize};
 use state::Moment;
 use wire::{NodeId, Term};
+
+use crate::holds::STANDSTILL;
 
 /// The rates of two machines' monotonic clocks differ by at most one part in this many.
 const DRIFT: u32 = 1000;
@@ -17,6 +23,8 @@ const DRIFT: u32 = 1000;
 const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(2);
 /// A backup asks again with the first epoch after this long, so an idle service stays silent.
 const FRESH_FOR: Duration = Duration::from_secs(10);
+/// A primary that still seems to serve after this long had not failed before.
+const VOUCHED_AFTER: Duration = Duration::from_secs(4);
 
 /// A replica's best knowledge of the time, in nanoseconds since 1970.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -52,6 +60,18 @@ pub(crate) struct Timekeeper {
     machines: BTreeMap<NodeId, Bounds>,
     asks_again_at: Moment,
     run: Option<Run>,
+    rest: Option<Rest>,
+    /// What an earlier process has left with the daemon.
+    pub served: Option<Served>,
+}
+
+/// A time without epochs, in which this replica has looked often, and always found the service served.
+struct Rest {
+    at: Position,
+    since: Moment,
+    /// The service's wall clock then read no less.
+    time_of_day: Duration,
+    last_look: Moment,
 }
 
 /// The first primary that was seen at work since the image last changed.
@@ -71,8 +91,25 @@ impl Timekeeper {
         }
     }
 
-    pub fn outage(&self, now: Moment) -> Option<Duration> {
-        self.run.as_ref().map(|run| now - run.ended.unwrap_or(now))
+    /// For each of the daemon's pings, with [`replica::Replica::rests_at`]. Returns what should outlast a power cut.
+    pub fn note_rest(
+        &mut self,
+        now: Moment,
+        at: Option<Position>,
+        running: Option<Duration>,
+    ) -> Option<Served> {
+        self.rest.take_if(|rest| Some(rest.at) != at || now >= rest.last_look + STANDSTILL);
+        let (at, time_of_day) = at.zip(running.or(self.service.map(|it| it.carried_to(now).earliest)))?;
+        let vouched = self.rest.take_if(|rest| now >= rest.since + VOUCHED_AFTER);
+        self.rest.get_or_insert(Rest { at, since: now, time_of_day, last_look: now }).last_look = now;
+        vouched.map(|rest| Served { term: at.term, until: rest.time_of_day.as_nanos() as u64 })
+    }
+
+    /// For how long the primary of `term`, which cut the last epoch, has been gone.
+    pub fn outage(&self, now: Moment, time_of_day: Duration, term: Term) -> Option<Duration> {
+        let seen = self.run.as_ref().filter(|run| run.term == term).map(|run| now - run.ended.unwrap_or(now));
+        let noted = self.served.filter(|it| it.term == term).map(|it| Duration::from_nanos(it.until));
+        seen.or(noted.map(|until| time_of_day.saturating_sub(until)))
     }
 
     /// For a backup that has applied an epoch. Says whether to ask the peers now.
@@ -155,6 +192,47 @@ mod tests {
         time: Duration,
     ) {
         keeper.hear(Moment(0) + took, from.parse().unwrap(), Moment(0), answer(time.as_nanos() as u64));
+    }
+
+    const RESTING: Option<Position> = Some(Position { term: Term(1), index: 7 });
+
+    /// A backup looks at those seconds after noon. Gives its next process, after a power cut.
+    fn after_looks(looks: impl Iterator<Item = (u32, Option<Position>)>) -> Timekeeper {
+        let mut keeper = Timekeeper::default();
+        hear(&mut keeper, "n1", Duration::ZERO, TimeOfDay::Running, NOON);
+        let notes = looks.filter_map(|(second, at)| keeper.note_rest(Moment(0) + second * SECOND, at, None));
+        Timekeeper { served: notes.last(), ..Timekeeper::default() }
+    }
+
+    /// In whole seconds after noon.
+    fn outage_began(keeper: &Timekeeper, term: u64) -> Option<u64> {
+        keeper.outage(Moment(0), NOON + HOUR, Term(term)).map(|outage| (HOUR - outage).as_secs())
+    }
+
+    #[test]
+    fn a_power_cut_counts_from_shortly_before_it_but_only_for_the_term_that_was_seen() {
+        let keeper = after_looks((0..=100).map(|second| (second, RESTING)));
+        assert_eq!([1, 2].map(|term| outage_began(&keeper, term)), [Some(95), None]);
+    }
+
+    #[test]
+    fn a_hold_or_a_pause_before_a_power_cut_is_part_of_the_outage() {
+        let held = after_looks((0..=900).map(|second| (second, RESTING.filter(|_| second <= 100))));
+        let paused = after_looks((0..=100).chain(897..=900).map(|second| (second, RESTING)));
+        assert_eq!([held, paused].map(|keeper| outage_began(&keeper, 1)), [Some(95); 2]);
+    }
+
+    #[test]
+    fn a_busy_service_leaves_no_notes() {
+        let at = |second: u32| Some(Position { term: Term(1), index: (second / 3).into() });
+        assert_eq!(after_looks((0..=100).map(|second| (second, at(second)))).served, None);
+    }
+
+    #[test]
+    fn a_primary_that_commits_no_epoch_does_not_end_a_power_cut() {
+        let mut keeper = after_looks((0..=100).map(|second| (second, RESTING)));
+        keeper.note_primary(Moment(0), 7, Some(Term(2)));
+        assert_eq!(outage_began(&keeper, 1), Some(95));
     }
 
     #[test]

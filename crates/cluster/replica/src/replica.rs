@@ -11,6 +11,7 @@ use crate::backoff::Backoff;
 use crate::consensus::RaftRole;
 use crate::datagrams::Datagrams;
 use crate::election::Election;
+use crate::entry::LastEpoch;
 use crate::fence::Fence;
 use crate::local::Local;
 use crate::membership::{Member, Membership};
@@ -281,6 +282,22 @@ impl Replica {
 
     pub fn uncommitted_bytes(&self) -> u64 {
         self.local.log().bytes_between(self.local.consensus.committed(), self.last().index)
+    }
+
+    /// The term in which this group cut the last settled epoch.
+    pub fn term_of_last_epoch(&self) -> Option<Term> {
+        if let LastEpoch::Own(term) = self.local.settled.last_epoch { Some(term) } else { None }
+    }
+
+    /// The end of the log, if all of it is committed, and the primary that cut its last epoch still seems to serve.
+    /// A backup isn't told of every hold, but one that keeps an answer back leaves an epoch uncommitted.
+    pub fn rests_at(&self) -> Option<Position> {
+        let (status, last) = (self.status(), self.local.log().last());
+        let is_served = status.holding.is_none()
+            && !self.local.suspended
+            && status.primary.is_some_and(|node| !self.local.busy.contains(&node))
+            && self.term_of_last_epoch() == Some(status.term);
+        (is_served && self.local.settled.position == last).then_some(last)
     }
 
     /// How many entries the slowest backup is behind.

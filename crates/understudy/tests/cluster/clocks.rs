@@ -86,17 +86,48 @@ fn after_a_power_cut_two_right_clocks_outvote_a_wrong_one() {
     }
 }
 
+/// It moves by as much as the service's monotonic clock skips.
+fn boot_time(cluster: &TestCluster, service: &str) -> u64 {
+    let times = cluster.ok(&format!("exec {service} -- grep btime /proc/stat"));
+    times.trim().strip_prefix("btime ").unwrap().parse().unwrap()
+}
+
 #[test]
 fn a_move_takes_no_time_from_a_service_that_has_long_been_idle() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     cluster.ok("run idle -- sleep 600");
-    let started_at = || {
-        let times = cluster.ok("exec idle -- grep btime /proc/stat");
-        times.trim().strip_prefix("btime ").unwrap().parse::<u64>().unwrap()
-    };
+    let started_at = || boot_time(&cluster, "idle");
     let (before, primary) = (started_at(), cluster.status("idle").primary.unwrap());
     // Longer than the monotonic clock may jump after an outage. So small a service is not cut meanwhile.
     std::thread::sleep(Duration::from_secs(40));
     cluster.ok(&format!("dev fault kill {primary}"));
     assert_eq!(started_at(), before);
+}
+
+#[test]
+fn a_brief_power_cut_takes_no_time_from_services_that_have_long_been_idle() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let names = ["a", "b", "c"];
+    names.iter().for_each(|name| _ = cluster.ok(&format!("run {name} -- sleep 600")));
+    let before = names.map(|name| boot_time(&cluster, name));
+    std::thread::sleep(Duration::from_secs(35));
+    cluster.ok("dev fault restart n1 n2 n3");
+    names.iter().for_each(|name| _ = cluster.await_state(name, State::Protected));
+    assert_eq!(names.map(|name| boot_time(&cluster, name)), before);
+}
+
+/// Two of five replicas stay up and in touch, and the program runs on, but it could answer nobody.
+#[test]
+fn a_hold_before_a_brief_power_cut_is_part_of_the_outage() {
+    let cluster = TestCluster::with(Layout { nodes: 5, ..Layout::default() });
+    let names = ["a", "b", "c", "d", "e"];
+    names.iter().for_each(|name| _ = cluster.ok(&format!("run {name} --replicas 5 -- sleep 600")));
+    let before = names.map(|name| boot_time(&cluster, name));
+    cluster.ok("dev fault kill n3 n4 n5");
+    std::thread::sleep(Duration::from_secs(35));
+    cluster.ok("dev fault restart nodes");
+    for (name, before) in names.into_iter().zip(before) {
+        cluster.await_state(name, State::Protected);
+        assert!(boot_time(&cluster, name) >= before + 5, "{name} has counted over 30 s");
+    }
 }

@@ -231,6 +231,7 @@ impl Keeper {
             line.channel.try_send(&Order::Marker, Some(file))?;
         }
         line.tell(&self.daemon.revoked());
+        self.daemon.served.get(self.hosted.service).inspect(|it| line.tell(&Order::Served(*it)));
         line.tell(&Order::Gateways(gateways.clone()));
         line.tell(&Order::ForgottenGateways(forgotten.clone()));
         self.daemon.tickets.enrol(&self.hosted.original, line);
@@ -262,6 +263,7 @@ impl Keeper {
             }
             Notice::JailWorks { .. } => bail!("its process answered another order"),
             Notice::Pong(counters) => self.note_counters(counters),
+            Notice::Served(served) => self.daemon.served.note(self.hosted.service, served),
             Notice::Copying(copying) => self.daemon.rebuilds.update(&self.hosted, copying),
             Notice::Learned(placement) => self.learn(placement)?,
             Notice::NeedBlobs { from, blobs } => self.fetch_aside(move |daemon, hosted| {

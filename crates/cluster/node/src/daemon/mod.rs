@@ -21,6 +21,7 @@ mod progress;
 mod rebuilds;
 mod recovery;
 mod replica_log;
+mod served;
 mod standing;
 mod system_files;
 mod tickets;
@@ -76,6 +77,7 @@ struct Daemon {
     blobs: blobs::Blobs,
     system_files: system_files::SystemFiles,
     rebuilds: rebuilds::Rebuilds,
+    served: served::ServedTimes,
     uplink: Uplink,
     /// For each replica process to map.
     shared_times: OwnedFd,
@@ -140,6 +142,7 @@ impl Node {
             blobs: blobs::Blobs::new(pool, uplink),
             system_files: system_files::SystemFiles::new(&config),
             rebuilds: rebuilds::Rebuilds::default(),
+            served: served::ServedTimes::start(folder.clone())?,
             uplink,
             shared_times,
             early_tick: heartbeat::EarlyTick::new()?,
@@ -231,6 +234,7 @@ impl Node {
         let _changing = self.0.changing.lock();
         self.0.unhost(service);
         self.0.markers.remove(service);
+        self.0.served.forget(service);
         clear_away().with_context(|| format!("can't remove {}", self.0.folder.replica(service).display()))
     }
 
