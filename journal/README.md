@@ -214,14 +214,13 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 
 ### Still open
 
-- [Small differences from Linux in signals, stamps and inotify](bug-small-differences-in-signals-and-events.md).
+Many of these are mended in part, and a title tells of what first showed. The [known issues](../docs/known-issues.md) say what is left.
+
 - [Forked workers fall behind if their memory is sparse, or differs all over](bug-workers-outgrow-their-copies.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [A drain breaks off a copy out of a service](bug-drain-ends-a-copy.md).
 - [Clients that don't read shrink every send buffer](bug-stuck-readers.md).
 - [A client can't use a port again for a minute](bug-no-timestamps.md).
-Many of these are mended in part, and a title tells of what first showed. The [known issues](../docs/known-issues.md) say what is left.
-
 - [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
 - [Two machines with one address got each other's datagrams](bug-twin-gets-datagrams.md).
 - [Three seconds of read errors cost replicas their memory and stores](bug-passing-read-errors.md).
@@ -534,6 +533,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### The kernel and memory
 
+- [Small differences from Linux in signals, stamps and inotify](bug-small-differences-in-signals-and-events.md).
 - [`MADV_REMOVE` freed none of a service's disk](bug-removed-pages-stay-charged.md).
 - [A drain made an idle service's timers late](bug-idle-time-taken-for-an-outage.md).
 - [Answered updates were lost in a failover after Linux had moved a page](bug-moved-page.md).

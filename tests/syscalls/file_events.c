@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <stdio.h>
 #include <sys/inotify.h>
+#include <sys/utsname.h>
 
 static char events[4096] __attribute__((aligned(8)));
 static long next, end;
@@ -76,6 +77,17 @@ TEST(reserving_room_setting_one_time_and_listing_are_reported) {
     expect_event(fd, watch, IN_ACCESS | IN_ISDIR, "");
 }
 
+TEST(a_file_is_opened_before_it_is_emptied) {
+    close(make_file("f", "text"));
+    int fd = inotify_init1(IN_NONBLOCK), watch = inotify_add_watch(fd, "f", IN_OPEN | IN_MODIFY);
+    CHECK(open("f", O_WRONLY | O_TRUNC) >= 0);
+    // Older kernels of Linux have the other order.
+    struct utsname system;
+    CHECK_EQ(uname(&system), 0);
+    if (!strstr(system.release, "understudy") && atoi(system.release) < 7) return;
+    expect_event(fd, watch, IN_OPEN, ""), expect_event(fd, watch, IN_MODIFY, "");
+}
+
 TEST(a_watched_fifo_reports_its_use) {
     CHECK_EQ(mkfifo("fifo", 0600), 0);
     int fd = inotify_init1(IN_NONBLOCK), watch = inotify_add_watch(fd, "fifo", IN_ALL_EVENTS), fifo = open("fifo", O_RDWR);
@@ -91,4 +103,59 @@ TEST(a_file_that_has_lost_its_name_is_reported_unless_a_watch_excludes_it) {
     CHECK(inotify_add_watch(named, ".", IN_MODIFY | IN_EXCL_UNLINK) > 0 && !unlink("f") && write(file, "x", 1) == 1);
     CHECK_ERRNO(read(named, events, sizeof events), EAGAIN);
     expect_event(all, watch, IN_MODIFY, "f");
+}
+
+static void expect_no_event(int fd) {
+    CHECK_EQ(next, end);
+    CHECK_ERRNO(read(fd, events, sizeof events), EAGAIN);
+}
+
+static const char *link_to(int file) {
+    static char path[32];
+    sprintf(path, "/proc/self/fd/%d", file);
+    return path;
+}
+
+static void expect_link_to_end_in(int file, const char *ending) {
+    char path[4096] = {0};
+    long length = readlink(link_to(file), path, sizeof path - 1);
+    CHECK(length >= (long)strlen(ending));
+    CHECK_TEXT(path + length - strlen(ending), ending);
+}
+
+TEST(an_open_file_keeps_its_lost_name_though_it_has_another) {
+    CHECK(!mkdir("a", 0700) && !mkdir("b", 0700));
+    int first = make_file("a/x", ""), fd = inotify_init1(IN_NONBLOCK);
+    CHECK(!link("a/x", "b/y") && !unlink("a/x"));
+    int second = open("b/y", O_WRONLY), again = open(link_to(first), O_WRONLY);
+    int a = inotify_add_watch(fd, "a", IN_MODIFY), b = inotify_add_watch(fd, "b", IN_MODIFY);
+    CHECK(write(first, "x", 1) == 1 && write(second, "x", 1) == 1 && write(again, "x", 1) == 1);
+    expect_event(fd, a, IN_MODIFY, "x"), expect_event(fd, b, IN_MODIFY, "y"), expect_event(fd, a, IN_MODIFY, "x");
+    expect_link_to_end_in(second, "/b/y");
+    CHECK(!link("b/y", "a/x") && !rename("a/x", "a/z"));
+    expect_link_to_end_in(first, "/a/x (deleted)"), expect_link_to_end_in(again, "/a/x (deleted)");
+}
+
+TEST(a_lost_name_in_shared_memory_is_reported_too) {
+    char folder[] = "/dev/shm/events-XXXXXX";
+    CHECK_EQ(chdir(mkdtemp(folder)), 0);
+    int file = make_file("f", ""), fd = inotify_init1(IN_NONBLOCK), watch = inotify_add_watch(fd, ".", IN_MODIFY | IN_CLOSE_WRITE);
+    CHECK(!unlink("f") && write(file, "x", 1) == 1 && !close(file) && !rmdir(folder));
+    expect_event(fd, watch, IN_MODIFY, "f"), expect_event(fd, watch, IN_CLOSE_WRITE, "f");
+}
+
+TEST(no_watch_excludes_a_change_of_length_or_time) {
+    int file = make_file("f", "text"), fd = inotify_init1(IN_NONBLOCK);
+    int watch = inotify_add_watch(fd, ".", IN_MODIFY | IN_ACCESS | IN_EXCL_UNLINK);
+    CHECK(!unlink("f") && !ftruncate(file, 1) && !futimens(file, (struct timespec[]){{.tv_sec = 1}, {.tv_nsec = UTIME_OMIT}}));
+    expect_event(fd, watch, IN_MODIFY, "f"), expect_event(fd, watch, IN_ACCESS, "f");
+}
+
+TEST(a_removed_directory_lasts_while_a_file_of_it_is_open) {
+    CHECK_EQ(mkdir("d", 0700), 0);
+    int file = make_file("d/f", ""), fd = inotify_init1(IN_NONBLOCK), watch = inotify_add_watch(fd, "d", IN_CLOSE_WRITE | IN_DELETE_SELF);
+    CHECK(!unlink("d/f") && !rmdir("d"));
+    expect_no_event(fd);
+    close(file);
+    expect_event(fd, watch, IN_CLOSE_WRITE, "f"), expect_event(fd, watch, IN_DELETE_SELF, "");
 }

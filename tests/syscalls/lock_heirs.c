@@ -65,6 +65,7 @@ TEST(an_inheriting_lock_that_nobody_waited_for_stays_its_dead_owners) {
     share_word();
     reap(*word = IN_CHILD());
     CHECK_ERRNO(on_word(FUTEX_LOCK_PI, 0), ESRCH);
+    CHECK_ERRNO(on_word(FUTEX_TRYLOCK_PI, 0), ESRCH);
 }
 
 static long wait_for_change(void) { return on_word(FUTEX_WAIT, *word); }

@@ -39,6 +39,32 @@ TEST(a_full_unix_stream_signals_room_once) {
     CHECK_EQ(next_code(), 0);
 }
 
+static int poller;
+static int has_room_by_poll(void) { return events_now(ends[1]) & POLLOUT; }
+static int has_room_by_epoll(void) { return epoll_wait(poller, &(struct epoll_event){0}, 1, 0); }
+
+static void check_that_room_is_signalled_after(int (*has_room)(void)) {
+    static char datagram[30000];
+    CHECK_EQ(socketpair(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0, ends), 0);
+    CHECK_EQ(epoll_ctl(poller = epoll_create(1), EPOLL_CTL_ADD, ends[1], &(struct epoll_event){.events = EPOLLOUT}), 0);
+    ask_for_signals(ends[1]);
+    while (has_room()) CHECK_EQ(write(ends[1], datagram, sizeof datagram), sizeof datagram);
+    while (read(ends[0], datagram, sizeof datagram) > 0) continue;
+    CHECK_EQ(next_code(), POLL_OUT);
+}
+
+TEST(a_datagram_socket_that_poll_found_full_signals_room) { check_that_room_is_signalled_after(has_room_by_poll); }
+TEST(a_datagram_socket_that_epoll_found_full_signals_room) { check_that_room_is_signalled_after(has_room_by_epoll); }
+
+TEST(a_unix_stream_signals_a_hang_up_only_once_both_ways_are_shut) {
+    CHECK_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends), 0);
+    ask_for_signals(ends[1]);
+    CHECK_EQ(shutdown(ends[0], SHUT_WR), 0);
+    CHECK_EQ(next_code(), POLL_IN);
+    close(ends[0]);
+    CHECK_EQ(next_code(), POLL_HUP);
+}
+
 TEST(a_pipe_signals_each_read_and_the_end_of_its_reader) {
     CHECK_EQ(pipe(ends), 0);
     ask_for_signals(ends[1]);

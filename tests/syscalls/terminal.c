@@ -53,6 +53,7 @@ TEST(either_side_can_hang_up) {
     CHECK_ERRNO(read(master, &byte, 1), EIO);
     open_terminal();
     close(master);
+    CHECK_EQ(events_now(slave), POLLIN | POLLOUT | POLLERR | POLLHUP);
     expect(slave, "");
     CHECK_ERRNO(write(slave, "x", 1), EIO);
 }

@@ -46,6 +46,14 @@ TEST(a_datagram_has_the_time_when_it_was_sent) {
     CHECK(timercmp(&before, &control.time, <) && timercmp(&control.time, &after, <));
 }
 
+TEST(each_kind_of_time_stamp_replaces_the_other) {
+    int fd = socket(AF_UNIX, SOCK_DGRAM, 0);
+    set_option(fd, SOL_SOCKET, SO_TIMESTAMP, 1), set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+    CHECK(!get_option(fd, SOL_SOCKET, SO_TIMESTAMP) && get_option(fd, SOL_SOCKET, SO_TIMESTAMPNS));
+    set_option(fd, SOL_SOCKET, SO_TIMESTAMP, 0);
+    CHECK_EQ(get_option(fd, SOL_SOCKET, SO_TIMESTAMPNS), 0);
+}
+
 TEST(a_new_peer_ends_the_old_ones_messages) {
     int ends[2];
     server(SOCK_DGRAM);

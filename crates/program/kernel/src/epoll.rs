@@ -66,6 +66,10 @@ impl Interest {
         let file = &kernel.files.open[self.file];
         file.body.readiness(kernel, file, asker).bits() & self.events
     }
+
+    fn note_poll(self, kernel: &mut Kernel, ready: u32) {
+        kernel.note_poll(self.file, Ready::from_bits_retain(self.events), Ready::from_bits_retain(ready));
+    }
 }
 
 state::saved! {
@@ -230,7 +234,9 @@ impl Epoll {
         interest.data = event.data;
         let interest = *interest;
         cx.kernel.epolls.dismiss(id);
-        if interest.ready_events(cx.kernel, cx.tid) != 0 {
+        let ready = interest.ready_events(cx.kernel, cx.tid);
+        interest.note_poll(cx.kernel, ready);
+        if ready != 0 {
             cx.kernel.epolls.last_place += 1;
             cx.kernel.epolls.candidates.insert(id, cx.kernel.epolls.last_place);
             if interest.is_edge_triggered() {
@@ -255,6 +261,7 @@ impl Epoll {
         let mut events = SmallVec::<[(u64, Event); 32]>::new();
         let mut spent = SmallVec::<[InterestId; 32]>::new();
         let mut fired = SmallVec::<[InterestId; 4]>::new();
+        let mut full = SmallVec::<[(Interest, u32); 4]>::new();
         let mut work = 0;
         while events.len() < most
             && work < if events.is_empty() { TURN } else { LONGEST_REPORT }
@@ -270,6 +277,7 @@ impl Epoll {
             if ready == 0 || interest.events & (EPOLLET | EPOLLONESHOT) != 0 {
                 spent.push(id);
             }
+            full.extend((interest.events & !ready & Ready::WRITE.bits() != 0).then_some((*interest, ready)));
         }
         let left_out = in_turn.next().map(|(id, _)| *id);
         cx.spend(work);
@@ -277,6 +285,7 @@ impl Epoll {
         let events: SmallVec<[Event; 32]> = events.into_iter().map(|(_, event)| event).collect();
 
         cx.write_bytes(to.addr, events.as_bytes())?;
+        full.into_iter().for_each(|(interest, ready)| interest.note_poll(cx.kernel, ready));
         let epolls = &mut cx.kernel.epolls;
         spent.into_iter().for_each(|id| epolls.dismiss(id));
         fired.into_iter().for_each(|id| epolls.interests[id].events = 0);

@@ -180,7 +180,7 @@ pub(super) fn change(
         let inode = &mut cx.kernel.fs.tree.inodes[id];
         apply(inode);
         inode.changed = now;
-        fs::report(cx, id, via, event);
+        fs::report_attribute(cx, id, via, event);
     }
     Ok(0)
 }

@@ -44,7 +44,13 @@ fn futex(
         }
         FUTEX_LOCK_PI => deadline(cx, timeout, Some(Clock::Wall)).and_then(|until| lock(cx, word, until)),
         FUTEX_LOCK_PI2 => deadline(cx, timeout, Some(clock)).and_then(|until| lock(cx, word, until)),
-        FUTEX_TRYLOCK_PI => try_lock(cx, word)?.map_or(Ok(0), |_| fail(Errno::EAGAIN)),
+        FUTEX_TRYLOCK_PI => {
+            if try_lock(cx, word)? {
+                Ok(0)
+            } else {
+                fail(Errno::EAGAIN)
+            }
+        }
         FUTEX_UNLOCK_PI => unlock(cx, word),
         _ => fail(Errno::ENOSYS),
     }
@@ -152,9 +158,9 @@ fn change_and_compare(cx: &mut Call, word: GuestAddr, code: u32) -> Result<bool,
     }
 }
 
-/// Takes a lock if it is free, and else marks it as waited for and returns its owner. Either way its
-/// holder will come to the kernel to unlock it, and so wake the next in line.
-fn try_lock(cx: &mut Call, word: GuestAddr) -> Result<Option<Tid>, Errno> {
+/// Takes a lock if it is free, and says whether it was. Else it marks it as waited for, so that its
+/// holder will come to the kernel to unlock it, and wake the next in line.
+fn try_lock(cx: &mut Call, word: GuestAddr) -> Result<bool, Errno> {
     let own = cx.tid.0 as u32;
     let channel = channel(cx, word)?;
     let others_wait = cx.kernel.waits.waiters(channel, ANY_WAITER).next().is_some();
@@ -173,12 +179,15 @@ fn try_lock(cx: &mut Call, word: GuestAddr) -> Result<Option<Tid>, Errno> {
             _ => old | WAITERS,
         })?;
     require(owner != own, Errno::EDEADLK)?;
-    Ok((owner != 0 && owner != dead).then_some(Tid(owner as i32)))
+    let is_taken = owner == 0 || owner == dead;
+    require(is_taken || cx.kernel.tasks.threads.contains_key(&Tid(owner as i32)), Errno::ESRCH)?;
+    Ok(is_taken)
 }
 
 fn lock(cx: &mut Call, word: GuestAddr, deadline: Option<Moment>) -> Outcome {
-    let Some(owner) = try_lock(cx, word)? else { return Ok(0) };
-    require(cx.kernel.tasks.threads.contains_key(&owner), Errno::ESRCH)?;
+    if try_lock(cx, word)? {
+        return Ok(0);
+    }
     require(deadline.is_none_or(|deadline| cx.now() < deadline), Errno::ETIMEDOUT)?;
     cx.kernel.waits.heirs.insert(cx.tid);
     Wait::on(channel(cx, word)?).until(deadline).on_signal(OnSignal::AlwaysRestart).block()

@@ -107,7 +107,7 @@ fn poll_list(cx: &mut Call, list: UserPtr<Polled>, count: u32, timeout: Option<D
 }
 
 /// Sets what each entry has found. Returns how many are ready.
-fn look_at(cx: &Call, survey: &mut Survey, entries: &mut [Polled]) -> usize {
+fn look_at(cx: &mut Call, survey: &mut Survey, entries: &mut [Polled]) -> usize {
     for entry in entries.iter_mut() {
         let wanted = Ready::from_bits_retain(entry.wanted.into()) | Ready::ERROR | Ready::HANG_UP;
         let found = match entry.fd {

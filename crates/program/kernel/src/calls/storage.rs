@@ -25,7 +25,7 @@ fn truncate(cx: &mut Call, path: GuestAddr, size: i64) -> Outcome {
     require(!fs::is_running(cx.kernel, id), Errno::ETXTBSY)?;
     fs::await_writers(cx, id)?;
     fs::resize(cx, id, size as u64)?;
-    fs::note_change(cx, id, &via);
+    fs::note_resize(cx, id, &via);
     Ok(0)
 }
 
@@ -37,7 +37,7 @@ fn ftruncate(cx: &mut Call, fd: Fd, size: i64) -> Outcome {
     };
     fs::await_writers(cx, regular.0)?;
     fs::resize(cx, regular.0, size as u64)?;
-    fs::note_change(cx, regular.0, &Via::File(file.id));
+    fs::note_resize(cx, regular.0, &Via::File(file.id));
     Ok(0)
 }
 

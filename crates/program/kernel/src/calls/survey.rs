@@ -39,7 +39,7 @@ impl Survey {
     }
 
     /// Gives nothing for a descriptor that is not open.
-    pub fn ask(&mut self, cx: &Call, fd: Fd, wanted: Ready) -> Option<Ready> {
+    pub fn ask(&mut self, cx: &mut Call, fd: Fd, wanted: Ready) -> Option<Ready> {
         let files = &cx.kernel.files;
         let present = files.descriptors.get(self.table, fd).map(|it| &files.open[it.file]);
         let present = present.filter(|file| !file.flags.contains(OpenFlags::PATH));
@@ -53,6 +53,7 @@ impl Survey {
         {
             self.wait.add(channel, wanted);
         }
+        cx.kernel.note_poll(present?.id, wanted, ready?);
         ready
     }
 

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::{Body, Fd, FileId, OpenFile, OpenFlags, Ready};
 use crate::Kernel;
-use crate::net::Socket;
+use crate::net::{Kind, Socket};
 use crate::task::{Pid, Tid};
 use crate::wait::Channel;
 
@@ -103,7 +103,10 @@ impl Kernel {
 
     fn take_news(&mut self, file: &OpenFile, events: Ready) -> Ready {
         let if_any = |causes, news| if events.intersects(causes) { news } else { Ready::empty() };
-        let input = events & (Ready::READ | Ready::HANG_UP);
+        let mut input = events & (Ready::READ | Ready::HANG_UP);
+        if let Body::Socket(Socket::Unix(_)) = file.body {
+            input &= Ready::READ | file.body.readiness(self, file, Tid(0));
+        }
         match file.body {
             Body::Pipe(_) => {
                 let mut ways = Ready::empty();
@@ -132,6 +135,16 @@ impl Kernel {
         let is_owed = |file: &OpenFile| file.flags.contains(OpenFlags::ASYNC) && signals_room_once(file);
         if self.files.open.get(&id).is_some_and(is_owed) {
             self.files.found_full.insert(id, ());
+        }
+    }
+
+    /// A poll for `wanted` has found `ready`. For a unix socket of messages, that is as good as a write.
+    pub(crate) fn note_poll(&mut self, id: FileId, wanted: Ready, ready: Ready) {
+        if !self.files.signal_driven.is_empty()
+            && (wanted - ready).intersects(Ready::WRITE)
+            && matches!(self.files.open[id].body, Body::Socket(it @ Socket::Unix(_)) if it.kind() != Kind::Stream)
+        {
+            self.note_short_write(id);
         }
     }
 

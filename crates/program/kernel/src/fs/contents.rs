@@ -9,7 +9,7 @@ use state::ObjectId;
 
 use super::inode::Data;
 use super::space::pages_of;
-use super::{Blob, InodeId, Regular, Via, report};
+use super::{Blob, InodeId, Regular, Via, report, report_attribute};
 use crate::Kernel;
 use crate::call::{Call, require};
 use crate::file::{Body, Contents};
@@ -208,15 +208,25 @@ pub(super) fn require_unsealed(cx: &Call, id: InodeId, seals: u32) -> Result<(),
     require(regular(cx, id).seals.unwrap_or(0) & seals == 0, Errno::EPERM)
 }
 
-/// Call after any change to a file's bytes or length.
+/// Call after any change to a file's bytes.
 pub(crate) fn note_change(cx: &mut Call, id: InodeId, via: &Via) {
+    mark_changed(cx, id);
+    report(cx, id, via, IN_MODIFY);
+}
+
+/// The same for a call that sets its length.
+pub(crate) fn note_resize(cx: &mut Call, id: InodeId, via: &Via) {
+    mark_changed(cx, id);
+    report_attribute(cx, id, via, IN_MODIFY);
+}
+
+pub(super) fn mark_changed(cx: &mut Call, id: InodeId) {
     let powers = cx.kernel.fs.tree.inodes[id].powers();
     if powers != 0 && !cx.credentials().has(CapabilitySet::FSETID) {
         cx.kernel.fs.tree.inodes[id].permissions &= !powers;
     }
     let now = cx.wall_time().into();
     cx.kernel.fs.tree.inodes[id].mark_modified(now);
-    report(cx, id, via, IN_MODIFY);
 }
 
 pub(super) fn mappings_of(kernel: &Kernel, object: ObjectId) -> Vec<(SpaceId, Area)> {

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use state::{Queues, Table};
 use zerocopy::IntoBytes;
 
-use super::{InodeId, Via};
+use super::{FileSystem, InodeId, Via};
 use crate::Kernel;
 use crate::call::{Call, Outcome, require};
 use crate::file::{Buffer, FileOps, OpenFile, OpenFlags, Ready, Transfer};
@@ -53,15 +53,29 @@ abi::user_struct! {
     }
 }
 
+impl FileSystem {
+    pub(super) fn is_watched(&self) -> bool {
+        !self.inotify.watches.is_empty() || !self.directory_watches.is_empty()
+    }
+}
+
 /// Tells those who watch a file, or the directory that it is in, what happened to it.
 pub(crate) fn report(cx: &mut Call, id: InodeId, via: &Via, event: u32) {
+    report_marked(cx, id, via, event, IN_EXCL_UNLINK);
+}
+
+/// For a change of its mode, owner, times or length, which no watch excludes.
+pub(crate) fn report_attribute(cx: &mut Call, id: InodeId, via: &Via, event: u32) {
+    report_marked(cx, id, via, event, 0);
+}
+
+fn report_marked(cx: &mut Call, id: InodeId, via: &Via, event: u32, if_name_is_gone: u32) {
     let fs = &cx.kernel.fs;
-    if fs.inotify.watches.is_empty() && fs.directory_watches.is_empty() {
+    if !fs.is_watched() {
         return;
     }
     let place = fs.place_of(id, via);
-    let event =
-        if matches!(place, Some((_, true))) && event != IN_ATTRIB { event | IN_EXCL_UNLINK } else { event };
+    let event = if matches!(place, Some((_, true))) { event | if_name_is_gone } else { event };
     if let Some((place, _)) = place {
         report_entry(cx, place.directory, &place.name, id, event, 0);
     }

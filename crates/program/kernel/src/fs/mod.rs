@@ -35,7 +35,7 @@ use state::{Table, Weighed};
 pub use self::base::{Base, BaseEntry, BaseKind, Blob};
 pub(crate) use self::claims::{await_writers, pause_writing, release_claim};
 pub(crate) use self::contents::{
-    CHUNK, LARGEST_SMALL_FILE, STEP, allocate, note_change, punch_hole, resize, zero_range,
+    CHUNK, LARGEST_SMALL_FILE, STEP, allocate, note_change, note_resize, punch_hole, resize, zero_range,
 };
 pub(crate) use self::context::{ContextId, first_context, inherit_context, release_context};
 pub(crate) use self::core_file::CoreFile;
@@ -45,7 +45,7 @@ pub(crate) use self::dnotify::watch_directory;
 pub use self::export::{ExportedFile, ExportedKind};
 pub(crate) use self::import::copy_in;
 pub(crate) use self::inode::{Inode, InodeId, Kind, Regular, Timestamp};
-pub(crate) use self::inotify::{Inotify, report, report_transfer};
+pub(crate) use self::inotify::{Inotify, report, report_attribute, report_transfer};
 pub(crate) use self::locks::{
     Lockable, drop_file_locks, drop_process_locks, forget_table, has_locks, is_wanted_lock_free,
     lock_records, lock_whole_file, set_table_apart, share_process_locks, wake_deadlocked,
@@ -88,8 +88,10 @@ state::saved! {
         whiteouts: Table<u64, String, 122>,
         /// What the program had opened of the system files that it had before an import, each with its path.
         outdated: Table<InodeId, String, 200>,
-        /// The files that were opened by another name than the one that their inode remembers.
+        /// The files that were opened by another name than the one that their inode remembers, or by one that is gone.
         opened_as: Weighed<(InodeId, FileId), via::Place, 226>,
+        /// Those of the second kind, by that name's directory, which lasts as long as they do.
+        lost_names: Table<(InodeId, FileId), (), 250>,
     }
     derived {
         /// The calls that wait for a claim to end, longest first.
@@ -105,7 +107,7 @@ pub(crate) fn file_released(cx: &mut Call, file: &OpenFile) {
     }
     if let Node::Inode(inode) = node {
         inotify::report_close(cx, inode, file);
-        cx.kernel.fs.opened_as.remove(&(inode, file.id));
+        via::forget(cx, inode, file.id);
     }
     dnotify::forget(cx, node, file.id);
     cx.kernel.fs.special_files.remove(&file.id);

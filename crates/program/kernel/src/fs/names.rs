@@ -5,6 +5,7 @@ use linux_raw_sys::general::*;
 
 use super::inotify::{report_entry, report_self};
 use super::node::free_if_unused;
+use super::via::note_loss;
 use super::{Access, Follow, Identity, Inode, InodeId, Kind, Node, Target, Walk};
 use crate::call::{Call, require};
 use crate::file::Fd;
@@ -139,6 +140,7 @@ fn unname(
     as_directory: bool,
 ) -> Result<(), Errno> {
     require_replaceable(cx, id, as_directory)?;
+    note_loss(cx.kernel, id, directory, name);
     detach(cx, directory, name, id);
     if !as_directory {
         report_self(cx, id, IN_ATTRIB);
@@ -174,6 +176,7 @@ pub(crate) fn rename(cx: &mut Call, from: &Target, to: &Target, how: Renaming) -
         require(!is_upwards, errno)?;
         if how != Renaming::Exchange {
             require_replaceable(cx, displaced, moves_directory)?;
+            note_loss(cx.kernel, displaced, to_directory, &to.name);
         }
         detach(cx, to_directory, &to.name, displaced);
     }

@@ -24,8 +24,8 @@ pub(crate) enum Node {
 
 pub(super) enum Link {
     Text(Vec<u8>),
-    /// A link of `/proc` that leads straight to a file, whatever has become of its name.
-    Jump(Node),
+    /// A link of `/proc` that leads straight to a file, whatever has become of its name. Some stand for an open one.
+    Jump(Node, Option<FileId>),
 }
 
 impl Node {
@@ -99,13 +99,7 @@ impl Node {
     /// What a link of `/proc` that leads here reads as.
     pub fn describe(self, kernel: &Kernel) -> Vec<u8> {
         match self {
-            Node::Inode(id) => {
-                let mut path = kernel.fs.tree.path(id, InodeId::ROOT);
-                if !kernel.fs.tree.is_at_home(id) {
-                    path.extend(b" (deleted)");
-                }
-                path
-            }
+            Node::Inode(id) => kernel.fs.describe(id, None),
             Node::Proc(node) => node.path().into_bytes(),
             Node::Nameless(file) => {
                 let file = &kernel.files.open[file];
@@ -129,7 +123,8 @@ impl Node {
     pub fn read_link(self, cx: &Call) -> Result<Option<Vec<u8>>, Errno> {
         Ok(self.link(cx)?.map(|link| match link {
             Link::Text(target) => target,
-            Link::Jump(node) => node.describe(cx.kernel),
+            Link::Jump(Node::Inode(id), file) => cx.kernel.fs.describe(id, file),
+            Link::Jump(node, _) => node.describe(cx.kernel),
         }))
     }
 
@@ -156,7 +151,7 @@ impl Node {
 
 pub(super) fn free_if_unused(cx: &mut Call, id: InodeId) {
     let inode = &cx.kernel.fs.tree.inodes[id];
-    if inode.links > 0 || inode.holds > 0 {
+    if inode.links > 0 || inode.holds > 0 || cx.kernel.fs.has_lost_names(id) {
         return;
     }
     if let Kind::Regular(file) = &inode.kind {

@@ -6,12 +6,12 @@ use abi::Errno;
 use linux_raw_sys::general::*;
 use serde::{Deserialize, Serialize};
 
-use super::contents::object_of;
+use super::contents::{mark_changed, object_of};
 use super::inode::Data;
 use super::names::{create_nameless, writable_directory};
 use super::{
     Access, Device, DeviceFile, DirectoryFile, Follow, Identity, InodeId, Kind, Node, ProcFile, Regular,
-    RegularFile, Restrictions, Via, Walk, await_writers, create, note_change, report, resize,
+    RegularFile, Restrictions, Via, Walk, await_writers, create, report, report_attribute, resize,
 };
 use crate::Kernel;
 use crate::call::{Call, Outcome, Stop, fail, require};
@@ -156,7 +156,7 @@ fn open_existing(cx: &mut Call, node: Node, via: Via, flags: OpenFlags) -> Outco
             if flags.contains(OpenFlags::TRUNCATE) {
                 await_writers(cx, id)?;
                 resize(cx, id, 0)?;
-                note_change(cx, id, &via);
+                mark_changed(cx, id);
             }
             if cx.kernel.fs.tree.is_preparing(cx.host.base(), id) {
                 return wait_for_base_file(cx);
@@ -166,7 +166,11 @@ fn open_existing(cx: &mut Call, node: Node, via: Via, flags: OpenFlags) -> Outco
             if flags.writable() && matches!(cx.kernel.fs.tree.inodes[id].regular().data, Data::Blob(_)) {
                 object_of(cx, id)?;
             }
-            Body::Regular(RegularFile(id))
+            let fd = install(cx, node, via, Body::Regular(RegularFile(id)), flags)?;
+            if flags.contains(OpenFlags::TRUNCATE) {
+                report_attribute(cx, id, &Via::File(cx.descriptor(fd)?.file), IN_MODIFY);
+            }
+            return Ok(fd);
         }
         (Node::Inode(inode), S_IFCHR) => match Device::numbered(status.special_device) {
             Some(device) => Body::Device(DeviceFile { inode, device }),

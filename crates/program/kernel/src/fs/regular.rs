@@ -87,8 +87,8 @@ fn finish_step(
 }
 
 impl FileOps for RegularFile {
-    fn name(&self, kernel: &Kernel, _: &OpenFile) -> Vec<u8> {
-        Node::Inode(self.0).describe(kernel)
+    fn name(&self, kernel: &Kernel, file: &OpenFile) -> Vec<u8> {
+        kernel.fs.describe(self.0, Some(file.id))
     }
 
     fn read(&self, cx: &mut Call, file: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {

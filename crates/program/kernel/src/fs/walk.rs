@@ -7,7 +7,7 @@ use super::node::Link;
 use super::proc::ProcNode;
 use super::{Access, Identity, InodeId, Node, Via};
 use crate::call::{Call, require};
-use crate::file::Fd;
+use crate::file::{Fd, FileId};
 
 pub(crate) const NAME_MAX: usize = 255;
 const PATH_MAX: usize = 4096;
@@ -40,6 +40,8 @@ pub(crate) struct Target {
     pub name: Vec<u8>,
     pub ends_in_slash: bool,
     pub node: Option<Node>,
+    /// The open file whose link in `/proc` the path ended in.
+    pub through: Option<FileId>,
 }
 
 impl Target {
@@ -124,7 +126,7 @@ impl<'c, 'a> Walk<'c, 'a> {
         }
         let node = if name.is_empty() { Some(directory) } else { self.step(directory, name)? };
         let ends_in_slash = path.ends_with(b"/");
-        let mut target = Target { directory, name: name.to_vec(), ends_in_slash, node };
+        let mut target = Target { directory, name: name.to_vec(), ends_in_slash, node, through: None };
         if let (Follow::Yes, Some(node)) = (follow, node) {
             target = self.follow(directory, node)?.unwrap_or(target);
             target.ends_in_slash |= ends_in_slash;
@@ -148,11 +150,17 @@ impl<'c, 'a> Walk<'c, 'a> {
                 let start = if path.starts_with(b"/") { self.root()? } else { directory };
                 self.descend(start, &path, Follow::Yes).map(Some)
             }
-            Link::Jump(node) => {
+            Link::Jump(node, through) => {
                 require(!self.restrictions.contains(Restrictions::NO_JUMPS), Errno::ELOOP)?;
                 let confined = Restrictions::BENEATH | Restrictions::IN_ROOT | Restrictions::ONE_DEVICE;
                 require(!self.restrictions.intersects(confined), Errno::EXDEV)?;
-                Ok(Some(Target { directory, name: Vec::new(), ends_in_slash: false, node: Some(node) }))
+                Ok(Some(Target {
+                    directory,
+                    name: Vec::new(),
+                    ends_in_slash: false,
+                    node: Some(node),
+                    through,
+                }))
             }
         }
     }

@@ -21,6 +21,8 @@ use crate::file::{Body, Ready};
 /// Like `net.core.wmem_default`.
 pub(super) const DEFAULT_BUFFER: u32 = 212_992;
 const SMALLEST_BUFFER: u32 = 4608;
+/// Setting either replaces both.
+const TIME_STAMPS: [OptionName; 2] = [(SOL_SOCKET, SO_TIMESTAMP), (SOL_SOCKET, SO_TIMESTAMPNS)];
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Settings {
@@ -37,7 +39,7 @@ impl state::Weight for Settings {
 
 impl Settings {
     fn wants_times(&self) -> bool {
-        self.is_on((SOL_SOCKET, SO_TIMESTAMP)) || self.is_on((SOL_SOCKET, SO_TIMESTAMPNS))
+        TIME_STAMPS.into_iter().any(|option| self.is_on(option))
     }
 
     /// What a connection takes from its listener: all on TCP, and else only its wish for credentials.
@@ -229,6 +231,9 @@ fn set_common(cx: &mut Call, open: OpenSocket, option: OptionName, value: &[u8])
                 && value != Values::of(option)?.initial()
             {
                 note_ignored(cx.kernel, name);
+            }
+            if TIME_STAMPS.contains(&option) {
+                settings.remembered.retain(|option, _| !TIME_STAMPS.contains(option));
             }
             settings.remembered.insert(option, value);
         }

@@ -396,6 +396,9 @@ impl FileOps for TerminalFile {
         ready.set(Ready::PRIORITY, has_notices);
         ready.set(Ready::WRITE, self.room(kernel) > 0 && !self.has_other_writer(kernel, asker));
         ready.set(Ready::HANG_UP, self.is_hung_up(kernel));
+        if !self.is_master && self.is_hung_up(kernel) {
+            ready |= Ready::WRITE | Ready::ERROR;
+        }
         ready
     }
 

@@ -224,18 +224,19 @@ impl ProcNode {
             ProcNode::Task(task, part) => (task, part),
         };
         let context = || task.speaker(kernel).map(|thread| &kernel.fs.contexts[thread.fs]);
-        let node_of = |file| Node::of(kernel, &kernel.files.open[file]);
-        let node = match part {
-            Part::Descriptor(fd) => task.open_file(kernel, fd).map(node_of),
-            Part::Executable => task.space(kernel).and_then(|space| space.executable).map(node_of),
-            Part::WorkingDirectory => context().map(|context| context.working),
-            Part::Root => context().map(|context| context.root),
+        let to_file = |file| Link::Jump(Node::of(kernel, &kernel.files.open[file]), Some(file));
+        let to = |node| Link::Jump(node, None);
+        let link = match part {
+            Part::Descriptor(fd) => task.open_file(kernel, fd).map(to_file),
+            Part::Executable => task.space(kernel).and_then(|space| space.executable).map(to_file),
+            Part::WorkingDirectory => context().map(|context| to(context.working)),
+            Part::Root => context().map(|context| to(context.root)),
             Part::Network => return text("/proc/net".to_owned()),
-            Part::Namespace(kind) => Some(Node::Proc(ProcNode::Namespace(kind))),
+            Part::Namespace(kind) => Some(to(Node::Proc(ProcNode::Namespace(kind)))),
             _ => return Ok(None),
         };
         require_same_user(cx, task)?;
-        Ok(Some(Link::Jump(node.ok_or(Errno::ENOENT)?)))
+        link.ok_or(Errno::ENOENT).map(Some)
     }
 
     pub(super) fn stat(self, kernel: &Kernel) -> Stat {

@@ -246,7 +246,11 @@ fn empty(cx: &mut Call, top: InodeId) -> Result<(), Errno> {
 pub(super) fn take_away(cx: &mut Call, directory: InodeId, name: &[u8], id: InodeId) -> Result<(), Errno> {
     let is_directory = cx.kernel.fs.tree.inodes[id].is_directory();
     let (directory, node) = (Node::Inode(directory), Some(Node::Inode(id)));
-    remove(cx, &Target { directory, name: name.to_vec(), ends_in_slash: false, node }, is_directory)
+    remove(
+        cx,
+        &Target { directory, name: name.to_vec(), ends_in_slash: false, node, through: None },
+        is_directory,
+    )
 }
 
 /// Files of the base that were renamed, or whose folders were, still name their old paths in it.
