@@ -71,18 +71,26 @@ impl Fleet {
     pub fn await_protection(&self) -> Result<usize> {
         let mut most = 0;
         await_none("services are not protected", || {
-            let mut dead = self.layout().machines();
-            dead.retain(|machine| !self.is_running(*machine));
-            let dead: Vec<_> = dead.iter().map(Machine::to_string).collect();
-            let (mut short, others): (Vec<_>, Vec<_>) = self.services()?.into_iter().partition(|service| {
-                service.state != State::Protected
-                    || service.members.iter().any(|member| dead.iter().any(|name| name == member.as_str()))
-            });
+            let (mut short, others) = self.split_off_unprotected(self.services()?);
             most = most.max(short.len());
             short.extend(others.into_iter().filter(|service| !service.leaving.is_empty()));
             Ok(short)
         })?;
         Ok(most)
+    }
+
+    /// Those that are short of a copy, or had one on a machine that is dead now, and then the others.
+    pub fn split_off_unprotected(
+        &self,
+        seen: Vec<ServiceStatus>,
+    ) -> (Vec<ServiceStatus>, Vec<ServiceStatus>) {
+        let mut dead = self.layout().machines();
+        dead.retain(|machine| !self.is_running(*machine));
+        let dead: Vec<_> = dead.iter().map(Machine::to_string).collect();
+        seen.into_iter().partition(|service| {
+            service.state != State::Protected
+                || service.members.iter().any(|member| dead.iter().any(|name| name == member.as_str()))
+        })
     }
 
     /// Waits until no node is more than two below the mean, in replicas or in primaries.

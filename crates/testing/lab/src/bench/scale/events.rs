@@ -85,8 +85,12 @@ impl<'a> Stage<'a> {
 
     /// Does `act`, and then waits until every service is protected and answers.
     pub fn phase(&mut self, name: &'static str, act: impl FnOnce() -> Result<()>) -> Result<()> {
-        let start = unix_seconds();
-        let outcome = act().and_then(|()| self.fleet.await_protection());
+        let (before, start) = (self.fleet.services()?, unix_seconds());
+        let outcome = act().and_then(|()| {
+            // The next `status` waits for etcd's election, as the repairs do, and may find them all done.
+            let (struck, _) = self.fleet.split_off_unprotected(before);
+            Ok(self.fleet.await_protection()?.max(struck.len()))
+        });
         let end = unix_seconds();
         eprintln!("{name}: {:.1} s", end - start);
         self.phases.push(Phase { name, start, end, most_unprotected: *outcome.as_ref().unwrap_or(&0) });
