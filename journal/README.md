@@ -533,6 +533,8 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### The kernel and memory
 
+- [A private mapping showed zeros where its file had grown](bug-mapping-misses-growth.md).
+- [After one crash, Squid found itself in its old pid file for good](bug-stale-pid-file.md).
 - [Small differences from Linux in signals, stamps and inotify](bug-small-differences-in-signals-and-events.md).
 - [`MADV_REMOVE` freed none of a service's disk](bug-removed-pages-stay-charged.md).
 - [A drain made an idle service's timers late](bug-idle-time-taken-for-an-outage.md).
@@ -640,6 +642,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### Checks that could pass a bug
 
+- [The scale benchmark missed a whole repair](bug-repair-between-two-looks.md).
 - [On under four cores, twenty fault tests passed whatever happened](bug-tests-that-could-not-fail.md).
 - [A campaign passed though copies differed and commands failed](bug-lenient-campaign.md).
 - [A load passed while its requests waited 6 s](bug-stall-measured-as-silence.md).

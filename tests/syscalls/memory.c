@@ -80,6 +80,49 @@ TEST(advice_decides_what_a_child_gets) {
     CHECK_EQ(memory[0], 9);
 }
 
+TEST(pages_that_were_kept_from_children_for_a_while_are_still_wiped) {
+    char *memory = memset(anonymous(3 * PAGE, MAP_PRIVATE), 9, 3 * PAGE);
+    CHECK(!madvise(memory, PAGE, MADV_WIPEONFORK) && !madvise(memory, 3 * PAGE, MADV_DONTFORK));
+    CHECK(!madvise(memory + 2 * PAGE, PAGE, MADV_WIPEONFORK) && !madvise(memory, 3 * PAGE, MADV_DOFORK));
+    CHECK_EQ(outcome_of(IN_CHILD(_exit(2 * memory[0] + memory[PAGE] + 2 * memory[2 * PAGE]))), 9);
+}
+
+TEST(locked_pages_are_not_discarded) {
+    char *memory = memset(anonymous(2 * PAGE, MAP_PRIVATE), 9, 2 * PAGE);
+    CHECK_EQ(mlock(memory + PAGE, 1), 0);
+    CHECK_ERRNO(madvise(memory, 2 * PAGE, MADV_DONTNEED), EINVAL);
+    CHECK(memory[0] == 0 && memory[PAGE] == 9);
+    CHECK_EQ(outcome_of(IN_CHILD(_exit(madvise(memory, 2 * PAGE, MADV_DONTNEED)))), 0);
+    CHECK(!munlock(memory + PAGE, 1) && !madvise(memory, 2 * PAGE, MADV_DONTNEED) && !mlockall(MCL_FUTURE));
+    CHECK_ERRNO(madvise(memory = anonymous(PAGE, MAP_PRIVATE), PAGE, MADV_DONTNEED), EINVAL);
+    CHECK(!munlockall() && !madvise(memory, PAGE, MADV_DONTNEED));
+}
+
+TEST(populating_fails_where_a_touch_would) {
+    enum { POPULATE_READ = 22, POPULATE_WRITE };
+    char *memory = mmap(NULL, 2 * PAGE, PROT_READ, MAP_SHARED, file_of('f', 1), 0);
+    CHECK_EQ(madvise(memory, PAGE, POPULATE_READ), 0);
+    CHECK_ERRNO(madvise(memory, 2 * PAGE, POPULATE_READ), EFAULT);
+    CHECK_ERRNO(madvise(memory, PAGE, POPULATE_WRITE), EINVAL);
+}
+
+TEST(rights_change_up_to_a_gap) {
+    char *memory = anonymous(3 * PAGE, MAP_PRIVATE);
+    CHECK_EQ(munmap(memory + PAGE, PAGE), 0);
+    CHECK_ERRNO(mprotect(memory, 3 * PAGE, PROT_READ), ENOMEM);
+    CHECK(store_to(memory) == -SIGSEGV && store_to(memory + 2 * PAGE) == 0);
+}
+
+TEST(a_private_mapping_follows_its_files_end) {
+    int file = file_of('a', 10);
+    volatile char *kept = mmap(NULL, 3 * PAGE, RW, MAP_PRIVATE, file, 0), *changed = mmap(NULL, 3 * PAGE, RW, MAP_PRIVATE, file, 0);
+    changed[0] = 'x';
+    for (int i = 0; i < 2; i++) CHECK_EQ(write(file, memset(malloc(PAGE), 'b', PAGE), PAGE), PAGE);
+    CHECK(kept[10] == 'b' && kept[2 * PAGE] == 'b' && changed[10] == 0 && changed[PAGE + 10] == 'b');
+    CHECK(!ftruncate(file, 0) && pwrite(file, "c", 1, 1) == 1);
+    CHECK(changed[0] == 0 && changed[1] == 'c' && kept[2] == 0);
+}
+
 TEST(discarded_pages_go_back_to_zeros_or_to_their_file) {
     char *private = anonymous(PAGE, MAP_PRIVATE), *shared = anonymous(PAGE, MAP_SHARED);
     char *file = mmap(NULL, PAGE, RW, MAP_PRIVATE, file_of('f', PAGE), 0);

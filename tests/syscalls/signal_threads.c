@@ -222,3 +222,18 @@ static void check_that_killed_workers_take_nothing(int number) {
 
 TEST(a_killed_worker_takes_no_job) { check_that_killed_workers_take_nothing(SIGKILL); }
 TEST(a_terminated_worker_takes_no_job) { check_that_killed_workers_take_nothing(SIGTERM); }
+
+static void *execute_with_a_signal_pending(void *unused) {
+    sigset_t own;
+    sigemptyset(&own), sigaddset(&own, SIGUSR1);
+    CHECK(!pthread_sigmask(SIG_BLOCK, &own, NULL) && !raise(SIGUSR1) && !setenv("HAS_EXECUTED", "", 1));
+    execl("/proc/self/exe", "again", "a_second_threads_own_signal_outlasts_its_exec", NULL);
+    return unused;
+}
+
+TEST(a_second_threads_own_signal_outlasts_its_exec) {
+    pthread_t second;
+    sigset_t pending;
+    if (!getenv("HAS_EXECUTED")) pthread_create(&second, NULL, execute_with_a_signal_pending, NULL), pthread_join(second, NULL);
+    CHECK(!sigpending(&pending) && sigismember(&pending, SIGUSR1));
+}

@@ -19,6 +19,14 @@ TEST(a_segment_lasts_until_its_last_detach) {
     CHECK_ERRNO(shmctl(id, IPC_STAT, &status), EINVAL);
 }
 
+TEST(a_segment_is_detached_though_its_first_page_is_gone) {
+    struct shmid_ds status;
+    int id = shmget(IPC_PRIVATE, 5000, 0600);
+    char *memory = shmat(id, NULL, 0);
+    CHECK(!shmctl(id, IPC_RMID, NULL) && !munmap(memory, 4096) && !shmdt(memory));
+    CHECK_ERRNO(shmctl(id, IPC_STAT, &status), EINVAL);
+}
+
 TEST(a_key_names_one_segment) {
     key_t key = 0x55000000 + getpid();
     CHECK_ERRNO(shmget(key, 4096, 0600), ENOENT);

@@ -35,6 +35,8 @@ pub struct Launch {
     pub groups: Vec<u32>,
     /// The absolute path at which the program writes the id of its main process.
     pub pid_file: Option<Vec<u8>>,
+    /// Whether its processes' ids go on from the last run's, so that an old pid file names none of them.
+    pub takes_new_ids: bool,
 }
 
 #[derive(Debug, thiserror::Error, Serialize, Deserialize)]
@@ -79,7 +81,7 @@ impl Kernel {
         self.fs.tree.has_memory_device.insert(0, true);
         let credentials =
             Credentials { groups: launch.groups.clone(), ..Credentials::of(launch.uid, launch.gid) };
-        let mut cx = self.create_first_process(host, credentials);
+        let mut cx = self.create_first_process(host, credentials, launch.takes_new_ids);
         let launched = run_first_program(&mut cx, launch, is_renamed);
         if launched.is_err() {
             cx.end_process(ExitStatus::Exited(127));

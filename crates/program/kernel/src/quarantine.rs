@@ -22,7 +22,7 @@ impl Kernel {
             });
             others.any(|(&other, _)| self.files_of(other).any(|its| its == file))
         };
-        if pid == Pid::FIRST
+        if pid == self.first_process()
             || self.tasks.processes[pid].life != Life::Running
             || !self.files_of(tid).filter(|&file| self.takes_clients(file)).all(is_held_elsewhere)
         {

@@ -81,6 +81,7 @@ impl Setup {
         let ProgramSpec { command, workdir, user, identity, .. } = &self.program;
         let bytes = |text: &str| text.as_bytes().to_vec();
         Launch {
+            takes_new_ids: false,
             command: command.iter().map(|word| bytes(word)).collect(),
             environment: environment(&self.program).into_iter().map(String::into_bytes).collect(),
             volumes: self
@@ -230,7 +231,10 @@ impl Sandbox {
         self.wait_until(|sandbox| sandbox.launched.is_some())?;
         self.launched = None;
         self.records.take_machines_layout();
-        self.post(&Mail::Restart(Box::new(self.setup.launch()), self.records.signal_frames()));
+        // An earlier version has no record of which process is the first.
+        let launch =
+            Launch { takes_new_ids: self.format.version > state::StateVersion(2), ..self.setup.launch() };
+        self.post(&Mail::Restart(Box::new(launch), self.records.signal_frames()));
         self.await_launch()
     }
 

@@ -9,10 +9,10 @@ use super::calls;
 use crate::call::{Call, Outcome, Stop, fail, require};
 use crate::file::{Body, Contents, Fd, OpenFile, OpenFlags};
 use crate::fs::Node;
-use crate::memory::{Area, Backing, OnFork, Placement, SharedMemory, Sharing, View, page_range};
+use crate::memory::{Area, Backing, Mark, OnFork, Placement, SharedMemory, Sharing, View, page_range};
 
 calls![
-    brk, munmap, mprotect, pkey_mprotect, msync, mlock, mlock2 = mlock, munlock = mlock, mlockall, munlockall,
+    brk, munmap, mprotect, pkey_mprotect, msync, mlock, mlock2 = mlock, munlock, mlockall, munlockall,
     pkey_free,
     mmap: "no huge pages; only the program's own touches grow a MAP_GROWSDOWN area; a file's time changes when it is mapped for writing, and at msync; a private mapping of a file is copied whole once it is writable",
     mremap: "no MREMAP_DONTUNMAP; a writable private mapping of a file grows by at most 256 MiB at a time",
@@ -20,9 +20,11 @@ calls![
     mincore: "every mapped page counts as resident",
     pkey_alloc: "there are no protection keys to give",
     get_mempolicy: "there is one NUMA node",
-    set_mempolicy = munlockall: "there is one NUMA node",
-    mbind = mlock: "there is one NUMA node",
+    set_mempolicy: "there is one NUMA node",
+    mbind: "there is one NUMA node",
 ];
+
+const EVERYWHERE: Range<GuestAddr> = GuestAddr(0)..abi::USER_TOP;
 
 fn brk(cx: &mut Call, wanted: GuestAddr) -> Outcome {
     let heap = cx.kernel.memory.spaces[cx.space].heap.clone();
@@ -242,26 +244,34 @@ fn mremap(
 fn madvise(cx: &mut Call, addr: GuestAddr, len: u64, advice: u32) -> Outcome {
     let act: fn(&mut Call, &Area) -> Result<(), Errno> = match advice {
         MADV_DONTNEED | MADV_DONTNEED_LOCKED => |cx, part| cx.discard_pages(part),
+        MADV_POPULATE_READ => |cx, part| populate(cx, part, Protection::READ),
+        MADV_POPULATE_WRITE => |cx, part| populate(cx, part, Protection::WRITE),
         MADV_FREE => {
             |cx, part| require(part.view.is_none(), Errno::EINVAL).and_then(|()| cx.discard_pages(part))
         }
         MADV_REMOVE => punch_hole,
-        MADV_DONTFORK => |cx, part| change_on_fork(cx, part, part.on_fork, OnFork::Omit),
-        MADV_DOFORK => |cx, part| change_on_fork(cx, part, OnFork::Omit, OnFork::Keep),
+        MADV_DONTFORK => omit_on_fork,
+        MADV_DOFORK => include_on_fork,
         MADV_WIPEONFORK => |cx, part| {
             require(part.view.is_none(), Errno::EINVAL)?;
+            if part.on_fork == OnFork::Omit {
+                cx.kernel.memory.marks.add((cx.space, Mark::Wiped), &(part.start..part.end));
+            }
             change_on_fork(cx, part, OnFork::Keep, OnFork::Wipe)
         },
-        MADV_KEEPONFORK => |cx, part| change_on_fork(cx, part, OnFork::Wipe, OnFork::Keep),
+        MADV_KEEPONFORK => |cx, part| {
+            cx.kernel.memory.marks.remove((cx.space, Mark::Wiped), &(part.start..part.end));
+            change_on_fork(cx, part, OnFork::Wipe, OnFork::Keep)
+        },
         MADV_DONTDUMP => |cx, part| {
-            cx.kernel.memory.undumped.add(cx.space, &(part.start..part.end));
+            cx.kernel.memory.marks.add((cx.space, Mark::Undumped), &(part.start..part.end));
             Ok(())
         },
         MADV_DODUMP => |cx, part| {
-            cx.kernel.memory.undumped.remove(cx.space, &(part.start..part.end));
+            cx.kernel.memory.marks.remove((cx.space, Mark::Undumped), &(part.start..part.end));
             Ok(())
         },
-        MADV_NORMAL..=MADV_WILLNEED | MADV_MERGEABLE..=MADV_NOHUGEPAGE | MADV_COLD..=MADV_POPULATE_WRITE => {
+        MADV_NORMAL..=MADV_WILLNEED | MADV_MERGEABLE..=MADV_NOHUGEPAGE | MADV_COLD | MADV_PAGEOUT => {
             |_, _| Ok(())
         }
         _ => return fail(Errno::EINVAL),
@@ -270,11 +280,37 @@ fn madvise(cx: &mut Call, addr: GuestAddr, len: u64, advice: u32) -> Outcome {
     cx.note_peak_before_freeing(len);
     let copies =
         |part: &Area| matches!(advice, MADV_DONTNEED | MADV_DONTNEED_LOCKED) && part.is_private_memory();
-    cx.in_steps(&range, copies, |cx, step| {
+    let evicts = matches!(advice, MADV_DONTNEED | MADV_FREE | MADV_REMOVE | MADV_COLD | MADV_PAGEOUT);
+    let locked = cx.kernel.memory.marks.within((cx.space, Mark::Locked), &range).into_iter().find(|_| evicts);
+    cx.in_steps(&(range.start..locked.as_ref().map_or(range.end, |it| it.start)), copies, |cx, step| {
         cx.kernel.memory.parts(cx.space, step).iter().try_for_each(|part| act(cx, part))
     })?;
+    require(locked.is_none(), Errno::EINVAL)?;
     // madvise(2) acts on what is mapped, and reports the gaps afterwards.
     mapped(cx, &range)
+}
+
+/// Fails where the program's own touches would.
+fn populate(cx: &mut Call, part: &Area, wanted: Protection) -> Result<(), Errno> {
+    require(part.protection.contains(wanted), Errno::EINVAL)?;
+    cx.guest().touch_file(part, part.start..part.end, wanted)
+}
+
+fn omit_on_fork(cx: &mut Call, part: &Area) -> Result<(), Errno> {
+    change_on_fork(cx, part, part.on_fork, OnFork::Omit)?;
+    if part.on_fork == OnFork::Wipe {
+        cx.kernel.memory.marks.add((cx.space, Mark::Wiped), &(part.start..part.end));
+    }
+    Ok(())
+}
+
+fn include_on_fork(cx: &mut Call, part: &Area) -> Result<(), Errno> {
+    change_on_fork(cx, part, OnFork::Omit, OnFork::Keep)?;
+    for wiped in cx.kernel.memory.marks.within((cx.space, Mark::Wiped), &(part.start..part.end)) {
+        change_on_fork(cx, &part.part(&wiped), OnFork::Omit, OnFork::Wipe)?;
+        cx.kernel.memory.marks.remove((cx.space, Mark::Wiped), &wiped);
+    }
+    Ok(())
 }
 
 fn change_on_fork(cx: &mut Call, part: &Area, from: OnFork, to: OnFork) -> Result<(), Errno> {
@@ -328,20 +364,52 @@ fn mincore(cx: &mut Call, addr: GuestAddr, len: u64, residency: GuestAddr) -> Ou
     Ok(0)
 }
 
-/// Nothing is ever swapped out, so locking is only a check of the range.
-fn mlock(cx: &mut Call, addr: GuestAddr, len: u64) -> Outcome {
-    mapped(cx, &page_range(addr.page_floor(), len.saturating_add(addr - addr.page_floor()))?)
+fn mapped_pages(cx: &Call, addr: GuestAddr, len: u64) -> Outcome<Range<GuestAddr>> {
+    let range = page_range(addr.page_floor(), len.saturating_add(addr - addr.page_floor()))?;
+    mapped(cx, &range).map(|_| range)
 }
 
-fn mlockall(_: &mut Call, flags: u32) -> Outcome {
+/// Nothing is ever swapped out, so a lock only keeps `madvise` from its pages.
+fn mlock(cx: &mut Call, addr: GuestAddr, len: u64) -> Outcome {
+    let range = mapped_pages(cx, addr, len)?;
+    cx.kernel.memory.marks.add((cx.space, Mark::Locked), &range);
+    Ok(0)
+}
+
+fn munlock(cx: &mut Call, addr: GuestAddr, len: u64) -> Outcome {
+    let range = mapped_pages(cx, addr, len)?;
+    cx.kernel.memory.marks.remove((cx.space, Mark::Locked), &range);
+    Ok(0)
+}
+
+fn mlockall(cx: &mut Call, flags: u32) -> Outcome {
     require(
         flags & (MCL_CURRENT | MCL_FUTURE) != 0 && flags & !(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) == 0,
         Errno::EINVAL,
     )?;
+    let memory = &mut cx.kernel.memory;
+    for part in memory.parts(cx.space, &EVERYWHERE).iter().filter(|_| flags & MCL_CURRENT != 0) {
+        memory.marks.add((cx.space, Mark::Locked), &(part.start..part.end));
+    }
+    match flags & MCL_FUTURE {
+        0 => memory.marks.remove((cx.space, Mark::LockedOnceMapped), &EVERYWHERE),
+        _ => memory.marks.add((cx.space, Mark::LockedOnceMapped), &EVERYWHERE),
+    }
     Ok(0)
 }
 
-fn munlockall(_: &mut Call) -> Outcome {
+fn munlockall(cx: &mut Call) -> Outcome {
+    for mark in [Mark::Locked, Mark::LockedOnceMapped] {
+        cx.kernel.memory.marks.remove((cx.space, mark), &EVERYWHERE);
+    }
+    Ok(0)
+}
+
+fn mbind(cx: &mut Call, addr: GuestAddr, len: u64) -> Outcome {
+    mapped_pages(cx, addr, len).map(|_| 0)
+}
+
+fn set_mempolicy(_: &mut Call) -> Outcome {
     Ok(0)
 }
 

@@ -113,13 +113,13 @@ pub(super) fn shmat(cx: &mut Call, id: IpcId, addr: GuestAddr, flags: u32) -> Ou
 }
 
 fn shmdt(cx: &mut Call, addr: GuestAddr) -> Outcome {
-    let is_attached_here = |area: &Area| area.view.is_some_and(|view| area.start - view.offset == addr);
-    let first = cx.kernel.memory.area_at(cx.space, addr).filter(|area| is_attached_here(area));
-    let Some(Body::Segment(id)) =
-        first.and_then(|area| area.view).map(|view| cx.kernel.files.open[view.file].body)
-    else {
-        return fail(Errno::EINVAL);
+    let is_attached_here =
+        |area: &Area| area.view.is_some_and(|view| area.start.0.checked_sub(view.offset) == Some(addr.0));
+    let segment_of = |area: &Area| match cx.kernel.files.open[area.view?.file].body {
+        Body::Segment(id) if is_attached_here(area) => Some(id),
+        _ => None,
     };
+    let id = cx.kernel.memory.areas_from(cx.space, addr).find_map(segment_of).ok_or(Errno::EINVAL)?;
     let segment = cx.kernel.system_v.segments[id];
     cx.kernel.system_v.segments[id] =
         Segment { last_user: cx.pid, detached: cx.wall_time().as_secs(), ..segment };

@@ -67,7 +67,7 @@ impl Kernel {
             Vec::from_iter([first].into_iter().chain(self.tasks.threads_of(pid).filter(|&it| it != first)));
         let mut written = FxHashMap::default();
         let areas = self.memory.areas_from(space, GuestAddr(0));
-        let areas = Vec::from_iter(areas.flat_map(|area| self.memory.undumped.split(space, area)));
+        let areas = Vec::from_iter(areas.flat_map(|area| self.memory.marks.split(space, area)));
         let areas = Vec::from_iter(areas.iter().map(|(area, is_dumped)| {
             let parts = match (self.stored_bytes(area), area.locate(space, area.start)) {
                 _ if !is_dumped => Vec::new(),

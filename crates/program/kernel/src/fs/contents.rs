@@ -80,7 +80,11 @@ pub(super) fn write_at(cx: &mut Call, id: InodeId, offset: u64, bytes: &[u8]) ->
         // A mapping reaches to the end of the last page.
         cx.host.zero_object(object, size..offset);
     }
-    if cx.host.write_object(object, offset, bytes).is_err() {
+    let added = &bytes[(size.clamp(offset, end) - offset) as usize..];
+    if end > size && cx.append_to_copies(object, size, offset.max(size), added).is_err()
+        || cx.host.write_object(object, offset, bytes).is_err()
+    {
+        cx.cut_copies(object, size);
         cx.host.zero_object(object, size..size.max(end));
         return Err(Errno::ENOSPC);
     }
@@ -95,6 +99,9 @@ pub(crate) fn resize(cx: &mut Call, id: InodeId, size: u64) -> Result<(), Errno>
         let file = cx.kernel.fs.tree.inodes[id].regular_mut();
         (file.data, file.size) = (Data::Zeros, 0);
         move_mappings_off_blob(cx, id)?;
+        if let Data::Object(object) = regular(cx, id).data {
+            cx.cut_copies(object, 0);
+        }
     }
     cx.kernel.fs.tree.pin(cx.host.base(), id)?;
     let old_size = regular(cx, id).size;
@@ -111,6 +118,7 @@ pub(crate) fn resize(cx: &mut Call, id: InodeId, size: u64) -> Result<(), Errno>
             for (space, area) in mappings_of(cx.kernel, object) {
                 cx.host.unmap(space, area.start..area.end);
             }
+            cx.cut_copies(object, size);
         }
         cx.host.zero_object(object, size.min(old_size)..size.max(old_size).next_multiple_of(PAGE_SIZE));
     }
@@ -229,7 +237,7 @@ pub(super) fn mark_changed(cx: &mut Call, id: InodeId) {
     cx.kernel.fs.tree.inodes[id].mark_modified(now);
 }
 
-pub(super) fn mappings_of(kernel: &Kernel, object: ObjectId) -> Vec<(SpaceId, Area)> {
+pub(crate) fn mappings_of(kernel: &Kernel, object: ObjectId) -> Vec<(SpaceId, Area)> {
     mappings(kernel, |view| view.contents == Contents::Object(object))
 }
 

@@ -35,7 +35,8 @@ use state::{Table, Weighed};
 pub use self::base::{Base, BaseEntry, BaseKind, Blob};
 pub(crate) use self::claims::{await_writers, pause_writing, release_claim};
 pub(crate) use self::contents::{
-    CHUNK, LARGEST_SMALL_FILE, STEP, allocate, note_change, note_resize, punch_hole, resize, zero_range,
+    CHUNK, LARGEST_SMALL_FILE, STEP, allocate, mappings_of, note_change, note_resize, punch_hole, resize,
+    zero_range,
 };
 pub(crate) use self::context::{ContextId, first_context, inherit_context, release_context};
 pub(crate) use self::core_file::CoreFile;

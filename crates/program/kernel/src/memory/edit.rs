@@ -131,7 +131,9 @@ impl Call<'_> {
         self.holding_file_of(area, |cx| {
             cx.unmap(&range);
             cx.copy_if_written(area).map(|area| cx.add_area(cx.space, area))
-        })
+        })?;
+        self.kernel.memory.marks.map(self.space, &range);
+        Ok(())
     }
 
     /// Keeps an area's file open while the map is briefly without the areas that refer to it.
@@ -146,7 +148,7 @@ impl Call<'_> {
         let parts = self.kernel.memory.parts(self.space, range);
         if !parts.is_empty() {
             self.host.discard(self.space, range.clone());
-            self.kernel.memory.undumped.remove(self.space, range);
+            self.kernel.memory.marks.unmap(self.space, range);
         }
         for part in parts {
             if part.is_private_memory() {
@@ -157,7 +159,12 @@ impl Call<'_> {
     }
 
     pub fn protect(&mut self, range: &Range<GuestAddr>, protection: Protection) -> Result<(), Errno> {
-        let parts = self.kernel.memory.covering(self.space, range)?;
+        // What lies before the first gap is changed, though the call fails.
+        let (mut parts, mut reached) = (self.kernel.memory.parts(self.space, range), range.start);
+        parts.retain(|part| {
+            reached = if part.start == reached { part.end } else { reached };
+            reached == part.end
+        });
         let read_only =
             |part: &Area| part.view.is_some_and(|view| view.sharing == Sharing::Shared { may_write: false });
         require(!protection.contains(Protection::WRITE) || !parts.iter().any(read_only), Errno::EACCES)?;
@@ -170,7 +177,7 @@ impl Call<'_> {
             }
             self.replace_part(&part, Some(changed));
         }
-        Ok(())
+        require(reached == range.end, Errno::ENOMEM)
     }
 
     /// Works on a range from its start, and pauses whenever that has meant copying a step's worth of files.
@@ -272,6 +279,7 @@ impl Call<'_> {
             self.remove_area(space, &after);
             area = whole;
         }
+        self.kernel.memory.copied.extend(area.copied_object());
         self.kernel.memory.areas.insert((space, area.end.0), area);
         let totals = &mut self.kernel.memory.spaces[space];
         totals.areas += 1;

@@ -77,7 +77,12 @@ impl Guest<'_> {
     }
 
     /// Does for some bytes of a mapped file what the program's own fault would. Where that gives `SIGBUS`, this fails.
-    fn touch_file(&mut self, area: &Area, range: Range<GuestAddr>, wanted: Protection) -> Result<(), Errno> {
+    pub fn touch_file(
+        &mut self,
+        area: &Area,
+        range: Range<GuestAddr>,
+        wanted: Protection,
+    ) -> Result<(), Errno> {
         let Some(view) = area.view else { return Ok(()) };
         let [start, end] = [range.start, range.end].map(|at| view.offset.saturating_add(at - area.start));
         let is_within = |size: u64| require(end <= size.next_multiple_of(PAGE_SIZE), Errno::EFAULT);

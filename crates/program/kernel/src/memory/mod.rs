@@ -5,15 +5,17 @@
 //! A private mapping of a file is copied into private memory when it becomes writable.
 
 pub(crate) mod aio;
+mod copies;
 mod edit;
 mod gaps;
 mod growth;
 mod guest;
+mod marks;
 mod remap;
 mod replacing;
 mod space;
-mod undumped;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use abi::{Errno, GuestAddr, PAGE_SIZE, Protection};
@@ -23,6 +25,7 @@ use state::{ContentHash, ObjectId, Table};
 
 pub(crate) use self::edit::{Placement, page_range};
 pub(crate) use self::guest::Guest;
+pub(crate) use self::marks::Mark;
 use crate::call::Call;
 use crate::file::{Contents, FileId, FileOps, OpenFile, Stat};
 use crate::{Host, Kernel};
@@ -166,11 +169,13 @@ state::saved! {
         /// By where they end, so that the first key above an address finds its area.
         areas: Table<(SpaceId, u64), Area, 18>,
         pub aio: aio::Contexts,
-        pub undumped: undumped::Undumped,
+        pub marks: marks::Marks,
         replacers: Table<crate::Tid, SpaceId, 51>,
     }
     derived {
         gaps: gaps::Gaps,
+        /// The files' objects of which an area may be a private copy.
+        pub copied: BTreeSet<ObjectId>,
     }
 }
 
@@ -187,6 +192,7 @@ impl Memory {
     /// The bytes of a whole area's file have moved.
     pub fn set_contents(&mut self, space: SpaceId, area: &Area, contents: Contents) {
         self.areas[(space, area.end.0)].view = area.view.map(|view| View { contents, ..view });
+        self.copied.extend(self.areas[(space, area.end.0)].copied_object());
     }
 }
 

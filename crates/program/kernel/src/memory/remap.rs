@@ -16,7 +16,7 @@ impl Call<'_> {
         let end = page_range(part.start, len)?.end;
         let added = self.place(Placement::Only(part.end), end - part.end).map_err(|_| Errno::ENOMEM)?;
         self.extend(part, added)?;
-        self.kernel.memory.undumped.remap(self.space, &(part.start..part.end), &(part.start..end));
+        self.kernel.memory.marks.remap(self.space, &(part.start..part.end), &(part.start..end));
         Ok(())
     }
 
@@ -34,7 +34,7 @@ impl Call<'_> {
     pub fn relocate(&mut self, part: &Area, to: Range<GuestAddr>) -> Result<(), Errno> {
         let moved = Area { start: to.start, end: to.start + part.len(), ..*part };
         self.extend(&moved, moved.end..to.end)?;
-        self.kernel.memory.undumped.remap(self.space, &(part.start..part.end), &to);
+        self.kernel.memory.marks.remap(self.space, &(part.start..part.end), &to);
         if part.len() > 0 {
             self.host.unmap(self.space, part.start..part.end);
             if part.is_private_memory() {

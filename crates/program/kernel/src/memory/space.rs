@@ -61,7 +61,7 @@ impl Call<'_> {
                 self.host.zero_object(copy.object(), area.start.0..area.end.0);
             }
             if area.on_fork != OnFork::Omit {
-                self.kernel.memory.undumped.inherit(self.space, copy, &area);
+                self.kernel.memory.marks.inherit(self.space, copy, &area);
                 self.add_area(copy, area);
             }
         }
@@ -76,7 +76,7 @@ impl Call<'_> {
         }
         self.kernel.memory.aio.destroy(space, 0..=u64::MAX);
         self.kernel.memory.gaps.forget(space);
-        self.kernel.memory.undumped.forget(space);
+        self.kernel.memory.marks.forget(space);
         self.kernel.tasks.segments.forget_space(space);
         self.host.drop_space(space);
         self.host.drop_object(space.object());

@@ -104,6 +104,13 @@ impl Pending {
         }
     }
 
+    /// A thread takes another id, for which nothing waits.
+    pub fn rename(&mut self, recipient @ (pid, _): Recipient, new: Tid) {
+        for ((_, place), info) in self.rows.remove_range((line(recipient), 0)..=(line(recipient), u64::MAX)) {
+            self.rows.insert((line((pid, new)), place), info);
+        }
+    }
+
     pub fn forget(&mut self, recipient: Recipient) {
         self.rows.remove_range((line(recipient), 0)..=(line(recipient), u64::MAX));
     }

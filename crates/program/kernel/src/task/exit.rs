@@ -69,6 +69,7 @@ impl Call<'_> {
         self.host.drop_thread(self.tid);
         self.let_go();
         let thread = self.kernel.remove_thread(self.tid);
+        self.kernel.signals.pending.rename((self.pid, self.tid), self.pid.first_thread());
         self.tid = self.pid.first_thread();
         self.kernel.add_thread(self.tid, thread, registers);
     }

@@ -19,7 +19,8 @@ const SUCCESS: ExitStatus = ExitStatus::Exited(0);
 state::saved! {
     #[derive(Default)]
     pub(super) struct Main {
-        /// This and the next have one row at most.
+        /// This and the next two have one row at most.
+        first: Table<u8, Pid, 249>,
         pid_file: Table<u8, PidFile, 57>,
         ending: Table<u8, Ending, 58>,
         /// Those that the program itself has told to end, as a server does its workers before it exits.
@@ -30,7 +31,7 @@ state::saved! {
 #[derive(Debug, Serialize, Deserialize)]
 struct PidFile {
     path: Vec<u8>,
-    /// The time of the one that an earlier run has left. Each run hands out the same ids.
+    /// The time of the one that an earlier run has left. Its id may be in use again, as after an import.
     stale: Option<Timestamp>,
     /// The living process that it last named. A daemon removes the file before it ends.
     named: Option<Pid>,
@@ -62,7 +63,8 @@ pub(super) struct Part {
 }
 
 impl Main {
-    pub fn forget(&mut self) {
+    pub fn begin(&mut self, first: Pid) {
+        self.first.insert(0, first);
         self.pid_file.remove(&0);
         self.ending.remove(&0);
     }
@@ -91,6 +93,11 @@ impl ExitStatus {
 }
 
 impl Kernel {
+    /// The one that this run began with. Another may be the one that matters.
+    pub(crate) fn first_process(&self) -> Pid {
+        self.tasks.main.first.get(&0).copied().unwrap_or(Pid::FIRST)
+    }
+
     /// Sends a signal from outside.
     pub fn signal_program(&mut self, host: &mut dyn Host, signal: Signal) {
         self.main_processes(host).into_iter().for_each(|pid| self.signal_from_outside(pid, signal));
@@ -109,7 +116,7 @@ impl Kernel {
     pub(crate) fn known_main_processes(&self) -> Vec<Pid> {
         match (self.tasks.main.named(), self.tasks.system.first_exit) {
             (Some(named), _) => vec![named],
-            (None, None) => vec![Pid::FIRST],
+            (None, None) => vec![self.first_process()],
             (None, Some(_)) => {
                 self.tasks.children_of(Pid::INIT).filter(|pid| !self.is_outsider(*pid)).collect()
             }
@@ -190,7 +197,7 @@ impl Kernel {
     pub(super) fn note_end(&mut self, part: Part, status: ExitStatus) {
         let Part { pid, is_named, is_daemon, has_children, takes_clients } = part;
         // A later process may be given its id.
-        let is_first = pid == Pid::FIRST && self.tasks.system.first_exit.is_none();
+        let is_first = pid == self.first_process() && self.tasks.system.first_exit.is_none();
         if is_first {
             self.tasks.system.first_exit = Some(status);
         }

@@ -45,7 +45,7 @@ state::id! {
 impl Pid {
     /// The parent of the program and of orphans. It runs no code, and reaps its children at once.
     pub(crate) const INIT: Pid = Pid(1);
-    /// The program that the service was started with. [Another](main_process) may be the one that matters.
+    /// The first of a service's first run, and in state version 2 of every run.
     pub(crate) const FIRST: Pid = Pid(2);
 
     pub(crate) fn first_thread(self) -> Tid {

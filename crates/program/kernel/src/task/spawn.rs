@@ -42,12 +42,16 @@ impl Kernel {
         &'a mut self,
         host: &'a mut dyn Host,
         credentials: Credentials,
+        takes_new_ids: bool,
     ) -> Call<'a> {
-        self.tasks.system.last_pid = Pid::FIRST.0;
+        if !takes_new_ids || self.tasks.system.last_pid == 0 {
+            self.tasks.system.last_pid = Pid::FIRST.0 - 1;
+        }
+        let pid = Pid(self.fresh_tid().0);
         self.tasks.system.first_exit = None;
         self.forget_stop();
-        self.tasks.main.forget();
-        self.create_process(host, Pid::FIRST, Pid::INIT, credentials)
+        self.tasks.main.begin(pid);
+        self.create_process(host, pid, Pid::INIT, credentials)
     }
 
     /// Makes a process for an operator, in the root directory and a session of its own.

@@ -13,6 +13,7 @@ pub const SCRATCH_SIZE: u64 = 0x2_0000;
 
 pub fn launch() -> Launch {
     Launch {
+        takes_new_ids: true,
         pid_file: None,
         groups: Vec::new(),
         volumes: Vec::new(),

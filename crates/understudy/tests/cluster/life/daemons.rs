@@ -75,3 +75,22 @@ fn a_pid_file_names_the_only_process_whose_end_matters() {
         .ok("update crashes -- sh -c 'for it in $(seq 30); do /bin/false; done; echo survived; sleep 600'");
     await_value(|| cluster.ok("logs crashes"), |log| log.contains("survived"));
 }
+
+#[test]
+fn a_pid_file_that_a_killed_run_has_left_names_no_process_of_the_next() {
+    let cluster = three_nodes();
+    let script = "read old </pid && kill -0 $old && echo already running && exit 1; \
+        trap \"echo stopped; exit\" TERM; echo $$ >/pid; echo serving; while true; do sleep 0.1; done";
+    cluster.ok(&format!("run server --restart on-failure -- sh -c '{script}'"));
+    await_value(|| cluster.ok("logs server"), |log| log.contains("serving"));
+    cluster.ok("kill server");
+    let log = await_value(
+        || cluster.ok("logs server"),
+        |log| log.contains("already running") || log.matches("serving").count() == 2,
+    );
+    assert!(!log.contains("already running"), "{log}");
+
+    with_a_failover(&cluster, "server", |kill| kill());
+    cluster.ok("stop server");
+    assert!(cluster.ok("logs server").lines().any(|line| line == "stopped"));
+}

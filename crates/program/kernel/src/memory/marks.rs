@@ -1,0 +1,148 @@
+//! What a program has asked for some of its pages. That goes with them through `mremap`.
+
+use std::ops::Range;
+
+use abi::GuestAddr;
+use state::Table;
+
+use super::{Area, SpaceId};
+
+/// For each space and mark. Beyond that a core lacks more than it must, and other marks are dropped.
+const MOST_RANGES: usize = 1024;
+/// Above these, a key has its mark.
+const ADDRESS_BITS: u32 = 56;
+const LAST_ADDRESS: u64 = (1 << ADDRESS_BITS) - 1;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Mark {
+    /// `MADV_DONTDUMP`.
+    Undumped,
+    /// `MADV_WIPEONFORK`, while `MADV_DONTFORK` comes before it.
+    Wiped,
+    Locked,
+    /// `MCL_FUTURE`, which marks all addresses, mapped or not.
+    LockedOnceMapped,
+}
+
+const OF_PAGES: [Mark; 3] = [Mark::Undumped, Mark::Wiped, Mark::Locked];
+
+/// A space's ranges with one mark.
+type Set = (SpaceId, Mark);
+
+fn key((space, mark): Set, end: u64) -> (SpaceId, u64) {
+    (space, (mark as u64) << ADDRESS_BITS | end.min(LAST_ADDRESS))
+}
+
+state::saved! {
+    #[derive(Default)]
+    pub(crate) struct Marks {
+        /// Where each starts, by where it ends.
+        ranges: Table<(SpaceId, u64), u64, 230>,
+    }
+}
+
+impl Marks {
+    /// Those that end above `address`, in order.
+    fn above(&self, set: Set, address: u64) -> impl Iterator<Item = Range<u64>> {
+        let rows = self.ranges.range(key(set, address.saturating_add(1))..=key(set, LAST_ADDRESS));
+        rows.map(|(&(_, end), &start)| start..end & LAST_ADDRESS)
+    }
+
+    /// The parts of them that lie in `range`.
+    pub fn within(&self, set: Set, range: &Range<GuestAddr>) -> Vec<Range<GuestAddr>> {
+        let touched = self.above(set, range.start.0).take_while(|it| it.start < range.end.0);
+        touched.map(|it| GuestAddr(it.start).max(range.start)..GuestAddr(it.end).min(range.end)).collect()
+    }
+
+    pub fn add(&mut self, set: Set, range: &Range<GuestAddr>) {
+        self.insert(set, range.start.0..range.end.0);
+    }
+
+    pub fn remove(&mut self, set: Set, range: &Range<GuestAddr>) {
+        let touched = Vec::from_iter(self.above(set, range.start.0).take_while(|it| it.start < range.end.0));
+        if let Some((first, last)) = touched.first().zip(touched.last()).filter(|_| !range.is_empty()) {
+            self.ranges.remove_range(key(set, first.end)..=key(set, last.end));
+            let rest = [first.start..range.start.0, range.end.0..last.end];
+            rest.into_iter()
+                .filter(|it| !it.is_empty())
+                .for_each(|it| _ = self.ranges.insert(key(set, it.end), it.start));
+            self.keep_few(set);
+        }
+    }
+
+    fn insert(&mut self, set: Set, mut new: Range<u64>) {
+        if new.is_empty() {
+            return;
+        }
+        let touched = self.above(set, new.start.saturating_sub(1)).take_while(|it| it.start <= new.end);
+        for old in Vec::from_iter(touched) {
+            self.ranges.remove(&key(set, old.end));
+            new = new.start.min(old.start)..new.end.max(old.end);
+        }
+        self.ranges.insert(key(set, new.end), new.start);
+        self.keep_few(set);
+    }
+
+    fn keep_few(&mut self, set: Set) {
+        let Some(surplus) = self.above(set, 0).nth(MOST_RANGES) else { return };
+        if set.1 != Mark::Undumped {
+            self.ranges.remove(&key(set, surplus.end));
+        } else {
+            let gaps =
+                self.above(set, 0).zip(self.above(set, 0).skip(1)).map(|(low, high)| low.end..high.start);
+            if let Some(shortest) = gaps.min_by_key(|gap| gap.end - gap.start) {
+                self.insert(set, shortest);
+            }
+        }
+    }
+
+    pub fn unmap(&mut self, space: SpaceId, range: &Range<GuestAddr>) {
+        OF_PAGES.into_iter().for_each(|mark| self.remove((space, mark), range));
+    }
+
+    pub fn map(&mut self, space: SpaceId, range: &Range<GuestAddr>) {
+        if self.above((space, Mark::LockedOnceMapped), 0).next().is_some() {
+            self.add((space, Mark::Locked), range);
+        }
+    }
+
+    /// The pages of `from` are now at the start of `to`. Any more are like the last of those.
+    pub fn remap(&mut self, space: SpaceId, from: &Range<GuestAddr>, to: &Range<GuestAddr>) {
+        for set in OF_PAGES.map(|mark| (space, mark)) {
+            let moved = self.within(set, from);
+            self.remove(set, from);
+            for Range { start, end } in moved {
+                let end = if end == from.end { to.end } else { to.start + (end - from.start) };
+                self.add(set, &(to.start + (start - from.start)..end));
+            }
+        }
+    }
+
+    /// A child gets no locks.
+    pub fn inherit(&mut self, parent: SpaceId, child: SpaceId, area: &Area) {
+        for mark in [Mark::Undumped, Mark::Wiped] {
+            self.within((parent, mark), &(area.start..area.end))
+                .iter()
+                .for_each(|range| self.add((child, mark), range));
+        }
+    }
+
+    pub fn forget(&mut self, space: SpaceId) {
+        self.ranges.remove_range((space, 0)..=(space, u64::MAX));
+    }
+
+    /// An area's parts in order, each with whether it goes into a core.
+    pub fn split(&self, space: SpaceId, area: &Area) -> Vec<(Area, bool)> {
+        let (mut parts, mut next) = (Vec::new(), area.start);
+        for range in self.within((space, Mark::Undumped), &(area.start..area.end)) {
+            parts.push((std::mem::replace(&mut next, range.end)..range.start, true));
+            parts.push((range, false));
+        }
+        parts.push((next..area.end, true));
+        parts
+            .into_iter()
+            .filter(|(it, _)| !it.is_empty())
+            .map(|(it, is_dumped)| (area.part(&it), is_dumped))
+            .collect()
+    }
+}
