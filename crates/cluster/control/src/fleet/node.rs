@@ -48,9 +48,22 @@ pub struct Node {
     /// Its daemon has been told to stop, and stays only for its handovers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_stopping: bool,
+    /// When its certificate runs out. The last release doesn't say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires: Option<Time>,
+    /// By its own clock. It then keeps the connections that it has, and gets no new one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_expired: bool,
 }
 
 impl Node {
+    /// Certificates that were issued together expire together, and moving between those helps nobody.
+    pub fn outlasts(&self, other: &Node) -> bool {
+        const AN_HOUR: u64 = 60 * 60 * 1000;
+        !self.has_expired
+            && self.expires.zip(other.expires).is_some_and(|(own, its)| own.0.saturating_sub(its.0) > AN_HOUR)
+    }
+
     /// Whether a program here would see these features and no more. One that saw more could not move on.
     pub fn can_show(&self, cpu: &CpuFeatures) -> bool {
         self.has_all(cpu) && (self.hides_cpu || self.cpu.looks_like(cpu))
@@ -86,6 +99,8 @@ impl Bounded for Node {
             disk_hangs: _,
             disk_is_full: _,
             is_stopping: _,
+            expires: _,
+            has_expired: _,
         } = self;
         [rack, &mut versions.release].into_iter().for_each(|text| text.bound(cuts));
         [memory].into_iter().chain(disk).for_each(|figure| cuts.figure(figure));

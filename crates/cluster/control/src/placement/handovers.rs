@@ -58,10 +58,14 @@ impl<'a> Handovers<'a> {
         }
     }
 
-    /// Has a primary leave a node that is drained or in maintenance, when its turn has come.
+    /// Has a primary leave a node that is drained, in maintenance or without a valid certificate, when its turn has come.
     pub fn vacate(&mut self, planner: &mut Planner, service: &mut Cow<Service>, health: &Health) {
         let (fleet, placement) = (planner.fleet, &service.placement);
-        let Some(primary) = health.primary().filter(|it| fleet.is_to_lead_nothing(*it)) else { return };
+        let Some(primary) = health.primary() else { return };
+        let expired = fleet.nodes.get(&primary).filter(|it| it.has_expired);
+        if expired.is_none() && !fleet.is_to_lead_nothing(primary) {
+            return;
+        }
         // A drain has another way: once a newcomer has taken the primary's seat, that tries each backup in turn.
         let is_only_way = !fleet.draining.contains(&primary);
         let may_change_heir = is_only_way && self.timers.is_handover_overdue(service.id);
@@ -74,10 +78,14 @@ impl<'a> Handovers<'a> {
                 && placement.members.contains(&load.id)
                 && !(load.node.disk_hangs || load.node.is_stopping || fleet.maintained.contains_key(&load.id))
                 && load.has(layout)
+                && (fleet.is_to_lead_nothing(primary)
+                    || !load.draining && expired.is_some_and(|it| load.node.outlasts(it)))
                 && (is_only_way || !load.draining && load.has_cores_for(millicores))
         };
         let backups = health.copies().into_iter().filter_map(|node| planner.loads.get(&node));
-        let rank = |it: &&Load| (it.draining, it.cordoned, !it.stays_cool(millicores), it.primaries);
+        let rank = |it: &&Load| {
+            (it.node.has_expired, it.draining, it.cordoned, !it.stays_cool(millicores), it.primaries)
+        };
         if let Some(heir) = backups.filter(is_fit).min_by_key(rank).map(|load| load.id) {
             self.vacating.insert(primary);
             self.begin(planner, service, health, heir);

@@ -93,7 +93,7 @@ impl<'a> Load<'a> {
     }
 
     pub fn is_open(&self) -> bool {
-        self.alive && !self.draining && !self.cordoned && !self.node.disk_hangs
+        self.alive && !self.draining && !self.cordoned && !self.node.disk_hangs && !self.node.has_expired
     }
 
     pub fn is_overfull(&self) -> bool {
@@ -163,6 +163,8 @@ impl<'a> Load<'a> {
             Some(Obstacle::Cordoned)
         } else if self.node.disk_hangs {
             Some(Obstacle::HungDisk)
+        } else if self.node.has_expired {
+            Some(Obstacle::Expired)
         } else if self.replicas >= MOST_REPLICAS as i32 {
             Some(Obstacle::Full)
         } else if self.memory.saturating_add(need.demand.memory) > self.node.memory {

@@ -76,6 +76,8 @@ pub async fn run(config: Config) -> Result<()> {
         disk_hangs: false,
         disk_is_full: false,
         is_stopping: false,
+        expires: None,
+        has_expired: false,
     };
     let credentials = &node.credentials();
     let control = config.cluster.control.as_slice().into();
@@ -101,6 +103,7 @@ pub async fn run(config: Config) -> Result<()> {
             outcome = gateways.follow(agent, record) => outcome,
             outcome = record.follow_disk() => outcome,
             outcome = record.follow_cores() => outcome,
+            outcome = record.follow_expiry() => outcome,
             outcome = record.follow_stop() => outcome,
             outcome = assignments::follow(agent, &session) => outcome,
         }

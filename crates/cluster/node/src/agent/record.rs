@@ -5,11 +5,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use control::fleet;
 use control::store::{Session, keys};
+use control::time::Time;
 use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 
@@ -61,7 +62,23 @@ impl<'a> Record<'a> {
         record.disk_hangs = self.node.disk_hangs();
         record.disk_is_full = self.disk_is_full.load(Ordering::Relaxed);
         record.is_stopping = *self.is_stopping.borrow();
+        (record.expires, record.has_expired) = self.expiry();
         self.session.register(&keys::NODES.key(self.node.name()), &*record).await
+    }
+
+    fn expiry(&self) -> (Option<Time>, bool) {
+        let expiry = self.node.credentials().latest().expiry();
+        (Some(expiry.into()), expiry < SystemTime::now())
+    }
+
+    pub async fn follow_expiry(&self) -> Result<Infallible> {
+        loop {
+            sleep(LOOK_EVERY).await;
+            let told = self.written.lock().await.has_expired;
+            if told != self.expiry().1 {
+                self.write(|_| {}).await?;
+            }
+        }
     }
 
     pub async fn follow_stop(&self) -> Result<Infallible> {

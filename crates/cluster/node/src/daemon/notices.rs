@@ -84,6 +84,8 @@ mod tests {
             disk_hangs: false,
             disk_is_full: false,
             is_stopping: false,
+            expires: None,
+            has_expired: false,
         }
     }
 

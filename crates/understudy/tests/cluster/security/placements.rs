@@ -361,3 +361,28 @@ fn a_gateway_reaches_etcd_with_credentials_that_were_renewed_after_they_expired(
     cluster.ok("dev fault wipe etcd");
     await_value(|| cluster.fleet().gateways.len(), |listed| *listed == 1);
 }
+
+#[test]
+fn a_backup_can_rejoin_after_its_primarys_certificate_has_expired() {
+    let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
+    let (node, name) = (Machine::Node(1), "n1".parse().unwrap());
+    let brief = old_credentials(&cluster, node, Duration::from_secs(30));
+    brief.save(&Home::new(cluster.lab.folder(node)).unwrap().credentials_folder()).unwrap();
+    cluster.ok("dev fault restart n1");
+    await_value(|| cluster.fleet().nodes[&name].expires, |it| *it == Some(brief.expiry().into()));
+    let load = cluster.load(&cluster.run_many(3, "--heap 4M"), light_load());
+    let led = || cluster.services().into_iter().find(|it| it.primary == Some(name));
+    let service = await_value(led, Option::is_some).unwrap().name.to_string();
+    await_value(SystemTime::now, |now| *now > brief.expiry());
+
+    let status = await_value(
+        || cluster.status(&service),
+        |it| it.state == State::Protected && it.primary != Some(name),
+    );
+    let backup = *status.backups.iter().find(|it| **it != name).unwrap();
+    assert_unharmed(load);
+    cluster.ok(&format!("dev fault kill {backup}"));
+    await_value(|| cluster.status(&service), |it| !it.backups.contains(&backup));
+    cluster.ok(&format!("dev fault restart {backup}"));
+    await_value(|| cluster.status(&service), |it| it.backups.contains(&backup));
+}

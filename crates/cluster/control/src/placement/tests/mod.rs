@@ -1,5 +1,6 @@
 //! Placement and its upkeep, on made-up fleets.
 
+mod expiry;
 mod five;
 mod large;
 mod leaving;
@@ -58,6 +59,8 @@ impl World {
                 disk_hangs: false,
                 disk_is_full: false,
                 is_stopping: false,
+                expires: None,
+                has_expired: false,
                 versions: Versions::of_this_build(),
             };
             fleet.nodes.insert(node(number), record);
