@@ -99,6 +99,7 @@ impl Kernel {
         kernel.wake_misnamed_futexes();
         kernel.rebuild_heirs();
         kernel.rebuild_schedule();
+        kernel.retell_udp_ports();
         Ok(kernel)
     }
 

@@ -58,12 +58,17 @@ impl Writers {
         self.calls.save(records);
     }
 
+    /// The last release took a server that had answered for a writer. Only the service's own port tells them apart.
+    fn may_be_old_call(&self, peer: SocketAddrV4, is_own_port_given: bool) -> bool {
+        is_own_port_given && self.heard.is_of_earlier_release(&peer)
+    }
+
     /// A connection is judged by its SYN alone.
-    fn allow(&self, connect_to: &[Destination], headers: &Headers) -> bool {
+    fn allow(&self, connect_to: &[Destination], headers: &Headers, is_own_port_given: bool) -> bool {
         let to = headers.destination;
         match headers.tcp {
             Some(segment) => !segment.opens() || Destination::admit(connect_to, to),
-            None if self.heard.contains(&to) => true,
+            None if self.heard.contains(&to) && !self.may_be_old_call(to, is_own_port_given) => true,
             None if to.port() == 0 => connect_to.iter().any(|it| it.network.contains(to.ip())),
             None => Destination::admit(connect_to, to),
         }
@@ -75,6 +80,14 @@ impl Program {
         self.ledger.writers.heard.iter().collect()
     }
 
+    pub(super) fn hear(&mut self, packet: &[u8], realm: Realm) {
+        let Some(headers) = answerable(packet).and_then(|_| Headers::of(packet)) else { return };
+        let is_given = self.ledger.health.ports().was_given(headers.destination.port());
+        if !self.ledger.writers.may_be_old_call(headers.source, is_given) {
+            self.ledger.writers.hear(packet, realm);
+        }
+    }
+
     /// Takes out what may not leave, and refuses it as a firewall does.
     pub(super) fn refuse_forbidden(&mut self, now: Instant, output: &mut Vec<Bytes>) {
         if self.ledger.spec.connect_to.is_empty() {
@@ -82,7 +95,8 @@ impl Program {
         }
         output.retain(|packet| {
             let Some(headers) = Headers::of(packet) else { return false };
-            if self.ledger.writers.allow(&self.ledger.spec.connect_to, &headers) {
+            let is_given = self.ledger.health.ports().was_given(headers.source.port());
+            if self.ledger.writers.allow(&self.ledger.spec.connect_to, &headers, is_given) {
                 return true;
             }
             self.forbidden += 1;
@@ -112,7 +126,7 @@ mod tests {
 
     fn reaches(writers: &Writers, client: [u8; 4], port: u8) -> bool {
         let answer = Headers::of(&packet(SERVICE, client, (17, [0, 9, 0, port, 0, 8, 0, 0]))).unwrap();
-        writers.allow(&["10.1.0.1:1".parse().unwrap()], &answer)
+        writers.allow(&["10.1.0.1:1".parse().unwrap()], &answer, false)
     }
 
     #[test]
@@ -156,6 +170,21 @@ mod tests {
             writers.hear(&packet(CLIENT, SERVICE, DATAGRAM), Realm::Shared);
             assert_eq!(reaches(&writers, CLIENT, 53), is_client);
         }
+    }
+
+    #[test]
+    fn a_writer_of_the_last_release_is_not_reached_from_a_port_that_the_kernel_chose() {
+        let (mut records, server) = (MemoryRecords::default(), SocketAddrV4::new(CLIENT.into(), 53));
+        records.put(
+            state::RecordKey::first(WRITERS),
+            &postcard::to_stdvec(&(ServiceId(1), 0u64, server)).unwrap(),
+        );
+        let mut writers = Writers::load(&records, ServiceId(1));
+        let sent = Headers::of(&packet(SERVICE, CLIENT, (17, [160, 0, 0, 53, 0, 8, 0, 0]))).unwrap();
+        let allows = |writers: &Writers, rule: &str| writers.allow(&[rule.parse().unwrap()], &sent, true);
+        assert!(allows(&writers, "10.1.0.1:53") && !allows(&writers, "10.1.0.1:1"));
+        writers.hear(&packet(CLIENT, SERVICE, DATAGRAM), Realm::Shared);
+        assert!(allows(&writers, "10.1.0.1:1"));
     }
 
     #[test]

@@ -315,7 +315,7 @@ impl Program {
     }
 
     fn deliver(&mut self, now: Instant, packet: &[u8], journey: state::Journey) {
-        self.ledger.writers.hear(packet, journey.realm);
+        self.hear(packet, journey.realm);
         match Headers::of(packet) {
             Some(Headers { source, tcp: Some(segment), .. }) if segment.fin || segment.reset => {
                 self.budget.note_closed(source)

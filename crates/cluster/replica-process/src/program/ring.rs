@@ -39,6 +39,10 @@ where
         self.numbers.contains_key(key)
     }
 
+    pub fn is_of_earlier_release(&self, key: &K) -> bool {
+        self.numbers.get(key).and_then(|number| self.entries.get(number)).is_some_and(|it| it.1.is_none())
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (K, V)> {
         self.numbers.iter().filter_map(|(key, number)| Some((*key, self.entries.get(number)?.1?)))
     }

@@ -10,6 +10,14 @@ use crate::file::{Body, Descriptors};
 use crate::net::Socket;
 
 impl Kernel {
+    /// A primary of the last release has kept no list of them.
+    pub(crate) fn retell_udp_ports(&mut self) {
+        let [.., named] = self.port_events();
+        if matches!(&named, Event::Named(ports) if !ports.udp.is_empty()) {
+            self.operator.events.push(named);
+        }
+    }
+
     pub(super) fn port_events(&self) -> [Event; 3] {
         let (foreign, stack) = (self.outsiders_sockets(), &self.net.stack);
         let list = |outsiders: bool, ports: &mut dyn Iterator<Item = (SocketId, u16)>| {

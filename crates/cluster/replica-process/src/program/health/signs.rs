@@ -77,6 +77,11 @@ impl Ports {
         }
     }
 
+    /// Whether the kernel has chosen a UDP port, as it does for a call.
+    pub fn was_given(&self, port: u16) -> bool {
+        EPHEMERAL.contains(&port) && !self.named.udp.contains(&port) && self.named.udp.len() < MAX_LISTED
+    }
+
     pub fn note_named(&mut self, NamedPorts { tcp, udp }: &NamedPorts) {
         self.named.tcp = tcp.iter().copied().filter(|it| EPHEMERAL.contains(it)).take(MAX_LISTED).collect();
         self.named.udp = udp.iter().copied().take(MAX_LISTED).collect();
