@@ -216,6 +216,7 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 
 Many of these are mended in part, and a title tells of what first showed. The [known issues](../docs/known-issues.md) say what is left.
 
+- [A private mapping showed zeros where its file had grown](bug-mapping-misses-growth.md).
 - [Forked workers fall behind if their memory is sparse, or differs all over](bug-workers-outgrow-their-copies.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [A drain breaks off a copy out of a service](bug-drain-ends-a-copy.md).
@@ -344,6 +345,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### Commands and control
 
+- [A primary with an expired certificate was kept, and took in no replica](bug-expired-primary.md).
 - [A full node's reports outgrew their room](bug-reports-outgrew-their-room.md).
 - [A stop after a power cut could take a finished command for one under way](bug-revision-before-a-primary.md).
 - [`reclaim` refused a service whose first recovery had been called off](bug-reclaim-after-a-second-recovery.md).
@@ -533,7 +535,6 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### The kernel and memory
 
-- [A private mapping showed zeros where its file had grown](bug-mapping-misses-growth.md).
 - [After one crash, Squid found itself in its old pid file for good](bug-stale-pid-file.md).
 - [Small differences from Linux in signals, stamps and inotify](bug-small-differences-in-signals-and-events.md).
 - [`MADV_REMOVE` freed none of a service's disk](bug-removed-pages-stay-charged.md).

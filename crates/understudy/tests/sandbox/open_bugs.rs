@@ -4,12 +4,13 @@ use std::process::Command;
 
 use libtest_mimic::Trial;
 
-use crate::programs::{Running, compile_for_i386, folder, sandbox_with};
+use crate::programs::{Running, compile, compile_for_i386, folder, sandbox_with};
 
 pub fn all() -> Vec<Trial> {
     crate::trials![
         a_local_selector_that_is_read_means_the_same_in_another_thread,
-        local_segments_are_refused_unless_asked_for
+        local_segments_are_refused_unless_asked_for,
+        an_append_costs_no_memory_in_mappings_that_nobody_touches
     ]
 }
 
@@ -29,4 +30,11 @@ fn local_segments_are_refused_unless_asked_for() {
     for words in ["no segment: Function not implemented", "--sysctl kernel.modify_ldt=1"] {
         assert!(run.stderr.contains(words), "{}", run.stderr);
     }
+}
+
+fn an_append_costs_no_memory_in_mappings_that_nobody_touches() {
+    let program = compile(&folder("sandbox/appended_copies.c"));
+    Running::start(&mut sandbox_with(&["--memory=1G"], &program)).finish().expect_success();
+    let run = Running::start(&mut sandbox_with(&["--memory=64M"], &program)).finish();
+    known_bug::shows("mapping-misses-growth", run.status.success().then_some(()).ok_or(run.stderr));
 }

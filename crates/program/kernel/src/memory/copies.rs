@@ -21,14 +21,22 @@ impl Area {
 
 impl Memory {
     pub fn rebuild_index(&mut self) {
-        self.copied = self.areas.values().filter_map(Area::copied_object).collect();
+        let copies = self.areas.values().copied().filter(|area| area.copied_object().is_some());
+        Vec::from_iter(copies).iter().for_each(|area| self.note_copy(area));
+    }
+
+    pub(super) fn note_copy(&mut self, area: &Area) {
+        if let Some((object, view)) = area.copied_object().zip(area.view) {
+            let reach = self.copied.entry(object).or_default();
+            *reach = view.offset.saturating_add(area.len()).max(*reach);
+        }
     }
 }
 
 impl Call<'_> {
     /// Each part of a private copy that shows some of these bytes, with its offset in the file.
     fn copies_of(&mut self, object: ObjectId, bytes: Range<u64>) -> Vec<(SpaceId, Area, u64)> {
-        if !self.kernel.memory.copied.contains(&object) {
+        if self.kernel.memory.copied.get(&object).is_none_or(|reach| *reach <= bytes.start) {
             return Vec::new();
         }
         let mut copies = crate::fs::mappings_of(self.kernel, object);

@@ -279,7 +279,7 @@ impl Call<'_> {
             self.remove_area(space, &after);
             area = whole;
         }
-        self.kernel.memory.copied.extend(area.copied_object());
+        self.kernel.memory.note_copy(&area);
         self.kernel.memory.areas.insert((space, area.end.0), area);
         let totals = &mut self.kernel.memory.spaces[space];
         totals.areas += 1;

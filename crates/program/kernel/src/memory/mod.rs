@@ -15,7 +15,7 @@ mod remap;
 mod replacing;
 mod space;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use abi::{Errno, GuestAddr, PAGE_SIZE, Protection};
@@ -174,8 +174,8 @@ state::saved! {
     }
     derived {
         gaps: gaps::Gaps,
-        /// The files' objects of which an area may be a private copy.
-        pub copied: BTreeSet<ObjectId>,
+        /// The files' objects of which an area may be a private copy, and the offset beyond which none reaches.
+        pub copied: BTreeMap<ObjectId, u64>,
     }
 }
 
@@ -192,7 +192,7 @@ impl Memory {
     /// The bytes of a whole area's file have moved.
     pub fn set_contents(&mut self, space: SpaceId, area: &Area, contents: Contents) {
         self.areas[(space, area.end.0)].view = area.view.map(|view| View { contents, ..view });
-        self.copied.extend(self.areas[(space, area.end.0)].copied_object());
+        self.note_copy(&{ self.areas[(space, area.end.0)] });
     }
 }
 
