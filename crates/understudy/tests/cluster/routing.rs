@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::io::{Read, Write};
+use std::time::{Duration, Instant};
 
-use lab::dev::{GatewayFault, Layout, Machine, Target};
+use lab::dev::{GatewayFault, Lag, Layout, Machine, Target};
 use lab::load::Plan;
 
-use crate::harness::{TestCluster, assert_unharmed, await_value, light_load};
+use crate::harness::{PROMISED_STALL, TestCluster, assert_unharmed, await_value, light_load};
 
 const FIRST: Machine = Machine::Gateway(1);
 
@@ -43,6 +44,27 @@ fn bgp_withdraws_a_gateway_that_is_stopped_killed_frozen_or_cut_off() {
 fn a_gateway_that_loses_large_packets_gives_way() {
     let plan = Plan { transfers: 2, ..spread_load() };
     assert_routed_around(&three_nodes(false), &[GatewayFault::LargePackets], plan);
+}
+
+/// A queue begins with a silence, which takes the route away for a while. Then answers to probes come as often as ever.
+#[test]
+fn a_gateway_behind_a_queue_gives_way_for_as_long_as_that_lasts() {
+    let cluster = three_nodes(false);
+    let load = cluster.load(&[cluster.run_redis("kv", "")], spread_load());
+    for delay_ms in [2400, 700] {
+        cluster.await_route_via(&[1, 2]);
+        let lag = Lag { delay_ms, jitter_ms: 0, duplicate_percent: 0 };
+        let _queue = cluster.lab.lag(FIRST, &[1, 2, 3].map(Machine::Node), lag).unwrap();
+        let end = Instant::now() + Duration::from_millis(delay_ms.into()) + PROMISED_STALL;
+        cluster.await_route_via(&[2]);
+        while Instant::now() < end {
+            load.wait_for_answers(20).unwrap();
+            let routes = cluster.ok("dev exec -- ip route show");
+            assert!(!routes.contains(&format!("via {} ", FIRST.address())), "{delay_ms} ms: {routes}");
+        }
+    }
+    cluster.await_route_via(&[1, 2]);
+    assert_unharmed(load);
 }
 
 /// It still reaches its clients, and the primary that is then replaced.

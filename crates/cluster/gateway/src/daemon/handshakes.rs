@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, PoisonError, RwLock};
 use std::time::{Duration, Instant};
@@ -99,6 +100,8 @@ pub(super) struct Handshakes {
     hearing: (Hearing, Instant),
     /// It has the hearing's rounds.
     trial: Trial,
+    /// Counts those too. Each probe has this number, so its answer shows how many rounds it has taken.
+    round: NonZeroU64,
 }
 
 impl Handshakes {
@@ -126,6 +129,7 @@ impl Handshakes {
             survey: is_shared.then(|| (Survey::default(), now)),
             hearing: (Hearing::default(), now),
             trial: Trial::default(),
+            round: NonZeroU64::MIN,
         })
     }
 
@@ -215,16 +219,20 @@ impl Handshakes {
     /// Returns how many probes have been answered.
     fn keep_survey(&mut self, now: Instant) -> usize {
         let (mut answers, (hearing, next_listening)) = (0, &mut self.hearing);
-        while let Some(node) = self.tunnel.poll_full_answer() {
+        while let Some((node, round)) = self.tunnel.poll_full_answer() {
+            let rounds = round.map_or(0, |it| self.round.get().saturating_sub(it.get()));
+            let took = hearing::ROUND * u32::try_from(rounds).unwrap_or(u32::MAX);
             if let Some((survey, _)) = &mut self.survey {
-                survey.note_answer(node);
+                survey.note_answer(node, took);
                 hearing.note_answer(node);
             }
-            self.trial.note_answer(node);
+            if took < survey::LATE {
+                self.trial.note_answer(node);
+            }
             answers += 1;
         }
         if now >= *next_listening {
-            *next_listening = now + hearing::ROUND;
+            (*next_listening, self.round) = (now + hearing::ROUND, self.round.saturating_add(1));
             let mut verdicts = self.trial.next_round();
             let mut probed = BTreeSet::from_iter(self.trial.nodes());
             if let Some((survey, next_round)) = &mut self.survey {
@@ -238,7 +246,7 @@ impl Handshakes {
             for shard in self.common.shards.iter().filter(|_| !verdicts.is_empty()) {
                 shard.request(Request::Update(Update::Tried(super::shard::now(), verdicts.clone())));
             }
-            probed.into_iter().for_each(|node| self.tunnel.probe_in_full(node));
+            probed.into_iter().for_each(|node| self.tunnel.probe_in_full(node, self.round));
         }
         let reach = self.survey.as_mut().map_or([Reach::All; 2], |(survey, _)| {
             let (surveyed, heard) = (survey.reach(), hearing.reach());

@@ -1,4 +1,4 @@
-//! Which nodes this gateway can exchange packets of full size with, and so which services it can serve.
+//! Which nodes this gateway can exchange packets of full size with in good time, and so which services it can serve.
 //!
 //! It probes whether or not it has clients. Otherwise a gateway that lost its routes would never win them back, and
 //! of two that miss the same dead nodes, the idle one would seem the better.
@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use routing::Reach;
+use wire::traffic::LONGEST_LEASE;
 
 pub(super) const ROUND: Duration = Duration::from_millis(50);
 /// Each node has its turn once in this many rounds, unless there are too many.
@@ -19,6 +20,10 @@ const MISSES: u8 = 10;
 const DOUBTFUL_MISSES: u8 = 2;
 /// For so many rounds after a node's return, other gateways may not have noticed it.
 const PROBATION: u8 = 2 * ROUNDS_IN_A_CYCLE as u8;
+/// A node whose answers take this long lies behind a queue. A new connection's first answer takes several such trips.
+pub(super) const LATE: Duration = Duration::from_millis(500);
+/// It is late until they are quicker than this. Between the two, another gateway may find it late and this one not.
+const TIMELY: Duration = Duration::from_millis(300);
 
 /// A service counts as missed without most of its nodes: the rest may have no primary among them, nor a way to one.
 pub(super) fn is_enough(in_reach: usize, group: &[SocketAddr]) -> bool {
@@ -30,6 +35,11 @@ struct Node {
     /// With the probe that is on its way.
     unanswered: u8,
     is_lost: bool,
+    is_late: bool,
+    /// Whether its last answer was not timely.
+    is_slow: bool,
+    /// For how many more rounds other gateways may find it late.
+    doubt_of_speed: u8,
     is_wanted: bool,
     /// For how many more rounds it can't be counted on.
     doubt: u8,
@@ -75,9 +85,14 @@ impl Survey {
         self.nodes.entry(address).and_modify(|node| node.is_wanted = true);
     }
 
-    pub fn note_answer(&mut self, address: SocketAddr) {
-        let Some(node) = self.nodes.get_mut(&address) else { return };
-        (node.unanswered, node.is_wanted) = (0, false);
+    pub fn note_answer(&mut self, address: SocketAddr, took: Duration) {
+        // No lease would come in time over such a way.
+        let Some(node) = self.nodes.get_mut(&address).filter(|_| took < LONGEST_LEASE) else { return };
+        (node.unanswered, node.is_wanted, node.is_slow) = (0, false, took >= TIMELY);
+        let is_late = took >= LATE || node.is_late && node.is_slow;
+        if std::mem::replace(&mut node.is_late, is_late) != is_late {
+            (self.has_news, self.reach) = (true, None);
+        }
         if std::mem::take(&mut node.is_lost) {
             (node.doubt, self.has_news, self.reach) = (PROBATION, true, None);
         }
@@ -104,9 +119,15 @@ impl Survey {
             }
             let is_doubted = !node.is_lost && node.unanswered > 0;
             self.has_news |= is_doubted && node.unanswered == DOUBTFUL_MISSES;
-            let doubt = node.doubt.saturating_sub(1).max((node.unanswered >= DOUBTFUL_MISSES).into());
-            if (std::mem::replace(&mut node.doubt, doubt) == 0) != (doubt == 0) {
-                self.reach = None;
+            let doubts = [
+                (&mut node.doubt, (node.unanswered >= DOUBTFUL_MISSES).into()),
+                (&mut node.doubt_of_speed, if node.is_slow { PROBATION } else { 0 }),
+            ];
+            for (doubt, least) in doubts {
+                let left = doubt.saturating_sub(1).max(least);
+                if (std::mem::replace(doubt, left) == 0) != (left == 0) {
+                    self.reach = None;
+                }
             }
             if std::mem::take(&mut node.is_wanted) || is_doubted || sweeps {
                 node.unanswered = node.unanswered.saturating_add(1);
@@ -123,9 +144,15 @@ impl Survey {
             let missed = self.groups.iter().filter(|group| !is_enough(group.len() - out(group), group));
             Reach::of(missed.count(), self.groups.len())
         };
-        *self
-            .reach
-            .get_or_insert_with(|| [without(|it| it.is_lost), without(|it| it.is_lost || it.doubt > 0)])
+        // A gateway that serves everyone late is still better than one that is cut off.
+        let slowed = |is_out| without(is_out).min(Reach::Most);
+        *self.reach.get_or_insert_with(|| {
+            [
+                without(|it| it.is_lost).max(slowed(|it| it.is_lost || it.is_late)),
+                without(|it| it.is_lost || it.doubt > 0)
+                    .max(slowed(|it| it.is_lost || it.is_late || it.doubt.max(it.doubt_of_speed) > 0)),
+            ]
+        })
     }
 }
 
@@ -148,7 +175,10 @@ mod tests {
     fn run(survey: &mut Survey, rounds: usize, answers: impl Fn(u16) -> bool) -> usize {
         let mut round = || {
             let probed = survey.next_round();
-            probed.iter().filter(|it| answers(it.port())).for_each(|it| survey.note_answer(*it));
+            probed
+                .iter()
+                .filter(|it| answers(it.port()))
+                .for_each(|it| survey.note_answer(*it, Duration::ZERO));
             probed.len()
         };
         (0..rounds).map(|_| round()).sum()
@@ -182,6 +212,20 @@ mod tests {
             );
             assert!(round != 49 || reaches == [[Reach::Few; 2]; ROUNDS_IN_A_CYCLE]);
         }
+    }
+
+    #[test]
+    fn a_late_gateway_ranks_between_a_sound_one_and_one_that_is_cut_off() {
+        let mut survey = fleet(6);
+        let reaches = [200, 400, 600, 400, 2400, 600, 0].map(|millis| {
+            for _ in 0..40 {
+                survey.next_round();
+                (0..6).for_each(|it| survey.note_answer(node(it), Duration::from_millis(millis)));
+            }
+            survey.reach()
+        });
+        use Reach::*;
+        assert_eq!(reaches, [[All; 2], [All, Most], [Most; 2], [Most; 2], [Few; 2], [Most; 2], [All; 2]]);
     }
 
     #[test]

@@ -13,10 +13,12 @@
 //!
 //! Data with one empty message is a probe, and is answered by data with none. A full probe and its answer
 //! are data of the greatest length, which begins with an empty message, and a byte that says which it is.
+//! Since version 6 a number follows, which the answer repeats.
 //!
 //! Clients' packets take another kind of session, which [`ticket`] derives from these.
 
 mod admission;
+mod full_probe;
 mod handshake;
 mod port;
 mod socket;
@@ -25,12 +27,14 @@ mod window;
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use snow::{HandshakeState, StatelessTransportState};
 
 use self::admission::{Admission, Cookie, Verdict};
+use self::full_probe::FullProbe;
 use self::handshake::{Handshaker, Introduced, SessionId};
 pub use self::port::Port;
 pub use self::socket::Socket;
@@ -51,12 +55,6 @@ const DATA: u8 = 3;
 const UNKNOWN: u8 = 4;
 const CHALLENGE: u8 = 5;
 const PROBE: [u8; 2] = [0; 2];
-const FULL_PROBE: [u8; MAX_BATCH] = [0; MAX_BATCH];
-const FULL_ANSWER: [u8; MAX_BATCH] = {
-    let mut batch = FULL_PROBE;
-    batch[PROBE.len()] = 1;
-    batch
-};
 
 /// The least time between two handshakes with one peer. It doubles with each that is unanswered: a gateway that
 /// starts has thousands to make, and repeats of those that only wait their turn would keep it from finishing any.
@@ -190,7 +188,7 @@ pub struct Tunnel {
     last_swept: Option<(Instant, usize)>,
     rejected: u64,
     has_heard: bool,
-    full_answers: Vec<SocketAddr>,
+    full_answers: VecDeque<(SocketAddr, Option<NonZeroU64>)>,
 }
 
 impl Tunnel {
@@ -210,7 +208,7 @@ impl Tunnel {
             last_swept: None,
             rejected: 0,
             has_heard: false,
-            full_answers: Vec::new(),
+            full_answers: VecDeque::new(),
         })
     }
 
@@ -232,25 +230,30 @@ impl Tunnel {
 
     /// Asks a peer that it has a session with for a sign of life.
     pub fn probe(&mut self, to: SocketAddr) {
-        self.send_probe(to, &PROBE);
+        self.send_probe(to, |_| PROBE);
     }
 
     /// The same, with datagrams of the greatest length both ways.
-    pub fn probe_in_full(&mut self, to: SocketAddr) {
-        if let Some(session) = self.send_probe(to, &FULL_PROBE) {
+    pub fn probe_in_full(&mut self, to: SocketAddr, number: NonZeroU64) {
+        if let Some(session) = self.send_probe(to, |version| FullProbe::question(number, version).batch()) {
             session.full_probes = session.full_probes.saturating_add(1);
         }
     }
 
-    fn send_probe(&mut self, to: SocketAddr, probe: &[u8]) -> Option<&mut Session> {
+    /// `probe` is given the version of the protocol.
+    fn send_probe<const N: usize>(
+        &mut self,
+        to: SocketAddr,
+        probe: impl Fn(u32) -> [u8; N],
+    ) -> Option<&mut Session> {
         let session = self.sessions.get_mut(self.peers.get(&to)?.sessions.back()?)?;
-        self.datagrams.push_back((to, session.seal(probe)));
+        self.datagrams.push_back((to, session.seal(&probe(session.protocol.version))));
         Some(session)
     }
 
-    /// A peer that has answered such a probe.
-    pub fn poll_full_answer(&mut self) -> Option<SocketAddr> {
-        self.full_answers.pop()
+    /// A peer that has answered such a probe, with its number unless that peer is too old to repeat one.
+    pub fn poll_full_answer(&mut self) -> Option<(SocketAddr, Option<NonZeroU64>)> {
+        self.full_answers.pop_front()
     }
 
     /// Whether any peer has sent data since the last call.
@@ -354,13 +357,17 @@ impl Tunnel {
         session.window.admit(counter).then_some(())?;
         let (sender, translation) = (session.peer, session.protocol.translation);
         (session.heard, self.has_heard) = (true, true);
-        let [is_probe, is_full_probe, is_full_answer] =
-            [&PROBE[..], &FULL_PROBE, &FULL_ANSWER].map(|it| batch[..length] == *it);
-        if is_full_probe {
-            self.datagrams.push_back((sender.address, session.seal(&FULL_ANSWER)));
-        } else if is_full_answer && session.full_probes > 0 {
-            session.full_probes -= 1;
-            self.full_answers.push(sender.address);
+        let (is_probe, full) = (batch[..length] == PROBE, FullProbe::read(&batch[..length]));
+        match full {
+            Some(FullProbe { is_answer: false, number }) => {
+                let answer = FullProbe { is_answer: true, number }.batch();
+                self.datagrams.push_back((sender.address, session.seal(&answer)));
+            }
+            Some(FullProbe { number, .. }) if session.full_probes > 0 => {
+                session.full_probes -= 1;
+                self.full_answers.push_back((sender.address, number));
+            }
+            _ => {}
         }
         self.masters.extend(session.master.take());
         if !session.confirmed || is_probe {
@@ -373,7 +380,7 @@ impl Tunnel {
         self.peers.get_mut(&sender.address)?.last_used = now;
 
         let topic = Topic::Tunnelled { from: sender.identity.role(), to: self.handshaker.role() };
-        for message in unpack(&batch[..length]).filter(|_| !(is_probe || is_full_probe || is_full_answer)) {
+        for message in unpack(&batch[..length]).filter(|_| !is_probe && full.is_none()) {
             match translation {
                 None => deliver(&sender, message?),
                 Some(translation) => {

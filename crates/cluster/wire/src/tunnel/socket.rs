@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -69,12 +70,12 @@ impl Socket {
     }
 
     /// See [`Tunnel::probe_in_full`].
-    pub fn probe_in_full(&mut self, to: SocketAddr) {
-        self.tunnel.probe_in_full(to);
+    pub fn probe_in_full(&mut self, to: SocketAddr, number: NonZeroU64) {
+        self.tunnel.probe_in_full(to, number);
     }
 
     /// See [`Tunnel::poll_full_answer`].
-    pub fn poll_full_answer(&mut self) -> Option<SocketAddr> {
+    pub fn poll_full_answer(&mut self) -> Option<(SocketAddr, Option<NonZeroU64>)> {
         self.tunnel.poll_full_answer()
     }
 
