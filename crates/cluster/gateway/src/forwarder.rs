@@ -45,6 +45,8 @@ const START_OF_CALL_HELD_FOR: Duration = Duration::from_millis(400);
 /// Idle ACKs go with the service's next packet. If none has come after this long, they go at the next multiple of it,
 /// which one timer serves for all.
 const IDLE_ACKS_EVERY: Duration = Duration::from_millis(10);
+/// A primary dates packets by this gateway's clock, and its tie to that loosens by 1 ms for each second of silence.
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 const MAX_HELD: usize = 4096;
 /// Nothing sends a reset again, so a crowd's may wait beyond that.
 const MAX_HELD_WITH_RESETS: usize = MAX_HELD + 65_536;
@@ -86,6 +88,8 @@ pub(crate) struct Forwarder {
     next_ask_to_show: Moment,
     /// Its place in the outbox.
     last_message: Cell<usize>,
+    last_sent: Cell<Moment>,
+    pub has_had_clients: bool,
     /// When the gateway will next call `advance`.
     pub timer: Option<Moment>,
 }
@@ -163,6 +167,8 @@ impl Forwarder {
             forbidden: 0,
             next_ask_to_show: Moment::default(),
             last_message: Cell::default(),
+            last_sent: Cell::default(),
+            has_had_clients: false,
             timer: None,
         }
     }
@@ -175,6 +181,7 @@ impl Forwarder {
         packet: ClientPacket,
     ) {
         self.reunion.note_input(now);
+        self.has_had_clients = true;
         let room = MAX_REPLAY_BYTES.min(shared.replay_room()).max(LEAST_REPLAY_BYTES);
         let urgency = self.replay.note_inbound(now, headers, &packet, room);
         // Nothing would show that it was lost.
@@ -410,6 +417,14 @@ impl Forwarder {
             self.next_ask_to_show = now + FIRST_ASK;
             self.service.nodes.values().for_each(|node| shared.ask_to_show(self.service.id, *node));
         }
+    }
+
+    /// Returns whether that was due.
+    pub fn show_clock(&self, now: Moment, shared: &mut Shared) -> bool {
+        let hop = self
+            .hop
+            .filter(|_| self.service.passes_packets() && now >= self.last_sent.get() + LONGEST_SILENCE);
+        hop.inspect(|hop| self.send(now, shared, hop.address, InboundBody::Replayed(0))).is_some()
     }
 
     pub fn has_output(&self) -> bool {
@@ -745,6 +760,7 @@ impl Forwarder {
         let (term, stamp) = (self.fence.term(), self.fence.stamp(now));
         let message =
             Inbound { service: self.service.id, term, stamp, admitted: self.admitted, source, body };
+        self.last_sent.set(now);
         self.last_message.update(|last| shared.outbox.push_after(last, to, message));
     }
 }

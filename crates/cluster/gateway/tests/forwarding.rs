@@ -109,6 +109,18 @@ fn output_waits_for_a_lease_and_stops_when_it_runs_out() {
 }
 
 #[test]
+fn a_silent_gateway_shows_its_clock_twice_a_minute_to_a_primary_that_it_may_bring_clients() {
+    for (is_standby, times) in [(true, 4), (false, 0)] {
+        let mut bench = Bench::new(1);
+        bench.stamp(1);
+        for second in 1..=120 {
+            bench.gateway.show_clock(bench.now + Duration::from_secs(second), is_standby);
+        }
+        assert_eq!(Vec::from_iter(bench.sent().iter().map(|it| it.0)), vec![replica(1); times]);
+    }
+}
+
+#[test]
 fn a_new_term_ends_the_old_ones_lease_and_lends_it_none() {
     let mut bench = Bench::new(1);
     let stamp = bench.stamp(1);

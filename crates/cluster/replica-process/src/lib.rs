@@ -269,6 +269,7 @@ impl Process {
         }
         self.cut_if_due(now)?;
         self.take_input()?;
+        self.service.carry_out_due_commands(&self.daemon.channel)?;
         if awaits_replay && !self.intake.awaits_replay() {
             self.service.serve_operators(now, &self.daemon.channel)?;
         }
@@ -448,8 +449,13 @@ impl Process {
                 self.receipts.note_packet(from, message.stamp);
             }
             self.intake.note_heard(from);
-            if let Some(program) = self.service.program_mut() {
+            if let Role::Primary(program, term) = &mut self.service.role {
                 program.note_gateway(arrived, message.stamp.postmark());
+                if let InboundBody::Replayed(1..) = message.body
+                    && message.term == *term
+                {
+                    program.note_replayed(message.stamp.postmark());
+                }
             }
             self.replica.tell_at(arrived, Input::Gateway { from, message });
         }
@@ -463,6 +469,7 @@ impl Process {
         if let (true, Role::Primary(program, _)) = (self.intake.awaits_replay(), &mut self.service.role) {
             let now = Instant::now();
             for (gateway, number) in self.intake.take_requests(now) {
+                program.note_replay_asked(now);
                 let body = OutboundBody::Replay { number, within: self.intake.deaf_for(now) };
                 self.replica.tell_at(now, Input::Tell { gateway, body });
             }
@@ -491,10 +498,11 @@ impl Process {
             let packets = epoch.output.iter().map(|packet| packet_hash(packet)).collect();
             Event::Cut { term: *term, index, synced: epoch.synced, packets }
         })?;
-        self.replica.propose(epoch);
-        if program.input_due().is_none() {
-            self.receipts.note_cut(now, index);
+        match program.input_due() {
+            Some(_) => self.replica.note_waiting_datagrams(program.last_datagrams()),
+            None => self.receipts.note_cut(now, index),
         }
+        self.replica.propose(epoch);
         if self.service.note_cut_for_commits() {
             self.replica.require_witness();
         }

@@ -205,7 +205,7 @@ pub enum InboundBody {
     Stranger,
     /// Answers the question of this number, or else a primary.
     Witness { question: Option<u64>, record: Box<Record> },
-    /// Follows all that the `Replay` with this number has asked for.
+    /// Follows all that the `Replay` with this number has asked for. None has the number 0, which only shows the stamp.
     Replayed(u64),
     /// Before a recovery. Wants a `HasPrimary` from any replica that has one.
     SeekPrimary,

@@ -149,6 +149,8 @@ struct Common {
     masters: Masters,
     credentials: Credentials,
     shortcut: Option<Arc<xdp::Shortcut>>,
+    /// Whether it serves other machines.
+    is_shared: bool,
     reaches_nodes: AtomicBool,
     is_questioned: AtomicBool,
     hold_down: Arc<hold_down::HoldDown>,
@@ -345,6 +347,7 @@ impl Daemon {
             masters,
             credentials,
             shortcut,
+            is_shared,
             reaches_nodes,
             is_questioned: Default::default(),
             hold_down,

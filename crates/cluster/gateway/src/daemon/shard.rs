@@ -44,6 +44,7 @@ const BATCH: usize = 256;
 const DEFERRED_FOR_ONE: usize = 16;
 /// Linux counts at least this for each train in a socket, beside its bytes.
 const TRAIN_OVERHEAD: usize = 256;
+const SHOW_CLOCK_EVERY: Duration = Duration::from_millis(250);
 
 /// Where there may be something to read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,6 +83,7 @@ pub(super) struct Shard {
     in_rings: Backlog,
     in_tunnel: Backlog,
     starvation: Starvation,
+    clock_shown: Moment,
     train: Train,
     buffer: Vec<u8>,
 }
@@ -122,6 +124,7 @@ impl Shard {
             in_rings: Backlog::new(now(), xdp::CAPACITY),
             in_tunnel,
             starvation: Starvation::default(),
+            clock_shown: now(),
             train,
             buffer,
         })
@@ -167,6 +170,10 @@ impl Shard {
         }
         if self.gateway.take_missed_client(began) {
             self.common.hold_down.step_aside();
+        }
+        if began >= self.clock_shown + SHOW_CLOCK_EVERY {
+            self.clock_shown = began;
+            self.gateway.show_clock(now(), self.common.is_shared);
         }
         self.gateway.advance(now());
         while let Some(nodes) = self.gateway.poll_doubted() {

@@ -4,12 +4,11 @@ mod connect_to;
 mod grace;
 pub mod health;
 mod machines;
-mod operator;
+pub(crate) mod operator;
 mod overtaking;
 pub mod records;
 mod ring;
 mod scrub;
-mod stragglers;
 mod updates;
 
 use std::collections::VecDeque;
@@ -302,6 +301,19 @@ impl Program {
         self.ledger.overtaking.note_message(now, postmark);
     }
 
+    pub fn note_replay_asked(&mut self, now: Instant) {
+        self.ledger.overtaking.note_question(now);
+    }
+
+    pub fn note_replayed(&mut self, postmark: state::Postmark) {
+        self.ledger.overtaking.note_answer(postmark);
+    }
+
+    /// See [`Overtaking::last_datagrams`](overtaking::Overtaking::last_datagrams).
+    pub fn last_datagrams(&self) -> Vec<state::Postmark> {
+        self.ledger.overtaking.last_datagrams()
+    }
+
     /// Clients' packets, in the order in which they have reached the gateways.
     pub fn let_in(&mut self, now: Instant, packets: impl IntoIterator<Item = (Bytes, state::Journey)>) {
         for (packet, journey) in self.ledger.overtaking.admit(now, packets) {
@@ -309,9 +321,9 @@ impl Program {
         }
     }
 
-    /// When `let_in` is next to be called, if some of those wait for a gateway that runs late.
+    /// When `let_in` is next to be called, if some of those or a command wait for a gateway that runs late.
     pub fn input_due(&self) -> Option<Instant> {
-        self.ledger.overtaking.deadline()
+        self.ledger.overtaking.deadline().into_iter().chain(self.command_due()).min()
     }
 
     fn deliver(&mut self, now: Instant, packet: &[u8], journey: state::Journey) {

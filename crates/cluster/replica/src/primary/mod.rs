@@ -152,7 +152,8 @@ impl Primary {
 
     pub fn propose(&mut self, local: &mut Local, epoch: Epoch) {
         assert!(self.running, "only a promoted replica has epochs");
-        (self.has_epochs, self.uncut) = (true, Datagrams::default());
+        self.has_epochs = true;
+        self.uncut.note_cut();
         if self.succession.is_near() {
             self.feeds.iter_mut().for_each(Feed::probe_soon);
         }

@@ -1,6 +1,6 @@
 //! Input that waits for a gateway which steadily runs late.
 //!
-//! All that such a gateway brings would be [overtaken](super::overtaking), and so would its clients' answers to probes.
+//! All that such a gateway brings would be [overtaken](super), and so would its clients' answers to probes.
 //! They would never be served. So the other gateways' input is made as late, and all goes in by its date.
 //! Nothing is safe only because of this wait, so it may end at any time.
 
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use state::Journey;
 
-use super::overtaking::{Nanos, nanos};
+use super::{Nanos, nanos};
 
 /// A queue that is gone sooner, as after a freeze, holds nobody up. A client's first repeat comes later than this.
 const LASTING: Nanos = nanos(Duration::from_millis(150));
@@ -71,11 +71,6 @@ impl<T> Stragglers<T> {
         }
     }
 
-    /// Makes all that waits due.
-    pub fn give_up(&mut self) {
-        self.gateways.clear();
-    }
-
     /// Returns the packet, unless it has to wait or others do.
     pub fn admit(&mut self, session: u64, date: Nanos, packet: T) -> Option<T> {
         if self.waiting.is_empty() && self.awaited_until(date).is_none() {
@@ -88,7 +83,8 @@ impl<T> Stragglers<T> {
         None
     }
 
-    fn awaited_until(&self, date: Nanos) -> Option<Nanos> {
+    /// Until when input of that date waits, if it does.
+    pub fn awaited_until(&self, date: Nanos) -> Option<Nanos> {
         self.gateways.values().filter_map(|it| it.awaited_until(date)).max()
     }
 
