@@ -122,11 +122,14 @@ impl<P: Packet> Router<P> {
     pub fn on_gateway(&mut self, now: Moment, id: LinkId, way: Way, is_current: bool, message: Inbound) {
         let link = &mut self.links[id.0];
         let was_stuck = link.is_stuck;
+        link.note_stamp(now, message.stamp);
         let delay = link.clock.least_delay(now, message.stamp);
         // Nothing bounds the age of an earlier term's message.
         let mut age = Duration::MAX;
         if is_current {
-            if link.is_progress(message.admitted) || matches!(message.body, InboundBody::Claim(_)) {
+            if link.is_progress(message.admitted)
+                || matches!(message.body, InboundBody::Claim(_)) && !link.is_choked(now)
+            {
                 self.outage.note_answer();
                 self.routes.note_answer(id);
             }
@@ -155,6 +158,7 @@ impl<P: Packet> Router<P> {
             InboundBody::Packets(packets) => {
                 packets.for_each(|packet| self.on_packet(now, via, packet, journey))
             }
+            InboundBody::Claim(_) if link.is_choked(now) => {}
             InboundBody::Claim(claimed) => {
                 // It is there, and yet lacks these: they were lost on the way.
                 if link.is_probed() {
@@ -422,7 +426,12 @@ impl<P: Packet> Router<P> {
         self.calls.note_sent(&packet, id);
         let link = &mut self.links[id.0];
         let serial = link.number(now, packet.clone());
-        self.events.push_back(Event::Send { link: id, way: link.way, serial, packet: packet.packet });
+        match link.is_choked(now) {
+            true => link.doubt(serial),
+            false => {
+                self.events.push_back(Event::Send { link: id, way: link.way, serial, packet: packet.packet })
+            }
+        }
     }
 
     /// The packet may well be refused, so it has arrived only if its gateway says so.
@@ -450,6 +459,7 @@ impl<P: Packet> Router<P> {
             let probe = |way| Event::Tell { gateways: vec![gateway], way, body: OutboundBody::Probe };
             match link.take_step(now) {
                 None => {}
+                Some(Step::Probe | Step::ProbeThroughBackups) if link.is_choked(now) => {}
                 Some(Step::Probe) => self.events.push_back(probe(link.way)),
                 Some(Step::ProbeThroughBackups) => {
                     self.events.extend(backups.clone().map(Some).chain([None]).map(probe));
@@ -483,6 +493,7 @@ impl<P: Packet> Router<P> {
         gateways.extend(links.map(|link| link.gateway));
         gateways.sort();
         gateways.dedup();
+        gateways.retain(|it| self.link_ids.get(it).is_none_or(|id| !self.links[id.0].is_choked(now)));
         if !search.is_narrow && self.outage.take_question(now) {
             let (gateways, body) = (gateways.clone(), OutboundBody::Probe);
             self.events.push_back(Event::Tell { gateways, way: None, body });

@@ -68,6 +68,7 @@ struct Bench {
     reaching: usize,
     /// Questions still get their answers.
     loses_packets: bool,
+    lease_millis: u16,
     queue: VecDeque<(Moment, usize, OutboundBody)>,
     /// What has left the gateways, and through which.
     let_out: Vec<(usize, Segment)>,
@@ -91,6 +92,7 @@ impl Bench {
             delay,
             reaching: GATEWAYS,
             loses_packets,
+            lease_millis: 300,
             queue,
             let_out,
             sent,
@@ -102,7 +104,7 @@ impl Bench {
     }
 
     fn say(&mut self, gateway: usize, body: InboundBody) {
-        let stamp = Stamp { session: 1, nanos: self.now.0, lease_millis: 300 };
+        let stamp = Stamp { session: 1, nanos: self.now.0, lease_millis: self.lease_millis };
         let (admitted, source) = (self.admitted[gateway], Source::new(Duration::ZERO, Scope::SHARED));
         let message = Inbound { service: ServiceId(1), term: Term(1), stamp, admitted, source, body };
         self.router.on_gateway(self.now, LinkId(gateway), None, true, message);
@@ -184,6 +186,21 @@ fn copies_die_out_though_every_gateway_answers_too_late() {
     let (sent, lasted) = (bench.sent, bench.last_word - Moment(0));
     println!("{given} segments were sent {sent} times, in {lasted:?}");
     assert!((given..=8 * given).contains(&sent) && lasted < Duration::from_secs(30));
+}
+
+#[test]
+fn a_choked_gateway_is_sent_nothing_until_its_queue_has_gone() {
+    let mut bench =
+        Bench { reaching: 1, lease_millis: Stamp::CHOKED, ..Bench::new(1, Duration::from_millis(1)) };
+    for _ in 0..25 {
+        bench.say(0, InboundBody::Ask);
+        bench.send(0, SEGMENTS);
+        bench.wait_ms(400);
+    }
+    assert_eq!((bench.sent, bench.searches[0]), (0, 0));
+    bench.lease_millis = 300;
+    bench.wait_ms(1500);
+    assert_eq!(BTreeSet::from_iter(bench.let_out.iter().map(|(_, it)| it.start.0)).len(), SEGMENTS as usize);
 }
 
 #[test]

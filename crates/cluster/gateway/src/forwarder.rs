@@ -10,7 +10,7 @@ use bytes::Bytes;
 use state::Moment;
 use wire::packet::{Flow, Headers, TcpSeqNumber};
 use wire::refusal::{self, Reason};
-use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Scope, Sought, Source};
+use wire::traffic::{Admitted, Inbound, InboundBody, Outbound, OutboundBody, Scope, Sought, Source, Stamp};
 use wire::witness::LISTING_LASTS;
 use wire::{NodeId, ServiceId, Term};
 
@@ -575,7 +575,7 @@ impl Forwarder {
         hop.proven_until = hop.proven_until.max(proven_until);
         let is_better = if lossy == Some([true, false]) {
             is_answer
-        } else if lossy == Some([false, true]) && !is_seeking {
+        } else if lossy == Some([false, true]) && !is_seeking || relays && shared.is_choked {
             false
         } else if relays {
             (is_answer && is_seeking && now >= hop.proven_until)
@@ -757,7 +757,10 @@ impl Forwarder {
         source: Source,
         body: InboundBody,
     ) {
-        let (term, stamp) = (self.fence.term(), self.fence.stamp(now));
+        let (term, mut stamp) = (self.fence.term(), self.fence.stamp(now));
+        if shared.is_choked && !self.fence.is_open(now) {
+            stamp.lease_millis = Stamp::CHOKED;
+        }
         let message =
             Inbound { service: self.service.id, term, stamp, admitted: self.admitted, source, body };
         self.last_sent.set(now);

@@ -156,6 +156,8 @@ pub(crate) struct Shared {
     pub queued_since: Option<Moment>,
     /// Until then it counts as behind with the replicas' messages, and does nothing that would bring more.
     pub behind_until: Moment,
+    /// See [`Gateway::set_choked`].
+    pub is_choked: bool,
     /// See [`Update::Listed`].
     pub listed_at: Option<Moment>,
     /// See [`Update::Followed`].
@@ -214,6 +216,7 @@ impl Gateway {
             late_services: 0,
             queued_since: None,
             behind_until: Moment::default(),
+            is_choked: false,
             listed_at: None,
             followed_at: None,
             is_questioned: false,
@@ -250,6 +253,11 @@ impl Gateway {
     /// Some of the replicas' messages had to be left in their queue.
     pub fn note_behind(&mut self, now: Moment) {
         self.shared.behind_until = now + BEHIND_FOR;
+    }
+
+    /// Whether its way to the nodes has a queue that outlasts any lease. Primaries are then told to add nothing to that.
+    pub fn set_choked(&mut self, is_choked: bool) {
+        self.shared.is_choked = is_choked;
     }
 
     pub fn update(&mut self, update: Update) {

@@ -121,6 +121,18 @@ fn a_silent_gateway_shows_its_clock_twice_a_minute_to_a_primary_that_it_may_brin
 }
 
 #[test]
+fn a_choked_gateway_says_so_unless_it_has_a_lease() {
+    let mut bench = Bench::new(1);
+    bench.gateway.set_choked(true);
+    let stamp = bench.stamp(1);
+    assert_eq!(stamp.unwrap().lease_millis, Stamp::CHOKED);
+    assert!(bench.output(1, stamp, 0));
+    assert_ne!(bench.stamp(1).unwrap().lease_millis, Stamp::CHOKED);
+    bench.now = bench.now + wire::traffic::LONGEST_LEASE;
+    assert!(!bench.output(1, stamp, 0));
+}
+
+#[test]
 fn a_new_term_ends_the_old_ones_lease_and_lends_it_none() {
     let mut bench = Bench::new(1);
     let stamp = bench.stamp(1);

@@ -33,6 +33,9 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// The `lease_millis` of a gateway behind a queue that outlasts any lease. It can let out nothing that it is sent.
+    pub const CHOKED: u16 = u16::MAX - 1;
+
     pub fn postmark(self) -> state::Postmark {
         state::Postmark { session: self.session, at: state::Moment(self.nanos) }
     }

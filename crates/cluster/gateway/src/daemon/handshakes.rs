@@ -21,6 +21,7 @@ use wire::tunnel::{self, KEY_LIFETIME, SESSIONS_PER_PEER};
 use wire::{Identity, Revoked};
 
 use super::hearing::{self, Hearing};
+use super::jam::Jam;
 use super::survey::{self, Survey};
 use super::trial::Trial;
 use super::{Common, Inbox, Request};
@@ -37,6 +38,8 @@ const STRAGGLERS: Duration = Duration::from_millis(500);
 /// After anything but a probe's answer, such as a handshake's first message.
 const ATTENTIVE_FOR: Duration = Duration::from_millis(100);
 const PROBES_IN_A_ROUND: usize = 4;
+/// Probes would else be most of what such a gateway adds to its queue.
+const ROUNDS_APART_IF_CHOKED: u64 = 4;
 /// After this many rounds with no answer, the gateway is cut off.
 const SILENT_ROUNDS: u32 = 10;
 
@@ -102,6 +105,8 @@ pub(super) struct Handshakes {
     trial: Trial,
     /// Counts those too. Each probe has this number, so its answer shows how many rounds it has taken.
     round: NonZeroU64,
+    jam: Jam,
+    choke: Jam,
 }
 
 impl Handshakes {
@@ -130,6 +135,8 @@ impl Handshakes {
             hearing: (Hearing::default(), now),
             trial: Trial::default(),
             round: NonZeroU64::MIN,
+            jam: Jam::slowing(),
+            choke: Jam::choking(),
         })
     }
 
@@ -165,7 +172,9 @@ impl Handshakes {
             }
             self.set_attentive(now < self.attentive_until)?;
             self.tunnel.flush();
-            let has_rounds = self.survey.is_some() || self.trial.is_busy();
+            let has_rounds = self.survey.is_some()
+                || self.trial.is_busy()
+                || self.common.is_jammed.load(Ordering::Relaxed);
             let next = if has_rounds { self.next_round.min(self.hearing.1) } else { self.next_round };
             let timeout =
                 if received == BURST { Duration::ZERO } else { next.saturating_duration_since(now) };
@@ -229,10 +238,15 @@ impl Handshakes {
             if took < survey::LATE {
                 self.trial.note_answer(node);
             }
+            self.jam.note_answer(node, took);
+            self.choke.note_answer(node, took);
             answers += 1;
         }
         if now >= *next_listening {
             (*next_listening, self.round) = (now + hearing::ROUND, self.round.saturating_add(1));
+            self.common.is_jammed.store(self.jam.next_round(), Ordering::Relaxed);
+            let is_choked = self.choke.next_round();
+            self.common.is_choked.store(is_choked, Ordering::Relaxed);
             let mut verdicts = self.trial.next_round();
             let mut probed = BTreeSet::from_iter(self.trial.nodes());
             if let Some((survey, next_round)) = &mut self.survey {
@@ -246,7 +260,9 @@ impl Handshakes {
             for shard in self.common.shards.iter().filter(|_| !verdicts.is_empty()) {
                 shard.request(Request::Update(Update::Tried(super::shard::now(), verdicts.clone())));
             }
-            probed.into_iter().for_each(|node| self.tunnel.probe_in_full(node, self.round));
+            if !is_choked || self.round.get().is_multiple_of(ROUNDS_APART_IF_CHOKED) {
+                probed.into_iter().for_each(|node| self.tunnel.probe_in_full(node, self.round));
+            }
         }
         let reach = self.survey.as_mut().map_or([Reach::All; 2], |(survey, _)| {
             let (surveyed, heard) = (survey.reach(), hearing.reach());

@@ -10,6 +10,7 @@ mod device;
 mod handshakes;
 mod hearing;
 mod hold_down;
+mod jam;
 mod moderation;
 mod offload;
 mod outlet;
@@ -152,6 +153,8 @@ struct Common {
     /// Whether it serves other machines.
     is_shared: bool,
     reaches_nodes: AtomicBool,
+    is_jammed: AtomicBool,
+    is_choked: AtomicBool,
     is_questioned: AtomicBool,
     hold_down: Arc<hold_down::HoldDown>,
     standing: Standing,
@@ -349,6 +352,8 @@ impl Daemon {
             shortcut,
             is_shared,
             reaches_nodes,
+            is_jammed: Default::default(),
+            is_choked: Default::default(),
             is_questioned: Default::default(),
             hold_down,
             standing: Standing::new(queues.len()),

@@ -147,6 +147,7 @@ impl Shard {
     /// Returns the sources that have more.
     fn turn(&mut self, began: Moment, sources: Sources) -> anyhow::Result<Sources> {
         self.common.standing.pulses[self.index].note(began);
+        self.gateway.set_choked(self.common.is_choked.load(Ordering::Relaxed));
         let is_due = |backlog: &Backlog| began >= backlog.since() + LOOK_EVERY / 2;
         let mut left = Sources {
             mail: sources.mail && self.read_mail(),
@@ -161,6 +162,9 @@ impl Shard {
         let is_neglected = began >= self.in_device[Kind::Datagrams as usize].last_look + LOOK_EVERY / 2;
         if sources.datagrams && !left.tunnel || is_neglected {
             left.datagrams = self.read_device(Kind::Datagrams)?;
+        }
+        if self.common.is_jammed.load(Ordering::Relaxed) {
+            self.gateway.note_behind(began);
         }
         self.pass_deferred(if left.tunnel { began - self.in_tunnel.since() } else { Duration::ZERO });
         let segments = self.in_device[Kind::Segments as usize].since().min(self.in_rings.since());
