@@ -7,3 +7,5 @@
 - **Test.** `an_overheard_question_*`, in `routing`.
 - **Cost.** A hash for each question and answer. The messages are unchanged.
 - **Left as it is.** Whoever stays on the path can still answer first. Signatures would need a key on each router, which `route` is documented to do without, and that attacker could still move a route by dropping answers.
+- **Why a key would gain little.** Its answer counts only as from a listed gateway, and routes lead only to those. It can so keep a dead gateway in the route, or with `--follow` name other addresses.
+  But `route` needs its gateways on its own link, where the same machine can answer ARP for them, and then drop or read the clients' packets themselves. With no key, nothing tells its answer from the gateway's, since it sees all that the gateway sees.

@@ -31,3 +31,31 @@
   Commands don't wait themselves, so one every 0.3 s held the late gateway's clients for all 10 s of its queue.
 - **Repeats.** `lagging::a_primary_may_die_just_as_a_backup_200_ms_away_*` then stalled for 3.5 s as its load ended, and for over 2 s in about one run of three. With slow commits a gateway repeats what it has brought.
   If it brought nothing else, that passed for a queue, and the other's input waited. Now only a gateway's newest packet can begin such a wait, and 24 runs had no such stall. Test: `a_gateway_that_only_repeats_*`.
+
+## Routes stayed with a late gateway
+
+- **Cause.** A gateway counted the answers to its probes, and those come as often behind a queue as without one.
+- **Fix.** In protocol 6 a probe has the number of its round, which the answer repeats. An answer after 1.2 s, the longest lease, counts for nothing. After 0.5 s the gateway ranks below a sound one, and above one that is cut off (`gateway/src/daemon/survey.rs`).
+- **Test.** `routing::a_gateway_behind_a_queue_*`, with queues of 2.4 and 0.7 s; `a_late_gateway_ranks_*`, in `gateway`.
+- **Cost.** A gateway that its own clients' traffic has jammed hands that traffic to the others. Nodes of the release repeat no number, and seem prompt.
+- **Left as it is.** A queue of under 0.5 s slows all clients by as much. Clients that have no other gateway still starve behind one of over 2.2 s: to wait for it would stall everybody, and not to ask them would bring back the wrong answer.
+
+## Commands and drains beside a late gateway
+
+- **Fix.** A command now waits by its date, as other input does (`program/operator.rs`). And a cut keeps for the successor those datagrams that still wait, which are each gateway's after the last that the program has had (`replica/src/datagrams.rs`).
+- **Test.** `frequent_commands_do_not_starve_*`, in `replica-process`; `a_successor_gets_the_datagrams_that_waited_*`, in `replica`.
+  `a_command_overtakes_nothing_*` now looks when the command is due, and asserts what it did.
+- **Cost.** Such a command takes up to 2.3 s longer.
+
+## A queue that is older than the primary
+
+- **Cause.** A tie was made anew in each term. And it gave way by 1 ms a second, under a queue and in silence alike, so by reading a service that had been idle for 17 minutes couldn't see a queue of 1 s either.
+- **Fix.** The image has the last primary's ties. Any one prompt gateway then tells where the others' clocks must stand (`overtaking/old_ties.rs`). That counts if it differs by 0.25 s, which another path can't explain.
+  A gateway's answer to the request for its replay bounds it, so a clock that has stood still passes for no queue. A tie gives no way to a message that is so late. And a silent gateway shows its clock every 30 s.
+- **Test.** `a_queue_that_is_older_than_the_primary_*`, `so_it_is_by_each_later_primary_*`, `a_queue_that_never_shortens_*` and `a_clock_that_has_stood_still_*`, in `replica-process`; `a_silent_gateway_shows_its_clock_*`, in `gateway`.
+- **Cost.** An idle primary is woken twice a minute by each shared gateway, and by each other that has had its clients. That was not measured.
+- **Open.** No primary may have seen that gateway without its queue, or the record may be many minutes old. `a_queue_that_no_primary_has_seen_empty_*` is expected to fail.
+- **Why no dating can mend that.** Take two networks. In one, the way from a gateway to the primary takes 1 s, and the way back none. In the other it is the reverse, and the gateway's clock is 1 s behind.
+  Every message has the same stamp and arrives at the same moment in both. Request Y comes through a sound gateway, and 0.5 s later X through that one. In the first network X is the older, and may have been given up for Y. In the second, Y may have been given up for X.
+- **Weighed, and not built.** To hold all input for that gateway's round trip, and to probe each client meanwhile, needs no dates. It would slow every service that has one distant gateway, and drop requests before a reset.
+  The nodes' daemons could keep the ties, which would leave only a queue that is older than the gateway's machine.
