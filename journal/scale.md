@@ -51,7 +51,7 @@ sends it through another, which was late too. Held output is now always asked ab
 **The seventh and eighth kept the promise through the kill, the pause and the drains, and broke it when the rack restarted** (19 and 23 s). The new gateway's core was full and 12 MB waited in its socket, for about that long.
 Its work must have been handshakes, though it was not profiled. My first guess was its own repeated openings, and backing those off changed nothing. Next I had it
 greet 250 services a second before it reports itself healthy. That could be tried only with 480 services on eight cores, where the trouble doesn't show: the longest stalls of four runs were
-0.2, 0.4, 0.9 and 4.1 s with it, and 0.2, 0.2, 0.3 and 0.6 s without. So it was left out. **Open:** try it at full size, and drop openings that arrived before the last reply to their sender.
+0.2, 0.4, 0.9 and 4.1 s with it, and 0.2, 0.2, 0.3 and 0.6 s without. So it was left out. [Tickets](tickets.md) have since done away with those handshakes, and the same restart took 1.7 to 2.2 s.
 
 **Rebuilds took the small services first,** so a 2 GB copy began 11 s late and finished 50 s after the rest. The largest now go first.
 

@@ -74,6 +74,8 @@ struct Tie {
     heard: Nanos,
     /// The date of the newest packet that it has brought.
     front: Nanos,
+    /// And the newest postmark of any.
+    last_postmark: Moment,
     /// The lowest that round trips have shown the offset to be at most.
     ceiling: Nanos,
     /// The postmark of the newest of its datagrams that the program has had.
@@ -114,6 +116,8 @@ struct Dated {
     date: Date,
     /// It has come late, and yet is the newest from its gateway. A repeat is late too, but shows no queue.
     was_queued: bool,
+    /// A later message from its gateway has come first.
+    is_reordered: bool,
 }
 
 impl Dated {
@@ -180,8 +184,14 @@ impl Overtaking {
     pub fn note_message(&mut self, now: Instant, Postmark { session, at }: Postmark) {
         let now = self.reading(now);
         let offset = Nanos::from(at.0) - now;
-        let new =
-            Tie { offset, heard: now, front: Nanos::MIN, ceiling: Nanos::MAX, last_datagram: Moment(0) };
+        let new = Tie {
+            offset,
+            heard: now,
+            front: Nanos::MIN,
+            last_postmark: Moment(0),
+            ceiling: Nanos::MAX,
+            last_datagram: Moment(0),
+        };
         let known = self.ties.len();
         self.ties.entry(session).or_insert(new).note_message(now, offset);
         if self.old_ties.note(session, offset) || self.ties.len() > known {
@@ -249,7 +259,11 @@ impl Overtaking {
     fn arrive(&mut self, now: Instant, packet: Bytes, journey: Journey) -> Option<Arrival> {
         let dated = Headers::of(&packet).zip(journey.postmark).map(|(headers, postmark)| {
             let (session, date) = (postmark.session, self.date(now, postmark, &journey));
-            let dated = Dated { headers, session, date, was_queued: false };
+            let is_reordered = self.ties.get_mut(&session).is_some_and(|tie| {
+                tie.last_postmark = tie.last_postmark.max(postmark.at);
+                postmark.at < tie.last_postmark
+            });
+            let dated = Dated { headers, session, date, was_queued: false, is_reordered };
             let is_newest = self.ties.get_mut(&session).is_some_and(|tie| {
                 let before = tie.front;
                 tie.front = before.max(date.likely);
@@ -260,8 +274,16 @@ impl Overtaking {
         let (arrival, now) = (Arrival { packet, journey, at: now, dated }, self.reading(now));
         let Some(dated @ Dated { headers, session, date, .. }) = dated else { return Some(arrival) };
         self.stragglers.note_packet(now, session, date.likely, dated.is_late(now, journey));
+        // A repeat's date is that of its first copy.
+        if dated.is_reordered && journey.waited < Journey::PROMPT_WITHIN {
+            self.stragglers.note_reordered(now, date.likely);
+        }
         let is_bare_ack = headers.tcp.is_some_and(|it| it.start == it.end && !it.reset);
-        if is_bare_ack { Some(arrival) } else { self.stragglers.admit(session, date.likely, arrival) }
+        if is_bare_ack {
+            Some(arrival)
+        } else {
+            self.stragglers.admit(session, date.likely, dated.is_reordered, arrival)
+        }
     }
 
     fn judge(&mut self, now: Instant, before: Option<Date>, arrival: Arrival) -> (Bytes, Journey) {

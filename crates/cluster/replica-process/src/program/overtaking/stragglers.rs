@@ -1,4 +1,4 @@
-//! Input that waits for a gateway which steadily runs late.
+//! Input that waits for a gateway which steadily runs late, or whose way keeps reordering its messages.
 //!
 //! All that such a gateway brings would be [overtaken](super), and so would its clients' answers to probes.
 //! They would never be served. So the other gateways' input is made as late, and all goes in by its date.
@@ -18,6 +18,8 @@ const LATEST: Nanos = nanos(Duration::from_millis(2200));
 /// A queue's length varies.
 const MARGIN: Nanos = nanos(Journey::PROMPT_WITHIN);
 const FORGOTTEN_AFTER: Nanos = nanos(Journey::STALE_AFTER);
+/// From the last message that came out of order. One that is later still is not waited for.
+const DISORDER_LASTS: Nanos = nanos(Duration::from_secs(1));
 const MOST_WAITING: usize = 1 << 16;
 
 /// A packet's date, and when it came here.
@@ -44,9 +46,19 @@ impl Straggler {
     }
 }
 
+/// Messages that have come late and out of order. A prompt one then doesn't show that all before it is here.
+#[derive(Clone, Copy)]
+struct Disorder {
+    first: Passage,
+    last_came: Nanos,
+    lasts: bool,
+    lateness: Nanos,
+}
+
 /// Gateways go by their sessions.
 pub(super) struct Stragglers<T> {
     gateways: BTreeMap<u64, Straggler>,
+    disorder: Option<Disorder>,
     /// By its turn, which is a date, and then by its arrival.
     waiting: BTreeMap<(Nanos, u64), T>,
     /// The last turn of each gateway, whose packets keep their order.
@@ -56,7 +68,13 @@ pub(super) struct Stragglers<T> {
 
 impl<T> Stragglers<T> {
     pub fn new() -> Self {
-        Self { gateways: BTreeMap::new(), waiting: BTreeMap::new(), turns: BTreeMap::new(), arrivals: 0 }
+        Self {
+            gateways: BTreeMap::new(),
+            disorder: None,
+            waiting: BTreeMap::new(),
+            turns: BTreeMap::new(),
+            arrivals: 0,
+        }
     }
 
     pub fn note_overtaken(&mut self, now: Nanos, session: u64, date: Nanos) {
@@ -64,7 +82,18 @@ impl<T> Stragglers<T> {
         self.gateways.entry(session).or_insert(Straggler { first, newest: first });
     }
 
+    pub fn note_reordered(&mut self, now: Nanos, date: Nanos) {
+        let lateness = now - date;
+        if (MARGIN..DISORDER_LASTS).contains(&lateness) {
+            let new = Disorder { first: Passage { date, came: now }, last_came: now, lasts: false, lateness };
+            let disorder = self.disorder.get_or_insert(new);
+            disorder.lasts |= (date - disorder.first.date).min(now - disorder.first.came) >= LASTING;
+            (disorder.last_came, disorder.lateness) = (now, disorder.lateness.max(lateness));
+        }
+    }
+
     pub fn note_packet(&mut self, now: Nanos, session: u64, date: Nanos, is_late: bool) {
+        self.disorder.take_if(|it| now >= it.last_came + DISORDER_LASTS);
         self.gateways.retain(|id, it| (is_late || *id != session) && now < it.newest.came + FORGOTTEN_AFTER);
         if let Some(straggler) = self.gateways.get_mut(&session).filter(|it| date > it.newest.date) {
             straggler.newest = Passage { date, came: now };
@@ -72,20 +101,24 @@ impl<T> Stragglers<T> {
     }
 
     /// Returns the packet, unless it has to wait or others do.
-    pub fn admit(&mut self, session: u64, date: Nanos, packet: T) -> Option<T> {
+    pub fn admit(&mut self, session: u64, date: Nanos, is_reordered: bool, packet: T) -> Option<T> {
         if self.waiting.is_empty() && self.awaited_until(date).is_none() {
             self.turns.clear();
             return Some(packet);
         }
         let turn = self.turns.entry(session).or_insert(date);
         (*turn, self.arrivals) = (date.max(*turn), self.arrivals + 1);
-        self.waiting.insert((*turn, self.arrivals), packet);
+        self.waiting.insert(
+            (if is_reordered && self.disorder.is_some() { date } else { *turn }, self.arrivals),
+            packet,
+        );
         None
     }
 
     /// Until when input of that date waits, if it does.
     pub fn awaited_until(&self, date: Nanos) -> Option<Nanos> {
-        self.gateways.values().filter_map(|it| it.awaited_until(date)).max()
+        let disorder = self.disorder.filter(|it| it.lasts).map(|it| date + it.lateness);
+        self.gateways.values().filter_map(|it| it.awaited_until(date)).chain(disorder).max()
     }
 
     /// `None` if nothing waits.

@@ -225,6 +225,20 @@ fn frequent_commands_do_not_starve_the_clients_of_a_late_gateway() {
 }
 
 #[test]
+fn input_is_put_back_in_order_for_as_long_as_a_way_reorders_it() {
+    let mut bench = Bench::new();
+    let mut passages = Vec::from_iter((5000..9000).step_by(5).map(|sent| (sent + sent * 37 % 301, sent)));
+    passages.sort();
+    let mut stale = Vec::new();
+    for (now, sent) in passages {
+        stale.extend(bench.bring(now, b"x", [(1, sent, sent), (2, now, now)]));
+    }
+    stale.extend(bench.bring(9700, b"", []));
+    assert_eq!(stale[400..], [false; 1200]);
+    assert_eq!(bench.bring(10_500, b"x", [(2, 10_500, 10_500)]), [false]);
+}
+
+#[test]
 fn a_gateway_that_only_repeats_what_it_has_brought_is_not_waited_for() {
     let mut bench = Bench::new();
     for (session, now) in [(1, 5000), (1, 5200), (1, 5400), (2, 5500)] {
