@@ -505,6 +505,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A quiet service never committed a peer's reset](bug-uncommitted-reset.md).
 - [The primary delivered a request that the program had aborted, after its successor](bug-aborted-request-waits-for-a-gateway.md).
 - [An aborted request undid a newer write after a moment's fault](bug-overtaken-request.md).
+- [Requests waited 5 s when a gateway's way reordered them](bug-reordered-requests.md).
 - [A machine with a client's address got its bytes, and ended its connection](bug-twin-ends-a-connection.md).
 - [A rebooted client was locked out of its port, though both gateways were well](bug-rebooted-client-is-locked-out.md).
 - [An upgrade put old and new gateways in different realms](bug-upgrade-splits-a-realm.md).
