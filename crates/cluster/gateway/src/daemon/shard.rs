@@ -44,6 +44,7 @@ const BATCH: usize = 256;
 const DEFERRED_FOR_ONE: usize = 16;
 /// Linux counts at least this for each train in a socket, beside its bytes.
 const TRAIN_OVERHEAD: usize = 256;
+const SHOW_CLOCK_EVERY: Duration = Duration::from_millis(250);
 
 /// Where there may be something to read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,6 +83,7 @@ pub(super) struct Shard {
     in_rings: Backlog,
     in_tunnel: Backlog,
     starvation: Starvation,
+    clock_shown: Moment,
     train: Train,
     buffer: Vec<u8>,
 }
@@ -122,6 +124,7 @@ impl Shard {
             in_rings: Backlog::new(now(), xdp::CAPACITY),
             in_tunnel,
             starvation: Starvation::default(),
+            clock_shown: now(),
             train,
             buffer,
         })
@@ -144,6 +147,7 @@ impl Shard {
     /// Returns the sources that have more.
     fn turn(&mut self, began: Moment, sources: Sources) -> anyhow::Result<Sources> {
         self.common.standing.pulses[self.index].note(began);
+        self.gateway.set_choked(self.common.is_choked.load(Ordering::Relaxed));
         let is_due = |backlog: &Backlog| began >= backlog.since() + LOOK_EVERY / 2;
         let mut left = Sources {
             mail: sources.mail && self.read_mail(),
@@ -159,6 +163,9 @@ impl Shard {
         if sources.datagrams && !left.tunnel || is_neglected {
             left.datagrams = self.read_device(Kind::Datagrams)?;
         }
+        if self.common.is_jammed.load(Ordering::Relaxed) {
+            self.gateway.note_behind(began);
+        }
         self.pass_deferred(if left.tunnel { began - self.in_tunnel.since() } else { Duration::ZERO });
         let segments = self.in_device[Kind::Segments as usize].since().min(self.in_rings.since());
         let lag = began - segments.min(self.in_tunnel.since());
@@ -167,6 +174,10 @@ impl Shard {
         }
         if self.gateway.take_missed_client(began) {
             self.common.hold_down.step_aside();
+        }
+        if began >= self.clock_shown + SHOW_CLOCK_EVERY {
+            self.clock_shown = began;
+            self.gateway.show_clock(now(), self.common.is_shared);
         }
         self.gateway.advance(now());
         while let Some(nodes) = self.gateway.poll_doubted() {
