@@ -9,5 +9,7 @@
 - **Cost.** Up to 16 MiB more for a service in a gateway, and one more look-up for each packet; not measured. A gateway can't tell a cookie, so after a replay any new connection that stays silent gets those copies. They put off its keepalive or deferred `accept` by 16 s.
 - **Later.** A client whose ACK died with its gateway still waited for good. TCP now remembers its last 16,384 cookies, unsaved, and sends the unspent ones again after 1 and 2 s (`tcp/src/cookies.rs`). The client's answer completes the handshake.
   The test is `a_cookies_client_is_greeted_though_its_last_ack_is_lost`. It costs 2 MB during a flood, and up to two more SYN-ACKs for a forged SYN.
-- **Open.** It still waits, as it does on Linux, if the primary dies too, or if over 16,384 cookies are given in a second. `a_cookies_client_is_greeted_though_*_with_the_primary`, in `tcp`, is expected to fail.
-  Only saved state for each SYN would mend that, and cookies are for when there is no room for it.
+- **Later again.** It still waited if the primary died too, or if over 16,384 cookies were given in a second. The list is now saved state, and holds 65,536. A new primary sends them again from 0.5 s on, 100 in a millisecond.
+  The tests are `a_cookies_client_is_greeted_though_*_with_the_primary` and `each_of_a_crowd_is_asked_again_*`. In a flood, each SYN costs a record of about 35 bytes for 2 s. Calm times cost nothing.
+- **Open.** Beyond 65,536 cookies in a second, a client whose last ACK is lost waits, as it does on Linux. Cookies are for when there is no room for state, so some such bound must stay.
+  `a_cookies_client_is_greeted_though_*_in_a_far_larger_flood` is expected to fail. Nor is the list loaded before the image is upgraded to state version 3.

@@ -31,13 +31,12 @@ pub struct Journey {
     pub is_from_peer: bool,
     /// It is a reset through a gateway that declares no realm, which an earlier release saved as the shared one.
     pub may_be_shared: bool,
-    /// When its gateway passed it on. The kernel has no use for that.
-    #[serde(skip)]
+    /// When its gateway passed it on.
     pub postmark: Option<Postmark>,
 }
 
 /// A reading of a gateway's clock, which starts again with each session.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Postmark {
     pub session: u64,
     pub at: Moment,

@@ -134,17 +134,19 @@ impl Stack {
             _ => return Err(Error::BrokenPipe),
         }
         let taken = bytes.len().min(self.send_room(id));
-        if taken == 0 {
-            return if bytes.is_empty() { Ok(0) } else { Err(Error::WouldBlock) };
+        if taken > 0 {
+            self.drive(id, now, |stream, _| {
+                stream.write(&bytes[..taken]);
+                if is_urgent {
+                    stream.mark_urgent();
+                }
+            });
         }
-        self.drive(id, now, |stream, _| {
-            stream.write(&bytes[..taken]);
-            if is_urgent {
-                stream.mark_urgent();
-            }
-        });
+        if self.saved.buffers.room_owed(id, self.options(id)) > 0 {
+            self.drive(id, now, |stream, _| stream.reconsider_window());
+        }
         self.loop_back(now);
-        Ok(taken)
+        if taken == 0 && !bytes.is_empty() { Err(Error::WouldBlock) } else { Ok(taken) }
     }
 
     /// The most that `send` would take now, so that the caller need not gather more.

@@ -5,11 +5,12 @@
 //! gateways replay whole connections. Its time starts at its release, and again at a takeover or after an outage.
 //!
 //! A client that waits to be greeted never repeats its last ACK. So the latest cookies are sent again until they are
-//! spent. That is not saved, and a flood only shortens the list.
+//! spent, by a new primary too. A flood only shortens the list.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use state::{Moment, Table};
 
 use crate::Mark;
@@ -26,7 +27,10 @@ const SPENT_IN_A_GENERATION: u32 = 16_384;
 /// By then a client's route has left a gateway that has died.
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 const REPEATS: u8 = 2;
-const MOST_TO_REPEAT: usize = 16_384;
+/// As many as a gateway keeps last ACKs.
+const MOST_TO_REPEAT: usize = 65_536;
+/// A new primary spaces them out, so that their gateway can queue them.
+const BETWEEN_INHERITED: Duration = Duration::from_micros(10);
 
 /// A cookie's low byte has three bits for one of these, four for the window scale, and one for SACK.
 const SEGMENT_SIZES: [u16; 8] = [64, 256, 536, 1000, 1200, 1260, 1308, 1460];
@@ -46,12 +50,18 @@ impl Departure {
     }
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Given {
     route: Route,
     peer_isn: u32,
     generation: u64,
     options: u8,
-    /// The mark before that of its cut.
+}
+
+/// When a cookie is to be sent again.
+struct Repeat {
+    serial: u64,
+    /// The mark before that of its cut, unless an earlier primary gave it.
     after: Option<Mark>,
     repeats: u8,
     due: Moment,
@@ -64,18 +74,25 @@ state::saved! {
         generations: Table<u64, u32, 105>,
         /// By generation and whole hash.
         spent: Table<(u64, u64), (), 106>,
+        /// Those that may yet be repeated, by serial.
+        given: Table<u64, Given, 240>,
     }
     derived {
         last_overflow: Departure,
         last_cookie: Departure,
-        given: VecDeque<Given>,
+        repeats: VecDeque<Repeat>,
         released: Option<Mark>,
     }
 }
 
 impl Cookies {
     pub fn len(&self) -> usize {
-        self.spent.len()
+        self.spent.len() + self.given.len()
+    }
+
+    pub fn rebuild(&mut self) {
+        let repeat = |&serial| Repeat { serial, after: None, repeats: 0, due: Moment(0) };
+        self.repeats = self.given.keys().map(repeat).collect();
     }
 
     /// Whether a SYN gets a cookie. If so, it goes with the cut after `last_mark`.
@@ -109,7 +126,8 @@ impl Cookies {
     pub fn void_all(&mut self) {
         self.generations.remove_range(..);
         self.spent.remove_range(..);
-        self.given = VecDeque::new();
+        self.given.remove_range(..);
+        self.repeats = VecDeque::new();
     }
 
     pub fn released(&mut self, mark: Mark, now: Moment) {
@@ -128,6 +146,9 @@ impl Cookies {
 
     pub fn resume(&mut self, now: Moment) {
         (self.last_overflow.at, self.last_cookie.at) = (now, now);
+        for (place, repeat) in (0..).zip(&mut self.repeats) {
+            repeat.due = now + REPEAT_AFTER / 2 + BETWEEN_INHERITED * place;
+        }
     }
 
     /// The cookie for a SYN, and as much of the SYN as the cookie tells.
@@ -143,24 +164,20 @@ impl Cookies {
         let scale = syn.window_shift.map_or(NO_SCALE, |shift| shift.min(NO_SCALE - 1));
         let options = size << 5 | scale << 1 | u8::from(syn.sack_permitted);
         let hash = hash(secret, self.latest(), route, syn.seq, options);
-        if self.given.len() == MOST_TO_REPEAT {
-            self.given.pop_front();
+        if self.repeats.len() >= MOST_TO_REPEAT
+            && let Some(oldest) = self.repeats.pop_front()
+        {
+            self.given.remove(&oldest.serial);
         }
-        let (peer_isn, generation, due) = (syn.seq, self.latest(), now + REPEAT_AFTER);
-        self.given.push_back(Given {
-            route,
-            peer_isn,
-            generation,
-            options,
-            after: self.last_cookie.held_after,
-            repeats: 0,
-            due,
-        });
+        let serial = self.given.keys().next_back().map_or(0, |last| last + 1);
+        self.given.insert(serial, Given { route, peer_isn: syn.seq, generation: self.latest(), options });
+        let after = self.last_cookie.held_after;
+        self.repeats.push_back(Repeat { serial, after, repeats: 0, due: now + REPEAT_AFTER });
         (cookie(hash, options), syn_with(syn.seq, options))
     }
 
     pub fn next_repeat(&self) -> Option<Moment> {
-        self.given.front().map(|it| it.due)
+        self.repeats.front().map(|it| it.due)
     }
 
     /// The next that is due and still unspent, as `make` gave it.
@@ -171,19 +188,19 @@ impl Cookies {
         is_cut_off: bool,
     ) -> Option<(Route, u32, Segment<'static>)> {
         loop {
-            let given @ Given { route, peer_isn, generation, options, .. } =
-                self.given.pop_front_if(|it| it.due <= now)?;
+            let repeat = self.repeats.pop_front_if(|it| it.due <= now)?;
+            let Given { route, peer_isn, generation, options } = self.given[repeat.serial];
             let hash = hash(secret, generation, route, peer_isn, options);
-            if !self.generations.contains_key(&generation) || self.spent.contains_key(&(generation, hash)) {
-                continue;
+            let is_good =
+                self.generations.contains_key(&generation) && !self.spent.contains_key(&(generation, hash));
+            let has_left = repeat.after.is_none() || repeat.after < self.released;
+            let is_unanswered = is_good && has_left && !is_cut_off;
+            let repeats = repeat.repeats + u8::from(is_unanswered);
+            if is_good && repeats < REPEATS {
+                self.repeats.push_back(Repeat { repeats, due: now + REPEAT_AFTER, ..repeat });
+            } else {
+                self.given.remove(&repeat.serial);
             }
-            let is_unanswered = !is_cut_off && given.after < self.released;
-            let repeats = given.repeats + u8::from(is_unanswered);
-            self.given.extend((repeats < REPEATS).then_some(Given {
-                repeats,
-                due: now + REPEAT_AFTER,
-                ..given
-            }));
             if is_unanswered {
                 return Some((route, cookie(hash, options), syn_with(peer_isn, options)));
             }

@@ -169,7 +169,7 @@ impl Stack {
         });
         let (is_refused, progress) = outcome.unwrap_or_default();
         if let Some(progress) = progress {
-            self.saved.provenance.note_progress(id, now, progress);
+            self.saved.provenance.note_progress(id, now, progress, journey.postmark);
             self.saved.provenance.note_realm(id, journey.realm);
         }
         is_refused
@@ -331,7 +331,7 @@ impl Stack {
         let latest = connections.values().map(|connection| connection.last_active).max().unwrap_or_default();
         for (&id, connection) in connections.iter().filter(|(_, it)| !it.route.is_internal()) {
             self.saved.provenance.resume(id, now, latest);
-            self.saved.provenance.note_progress(id, now, connection.progress());
+            self.saved.provenance.note_progress(id, now, connection.progress(), None);
         }
         let ids = Vec::from_iter(connections.keys().copied());
         self.saved.time_wait.repeat_resets(now, latest);

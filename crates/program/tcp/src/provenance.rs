@@ -2,12 +2,13 @@
 //!
 //! Sequence numbers come round after 4 GiB. A network never keeps a segment for that long, but a gateway may, and
 //! we send no timestamps. So a connection remembers when it passed its last few GiB, and takes nothing older.
+//! An outage leaves our own clock in doubt, so it also remembers that by the clocks of the gateways that carried them.
 //!
 //! Machines of different realms may use the same address. One that is shown a segment of the other's
 //! answers with a reset that has just the right number. So a connection remembers its realm.
 
 use serde::{Deserialize, Serialize};
-use state::{Journey, Map, Moment, Realm};
+use state::{Journey, Map, Moment, Postmark, Realm};
 
 use crate::SocketId;
 use crate::packet::Segment;
@@ -24,10 +25,12 @@ struct Milestones {
 }
 
 state::saved! {
-    /// Most connections need no row in either table.
+    /// Most connections need no row in any of these.
     #[derive(Default)]
     pub(crate) struct Provenance {
         milestones: Map<SocketId, Milestones, 107>,
+        /// Those of the segments that passed them.
+        postmarks: Map<SocketId, [Option<Postmark>; MILESTONES], 241>,
         private_realms: Map<SocketId, Realm, 108>,
     }
 }
@@ -35,7 +38,14 @@ state::saved! {
 impl Provenance {
     pub fn is_too_old(&self, id: SocketId, now: Moment, journey: Journey) -> bool {
         let first = self.milestones.get(&id).and_then(|milestones| milestones.at[0]);
-        first.is_some_and(|first| journey.age > now - first)
+        first.is_some_and(|first| journey.age > now - first) && !self.has_followed_milestone(id, journey)
+    }
+
+    /// Whether it reached its gateway after that had passed on the segment of a milestone.
+    fn has_followed_milestone(&self, id: SocketId, journey: Journey) -> bool {
+        let Some((postmarks, own)) = self.postmarks.get(&id).zip(journey.postmark) else { return false };
+        let came = own.at.earlier_by(journey.waited);
+        postmarks.iter().flatten().any(|it| it.session == own.session && it.at < came)
     }
 
     /// Whether it is only another machine's way to say that it has no such connection.
@@ -65,12 +75,13 @@ impl Provenance {
     }
 
     /// `progress` counts the bytes of both directions. Milestones that nobody noted count as passed just now.
-    pub fn note_progress(&mut self, id: SocketId, now: Moment, progress: u64) {
+    pub fn note_progress(&mut self, id: SocketId, now: Moment, progress: u64, postmark: Option<Postmark>) {
         let (old, passed) = (self.milestones.get(&id).copied().unwrap_or_default(), progress / MILE);
         if passed > old.passed {
             let new = (passed - old.passed).min(MILESTONES as u64) as usize;
-            let at = std::array::from_fn(|place| old.at.get(place + new).copied().unwrap_or(Some(now)));
-            self.milestones.insert(id, Milestones { passed, at });
+            self.milestones.insert(id, Milestones { passed, at: shifted(old.at, new, Some(now)) });
+            let postmarks = self.postmarks.get(&id).copied().unwrap_or_default();
+            self.postmarks.insert(id, shifted(postmarks, new, postmark));
         }
     }
 
@@ -85,6 +96,12 @@ impl Provenance {
 
     pub fn remove(&mut self, id: SocketId) {
         self.milestones.remove(&id);
+        self.postmarks.remove(&id);
         self.private_realms.remove(&id);
     }
+}
+
+/// Drops the first `count`, and fills up with `new`.
+fn shifted<T: Copy>(old: [T; MILESTONES], count: usize, new: T) -> [T; MILESTONES] {
+    std::array::from_fn(|place| old.get(place + count).copied().unwrap_or(new))
 }

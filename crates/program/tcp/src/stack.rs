@@ -27,7 +27,7 @@ pub(crate) const LEAST_MTU: u16 = 576;
 /// What each takes with its entries in the indexes, in trees that are half full.
 const SOCKET_BYTES: usize = 2 * size_of::<Socket>() + 64;
 const CONNECTION_BYTES: usize = 2 * (size_of::<Connection>() + size_of::<Unsaved>() + size_of::<Route>());
-/// The same for an ended connection or a spent cookie.
+/// The same for an ended connection or a cookie.
 const MEMORY_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,6 +103,7 @@ impl Saved for Stack {
     fn load(source: &dyn RecordSource) -> Result<Self, LoadError> {
         let mut stack = Self::around(Tables::load(source)?);
         stack.saved.time_wait.rebuild();
+        stack.saved.cookies.rebuild();
         if !stack.saved.connections.keys().all(|id| stack.saved.sockets.contains_key(id)) {
             return Err(LoadError::Inconsistent("a connection has no socket"));
         }
@@ -360,7 +361,19 @@ impl Stack {
         if let Some(ending) = ending {
             self.end_connection(id, now, ending);
         }
+        if self.saved.buffers.take_relief() {
+            self.wake_writers();
+        }
         Some(result)
+    }
+
+    /// Their buffers have grown again, and a peer that isn't reading yet sends no ACK that would say so.
+    fn wake_writers(&mut self) {
+        for id in Vec::from_iter(self.saved.connections.keys().copied()) {
+            if !self.saved.buffers.outgoing(id).is_empty() && self.readiness(id).contains(Ready::WRITE) {
+                self.notify(id, Ready::WRITE);
+            }
+        }
     }
 
     fn end_connection(&mut self, id: SocketId, now: Moment, ending: Ending) {

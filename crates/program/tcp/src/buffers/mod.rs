@@ -9,8 +9,13 @@ use state::{ByteQueue, Queues, Table};
 
 use crate::{MAX_BUFFER, Options, SocketId};
 
-/// Once all sockets together hold this much, each may grow only to [`TIGHT_BUFFER`].
+/// Once all sockets together hold this much, their buffers shrink, in the end to [`TIGHT_BUFFER`].
 const PLENTY: usize = 256 << 20;
+/// Beyond that, a send buffer may take one part in [`SHARES`] of what is left of this.
+const RESERVE: usize = 32 << 20;
+const SHARES: usize = 8;
+/// A shortage is over only below this, so that its end is rare.
+const RELIEVED: usize = PLENTY - (1 << 20);
 /// Incoming bytes may always take this much, so that peers which don't read keep nobody from being heard.
 const KEPT_FOR_INCOMING: usize = 64 << 20;
 pub(crate) const TIGHT_BUFFER: usize = 32 << 10;
@@ -45,6 +50,7 @@ state::saved! {
         consumed: u64,
         /// What was left in the socket that was last read.
         last_left: Option<usize>,
+        was_tight: bool,
     }
 }
 
@@ -103,7 +109,7 @@ impl Buffers {
     /// Whether a window that was offered can still be honoured. Peers that don't read are the first to lose theirs.
     pub fn honours_window(&self, id: SocketId) -> bool {
         !self.is_incoming_tight()
-            || self.outgoing(id).len() < TIGHT_BUFFER && self.total < PLENTY + 2 * KEPT_FOR_INCOMING
+            || self.outgoing(id).len() < TIGHT_BUFFER && self.total < PLENTY + RESERVE + 2 * KEPT_FOR_INCOMING
     }
 
     fn is_incoming_tight(&self) -> bool {
@@ -119,7 +125,29 @@ impl Buffers {
     }
 
     pub fn outgoing_limit(&self, asked: u32) -> usize {
-        limit(asked, self.is_outgoing_tight())
+        if !self.is_outgoing_tight() {
+            return limit(asked, false);
+        }
+        let share = (PLENTY + RESERVE).saturating_sub(self.total) / SHARES;
+        share.clamp(limit(asked, true), limit(asked, false))
+    }
+
+    /// The room that a full send buffer has lost to others, which its receive buffer may take instead.
+    /// Or a client that writes much before it reads would wait for a program that waits for it.
+    pub fn room_owed(&self, id: SocketId, options: &Options) -> usize {
+        if !self.is_outgoing_tight() || self.total - self.outgoing_total > KEPT_FOR_INCOMING / 2 {
+            return 0;
+        }
+        let queued = self.outgoing(id).len();
+        let is_full = !has_room_to_write(queued, self.outgoing_limit(options.send_buffer));
+        if is_full { limit(options.send_buffer, false).saturating_sub(queued) } else { 0 }
+    }
+
+    /// True once at the end of each shortage.
+    pub fn take_relief(&mut self) -> bool {
+        let is_relieved = self.was_tight && self.total < RELIEVED;
+        self.was_tight = !is_relieved && (self.was_tight || self.is_outgoing_tight());
+        is_relieved
     }
 
     /// A low-water mark counts only up to half the buffer, which is sure to fill.

@@ -46,11 +46,13 @@ impl Stream<'_> {
     pub(super) fn receive_limit(&self) -> usize {
         let options = &self.socket.options;
         let is_internal = self.connection.route.is_internal();
-        self.buffers.incoming_limit(if is_internal {
-            options.receive_buffer
-        } else {
-            self.unsaved.autotuning.size(options)
-        })
+        let size = if is_internal { options.receive_buffer } else { self.unsaved.autotuning.size(options) };
+        // Only as it fills, since a window can't be taken back.
+        let extra = match self.buffers.room_owed(self.id, options) {
+            0 => 0,
+            owed => owed.min(self.buffers.incoming(self.id).len()),
+        };
+        self.buffers.incoming_limit(size) + extra
     }
 
     /// A program that keeps up gets room for twice what it reads in a round trip, so that its peer can speed up.

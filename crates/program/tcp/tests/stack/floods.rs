@@ -1,6 +1,6 @@
 //! Peers that try to make the stack keep much, or keep others out.
 
-use tcp::Error;
+use tcp::{Error, Ready, SocketId};
 
 use crate::script::Script;
 
@@ -111,10 +111,45 @@ fn a_cookies_client_is_greeted_though_its_last_ack_is_lost_with_the_primary() {
     script.take_over();
     script.wait_ms(3000);
     let is_asked_again = !answers(&mut script).is_empty();
-    known_bug::shows(
-        "crowd-is-never-greeted",
-        is_asked_again.then_some(()).ok_or("it is left waiting".into()),
-    );
+    assert!(is_asked_again, "it is left waiting");
+}
+
+#[test]
+fn a_cookies_client_is_greeted_though_its_last_ack_is_lost_in_a_far_larger_flood() {
+    let mut script = Script::listening();
+    flood_with_syns(&mut script);
+    script.inject("S 0");
+    assert_eq!(answers(&mut script), ["S. 0 ack 1"]);
+    for isn in 1..=4 {
+        script.peer_isn = isn << 20;
+        flood_with_syns(&mut script);
+    }
+    script.wait_ms(3000);
+    let verdict = answers(&mut script).pop().map(drop).ok_or("it is left waiting".into());
+    known_bug::shows("crowd-is-never-greeted", verdict);
+}
+
+#[test]
+fn each_of_a_crowd_is_asked_again_by_a_new_primary_a_few_at_a_time_and_then_forgotten() {
+    let mut script = Script::listening();
+    flood_with_syns(&mut script);
+    script.inject("S 0");
+    answers(&mut script);
+    script.take_over();
+    let mut asked = std::collections::BTreeSet::new();
+    for _ in 0..150 {
+        script.wait_ms(10);
+        let before = asked.len();
+        script.mark = script.stack.transmit(script.now, &mut |it| _ = asked.insert([it[22], it[23]]));
+        script.release();
+        assert!(asked.len() - before <= 2048);
+    }
+    assert_eq!(asked.len(), 20_000);
+    script.inject(". 1 ack 1");
+    script.stack.accept(script.listener).unwrap();
+    outwait_flood(&mut script);
+    script.take_over();
+    assert_eq!(state::RecordSource::records(&script.records, state::Kind(240)).count(), 0);
 }
 
 #[test]
@@ -208,4 +243,85 @@ fn the_last_cookie_is_good_though_its_syn_comes_again_when_none_are_given() {
     script.inject(". 1:4 ack 1");
     let id = script.stack.accept(script.listener).unwrap().0;
     assert_eq!(script.read(id), Ok(vec![1, 2, 3]));
+}
+
+#[test]
+fn peers_that_do_not_read_leave_others_their_send_buffers() {
+    let (mut script, id) = Script::connected();
+    let bytes = vec![0; 1 << 20];
+    for port in 1..=70 {
+        (script.peer_port, script.own_isn) = (port, 0);
+        let stuck = script.handshake();
+        while script.stack.send(script.now, stuck, &bytes, None).is_ok() {}
+        script.cut();
+    }
+    let taken = script.stack.send(script.now, id, &bytes, None).unwrap();
+    assert_eq!(taken, bytes.len());
+}
+
+/// So many that every send buffer is as small as it gets.
+fn add_stuck_readers(script: &mut Script) -> Vec<SocketId> {
+    let (own, bytes) = ((script.peer_port, script.own_isn), vec![0; 1 << 20]);
+    let stuck = Vec::from_iter((1..=400).map(|port| {
+        (script.peer_port, script.own_isn) = (port, 0);
+        let stuck = script.handshake();
+        while script.stack.send(script.now, stuck, &bytes, None).is_ok() {}
+        script.cut();
+        stuck
+    }));
+    (script.peer_port, script.own_isn) = own;
+    stuck
+}
+
+/// How much a client can write to an echo, within our windows, before it reads.
+fn write_to_an_echo(script: &mut Script, id: SocketId) -> usize {
+    let (mut written, mut window, mut unechoed) = (0, 50_000, Vec::new());
+    while window > 0 {
+        script.inject(&format!(". {}:{} ack 1", written + 1, written + window + 1));
+        written += window;
+        if unechoed.is_empty() {
+            unechoed = script.read(id).unwrap();
+        }
+        let taken = script.stack.send(script.now, id, &unechoed, None).unwrap_or(0);
+        unechoed.drain(..taken);
+        script.wait_ms(20);
+        assert!(script.cut_for_port().last().unwrap().ends_with(&format!("ack {}", written + 1)));
+        window = (usize::from(script.own_window) << 7).min(50_000);
+    }
+    written
+}
+
+#[test]
+fn a_client_may_write_megabytes_before_it_reads_however_many_others_are_stuck() {
+    let (mut script, id) = Script::connected();
+    add_stuck_readers(&mut script);
+    let written = write_to_an_echo(&mut script, id);
+    assert!((4 << 20..5 << 20).contains(&written), "it wrote {written} bytes");
+    assert!(script.stack.bytes_held() < 310 << 20);
+}
+
+#[test]
+fn many_such_clients_leave_others_their_windows() {
+    let mut script = Script::listening();
+    let writers = Vec::from_iter((1001..=1030).map(|port| {
+        (script.peer_port, script.own_isn) = (port, 0);
+        (script.handshake(), port, script.own_isn)
+    }));
+    add_stuck_readers(&mut script);
+    for (id, port, isn) in writers {
+        (script.peer_port, script.own_isn) = (port, isn);
+        assert!(write_to_an_echo(&mut script, id) >= 128 << 10);
+    }
+}
+
+#[test]
+fn a_writer_that_stuck_peers_held_up_is_woken_when_they_leave() {
+    let (mut script, id) = Script::connected();
+    let stuck = add_stuck_readers(&mut script);
+    while script.stack.send(script.now, id, &[0; 10_000], None).is_ok() {}
+    script.take_over();
+    while script.stack.next_event().is_some() {}
+    stuck.into_iter().for_each(|stuck| script.stack.disconnect(script.now, stuck));
+    let mut events = std::iter::from_fn(|| script.stack.next_event());
+    assert!(events.any(|(socket, news)| socket == id && news.contains(Ready::WRITE)));
 }

@@ -24,20 +24,3 @@ fn a_client_that_offers_timestamps_gets_them() {
     script.stack.transmit(script.now, &mut |packet| answers.push(segment_of(packet).timestamp));
     known_bug::shows("no-timestamps", answers[0].map(drop).ok_or("the answer has none".into()));
 }
-
-#[test]
-fn peers_that_do_not_read_leave_others_their_send_buffers() {
-    let (mut script, id) = Script::connected();
-    let bytes = vec![0; 1 << 20];
-    for port in 1..=70 {
-        (script.peer_port, script.own_isn) = (port, 0);
-        let stuck = script.handshake();
-        while script.stack.send(script.now, stuck, &bytes, None).is_ok() {}
-        script.cut();
-    }
-    let taken = script.stack.send(script.now, id, &bytes, None).unwrap();
-    known_bug::shows(
-        "stuck-readers",
-        (taken == bytes.len()).then_some(()).ok_or(format!("it took {taken} bytes")),
-    );
-}

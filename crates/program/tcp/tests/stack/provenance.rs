@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use state::{Journey, Kind, Realm, Saved};
+use state::{Journey, Kind, Moment, Postmark, Realm, Saved};
 use tcp::{Error, SocketId, State};
 
 use crate::script::Script;
 
 const WRAP: u64 = 1 << 32;
 const STEP: u64 = 60_000;
+const CARRIER: u64 = 1;
 
 fn inject_after(script: &mut Script, text: &str, journey: Journey) {
     script.stack.receive_after(script.now, &script.packet(text), journey);
@@ -16,6 +17,11 @@ fn inject_after(script: &mut Script, text: &str, journey: Journey) {
 
 fn aged(age: Duration) -> Journey {
     Journey { age, ..Journey::default() }
+}
+
+/// From a gateway whose clock reads `at`.
+fn through(session: u64, at: Moment) -> Journey {
+    Journey { postmark: Some(Postmark { session, at }), ..Journey::default() }
 }
 
 fn cut_and_release(script: &mut Script) -> u64 {
@@ -30,7 +36,7 @@ fn upload_until_the_numbers_come_round(script: &mut Script, id: SocketId) {
     let mut room = vec![0; STEP as usize];
     for step in (0..WRAP).step_by(STEP as usize).map(|done| STEP.min(WRAP - done)) {
         script.wait_ms(1);
-        script.inject(&format!(". 1:{} ack 1", step + 1));
+        inject_after(script, &format!(". 1:{} ack 1", step + 1), through(CARRIER, script.now));
         assert_eq!(script.stack.recv(script.now, id, &mut room).unwrap().copied as u64, step);
         script.peer_isn = script.peer_isn.wrapping_add(step as u32);
         cut_and_release(script);
@@ -96,6 +102,26 @@ fn a_replay_is_taken_after_an_outage_if_the_gigabytes_were_moved_long_before() {
 fn a_replay_is_taken_after_an_outage_that_follows_the_gigabytes_at_once() {
     let verdict = is_replay_taken(|_| ()).then_some(()).ok_or("the replay was dropped".to_owned());
     known_bug::shows("replay-after-gigabytes", verdict);
+}
+
+#[test]
+fn the_gateway_that_carried_the_gigabytes_shows_by_its_own_clock_that_a_replay_is_newer() {
+    let (mut script, id) = Script::connected();
+    let began = script.now;
+    upload_until_the_numbers_come_round(&mut script, id);
+    let outage = Duration::from_secs(600);
+    let replayed = script.now + outage;
+    // The new primary's clock is far ahead.
+    script.now = replayed + 10 * outage;
+    script.take_over();
+    let kept = |session, waited| Journey { waited, age: Duration::MAX, ..through(session, replayed) };
+    let lain_on_its_way = Journey { age: Duration::MAX, ..through(CARRIER, began) };
+    for doubtful in [kept(CARRIER, replayed - began), kept(CARRIER + 1, outage), lain_on_its_way] {
+        inject_after(&mut script, ". 1:101 ack 1", doubtful);
+        assert_eq!(script.read(id), Err(Error::WouldBlock));
+    }
+    inject_after(&mut script, ". 1:3 ack 1", kept(CARRIER, outage));
+    assert_eq!(script.read(id), Ok(vec![1, 2]));
 }
 
 #[test]
