@@ -8,4 +8,7 @@
 - **Weighed.** Resets from the backup have stale numbers, which a client ignores, and could reach the original's clients from a second cluster. A gateway's own resets would end sound connections if its table were wrong.
 - **Test.** `life::restores::a_restore_in_place_resets_*`.
 - **Cost.** One pass over a gateway's connections for each replaced service, and five small packets for each.
-- **Left.** A gateway that has restarted knows no connection that has been silent since. Such a client learns when it next sends.
+- **Later.** A gateway that had restarted knew no connection that had been silent since, and a restore often follows a power cut. It now saves its open connections, and reads them when it starts (`control/src/routes/flows.rs`).
+  Test: `life::restores::a_restore_in_place_resets_such_a_client_*`. That costs a pass over them every 2 s, or 1 s for each thousand, and a write of about 150 bytes for each if any has changed. A forwarding thread saves 65,536 at most.
+  To have primaries probe their idle clients after a gateway's restart was weighed. But a service that is restored may have had no primary since, and an idle one never hears of the restart.
+- **Left.** A gateway that is gone for good tells nobody, and one that restarts lacks the connections since its last save. Such a client learns when it next sends.

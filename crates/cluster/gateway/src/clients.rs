@@ -121,19 +121,17 @@ impl Clients {
         self.flows.get(&(service, flow))?.heard.filter(|heard| heard.is_near(position))
     }
 
-    /// The connections that a service has answered here, and has not ended.
-    pub fn open_flows(&self, service: ServiceId) -> impl Iterator<Item = (Flow, Position)> {
-        self.flows.iter().filter(move |((id, _), it)| *id == service && !it.is_closed).filter_map(
-            |((_, flow), it)| {
-                let answered = it.answered?;
-                Some((
-                    *flow,
-                    it.heard
-                        .filter(|heard| heard.is_near(answered))
-                        .map_or(answered, |heard| answered.agreed(heard)),
-                ))
-            },
-        )
+    /// The connections that services have answered here, and have not ended. Those used lately come first.
+    pub fn open_flows(&self) -> impl Iterator<Item = (ServiceId, Flow, Position)> {
+        self.flows.iter().filter(|(_, it)| !it.is_closed).filter_map(|(&(service, flow), it)| {
+            let answered = it.answered?;
+            let heard = it.heard.filter(|heard| heard.is_near(answered));
+            Some((service, flow, heard.map_or(answered, |heard| answered.agreed(heard))))
+        })
+    }
+
+    pub fn has_seen(&self, service: ServiceId, flow: Flow) -> bool {
+        self.flows.get(&(service, flow)).is_some()
     }
 
     pub fn scope(&self, client: Ipv4Addr) -> Scope {

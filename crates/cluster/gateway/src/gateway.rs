@@ -18,7 +18,7 @@ use crate::clients::Clients;
 use crate::egress::Daemons;
 use crate::forwarder::Forwarder;
 use crate::lossy::LossyWays;
-use crate::orphans::Orphans;
+use crate::orphans::{OpenFlow, Orphans};
 use crate::outbox::Outbox;
 use crate::reunion::lacks_etcd;
 use crate::witness::Recovery;
@@ -69,6 +69,8 @@ pub enum Update {
     Saved(BTreeMap<ServiceId, Recovery>),
     /// The [`Gateway::positions`] of its last run. This too must come before any route.
     Recalled(BTreeMap<ServiceId, Record>),
+    /// And so must its [`Gateway::open_flows`].
+    RecalledFlows(Vec<OpenFlow>),
 }
 
 impl Update {
@@ -263,6 +265,7 @@ impl Gateway {
             Update::Followed(at) => (self.shared.followed_at, self.has_missed) = (Some(at), [false; 2]),
             Update::Forgotten => self.forwarders.values_mut().for_each(|it| it.witness.note_forgotten()),
             Update::Recalled(positions) => self.recalled = positions,
+            Update::RecalledFlows(flows) => self.orphans.recall(flows),
             Update::Saved(recoveries) => {
                 for (id, recovery) in recoveries {
                     self.saved.insert(id, recovery);
@@ -293,6 +296,11 @@ impl Gateway {
     /// How far it has heard each service to be committed.
     pub fn positions(&self) -> Vec<(ServiceId, Record)> {
         self.forwarders.iter().filter_map(|(id, it)| Some((*id, it.witness.memory()?))).collect()
+    }
+
+    /// The connections whose clients must be told if their service is replaced.
+    pub fn open_flows(&mut self) -> Vec<OpenFlow> {
+        self.orphans.open_flows(&self.shared.clients)
     }
 
     /// The nodes of a service whose packets may be getting lost. It wants an [`Update::Tried`] for them.

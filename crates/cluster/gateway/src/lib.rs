@@ -26,6 +26,7 @@ pub use daemon::{Config, Daemon, Handle};
 pub use egress::Daemons;
 pub use gateway::{Counters, Gateway, Service, Update};
 pub use ipnet::Ipv4Net;
+pub use orphans::OpenFlow;
 pub use reunion::TABLE_LASTS;
 pub use routing::Rank;
 pub use witness::Recovery;

@@ -6,6 +6,7 @@
 mod contact;
 mod daemons;
 mod file;
+mod flows;
 mod from_etcd;
 mod from_replicas;
 mod positions;
@@ -65,6 +66,8 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
     gateway.update(Update::Saved(recoveries::load(&config.data)?));
     let positions = positions::load(&config.data);
     gateway.update(Update::Recalled(positions.clone()));
+    let flows = flows::load(&config.data);
+    gateway.update(Update::RecalledFlows(flows.clone()));
     let health = https::bind(second_port(config.listen)).await?;
     let name = config.credentials.identity().gateway().context("these are not a gateway's credentials")?;
     let loaded = file::load(&config.data).inspect_err(|error| {
@@ -97,6 +100,7 @@ pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
         outcome = routes.keep_installed() => outcome,
         outcome = keep_saved => outcome,
         outcome = positions::keep_saved(routes, positions) => outcome,
+        outcome = flows::keep_saved(routes, flows) => outcome,
         Err(error) = routes.read_again(), if is_unread => Err(error),
         outcome = from_replicas::follow(routes) => outcome,
         never = serve_counters(health, &config.credentials, gateway.clone()) => Ok(never),

@@ -40,15 +40,24 @@ pub(super) async fn keep_saved(routes: &Routes, mut saved: Positions) -> Result<
         latest.extend(tokio::task::spawn_blocking(move || gateway.positions()).await?);
         // One that the table merely lacks may come back.
         routes.read(|table| latest.retain(|id, _| !table.has_removed(*id, 0)));
-        if latest == saved {
-            continue;
-        }
+        save_changed(file, "how far services have come", latest, &mut saved, &mut has_failed).await?;
+    }
+}
+
+/// Only the first of several failures in a row is logged.
+pub(super) async fn save_changed<T: PartialEq + serde::Serialize + Send + 'static>(
+    file: Mirrored,
+    what: &str,
+    latest: T,
+    saved: &mut T,
+    has_failed: &mut bool,
+) -> Result<()> {
+    if latest != *saved {
         match tokio::task::spawn_blocking(move || file.save(&latest).map(|()| latest)).await? {
-            Ok(latest) => (saved, has_failed) = (latest, false),
-            Err(_) if std::mem::replace(&mut has_failed, true) => {}
-            Err(error) => {
-                tracing::warn!("can't save how far services have come, and will try again: {error}")
-            }
+            Ok(latest) => (*saved, *has_failed) = (latest, false),
+            Err(_) if std::mem::replace(has_failed, true) => {}
+            Err(error) => tracing::warn!("can't save {what}, and will try again: {error}"),
         }
     }
+    Ok(())
 }

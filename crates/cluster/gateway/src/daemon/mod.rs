@@ -55,7 +55,7 @@ use self::routers::Standing;
 use self::served::Served;
 use self::shard::Shard;
 use self::tray::Tray;
-use crate::{Counters, Gateway, Update};
+use crate::{Counters, Gateway, OpenFlow, Update};
 
 const MAIL: Token = Token(0);
 /// Packets that wait to pass from one thread to another. More are lost.
@@ -99,6 +99,7 @@ enum Request {
     Table(Arc<[crate::Service]>, Vec<Update>),
     Counters(mpsc::Sender<Counters>),
     Positions(mpsc::Sender<Vec<(ServiceId, Record)>>),
+    OpenFlows(mpsc::Sender<Vec<OpenFlow>>),
     SeekLease(ServiceId, mpsc::Sender<bool>),
     /// For a [trial] of the ways to these nodes.
     Try(Vec<SocketAddr>),
@@ -197,6 +198,9 @@ impl Handle {
     fn as_seen_by(&self, shard: usize, update: &Update) -> Update {
         match update {
             Update::Put(service) if self.0.shard_of(service.address) != shard => Update::Remove(service.id),
+            Update::RecalledFlows(flows) => Update::RecalledFlows(
+                flows.iter().copied().filter(|it| self.0.shard_of(it.address) == shard).collect(),
+            ),
             other => other.clone(),
         }
     }
@@ -263,8 +267,17 @@ impl Handle {
 
     /// See [`Gateway::positions`]. Blocks until every forwarding thread has answered.
     pub fn positions(&self) -> Vec<(ServiceId, Record)> {
+        self.gather(Request::Positions)
+    }
+
+    /// The same for [`Gateway::open_flows`].
+    pub fn open_flows(&self) -> Vec<OpenFlow> {
+        self.gather(Request::OpenFlows)
+    }
+
+    fn gather<T>(&self, request: fn(mpsc::Sender<Vec<T>>) -> Request) -> Vec<T> {
         let (reply, answers) = mpsc::channel();
-        self.0.shards.iter().for_each(|shard| shard.request(Request::Positions(reply.clone())));
+        self.0.shards.iter().for_each(|shard| shard.request(request(reply.clone())));
         drop(reply);
         answers.into_iter().flatten().collect()
     }

@@ -250,6 +250,7 @@ impl Shard {
                     _ = reply.send(self.gateway.counters() + self.counters + self.outlet.counters())
                 }
                 Request::Positions(reply) => _ = reply.send(self.gateway.positions()),
+                Request::OpenFlows(reply) => _ = reply.send(self.gateway.open_flows()),
                 Request::SeekLease(service, reply) => _ = reply.send(self.gateway.seek_lease(now(), service)),
             }
         }

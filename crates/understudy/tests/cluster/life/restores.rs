@@ -129,6 +129,27 @@ fn a_restore_in_place_resets_clients_that_only_wait() {
 }
 
 #[test]
+fn a_restore_in_place_resets_such_a_client_though_its_gateway_has_restarted_twice() {
+    let cluster = three_nodes();
+    cluster.run_redis("kv", "");
+    cluster.ok("backup kv --to vault");
+    let mut streams = Vec::new();
+    for _ in 0..2 {
+        let stream = cluster.connect("kv", 6379);
+        increment(&stream).unwrap();
+        streams.push(stream);
+        // A gateway saves its connections every 2 s.
+        std::thread::sleep(std::time::Duration::from_secs(5));
+        cluster.ok("dev fault kill gateways");
+        cluster.ok("dev fault restart gateways");
+    }
+    cluster.ok("restore kv --from vault --accept-loss");
+    for mut stream in streams {
+        assert_eq!(stream.read_exact(&mut [0]).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    }
+}
+
+#[test]
 fn a_restore_that_was_called_off_stays_so_though_etcd_goes_back_to_it() {
     let cluster = TestCluster::with(four_nodes());
     cluster.ok("run kv -- sleep 600");
