@@ -46,13 +46,21 @@ pub fn main(home: &Home, Arguments { names, force, grace }: Arguments) -> Result
         for service in &services {
             refuse_a_namesake(cluster, &fleet, service).await?;
         }
-        cluster.retire(&fleet, &services, if force { Some(Duration::ZERO) } else { grace.grace }).await?;
+        let left =
+            cluster.retire(&fleet, &services, if force { Some(Duration::ZERO) } else { grace.grace }).await?;
         let deadline = Instant::now() + DELETION_TIMEOUT;
-        for service in services {
+        for service @ Service { name, .. } in services {
+            if left.contains(&service.id) {
+                println!(
+                    "{name} has stopped, and will be removed once a gateway can tell its clients. To do without \
+                     that: `understudy rm --force {name}`"
+                );
+                continue;
+            }
             while Instant::now() < deadline && cluster.is_hosted(&fleet, service).await == Some(true) {
                 sleep(POLL).await;
             }
-            println!("{} is removed", service.name);
+            println!("{name} is removed");
         }
         Ok(())
     })

@@ -330,6 +330,11 @@ impl<'a> Health<'a> {
         self.primarys_report().is_some_and(|(_, primary)| primary.is_excused)
     }
 
+    /// See [`model::Report::awaits_gateway`].
+    pub fn awaits_gateway(&self) -> bool {
+        self.primarys_report().is_some_and(|(_, primary)| primary.awaits_gateway)
+    }
+
     pub fn is_warming_up(&self) -> bool {
         self.primarys_report().is_some_and(|(_, primary)| primary.warming_up)
     }

@@ -222,7 +222,8 @@ impl ServiceStatus {
         } else if fleet.is_behind_on(service.id) {
             reasons.push(crate::fleet::ahead::ADVICE.to_owned());
         } else if service.history.remove_by.is_some() {
-            reasons.push("being removed".to_owned());
+            let wait = if health.awaits_gateway() { ", once a gateway can tell its clients" } else { "" };
+            reasons.push(format!("being removed{wait}"));
         } else if health.is_serving() && health.revision() < service.intent.revision {
             reasons.push(
                 if service.intent.stopped { "stopping" } else { "being updated or restarted" }.to_owned(),

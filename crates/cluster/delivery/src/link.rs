@@ -157,6 +157,10 @@ impl<P: Packet> Link<P> {
         }
     }
 
+    pub fn may_lack_segments(&self) -> bool {
+        self.unconfirmed.iter().any(|sent| sent.packet.headers().tcp.is_some())
+    }
+
     pub fn may_lack(&self, flow: Flow) -> bool {
         self.unconfirmed.iter().any(|sent| sent.packet.headers().outbound_flow() == flow)
     }

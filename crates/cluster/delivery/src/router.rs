@@ -94,6 +94,11 @@ impl<P: Packet> Router<P> {
         self.outage.is_on(now)
     }
 
+    /// Whether some TCP segment is not known to have left through a gateway.
+    pub fn has_segments_on_their_way(&self) -> bool {
+        self.unrouted.has_unsent_segments() || self.links.iter().any(Link::may_lack_segments)
+    }
+
     pub fn poll(&mut self) -> Option<Event<P>> {
         self.events.pop_front()
     }

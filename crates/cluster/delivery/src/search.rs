@@ -231,6 +231,12 @@ impl<P: Packet> Unrouted<P> {
         Some((segment.clone(), tried.collect()))
     }
 
+    /// Whether segments wait that no gateway has been given.
+    pub fn has_unsent_segments(&self) -> bool {
+        let is_unsent = |it: &&Waiting<P>| it.doubted.is_none() && it.guesses.is_empty();
+        self.flows.values().filter(is_unsent).flat_map(|it| &it.packets).any(|it| it.headers().tcp.is_some())
+    }
+
     pub fn next_search(&self) -> Option<Moment> {
         let gap = (self.booked_until - self.last_search).saturating_sub(LASTING_GAP * SEARCHES_IN_A_BURST);
         self.by_due.first().map(|(due, _)| (*due).max(self.last_search + gap.max(SEARCH_GAP)))

@@ -32,6 +32,9 @@ pub struct Report {
     /// Whether it is to found the group, and lacks the files or the export that a command uploads.
     #[serde(default)]
     pub awaits_upload: bool,
+    /// Whether its removal waits, since no gateway answers through which to tell its clients.
+    #[serde(default)]
+    pub awaits_gateway: bool,
     /// Whether it leads a majority, and would serve if its record were live.
     #[serde(default)]
     pub could_serve: bool,

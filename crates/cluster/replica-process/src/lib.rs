@@ -542,13 +542,15 @@ impl Process {
         let status = self.replica.status();
         let is_holding = !matches!(status.holding, None | Some(Holding::CatchingUp));
         self.intake.note_holding(now, is_holding);
+        let lacks_gateways = self.replica.lacks_gateways(self.replica.clock.moment(now));
         if let Some(sandbox) = self.service.program_mut().and_then(|it| it.sandbox()) {
-            sandbox.set_cut_off(is_holding || self.replica.lacks_gateways(self.replica.clock.moment(now)));
+            sandbox.set_cut_off(is_holding || lacks_gateways);
         }
         if let Some(program) = self.service.program_mut().filter(|_| is_holding) {
             program.budget.note_outage();
         }
         if let Some(program) = self.service.program_mut() {
+            program.review_farewell(lacks_gateways, || self.replica.has_output_on_its_way());
             let (packets_in, searches) = (self.counters.packets_in, self.gateways.searches);
             let around = Surroundings { is_holding, packets_in, searches };
             if program.review_health(now, around, || self.replica.turnout()) {

@@ -198,6 +198,11 @@ impl Replica {
         self.part.primary().is_some_and(|primary| primary.lacks_gateways(now))
     }
 
+    /// Whether output is held, or has segments that no gateway is known to have let out.
+    pub fn has_output_on_its_way(&self) -> bool {
+        self.part.primary().is_some_and(Primary::has_output_on_its_way)
+    }
+
     /// If so, what gateways send must not wait for the program to want input.
     pub fn awaits_gateways(&self) -> bool {
         self.regroup.inquiry.is_some() || self.part.primary().is_some_and(Primary::awaits_witness)

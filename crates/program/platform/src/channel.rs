@@ -77,6 +77,8 @@ pub struct FromKernel {
     pub room_for_input: AtomicU32,
     /// Zero while peers take what a program has left behind, and until a restored kernel can tell.
     pub has_no_last_readers: AtomicU32,
+    /// The same, until TCP has told every peer of that program's end.
+    pub has_no_untold_peers: AtomicU32,
     /// One more than the number of each carrier that is awake, and otherwise zero.
     pub cpus: [AtomicU32; MAX_CPUS],
 }

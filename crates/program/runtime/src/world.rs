@@ -291,5 +291,6 @@ impl World {
         shown.has_output.store(self.has_output().into(), Relaxed);
         shown.room_for_input.store(self.kernel.room_for_input() as u32, Relaxed);
         shown.has_no_last_readers.store((!self.kernel.has_last_readers()).into(), Relaxed);
+        shown.has_no_untold_peers.store((!self.kernel.has_untold_peers()).into(), Relaxed);
     }
 }

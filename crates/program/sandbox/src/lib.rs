@@ -191,6 +191,12 @@ impl Sandbox {
         self.memory.platform.status().from_kernel.has_no_last_readers.load(Relaxed) == 0
     }
 
+    /// Once the program has ended: whether TCP may have yet to tell some client so.
+    pub fn may_have_untold_peers(&self) -> bool {
+        self.mailbox.holds_up_cut(&self.memory.platform)
+            || self.memory.platform.status().from_kernel.has_no_untold_peers.load(Relaxed) == 0
+    }
+
     /// For a service that is about to go: the resets that wait for clients' ACKs are in the next cut, and so are
     /// those for clients that would wait for more.
     pub fn send_owed_resets(&mut self) {

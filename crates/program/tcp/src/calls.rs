@@ -61,9 +61,24 @@ impl Stack {
         })
     }
 
-    /// For a stack that is about to go: sends the resets that wait for peers' ACKs, and resets the peers that would
-    /// wait for the rest of a stream.
+    /// For a stack whose sockets are all closed: whether a peer outside has yet to acknowledge its connection's end,
+    /// or a reset has yet to be made.
+    pub fn has_untold_peers(&self) -> bool {
+        self.wants_to_transmit()
+            || self.saved.time_wait.has_repeats()
+            || self
+                .saved
+                .connections
+                .values()
+                .any(|it| !it.route.is_internal() && it.state != State::FinWait2)
+    }
+
+    /// For a stack that is about to go: sends the resets that wait for peers' ACKs, resets the peers that would
+    /// wait for the rest of a stream, and repeats the resets that may have found no way out.
     pub fn send_owed_resets(&mut self, now: Moment) {
+        if self.is_cut_off {
+            self.saved.time_wait.repeat_resets(now, Moment(0));
+        }
         for id in Vec::from_iter(self.saved.connections.keys().copied()) {
             self.send_owed_reset(now, id);
             self.drive(id, now, |stream, _| {

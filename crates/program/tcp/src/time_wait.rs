@@ -124,8 +124,12 @@ impl TimeWait {
         self.repeats = Repeats { keys, held: None, due: Some(now) };
     }
 
+    pub fn has_repeats(&self) -> bool {
+        !self.repeats.keys.is_empty()
+    }
+
     pub fn repeats_due(&self) -> Option<Moment> {
-        self.repeats.due.filter(|_| !self.repeats.keys.is_empty())
+        self.repeats.due.filter(|_| self.has_repeats())
     }
 
     /// The next of those, latest first, which must go with the cut of `mark`.

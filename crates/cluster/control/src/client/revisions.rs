@@ -24,6 +24,8 @@ const UPDATE_TIMEOUT: Duration = Duration::from_secs(60);
 const USUAL_GRACE: Duration = Duration::from_secs(10);
 /// How long a removal waits for a primary, where there are enough copies to elect one.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
+/// And for a gateway, which may only be restarting.
+const GATEWAY_TIMEOUT: Duration = Duration::from_secs(3);
 const PAST_ANY_LOG: u64 = 1 << 56;
 const LINES_SHOWN: usize = 15;
 const SPECS_ON_A_CONNECTION: usize = 64;
@@ -222,7 +224,13 @@ impl Cluster {
     }
 
     /// Ends programs as `stop` does, so that their clients learn of it, and then removes their services.
-    pub async fn retire(&self, fleet: &Fleet, services: &[&Service], grace: Option<Duration>) -> Result<()> {
+    /// Returns those that are left to the controller, since no gateway can tell their clients yet.
+    pub async fn retire(
+        &self,
+        fleet: &Fleet,
+        services: &[&Service],
+        grace: Option<Duration>,
+    ) -> Result<Vec<wire::ServiceId>> {
         let (mut stopping, mut finished) = (Vec::new(), BTreeMap::new());
         let is_forced = grace == Some(Duration::ZERO);
         let patience = Instant::now() + if is_forced { Duration::ZERO } else { ELECTION_TIMEOUT };
@@ -250,7 +258,7 @@ impl Cluster {
                 State::Starting | State::Holding | State::Exited => self.remove(service.id).await?,
             }
         }
-        let mut last_served = Instant::now();
+        let (mut last_served, mut last_way_out) = (Instant::now(), Instant::now());
         while let Some(first) = stopping.first() {
             let fleet =
                 self.fleet(if stopping.len() == 1 { Scope::Service(first.name) } else { Scope::All }).await?;
@@ -269,6 +277,11 @@ impl Cluster {
                 }
                 self.remove(service.id).await?;
             }
+            if is_forced || !stopping.iter().all(|it| fleet.health(it).awaits_gateway()) {
+                last_way_out = Instant::now();
+            } else if last_way_out.elapsed() >= GATEWAY_TIMEOUT {
+                break;
+            }
             if stopping.iter().any(|it| fleet.health(it).is_serving()) {
                 last_served = Instant::now();
             } else if let Some(Service { name, .. }) = stopping.first() {
@@ -280,7 +293,7 @@ impl Cluster {
             }
             sleep(POLL / 4).await;
         }
-        Ok(())
+        Ok(stopping.iter().map(|it| it.id).collect())
     }
 
     /// For a service that seems not to serve. Its primary may have lost only etcd, or a failover be under way.

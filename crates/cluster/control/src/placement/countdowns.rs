@@ -35,6 +35,7 @@ impl Countdowns {
     pub(super) fn observe(&mut self, fleet: &Fleet, now: Instant) {
         let step = self.last_look.replace(now).map_or(Duration::ZERO, |last| now - last);
         let removals = fleet.services.values().filter(|it| it.history.remove_by.is_some());
+        let removals = removals.filter(|it| it.intent.grace.is_zero() || !fleet.health(it).awaits_gateway());
         let removals = removals.flat_map(|it| {
             grace_of(it, &fleet.health(it)).into_iter().chain([Subject::Removal(it.id, it.intent.revision)])
         });

@@ -112,6 +112,7 @@ impl Daemon {
                     format!("{why} (gateways awaited as witnesses: {})", gateways.join(", "))
                 }
             }),
+            awaits_gateway: program.is_some_and(|it| it.awaits_gateway()),
             awaits_upload: service.founding == Founding::AwaitsUpload,
             could_serve: status.holding == Some(Holding::Suspended),
             stopped: (is_suspended && status.is_quiet).then(|| Stopped { copy: service.surviving(replica) }),

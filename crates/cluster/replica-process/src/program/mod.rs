@@ -1,6 +1,7 @@
 //! The program, on a primary: runs it, cuts its epochs, and restarts it if its policy says so.
 
 mod connect_to;
+mod farewell;
 mod grace;
 pub mod health;
 mod machines;
@@ -99,6 +100,7 @@ pub(super) struct Program {
     /// Whether it was kept from running when it last had its turn.
     is_paused: bool,
     scrub: ScrubPace,
+    farewell: Option<farewell::Farewell>,
     /// When the cut began that the program has not yet resumed from.
     stopped_at: Option<Instant>,
     uncommitted: VecDeque<Uncommitted>,
@@ -191,6 +193,7 @@ impl Program {
             was_busy: false,
             is_paused: false,
             scrub: ScrubPace::new(now),
+            farewell: None,
             stopped_at: None,
             uncommitted: VecDeque::new(),
             committed_at: now,

@@ -133,7 +133,7 @@ impl Program {
         if self.ledger.requests.is_rebasing() || must_end && !self.end_program(now) {
             return Ok(());
         }
-        if intent.is_removal && self.awaits_readers(now) {
+        if intent.is_removal && (self.awaits_readers(now) || !self.take_leave(now, intent.grace.is_zero())) {
             return Ok(());
         }
         if has_new_files && self.sandbox().is_some() {
@@ -155,6 +155,9 @@ impl Program {
     /// When [`Program::advance_update`] next has something to do.
     pub(super) fn update_deadline(&self) -> Option<Instant> {
         let (update, stopping) = (self.ledger.update.as_ref()?, self.ledger.stopping.as_ref()?);
+        if let Some(farewell) = &self.farewell {
+            return Some(farewell.next_look());
+        }
         let may_await_readers = update.intent.is_removal && !self.ledger.requests.is_rebasing();
         stopping
             .grace
@@ -184,7 +187,7 @@ impl Program {
     }
 
     /// Whether this time is not to be taken from a grace.
-    fn is_held(&self, now: Instant) -> bool {
+    pub(super) fn is_held(&self, now: Instant) -> bool {
         let is_slowed = self.is_paused || self.uncommitted.front().is_some_and(|it| it.cut_at + OUTAGE < now);
         // A removal keeps no files, so all that matters is whether output leaves, however late.
         let is_removal = self.ledger.update.as_ref().is_some_and(|it| it.intent.is_removal);
@@ -230,7 +233,7 @@ impl Program {
         let is_held = self.is_held(now);
         let has_readers = self.sandbox().is_some_and(|sandbox| sandbox.may_have_last_readers());
         let grace = self.ledger.stopping.as_mut().and_then(|stopping| stopping.grace.as_mut());
-        has_readers && grace.is_some_and(|grace| !grace.count(now, is_held))
+        has_readers && self.farewell.is_none() && grace.is_some_and(|grace| !grace.count(now, is_held))
     }
 
     fn pursue(&mut self, now: Instant, mut stopping: Stopping) {
@@ -289,9 +292,6 @@ impl Program {
                 return Ok(());
             }
         };
-        if intent.is_removal {
-            sandbox.send_owed_resets();
-        }
         sandbox.reconfigure(setup);
         // Only a rebase has given the ledger the new spec already.
         let is_same = spec.same_program(&ledger.spec) && !has_rebased;

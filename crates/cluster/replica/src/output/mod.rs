@@ -69,6 +69,10 @@ impl Output {
         self.router.is_cut_off(now)
     }
 
+    pub fn is_on_its_way(&self) -> bool {
+        self.held.bytes() > 0 || self.router.has_segments_on_their_way()
+    }
+
     pub fn fence_passes_at(&self) -> Moment {
         self.fence.passes_at()
     }

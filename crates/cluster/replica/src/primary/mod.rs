@@ -265,6 +265,10 @@ impl Primary {
         self.output.is_cut_off(now)
     }
 
+    pub fn has_output_on_its_way(&self) -> bool {
+        self.output.is_on_its_way()
+    }
+
     pub fn has_passed_fence(&self, now: Moment) -> bool {
         now >= self.output.fence_passes_at()
     }

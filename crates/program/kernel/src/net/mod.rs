@@ -183,6 +183,11 @@ impl Kernel {
         self.exit_status().is_some() && self.net.stack.has_readers()
     }
 
+    /// Whether the program has ended, and TCP has yet to tell some peer so.
+    pub fn has_untold_peers(&self) -> bool {
+        self.exit_status().is_some() && self.net.stack.has_untold_peers()
+    }
+
     /// Has no reset wait any longer for its peer to take what came before.
     pub fn send_owed_resets(&mut self, now: Moment) {
         self.with_stack(|stack| stack.send_owed_resets(now));

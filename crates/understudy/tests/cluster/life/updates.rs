@@ -1,6 +1,6 @@
 //! `stop`, `start`, `restart`, `update`, `apply` and `rm`.
 
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
@@ -234,6 +234,52 @@ fn a_client_learns_of_a_removal_though_its_last_packets_are_lost() {
     cluster.ok("rm app --grace 1s");
     cluster.ok("dev fault restart gateways");
     client.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+    let end = uninterrupted(|| client.read(&mut [0])).map_err(|error| error.kind());
+    assert_ne!(end, Err(ErrorKind::WouldBlock), "it is left waiting");
+}
+
+/// Its program leaves a byte unread, and so ends the connection with a reset.
+fn waiting_client(cluster: &TestCluster, name: &str) -> TcpStream {
+    let program = "import socket, time; door = socket.create_server(('', 9)); client = door.accept()[0]; \
+                   client.send(client.recv(1)); time.sleep(600)";
+    cluster.ok(&format!("run {name} -- /usr/bin/python3 -c \"{program}\""));
+    let mut client = cluster.connect(name, 9);
+    client.write_all(b"12").unwrap();
+    client.read_exact(&mut [0]).unwrap();
+    client.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+    client
+}
+
+#[test]
+fn a_removal_waits_for_a_gateway_through_a_failover_unless_it_is_forced_or_has_no_clients() {
+    let cluster = three_nodes();
+    let [mut client, _other] = ["app", "forced"].map(|name| waiting_client(&cluster, name));
+    cluster.ok("run unused -- sleep 600");
+    cluster.ok("dev fault kill gateways");
+    let said = cluster.ok("rm app forced unused");
+    assert!(said.matches("once a gateway").count() == 2 && said.contains("unused is removed"), "{said}");
+    assert_eq!(cluster.ok("rm --force forced"), "forced is removed\n");
+
+    let old = cluster.await_state("app", State::Protected).primary.unwrap();
+    cluster.ok(&format!("dev fault kill {old}"));
+    cluster.await_state("app", State::Holding);
+    cluster.ok("dev fault restart gateways");
+    await_value(|| cluster.fleet().services.len(), |count| *count == 0);
+    let end = uninterrupted(|| client.read(&mut [0])).map_err(|error| error.kind());
+    assert_eq!(end, Err(ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn a_client_learns_of_the_removal_of_a_service_that_has_no_majority() {
+    let cluster = three_nodes();
+    let mut client = waiting_client(&cluster, "app");
+    cluster.ok("dev fault kill n1 n2");
+    let holds = || {
+        let fleet = cluster.fleet();
+        fleet.reports.len() == 1 && fleet.services.values().all(|it| !fleet.health(it).is_serving())
+    };
+    await_value(holds, |it| *it);
+    cluster.ok("rm app");
     let end = uninterrupted(|| client.read(&mut [0])).map_err(|error| error.kind());
     let verdict = (end != Err(ErrorKind::WouldBlock)).then_some(());
     known_bug::may_show("reader-outlasts-removal", verdict.ok_or("it is left waiting".into()));
