@@ -218,7 +218,8 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [Forked workers fall behind if their memory is sparse, or differs all over](bug-workers-outgrow-their-copies.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [A drain breaks off a copy out of a service](bug-drain-ends-a-copy.md).
-- [Clients that don't read shrink every send buffer](bug-stuck-readers.md).
+- [A primary without a majority used up its packets' tries](bug-tries-spent-without-a-lease.md).
+- [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
 - [A client can't use a port again for a minute](bug-no-timestamps.md).
 Many of these are mended in part, and a title tells of what first showed. The [known issues](../docs/known-issues.md) say what is left.
 
@@ -304,7 +305,6 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A recovery that had come to nothing wiped out the service later](bug-recovery-that-strikes-later.md).
 - [Clients wait for a primary whose large packets are lost](bug-primary-loses-large-packets.md).
 - [After a rally had come to nothing, the next was two seconds late](bug-slow-second-rally.md).
-- [A primary without a majority used up its packets' tries](bug-tries-spent-without-a-lease.md).
 
 ### Disks and files
 
@@ -460,6 +460,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### TCP and gateways
 
+- [Clients that don't read shrink every send buffer](bug-stuck-readers.md).
 - [A primary was kept though its way to the gateways lost large packets, or a quarter of all](bug-lossy-way-to-the-primary.md).
 - [A restarted gateway cut off its machine's containers that only listen](bug-forgotten-containers.md).
 - [After 4 GiB, a gateway's old segments passed for new](bug-old-segments-after-wrap.md).
@@ -526,7 +527,6 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [After a drain, an uploader waited 15 s beside a good gateway](bug-lone-window-update.md).
 - [Clients that connected as SYN cookies ended were never answered](bug-last-cookies.md).
 - [An imported copy sent its own datagrams to the original](bug-import-writes-to-the-original.md).
-- [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
 - [A gateway that was out of touch took clients to a program that had been replaced](bug-unaware-gateway.md).
 - [A gateway without etcd keeps the old `--connect-to`](bug-old-connect-to.md).
 - [With `--connect-to`, a new gateway forbids datagrams to a client that has subscribed](bug-forgotten-subscriber.md).

@@ -17,4 +17,5 @@
   and the second reaches another machine with its address. To move the calls would then give one database's writes to another. And a host that never answers anything looks the same through a sound gateway as through a broken one.
 - **Not done.** To send datagrams both ways would count each figure of a healthy `statsd` twice. To take turns would lose a share of them for good, and hide that.
   A call that leaves by one gateway and is answered through another shows beforehand that both lead to one machine. But a router that hashes only addresses seldom gives that proof, and a new primary would have lost it.
-- **Since then,** [realms are declared](realms.md), and calls move by default. Datagrams to a host that answers nothing are a limit.
+- **Since then,** [realms are declared](realms.md), and calls move by default. Datagrams to a host that answers nothing still don't, and `subscribers::datagrams_leave_a_gateway_*` is expected to fail.
+  In that test the gateway has a sign of its lost link, since its router's checks have stopped. To have it give up such datagrams then has not been tried.

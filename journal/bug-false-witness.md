@@ -15,6 +15,7 @@
   Tests, in `replica`: `a_group_of_the_first_release_is_not_held_*`, `a_gateway_that_claims_to_have_backed_*`.
 - **Left.** By silence a gateway can make a majority wait for `--trust-disks`, as a dead one must. If two old disks go back to before the secret and make another, a gateway that missed their rally still lets nothing out, but is not believed when it says why.
 - **A limit.** A gateway that claims a lease puts off `recover --accept-loss` until it is revoked. The refusal names it, and nothing is lost. It looks just like a gateway whose clients are being served.
+  So `recoveries::the_one_gateway_that_claims_a_lease_*` uses such a one, and checks the name and the remedy.
 - **Tried in vain.** Weighed and not built: a signature for each term proves no index, so a forger could still claim one entry more than the next primary has.
   A living primary could seal a number of the recovering replica's choice. But a majority that is changing primaries can seal nothing, and a copy from before the secret can check nothing, so a recovery would go ahead beside them and lose answers.
 - **Built, and taken out.** The recovering replica sent a challenge, which only a primary with a majority could seal, and a gateway's bare word counted for 10 s between two such seals. That ended the delay.

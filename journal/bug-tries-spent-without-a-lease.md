@@ -11,6 +11,9 @@
 - **The same, by other ways.** In 2 of 8,000 seeds of `recoveries` (830002244, and 830002989 with a changing size), the tries went on a gateway that was not yet enrolled. In seed 239 they went on a path that was cut one way.
   Giving back the try of a packet that was never sent was tried first, and dropped, since it covers only the former.
   Now, when a gateway that has had rounds of copies lets a packet out within 250 ms, each spent segment is sent once more, and only once. Test: `spent_segments_are_sent_once_more_*`, in `delivery`.
-  That takes some other packet to show that the way has mended. A service whose only client just listens still waits for TCP's timer.
+  That takes some other packet to show that the way has mended. A service whose only client just listens waits for TCP's timer.
 - **That fix had a bug,** which an independent check showed at the router before any release. It also sent the segments of a connection that the program had since aborted, up to 260 s late, so an abandoned request could have undone a newer one.
   A later reset, such as the answer to a keep-alive, took them along too. Now no segment that a reset has followed is revived, and a new reset takes none along from 3 s after the first. Test: `an_aborted_request_does_not_turn_up_*`, in `delivery`.
+- **That timer keeps the bound.** It is 2 s at most for a peer's first two minutes of silence, and for any time in which no gateway answers or the majority is away. `patience::a_listener_waits_*`, in `tcp`, now shows that for each length.
+- **Open.** After two minutes of loss beside a gateway that answers, it grows to 30 s. `patience::a_listener_is_served_in_time_*` is expected to fail.
+  To keep 2 s for all 15 minutes was weighed. Each client that has vanished would then cost 450 tries and their searches of all gateways, in place of about 90.

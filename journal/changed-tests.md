@@ -54,7 +54,7 @@ The ported tests, `endless-election` and `recover_in_vain` are as strict. These 
 
 - The regression seeds no longer replay their runs, so they guard nothing in particular.
 - A successor with two copies may hold when one disk is ruined, which the oracle used to refuse.
-- `a_gateway_that_claims_a_lease_*` is gone, and nothing tests that limit or its remedy.
+- `a_gateway_that_claims_a_lease_*` is gone. `recoveries::the_one_gateway_that_claims_a_lease_*` tests that limit and its remedy.
 - No test has the ids of builds before the last release. A seat that still had one would make its disk count as lost, so the service would hold rather than answer wrongly.
 
 ## Later

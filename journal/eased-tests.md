@@ -10,8 +10,8 @@ An independent check of the [changed tests](changed-tests.md), by a model. Its v
 | `scrub::a_write_that_tracking_missed_*` | diff, planted bug | **Weakening the planted bug hid a fault:** an adoption dropped a missed first write. That is mended, with its own test, and the page is forgotten again. The bug still strikes only in a cut (`is_missed` needs `is_collecting`), because outside one the write is lost before the scrub comes. So the test shows only that the scrub finds misses whose window stays open. |
 | `lagging::*_beside_a_slow_disk_*::full_size` | diff, journal | **Hides a stall.** The body is the same, but its 3 failures of 19 were real waits of 3.1 to 3.5 s, and only its surroundings changed. It takes three faults at once. No marked test has it, and the known issue of 400 ms flushes is another scene. |
 | `a_woken_gateway_*`, `a_gateway_vouches_in_time_*` | diff, journal | Not eased: the bodies are the same. Their 3.4 to 5.3 s beside eight busy loops (4 of 4) are real stalls, and I found no fix for them. |
-| `datagrams_leave_a_gateway_*` | diff | **A marked bug became a passing test of the opposite.** The old demand could not be met as written, since its bench gives no sign of the lost link. But `datagrams_keep_their_gateway_*` does not replace it: it has no gateway that sees its own link down and gives up such datagrams. |
-| `a_gateway_that_claims_a_lease_*` | diff, journal | **A marked test was deleted while its behaviour stays.** Keeping the wait is well argued: the fix that was built lost answers. But by the journal nothing tests that `recover` names that gateway, or that `revoke` ends the wait. |
+| `datagrams_leave_a_gateway_*` | diff | **A marked bug became a passing test of the opposite.** The old demand could not be met as written, since its bench gives no sign of the lost link. But `datagrams_keep_their_gateway_*` does not replace it: it has no gateway that sees its own link down and gives up such datagrams. It has since been put back, marked, on a real cluster. |
+| `a_gateway_that_claims_a_lease_*` | diff, journal | **A marked test was deleted while its behaviour stays.** Keeping the wait is well argued: the fix that was built lost answers. But by the journal nothing tests that `recover` names that gateway, or that `revoke` ends the wait. `the_one_gateway_that_claims_a_lease_*` has since been added for both. |
 | `unaware_gateways::*_old_majority_*` | diff | Hides no loss: the counter must still go on from 15. It gives up availability on purpose (`forget gateway`, and a healed network), and the journal says so. |
 
 ## No fault hidden, but something is no longer guarded

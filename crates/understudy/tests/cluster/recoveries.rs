@@ -131,6 +131,17 @@ fn a_recovery_is_called_off_when_a_majority_that_only_the_gateways_reach_wakes_f
     counter.count(1);
 }
 
+/// A gateway that lies looks the same.
+#[test]
+fn the_one_gateway_that_claims_a_lease_is_named_and_puts_off_a_recovery_only_until_it_is_revoked() {
+    let (cluster, _, majority) = cut_off_a_majority();
+    cluster.lab.partition(&majority.map(Target::from), &[Machine::Gateway(1).into()]).unwrap();
+    cluster.refused("recover kv --accept-loss", "g2 still hears from a primary");
+    cluster.ok("revoke gateway g2");
+    cluster.ok("recover kv --accept-loss");
+    cluster.await_state("kv", State::Protected);
+}
+
 /// The primary and one backup are cut off from all but the gateways.
 fn cut_off_a_majority() -> (TestCluster, Counter, [Machine; 2]) {
     let cluster = TestCluster::with(Layout { nodes: 5, ..Layout::default() });

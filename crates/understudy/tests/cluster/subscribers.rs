@@ -54,6 +54,30 @@ fn subscribers_behind_two_gateways_all_hear_before_and_after_a_drain() {
 }
 
 #[test]
+fn datagrams_leave_a_gateway_that_has_lost_their_host_though_it_answers_no_ping() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    fs::write(cluster.scratch("feed.py"), FEED).unwrap();
+    cluster.ok("run feed --copy feed.py:/feed.py -- python3 /feed.py");
+    cluster.ok("dev fault kill g2");
+    cluster.await_route_via(&[1]);
+    cluster.among_clients(|| fs::write("/proc/sys/net/ipv4/icmp_echo_ignore_all", "1").unwrap());
+    let socket = cluster.among_clients(|| UdpSocket::bind((Machine::Clients.address(), 0)).unwrap());
+    socket.connect((cluster.status("feed").address, 7000)).unwrap();
+    let hears = |time| {
+        socket.set_read_timeout(Some(time)).unwrap();
+        uninterrupted(|| socket.recv(&mut [0; 4])).is_ok()
+    };
+    await_value(|| socket.send(b"?").is_ok() && hears(Duration::from_millis(200)), |it| *it);
+    cluster.ok("dev fault restart g2");
+    cluster.await_route_via(&[1, 2]);
+    cluster.lab.partition(&[Machine::Gateway(1).into()], &[Machine::Clients.into()]).unwrap();
+    cluster.await_route_via(&[2]);
+    while hears(Duration::from_millis(1)) {}
+    let verdict = hears(PROMISED_STALL).then_some(()).ok_or("all went one way".into());
+    known_bug::may_show("calls-through-a-withdrawn-gateway", verdict);
+}
+
+#[test]
 fn a_subscriber_goes_on_hearing_after_its_gateway_has_restarted() {
     let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
     fs::write(cluster.scratch("feed.py"), FEED).unwrap();

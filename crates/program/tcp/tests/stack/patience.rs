@@ -175,3 +175,25 @@ fn so_is_one_whose_connection_a_late_copy_of_its_syn_has_replaced() {
     script.inject(". 1:4 ack 1");
     script.expect(&["R 1"]);
 }
+
+/// Whether a peer that only listens is sent its news in time, after all output has been lost for so long.
+fn is_listener_served_after(seconds: u64, is_cut_off: bool) -> bool {
+    let (mut script, id) = Script::connected();
+    script.write(id, 10);
+    script.stack.set_cut_off(script.now, is_cut_off);
+    pass(&mut script, seconds);
+    script.stack.set_cut_off(script.now, false);
+    !pass(&mut script, 2).is_empty()
+}
+
+#[test]
+fn a_listener_waits_for_two_seconds_at_most_after_minutes_of_loss_or_any_time_with_no_gateway() {
+    assert!((1..120).all(|seconds| is_listener_served_after(seconds, false)));
+    assert!((1000..1030).all(|seconds| is_listener_served_after(seconds, true)));
+}
+
+#[test]
+fn a_listener_is_served_in_time_after_a_longer_loss_beside_a_gateway_that_answers() {
+    let is_served = (150..180).all(|seconds| is_listener_served_after(seconds, false));
+    known_bug::shows("tries-spent-without-a-lease", is_served.then_some(()).ok_or("it waits on".into()));
+}
