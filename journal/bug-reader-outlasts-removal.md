@@ -15,9 +15,10 @@
 - **Later again.** Nothing repeated a last packet that was lost once the service was gone, as when no gateway ran. A removal also counted as done when its last epoch had committed, which is before its packets have left.
   That may be why 6 removals of 89 left a client untold with two clusters on one core; those runs were not repeated.
   A removal now has a last step (`replica-process/src/program/farewell.rs`). It ends when every FIN is acknowledged and gateways have confirmed all segments, or after 3 s. Time with no gateway or no majority doesn't count, here or at the controller.
+  Nothing acknowledges a reset, so those of the last minute are repeated for all 3 s. To trust their gateway's word was tried first, and left a client untold just after the gateways had started.
   If it waits for a gateway, `rm` says so after 3 s and returns, and the controller finishes. `--force` skips the step.
   Tests: `life::updates::a_client_learns_of_a_removal_though_*` and `a_removal_waits_for_a_gateway_*`.
-  A client that has vanished makes `rm` take 3 s longer. With no gateway, a service with clients keeps its name and its replicas until one is back.
+  A client that has vanished, or is reset, makes `rm` take 3 s longer. With no gateway, a service with clients keeps its name and its replicas until one is back.
 - **Open.** A service with no majority is deleted and tells nobody: `a_client_learns_of_the_removal_of_*` is expected to fail. Nor is a client told that no gateway reaches for those 3 s, while some gateway answers.
   An independent check's reader of 10 kB a second was reset after 3.5 s, since its window opened too seldom.
 - **Weighed, and not built.** A gateway could reset a removed service's clients. But a later record can outdo a tombstone, and those resets would then end sound connections. And a gateway that has restarted knows no idle client.

@@ -62,10 +62,10 @@ impl Stack {
     }
 
     /// For a stack whose sockets are all closed: whether a peer outside has yet to acknowledge its connection's end,
-    /// or a reset has yet to be made.
+    /// or has lately been reset, which nothing acknowledges.
     pub fn has_untold_peers(&self) -> bool {
         self.wants_to_transmit()
-            || self.saved.time_wait.has_repeats()
+            || self.has_recent_resets
             || self
                 .saved
                 .connections
@@ -74,9 +74,9 @@ impl Stack {
     }
 
     /// For a stack that is about to go: sends the resets that wait for peers' ACKs, resets the peers that would
-    /// wait for the rest of a stream, and repeats the resets that may have found no way out.
+    /// wait for the rest of a stream, and repeats recent resets.
     pub fn send_owed_resets(&mut self, now: Moment) {
-        if self.is_cut_off {
+        if self.saved.time_wait.has_recent_resets(now, self.resumed) {
             self.saved.time_wait.repeat_resets(now, Moment(0));
         }
         for id in Vec::from_iter(self.saved.connections.keys().copied()) {
@@ -87,6 +87,7 @@ impl Stack {
                 }
             });
         }
+        self.has_recent_resets = self.saved.time_wait.has_recent_resets(now, self.resumed);
     }
 
     pub(crate) fn send_owed_reset(&mut self, now: Moment, id: SocketId) {

@@ -86,6 +86,8 @@ pub struct Stack {
     /// When this machine took over, or was last cut off.
     pub(crate) resumed: Moment,
     pub(crate) is_cut_off: bool,
+    /// As of the last [`Stack::send_owed_resets`].
+    pub(crate) has_recent_resets: bool,
     aborted_calls: AbortedCalls,
     pub(crate) counters: Counters,
 }
@@ -159,6 +161,7 @@ impl Stack {
             aborted_calls: AbortedCalls::default(),
             resumed: Moment(0),
             is_cut_off: false,
+            has_recent_resets: false,
             counters: Counters::default(),
         }
     }

@@ -124,12 +124,12 @@ impl TimeWait {
         self.repeats = Repeats { keys, held: None, due: Some(now) };
     }
 
-    pub fn has_repeats(&self) -> bool {
-        !self.repeats.keys.is_empty()
+    pub fn has_recent_resets(&self, now: Moment, resumed: Moment) -> bool {
+        self.resets.keys().filter_map(|key| self.entries.get(key)).any(|it| it.is_recent(now, resumed))
     }
 
     pub fn repeats_due(&self) -> Option<Moment> {
-        self.repeats.due.filter(|_| self.has_repeats())
+        self.repeats.due.filter(|_| !self.repeats.keys.is_empty())
     }
 
     /// The next of those, latest first, which must go with the cut of `mark`.

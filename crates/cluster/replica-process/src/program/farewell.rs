@@ -7,8 +7,8 @@ use super::{Program, Run};
 
 /// A client that can be reached has had the promised stall by then.
 const LONGEST: Duration = Duration::from_secs(3);
-/// Less than the time for which a way out is sought for a reset.
-const RESETS_EVERY: Duration = Duration::from_secs(60);
+/// A gateway may confirm one that is then lost.
+const RESETS_EVERY: Duration = Duration::from_millis(700);
 
 pub(super) struct Farewell {
     time: Grace,
