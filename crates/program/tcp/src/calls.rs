@@ -61,9 +61,24 @@ impl Stack {
         })
     }
 
-    /// For a stack that is about to go: sends the resets that wait for peers' ACKs, and resets the peers that would
-    /// wait for the rest of a stream.
+    /// For a stack whose sockets are all closed: whether a peer outside has yet to acknowledge its connection's end,
+    /// or has lately been reset, which nothing acknowledges.
+    pub fn has_untold_peers(&self) -> bool {
+        self.wants_to_transmit()
+            || self.has_recent_resets
+            || self
+                .saved
+                .connections
+                .values()
+                .any(|it| !it.route.is_internal() && it.state != State::FinWait2)
+    }
+
+    /// For a stack that is about to go: sends the resets that wait for peers' ACKs, resets the peers that would
+    /// wait for the rest of a stream, and repeats recent resets.
     pub fn send_owed_resets(&mut self, now: Moment) {
+        if self.saved.time_wait.has_recent_resets(now, self.resumed) {
+            self.saved.time_wait.repeat_resets(now, Moment(0));
+        }
         for id in Vec::from_iter(self.saved.connections.keys().copied()) {
             self.send_owed_reset(now, id);
             self.drive(id, now, |stream, _| {
@@ -72,6 +87,7 @@ impl Stack {
                 }
             });
         }
+        self.has_recent_resets = self.saved.time_wait.has_recent_resets(now, self.resumed);
     }
 
     pub(crate) fn send_owed_reset(&mut self, now: Moment, id: SocketId) {
@@ -134,17 +150,19 @@ impl Stack {
             _ => return Err(Error::BrokenPipe),
         }
         let taken = bytes.len().min(self.send_room(id));
-        if taken == 0 {
-            return if bytes.is_empty() { Ok(0) } else { Err(Error::WouldBlock) };
+        if taken > 0 {
+            self.drive(id, now, |stream, _| {
+                stream.write(&bytes[..taken]);
+                if is_urgent {
+                    stream.mark_urgent();
+                }
+            });
         }
-        self.drive(id, now, |stream, _| {
-            stream.write(&bytes[..taken]);
-            if is_urgent {
-                stream.mark_urgent();
-            }
-        });
+        if self.saved.buffers.room_owed(id, self.options(id)) > 0 {
+            self.drive(id, now, |stream, _| stream.reconsider_window());
+        }
         self.loop_back(now);
-        Ok(taken)
+        if taken == 0 && !bytes.is_empty() { Err(Error::WouldBlock) } else { Ok(taken) }
     }
 
     /// The most that `send` would take now, so that the caller need not gather more.
