@@ -10,6 +10,10 @@
 - **Later.** With that, an increment whose pages could not be read went into the log cut short, and counted as saved. The damage had used to end the process first. The writer now waits for the pages.
 - **Test.** `read_errors::*` in `image` and among the cluster tests. The faulty disk has a new state, `down`, in which reads fail too.
 - **Cost.** A bad sector in the page file keeps its replica out for 10 s longer. One in the log or checkpoint is loaded twice. A page file that gives no read at all is never set aside, and its replica is replaced like one on a failing disk.
-- **Left.** A start doesn't pause between its two tries, so an error in one file that lasts for both sets a sound store aside: `read_errors::a_start_outlasts_*`. Real damage still costs the replica its memory.
-- **Tried in vain.** A pause of 10 s there. After a power cut the others wait to hear what this replica has, so `one_disk_may_have_an_unreadable_sector_*` stalled for 11.5 s. A fix must let a replica say that it doesn't know yet.
+- **At a start.** That doesn't pause between its two tries, so an error in one file that lasted for both set a sound store aside for good. On two replicas after a power cut, the service held until `--accept-loss`.
+  Now the verdict leaves a note in the folder. The replica starts empty as before, so nobody waits for it, and a thread reads the old files until all have been read. If the replica is then still empty, has no primary and is not suspended,
+  it restarts on the old store (`hosting/src/second_chance.rs`). The empty one had another name and has acknowledged nothing, so this is like a reboot. In the test, the first answer comes 2.4 s after the error's end.
+  Tests: `read_errors::stores_that_could_not_be_read_*`, and `a_store_that_a_start_gave_up_*` in `image`. They replace a marked test which asked that the start itself wait out an error of a second.
+- **Left.** Real damage still costs the replica its memory.
+- **Tried in vain.** A pause of 10 s there. After a power cut the others wait to hear what this replica has, so `one_disk_may_have_an_unreadable_sector_*` stalled for 11.5 s.
 - **Not taken.** Putting the epoch back, so that the backup's loop goes on. The consensus core counts it as applied by then, and would promote or copy an image that lacks it.

@@ -1,7 +1,8 @@
 //! A replica's files after damage: setting them aside, and salvaging them.
 //!
 //! They are kept until the replica is repaired from the others. If the others are lost too, they may be the
-//! best that is left, and an operator who accepts the loss can go on from them.
+//! best that is left, and an operator who accepts the loss can go on from them. Files that only a passing read error
+//! put there [are put back](crate::second_chance) without that.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};

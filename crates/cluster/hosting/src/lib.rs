@@ -12,6 +12,7 @@ pub mod folder;
 pub mod frames;
 mod logging;
 pub mod marker;
+pub mod second_chance;
 pub mod shared_times;
 pub mod topology;
 pub mod trace;

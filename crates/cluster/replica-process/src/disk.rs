@@ -6,17 +6,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use budget::settings::window::{FLUSH_STEP, SLOW_FLUSH, SLOWEST_FLUSH};
 use bytes::Bytes;
 use hosting::damage::{self, blobs_added, entry, epoch_in, lost_blobs, set_aside};
 use hosting::folder;
 use hosting::marker::MarkerFile;
+use hosting::second_chance::{self, SecondChance};
 use hosting::trace::{Event, Trace};
 use image::store::{self, Need, Recovered, Store, StoreError, Ticket};
 use image::{BlobStore, Image};
 use mio::Waker;
-use model::Assignment;
+use model::{Assignment, RecordState};
 use replica::{Entry, Input, Mark, Position, Role, Saved, SyncId};
 use wire::{Durability, Term};
 
@@ -38,6 +39,8 @@ const LONGEST_WAIT_FOR_BLOB: Duration = Duration::from_secs(3);
 pub(super) struct Disk {
     folder: PathBuf,
     store: Store,
+    /// Only while that is empty.
+    second_chance: Option<SecondChance>,
     turns: CheckpointTurns,
     pub marker: MarkerFile,
     pub base_files: BaseFiles,
@@ -72,12 +75,15 @@ impl Disk {
     ) -> Result<(Self, Image, Saved)> {
         let for_store = waker.clone();
         let wake = move || drop(for_store.wake());
+        second_chance::put_back(folder)?;
         let (mut store, Recovered { meta, mut image, mut mark, entries }) =
-            match Store::open(folder, options, epoch_in, wake) {
+            match Store::open(folder, options.clone(), epoch_in, wake.clone()) {
                 Err(damage @ StoreError::Corrupt(_)) => return Err(set_aside(folder, damage.into())),
                 opened => opened?,
             };
         import(folder, &mut store, &mut image, &mut mark)?;
+        let is_empty = mark.index == 0 && entries.is_empty();
+        let second_chance = if is_empty { SecondChance::watch(folder, options, wake)? } else { None };
         let logged = blobs_added(&entries).map_err(|damage| set_aside(folder, damage))?;
         let needed = BTreeSet::from_iter(image.blobs().chain(logged.iter().map(|(_, blob)| *blob)));
         let lost = lost_blobs(blobs, &needed)?;
@@ -101,6 +107,7 @@ impl Disk {
             Self {
                 folder: folder.to_owned(),
                 store,
+                second_chance,
                 marker,
                 base_files: BaseFiles::new(blobs.clone(), waker, logged, lost),
                 lacks_files_since: None,
@@ -269,6 +276,7 @@ impl Disk {
             replica.tell(Input::DiskHangs(hangs));
         }
         self.check_wait_for_blob(now, service, replica)?;
+        self.check_second_chance(service, replica)?;
         let durable = self.store.durable()?;
         let finished = std::iter::from_fn(|| self.syncs.pop_front_if(|(ticket, ..)| *ticket <= durable));
         if let Some((_, sync, Position { term, index })) = finished.last() {
@@ -279,6 +287,21 @@ impl Disk {
         self.store.await_vote(!replica.is_vote_saved());
         let (waited, as_of) = self.sync_wait.unwrap_or((Duration::ZERO, now));
         self.sync_wait = (!self.syncs.is_empty()).then(|| (waited + (now - as_of).min(LONGEST_GAP), now));
+        Ok(())
+    }
+
+    /// With a primary, a new copy is on its way. A suspended service's recovery counts on the files where they are.
+    fn check_second_chance(&mut self, service: &Service, replica: &TimedReplica) -> Result<()> {
+        self.second_chance.take_if(|_| replica.last().index > 0);
+        if self.second_chance.as_ref().is_some_and(SecondChance::has_come)
+            && service.assignment.placement.standing.state == RecordState::Live
+            && replica.status().primary.is_none()
+        {
+            // It is the empty store's, and would have the old one taken for a copy from the past.
+            self.marker.set(None);
+            second_chance::make_way(&self.folder)?;
+            bail!("the data that was set aside can be read again");
+        }
         Ok(())
     }
 

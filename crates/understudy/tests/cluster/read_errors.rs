@@ -1,10 +1,12 @@
-//! All of a service's disks give errors for a while, as shared storage may.
+//! Several of a service's disks give errors for a while, as shared storage may.
 
+use std::os::unix::fs::MetadataExt;
 use std::{fs, thread};
 
 use control::health::State;
-use lab::dev::Machine;
+use lab::dev::{Action, Machine, Target};
 
+use crate::disks::files;
 use crate::files::Log;
 use crate::harness::await_value;
 use crate::power::three_nodes;
@@ -31,4 +33,25 @@ fn a_program_whose_file_no_disk_gives_goes_on_from_memory_once_they_are_back() {
     });
     cluster.await_state("log", State::Protected);
     assert_eq!(processes(), before);
+}
+
+#[test]
+fn stores_that_could_not_be_read_after_a_power_cut_are_used_once_they_can() {
+    let (cluster, victims) = (three_nodes(), [1, 2].map(Machine::Node));
+    let mut log = Log::start(&cluster, "--durability disk");
+    log.each("append_plain", 0..4);
+    cluster.await_state("log", State::Protected);
+    cluster.lab.fault(Action::Kill, &[Target::Nodes]).unwrap();
+    let aside = victims.map(|node| {
+        let replica = files(&cluster.lab.disk(node).join("replicas"), "").remove(0);
+        let segment = fs::metadata(&files(&replica.join("store"), "segment-")[0]).unwrap();
+        fs::write(cluster.lab.disk_fault_file(node), format!("unopenable {}", segment.ino())).unwrap();
+        replica.join("store.damaged")
+    });
+    cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
+    await_value(|| aside.iter().all(|it| it.exists()), |are_set_aside| *are_set_aside);
+
+    victims.into_iter().for_each(|node| cluster.lab.set_disk_fault(node, None).unwrap());
+    log.each("check_plain", 0..4);
+    cluster.await_state("log", State::Protected);
 }

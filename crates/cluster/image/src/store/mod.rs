@@ -49,6 +49,7 @@ pub use self::disk::{BLOCK, Device, DirectWrites, Writes};
 pub(crate) use self::disk::{blocks_for, bypass_cache};
 use self::retry::Retries;
 pub use self::salvage::salvage;
+pub use self::unread::{await_readable, is_readable_again};
 use self::writer::{Job, Writer};
 use crate::image::Unsaved;
 use crate::{BlobStore, Image, export};
@@ -290,8 +291,7 @@ impl Store {
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), StoreError> {
         let wake: Wake = Arc::new(wake);
-        // After a power cut, the others may be waiting to hear what this replica has.
-        unread::judge(folder, &options, Duration::ZERO, || {
+        unread::judge_at_once(folder, &options, || {
             Self::try_to_open(folder, options.clone(), epoch_in, wake.clone())
         })
     }

@@ -1,8 +1,11 @@
 //! A read has failed while a folder was being loaded. That is damage only if it fails again, and the disk gives
 //! other reads before and after. A disk that is down or late says nothing of what it holds.
+//!
+//! A start can't wait between its tries, so its verdict is not final. It leaves a note in the folder, which is worth
+//! another load once all of it has been read.
 
-use std::fs;
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Seek, SeekFrom};
 use std::path::Path;
 use std::time::Duration;
 
@@ -12,6 +15,10 @@ use super::{Options, StoreError};
 
 /// A disk that fails at random passes a single read.
 const READS_IN_A_ROW: usize = 32;
+/// The note, and its name once the whole folder has been read.
+const UNREAD: &str = "unread";
+const READ_SINCE: &str = "read-since";
+const READ_AT_ONCE: usize = 1 << 20;
 
 pub fn judge<T>(
     folder: &Path,
@@ -48,4 +55,60 @@ fn gives_reads(folder: &Path, options: &Options) -> bool {
     // The listing may be what is damaged.
     let listed = fs::read_dir(folder).into_iter().flatten().map_while(Result::ok).map(|it| it.path());
     [folder.join(FORMAT_NAME)].into_iter().chain(listed).any(|path| read(&path).unwrap_or(false))
+}
+
+/// [`judge`] for a start. After a power cut, the others may be waiting to hear what this replica has.
+pub fn judge_at_once<T>(
+    folder: &Path,
+    options: &Options,
+    mut load: impl FnMut() -> Result<T, StoreError>,
+) -> Result<T, StoreError> {
+    [UNREAD, READ_SINCE].into_iter().for_each(|note| _ = fs::remove_file(folder.join(note)));
+    let mut is_unread = false;
+    let verdict = judge(folder, options, Duration::ZERO, || {
+        load().inspect_err(|error| is_unread = matches!(error, StoreError::Unread(_)))
+    });
+    if is_unread && matches!(verdict, Err(StoreError::Corrupt(_))) {
+        // Without it, only a recovery reads the folder again.
+        let _ = File::create(folder.join(UNREAD));
+    }
+    verdict
+}
+
+/// Whether a start gave the folder up for a failed read alone, and all of it has been read since.
+pub fn is_readable_again(folder: &Path) -> bool {
+    folder.join(READ_SINCE).exists()
+}
+
+/// Waits until the folder [`is_readable_again`], if it ever can be. `pause` comes before the first read and after each
+/// that fails, and says whether to go on.
+pub fn await_readable(folder: &Path, options: &Options, pause: impl Fn() -> bool) {
+    let read_all = || {
+        let mut device = writes_of(&options.device);
+        let list = || fs::read_dir(folder)?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>();
+        let mut buffer = Vec::new();
+        for path in persist(&pause, || device.open(folder).and_then(|_| list()))? {
+            let mut file = persist(&pause, || device.open(&path))?;
+            let size = persist(&pause, || bypass_cache(&file).and_then(|()| file.metadata()))?.len();
+            for offset in (0..size).step_by(READ_AT_ONCE) {
+                persist(&pause, || {
+                    file.seek(SeekFrom::Start(offset))?;
+                    device.read(&file, blocks_for(&mut buffer, READ_AT_ONCE))
+                })?;
+            }
+        }
+        persist(&pause, || fs::rename(folder.join(UNREAD), folder.join(READ_SINCE)))
+    };
+    if folder.join(UNREAD).exists() && pause() {
+        read_all();
+    }
+}
+
+fn persist<T>(pause: impl Fn() -> bool, mut attempt: impl FnMut() -> io::Result<T>) -> Option<T> {
+    loop {
+        match attempt() {
+            Ok(outcome) => return Some(outcome),
+            Err(_) => pause().then_some(())?,
+        }
+    }
 }

@@ -1,9 +1,10 @@
 //! A failed read is damage only if it lasts while the disk gives other reads.
 
+use std::cell::Cell;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
-use image::store::{Mark, Options, StoreError};
+use image::store::{self, Mark, Options, StoreError};
 use image::{Image, PAGE};
 use state::ObjectId;
 use tempfile::TempDir;
@@ -28,9 +29,12 @@ impl Machine {
         fs::write(self.folder.path().join("fault"), fault).unwrap();
     }
 
+    fn options(&self) -> Options {
+        Options { device: Some(faulty_disk::device(self.folder.path().join("fault"))), ..Options::default() }
+    }
+
     fn start(&self) -> Result<Replica, StoreError> {
-        let device = Some(faulty_disk::device(self.folder.path().join("fault")));
-        Replica::open_with(&self.folder.path().join("store"), Options { device, ..Options::default() })
+        Replica::open_with(&self.folder.path().join("store"), self.options())
     }
 
     /// The store must say that it is in trouble, and be as good as before once the disk is back.
@@ -145,14 +149,22 @@ fn a_base_file_that_cannot_be_read_stays_until_a_sound_copy_takes_its_place() {
 }
 
 #[test]
-fn a_start_outlasts_a_passing_error_in_one_file() {
+fn a_store_that_a_start_gave_up_is_worth_another_only_once_the_error_has_passed() {
     let machine = Machine::new();
-    let checkpoint = fs::metadata(machine.folder.path().join("store/checkpoint")).unwrap();
+    let folder = machine.folder.path().join("store");
+    let checkpoint = fs::metadata(folder.join("checkpoint")).unwrap();
     machine.set_fault(&format!("unreadable {} 0", checkpoint.ino()));
-    std::thread::scope(|scope| {
-        let start = scope.spawn(|| machine.start().map(drop));
-        std::thread::sleep(std::time::Duration::from_secs(1));
-        machine.set_fault("");
-        known_bug::shows("passing-read-errors", start.join().unwrap().map_err(|error| error.to_string()));
-    });
+    assert!(matches!(machine.start(), Err(StoreError::Corrupt(_))));
+    let becomes_readable = || {
+        let pauses = Cell::new(0);
+        store::await_readable(&folder, &machine.options(), || pauses.replace(pauses.get() + 1) < 3);
+        store::is_readable_again(&folder)
+    };
+    assert!(!becomes_readable());
+    machine.set_fault("");
+    assert!(becomes_readable());
+    assert!(contents(&machine.start().unwrap().image, MEGABYTE).unwrap() == machine.bytes);
+
+    fs::write(folder.join("checkpoint"), "wrong bytes").unwrap();
+    assert!(matches!(machine.start(), Err(StoreError::Corrupt(_))) && !becomes_readable());
 }
