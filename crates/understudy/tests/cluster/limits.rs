@@ -4,11 +4,15 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use control::health::State;
-use lab::dev::Layout;
+use lab::dev::{Layout, Machine};
+use lab::load::Plan;
 use rand::Rng;
 use rustix::process::Pid;
 
-use crate::harness::{TestCluster, assert_unharmed, await_value, light_load, seeded_random};
+use crate::harness::{
+    PROMISED_STALL, TestCluster, assert_rightly_answered, assert_unharmed, await_value, light_load,
+    seeded_random,
+};
 use crate::moves::{crash_and_drain, four_nodes};
 
 #[test]
@@ -102,6 +106,28 @@ fn a_cpu_limit_holds_on_whichever_machine_runs_the_program() {
     let on_second = busy_share(cluster.await_state("spinner", State::Protected).primary.unwrap());
     assert!(on_first < 0.25 && on_second < 0.25, "{on_first} and {on_second} cores");
     assert_unharmed(load);
+}
+
+#[test]
+fn a_cpu_limit_does_not_slow_the_loading_of_an_image() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let jobs = cluster.run_dispatch("jobs", "", "--heap 200M");
+    let load = cluster.load(&[jobs], Plan { connections: 2, rate: 10, ..light_load() });
+    load.wait_for_answers(10).unwrap();
+    cluster.await_state("jobs", State::Protected);
+    cluster.ok("update jobs --cpus 0.05");
+    load.wait_for_answers(10).unwrap();
+    let log = |number| fs::read_to_string(cluster.lab.log(Machine::Node(number))).unwrap();
+    let promotions = || [1, 2, 3].map(log).concat().matches("promoted").count();
+    cluster.ok("dev fault kill n1 n2 n3");
+    let before = promotions();
+    cluster.ok("dev fault restart n1 n2 n3");
+    let back = Instant::now();
+    await_value(promotions, |count| *count > before);
+    // From here on the time is the program's, which the limit is meant to stretch.
+    assert!(back.elapsed() < PROMISED_STALL, "it ran again after {:?}", back.elapsed());
+    println!("it ran again after {:?}", back.elapsed());
+    assert_rightly_answered(load);
 }
 
 #[test]

@@ -99,9 +99,8 @@ impl Jailer {
         Ok(cell)
     }
 
-    /// An update may have changed the limits.
-    pub fn follow_spec(&self, cell: &mut Cell, intent: &Intent, spec: &ServiceSpec) -> Result<()> {
-        if std::mem::replace(&mut cell.limits, limits(intent, spec)) == cell.limits {
+    pub fn set_limits(&self, cell: &mut Cell, limits: Limits) -> Result<()> {
+        if std::mem::replace(&mut cell.limits, limits) == limits {
             return Ok(());
         }
         self.cgroups.change(&mut cell.cgroup, cell.limits).context("can't change the replica's limits")
@@ -135,7 +134,7 @@ fn lend(user: User, data: &Folder, service: ServiceId) -> Result<()> {
     Ok(())
 }
 
-fn limits(intent: &Intent, spec: &ServiceSpec) -> Limits {
+pub(super) fn limits(intent: &Intent, spec: &ServiceSpec) -> Limits {
     let memory = spec.program.memory.max(intent.earlier_memory);
     let memory = memory.saturating_mul(COPIES_OF_MEMORY).saturating_add(OTHER_MEMORY);
     Limits { memory, millicores: spec.millicores }

@@ -17,15 +17,16 @@ use hosting::blob_requests;
 use hosting::channel::{Channel, Copying, Incarnation, Notice, Order};
 use hosting::marker::Lent;
 use image::BlobWriter;
-use jail::Jail;
+use jail::{Jail, Limits};
 use model::bounds::Bounded;
 use rustix::process::{Pid, PidfdFlags};
 
 use super::Daemon;
 use super::core_usage::CoreUsage;
+use super::cpu_leave::CpuLeave;
 use super::heartbeat::uptime;
 use super::hosted::{Hosted, Line, Process};
-use super::jailer::Cell;
+use super::jailer::{self, Cell};
 use super::main_thread;
 use super::notices::{self, COSTLY_NOTICES, Received};
 use super::system_files::Supplier;
@@ -55,9 +56,10 @@ impl Keeper {
     fn keep(&self) {
         let (name, mut backoff) = (self.hosted.original.name, FIRST_BACKOFF);
         self.aside(Daemon::prepare_system_files);
+        let mut leave = CpuLeave::new();
         loop {
             let started = Instant::now();
-            let Some(outcome) = self.hosted.unless_ended(|| self.run_process()) else {
+            let Some(outcome) = self.hosted.unless_ended(|| self.run_process(&mut leave)) else {
                 return;
             };
             let Err(cause) = outcome else { return };
@@ -88,7 +90,7 @@ impl Keeper {
     }
 
     /// Runs one process to its end, which is a failure unless the replica was ended on purpose.
-    fn run_process(&self) -> Result<()> {
+    fn run_process(&self, leave: &mut CpuLeave) -> Result<()> {
         let (daemon, assignment) = (&self.daemon, self.hosted.assignment());
         // It would take a store that has yet to be moved for none.
         image::finish_mending(&daemon.folder.replica(assignment.service)).context("can't mend its folder")?;
@@ -97,7 +99,8 @@ impl Keeper {
         let marker = daemon.markers.lend(self.hosted.service).context("can't open its marker")?;
         let (channel, theirs) = Channel::pair()?;
         let mut child = daemon.jailer.spawn(assignment.name.as_str(), theirs)?;
-        let outcome = self.attend(&child, channel, &mut cell, &marker);
+        leave.note_new_process();
+        let outcome = self.attend(&child, channel, &mut cell, &marker, leave);
         let _ = child.kill();
         self.hosted.status().watchdog.note_ending();
         self.daemon.early_tick.beat_now();
@@ -123,7 +126,14 @@ impl Keeper {
     }
 
     /// Returns when the process has closed its channel.
-    fn attend(&self, child: &Child, channel: Channel, cell: &mut Cell, marker: &Lent) -> Result<()> {
+    fn attend(
+        &self,
+        child: &Child,
+        channel: Channel,
+        cell: &mut Cell,
+        marker: &Lent,
+        leave: &mut CpuLeave,
+    ) -> Result<()> {
         let pidfd = rustix::process::pidfd_open(Pid::from_child(child), PidfdFlags::empty())?;
         let line = Arc::new(Line::new(channel, pidfd));
         if !self.introduce(&line, &cell.jail, marker)? {
@@ -134,11 +144,17 @@ impl Keeper {
         // It reads an older one from the disk, if that has refused the latest.
         self.hosted.reload();
         loop {
-            let deadline = self.hosted.status().watchdog.deadline();
-            if !channel.wait(deadline.map_or(Duration::MAX, |deadline| deadline - uptime())) {
-                let (intent, spec) = self.hosted.status().wanted.clone();
-                self.daemon.jailer.follow_spec(cell, &intent, &spec)?;
-                self.count_waits(child, &mut cores, spec.millicores);
+            let status = self.hosted.status();
+            // An update may have changed the limits.
+            let (limits, deadline) =
+                (jailer::limits(&status.wanted.0, &status.wanted.1), status.watchdog.deadline());
+            drop(status);
+            let leave_lasts = limits.millicores.and_then(|_| leave.review(Instant::now()));
+            let millicores = limits.millicores.filter(|_| leave_lasts.is_none());
+            self.daemon.jailer.set_limits(cell, Limits { millicores, ..limits })?;
+            let waits = deadline.map(|deadline| deadline - uptime()).into_iter().chain(leave_lasts);
+            if !channel.wait(waits.min().unwrap_or(Duration::MAX)) {
+                self.count_waits(child, &mut cores, limits.millicores);
                 self.check_on(child, cell)?;
                 continue;
             }
@@ -163,6 +179,7 @@ impl Keeper {
             if matches!(notice, Notice::Pong(_) | Notice::Report(_)) {
                 self.note_answer(&notice);
             }
+            leave.note(Instant::now(), &notice);
             self.handle(notice, file, &line)?;
         }
     }

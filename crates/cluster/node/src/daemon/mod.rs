@@ -6,6 +6,7 @@ mod blobs;
 mod changing;
 mod core_trials;
 mod core_usage;
+mod cpu_leave;
 mod heartbeat;
 mod hosted;
 mod idle_cores;
