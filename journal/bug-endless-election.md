@@ -26,5 +26,18 @@
 - **Cost.** After several failed terms in a row, a rally waits longer for a candidate that has died, or for a disk that has stopped. Such an election still takes many seconds. A stopping daemon stays about 0.3 s longer, and up to a minute beside a slow disk.
 - **Later.** During a change of members, a candidate took a voter who had answered for one who was still saving, and waited 4.8 s after a split vote. The simulator found that in four seeds. Test: `seeds::a_split_vote_*`.
 - **One more cost,** which an independent check measured. If all three nodes get SIGTERM at once, the primary's daemon stays for its whole 10 s, where it left after 0.6 s. Clients wait that much longer if none is started before all have ended.
-- **Open.** An independent check on real daemons, by a model, still saw 4 of 48 services hold for two minutes after such a reboot, against 6 of 24 before. Their term rose every 5.3 s, with no doubling. The unit rig doesn't show it.
-  By reading, one refusal ends a candidacy when the slow voter's last word is over 1.5 s old. Not tried: counting a voter that isn't suspected as heard, and stretching the pause after a split.
+- **Two that take turns.** An independent check on real daemons, by a model, still saw 4 of 48 services hold for two minutes after such a reboot, against 6 of 24 before. Their term rose every 5.3 s, with no doubling.
+  A trace of the votes showed no split. The quick replica rallied without whichever slow one was saving. That one came back with the longest log, learnt of the new term, and had to save again.
+  The wait before such a rally neither grew nor began anew, since both needed a moment at which all disks counted. Now each disk has that wait from when it last counted, and one that comes back from saving doubles it.
+  The unit rig shows it once its primary goes on cutting epochs that nobody gets. Test: `a_quick_disk_does_not_outbid_*`.
+
+  | Of 2,000 reboots in the rig | Held for 150 s | Over 60 s | Nine in ten within |
+  |---|---|---|---|
+  | Syncs of 2.8 to 4 s, before | 11 | 28 | 47 s |
+  | after | 0 | 3 | 39 s |
+  | Syncs of 0.7 to 2.8 s, before | 1 | 2 | 23 s |
+  | after | 0 | 0 | 21 s |
+
+- **Tried in vain,** each on top of that, in 500 reboots. A longer pause after a split vote changed nothing. A candidate that gives its voters twice its own sync had 27 take over 60 s, against none.
+  Asking for votes during its own sync, if the third voter has restarted, had 10 against 2.
+- **Open.** Such an election still takes many syncs in a row: 11 s in the median, and 82 s at worst.

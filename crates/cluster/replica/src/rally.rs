@@ -27,7 +27,7 @@ const RETRY: Duration = Duration::from_millis(100);
 const RALLY: Duration = CANDIDACY.saturating_mul(2);
 /// Disks may be slower than that. Each [hasty rally](crate::regroup::Regroup::hasty_rallies) doubles the time for
 /// pledges from those that are still heard, and the wait before the next goes without a disk.
-const MOST_DOUBLINGS: u32 = 5;
+pub(crate) const MOST_DOUBLINGS: u32 = 5;
 /// A gateway that is silent may know of terms that two old disks have forgotten. If one of those were used again,
 /// it could not tell the two histories apart.
 const TERMS_SKIPPED_UNHEARD: u64 = 64;
@@ -262,7 +262,8 @@ impl Replica {
             // After a power cut the last machine is often only a moment late.
             && (proof != Proof::Gateways || !self.is_hopeful(now) || self.absent_voters(now).is_empty())
             // One that is absent only while it saves each pledge would be outbid each time.
-            && (proof == Proof::AllDisks || now >= self.regroup.goes_without_a_disk(self.election.patience()))
+            && (proof == Proof::AllDisks
+                || now >= self.regroup.goes_without_a_disk(self.election.patience(), &self.saving_voters(now)))
         {
             self.start_rally(now, proof);
         }
@@ -288,7 +289,7 @@ impl Replica {
             rally.ends = rally.ends.max(now + CANDIDACY);
         }
         if awaits_disks && now >= rally.ends || has_all_disks && rally.proof != Proof::AllDisks {
-            *hasty_rallies = MOST_DOUBLINGS.min(*hasty_rallies + 1);
+            self.regroup.note_hasty_rally();
         }
     }
 
@@ -318,6 +319,7 @@ impl Replica {
             return;
         };
         self.regroup.skipped_to = Some((term, self.terms_to_skip(proof)));
+        self.regroup.passed_over = self.saving_voters(now);
         self.pledge(now, term, me);
         // Two that rally at once need the same pledges, and must not start again in step.
         let ends = now + RALLY + self.election.pause();

@@ -15,6 +15,7 @@ use crate::inquiry::Inquiry;
 use crate::membership::Member;
 use crate::message::{Hello, PeerState};
 use crate::part::Part;
+use crate::rally::MOST_DOUBLINGS;
 use crate::{Holding, Position, Replica, ReplicaId};
 
 const HELLO_INTERVAL: Duration = Duration::from_millis(250);
@@ -43,6 +44,10 @@ pub(crate) struct Regroup {
     pub hasty_rallies: u32,
     /// When all disks last counted.
     pub had_all_disks: Moment,
+    /// When each node last said that no sync of its disk was overdue.
+    could_save: BTreeMap<NodeId, Moment>,
+    /// Those that its last rally went without only because they were saving.
+    pub passed_over: Vec<NodeId>,
 }
 
 impl Regroup {
@@ -59,6 +64,8 @@ impl Regroup {
             skipped_to: None,
             hasty_rallies: 0,
             had_all_disks: now,
+            could_save: BTreeMap::new(),
+            passed_over: Vec::new(),
         }
     }
 
@@ -80,8 +87,23 @@ impl Regroup {
     }
 
     /// From when a rally may start that not all disks take part in. It must not cut short a slow election.
-    pub fn goes_without_a_disk(&self, patience: Duration) -> Moment {
-        self.had_all_disks + patience.max(CANDIDACY * ((1 << self.hasty_rallies) - 1))
+    /// Two slow disks may take turns at `saving`, so each has that time from when it last counted.
+    pub fn goes_without_a_disk(&self, patience: Duration, saving: &[NodeId]) -> Moment {
+        let counted = saving.iter().filter_map(|node| self.could_save.get(node).copied());
+        counted.fold(self.had_all_disks, Moment::max)
+            + patience.max(CANDIDACY * ((1 << self.hasty_rallies) - 1))
+    }
+
+    pub fn note_hasty_rally(&mut self) {
+        self.hasty_rallies = MOST_DOUBLINGS.min(self.hasty_rallies + 1);
+    }
+
+    fn note_saved(&mut self, now: Moment, node: NodeId) {
+        self.could_save.insert(node, now);
+        if self.passed_over.contains(&node) {
+            self.passed_over.clear();
+            self.note_hasty_rally();
+        }
     }
 
     pub fn trust(&self, now: Moment) -> Option<Trust> {
@@ -118,6 +140,9 @@ impl Replica {
 
     pub(crate) fn on_hello(&mut self, now: Moment, from: Member, hello: Hello) {
         self.regroup.heard.insert(from.node, (now, from.id, hello.peer_state));
+        if !hello.peer_state.cannot_save {
+            self.regroup.note_saved(now, from.node);
+        }
         self.local.take_evidence(hello.evidence);
         self.local.hear_of_commit(hello.peer_state.committed, from.node.as_str());
         if let Some(desired) = hello.desired {
@@ -159,6 +184,7 @@ impl Replica {
         if self.has_primary(now) {
             self.regroup.trusted_until.iter_mut().for_each(|(_, until)| *until = now.min(*until));
             self.regroup.hasty_rallies = 0;
+            self.regroup.passed_over.clear();
         }
         self.local.review_store();
         self.local.electable = self.is_electable(now);
@@ -229,6 +255,13 @@ impl Replica {
     pub(crate) fn absent_voters(&self, now: Moment) -> Vec<NodeId> {
         let mut nodes = self.local.membership().nodes();
         nodes.retain(|node| self.state_of(now, *node).is_none());
+        nodes
+    }
+
+    /// Those of the absent voters that are heard, and wait for their disks.
+    pub(crate) fn saving_voters(&self, now: Moment) -> Vec<NodeId> {
+        let mut nodes = self.absent_voters(now);
+        nodes.retain(|node| self.word_of(now, *node).is_some());
         nodes
     }
 

@@ -21,6 +21,7 @@ mod fleet;
 mod last_release;
 mod leaving;
 mod resizing;
+mod slow_disks;
 
 const MOST_STEPS: usize = 100_000;
 
