@@ -332,6 +332,7 @@ impl<'a> Planner<'a> {
         let mut primary = placement.hand_to.or(health.primary());
         self.count(placement, primary, demand, -1);
         placement.members = placement.members.map(|member| if member == old { new } else { member });
+        self.keep_first_three_apart(&mut placement.members, new);
         placement.leaving.remove(&new);
         placement.leaving.insert(old);
         if primary == Some(old) {

@@ -38,6 +38,20 @@ impl Planner<'_> {
         })
     }
 
+    /// Until a growth has ended, only the first three members vote. So a `newcomer` among them that shares a rack with
+    /// another changes places with a later member that doesn't.
+    pub(super) fn keep_first_three_apart(&self, members: &mut [NodeId], newcomer: NodeId) {
+        let (first, later) = members.split_at_mut(Replicas::Three as usize);
+        let rack = |node: &NodeId| self.loads.get(node).map(|load| load.rack);
+        let taken = Vec::from_iter(first.iter().filter(|it| **it != newcomer).map(rack));
+        if taken.contains(&rack(&newcomer))
+            && let Some(place) = first.iter_mut().find(|it| **it == newcomer)
+            && let Some(apart) = later.iter_mut().find(|it| !taken.contains(&rack(it)))
+        {
+            std::mem::swap(place, apart);
+        }
+    }
+
     fn least_needed(&self, service: &Service, members: &[NodeId]) -> Option<NodeId> {
         let health = self.fleet.health(service);
         members.iter().copied().max_by_key(|&member| {

@@ -126,7 +126,7 @@ impl Primary {
         } else if !local.wants(newcomer.node) {
             return None;
         } else {
-            voters[self.first_to_go(local)?] = newcomer;
+            voters[self.first_to_go(local, newcomer)?] = newcomer;
         }
         Some(voters)
     }
@@ -141,11 +141,17 @@ impl Primary {
         (is_to_be_resized(local) && voters.len() == wanted.len()).then_some(voters)
     }
 
-    /// The seat of the least useful voter that the placement has no place for. One of another size may have a
-    /// newcomer in any voter's rack, so that is no fair exchange for a voter that works.
-    fn first_to_go(&self, local: &Local) -> Option<usize> {
-        let may_go =
-            |it: &Member| !(local.wants(it.node) || is_to_be_resized(local) && self.is_current(local, it));
+    /// The seat of the least useful voter that the placement has no place for. A larger placement begins with
+    /// those that are fit for the present seats, and its other newcomers may be in any voter's rack. So may a smaller
+    /// one's, which is no fair exchange for a voter that works.
+    fn first_to_go(&self, local: &Local, newcomer: Member) -> Option<usize> {
+        let seats = local.membership().voters.len();
+        let added = local.placement().and_then(|it| it.members.get(seats..));
+        if added.is_some_and(|added| added.contains(&newcomer.node)) {
+            return None;
+        }
+        let shrinks = is_to_be_resized(local) && added.is_none();
+        let may_go = |it: &Member| !(local.wants(it.node) || shrinks && self.is_current(local, it));
         let unwanted = local.membership().voters.iter().enumerate().filter(|(_, it)| may_go(it));
         unwanted.min_by_key(|(_, it)| (self.is_current(local, it), **it == local.me())).map(|(seat, _)| seat)
     }

@@ -49,5 +49,13 @@ fn nor_does_a_drained_voter_that_falls_silent() {
     group.work(1);
     let voters = voters_after_a_while(&mut group);
     let is_fair = !voters.contains(&node(3)) && !voters.contains(&node(4));
-    known_bug::shows("four-voters", is_fair.then_some(()).ok_or(format!("the voters are {voters:?}")));
+    assert!(is_fair, "the voters are {voters:?}");
+}
+
+#[test]
+fn a_drained_voter_gives_its_seat_to_its_own_successor_though_the_growth_cannot_end() {
+    let mut group = of_six_nodes();
+    group.cut_power(4);
+    group.restart_process(5);
+    assert_eq!(voters_after_a_while(&mut group), [0, 5, 2].map(node).into());
 }

@@ -61,3 +61,20 @@ fn a_service_that_goes_back_to_three_keeps_its_primary_and_three_racks() {
         assert!(members.contains(&world.fleet.health(service).primary().unwrap()));
     }
 }
+
+#[test]
+fn the_first_three_of_five_stay_in_three_racks_when_one_is_replaced_from_another() {
+    let world = World::new(6, 3).with_services(1);
+    let (mut planner, mut service) =
+        (Planner::new(&world.fleet), world.fleet.services[&ServiceId(0)].clone());
+    service.placement = planner.resize(&service, Replicas::Five).unwrap();
+    let (members, rack) = (service.placement.members, |node: &NodeId| &world.fleet.nodes[node].rack);
+    let free = (1..=6).map(node).find(|it| !members.contains(it)).unwrap();
+    for leaver in members {
+        let mut service = service.clone();
+        planner.replace(&mut service, leaver, free);
+        let first = &service.placement.members[..3];
+        assert_eq!(BTreeSet::from_iter(first.iter().map(rack)).len(), 3);
+        assert!(members[..3].iter().all(|voter| *voter == leaver || first.contains(voter)));
+    }
+}
