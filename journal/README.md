@@ -224,7 +224,6 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 
 - [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
 - [Two machines with one address got each other's datagrams](bug-twin-gets-datagrams.md).
-- [Three seconds of read errors cost replicas their memory and stores](bug-passing-read-errors.md).
 - [A recovery or import never ended if its copies took a minute, or one disk failed](bug-founding-starts-over.md).
 - [A primary whose disk hung stayed `protected`](bug-hung-disk.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).
@@ -265,6 +264,8 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A backup whose copies always failed was never replaced](bug-failing-copies-keep-seat.md).
 - [A link between replicas kept sending packets that its path had stopped taking](bug-silent-link-keeps-large-packets.md).
 - [One lost rack held a service that was growing or shrinking](bug-four-voters.md).
+- [`--cpus` slowed the loading and copying of an image](bug-cpu-limit-slows-loading.md).
+- [Five replicas were paced as if two were a majority](bug-majority-of-two.md).
 - [SIGTERM to two nodes cost a service in memory its connections](bug-stopped-together.md).
 - [A recovery replaced a majority that had only paused](bug-recovery-beside-a-pause.md).
 - [A stopped node left while its successor needed it, since a vote waited behind a backlog](bug-vote-behind-a-backlog.md).
@@ -308,6 +309,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### Disks and files
 
+- [Three seconds of read errors cost replicas their memory and stores](bug-passing-read-errors.md).
 - [A node fetched one shared file twice](bug-file-fetched-twice.md).
 - [On a saturated disk, a replica's folder had no bound](bug-folder-without-bound.md).
 - [One unreadable sector held clients for over 3 s after a power cut](bug-unreadable-sector-stall.md).

@@ -146,7 +146,7 @@ pub enum Notice {
 pub struct Copying {
     pub sending: bool,
     pub receiving: bool,
-    /// How many current copies the service has meanwhile.
+    /// How many current copies the service has meanwhile, counted so that a bare majority of any group is two.
     pub copies: u8,
 }
 

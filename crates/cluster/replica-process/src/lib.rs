@@ -422,7 +422,7 @@ impl Process {
         Path {
             round_trip: self.peers.links.round_trip(),
             repair: self.peers.links.repair(),
-            slow_flush: self.peers.links.slow_flush(self.disk.slow_flush()),
+            slow_flush: self.peers.links.slow_flush(self.disk.slow_flush(), self.replica.majority()),
             bottleneck: self.sharing.bottleneck(self.peers.links.is_contended()),
             idle_share: self.sharing.machine.idle_share(),
         }
@@ -560,7 +560,7 @@ impl Process {
         let (index, led_in) = (self.service.image().settled_index(), status.primary.map(|_| status.term));
         self.timekeeper.note_primary(self.replica.clock.moment(now), index, led_in);
         let standing = if status.holding.is_none() { self.sharing.standing } else { Default::default() };
-        let (copying, copies) = self.peers.review_copies(&status);
+        let (copying, copies) = self.peers.review_copies(&status, self.replica.majority());
         let can_wait = status.role == replica::Role::Learner && copies > 1;
         self.disk.install_gently(can_wait && self.sharing.should_write_gently(Instant::now()));
         self.daemon.report_copying(copying)?;

@@ -288,6 +288,12 @@ impl Replica {
         self.part.primary().map_or(0, |primary| primary.lag(&self.local))
     }
 
+    /// How many copies a commit needs at least. A replica with no log yet goes by its placement.
+    pub fn majority(&self) -> usize {
+        let seats = self.local.membership().sets().map(<[_]>::len).max();
+        seats.or(self.local.placement().map(|it| it.members.len())).unwrap_or(0) / 2 + 1
+    }
+
     /// The nodes whose failure this replica must hear of.
     pub fn peers(&self) -> Vec<NodeId> {
         let mut nodes = self.local.other_nodes();

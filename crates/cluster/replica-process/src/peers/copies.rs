@@ -173,7 +173,7 @@ impl Copies {
         }
     }
 
-    /// `copies` is how many the service has meanwhile.
+    /// See [`Copying::copies`].
     pub fn review(&self, copies: u8) -> Copying {
         [&self.sending, &self.receiving].into_iter().for_each(|it| it.set_can_wait(copies > 1));
         let (sending, receiving) = (self.sending.is_in_use(), self.receiving.is_in_use());

@@ -193,11 +193,12 @@ impl Peers {
         self.copies.receiving.set_favoured(receiving);
     }
 
-    /// Returns what is being copied, and how many copies the service has meanwhile.
-    pub fn review_copies(&self, status: &Status) -> (Copying, usize) {
+    /// Returns what is being copied, and the service's [copies](Copying::copies) meanwhile.
+    pub fn review_copies(&self, status: &Status, majority: usize) -> (Copying, usize) {
         // Others estimate: of the live replicas, all but the one that is being copied to.
         let copies =
             if status.role == Role::Primary { status.current_voters() } else { self.links.alive().count() };
+        let copies = (copies + 2).saturating_sub(majority);
         (self.copies.review(copies as u8), copies)
     }
 

@@ -229,13 +229,11 @@ impl Links {
         }
     }
 
-    /// That of the second quickest disk, since a commit needs two.
-    pub fn slow_flush(&self, own: Duration) -> Duration {
-        let all = self.live_links().map(|link| link.peers_flush);
-        let (_, second) = all.fold((own, None), |(first, second): (_, Option<Duration>), next| {
-            (first.min(next), Some(first.max(next).min(second.unwrap_or(Duration::MAX))))
-        });
-        second.unwrap_or_default()
+    /// That of the last disk that a commit needs.
+    pub fn slow_flush(&self, own: Duration, majority: usize) -> Duration {
+        let all = || self.live_links().map(|link| link.peers_flush).chain([own]);
+        let is_enough = |time: &Duration| all().filter(|other| other <= time).count() >= majority;
+        all().filter(is_enough).min().unwrap_or_default()
     }
 
     pub fn ask_new_links_the_time(&mut self, now: Moment) {

@@ -121,3 +121,16 @@ fn a_revocation_ends_only_that_nodes_link() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_commit_of_five_waits_for_the_third_quickest_disk() -> Result<()> {
+    let (now, [_, second, third]) = (Instant::now(), nodes());
+    let ((mut links, ..), (mut more, ..)) = (linked(now)?, linked(now)?);
+    links.peers.extend(more.peers.remove(&second).map(|peer| (third, peer)));
+    let [own, quick, slow] = [0, 50, 400].map(Duration::from_millis);
+    for (node, flush) in [(second, slow), (third, quick)] {
+        links.peers.get_mut(&node).unwrap().link.as_mut().unwrap().peers_flush = flush;
+    }
+    assert_eq!([2, 3].map(|majority| links.slow_flush(own, majority)), [quick, slow]);
+    Ok(())
+}
