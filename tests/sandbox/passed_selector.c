@@ -1,4 +1,5 @@
-/* A 32-bit thread reads a local segment's selector from fs, and another, with a local segment of its own, loads it. */
+/* A 32-bit thread reads a local segment's selector from fs, and another, with a local segment of its own, loads it.
+   Each argument has one more thread load a segment before them. */
 #include <asm/ldt.h>
 #include <pthread.h>
 #include <stdio.h>
@@ -18,10 +19,18 @@ static void *read_selector(void *selector) {
     return NULL;
 }
 
-int main(void) {
+static void *load_another(void *entry) {
+    static const char *const word = "another's";
+    load_new_segment((int)entry, &word);
+    return NULL;
+}
+
+int main(int count, char **words __attribute__((unused))) {
     static const char *const word = "its own";
     unsigned short selector;
-    pthread_t reader;
+    pthread_t reader, other;
+    while (--count)
+        if (pthread_create(&other, NULL, load_another, (void *)(2 + count)) || pthread_join(other, NULL)) return 1;
     if (pthread_create(&reader, NULL, read_selector, &selector) || pthread_join(reader, NULL)) return 1;
     load_new_segment(2, &word);
     const char *found;

@@ -9,17 +9,29 @@ use crate::programs::{Running, compile_for_i386, folder, sandbox_with};
 pub fn all() -> Vec<Trial> {
     crate::trials![
         a_local_selector_that_is_read_means_the_same_in_another_thread,
+        so_it_does_in_a_process_with_many_segments,
         local_segments_are_refused_unless_asked_for
     ]
 }
 
 fn a_local_selector_that_is_read_means_the_same_in_another_thread() {
+    assert_eq!(verdict_on_a_passed_selector(0), Ok(()));
+}
+
+fn so_it_does_in_a_process_with_many_segments() {
+    known_bug::shows("reloaded-selector", verdict_on_a_passed_selector(2));
+}
+
+fn verdict_on_a_passed_selector(other_segments: usize) -> Result<(), String> {
     let program = compile_for_i386(&folder("sandbox/passed_selector.c"));
     let [native, sandboxed] =
-        [Command::new(&program), sandbox_with(&["--sysctl=kernel.modify_ldt=1"], &program)]
-            .map(|mut command| Running::start(&mut command).finish().expect_success());
+        [Command::new(&program), sandbox_with(&["--sysctl=kernel.modify_ldt=1"], &program)].map(
+            |mut command| {
+                Running::start(command.args(vec!["other"; other_segments])).finish().expect_success()
+            },
+        );
     assert_eq!(native, "the reader's\n");
-    known_bug::shows("reloaded-selector", (sandboxed == native).then_some(()).ok_or(sandboxed));
+    (sandboxed == native).then_some(()).ok_or(sandboxed)
 }
 
 fn local_segments_are_refused_unless_asked_for() {

@@ -3,6 +3,7 @@
 //! The host has those of a thread's three entries in the global table for as long as the thread runs. It has no local
 //! table, so loading a selector of that faults. The kernel then copies the segment to one of the thread's free entries,
 //! and loads that **stand-in**. The thread can read it and load it again, so it never gets another meaning.
+//! It has the same in all of a space's threads, until they have loaded more segments than there are free entries.
 
 use abi::i386::{self, SegmentDescriptor, Segments, THREADS_ENTRIES, ThreadsSegments};
 use abi::{Errno, GuestAddr, Registers};
@@ -26,6 +27,8 @@ state::saved! {
     pub(crate) struct SegmentTables {
         of_threads: Table<(Tid, i32), SegmentDescriptor, 94>,
         local: Table<(SpaceId, u16), SegmentDescriptor, 95>,
+        /// For each of the three entries, the local one for which it first stood in, in any thread of a space.
+        meanings: Table<(SpaceId, i32), u16, 240>,
     }
 }
 
@@ -46,6 +49,23 @@ impl SegmentTables {
     /// The entry of the local table for which one of a thread's stands in.
     fn stood_for(&self, tid: Tid, entry: u32) -> Option<u32> {
         self.of_threads.get(&(tid, entry as i32))?.entry.checked_sub(STANDS_IN)
+    }
+
+    /// A free entry of the thread's for a new stand-in, and whether it means nothing else in the space.
+    fn entry_for(&self, tid: Tid, (space, local): (SpaceId, u16)) -> Option<(u32, bool)> {
+        let free = || self.free_entries(tid).rev();
+        let meaning = |it| free().find(|&entry| self.meanings.get(&(space, entry as i32)).copied() == it);
+        let own = meaning(Some(local)).or_else(|| meaning(None));
+        Some((own.or_else(|| free().next())?, own.is_some()))
+    }
+
+    /// A local selector, or the one that another thread's stand-in means.
+    fn as_local(&self, (tid, space): (Tid, SpaceId), selector: u16) -> Option<u16> {
+        if selector & IS_LOCAL != 0 {
+            return Some(selector);
+        }
+        let entry = self.free_entries(tid).find(|&entry| entry == u32::from(selector >> 3))?;
+        Some(self.meanings.get(&(space, entry as i32))? << 3 | IS_LOCAL | selector & USERS_PRIVILEGE)
     }
 
     /// As the program has set it.
@@ -85,6 +105,10 @@ impl SegmentTables {
             {
                 self.local.insert((new, descriptor.entry as u16), descriptor);
             }
+            let meanings = self.meanings.range((old, 0)..=(old, i32::MAX));
+            for (entry, local) in Vec::from_iter(meanings.map(|(&(_, entry), &local)| (entry, local))) {
+                self.meanings.insert((new, entry), local);
+            }
         }
     }
 
@@ -101,6 +125,7 @@ impl SegmentTables {
 
     pub fn forget_space(&mut self, space: SpaceId) {
         self.local.remove_range((space, 0)..=(space, u16::MAX));
+        self.meanings.remove_range((space, 0)..=(space, i32::MAX));
     }
 }
 
@@ -150,14 +175,18 @@ impl Kernel {
         tables.local.get(&local)?;
         let old =
             THREADS_ENTRIES.into_iter().find(|&entry| tables.stood_for(tid, entry) == Some(local.1.into()));
-        let Some(entry) = old.or_else(|| tables.free_entries(tid).next_back()) else {
+        let Some((entry, is_exact)) = old.map(|it| (it, true)).or_else(|| tables.entry_for(tid, local))
+        else {
             self.tasks.note_unsupported(TOO_MANY.into());
             return None;
         };
         tables.copy_to_stand_in(local, (tid, entry));
-        if old.is_none() && self.tasks.threads_of(self.tasks.threads[tid].pid).nth(1).is_some() {
+        if !tables.meanings.contains_key(&(local.0, entry as i32)) {
+            tables.meanings.insert((local.0, entry as i32), local.1);
+        }
+        if !is_exact && self.tasks.threads_of(self.tasks.threads[tid].pid).nth(1).is_some() {
             self.tasks.note_unsupported(
-                "modify_ldt with threads (they can't pass on selectors that they have read)".into(),
+                "modify_ldt with threads and many segments (they can't pass on selectors that they have read)".into(),
             );
         }
         Some((entry as u16) << 3 | selector & USERS_PRIVILEGE)
@@ -223,8 +252,8 @@ impl Call<'_> {
             }
             _ => return None,
         };
-        let stand_in =
-            self.kernel.hosts_selector(self.tid, Some(selector).filter(|it| it & IS_LOCAL != 0)?)?;
+        let local = self.kernel.tasks.segments.as_local((self.tid, self.space), selector)?;
+        let stand_in = self.kernel.hosts_selector(self.tid, local)?;
         let [fs, gs] = if place >> 3 & 1 == 0 { [stand_in, gs] } else { [fs, stand_in] };
         let (rsp, segments) =
             ((registers.rsp as u32).wrapping_add(popped).into(), Segments::of([ds, es, fs, gs, ss]));
