@@ -49,7 +49,10 @@ impl Mirrored {
     }
 
     pub fn load_with<T>(&self, decode: impl Fn(&str) -> io::Result<T>) -> io::Result<Option<T>> {
-        read(&self.path, &self.is_unchecked, &decode).or_else(|error| {
+        // An earlier release may have left an empty file, but made no copy.
+        let is_unchecked =
+            |text: &str| (self.is_unchecked)(text) && !(text.is_empty() && self.copy().exists());
+        read(&self.path, &is_unchecked, &decode).or_else(|error| {
             match read(&self.copy(), &|_| false, &decode) {
                 Ok(Some(value)) => Ok(Some(value)),
                 _ => Err(error),

@@ -61,6 +61,22 @@ fn a_list_of_the_revoked_that_cannot_be_read_clears_nobody() {
 }
 
 #[test]
+fn a_list_of_the_revoked_that_was_emptied_clears_nobody() {
+    let folder = tempfile::tempdir().unwrap();
+    issue(&Authority::generate().unwrap(), Role::Node, "n1").save(folder.path()).unwrap();
+    let (file, load) = (folder.path().join("revoked"), || Credentials::load(folder.path()));
+    // As the last release left it.
+    std::fs::write(&file, "").unwrap();
+    let list = load().unwrap().revoked().clone();
+    list.extend([(node("n2"), None)]);
+    list.save().unwrap();
+    std::fs::write(&file, "").unwrap();
+    assert!(load().unwrap().revoked().contains(node("n2")));
+    std::fs::write(file.with_extension("copy"), "").unwrap();
+    assert!(matches!(load(), Err(CredentialsError::File { .. })));
+}
+
+#[test]
 fn a_revoked_name_that_the_last_release_appends_to_a_saved_list_counts() {
     let folder = tempfile::tempdir().unwrap();
     issue(&Authority::generate().unwrap(), Role::Node, "n1").save(folder.path()).unwrap();
