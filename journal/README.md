@@ -619,6 +619,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [Secrets reached the audit log, a temporary folder and cores](bug-leaked-secrets.md).
 - [Any user could stop backups, and seven smaller gaps in the guards](bug-open-lock.md).
 - [An emptied list of the revoked cleared everyone](bug-emptied-revocations.md).
+- [An image's health check had no bound on its length](bug-endless-health-check.md).
 - [Two stolen keys can have a service taken for removed](bug-unsigned-tombstones.md).
 - [A gateway that was renewed in place never reached etcd again](bug-gateway-misses-renewal.md).
 - [One flipped bit on a gateway's disk stopped a service](bug-damaged-table.md).

@@ -5,6 +5,8 @@ use std::time::Duration;
 use model::{Check, HealthOptions};
 use serde::Deserialize;
 
+use super::ImageError;
+
 /// Docker's interval and timeout, which an image that names none was made for.
 const USUAL: Duration = Duration::from_secs(30);
 
@@ -20,25 +22,29 @@ pub(super) struct HealthCheck {
 }
 
 impl HealthCheck {
-    pub fn into_options(self) -> HealthOptions {
+    pub fn into_options(self) -> Result<HealthOptions, ImageError> {
+        let words = self.test.as_deref().and_then(|it| it.get(1..)).unwrap_or_default();
+        if words.join(" ").len() > Check::LONGEST {
+            return Err(ImageError::LongHealthCheck);
+        }
         let check = match self.test.as_deref() {
             Some([form, words @ ..]) if form == "CMD" && !words.is_empty() => Check::Command(words.to_vec()),
             Some([form, line, ..]) if form == "CMD-SHELL" => Check::Shell(line.clone()),
-            _ => return HealthOptions::default(),
+            _ => return Ok(HealthOptions::default()),
         };
         let given = |number: Option<i64>| u64::try_from(number?).ok().filter(|number| *number > 0);
         let [interval, timeout, start_period] =
             [self.interval, self.timeout, self.start_period].map(|it| given(it).map(Duration::from_nanos));
         let [interval, timeout] =
             [interval, timeout].map(|it| it.unwrap_or(USUAL).max(HealthOptions::SHORTEST));
-        HealthOptions {
+        Ok(HealthOptions {
             check: Some(check),
             interval: Some(interval),
             timeout: Some(timeout),
             retries: given(self.retries).and_then(|count| count.try_into().ok()),
             // Docker makes its first check only after an interval.
             start_period: Some(start_period.unwrap_or_default() + interval),
-        }
+        })
     }
 }
 
@@ -48,7 +54,7 @@ mod tests {
 
     #[test]
     fn what_an_image_leaves_open_is_as_docker_has_it() {
-        let read = |json| serde_json::from_str::<HealthCheck>(json).unwrap().into_options();
+        let read = |json| serde_json::from_str::<HealthCheck>(json).unwrap().into_options().unwrap();
         let shell = read(r#"{"Test": ["CMD-SHELL", "a || b"], "Interval": 1000000000, "Timeout": 0}"#);
         assert_eq!(shell.check, Some(Check::Shell("a || b".into())));
         let model::Schedule { interval, timeout, retries, start_period } = shell.schedule();
@@ -60,8 +66,19 @@ mod tests {
     }
 
     #[test]
+    fn an_images_check_is_no_longer_than_an_operators() {
+        let read = |words: Vec<String>| {
+            let test = [vec!["CMD".to_owned()], words].concat();
+            serde_json::from_value::<HealthCheck>(serde_json::json!({ "Test": test })).unwrap().into_options()
+        };
+        assert!(read(vec!["x".repeat(Check::LONGEST)]).is_ok());
+        assert!(read(vec!["x".repeat(Check::LONGEST + 1)]).is_err());
+        assert!(read(vec![String::new(); 2 * Check::LONGEST]).is_err());
+    }
+
+    #[test]
     fn an_image_has_its_check_made_no_more_often_than_an_operator_could() {
         let hasty: HealthCheck = serde_json::from_str(r#"{"Test": ["CMD", "a"], "Interval": 30}"#).unwrap();
-        assert_eq!(hasty.into_options().interval, Some(HealthOptions::SHORTEST));
+        assert_eq!(hasty.into_options().unwrap().interval, Some(HealthOptions::SHORTEST));
     }
 }

@@ -39,6 +39,8 @@ pub enum ImageError {
     NoSuchTag { tag: String, all: String },
     #[error("the image's StopSignal, {0:?}, is no signal")]
     StopSignal(String),
+    #[error("the image's HEALTHCHECK has over {} bytes: put it in a script", model::Check::LONGEST)]
+    LongHealthCheck,
     #[error("the image has a damaged document")]
     Document(#[from] serde_json::Error),
     #[error("the image's contents do not match the SHA-256 digest {0}; fetch the image again")]
@@ -124,7 +126,7 @@ impl OciImage {
             volumes: volumes.into_iter().flat_map(BTreeMap::into_keys).collect(),
             fifos,
             stop_signal: stop_signal.map(signal).transpose()?.map(|signal| signal.number() as u8),
-            health: healthcheck.map(HealthCheck::into_options).unwrap_or_default(),
+            health: healthcheck.map(HealthCheck::into_options).transpose()?.unwrap_or_default(),
         };
         Ok(Self { defaults, files: bare.copies, hard_links })
     }
