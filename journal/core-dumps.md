@@ -13,6 +13,6 @@ So the last crash is also kept in `/dev/last-core`: stacks first, only pages tha
 **A running program** is dumped from a backup's committed copy, at an instant that is chosen [as for an export](backups.md). The first version read the primary's, as `cp` does, and so loaded the kernel's state a second time on the busiest machine.
 
 **What a core costs.** [An independent check](checks-of-backups-and-rollouts.md) saw a process end 3.7 and 5.8 s after its crash, with cores of 250 MB. A forked worker keeps its locks meanwhile, so only 16 MiB of its core are kept, and the longest wait of that run fell to 1.5 s.
-A limit in time would give each machine another core. Writing it after the process has ended would need a task with no process, and was not built.
+Any other is [cut short after a second](bug-restart-waits-for-a-core.md). Writing it after the process has ended would need a task with no process, and was not built.
 
 **Tests.** `cores::*` in the sandbox's tests, and `dumps::*` in the cluster's.

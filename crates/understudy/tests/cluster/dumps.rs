@@ -35,3 +35,20 @@ fn a_living_process_is_dumped_and_a_crashs_core_outlasts_a_restart_and_its_machi
     cluster.ok(&format!("dev fault kill {primary}"));
     assert!(dump("--crashed").contains("write_astray"));
 }
+
+#[test]
+fn a_core_that_is_slow_to_write_is_cut_short_for_the_restart() {
+    let cluster = TestCluster::with(four_nodes());
+    prepare(&cluster, "cc -g -pthread -o doomed $PROGRAMS/doomed.c");
+    cluster.ok("run doomed --copy doomed:/doomed -- /doomed 250 later");
+    await_value(|| cluster.ok("logs doomed"), |log| log.contains("ready"));
+    cluster.ok("update doomed --cpus 0.1");
+    cluster.ok("kill doomed --signal USR1");
+    let began = std::time::Instant::now();
+    cluster.await_state("doomed", State::Exited);
+    println!("it ended after {:?}", began.elapsed());
+    cluster.ok("dump doomed core --crashed");
+    let shown = debugger::assert_core_shows_doomed(&cluster.scratch("doomed"), &cluster.scratch("core"));
+    let size = cluster.scratch("core").metadata().unwrap().len();
+    assert!(shown.contains("write_astray") && size < 250 << 20, "it has {size} bytes: {shown}");
+}

@@ -4,6 +4,8 @@
 //! keeps for its operator. Both are ordinary files, and are written in [turns](crate::turn). So they are replicated,
 //! and a failover finishes them. As on Linux, the process ends when they are done.
 
+use std::time::Duration;
+
 use abi::{GuestAddr, SigInfo, SigSet, Signal};
 use linux_raw_sys::general::{RLIMIT_CORE, RLIMIT_FSIZE};
 use serde::{Deserialize, Serialize};
@@ -18,6 +20,10 @@ use crate::{Backing, ExitStatus, Host, Pid, Tid};
 const LARGEST_KEPT: u64 = 256 << 20;
 /// A forked worker keeps its locks and its client meanwhile, while the service goes on around it.
 const LARGEST_OF_A_FORK: u64 = 16 << 20;
+/// Enough for the stacks.
+const KEPT_HOWEVER_SLOW: u64 = 32 << 20;
+/// Beyond that size, a kept core grows only for so long after the crash. Linux would have written none.
+const TIME_TO_KEEP: Duration = Duration::from_secs(1);
 /// After a worker's core has been kept, no other's is for this many times as long as that took.
 /// Else clients that can make workers crash could fill the service's links with cores.
 const REST_AFTER_KEEPING: u32 = 10;
@@ -126,6 +132,9 @@ impl Call<'_> {
     pub fn go_on_dumping(&mut self) {
         let (mut crash, mut chunk) = (self.kernel.crashes.writing[self.tid].clone(), Vec::new());
         let mut is_done = self.kernel.pending_signals(self.tid).contains(Signal::SIGKILL);
+        if self.now() - crash.began >= TIME_TO_KEEP {
+            crash.files.iter_mut().for_each(|file| file.cut_if_kept(crash.written.max(KEPT_HOWEVER_SLOW)));
+        }
         while !is_done && !self.is_turn_over() {
             let mut left =
                 self.kernel.crashes.pieces.range((self.tid, crash.written + 1)..=(self.tid, u64::MAX));

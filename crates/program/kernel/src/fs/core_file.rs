@@ -44,6 +44,13 @@ impl CoreFile {
         Some(Self { inode, largest, is_kept: true })
     }
 
+    /// The program's own is as long as on Linux.
+    pub fn cut_if_kept(&mut self, length: u64) {
+        if self.is_kept {
+            self.largest = self.largest.min(length);
+        }
+    }
+
     pub fn has_room_after(&self, offset: u64) -> bool {
         offset < self.largest
     }
