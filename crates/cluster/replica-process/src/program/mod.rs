@@ -321,6 +321,13 @@ impl Program {
                 self.budget.note_closed(source)
             }
             Some(headers) if headers.matters() => {
+                if headers.tcp.is_none() {
+                    self.ledger.changed |= self
+                        .ledger
+                        .health
+                        .ports()
+                        .note_datagram(headers.source.port(), headers.destination.port());
+                }
                 self.budget.note_request(self.clock.moment(now), headers.source)
             }
             _ => {}

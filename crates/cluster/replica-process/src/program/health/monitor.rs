@@ -27,6 +27,7 @@ pub(super) struct Past {
     missing_ports: MissingPorts,
     restarts: Restarts,
     pub named_ports: NamedPorts,
+    called_ports: Vec<u16>,
 }
 
 pub(super) struct Monitor {
@@ -51,13 +52,13 @@ pub(super) struct Monitor {
 impl Monitor {
     /// For a program that is taken over as it runs. Time begins at zero.
     pub fn new(address: Ipv4Addr, spec: &ServiceSpec, open: Vec<u16>, past: Past) -> Self {
-        let Past { complaint, clients_wait, missing_ports, restarts, named_ports } = past;
+        let Past { complaint, clients_wait, missing_ports, restarts, named_ports, called_ports } = past;
         let mut monitor = Self {
             address,
             options: HealthOptions::default(),
             action: spec.on_unhealthy,
             checks: None,
-            ports: Ports::new(open, named_ports, missing_ports),
+            ports: Ports::new(open, named_ports, called_ports, missing_ports),
             clients: Clients::after_takeover(complaint.is_some(), clients_wait),
             reach: Reach::default(),
             restarts,
@@ -78,6 +79,7 @@ impl Monitor {
             missing_ports: self.ports.missing.clone(),
             restarts: self.restarts,
             named_ports: self.ports.named.clone(),
+            called_ports: self.ports.called.clone(),
         }
     }
 

@@ -45,13 +45,15 @@ pub(in crate::program) struct Ports {
     outsiders: Vec<u16>,
     /// Of the TCP ports, only those that could pass for the kernel's choice.
     pub named: NamedPorts,
+    /// The named UDP ports to which a client has written.
+    pub(super) called: Vec<u16>,
     pub(super) missing: MissingPorts,
     changed_at: Moment,
 }
 
 impl Ports {
-    pub(super) fn new(open: Vec<u16>, named: NamedPorts, missing: MissingPorts) -> Self {
-        Self { open, named, missing, ..Self::default() }
+    pub(super) fn new(open: Vec<u16>, named: NamedPorts, called: Vec<u16>, missing: MissingPorts) -> Self {
+        Self { open, named, called, missing, ..Self::default() }
     }
 
     pub fn note_outsiders(&mut self, ports: &[u16]) {
@@ -80,9 +82,17 @@ impl Ports {
     pub fn note_named(&mut self, NamedPorts { tcp, udp }: &NamedPorts) {
         self.named.tcp = tcp.iter().copied().filter(|it| EPHEMERAL.contains(it)).take(MAX_LISTED).collect();
         self.named.udp = udp.iter().copied().take(MAX_LISTED).collect();
+        self.called.retain(|port| self.named.udp.contains(port));
         if self.missing.named.udp.iter().any(|port| self.named.udp.contains(port)) {
             self.missing.named.udp.clear();
         }
+    }
+
+    /// Says whether it is the first from a client at that port. An answer to the program's own query comes from a server's port.
+    pub fn note_datagram(&mut self, from: u16, to: u16) -> bool {
+        let is_first = from >= EPHEMERAL.start && !self.called.contains(&to) && self.named.udp.contains(&to);
+        self.called.extend(is_first.then_some(to));
+        is_first
     }
 
     /// Says whether data from this port is an answer to a client. A new port that clients use was meant.
@@ -97,16 +107,19 @@ impl Ports {
         self.note(now, &[]);
         let MissingPorts { lost, awaited, named } = &mut self.missing;
         let NamedPorts { tcp, udp } = std::mem::take(&mut self.named);
+        let called = std::mem::take(&mut self.called);
         // An operator who restarts a program as it is accepts the ports that it has.
         if awaited.is_empty() || cause == super::Cause::Restart {
             awaited.clone_from(lost);
             named.tcp = tcp;
         }
         if named.udp.is_empty() || cause == super::Cause::Restart {
-            // Beside a TCP server's ports, any other may be a resolver's, which is another at each start.
+            // Beside a TCP server's ports, one without clients may be a resolver's, which is another at each start.
             let serves_tcp = !named.tcp.is_empty() || awaited.iter().any(|port| !EPHEMERAL.contains(port));
             named.udp = udp;
-            named.udp.retain(|port| !serves_tcp || WELL_KNOWN.contains(port) || awaited.contains(port));
+            named.udp.retain(|port| {
+                !serves_tcp || WELL_KNOWN.contains(port) || awaited.contains(port) || called.contains(port)
+            });
         }
         if cause != super::Cause::Exit {
             lost.clear();

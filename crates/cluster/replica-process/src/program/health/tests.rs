@@ -227,6 +227,20 @@ fn three_short_runs_are_a_loop_until_one_lasts() {
 }
 
 #[test]
+fn a_tcp_server_must_come_back_to_a_udp_port_that_has_had_a_client() {
+    for (sender, verdict) in [(40_000, "unproven 0"), (53, "healthy 0"), (8600, "healthy 0")] {
+        let mut trial = Trial::new(None);
+        trial.monitor.ports = signs::Ports::default();
+        for port in [8125, 8126] {
+            trial.start(Cause::NewProgram, &[6379]);
+            trial.monitor.ports.note_named(&NamedPorts { tcp: vec![6379], udp: vec![port] });
+            trial.monitor.ports.note_datagram(sender, port);
+        }
+        assert_eq!(trial.run(1, IDLE), verdict, "{sender}");
+    }
+}
+
+#[test]
 fn a_tcp_server_need_not_come_back_to_a_udp_port_that_may_be_random() {
     let after_a_move = |tcp: &[u16], udp: u16| {
         let mut trial = Trial::new(None);
