@@ -62,8 +62,10 @@ pub fn main(home: &Home, Arguments { trust, keep }: Arguments) -> Result<()> {
         }
         cluster.finish_reclaiming().await?;
         let after = cluster.fleet(Scope::All).await?;
+        let has_tombstone =
+            |id| matches!(fleet.disputes.get(&id), Some(records::Dispute::Removed(by)) if by.id == id);
         for (id, nodes) in fleet.ahead.iter().filter(|(id, _)| !after.ahead.contains_key(id)) {
-            if matches!(fleet.disputes.get(id), Some(records::Dispute::Removed(by)) if by.id == *id) {
+            if has_tombstone(*id) {
                 let nodes = Vec::from_iter(nodes.keys().map(ToString::to_string)).join(", ");
                 let (name, folder) = (known_as(&fleet, *id)?.0, model::kept_folder(*id));
                 println!("{name} was removed: its files stay in {folder} on {nodes} until you delete them");
@@ -74,7 +76,15 @@ pub fn main(home: &Home, Arguments { trust, keep }: Arguments) -> Result<()> {
             let others =
                 after.ahead.keys().chain(after.services.keys()).filter(|it| !after.was_removed(**it));
             // To keep this one would delete a later one that is in touch.
-            if others.flat_map(|it| known_as(&after, *it)).all(|it| it.0 != name && it.1 != address) {
+            if others.flat_map(|it| known_as(&after, *it)).any(|it| it.0 == name || it.1 == address) {
+                continue;
+            } else if has_tombstone(id) {
+                failures.push(format!(
+                    "{name}: some machines say that it was removed, but not every gateway bears that out, so it is left \
+                     running. Bring back any gateway that is away, or take it back with `understudy reclaim --keep {id}`, \
+                     and then `understudy rm {name}` if it was removed"
+                ));
+            } else {
                 failures.push(format!(
                     "{name}: {id} and a later service have one name or address, and one of them was removed. Bring back \
                      the later one's nodes, or if it is gone for good: `understudy reclaim --keep {id}`"

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::extract::State;
-use records::{Claim, Dispute, RecordState};
+use records::{Claim, Dispute, RecordState, Support};
+use wire::ServiceId;
 
 use super::addresses::any_address;
 use super::api::Api;
@@ -24,10 +25,11 @@ pub async fn reclaim(State(api): State<Api>, Json(reclaimed): Json<Reclaimed>) -
 /// The operator's word that the machines in touch are all that there is to hear from.
 pub async fn finish(State(api): State<Api>) -> Result<Json<()>, Failure> {
     let view = api.view().await?;
-    let finished = view.change(None, |Mirror { fleet, plan, registry, .. }, changes| {
-        // Nodes that were away for a removal then delete their copies, so no two nodes' keys are enough for this.
+    let finished = view.change(None, |mirror @ Mirror { fleet, plan, registry, .. }, changes| {
+        // Nodes that were away for a removal then delete their copies, and no signature covers this. So it takes every gateway.
         for (claim, support) in registry.lost().filter(|(it, _)| it.state == RecordState::Removed) {
-            let is_vouched_for = support.is_believed() && support.machines().any(|it| it.node().is_none());
+            let is_vouched_for =
+                support.is_believed() && has_gateway(support) && !may_be_routed(mirror, claim.id);
             let is_latest = fleet.disputes.get(&claim.id) == Some(&Dispute::Removed(claim.clone()));
             if is_vouched_for && is_latest && !fleet.services.contains_key(&claim.id) {
                 changes.restore_tombstone(claim);
@@ -39,6 +41,16 @@ pub async fn finish(State(api): State<Api>) -> Result<Json<()>, Failure> {
         Ok(())
     });
     finished.await.map(Json)
+}
+
+fn has_gateway(support: &Support) -> bool {
+    support.machines().any(|it| it.node().is_none())
+}
+
+/// Whether a gateway has a service that etcd lacks in force, or has yet to tell.
+fn may_be_routed(Mirror { fleet, registry, heard_gateways, .. }: &Mirror, id: ServiceId) -> bool {
+    !fleet.acknowledgements.gateways.is_subset(heard_gateways)
+        || registry.lost().any(|(it, support)| it.id == id && it.is_in_force() && has_gateway(support))
 }
 
 fn write(

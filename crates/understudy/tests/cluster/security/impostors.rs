@@ -282,28 +282,33 @@ fn no_gateway_or_node_keeps_an_address_from_run_by_its_bare_word() {
     }
 }
 
-#[test]
-fn two_stolen_keys_and_a_lost_etcd_delete_no_services_files() {
-    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
-    cluster.ok("run app -- sleep 600");
-    let (id, service) = cluster.fleet().services.pop_first().unwrap();
-    cluster.ok("dev fault wipe etcd");
-    await_value(|| cluster.fleet().ahead.get(&id).map(|it| it.len()), |nodes| *nodes == Some(3));
+/// Has a gateway's key and a node's say that a service was removed.
+fn forge_removal(cluster: &TestCluster, service: &Service) {
     let forged = serde_json::to_vec(&[service.record().tombstone().claim()]).unwrap();
     cluster.as_operator(async |_| {
         for (role, folder) in [(Role::Gateway, keys::UNLISTED), (Role::Node, keys::REMEMBERED)] {
-            etcd_as(&issue(&cluster, role)).await.put(folder.key("visitor"), forged.clone(), None).await?;
+            etcd_as(&issue(cluster, role)).await.put(folder.key("visitor"), forged.clone(), None).await?;
         }
         Ok(())
     });
     // Every call waits for its daemon to have seen the latest decision, and so all that came before.
     cluster.ok("forget gateway g9 --unlisted");
-    let said = cluster.ok("reclaim");
+}
+
+#[test]
+fn two_stolen_keys_and_a_lost_etcd_end_no_service() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    cluster.ok("exec app -- touch /mine");
+    let (id, service) = cluster.fleet().services.pop_first().unwrap();
+    cluster.ok("dev fault wipe etcd");
+    await_value(|| cluster.fleet().ahead.get(&id).map(|it| it.len()), |nodes| *nodes == Some(3));
+    forge_removal(&cluster, &service);
+    let said = String::from_utf8(cluster.command("reclaim").output().unwrap().stderr).unwrap();
     let is_reclaimed = cluster.fleet().services.contains_key(&id);
     known_bug::shows("unsigned-tombstones", if is_reclaimed { Ok(()) } else { Err(said.clone()) });
-    assert!(said.contains(&model::kept_folder(id)), "{said}");
-    for node in service.holders() {
-        let store = cluster.lab.disk(machine(node)).join(model::kept_folder(id)).join("replica/store");
-        await_value(|| store.exists(), |is_kept| *is_kept);
-    }
+    assert!(said.contains("it is left running"), "{said}");
+    cluster.ok(&format!("reclaim --keep {id}"));
+    cluster.await_state("app", State::Protected);
+    cluster.ok("exec app -- ls /mine");
 }
