@@ -11,11 +11,12 @@
 - **The node's daemon** waits for that disk too. So its `drain` never ended, and control chose it for new replicas, gave each up after 45 s, and moved it back for balance.
   A daemon that has spent 10 s on one change of its folder now says so in its record. Such a node gets no replica, one that lags there is replaced after 8 s, and a drain doesn't wait for its deletions, as with a node that is down.
   Its primaries hear of no drain or `stop` either, unless their programs sync. So control has them hand over, by way of their backups, once both of those have saved the news.
-- **Open.** A `cp` takes 15 s longer, and a hang is not noticed until the daemon has something to change. If that node is the first of a `run`, the command [waits for it](bug-import-cut-short.md).
+- **A `cp` took 15 s longer,** since it waited for each node to take its files. Once the primary and a majority of current copies have them, the others now get as long again, and at least a second. They fetch what they lack.
+- **Open.** A `cp` still waits if the disk is the primary's, and a hang is not noticed until the daemon has something to change. If that node is the first of a `run`, the command [waits for it](bug-import-cut-short.md).
   A drain that has moved its backups in half a second ends only after 10 s, since until then a hang looks like a long deletion. Once it is known, and all have left, the tests allow 3 s.
   With `--durability memory`, the primary of a program that never syncs stays, since nothing shows that the other disks work.
 - **Tests.** `disks::a_primary_whose_disk_hangs_*`, and `replica`'s `a_primary_whose_disk_hangs_stays_*`. For the daemon, `file_systems::the_drain_of_a_node_whose_disk_hangs_*` and `control`'s `*_whose_disk_hangs_*`.
-  For what is open, `file_systems::a_copy_into_a_service_does_not_wait_*` and `the_drain_of_a_node_whose_disk_hangs_ends_once_*`.
+  For `cp`, `file_systems::a_copy_into_a_service_does_not_wait_*`. For what is open, `the_drain_of_a_node_whose_disk_hangs_ends_once_*`.
 - **Cost.** A handover after a hiccup of 12 s. A new field in a node's record. A drained node may still have its old copies, which `drain` says.
 - **Not built.** Reporting the wait as an error of the disk: a new replica's first sync waits for its whole image, and control would replace it for that.
   Waiting for the program to sync again: one that seldom does would go on for hours with two disks, as `protected`.

@@ -279,6 +279,6 @@ fn a_copy_into_a_service_does_not_wait_for_a_backup_whose_disk_hangs() {
         let ended = await_value(|| copy.try_wait().unwrap(), |it| it.is_some() || Instant::now() > end);
         drop(frozen);
         assert!(await_value(|| copy.try_wait().unwrap(), Option::is_some).unwrap().success());
-        known_bug::may_show("hung-disk", ended.map(drop).ok_or("the copy waited for the disk".into()));
+        assert!(ended.is_some(), "the copy waited for the disk");
     });
 }

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use axum::http::Method;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use image::BlobStore;
 use state::ContentHash;
+use tokio::time::{Instant, timeout_at};
 use wire::NodeId;
 
 use super::replicas::from_best_replica;
@@ -19,6 +21,8 @@ use crate::https::{Connection, Failure, body_from};
 pub(super) const SLOWEST_UPLOAD: u64 = 1 << 20;
 /// For one blob to reach a disk.
 const SLOWEST_SYNC: Duration = Duration::from_millis(100);
+/// Once most nodes have the blobs, the others get as long again, and at least this. A disk may hang.
+const LEAST_WAIT_FOR_THE_REST: Duration = Duration::from_secs(1);
 
 /// Blobs that a command needs on a service's primary, and the nodes that have them.
 pub struct Stock<'a> {
@@ -38,12 +42,30 @@ impl Cluster {
         blobs: &'a BlobStore,
     ) -> Result<Stock<'a>> {
         let stock = async |node| self.stock_node(fleet, service, node, needed, blobs).await.map(|()| node);
-        let outcomes = join_all(service.holders().filter(|node| fleet.is_alive(*node)).map(stock)).await;
-        let (stocked, failures): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(Result::is_ok);
-        if service.placement.members.is_majority(stocked.len()) {
-            return Ok(Stock { needed, blobs, nodes: stocked.into_iter().flatten().collect() });
+        let mut uploads =
+            FuturesUnordered::from_iter(service.holders().filter(|node| fleet.is_alive(*node)).map(stock));
+        let (members, copies, began) =
+            (service.placement.members, fleet.health(service).copies(), Instant::now());
+        let (mut nodes, mut cause, mut end) = (BTreeSet::new(), None, None);
+        while let Some(outcome) = match end {
+            Some(end) => timeout_at(end, uploads.next()).await.unwrap_or_default(),
+            None => uploads.next().await,
+        } {
+            match outcome {
+                Ok(node) => _ = nodes.insert(node),
+                Err(failure) => cause = cause.or(Some(failure)),
+            }
+            // These can commit without the others, which fetch what they lack.
+            if members.are_most(|node| nodes.contains(&node) && copies.contains(&node))
+                && fleet.health(service).primary().is_some_and(|it| nodes.contains(&it))
+            {
+                end.get_or_insert_with(|| Instant::now() + began.elapsed().max(LEAST_WAIT_FOR_THE_REST));
+            }
         }
-        let (name, cause) = (service.name, failures.into_iter().find_map(Result::err));
+        if members.is_majority(nodes.len()) {
+            return Ok(Stock { needed, blobs, nodes });
+        }
+        let name = service.name;
         let cause = cause.map_or("too few of its nodes are up".to_owned(), |cause| cause.to_string());
         bail!("can't send files to {name} ({cause}), and nothing has changed: see `understudy status {name}`")
     }
