@@ -217,7 +217,6 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 - [Small differences from Linux in signals, stamps and inotify](bug-small-differences-in-signals-and-events.md).
 - [Forked workers fall behind if their memory is sparse, or differs all over](bug-workers-outgrow-their-copies.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
-- [A drain breaks off a copy out of a service](bug-drain-ends-a-copy.md).
 - [Clients that don't read shrink every send buffer](bug-stuck-readers.md).
 - [A client can't use a port again for a minute](bug-no-timestamps.md).
 Many of these are mended in part, and a title tells of what first showed. The [known issues](../docs/known-issues.md) say what is left.
@@ -441,6 +440,11 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [After a lost etcd, `apply` started a second service of the same name](bug-name-of-an-unheard-service.md).
 - [`status` said `holding` of a service whose primary had an expired certificate](bug-expired-primary-looks-dead.md).
 - [A power cut of the nodes was reported as the loss of all gateways](bug-gateways-blamed-for-the-nodes.md).
+- [A drain broke off a copy out of a service](bug-drain-ends-a-copy.md).
+- [`cp` parted hard links, and joining them had an update refused](bug-parted-hard-links.md).
+- [`update --replicas` waited in silence](bug-silent-resizing.md).
+- [During the upgrade, `update` and `cp` destroyed a program's data](bug-old-node-judges-files.md).
+- [A restart waited seconds for a core](bug-restart-waits-for-a-core.md).
 - [A drain ended an export](bug-drain-ends-an-export.md).
 - [`apply` deleted a service that was being imported, or had been since it looked](bug-apply-deletes-an-import.md).
 - [An update during an import was made by half](bug-update-during-an-import.md).

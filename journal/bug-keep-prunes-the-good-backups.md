@@ -11,4 +11,7 @@
   The same check found that a program in a loop of restarts passed for a running one. Its primary now says whether it waits for a restart, or has run for under 30 s since one.
   Test: `life::dying_programs::those_of_a_program_that_keeps_restarting_*`. It costs one more call for each backup.
 - **Later.** An independent check of that, by a model, let the program fail 36 s after each start. Backups now count restarts, and the last that follows none stays. Test: `the_last_backup_before_a_slow_loop_*`.
-  One run that spans two backups, the later of them 30 s into it, still counts as sound.
+  One run that spanned two backups, the later of them 30 s into it, still counted as sound.
+- **Closed.** No age shows that a run is sound, so none is asked for. Once a program has been restarted, the last backup of the run that an operator began stays. So does that of each later run, until another has lasted as long: backups now have their run's age.
+  The test above had asserted that pruning, and now asserts that the backup stays. See also `the_last_backup_of_a_restarted_run_*`.
+  It costs up to eight more backups of a service, until an operator restarts or updates it.

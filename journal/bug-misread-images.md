@@ -15,7 +15,7 @@
 - **Cost.** A packed archive is unpacked to a temporary file first. Each name of a hard link is in the kernel's tree from the start, at about 200 bytes. A registry that stays busy fails after 7 s, and not at once.
   Reading 20 lines with one image and a variable each takes 14 ms, against 12 ms if they are alike.
 - **Weighed, and not built.** Paths as bytes in every spec and change: overrides, messages and JSON all want text. A table from an image's inode numbers to ours, to join links when they are first named: that is new saved state, and `st_nlink` would be wrong until then.
-- **Left.** File capabilities and other extended attributes are ignored. To refuse them would refuse every image with a `ping`, and any user may listen on any port. A helper's identity token is sent as a password, which not every registry takes. `--copy` still refuses a name that is not UTF-8, and `cp` and a machine's system files still have no hard links.
+- **Left.** File capabilities and other extended attributes are ignored. To refuse them would refuse every image with a `ping`, and any user may listen on any port. A helper's identity token is sent as a password, which not every registry takes. `--copy` still refuses a name that is not UTF-8, and a machine's system files still have no hard links.
 - **Checked independently.** Another model made images by hand, and found four faults. An opaque whiteout in a folder that replaced a link emptied the link's target. Hard links stayed joined after an update to an image that had them apart,
   and a restart joined a name again that `cp` had replaced with the same bytes. A `--user` kept the old image's `HOME` and groups through an update. Volumes, and a copy over one of two linked names, were right.
 - **Later.** An image's FIFOs are made at each start, as its volumes are. Names that share a file within one `--copy` are joined as an image's are.

@@ -17,5 +17,13 @@
   Tests: `an_update_leaves_tables_that_are_only_read_*`, and `code_pages_and_unread_files_*` for what must go on working.
   It costs an `--overwrite` for a lookup table beside a log.
 - **That refused the undo of a canary** which had read a bad data file and logged a line, as an independent check by a model found. A rollout's undo now disregards plain logs (`is_plain_log`). To disregard every file would put old tables under a new redo log.
-  Test: `a_rollouts_undo_brings_back_data_*`. A log of text that is replayed, and named like `events.log`, passes for a plain one.
-- **Left.** Tables and a log with no folder of their own in common, as in `/opt/app` and `/var/lib/app`, look like any program and its data. So do tables that are named like pages, or read with `O_NOATIME`.
+  Test: `a_rollouts_undo_brings_back_data_*`.
+- **A log of text that is replayed,** and named like `events.log`, passed for a plain one, so that undo could put old tables under confirmed writes. A name is no evidence. The undo now disregards logs only if nobody has heard from the program since its update (`has_confirmed_nothing`).
+  Only its present run is known to be silent, so a service that has ever spoken, and may have been restarted, is left to the operator.
+  The undo said so by a path that is none, among those to overwrite. It has a field now, which is set only when no node is of the last release: such a node drops the field, and then takes the spec for another.
+  Test: `a_rollouts_undo_leaves_data_beside_a_plain_log_*`.
+- **Tables and a log with no folder of their own in common,** as in `/opt/app` and `/var/lib/app`, look like any program and its data. Doubt now refuses there too: any written file counts against data that was read (`possible_log_of`).
+  Files in folders that Linux may empty at a boot don't count, or each pid file would. Nor is a distribution's own data held to it, or each new image would be refused for its time zones.
+  Test: `an_update_leaves_tables_whose_log_*`. It costs an `--overwrite` for each changed lookup table of a program that writes anywhere, and such an update is not undone by itself.
+- **Left.** Tables that are named like pages or settings, or read with `O_NOATIME`, are taken for what they look like: their program's calls are those of one whose pages must change.
+  `cp` looks only in the same tree. Its operator has named the very files, and clients would wait while it looked through all others.

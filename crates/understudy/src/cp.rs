@@ -8,7 +8,7 @@ use std::sync::mpsc;
 use std::thread;
 
 use anyhow::{Context, Result, bail};
-use control::client::{Cluster, Source};
+use control::client::{ChangedMeanwhile, Cluster, Source};
 use control::home::Home;
 use model::{CopiedContent, CopiedFile};
 use operations::{Change, Content, File, Listing, Operation, OperationId};
@@ -79,11 +79,17 @@ async fn copy_in(
 ) -> Result<()> {
     let survey = cluster.survey_to_read(name).await?;
     let (fleet, service) = (&survey.fleet, survey.service(name)?);
+    if let Some(node) = fleet.node_without_guards(service).filter(|_| !overwrite) {
+        bail!(
+            "nothing is copied, since the release of {node} can't tell whether that would replace the program's data: \
+             upgrade that node first. With --overwrite, each file that the copy has is replaced unchecked"
+        );
+    }
     let (program, (blobs, _folder)) = (cluster.details(fleet, service).await?.0.program, scratch_blobs()?);
     let owners = if keep_owners { Owners::Kept } else { Owners::Program };
-    let files = list_files(owners, &program, source, &blobs)?;
+    let (files, hard_links) = list_files(owners, &program, source, &blobs)?;
     let changes = Vec::from_iter(files.into_iter().map(|file| addition(file, overwrite)));
-    let (hash, size) = blobs.ingest(&postcard::to_stdvec(&changes)?[..], None)?;
+    let (hash, size) = blobs.ingest(&postcard::to_stdvec(&(&changes, hard_links))?[..], None)?;
     let needed = BTreeSet::from_iter(operations::blobs_of(&changes).chain([hash]));
     let stock = cluster.stock(fleet, service, &needed, &blobs).await?;
 
@@ -113,7 +119,23 @@ fn addition(
 
 /// `read` writes a tar archive of `path`.
 pub async fn copy_out(
-    read: impl AsyncFnOnce(&mut dyn Write) -> Result<Source>,
+    mut read: impl AsyncFnMut(&mut dyn Write) -> Result<Source>,
+    name: ServiceName,
+    path: &str,
+    to: &Path,
+    keep_owners: bool,
+) -> Result<()> {
+    match copy_out_once(&mut read, name, path, to, keep_owners).await {
+        // Nothing has been put in place yet.
+        Err(error) if error.is::<ChangedMeanwhile>() && to != Path::new("-") => {
+            copy_out_once(&mut read, name, path, to, keep_owners).await
+        }
+        outcome => outcome,
+    }
+}
+
+async fn copy_out_once(
+    mut read: impl AsyncFnMut(&mut dyn Write) -> Result<Source>,
     name: ServiceName,
     path: &str,
     to: &Path,

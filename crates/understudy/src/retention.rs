@@ -1,9 +1,12 @@
 //! Which backups `backup --keep` deletes.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use control::client::Particulars;
 use control::time::Time;
+
+/// Runs that get ever shorter must not fill the folder. The longest ones count.
+const MOST_FAILED_RUNS: usize = 8;
 
 pub type Listed = (SystemTime, Particulars);
 
@@ -21,16 +24,9 @@ pub fn superfluous(all: Vec<Listed>, saved: SystemTime, keep: usize) -> Vec<Syst
     let may_be_last_running = |place: usize, it: &Particulars| {
         !it.is_stopped && it.has_ended != Some(true) && last_running.is_none_or(|last| place <= last)
     };
-    // A program may fail a long time after each start. So one stays too that follows no restart.
-    let is_steady = |place: &usize| {
-        let (it, before) = (&own[*place].1, own.get(place + 1));
-        !it.is_stopped
-            && it.has_ended != Some(true)
-            && before.is_none_or(|(_, old)| it.restarts <= old.restarts)
-    };
-    let last_steady = (0..own.len()).find(is_steady);
+    let before_failures = before_failures(&own);
     let (kept, older): (Vec<_>, Vec<_>) = own.iter().enumerate().partition(|(place, (_, it))| {
-        *place < keep || Some(*place) == last_steady || may_be_last_running(*place, it)
+        *place < keep || before_failures.contains(place) || may_be_last_running(*place, it)
     });
     // Only the one that it was restored from shows that those which followed it are its own.
     let is_link = |(time, it): &Listed| {
@@ -38,6 +34,25 @@ pub fn superfluous(all: Vec<Listed>, saved: SystemTime, keep: usize) -> Vec<Syst
             && kept.iter().any(|(_, (_, old))| old.id == it.id)
     };
     older.into_iter().filter(|(_, it)| !is_link(it)).map(|(_, (time, _))| *time).collect()
+}
+
+/// The places of the last backups of runs that have failed, among a service's from the latest on.
+///
+/// A program may fail any time after each start, so no age shows that a run is sound. The last backup of the run that
+/// an operator began stays, and so does that of a later run until another has lasted as long.
+fn before_failures(own: &[Listed]) -> Vec<usize> {
+    let all = own.iter().map(|(_, it)| it).enumerate();
+    let (mut places, mut later_restarts, mut longest) = (Vec::new(), 0, Duration::ZERO);
+    for (place, it) in all.filter(|(_, it)| !it.is_stopped && it.has_ended != Some(true)) {
+        if it.restarts < later_restarts && (it.restarts == 0 || it.age > longest) {
+            places.push(place);
+        }
+        // One whose primary said nothing has no age, and must not stand for its run.
+        if it.has_ended.is_some() || it.restarts == 0 {
+            (later_restarts, longest) = (it.restarts, longest.max(it.age));
+        }
+    }
+    places.split_off(places.len().saturating_sub(MOST_FAILED_RUNS))
 }
 
 /// A recovery gives a service a new id, and a restore a new time of creation as well.
@@ -49,8 +64,6 @@ fn is_of_one_service((_, known): &Listed, (time, other): &Listed) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use serde_json::{Value, json};
 
     use super::*;
@@ -81,7 +94,29 @@ mod tests {
     fn the_last_backup_before_a_slow_loop_of_restarts_stays() {
         let backups = [0, 0, 1, 2, 2].map(|restarts| json!({ "id": 1, "restarts": restarts }));
         assert_eq!(pruned(1, &backups[..4]), [1, 3]);
-        assert_eq!(pruned(1, &backups), [1, 2, 3, 4]);
+        assert_eq!(pruned(1, &backups), [1, 3, 4]);
+    }
+
+    /// Prunes after each backup, and gives the restarts and the age of those that are left.
+    fn left_of(runs: impl IntoIterator<Item = (u32, u64)>) -> Vec<(u32, u64)> {
+        let mut left = Vec::new();
+        for run in runs {
+            left.push(run);
+            let backup =
+                |&(restarts, age)| json!({ "id": 1, "restarts": restarts, "age": Duration::from_secs(age) });
+            let gone = pruned(1, &Vec::from_iter(left.iter().map(backup)));
+            left = (1..).zip(left).filter(|(second, _)| !gone.contains(second)).map(|(_, it)| it).collect();
+        }
+        left
+    }
+
+    #[test]
+    fn the_last_backup_of_a_restarted_run_stays_until_another_has_lasted_as_long() {
+        let runs = [(0, 2), (1, 500), (1, 900), (2, 40), (2, 80), (3, 40), (3, 80), (3, 900)];
+        assert_eq!(left_of(runs[..7].to_vec()), [(0, 2), (1, 900), (3, 80)]);
+        assert_eq!(left_of(runs), [(0, 2), (3, 900)]);
+        assert_eq!(left_of(runs.into_iter().chain([(0, 1), (0, 2)])), [(0, 2)]);
+        assert_eq!(left_of((0..50).map(|run| (run, 100 - u64::from(run)))).len(), MOST_FAILED_RUNS + 1);
     }
 
     #[test]

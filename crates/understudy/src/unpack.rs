@@ -4,6 +4,7 @@
 //! must lie under the name that was asked for, and is reached by descriptors, one name at a time and through no link.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read};
@@ -53,6 +54,8 @@ fn unpack_into(
     let allowed = Cell::new(MOST_HEADER_BYTES);
     let (mut archive, mut folders) = (tar::Archive::new(Limited(archive, &allowed)), Vec::new());
     let mut staged = Staged { root: &root, made: Vec::new() };
+    // The spare name of each file. Only to these may a hard link lead.
+    let mut files = BTreeMap::<Vec<OsString>, OsString>::new();
     for member in archive.entries()? {
         let mut member = member?;
         allowed.set(member.size().saturating_add(MOST_HEADER_BYTES));
@@ -69,9 +72,15 @@ fn unpack_into(
             _ if folder.enter(name).is_ok() => Err(io::Error::from(rustix::io::Errno::ISDIR).into()),
             EntryType::Regular => folder.write_file(member.size(), &mut member, about).map(Some),
             EntryType::Symlink => folder.make_link(&member.link_name()?.unwrap_or_default(), about).map(Some),
+            EntryType::Link => {
+                let first = names_under(top, &member.link_name()?.unwrap_or_default())?;
+                let now = files.get(&first).context("the archive has a hard link to none of its files")?;
+                folder.add_name(&root.descend(&first[..first.len() - 1])?, now).map(Some)
+            }
             _ => bail!("the archive has a member of the kind {kind:?}"),
         };
         let made = written.with_context(|| format!("at {:?}", PathBuf::from_iter(&names)))?;
+        files.extend(made.clone().filter(|_| kind == EntryType::Regular).map(|now| (names.clone(), now)));
         staged.made.extend(made.map(|now| Made { above: above.to_vec(), now, name: name.clone() }));
         folders.extend((kind == EntryType::Directory).then_some((names, about)));
     }
@@ -211,6 +220,12 @@ impl Folder {
         new.as_file().set_len(size)?;
         about.give_to(new.as_file())?;
         name_of_kept(new.into_temp_path())
+    }
+
+    fn add_name(&self, from: &Self, file: &OsStr) -> Result<OsString> {
+        let link = |path: &Path| fs::hard_link(from.path().join(file), path);
+        let new = tempfile::Builder::new().make_in(self.path(), link);
+        name_of_kept(new.context("can't make a hard link: copy to - for a tar archive")?.into_temp_path())
     }
 
     fn make_link(&self, target: &Path, about: About) -> Result<OsString> {

@@ -13,6 +13,7 @@ use futures::{StreamExt, stream};
 use image::{BlobStore, listing};
 use model::{Overrides, ProgramSpec, ProgramState, ServiceName, ServiceSpec};
 
+use crate::drain::REMIND_EVERY;
 use crate::lifecycle::Grace;
 use crate::operator::with_cluster;
 use crate::overrides::{require_as_brought, require_pending_keeps};
@@ -339,7 +340,7 @@ pub fn keep_unchanged_options(
     if new.program.listing == old.program.listing {
         new.program.origins.clone_from(&old.program.origins);
     }
-    let given = Overrides { overwrite: overwrite.clone(), keep: keep.clone() };
+    let given = Overrides { overwrite: overwrite.clone(), keep: keep.clone(), disregards_logs: false };
     let are_needed = new.program.files() != old.program.files()
         || !given.is_empty() && lacks_its_files(fleet, service)
         || !keep.is_empty() && is_unfinished(fleet, service);
@@ -384,12 +385,31 @@ pub async fn make_update(
         is_resized = spec.replicas != service.placement.members.replicas();
     }
     cluster.change(fleet, service, change, grace, blobs).await?;
-    if is_resized { cluster.await_members(service).await } else { Ok(()) }
+    if !is_resized {
+        return Ok(());
+    }
+    eprintln!("{} waits for its replicas. That goes on if this command ends", service.name);
+    let mut reminded = Instant::now();
+    let remind = |reason: &str| {
+        if reminded.elapsed() >= REMIND_EVERY {
+            eprintln!("{} waits for its replicas: {reason}", service.name);
+            reminded = Instant::now();
+        }
+    };
+    cluster.await_members(service, remind).await
 }
 
 /// Refuses what can be told to be wrong without asking a replica.
 pub fn check_options(fleet: &Fleet, service: &Service, old: &ServiceSpec, spec: &ServiceSpec) -> Result<()> {
     let (health, name) = (fleet.health(service), service.name);
+    if let Some(node) =
+        fleet.node_without_guards(service).filter(|_| spec.program.files() != old.program.files())
+    {
+        bail!(
+            "the files of {name} are left as they are, since the release of {node} may destroy what the program has \
+             written: upgrade that node first"
+        );
+    }
     if spec.program.memory < old.program.memory && spec.same_program(old) && !service.intent.stopped {
         ensure!(
             spec.program.memory >= health.memory(),

@@ -29,6 +29,11 @@ impl Versions {
         (self.oldest_state..=self.newest_state).contains(&state)
     }
 
+    /// The first release checks no `cp`, and takes `--overwrite` of a folder for each written file in it.
+    pub fn guards_files(&self) -> bool {
+        self.protocol > 5
+    }
+
     pub fn works_with(&self, other: &Self) -> bool {
         Protocol::is_shared(self.protocol, other.protocol)
             && (self.reads(other.newest_state) || other.reads(self.newest_state))

@@ -2,16 +2,17 @@
 
 use std::path::Path;
 
-use serde::{Deserialize, Serialize};
-
-/// Stands among the paths to overwrite, and covers none, so a daemon of the first release passes it over.
-const BESIDE_LOGS: &str = "data beside plain logs";
+use serde::{Deserialize, Serialize, Serializer};
 
 /// Each path is absolute, and stands for all that is beneath it too.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Overrides {
     pub overwrite: Vec<String>,
     pub keep: Vec<String>,
+    /// Lets data that the program has only read change, if all that it has written are plain logs. A node of the first
+    /// release would drop this, and so take the spec for another.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disregards_logs: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,7 +23,7 @@ pub enum Override {
 
 impl Overrides {
     pub fn is_empty(&self) -> bool {
-        self.overwrite.is_empty() && self.keep.is_empty()
+        *self == Self::default()
     }
 
     /// The longest path that covers it decides, and of two that are alike, the one that keeps it.
@@ -38,13 +39,10 @@ impl Overrides {
         self.overwrite.iter().any(|named| named == path) && self.of(path) == Some(Override::Overwrite)
     }
 
-    /// Lets data that the program has only read change, if all that it has written in that tree are plain logs.
-    pub fn disregard_logs(&mut self) {
-        self.overwrite.push(BESIDE_LOGS.to_owned());
-    }
-
-    pub fn disregards_logs(&self) -> bool {
-        self.overwrite.iter().any(|it| it == BESIDE_LOGS)
+    /// For an encoding by position, from which no field may be left out.
+    pub fn serialize_whole<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        let Self { overwrite, keep, disregards_logs } = self;
+        (overwrite, keep, disregards_logs).serialize(out)
     }
 
     /// For an undo that nobody has typed. What was left is left again. But the program may have written anything
@@ -52,7 +50,7 @@ impl Overrides {
     pub fn for_undo(&self) -> Self {
         let was_left_whole =
             |kept: &&String| !self.overwrite.iter().any(|it| it != *kept && Path::new(it).starts_with(kept));
-        Self { overwrite: Vec::new(), keep: self.keep.iter().filter(was_left_whole).cloned().collect() }
+        Self { keep: self.keep.iter().filter(was_left_whole).cloned().collect(), ..Self::default() }
     }
 }
 
@@ -62,7 +60,11 @@ mod tests {
 
     #[test]
     fn the_nearest_path_decides_and_only_whole_names_match() {
-        let overrides = Overrides { overwrite: vec!["/app".into()], keep: vec!["/app/data".into()] };
+        let overrides = Overrides {
+            overwrite: vec!["/app".into()],
+            keep: vec!["/app/data".into()],
+            disregards_logs: false,
+        };
         let decisions = ["/app/data/db", "/app/database", "/apple"].map(|path| overrides.of(path));
         assert_eq!(decisions, [Some(Override::Keep), Some(Override::Overwrite), None]);
     }
@@ -70,7 +72,9 @@ mod tests {
     #[test]
     fn an_undo_overwrites_nothing_and_keeps_no_folder_in_which_something_was_changed() {
         let keep = vec!["/db".into(), "/seed".into()];
-        let back = Overrides { overwrite: vec!["/db/settings".into()], keep }.for_undo();
+        let back =
+            Overrides { overwrite: vec!["/db/settings".into()], keep, disregards_logs: true }.for_undo();
+        assert!(!back.disregards_logs);
         assert_eq!(["/db/settings", "/seed"].map(|path| back.of(path)), [None, Some(Override::Keep)]);
     }
 }

@@ -1,6 +1,6 @@
 //! What a node says about itself and its replicas.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
@@ -184,6 +184,14 @@ pub struct Details {
     /// The manifest of the system files that it began with.
     #[serde(default)]
     pub first_tree: Option<state::ContentHash>,
+}
+
+impl Details {
+    /// Of the program's present run. It is zero if that is not known.
+    pub fn age(&self) -> Duration {
+        let started = self.started.and_then(|it| UNIX_EPOCH.checked_add(Duration::from_secs(it)));
+        started.and_then(|it| it.elapsed().ok()).unwrap_or_default()
+    }
 }
 
 /// What one copy of a service holds, for choosing the best: the greatest `(term, index)`.

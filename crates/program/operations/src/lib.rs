@@ -49,7 +49,8 @@ pub enum Operation {
     Exec(Command),
     Session(SessionCall),
     /// Copies files in, as `docker cp` does. `listing` holds a `Vec<Change>`, parents first, whose paths are
-    /// relative to the top. Without a `name`, the top is a folder whose contents go in `destination`.
+    /// relative to the top, and then the paths of each file that has several, which the first release leaves out.
+    /// Without a `name`, the top is a folder whose contents go in `destination`.
     CopyIn {
         listing: Listing,
         name: Option<String>,
@@ -200,6 +201,7 @@ pub struct FileUpdate {
     pub of_system: BTreeSet<String>,
     /// The paths of each file of the new base that has several.
     pub hard_links: Vec<Vec<String>>,
+    #[serde(serialize_with = "model::Overrides::serialize_whole")]
     pub overrides: model::Overrides,
 }
 

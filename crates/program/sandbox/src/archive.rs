@@ -62,7 +62,11 @@ impl Archive {
                 _ => return Err(io::Error::other("it has kept no core of a crash")),
             }
         }
-        let files = files.map_err(|errno| io::Error::other(format!("{}: {errno}", path.display())))?;
+        let mut files = files.map_err(|errno| io::Error::other(format!("{}: {errno}", path.display())))?;
+        // Until the upgrade is over, the command may be the first release's, which takes no hard links.
+        if Format::of(image).is_ok_and(|it| it.version < Format::newest().version) {
+            files.iter_mut().for_each(|file| file.same_as = None);
+        }
         let is_folder = files.first().is_none_or(|it| matches!(it.kind, ExportedKind::Directory));
         if top == Path::new(".") && !is_folder {
             return Err(io::Error::other(format!("{}: it is not a folder", path.display())));
@@ -88,14 +92,22 @@ impl Archive {
         if let Some(core) = core {
             append_core(&mut archive, &top, core, image, &mut base)?;
         }
-        for ExportedFile { path, permissions, uid, gid, modified, kind } in files {
-            let name = if path.is_empty() { top.to_owned() } else { top.join(OsStr::from_bytes(&path)) };
+        let name_of =
+            |path: &[u8]| if path.is_empty() { top.clone() } else { top.join(OsStr::from_bytes(path)) };
+        for ExportedFile { path, permissions, uid, gid, modified, kind, same_as } in files {
+            let name = name_of(&path);
             let mut header = Header::new_gnu();
             header.set_mode(permissions);
             header.set_mtime(modified.try_into().unwrap_or(0));
             header.set_uid(uid.into());
             header.set_gid(gid.into());
             header.set_size(0);
+            if let Some(first) = same_as {
+                header.set_entry_type(EntryType::Link);
+                set_target(&mut archive, &mut header, name_of(&first).as_os_str().as_bytes())?;
+                archive.append_data(&mut header, name, io::empty())?;
+                continue;
+            }
             match kind {
                 ExportedKind::Directory => {
                     header.set_entry_type(EntryType::Directory);

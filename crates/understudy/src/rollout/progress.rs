@@ -2,7 +2,7 @@
 //!
 //! An update that no rollout has made has no verdict on record, and is judged by how its service looks.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use control::api::Judgement;
@@ -114,11 +114,7 @@ impl<'a> Rollout<'a> {
 
     /// Of its program. It is zero if no replica tells.
     async fn age(&self, fleet: &Fleet, service: &Service) -> Duration {
-        let started =
-            self.cluster.details(fleet, service).await.ok().and_then(|(_, details)| details.started);
-        started
-            .and_then(|it| (SystemTime::UNIX_EPOCH + Duration::from_secs(it)).elapsed().ok())
-            .unwrap_or_default()
+        self.cluster.details(fleet, service).await.map(|(_, details)| details.age()).unwrap_or_default()
     }
 
     /// What a later command needs to judge the step, which is about to be taken. `service` is as it is now.

@@ -6,10 +6,10 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use control::api::Change;
-use control::fleet::{Fleet, SpecDigest};
+use control::fleet::{Fleet, Service, SpecDigest};
 use futures::{StreamExt, stream};
 use image::listing;
-use model::{ProgramState, ServiceSpec};
+use model::{OnUnhealthy, ProgramState, RestartPolicy, ServiceSpec};
 
 use super::trial::Failure;
 use super::{CALLS_AT_ONCE, Rollout, Step, Taken};
@@ -67,7 +67,8 @@ impl Rollout<'_> {
     }
 
     async fn has_memory_to_lose(&self, fleet: &Fleet, step: &Step<'_>) -> bool {
-        step.starts_program() && !self.cluster.is_silent(fleet, step.service).await
+        step.starts_program()
+            && self.cluster.primarys_details(fleet, step.service).await.is_none_or(|it| !it.is_silent)
     }
 
     /// Undoes the updates that have not failed, if that is asked for. Gives how many remain, and a last sentence.
@@ -107,9 +108,9 @@ impl Rollout<'_> {
         if step.old.program.files() != step.new.program.files() {
             let written =
                 self.cluster.written_in_the_way(fleet, service, (step.new, &spec), self.blobs).await?;
-            if !written.is_empty() {
-                spec.overrides.disregard_logs();
-            }
+            spec.overrides.disregards_logs = !written.is_empty()
+                && fleet.nodes.values().all(|it| it.versions.guards_files())
+                && self.has_confirmed_nothing(fleet, service, step.new).await;
             // The old program never had these, so it can run with them left in place.
             let added = self.freely_added(step)?;
             spec.overrides.keep.extend(written.into_iter().filter(|path| added.contains(path)));
@@ -117,6 +118,14 @@ impl Rollout<'_> {
         let probation = step.probation_after_undo(SpecDigest::of(&spec));
         let change = Change::Update { spec: Box::new(spec), reserve: step.service.reserve, probation };
         make_update(self.cluster, fleet, service, change, self.grace, self.blobs).await
+    }
+
+    /// Whether nobody has heard from the program since its update. Otherwise a file that looks like a plain log may hold
+    /// confirmed writes, which make sense only with the new tables.
+    async fn has_confirmed_nothing(&self, fleet: &Fleet, service: &Service, spec: &ServiceSpec) -> bool {
+        let has_run_once = spec.restart == RestartPolicy::Never && spec.on_unhealthy == OnUnhealthy::Report;
+        let details = self.cluster.primarys_details(fleet, service).await;
+        details.is_some_and(|it| !it.has_spoken || it.is_silent && has_run_once)
     }
 
     /// The paths that an update has added without `--overwrite`, and so not among the old program's data.

@@ -211,6 +211,8 @@ fn a_copy_out_is_streamed_and_fails_if_its_replica_ends() {
     let mut copy = cluster.command("cp log:/tmp/hole -").stdout(Stdio::piped()).spawn().unwrap();
     let mut archive = copy.stdout.take().unwrap();
     archive.read_exact(&mut [0; 512]).unwrap();
+    // No other replica can go on from the time that was sent.
+    cluster.ok("exec log -- touch -d @1 /tmp/hole");
     // An archive that the node had stored would not need the replica any more.
     rustix::process::kill_process(cluster.supervisor("log", primary), rustix::process::Signal::KILL).unwrap();
     assert!(std::io::copy(&mut archive, &mut std::io::sink()).unwrap() < 1 << 29);

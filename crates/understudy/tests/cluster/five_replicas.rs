@@ -61,3 +61,12 @@ fn the_number_changes_under_load_and_five_are_drained_and_come_back_from_a_power
     cluster.ok(&format!("dev fault kill {}", shrunk.primary.unwrap()));
     assert_unharmed(load);
 }
+
+#[test]
+fn a_change_of_the_number_says_what_it_waits_for() {
+    let cluster = TestCluster::start();
+    cluster.ok("run app -- sleep 600");
+    let output = cluster.command("update app --replicas 5").output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && said.contains("app waits for its replicas"), "{said}");
+}

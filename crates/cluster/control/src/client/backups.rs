@@ -2,6 +2,7 @@
 
 use std::io::Read;
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use axum::http::Method;
@@ -35,6 +36,9 @@ pub struct Particulars {
     /// How often its policy had restarted the program that ran.
     #[serde(default)]
     pub restarts: u32,
+    /// How long that had run.
+    #[serde(default)]
+    pub age: Duration,
     /// These two tell a service that has had several ids from its namesakes.
     #[serde(default)]
     pub created: Option<Time>,
@@ -77,14 +81,9 @@ impl Cluster {
         let has_ended = [&survey, &later]
             .iter()
             .any(|it| !matches!(it.fleet.health(service).program(), ProgramState::Running { .. }));
+        let details = if has_ended { None } else { self.primarys_details(&later.fleet, service).await };
         // One that is restarted again and again counts as running.
-        let has_ended = match later.fleet.health(service).primary() {
-            _ if has_ended => Some(true),
-            Some(node) => {
-                self.details_from(&later.fleet, service, node).await.ok().map(|(_, it)| it.has_just_ended)
-            }
-            None => None,
-        };
+        let has_ended = if has_ended { Some(true) } else { details.as_ref().map(|it| it.has_just_ended) };
         let restarts = match later.fleet.health(service).program() {
             ProgramState::Running { restarts } => *restarts,
             _ => 0,
@@ -103,6 +102,7 @@ impl Cluster {
             is_stopped,
             has_ended,
             restarts,
+            age: details.unwrap_or_default().age(),
             created,
             restored_from,
         };

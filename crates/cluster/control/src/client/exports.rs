@@ -17,6 +17,7 @@ use wire::{NodeId, ServiceId, ServiceName};
 use super::blobs::{SLOWEST_UPLOAD, upload_missing};
 use super::instants::{Opened, Request};
 use super::replicas::SLOW_TIMEOUT;
+use super::resuming::resume;
 use super::{CALL_TIMEOUT, Cluster, Launched, Source, within};
 use crate::api::{Admission, Restoration, Wanted};
 use crate::fleet::{Fleet, PROTECTION_KEYS, Scope, Service, SpecDigest};
@@ -115,7 +116,7 @@ impl Cluster {
             };
             Ok(Request { route, body, timeout: SLOW_TIMEOUT })
         };
-        write_all(self.open_instant(name, request).await?, into).await
+        resume(into, async |into| write_all(self.open_instant(name, request).await?, into).await).await
     }
 
     /// Calls `done` for each service, once all its replicas hold it. One that fails does not exist, unless its program

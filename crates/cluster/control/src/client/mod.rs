@@ -19,12 +19,14 @@ mod reclaiming;
 mod rehearsal;
 mod replicas;
 mod resizing;
+mod resuming;
 mod revisions;
 mod survey;
 mod trees;
 
 use std::time::Duration;
 
+pub use self::resuming::ChangedMeanwhile;
 use anyhow::{Context, Result, anyhow};
 use axum::http::Method;
 pub use backups::Particulars;

@@ -12,6 +12,7 @@ use model::ServiceSpec;
 use operations::{Outcome, WAS_READ, WAS_WRITTEN, WOULD_BE_DELETED};
 use state::ContentHash;
 use tokio::time::sleep;
+use wire::NodeId;
 
 use super::replicas::{SLOW_TIMEOUT, best_first};
 use super::{Cluster, within};
@@ -97,6 +98,11 @@ impl Cluster {
 }
 
 impl Fleet {
+    /// A change of files is judged by the primary, which any of a service's nodes may be by then.
+    pub fn node_without_guards(&self, service: &Service) -> Option<NodeId> {
+        service.holders().find(|node| self.nodes.get(node).is_some_and(|it| !it.versions.guards_files()))
+    }
+
     /// Whether a service's program may have memory to lose.
     pub fn may_be_running(&self, service: &Service) -> bool {
         let health = self.health(service);

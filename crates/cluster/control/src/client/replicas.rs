@@ -11,6 +11,7 @@ use futures::future::join_all;
 use model::{Details, ServiceSpec, Surviving, Trust};
 use wire::{NodeId, ServiceName};
 
+use super::resuming::resume;
 use super::{CALL_TIMEOUT, Cluster, POLL, Survey, within};
 use crate::fleet::{CommandId, Fleet, Scope, Service};
 use crate::https::{Failure, cut_to_size};
@@ -46,10 +47,10 @@ impl Cluster {
         from_best_replica(fleet, service, async |node| self.details_from(fleet, service, node).await).await
     }
 
-    /// Whether nobody can have heard from the program since it last started. Only its primary knows.
-    pub async fn is_silent(&self, fleet: &Fleet, service: &Service) -> bool {
-        let Some(primary) = fleet.health(service).primary() else { return false };
-        self.details_from(fleet, service, primary).await.is_ok_and(|(_, details)| details.is_silent)
+    /// A backup's may be behind.
+    pub async fn primarys_details(&self, fleet: &Fleet, service: &Service) -> Option<Details> {
+        let primary = fleet.health(service).primary()?;
+        self.details_from(fleet, service, primary).await.ok().map(|(_, details)| details)
     }
 
     pub(super) async fn details_from(
@@ -72,6 +73,10 @@ impl Cluster {
 
     /// Writes a tar archive of a file or folder of the service.
     pub async fn read_files(&self, name: ServiceName, path: &str, into: &mut impl Write) -> Result<Source> {
+        resume(into, async |into| self.read_files_once(name, path, into).await).await
+    }
+
+    async fn read_files_once(&self, name: ServiceName, path: &str, into: &mut impl Write) -> Result<Source> {
         let (source, archive) = self.open_files(name, path).await?;
         let mut archive = archive.into_data_stream();
         let broken = "the copy broke off: try again";

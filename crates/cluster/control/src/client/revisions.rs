@@ -324,7 +324,7 @@ impl Cluster {
         let name = service.name;
         let advice = match change {
             Change::Update { spec, .. } => {
-                let but = if !spec.overrides.overwrite.iter().any(|it| it.starts_with('/')) {
+                let but = if spec.overrides.overwrite.is_empty() {
                     ""
                 } else {
                     ", but for those that --overwrite named"

@@ -1,5 +1,7 @@
 //! Reading a service's files from outside, as `understudy cp` does.
 
+use std::collections::BTreeMap;
+
 use abi::Errno;
 
 use super::tree::{Tree, join};
@@ -18,6 +20,8 @@ pub struct ExportedFile {
     /// Seconds since 1970.
     pub modified: i64,
     pub kind: ExportedKind,
+    /// The path of an earlier one that is the same file.
+    pub same_as: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,7 +44,7 @@ impl Kernel {
     pub fn export_files(&mut self, base: &mut dyn Base, path: &[u8]) -> Result<Vec<ExportedFile>, Errno> {
         let tree = &mut self.fs.tree;
         let mut remaining = vec![(Vec::new(), resolve(tree, base, InodeId::ROOT, path, &mut 0)?)];
-        let mut files = Vec::new();
+        let (mut files, mut places) = (Vec::<ExportedFile>::new(), BTreeMap::new());
         while let Some((path, id)) = remaining.pop() {
             let kind = match &tree.inodes[id].kind {
                 Kind::Directory { .. } => {
@@ -59,7 +63,18 @@ impl Kernel {
                 _ => continue,
             };
             let Inode { permissions, uid, gid, modified, .. } = tree.inodes[id];
-            files.push(ExportedFile { path, permissions, uid, gid, modified: modified.seconds, kind });
+            let first =
+                matches!(kind, ExportedKind::File { .. }).then(|| *places.entry(id).or_insert(files.len()));
+            let same_as = first.and_then(|place| files.get(place)).map(|it| it.path.clone());
+            files.push(ExportedFile {
+                path,
+                permissions,
+                uid,
+                gid,
+                modified: modified.seconds,
+                kind,
+                same_as,
+            });
         }
         Ok(files)
     }

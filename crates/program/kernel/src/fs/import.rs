@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use super::inode::Data;
 use super::names::put_new;
 use super::tree::{file_footprint, join};
-use super::update::{Replaced, check_copy, forget_compiled, time_of_copy};
+use super::update::{Replaced, check_copy, forget_compiled, join_hard_links, time_of_copy};
 use super::{BaseEntry, BaseKind, Follow, Inode, InodeId, Kind, Node, Walk, report};
 use crate::call::{Call, require};
 use crate::file::Fd;
@@ -27,7 +27,8 @@ pub(crate) fn copy_in(
     name: Option<&str>,
     destination: &str,
 ) -> Result<(), String> {
-    let changes: Vec<Change> = read(cx, listing)?;
+    let (changes, rest): (Vec<Change>, _) = read(cx, listing)?;
+    let hard_links: Vec<Vec<String>> = postcard::from_bytes(&rest).unwrap_or_default();
     // One that takes the place of a file of the base is counted too, which the first round brings in.
     require_room(cx, changes.iter().map(footprint).sum())?;
     let is_folder = |file: &File| file.content == Content::Directory;
@@ -57,6 +58,14 @@ pub(crate) fn copy_in(
             }
         }
         check_copy(cx, &replaced)?;
+    }
+    let top = if name == b"." {
+        cx.kernel.fs.tree.path(directory, InodeId::ROOT)
+    } else {
+        path_in(cx, directory, &name)
+    };
+    for paths in hard_links {
+        join_hard_links(cx, paths.iter().map(|path| join(&top, path.as_bytes())).collect());
     }
     Ok(())
 }
@@ -153,8 +162,13 @@ pub(super) fn is_name(name: &str) -> bool {
     !matches!(name, "" | "." | "..") && name.len() <= super::NAME_MAX && !name.contains(['/', '\0'])
 }
 
-pub(super) fn read<T: DeserializeOwned>(cx: &mut Call, Listing { hash, size }: Listing) -> Result<T, String> {
+/// Also gives the bytes that follow it.
+pub(super) fn read<T: DeserializeOwned>(
+    cx: &mut Call,
+    Listing { hash, size }: Listing,
+) -> Result<(T, Vec<u8>), String> {
     let mut bytes = vec![0; size.min(LARGEST_LISTING) as usize];
     cx.host.read_blob(hash, 0, &mut bytes).map_err(|errno| errno.to_string())?;
-    postcard::from_bytes(&bytes).map_err(|_| "the list of files is damaged".to_owned())
+    let (list, rest) = postcard::take_from_bytes(&bytes).map_err(|_| "the list of files is damaged")?;
+    Ok((list, rest.to_vec()))
 }

@@ -1,6 +1,6 @@
 //! How the base of one spec differs from that of the next.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use image::BlobStore;
@@ -40,18 +40,24 @@ pub fn changes(
         (&file.content, file.mode, file.uid, file.gid)
     }
     let (mut changed, mut retimed) = (BTreeSet::new(), Vec::new());
+    // Of files that only get other names. With another time too, they would count as changed data.
+    let mut old_times = BTreeMap::new();
     for path in paths {
         if in_the_way.contains(path)
-            || relinked.contains(path) && new.manifest.get(path).is_some()
             || old.manifest.get(path).map(essence) != new.manifest.get(path).map(essence)
         {
             changed.insert(path.to_owned());
         } else if let (Some(old), Some(new)) = (old.manifest.get(path), new.manifest.get(path))
             && matches!(new.content, CopiedContent::File { .. })
         {
-            retimed.push(Retimed { path: path.to_owned(), from: old.modified, to: new.modified });
+            if relinked.contains(path) {
+                old_times.insert(path.to_owned(), old.modified);
+            } else {
+                retimed.push(Retimed { path: path.to_owned(), from: old.modified, to: new.modified });
+            }
         }
     }
+    changed.extend(old_times.keys().cloned());
     let of_system = &system_changes(&mut old, &mut new)? - &changed;
     changed.extend(of_system.iter().cloned());
     let text = |paths: Vec<Vec<u8>>| paths.iter().map(|path| path_text::from_bytes(path)).collect();
@@ -70,6 +76,11 @@ pub fn changes(
     }
     let own = update.changes.iter().filter(|change| !update.of_system.contains(&change.path));
     let dated = jars_dated_by(&Vec::from_iter(own.cloned()), &jars, &mut new)?;
+    for Change { path, file, .. } in update.changes.iter_mut().filter(|it| !dated.contains(&it.path)) {
+        if let Some((file, time)) = file.as_mut().zip(old_times.get(path)) {
+            file.modified = *time;
+        }
+    }
     retimed.retain(|file| file.from != file.to || dated.contains(&file.path));
     Ok(FileUpdate { retimed, dated, ..update })
 }

@@ -139,16 +139,17 @@ impl Originals {
     }
 }
 
-/// A file, or a folder and all that is in it, parents first, with paths relative to it. Contents go in `blobs`.
+/// A file, or a folder and all that is in it, parents first, with paths relative to it, and the paths of each file that
+/// has several. Contents go in `blobs`.
 pub fn list_files(
     owners: Owners,
     program: &ProgramSpec,
     host: &Path,
     blobs: &BlobStore,
-) -> Result<Vec<CopiedFile>, CopyError> {
-    let mut files = Original::read(host, blobs)?.files;
+) -> Result<(Vec<CopiedFile>, Vec<BTreeSet<String>>), CopyError> {
+    let Original { mut files, names } = Original::read(host, blobs)?;
     files.iter_mut().for_each(|file| owners.assign(program, file));
-    Ok(files)
+    Ok((files, names.into_values().filter(|names| names.len() > 1).collect()))
 }
 
 fn destination(

@@ -170,5 +170,5 @@ fn a_copy_out_outlasts_the_drain_of_the_node_that_sends_it() {
     cluster.ok(&format!("drain {sender}"));
     let output = copy.wait_with_output().unwrap();
     assert_eq!(output.status.success(), output.stdout.len() >= 60 << 20);
-    known_bug::shows("drain-ends-a-copy", output.status.success().then_some(()).ok_or("it broke off".into()));
+    assert!(output.status.success(), "it broke off");
 }

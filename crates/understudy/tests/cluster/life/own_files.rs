@@ -1,6 +1,7 @@
 //! No update, undo or copy deletes what a program has written unless it is named, mixes a database, or leaves old code running.
 
 use std::fs;
+use std::io::Read;
 use std::process::Stdio;
 
 use super::three_nodes;
@@ -96,6 +97,20 @@ fn a_rollouts_undo_brings_back_data_that_was_read_if_only_plain_logs_were_writte
     }
     let with_redo = format!("{update} --overwrite /app/rules --env ALSO=data/redo.log");
     cluster.refused(&with_redo, "has read it, and has changed /app/data/redo.log");
+}
+
+#[test]
+fn a_rollouts_undo_leaves_data_beside_a_plain_log_once_a_client_was_answered() {
+    let script = "mkdir rules log; echo $v > rules/rates
+        echo \"[ $v = 1 ] && exec sleep 600; cat rules/rates | tee -a log/events.log | busybox nc -l -p 7000; exit 1\" > server.sh";
+    let cluster = with_releases(script, "--label a=b -- sh server.sh");
+    let mut update = cluster.command("update -l a=b --copy 2:/app --healthy-for 10m");
+    let update = update.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    cluster.connect("app", 7000).read_exact(&mut [0; 2]).unwrap();
+    let said = String::from_utf8(update.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("has read it, and has changed /app/log/events.log"), "{said}");
+    cluster.ok("cp app:rules/rates rates");
+    assert_eq!(fs::read_to_string(cluster.scratch("rates")).unwrap(), "2\n");
 }
 
 #[test]
@@ -199,6 +214,43 @@ fn an_update_leaves_tables_that_are_only_read_though_code_lies_above_them_and_th
     cluster.refused("cp 2/tables/rows app:tables/", "/app/log/redo");
     cluster.ok("update app --copy 2:/app --keep /app/tables");
     assert_eq!(shell(&cluster, "cat tables/rows log/redo server.py"), "1 1 2");
+}
+
+#[test]
+fn an_update_leaves_tables_whose_log_is_in_another_tree() {
+    let cluster = with_releases("echo $v | tee server.py rows", "-- sleep 600");
+    shell(&cluster, "cat rows | tee /tmp/scratch /run/app.pid");
+    cluster.ok("update app --copy 2:/app");
+    shell(&cluster, "mkdir -p /var/lib/app; cat rows > /var/lib/app/redo");
+    cluster.refused("update app --copy 1:/app", "has read it, and has changed /var/lib/app/redo");
+    cluster.ok("update app --copy 1:/app --keep /app/rows");
+    assert_eq!(shell(&cluster, "cat rows /var/lib/app/redo server.py"), "2 2 1");
+}
+
+#[test]
+fn a_copy_keeps_hard_links_both_ways() {
+    let cluster = with_releases("mkdir deep; echo $v | tee a c; ln a deep/b", "-- sleep 600");
+    for (source, folder) in [("2", "/new"), ("2/.", "/tmp")] {
+        cluster.ok(&format!("cp {source} app:{folder}"));
+        assert_eq!(shell(&cluster, &format!("cd {folder}; echo 3 > a; cat deep/b c")), "3 2");
+    }
+    for (source, folder) in [("/new", "out"), ("/new/.", "1")] {
+        cluster.ok(&format!("cp app:{source} {folder}"));
+        let folder = cluster.scratch(folder);
+        fs::write(folder.join("a"), "4").unwrap();
+        assert_eq!(["deep/b", "c"].map(|it| fs::read_to_string(folder.join(it)).unwrap()), ["4", "2\n"]);
+    }
+}
+
+/// The first release listed no hard links, so its services' first update is of this kind.
+#[test]
+fn an_update_that_only_joins_names_leaves_a_written_one_as_it_is() {
+    let script = "mkdir data; echo $v > server.py; echo seed | tee data/a data/b
+        [ $v = 1 ] || ln -f data/a data/b; touch -d @$v data/*";
+    let cluster = with_releases(script, "-- sleep 600");
+    shell(&cluster, "echo mine > data/a");
+    cluster.ok("update app --copy 2:/app");
+    assert_eq!(shell(&cluster, "cat server.py data/*; stat -c %Y data/b"), "2 mine seed 1");
 }
 
 #[test]

@@ -195,3 +195,21 @@ fn the_upgrade_from_protocol_5_goes_node_by_node_under_load_and_all_that_was_sto
         assert_eq!(redis(&cluster, name, "get key"), "saved\n");
     }
 }
+
+#[test]
+#[cfg_attr(feature = "no-history", ignore = "needs the last release's commit")]
+fn none_of_its_nodes_is_left_to_judge_a_change_of_files() {
+    let mut cluster = cluster_of(LAST);
+    crate::moves::prepare(&cluster, "for v in 1 2; do mkdir $v; echo $v > $v/db; done");
+    cluster.ok("run app --copy 1:/app -- sleep 600");
+    cluster.ok("exec app -- sh -c 'echo mine | tee /app/db /app/log'");
+    cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
+    for change in ["update app --copy 2:/app --overwrite /app", "cp 2/db app:/app/db"] {
+        cluster.refused(change, "upgrade that node first");
+    }
+    cluster.ok("cp --overwrite 2/db app:/new");
+    cluster.ok("update app --env A=1");
+    cluster.ok("dev fault kill etcd");
+    cluster.refused("cp 2/db app:/app/db", "upgrade that node first");
+    assert_eq!(cluster.ok("exec app -- cat /app/db /new"), "mine\n2\n");
+}

@@ -1,4 +1,4 @@
-//! Names that an image gives to one file. The base and an update both bring one path at a time, so the names are
+//! Names that an image or a copy gives to one file. Each brings one path at a time, so the names are
 //! joined afterwards, before the program can have changed any.
 
 use super::files::Files;

@@ -21,7 +21,7 @@ use crate::fs::tree::{file_footprint, join};
 use crate::fs::{InodeId, Kind, Node, Target, Timestamp, is_standard_directory, remove};
 
 pub(crate) fn rebase(cx: &mut Call, listing: Listing) -> Result<Outcome, String> {
-    let update: FileUpdate = read(cx, listing)?;
+    let (update, _): (FileUpdate, _) = read(cx, listing)?;
     let failed = |errno: Errno| errno.to_string();
     let needed = footprint_of_rebase(cx, &update.changes).map_err(failed)?;
     require_room(cx, needed)?;

@@ -2,7 +2,7 @@
 //! freely. Any other change there, or to a link that leads there, takes the operator's word.
 //!
 //! The files of a database make sense only together, and no name tells which they are. So data that the program has
-//! read is held to the same rule if it has written anywhere in the same tree.
+//! read is held to the same rule if it has written anywhere at all.
 
 use model::{Override, path_text};
 use operations::{Change, Content, File, FileUpdate, WAS_READ, WAS_WRITTEN, WOULD_BE_DELETED};
@@ -32,7 +32,7 @@ pub(super) fn objections(files: &mut Files, written: &mut Written, update: &File
     let is_left_behind = |it: &&Change| it.file.is_none() && update.overrides.keep.contains(&it.path);
     let left_behind = update.changes.iter().filter(is_left_behind).map(|it| path_text::to_bytes(&it.path));
     let near_settings = Written::but_for(left_behind.collect());
-    let but_for_logs = update.overrides.disregards_logs().then(Written::but_for_logs);
+    let but_for_logs = update.overrides.disregards_logs.then(Written::but_for_logs);
     let mut judge =
         Judge { files, written, near_settings, but_for_logs, after: View::after(update), deleted };
     let objection = |change: &Change| {
@@ -138,7 +138,7 @@ impl Judge<'_, '_> {
         let Some(own) = written.around(self.files, path) else {
             present.filter(|id| !is_of_system && may_be_table(self.files, path, *id))?;
             let written = self.but_for_logs.as_mut().unwrap_or(self.written);
-            return Some(format!("{WAS_READ}{}", shown(&written.in_same_tree(self.files, path)?)));
+            return Some(format!("{WAS_READ}{}", shown(&written.possible_log_of(self.files, path)?)));
         };
         let is_free = match (present, content) {
             // Machines differ in their empty folders, under `/run` above all.

@@ -85,6 +85,13 @@ pub(super) fn may_be_table(files: &mut Files, path: &[u8], id: InodeId) -> bool 
     files.fs.tree.inodes[id].has_been_read() && !is_named_as_other && !is_code(files, &View::default(), path)
 }
 
+/// Whether it is where packages keep what all their users only read, such as time zones.
+pub(super) fn is_of_distribution(path: &[u8]) -> bool {
+    let rest = path.strip_prefix(b"/usr/local").or(path.strip_prefix(b"/usr")).unwrap_or(path);
+    ["/lib/", "/lib64/", "/share/"].iter().any(|folder| rest.starts_with(folder.as_bytes()))
+        && !path.starts_with(b"/share/")
+}
+
 /// Whether a file is a log for people to read: text, named as `app.log` or `app.log.1` is, and not as `0003.log`.
 pub(super) fn is_plain_log(files: &mut Files, path: &[u8], id: InodeId) -> bool {
     let path = String::from_utf8_lossy(path).to_lowercase();

@@ -7,13 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::files::Files;
 use super::folders_above;
-use super::sorts::{has_code, is_code, is_named_as_settings, is_plain_log};
+use super::sorts::{has_code, is_code, is_named_as_settings, is_of_distribution, is_plain_log};
 use super::view::{Entry, View};
 use crate::fs::tree::join;
 use crate::fs::{BaseKind, InodeId, Kind, is_standard_directory};
 
 /// Python writes this beside any code that it runs, and makes it again if it is missing.
 pub(super) const PYTHONS_CACHE: &[u8] = b"__pycache__";
+
+/// Linux may empty these at any boot, so no program keeps its data there.
+const SCRATCH_FOLDERS: &[&[u8]] = &[b"/dev", b"/run", b"/tmp", b"/var/cache", b"/var/run"];
 
 pub(super) fn is_pythons_cache(path: &[u8]) -> bool {
     path.split(|byte| *byte == b'/').any(|name| name == PYTHONS_CACHE)
@@ -40,6 +43,8 @@ pub(super) struct Written {
     behind: BTreeMap<InodeId, Option<Vec<u8>>>,
     databases: BTreeMap<InodeId, Option<Vec<u8>>>,
     trees: BTreeMap<InodeId, Option<Vec<u8>>>,
+    /// Outside of [`SCRATCH_FOLDERS`], once that has been looked for.
+    lasting: Option<Option<Vec<u8>>>,
     /// Files that don't count.
     disregarded: BTreeSet<Vec<u8>>,
     disregards_logs: bool,
@@ -54,16 +59,24 @@ impl Written {
         Self { disregards_logs: true, ..Self::default() }
     }
 
-    /// At any depth of a folder that `path` lies in, though that has code.
-    pub fn in_same_tree(&mut self, files: &mut Files, path: &[u8]) -> Option<Vec<u8>> {
-        folders_above(path).filter(|it| may_be_database(it)).find_map(|folder| {
+    /// For a file that may be a table: at any depth of a folder that it lies in, though that has code, or else in any
+    /// other tree. Tables in `/opt/app` may have their log in `/var/lib/app`.
+    pub fn possible_log_of(&mut self, files: &mut Files, path: &[u8]) -> Option<Vec<u8>> {
+        let near = folders_above(path).filter(|it| may_be_database(it)).find_map(|folder| {
             let id = files.find(folder).filter(|id| files.is_folder(*id))?;
             if !self.trees.contains_key(&id) {
                 let found = self.beneath(files, folder, id);
                 self.trees.insert(id, found);
             }
             self.trees[&id].clone()
-        })
+        });
+        if near.is_some() || is_of_distribution(path) {
+            return near;
+        }
+        if self.lasting.is_none() {
+            self.lasting = Some(self.beneath_but_for(files, b"/", InodeId::ROOT, SCRATCH_FOLDERS));
+        }
+        self.lasting.clone()?
     }
 
     /// In a folder that `path` lies in, at any depth: a database's tables may be in folders beside its log.
@@ -92,9 +105,21 @@ impl Written {
 
     /// In a folder, or in any that is beneath it.
     pub fn beneath(&mut self, files: &mut Files, path: &[u8], folder: InodeId) -> Option<Vec<u8>> {
+        self.beneath_but_for(files, path, folder, &[])
+    }
+
+    fn beneath_but_for(
+        &mut self,
+        files: &mut Files,
+        path: &[u8],
+        folder: InodeId,
+        skipped: &[&[u8]],
+    ) -> Option<Vec<u8>> {
         let mut remaining = vec![(path.to_vec(), folder)];
         while let Some((path, id)) = remaining.pop() {
-            if let found @ Some(_) = self.directly_in(files, &path, id) {
+            if skipped.contains(&&path[..]) {
+                continue;
+            } else if let found @ Some(_) = self.directly_in(files, &path, id) {
                 return found;
             }
             remaining.extend(known_in(files, &path, id).into_iter().filter(|(_, id)| files.is_folder(*id)));

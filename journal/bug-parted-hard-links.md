@@ -1,0 +1,9 @@
+# `cp` parted hard links, and joining them had an update refused
+
+- **Found by** an independent check of updates, by a model.
+- **Showed.** After `cp`, in either direction, a write through one name was not seen through the other. And the first update of a service from e60a440 was refused if its copies had a hard link that the program had written to.
+- **Cause.** A copy listed each name as a file of its own. That release did so for `--copy` too, so the next update joins the names. With a new time as well, that counted as a change of data beside a written file.
+- **Fix.** The list of a copy in ends with its hard links, which an older kernel passes over. The archive of a copy out has them once the service's state is upgraded, and the command makes one only to a file of the same archive.
+  A file that only gets other names keeps its time, and so is no change of data. A name that the program has written stays apart.
+- **Tests.** `life::own_files::a_copy_keeps_hard_links_*` and `an_update_that_only_joins_names_*`.
+- **Cost.** A copy out with hard links fails with e60a440's command, and on a file system that has none. A copy to `-` works with both.
