@@ -445,6 +445,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [`update --replicas` waited in silence](bug-silent-resizing.md).
 - [During the upgrade, `update` and `cp` destroyed a program's data](bug-old-node-judges-files.md).
 - [A restart waited seconds for a core](bug-restart-waits-for-a-core.md).
+- [A restore that could not end held a serving service](bug-restore-without-a-fence.md).
 - [A drain ended an export](bug-drain-ends-an-export.md).
 - [`apply` deleted a service that was being imported, or had been since it looked](bug-apply-deletes-an-import.md).
 - [An update during an import was made by half](bug-update-during-an-import.md).

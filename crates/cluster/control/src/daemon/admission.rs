@@ -59,6 +59,7 @@ fn place(
             },
             None => None,
         };
+        old.map_or(Ok(()), |old| recovery::require_fence(fleet, &api.parts.borrow(), old))?;
         if fleet.unrecorded().any(|ahead| ahead.values().filter(|held| held.name == *name).count() > 1) {
             return Err(Failure::Refused(format!("{name} already exists, and {ADVICE}")));
         } else if choice.is_none() && lost_names.contains(name) {

@@ -11,14 +11,15 @@ use model::{RecordState, Recovery};
 use records::Machine;
 use records::founding::{Command, Progress};
 use records::recovery::{self, Awaited, Case, Step};
-use wire::{NodeId, ServiceId, ServiceName};
+use wire::{NodeId, Role, ServiceId, ServiceName};
 
 use super::api::Api;
 use super::changes::Changes;
 use super::founding::{Attempts, is_fit, lacks_machines};
 use super::lookout::{self, Majority};
 use super::mirror::Mirror;
-use crate::fleet::{CommandId, Fleet, Members, Service};
+use crate::fleet::parts::Parts;
+use crate::fleet::{CommandId, Fleet, Members, NodeState, Service};
 use crate::https::Failure;
 use crate::placement::Planner;
 
@@ -73,6 +74,22 @@ pub fn restored_over(
     let is_as_seen =
         present.id == id && present.state() == RecordState::Live && present.history.remove_by.is_none();
     is_as_seen.then_some(ControlFlow::Continue(present)).ok_or_else(changed)
+}
+
+/// A restore needs all gateways or all of the service's nodes. Its clients must not be held for one that has neither.
+pub fn require_fence(fleet: &Fleet, parts: &Parts, old: &Service) -> Result<(), Failure> {
+    let gateway = parts
+        .of(Role::Gateway)
+        .filter(|it| it.state == NodeState::Down)
+        .find_map(|it| fleet.gateways.keys().find(|listed| listed.to_string() == it.name));
+    match gateway.zip(old.holders().find(|node| !fleet.is_alive(*node))) {
+        Some((gateway, node)) if fleet.health(old).is_serving() => Err(Failure::Refused(format!(
+            "{} goes on as it is, since {gateway} and {node} are both down, and can't be told to stop serving it: \
+             bring one back, or if that is off for good, run `understudy forget gateway {gateway}`",
+            old.name
+        ))),
+        _ => Ok(()),
+    }
 }
 
 pub fn suspend_for_restore(old: &Service, successor: &Service) -> Service {

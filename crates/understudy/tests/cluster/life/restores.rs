@@ -4,10 +4,12 @@ use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::ops::RangeInclusive;
+use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use control::health::State;
+use lab::dev::Layout;
 use model::RecordState;
 
 use super::{three_nodes, through_a_failover};
@@ -190,4 +192,22 @@ fn a_restore_in_place_ends_beside_a_dead_machine_that_has_no_spare() {
     let mut restore = cluster.command("restore app --from vault --accept-loss").spawn().unwrap();
     await_value(|| restore.try_wait().unwrap(), Option::is_some);
     assert!(restore.wait().unwrap().success());
+}
+
+#[test]
+fn a_restore_in_place_that_could_not_end_holds_no_client() {
+    let cluster = TestCluster::with(Layout { nodes: 3, gateways: 2, ..Layout::default() });
+    cluster.ok("run app -- sleep 600");
+    cluster.ok("backup app --to vault");
+    cluster.ok(&format!("dev fault kill g1 {}", cluster.await_state("app", State::Protected).backups[0]));
+    await_value(|| cluster.fleet().reports.len(), |alive| *alive == 2);
+    await_value(|| cluster.ok("gateways"), |it| it.contains("down"));
+    cluster.await_state("app", State::Degraded);
+    let mut restore =
+        cluster.command("restore app --from vault --accept-loss").stderr(Stdio::piped()).spawn().unwrap();
+    await_value(|| restore.try_wait().unwrap(), Option::is_some);
+    let said = String::from_utf8(restore.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("goes on as it is") && said.contains("forget gateway g1"), "{said}");
+    cluster.ok("forget gateway g1");
+    cluster.ok("restore app --from vault --accept-loss");
 }
