@@ -219,7 +219,6 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [A private mapping showed zeros where its file had grown](bug-mapping-misses-growth.md).
 - [Forked workers fall behind if their memory is sparse, or differs all over](bug-workers-outgrow-their-copies.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
-- [A drain breaks off a copy out of a service](bug-drain-ends-a-copy.md).
 - [A primary without a majority used up its packets' tries](bug-tries-spent-without-a-lease.md).
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
 - [A client can't use a port again for a minute](bug-no-timestamps.md).
@@ -444,6 +443,12 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [After a lost etcd, `apply` started a second service of the same name](bug-name-of-an-unheard-service.md).
 - [`status` said `holding` of a service whose primary had an expired certificate](bug-expired-primary-looks-dead.md).
 - [A power cut of the nodes was reported as the loss of all gateways](bug-gateways-blamed-for-the-nodes.md).
+- [A drain broke off a copy out of a service](bug-drain-ends-a-copy.md).
+- [`cp` parted hard links, and joining them had an update refused](bug-parted-hard-links.md).
+- [`update --replicas` waited in silence](bug-silent-resizing.md).
+- [During the upgrade, `update` and `cp` destroyed a program's data](bug-old-node-judges-files.md).
+- [A restart waited seconds for a core](bug-restart-waits-for-a-core.md).
+- [A restore that could not end held a serving service](bug-restore-without-a-fence.md).
 - [A drain ended an export](bug-drain-ends-an-export.md).
 - [`apply` deleted a service that was being imported, or had been since it looked](bug-apply-deletes-an-import.md).
 - [An update during an import was made by half](bug-update-during-an-import.md).
@@ -624,6 +629,8 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A revoked admin removed a service](bug-lost-revocation.md).
 - [Secrets reached the audit log, a temporary folder and cores](bug-leaked-secrets.md).
 - [Any user could stop backups, and seven smaller gaps in the guards](bug-open-lock.md).
+- [An emptied list of the revoked cleared everyone](bug-emptied-revocations.md).
+- [An image's health check had no bound on its length](bug-endless-health-check.md).
 - [Two stolen keys can have a service taken for removed](bug-unsigned-tombstones.md).
 - [A gateway that was renewed in place never reached etcd again](bug-gateway-misses-renewal.md).
 - [One flipped bit on a gateway's disk stopped a service](bug-damaged-table.md).
