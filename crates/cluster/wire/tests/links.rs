@@ -1,6 +1,7 @@
 //! Two ends of a QUIC link on loopback, with a clock that the test moves.
 
 use std::collections::VecDeque;
+use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -30,6 +31,8 @@ struct Pair {
     loss: f64,
     path_mtu: usize,
     delay: Duration,
+    /// Each datagram takes up to this much longer, whatever the others take.
+    jitter: Duration,
     /// For how long a run of datagrams occupies the path.
     time_for_each: Duration,
     random: rand::rngs::StdRng,
@@ -37,6 +40,14 @@ struct Pair {
 
 fn node(name: &str) -> Identity {
     Identity::new(Role::Node, name).unwrap()
+}
+
+/// Has a run come again, one datagram at a time.
+fn send_singly(run: Datagrams, port: u16) {
+    let socket = UdpSocket::bind(("127.0.0.1", 0)).unwrap();
+    for datagram in run {
+        socket.send_to(&datagram, ("127.0.0.1", port)).unwrap();
+    }
 }
 
 impl Pair {
@@ -66,13 +77,14 @@ impl Pair {
             path: VecDeque::new(),
             drained_at: now,
         });
-        let (delay, time_for_each) = Default::default();
+        let (delay, jitter, time_for_each) = Default::default();
         Self {
             now,
             ends,
             loss: 0.0,
             path_mtu: usize::MAX,
             delay,
+            jitter,
             time_for_each,
             random: SeedableRng::seed_from_u64(1),
         }
@@ -89,19 +101,29 @@ impl Pair {
         for _ in 0..span.as_millis() {
             self.now += MS;
             for End { socket, link, frames, wake_ups, largest_datagram, path, drained_at } in &mut self.ends {
+                let port = socket.port().unwrap();
                 while socket.receive(|datagrams| {
+                    if !self.jitter.is_zero() && datagrams.size() > datagrams.next_size() {
+                        return send_singly(datagrams, port);
+                    }
                     *wake_ups += 1;
                     *largest_datagram = datagrams.next_size().max(*largest_datagram);
                     *drained_at = self.now.max(*drained_at) + self.time_for_each;
-                    path.extend(
-                        (!self.random.random_bool(self.loss) && datagrams.next_size() <= self.path_mtu)
-                            .then_some((*drained_at + self.delay, datagrams)),
-                    );
+                    if self.random.random_bool(self.loss) || datagrams.next_size() > self.path_mtu {
+                        return;
+                    }
+                    let at = *drained_at + self.delay;
+                    if self.jitter.is_zero() {
+                        path.push_back((at, datagrams));
+                    } else {
+                        let at = at + self.jitter.mul_f64(self.random.random());
+                        path.insert(path.partition_point(|(other, _)| *other <= at), (at, datagrams));
+                    }
                 }) {}
                 while let Some((_, datagrams)) = path.pop_front_if(|(at, _)| *at <= self.now) {
                     link.handle(self.now, datagrams);
                 }
-                link.receive(|frame| frames.push(frame))?;
+                link.receive(self.now, |frame| frames.push(frame))?;
                 link.hand_over(self.now, 64 << 10)?;
                 link.transmit(self.now, socket, false);
             }
@@ -183,6 +205,22 @@ fn a_long_path_that_loses_a_little_still_carries_much() {
     pair.run(3000 * MS).unwrap();
     assert_eq!(pair.ends[1].frames.len(), 10_000);
     assert!(pair.ends[0].link.is_lossy() && !Pair::established().ends[0].link.is_lossy());
+}
+
+#[test]
+fn a_busy_link_keeps_up_on_a_path_that_reorders() {
+    for (jitter, loss) in [(20, 0.0), (100, 0.0), (200, 0.0), (20, 0.01), (100, 0.01)] {
+        let mut pair = Pair::established();
+        (pair.jitter, pair.loss) = (jitter * MS, loss);
+        let mut longest = Duration::ZERO;
+        // Five megabytes a second.
+        for sent in 1..=500 {
+            pair.ends[0].link.send(Lane::Bulk, &[vec![0; 100_000].into()]);
+            pair.run(20 * MS).unwrap();
+            longest = longest.max(20 * MS * (sent - pair.ends[1].frames.len() as u32));
+        }
+        assert!(longest < 2000 * MS, "{jitter} ms, {loss}: it fell {longest:?} behind");
+    }
 }
 
 /// Sends frames `gap` apart. Returns how long one took on average, and the runs of datagrams for each.

@@ -23,7 +23,7 @@ pub(super) const SMALL_PACKET: u16 = 1200;
 pub(super) const LARGEST_PACKET: u16 = 2 * LARGEST_DATAGRAM;
 /// Of IPv6 and UDP.
 const OUTER_HEADERS: u16 = 48;
-/// QUIC drops a packet that more than this many have overtaken.
+/// A packet that more than this many have overtaken is lost. A path that reorders so much gets small packets.
 const MOST_OVERTAKEN: u32 = 128;
 
 pub(super) fn is_fragment(datagram: &[u8]) -> bool {

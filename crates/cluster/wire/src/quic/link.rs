@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
     ClientConfig, Connection, ConnectionError, ConnectionHandle, DatagramEvent, Dir, Endpoint,
@@ -15,6 +15,8 @@ use rustls::pki_types::CertificateDer;
 use super::congestion::{Congestion, SMALL_PACKETS_FOR};
 use super::fragments::{Fragmenter, LARGEST_PACKET, Reassembly, SMALL_PACKET};
 use super::lane::{Incoming, Lane, Outgoing};
+use super::numbers::{HalfBlankIds, Numbering, take_number};
+use super::order::Order;
 use super::socket::LONGEST_RUN;
 use super::{Datagrams, Socket};
 use crate::tls::Route;
@@ -90,6 +92,9 @@ pub struct Link {
     packets: Vec<u8>,
     fragmenter: Fragmenter,
     reassembly: Reassembly,
+    numbering: Numbering,
+    order: Order,
+    in_order: Vec<BytesMut>,
     /// QUIC forgets these when it goes back to small packets.
     earlier_round_trips: Option<(Duration, Duration)>,
     has_news: bool,
@@ -129,6 +134,7 @@ impl Link {
 
     fn new(introduction: Introduction) -> Result<Self, Error> {
         let mut config = EndpointConfig::default();
+        config.cid_generator(|| Box::new(HalfBlankIds));
         config.grease_quic_bit(false).max_udp_payload_size(LARGEST_PACKET).map_err(setup)?;
         Ok(Self {
             introduction,
@@ -141,6 +147,9 @@ impl Link {
             packets: Vec::new(),
             fragmenter: Fragmenter::new(introduction.mtu),
             reassembly: Reassembly::default(),
+            numbering: Numbering::new(),
+            order: Order::default(),
+            in_order: Vec::new(),
             earlier_round_trips: None,
             has_news: false,
             has_work: true,
@@ -211,7 +220,7 @@ impl Link {
 
     pub fn deadline(&self) -> Option<Instant> {
         let ack_at = self.unanswered.map(|(since, _)| since + ACK_DELAY);
-        [self.quic_deadline, ack_at, self.probe_at()].into_iter().flatten().min()
+        [self.quic_deadline, ack_at, self.probe_at(), self.order.deadline()].into_iter().flatten().min()
     }
 
     fn probe_at(&self) -> Option<Instant> {
@@ -246,13 +255,27 @@ impl Link {
     }
 
     pub fn handle(&mut self, now: Instant, mut datagrams: Datagrams) {
+        while let Some(mut packet) = datagrams.next_packet(&mut self.reassembly) {
+            match take_number(&mut packet) {
+                Some(number) => self.order.add(now, number, packet, |it| self.in_order.push(it)),
+                None => self.in_order.push(packet),
+            }
+        }
+        self.open_packets(now);
+    }
+
+    /// Hands QUIC the packets whose turn has come.
+    fn open_packets(&mut self, now: Instant) {
+        if self.in_order.is_empty() {
+            return;
+        }
         // Refusals and resets are not sent: they would only tell what the next introduction does.
         let mut reply = Vec::new();
-        while let Some(packet) = datagrams.next_packet(&mut self.reassembly) {
+        for packet in self.in_order.drain(..) {
             self.unanswered.get_or_insert((now, 0)).1 += packet.len().min(ACK_BYTES_A_PACKET);
-            self.has_work |= !self.is_established();
+            self.has_work |= self.streams.is_none();
             self.has_news = true;
-            let event = self.endpoint.handle(now, self.address(), None, None, packet, &mut reply);
+            let event = self.endpoint.handle(now, self.introduction.address, None, None, packet, &mut reply);
             match (event, &mut self.connection) {
                 (Some(DatagramEvent::ConnectionEvent(to, event)), Some((handle, connection)))
                     if to == *handle =>
@@ -281,7 +304,9 @@ impl Link {
     }
 
     /// Delivers the frames that have become whole.
-    pub fn receive(&mut self, mut deliver: impl FnMut(Bytes)) -> Result<(), Error> {
+    pub fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Bytes)) -> Result<(), Error> {
+        self.order.release(now, |it| self.in_order.push(it));
+        self.open_packets(now);
         let Some((handle, connection)) = &mut self.connection else { return Ok(()) };
         if !std::mem::take(&mut self.has_news) {
             return Ok(());
@@ -359,12 +384,17 @@ impl Link {
             self.packets.clear();
             let at_once = if singly { 1 } else { LONGEST_RUN / usize::from(connection.current_mtu()) };
             let Some(run) = connection.poll_transmit(now, at_once, &mut self.packets) else { return };
-            let (packets, fragment) = (&self.packets[..run.size], usize::from(self.fragmenter.datagram));
-            let (datagrams, size) = match run.segment_size.unwrap_or(run.size) {
-                size if size <= fragment => (packets, size),
+            let (packets, fragment) = (&mut self.packets[..run.size], usize::from(self.fragmenter.datagram));
+            let size = run.segment_size.unwrap_or(run.size);
+            if size > fragment && wants_small {
                 // It is the probe for large packets, and is to fail.
-                _ if wants_small => continue,
-                size => (self.fragmenter.cut(packets, size), fragment),
+                continue;
+            }
+            packets.chunks_mut(size).for_each(|packet| self.numbering.mark(packet));
+            let (datagrams, size) = if size <= fragment {
+                (&*packets, size)
+            } else {
+                (self.fragmenter.cut(packets, size), fragment)
             };
             if self.congestion.state().doubling.doubles(now, run.size) {
                 socket.send(run.destination, datagrams, size);

@@ -4,14 +4,16 @@
 //! two ends first meet over [`tls`](crate::tls) at a node's fixed port, and tell each other theirs. That
 //! [`Introduction`] also settles the protocol's version, and nothing is read from anyone else.
 //!
-//! `quinn-proto` recovers from loss and encrypts. The timers, the congestion window and the `fragments`
-//! of large packets are ours: `journal/quic.md` and `journal/large-packets.md` say why.
+//! `quinn-proto` recovers from loss and encrypts. The timers, the congestion window, the `order` of packets and the
+//! `fragments` of large ones are ours: `journal/quic.md` and `journal/large-packets.md` say why.
 
 mod congestion;
 mod doubling;
 mod fragments;
 mod lane;
 mod link;
+mod numbers;
+mod order;
 mod socket;
 
 pub use self::lane::Lane;

@@ -65,7 +65,7 @@ impl Linker {
         while self.link.backlog() > 0 || self.link.silent_since().is_some() {
             let now = Instant::now();
             while self.socket.receive(|datagrams| self.link.handle(now, datagrams)) {}
-            if self.link.receive(drop).is_err() || now > began + PATIENCE {
+            if self.link.receive(now, drop).is_err() || now > began + PATIENCE {
                 return false;
             }
             self.link.hand_over(now, usize::MAX).unwrap();

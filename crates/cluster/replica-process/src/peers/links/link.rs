@@ -193,7 +193,7 @@ impl Link {
     pub fn receive(&mut self, now: Instant) -> Result<Vec<Bytes>, quic::Error> {
         self.visit_pump(now)?;
         if let Some(flow) = &mut self.flow {
-            flow.quic.receive(|frame| self.frames.push(frame))?;
+            flow.quic.receive(now, |frame| self.frames.push(frame))?;
             self.readings = flow.readings();
         }
         Ok(std::mem::take(&mut self.frames))

@@ -174,7 +174,7 @@ impl Shared {
             if meter.take_rush(flow.quic.backlog()) {
                 stays_until = now + LINGER;
             }
-            let received = flow.quic.receive(|frame| frames.push(frame));
+            let received = flow.quic.receive(now, |frame| frames.push(frame));
             if !frames.is_empty() {
                 self.desk().frames.append(&mut frames);
                 // Were that to fail, the loop would find them at its next turn.
