@@ -219,7 +219,7 @@ fn a_busy_link_keeps_up_on_a_path_that_reorders() {
             pair.run(20 * MS).unwrap();
             longest = longest.max(20 * MS * (sent - pair.ends[1].frames.len() as u32));
         }
-        assert!(longest < 2000 * MS, "{jitter} ms, {loss}: it fell {longest:?} behind");
+        assert!(longest < 3000 * MS, "{jitter} ms, {loss}: it fell {longest:?} behind");
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! `quinn-proto` drops a packet that more than 128 others have overtaken, and its sender gives up on one that is much
 //! later than the quickest. So to QUIC a path that reorders loses most of what a busy link sends. Here a packet waits
-//! for those before it, for about as long as packets have lately been late. Where few are, nothing waits.
+//! for those before it, for about as long as packets have lately been late. Nothing waits where few are, or
+//! where the link is so quiet that a repair serves it better.
 //!
 //! The [numbers](super::numbers) are not authenticated. A forged one can delay or lose packets, as the path can.
 
@@ -17,22 +18,25 @@ const MOST_HELD: usize = 16 << 20;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// One packet in this many is not waited for. To repair so few costs less than to hold up all the others.
 const STRAGGLERS: u32 = 32;
-/// That is of at most this many of the latest packets.
+/// Nor is one that fewer bytes than these have overtaken: the smallest window has room to repair it.
+const BUSY: usize = 32 << 10;
+/// Lateness is that of at most this many of the latest packets.
 const REMEMBERED: u32 = 4096;
+
+const TOO_LATE: usize = LONGEST_WAIT.as_micros().ilog2() as usize + 2;
 
 /// How late packets have been.
 #[derive(Default)]
 struct Lateness {
-    /// By the number of bits in the microseconds.
-    counts: [u32; LONGEST_WAIT.as_micros().ilog2() as usize + 2],
+    /// By the number of bits in the microseconds. The last are those that no wait would have saved.
+    counts: [u32; TOO_LATE + 1],
     total: u32,
 }
 
 impl Lateness {
     fn note(&mut self, late: Duration) {
-        // No wait would have saved it.
-        let late = if late > LONGEST_WAIT { 0 } else { late.as_micros() };
-        self.counts[(u128::BITS - late.leading_zeros()) as usize] += 1;
+        let bits = (u128::BITS - late.as_micros().leading_zeros()) as usize;
+        self.counts[bits.min(TOO_LATE)] += 1;
         self.total += 1;
         if self.total > REMEMBERED {
             self.counts = self.counts.map(|count| count / 2);
@@ -47,7 +51,8 @@ impl Lateness {
             later -= count;
             later <= self.total / STRAGGLERS
         });
-        LONGEST_WAIT.min(Duration::from_micros(((1 << bits.unwrap_or(0)) - 1) * 3 / 2))
+        let bits = bits.filter(|bits| *bits < TOO_LATE).unwrap_or(0);
+        LONGEST_WAIT.min(Duration::from_micros(((1 << bits) - 1) * 3 / 2))
     }
 }
 
@@ -67,7 +72,8 @@ pub(super) struct Order {
 impl Order {
     /// Passes on this packet, unless it is to wait, and any that have waited for it.
     pub fn add(&mut self, now: Instant, number: u32, packet: BytesMut, mut pass: impl FnMut(BytesMut)) {
-        match self.note_arrival(now, number).filter(|place| self.awaited().is_some_and(|it| it.0 < *place)) {
+        let place = self.note_arrival(now, number, packet.len());
+        match place.filter(|place| self.awaited().is_some_and(|it| it.0 < *place)) {
             Some(place) => {
                 self.held.entry(place).or_insert_with(|| {
                     self.held_bytes += packet.len();
@@ -106,7 +112,7 @@ impl Order {
     }
 
     /// Returns the packet's place.
-    fn note_arrival(&mut self, now: Instant, number: u32) -> Option<u64> {
+    fn note_arrival(&mut self, now: Instant, number: u32, size: usize) -> Option<u64> {
         let (ahead, highest) = (i64::from(number.wrapping_sub(self.highest.0).cast_signed()), self.highest.1);
         if ahead.unsigned_abs() > FARTHEST {
             self.missing.clear();
@@ -123,7 +129,8 @@ impl Order {
             }
         } else if let Some(overtaken) = self.missing.remove(&place) {
             // Packets that are read together have the same time.
-            self.lateness.note(now.saturating_duration_since(overtaken).max(Duration::from_micros(1)));
+            let late = now.saturating_duration_since(overtaken).max(Duration::from_micros(1));
+            self.lateness.note(if (highest - place) as usize * size < BUSY { Duration::ZERO } else { late });
         }
         Some(place)
     }
@@ -140,14 +147,16 @@ mod tests {
     const FIRST: u32 = u32::MAX - 50;
 
     fn index(packet: &[u8]) -> u32 {
-        u32::from_le_bytes(packet.try_into().unwrap())
+        u32::from_le_bytes(*packet.first_chunk().unwrap())
     }
 
     /// Returns which are passed on.
     fn add(order: &mut Order, now: Instant, packets: impl IntoIterator<Item = u32>) -> Vec<u32> {
         let mut passed = Vec::new();
         for it in packets {
-            order.add(now, FIRST.wrapping_add(it), it.to_le_bytes()[..].into(), |it| passed.push(index(&it)));
+            order.add(now, FIRST.wrapping_add(it), it.to_le_bytes().repeat(300)[..].into(), |it| {
+                passed.push(index(&it))
+            });
         }
         passed
     }
@@ -159,6 +168,16 @@ mod tests {
             now += MS;
             assert_eq!(add(&mut order, now, [it, it, it - 3]), [it, it, it - 3]);
             assert_eq!(order.deadline(), None);
+        }
+    }
+
+    #[test]
+    fn nothing_waits_on_a_quiet_link_nor_for_packets_that_come_too_late() {
+        for (count, late) in [(20, 30 * MS), (100, 2 * LONGEST_WAIT)] {
+            let (mut order, now) = (Order::default(), Instant::now());
+            add(&mut order, now, (0..=count).step_by(2));
+            add(&mut order, now + late, (1..count).step_by(2));
+            assert_eq!(add(&mut order, now + late, [count + 2]), [count + 2]);
         }
     }
 
