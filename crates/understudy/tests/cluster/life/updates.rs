@@ -14,6 +14,9 @@ use super::{three_nodes, through_a_failover};
 use crate::harness::{TestCluster, await_value, machine, uninterrupted};
 use crate::moves::prepare;
 
+/// That of the run's first process, for a shell.
+const COMMAND_LINE: &str = "/proc/$(id=2; until [ -e /proc/$id ]; do id=$((id + 1)); done; echo $id)/cmdline";
+
 #[test]
 fn mariadb_starts_from_its_folder_and_keeps_its_rows_and_address_through_an_update() {
     let cluster = three_nodes();
@@ -97,9 +100,9 @@ fn a_new_image_replaces_all_but_what_is_to_be_kept() {
     let shell = |line: &str| cluster.ok(&format!("exec app -- busybox sh -c '{line}'"));
     shell("cat seen; echo mine > changed; rm deleted; mv moved elsewhere; echo data > data");
     let look = || {
-        shell(
-            "echo $V $OWN only* $(cat /proc/2/cmdline seen unseen changed elsewhere data own; ls deleted moved)  || true",
-        )
+        shell(&format!(
+            "echo $V $OWN only* $(cat {COMMAND_LINE} seen unseen changed elsewhere data own; ls deleted moved)  || true",
+        ))
     };
     let expected = |version| {
         format!(
@@ -639,7 +642,7 @@ fn apply_updates_in_order_and_stops_at_the_first_failure() {
         let lines = commands.iter().enumerate().map(|(number, it)| format!("s{number} -- {it}\n"));
         fs::write(cluster.scratch("fleet"), String::from_iter(lines)).unwrap();
     };
-    let argument = |name| cluster.ok(&format!("exec {name} -- cat /proc/2/cmdline"));
+    let argument = |name| cluster.ok(&format!("exec {name} -- sh -c 'cat {COMMAND_LINE}'"));
     write(["sleep 600"; 4]);
     cluster.ok("apply --allow-restart -f fleet");
     write(["sleep 601", "sleep 600", "false", "sleep 601"]);
@@ -666,7 +669,7 @@ fn an_apply_that_has_failed_takes_down_no_more_when_it_is_run_again() {
     for _ in 0..2 {
         cluster.refused("apply --allow-restart -f fleet", "a exited with status 1. Its update is undone");
     }
-    assert!(cluster.ok("exec a -- cat /proc/2/cmdline").contains("600"));
+    assert!(cluster.ok(&format!("exec a -- sh -c 'cat {COMMAND_LINE}'")).contains("600"));
     assert_eq!(cluster.ok("logs b"), "");
     write("sleep 601");
     assert_eq!(

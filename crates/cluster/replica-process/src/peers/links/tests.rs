@@ -71,7 +71,7 @@ fn frames_stay_in_order_both_ways_as_a_link_goes_to_its_thread_and_comes_back() 
             was_lent |= is_lent(&links);
             while socket.receive(|datagrams| far_end.handle(now, datagrams)) {}
             let mut frames = Vec::new();
-            far_end.receive(|frame| frames.push(frame))?;
+            far_end.receive(now, |frame| frames.push(frame))?;
             frames.into_iter().for_each(|frame| far_end.send(Lane::Bulk, &[frame]));
             far_end.hand_over(now, usize::MAX)?;
             far_end.transmit(now, &socket, false);
@@ -95,7 +95,7 @@ fn the_link_that_a_failover_needs_carries_a_backlog_before_its_first_acknowledge
         links.receive(now);
         links.finish_turn(now);
         while socket.receive(|datagrams| far_end.handle(now, datagrams)) {}
-        far_end.receive(|frame| received += frame.len()).unwrap();
+        far_end.receive(now, |frame| received += frame.len()).unwrap();
         if answers {
             far_end.transmit(now, &socket, false);
         }
