@@ -44,5 +44,24 @@ The load went on for 28 s after that. These are the longest waits, in single run
 
 So the last rule showed little gain of its own there. On 300 machines, with all of these, the same fault [ended within 6 s, and did not spread](three-hundred-machines.md#the-fourth-run).
 
-**Open.** With room for only three or four times its usual packets, a path that drops nothing still stays jammed. The queue does drain. But the first leases bring every service's replay and backlog at once, which fill it again, and the leases lapse.
+With room for only three or four times its usual packets, a path that drops nothing still stayed jammed. The queue does drain. But the first leases bring every service's replay and backlog at once, which fill it again, and the leases lapse.
 A window of unconfirmed packets for each gateway, and replays that take turns, were not built.
+
+## A gateway that knows of its queue
+
+A gateway now [times its probes](bug-overtaken-request.md#routes-stayed-with-a-late-gateway), so routes leave it. While most answers take over 0.5 s, it replays nothing that is only overdue (`gateway/src/daemon/jam.rs`).
+While they outlast any lease, its stamps say so, and primaries send it no output and no searches. The queue then acts like a cut, which they get over.
+The tests are `a_choked_gateway_*`, in `delivery` and `gateway`. The cost is that a segment which such a path loses waits for its client's timer, until 2 s after the queue has gone.
+
+The fault was as above: 100 packets a second for 10 s, and then 1,000. Each service had 30 requests a second. Each figure is of one run, on four cores.
+
+| | Before | Now |
+|---|---|---|
+| 6 nodes, 8 services, two of three gateways slowed | With all these fixes taken out: 6,400 packets still queued after 34 s, and 161,818 replayed by one gateway | no queue after 2 s, and 1,316 replayed. The longest wait was 1.2 s |
+| 3 nodes, 6 services, their only gateway slowed | the longest wait was 27 s | 19 s, and then 0.5 to 0.7 s until the load ended |
+
+With 24 nodes, six gateways, 36 services and the fixes taken out, one queue grew to 84,000 packets, and a sound gateway got up to 15 times its usual packets. Those cores were overloaded, and that size was not run with the fixes.
+
+**Tried, and taken out.** To pass segments on in batches during a jam gave 31 s beside the gateway's restraint alone, and 20 s with the primaries' too. Newer input could overtake a batch, and so cost a request before a reset.
+
+**Open.** An only gateway takes about as long again as such a fault has lasted. Its word that it is choked lies in the same queue, and the clients' backlog fills that once more.
