@@ -111,7 +111,7 @@ fn a_cpu_limit_holds_on_whichever_machine_runs_the_program() {
 #[test]
 fn a_cpu_limit_does_not_slow_the_loading_of_an_image() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
-    let jobs = cluster.run_dispatch("jobs", "", "--heap 200M");
+    let jobs = cluster.run_dispatch("jobs", "", "--heap 120M");
     let load = cluster.load(&[jobs], Plan { connections: 2, rate: 10, ..light_load() });
     load.wait_for_answers(10).unwrap();
     cluster.await_state("jobs", State::Protected);
