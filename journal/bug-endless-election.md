@@ -29,7 +29,7 @@
 - **Two that take turns.** An independent check on real daemons, by a model, still saw 4 of 48 services hold for two minutes after such a reboot, against 6 of 24 before. Their term rose every 5.3 s, with no doubling.
   A trace of the votes showed no split. The quick replica rallied without whichever slow one was saving. That one came back with the longest log, learnt of the new term, and had to save again.
   The wait before such a rally neither grew nor began anew, since both needed a moment at which all disks counted. Now each disk has that wait from when it last counted, and one that comes back from saving doubles it.
-  The unit rig shows it once its primary goes on cutting epochs that nobody gets. Test: `a_quick_disk_does_not_outbid_*`.
+  The unit rig shows it once its primary goes on cutting epochs that nobody gets. Test: `a_quick_disk_does_not_outbid_*`. In one run on real daemons none of 24 services held, and the longest wait was 64 s.
 
   | Of 2,000 reboots in the rig | Held for 150 s | Over 60 s | Nine in ten within |
   |---|---|---|---|
