@@ -5,4 +5,4 @@
 - **Fix.** Beyond its first 32 MB a base file is synced every 2 MB, or every 16 on a disk whose flushes are slow. Its zeros become holes, as in the store of system files.
 - **Each by itself,** in one run on a shared disk in memory. With the steps alone the longest wait was 665 ms and the median 29, and the test took 56 s in place of 34. With holes too it was 274 ms, and 13 s.
 - **Cost.** A large file takes longer to store, since its syncs no longer overlap with the backups' fetching it.
-- **Tests.** That one, and `a_large_blob_is_whole_though_its_zeros_take_no_room`. The first one's file is nearly all zeros, so it no longer shows the steps, and no test does.
+- **Tests.** That one, and `a_large_blob_is_whole_though_its_zeros_take_no_room`. The first one's file was nearly all zeros, which hid the steps. With 2 GB of noise its longest wait was 336 ms, and it took 61 s. It has not been run so with the steps taken out.

@@ -18,7 +18,7 @@ An independent check of the [changed tests](changed-tests.md), by a model. Its v
 
 | Test | Read | Verdict |
 |---|---|---|
-| `the_first_open_of_a_huge_system_file_*` | diff, journal | The body is the same, but its file is 2 GB of zeros, which the product now stores as holes. It would probably pass with the stepwise sync taken out, which is the fix for its 3.09 s. Give it bytes that aren't zero. |
+| `the_first_open_of_a_huge_system_file_*` | diff, journal | Its file was 2 GB of zeros, which the product now stores as holes. It has since been [given other bytes](bug-large-base-file-floods-the-disk.md). |
 | `nor_does_it_hold_them_*` | diff, journal | The same body, whose premise is gone: the store still has the file. Taking back epochs in `memory` mode is left to the unit test `a_former_primary_takes_back_*`. |
 | `the_drain_of_a_node_whose_disk_hangs_ends_though_*` | diff | For a primary it is stricter than at 7ba0775: 45 s, and 3 s after the move or the known hang. Its twin for a backup lost the 45 s for the command, and that wait is marked. The relief of a primary whose hang is known is no longer reached. |
 | The simulator's old seeds | `seeds`, journal | They no longer replay their runs, so those bugs could return unseen. The oracle's further hold (two copies, one ruined) is right: no majority is left. |

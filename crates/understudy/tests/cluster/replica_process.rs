@@ -153,7 +153,11 @@ fn the_first_open_of_a_huge_system_file_holds_up_nothing_else() {
         unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
         mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC).unwrap();
         mount("none", "/usr/games", "tmpfs", MountFlags::empty(), c"mode=755").unwrap();
-        fs::File::create("/usr/games/huge").unwrap().write_all_at(b"the end", 2 << 30).unwrap();
+        // Zeros would be stored as holes, and cost the disks nothing.
+        let (mut file, mut noise) = (fs::File::create("/usr/games/huge").unwrap(), vec![0; 1 << 20]);
+        rand::rngs::StdRng::seed_from_u64(1).fill_bytes(&mut noise);
+        (0..2 << 10).for_each(|_| file.write_all(&noise).unwrap());
+        file.write_all_at(b"the end", 2 << 30).unwrap();
 
         let cluster = TestCluster::start();
         let script = "redis-server --protected-mode no --save \"\" >/dev/null & \
