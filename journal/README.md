@@ -215,7 +215,6 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 ### Still open
 
 - [Small differences from Linux in signals, stamps and inotify](bug-small-differences-in-signals-and-events.md).
-- [Forked workers fall behind if their memory is sparse, or differs all over](bug-workers-outgrow-their-copies.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [A drain breaks off a copy out of a service](bug-drain-ends-a-copy.md).
 - [Clients that don't read shrink every send buffer](bug-stuck-readers.md).
@@ -236,7 +235,9 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [After a power cut, a busy service needs over 3 s for what has piled up](bug-backlog-after-outage.md).
 - [A little loss on a long path stalls a busy service](bug-long-lossy-path.md).
 - [A slow disk beside a lost copy stalled Redis for 14 s](bug-slow-disk-window.md).
-- [A scan of a sparse mapped file takes seconds, every time](bug-too-many-windows.md).
+- [Forked workers fell behind if their memory was sparse, or differed all over](bug-workers-outgrow-their-copies.md).
+- [Writes all over a sparse mapped file take seconds, every time](bug-too-many-windows.md).
+- [A failover stalled many workers that share a large heap](bug-workers-map-a-shared-heap.md).
 - [A large mapped file comes back one page at a time](bug-cold-mapped-file.md).
 - [A thousand connections stall a forking server](bug-forking-flood.md).
 - [A connection that a saving child holds ends late](bug-close-behind-a-child.md).
@@ -540,7 +541,6 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A write could be missed if its page's fault was logged after its window had closed](bug-fault-logged-late.md).
 - [A store that the host made for the program ended the tracking of its page](bug-host-store-ends-tracking.md).
 - [After a failover, forked workers stayed slow for good](bug-workers-copy-their-table.md).
-- [A failover stalled many workers that share a large heap](bug-workers-map-a-shared-heap.md).
 - [A passing shortage of memory cost a service its state](bug-passing-shortage.md).
 - [On Linux 6.1 a sandbox failed when two neighbouring mappings were written](bug-protection-across-mappings.md).
 - [`cpuid` gave the host's rate for `rdtsc`](bug-stated-rate.md).

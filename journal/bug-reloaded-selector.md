@@ -17,11 +17,14 @@
 | An entry of the host's local table for each thread | A change of thread would cost nothing. But a global selector must mean each thread's own segment, and this one would mean the reader's in all of them. |
 | A local table that is filled before the filters close | Bases are not known then, and `execve` empties the table. |
 
-- **Open.** A selector of `modify_ldt` that is read from fs or gs names the reader's copy. In another thread it faults, or names what that thread has in the same entry.
+- **Second fix.** A selector of `modify_ldt` that is read from fs or gs names the reader's copy. A process now remembers which segment each entry first stood for, gives it that entry in every thread, and copies it for a thread that loads the entry.
+  That is exact until the process has loaded more segments than it has free entries, which are two beside glibc's. It costs a new kind of record, so it holds across a failover only from state version 3 on.
+- **Open.** Further segments share those entries, and `status` then says so. A selector of such an entry may name another segment in another thread.
+  No emulation can mend that: neither reading a selector nor loading one that the thread has faults, so two segments that read as one selector can't be told apart.
   Three entries can't give a name to each of a process's segments, and refusing a fourth would refuse LinuxThreads. Only the host's local table would end it.
   For that the replica's jail would have to allow `modify_ldt` with any descriptor, code and 16-bit stacks too, which have been behind escalations of privilege in Linux. We know of no program that does this, so the wall stays.
 - **So the call is refused by default,** with `ENOSYS`, and `status` names `--sysctl kernel.modify_ldt=1`. At first it was on, with a note in `status`, but a note doesn't stop a wrong read.
-  The price is that a program with LinuxThreads of glibc 2.2 fails at its start until that is set. We considered giving each of a process's first three segments the same entry in all threads, and refusing the fourth.
-  That is exact for passed selectors, but such a server would then start well and die at its fourth thread, perhaps days later.
+  The price is that a program with LinuxThreads of glibc 2.2 fails at its start until that is set. We considered refusing the segment that must share an entry.
+  But such a server would then start well and die at its fourth thread, perhaps days later.
 - **Not tried** on an Intel processor. Nothing depends on what the two makers' processors do differently, which is the base after a null selector.
-- **Tests.** `tests/syscalls/i386/segments.c`. The sandbox's `open_bugs::a_local_selector_that_is_read_*` is expected to fail, with the setting. `local_segments_are_refused_*` has the default.
+- **Tests.** `tests/syscalls/i386/segments.c`, and the sandbox's `a_local_selector_that_is_read_*`. Its `open_bugs::so_it_does_in_a_process_with_many_segments` is expected to fail, with the setting. `local_segments_are_refused_*` has the default.

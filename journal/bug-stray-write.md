@@ -28,4 +28,9 @@
   | A checksum on each record, checked at the cut | It misses a write to a record that the kernel then changes, and whatever was already read from it. Not built. |
   | The kernel in a process of its own | That was the first design, at 11 to 14 µs for each call. |
 
-  So on a machine without keys no way is left that a threaded server could afford. Many virtual machines have none.
+- **Why no fix is left.** This is an argument, and nothing more was built. A stray store must be either stopped or noticed.
+  - Only the page tables and protection keys stop a store in 64-bit code. All threads of a process share its page tables, so the heap is open to all while one is in the kernel. A host process for each thread would end that, at the 37 µs or more of the table's first row.
+  - To notice it, each record would need a sum at every change and a check at every use, since the test's store falls between two calls of one epoch. Another thread's store between a check and its use would still pass, and so would any to a stack or to the maps' own nodes. That makes the bug rarer, and doesn't end it.
+  - With keys, what is open is what the host and the entry code write while the thread still has the program's rights. And a thread's own `wrpkru` can't be trapped.
+
+  Many virtual machines have no keys.

@@ -1,7 +1,21 @@
-# Forked workers fall behind if their memory is sparse, or differs all over
+# Forked workers fell behind if their memory was sparse, or differed all over
 
 - **Showed.** With no fault, 16 workers that read one page in ten of 2 GB answered 560 of 1,000 requests a second. So did 24 whose parent had rewritten a tenth of 200 MB between forks. It was the same before workers shared their copies.
 - **Found by** an independent check of the fixes to memory, by a model.
-- **Cause.** By reading: their copies pass the allowance in `private.rs`, so workers are emptied again and again, and each fault copies most of 2 MB.
-- **Open.** No fix has been tried, and no test shows it. To try: charge shared copies only for their pages, and beyond the allowance copy only a few pages around a fault.
-- **A smaller case.** Four workers with a sparse 80 MB waited up to 3.6 s in a failover on crowded cores, and 2.0 s before copies were shared. On free cores both builds waited 0.3 s at most, in three runs each.
+- **Cause.** Each fault copied most of 2 MB to read one page. The copies passed their allowance, so workers were emptied again and again.
+- **Fix,** once a sandbox has 32 MB of copies.
+  - Sparse pages are mapped where they lie, with their holes, if the process's granules together are within `--memory`. A hole takes memory once it is read there. If such holes pass their allowance, the sandbox goes back to copying.
+  - Among three processes or more, faults that copy over 16 pages may take a third of the time, and none for 2 s after a worker was emptied. A sweep in order is exempt.
+    Any other such fault copies one page into a *blank*, a host mapping whose pages fault until they are filled (`sandbox/src/memory/narrowing.rs`).
+
+| Longest wait in 10 s at 1,000 requests a second, with a crash; four cores of a busy machine, one run each | Sparse | Rewritten |
+|---|---|---|
+| Before; release build | 47 s | 84 s |
+| In vain: after the first emptying, a host mapping for every two copies | 4.4 s | 9.3 s |
+| The fix; development build | 0.5 s | 1.2 s |
+
+- **Why the first try failed.** Each host mapping wakes the process's control thread, which cost more than the fault itself. And 30% of the time still went to assemblies that fitted only one worker.
+- **Tests.** `workers::they_keep_up_*`, and `so_does_one_that_is_mostly_holes` in `image`.
+  Some 400 of the sandbox's tests also ran with most private faults forced into blanks. Three of `moved_pages` failed, since they look for one whole host mapping.
+- **Cost.** A process of a family that reads all its scattered pages out of order may take three times as long to get them. Going back to copying empties every process once.
+  Workers whose copies don't fit still fault at most pages that they read, one after another. So a far higher rate would still outrun them, and so may granules with 16 copies or fewer, which are not paced. Neither was run.

@@ -239,3 +239,22 @@ TEST(a_mapping_faults_past_the_end_of_a_file_that_shrank) {
     CHECK_EQ(ftruncate(fd, 8192), 0);
     CHECK_EQ(mapped[4096], 0);
 }
+
+TEST(stores_among_many_holes_that_have_been_read_are_kept_and_take_room) {
+    enum { PAGES = 64, SIZE = 4096 };
+    int file = open("comb", O_CREAT | O_RDWR, 0600);
+    CHECK_EQ(ftruncate(file, PAGES * SIZE), 0);
+    for (int page = 0; page < PAGES; page += 4) CHECK_EQ(pwrite(file, "d", 1, page * SIZE), 1);
+    volatile char(*pages)[SIZE] = mmap(NULL, PAGES * SIZE, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    for (int page = 0; page < PAGES; page++) CHECK_EQ(pages[page][0], page % 4 ? 0 : 'd');
+    for (int page = 0; page < PAGES; page += 6) pages[page][1] = 's';
+    CHECK_EQ(fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 6 * SIZE, SIZE), 0);
+    CHECK_EQ(pages[6][1], 0);
+    pages[6][1] = 's';
+    for (int page = 0; page < PAGES; page++) {
+        char bytes[2];
+        CHECK_EQ(pread(file, bytes, 2, page * SIZE), 2);
+        CHECK(bytes[0] == (page % 4 ? 0 : 'd') && bytes[1] == (page % 6 ? 0 : 's') && bytes[1] == pages[page][1]);
+        if (bytes[1]) CHECK_EQ(lseek(file, page * SIZE, SEEK_DATA), page * SIZE);
+    }
+}

@@ -61,6 +61,26 @@ impl Platform {
         if readable == *access { Ok(()) } else { self.set_access(id, range, *access) }
     }
 
+    /// Maps a range in which each page faults until it is [filled](Self::fill), in place of whatever was there.
+    pub fn map_blank(
+        &mut self,
+        id: ProcessId,
+        range: &Range<u64>,
+        access: Access,
+        is_running: bool,
+    ) -> Result<()> {
+        let at_first = if is_running { libc::PROT_NONE as u64 } else { access.protection() };
+        let flags = (libc::MAP_ANONYMOUS | libc::MAP_PRIVATE | libc::MAP_FIXED | libc::MAP_NORESERVE) as u64;
+        self.demand(
+            id,
+            "map memory",
+            libc::SYS_mmap,
+            &[range.start, length_of(range)?, at_first, flags, u64::MAX, 0],
+        )?;
+        self.track(id, |userfault| userfault.register(range, true))?;
+        if is_running { self.set_access(id, range, access) } else { Ok(()) }
+    }
+
     /// As `map_private`, where the process has just such a mapping already, and its pages have been discarded.
     /// None of its threads may be running, and writes must be [`Tracking::Logged`].
     pub fn renew_private(&mut self, id: ProcessId, mapping: &PrivateMapping) -> Result<()> {

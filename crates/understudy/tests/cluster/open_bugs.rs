@@ -15,6 +15,7 @@ use crate::excuses::{Excuse, Sign, in_time};
 use crate::harness::{
     PROMISED_STALL, TestCluster, assert_unharmed, await_flow, await_value, light_load, machine, uninterrupted,
 };
+use crate::mapped_files::time_in_python;
 use crate::moves::prepare;
 use crate::sizes::Size;
 
@@ -23,7 +24,7 @@ const LONGEST_BACKLOG: Duration = Duration::from_secs(60);
 /// Clients wait this long, so that a stall is reported with its length.
 const SLOWEST: Duration = Duration::from_secs(300);
 
-fn three_nodes() -> TestCluster {
+pub fn three_nodes() -> TestCluster {
     TestCluster::with(Layout { nodes: 3, ..Layout::default() })
 }
 
@@ -34,19 +35,13 @@ fn requests() -> Plan {
 
 /// For a bug that keeps a primary busy. A failover would be another cause.
 #[track_caller]
-fn on_one_primary(
+pub fn on_one_primary(
     cluster: &TestCluster,
     name: &str,
     judge: impl FnOnce() -> Result<(), String>,
 ) -> Result<(), String> {
     let before = cluster.status(name).term;
     judge().inspect_err(|seen| assert_eq!(cluster.status(name).term, before, "{seen}, across a failover"))
-}
-
-/// The seconds that a Python program prints.
-fn time_in_python(cluster: &TestCluster, program: &str) -> Duration {
-    let printed = cluster.ok(&format!("exec box -- /usr/bin/python3 -BSc \"{program}\""));
-    Duration::from_secs_f64(printed.trim().parse().unwrap())
 }
 
 fn exchange(client: &mut TcpStream, letter: u8) -> io::Result<u8> {
@@ -362,13 +357,14 @@ fn a_stray_write_to_the_kernel_is_not_committed() {
 }
 
 #[test]
-fn a_scan_of_a_mapped_file_with_many_holes_ends_in_time() {
+fn writes_all_over_a_mapped_file_with_many_holes_end_in_time() {
     let cluster = three_nodes();
     cluster.ok("run box -- sleep infinity");
-    let scan = "import mmap, os, time; file = os.open('/tmp/table', os.O_CREAT | os.O_RDWR); \
-                [os.posix_fallocate(file, page << 13, 4096) for page in range(60000)]; table = mmap.mmap(file, 0); \
-                assert not any(table[::4096]); began = time.monotonic(); table[::4096]; print(time.monotonic() - began)";
-    let judge = || in_time("a second scan", time_in_python(&cluster, scan), Duration::from_secs(30));
+    let write = "import mmap, os, time; file = os.open('/tmp/table', os.O_CREAT | os.O_RDWR); \
+                 [os.posix_fallocate(file, page << 13, 4096) for page in range(60000)]; table = mmap.mmap(file, 0); \
+                 began = time.monotonic(); table[::8192] = b'x' * 60000; print(time.monotonic() - began); \
+                 assert table[::4096] == (b'x' + bytes(1)) * 59999 + b'x'";
+    let judge = || in_time("writing it", time_in_python(&cluster, write), LONGEST_BACKLOG);
     known_bug::may_show("too-many-windows", on_one_primary(&cluster, "box", judge));
 }
 

@@ -15,6 +15,7 @@ use crate::programs::{PATIENCE, Running, sandbox};
 
 pub fn all() -> Vec<Trial> {
     crate::trials![
+        faults_all_over_a_cold_mapped_file_bring_their_neighbours,
         base_files_can_be_changed_moved_and_removed_without_touching_the_machine,
         a_mapping_of_a_base_file_shows_later_writes,
         what_a_program_has_seen_stays_the_same_when_the_machine_changes,
@@ -261,4 +262,9 @@ fn written_and_copied_files_are_archived_from_an_image() {
     let unpack = "rm -r data; tar -xf archive; cd data; cat unopened hole; seq 9999 | cmp - link/written";
     let unpacked = Running::start(Command::new("sh").args(["-ec", unpack]).current_dir(&folder)).finish();
     assert_eq!(unpacked.expect_success(), "copied\0\0\0");
+}
+
+fn faults_all_over_a_cold_mapped_file_bring_their_neighbours() {
+    let mapped = crate::workers::kilobytes_after_a_step("sandbox/cold_file.c", &[], "RssShmem:");
+    assert!(mapped > 64 << 10, "{mapped} kB");
 }

@@ -29,10 +29,14 @@ fn reading_a_shared_heap_takes_no_page_table_for_all_of_it() {
     assert!(is_bounded || !sandbox::can_track_without_traps().unwrap(), "{used} kB");
 }
 
-/// Sums a line of the host's `status` over the sandbox's processes.
 fn kilobytes_after_reading(table: &str, line: &str) -> u64 {
-    let program = compile(&folder("sandbox/workers.c"));
-    let mut running = Running::start(sandbox_with(&[], &program).args([table, "stay"]));
+    kilobytes_after_a_step("sandbox/workers.c", &[table, "stay"], line)
+}
+
+/// Sums a line of the host's `status` over the sandbox's processes, once the program has printed a dot.
+pub fn kilobytes_after_a_step(source: &str, arguments: &[&str], line: &str) -> u64 {
+    let program = compile(&folder(source));
+    let mut running = Running::start(sandbox_with(&[], &program).args(arguments));
     running.wait_for("the reading", |it| it.stdout().contains('.').then_some(()));
     let figure = |pid| {
         let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;

@@ -157,12 +157,16 @@ impl Arena {
         File::open(format!("/proc/self/fd/{}", self.file.as_raw_fd()))
     }
 
-    /// Gives back the holes that have been filled by being read through another process's mapping, if they take
-    /// more than `allowed`. Only for the thread that has the image.
-    pub fn free_strays(&self, allowed: u64) -> io::Result<()> {
+    /// What the holes take that have been filled by being read through another process's mapping.
+    pub fn stray_bytes(&self) -> io::Result<u64> {
         let resident = self.resident_bytes()?;
         let used_pages = self.ledger().used_pages as u64;
-        if resident > used_pages.max(self.charged_frames()) * PAGE + allowed {
+        Ok(resident.saturating_sub(used_pages.max(self.charged_frames()) * PAGE))
+    }
+
+    /// Gives those back, if they take more than `allowed`. Only for the thread that has the image.
+    pub fn free_strays(&self, allowed: u64) -> io::Result<()> {
+        if self.stray_bytes()? > allowed {
             let used = Vec::from_iter(self.ledger().slots.iter().map(|slot| slot.used));
             (0..).zip(used).for_each(|(slot, used)| used.clear_runs().for_each(|run| self.punch(slot, run)));
         }

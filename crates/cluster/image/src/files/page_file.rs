@@ -295,7 +295,7 @@ impl Block {
         self.place().filter(|_| self.is_in(file))
     }
 
-    pub(super) fn place(&self) -> Option<u64> {
+    pub fn place(&self) -> Option<u64> {
         Some(self.location.load(Ordering::Acquire)).filter(|location| location & DIRTY == 0)
     }
 

@@ -136,7 +136,7 @@ impl Image {
                 to_copy.set(position, original != table.frame(position).map(Arc::as_ptr));
             }
             let offset = Some(assembly.home.slot() as u64 * GRANULE + bytes.start % GRANULE);
-            Some(Layout { offset, to_copy, pin: Some(assembly as Hold), tally: None })
+            Some(Layout { offset, to_copy, pin: Some(assembly as Hold), ..Layout::default() })
         })
     }
 }

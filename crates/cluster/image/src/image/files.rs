@@ -155,6 +155,29 @@ impl Image {
         self.files.live.contains(object)
     }
 
+    /// As many of some pages of a file, around the one at `offset`, as lie in a row on the disk if they are there at all.
+    pub fn in_one_read(&self, file: ObjectId, offset: u64, bytes: Range<u64>) -> Range<u64> {
+        let place = |offset: u64| self.files.live.block(file, offset / PAGE).and_then(|block| block.place());
+        let mut places = place(offset).map(|it| it..it + 1);
+        let mut joins = |offset: u64| {
+            match (place(offset), &mut places) {
+                (None, _) => {}
+                (Some(place), Some(row)) if place == row.end => row.end += 1,
+                (Some(place), Some(row)) if place + 1 == row.start => row.start -= 1,
+                _ => return false,
+            }
+            true
+        };
+        let mut row = offset..offset + PAGE;
+        while row.end < bytes.end && joins(row.end) {
+            row.end += PAGE;
+        }
+        while row.start > bytes.start && joins(row.start - PAGE) {
+            row.start -= PAGE;
+        }
+        row
+    }
+
     /// Says where to find the base files that show through file objects.
     pub fn use_blobs(&self, blobs: BlobStore) {
         self.files.page_file.use_blobs(blobs);

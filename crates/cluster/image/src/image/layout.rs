@@ -22,6 +22,7 @@ pub(super) const HOLES_FOR_A_PAGE: usize = 2;
 pub type Hold = Arc<dyn Send + Sync>;
 
 /// Where some pages of one granule lie.
+#[derive(Default)]
 pub struct Layout {
     /// The part of [`Image::pages_file`] to map starts here. Nothing if zeros are the better start.
     pub offset: Option<u64>,
@@ -31,6 +32,8 @@ pub struct Layout {
     pub pin: Option<Hold>,
     /// Has the copies count towards an [assembly](Image::lay_out_to_share).
     pub tally: Option<Hold>,
+    /// Whether it is [mostly holes](Image::lay_out_sparse).
+    pub is_sparse: bool,
 }
 
 impl Image {
@@ -38,7 +41,12 @@ impl Image {
         self.contents.arena.read_only()
     }
 
-    /// Keeps the memory that reading holes has taken within a bound.
+    /// The memory that reading holes has taken.
+    pub fn filled_holes(&self) -> io::Result<u64> {
+        self.contents.arena.stray_bytes()
+    }
+
+    /// Keeps that within a bound.
     pub fn free_filled_holes(&self, allowed: u64) -> io::Result<()> {
         self.contents.arena.free_strays(allowed)
     }
@@ -46,16 +54,23 @@ impl Image {
     /// For whole pages within one granule of an object in memory.
     pub fn lay_out(&self, object: ObjectId, bytes: Range<u64>) -> Layout {
         match self.plain_offset(object, &bytes) {
-            Some(offset) => {
-                Layout { offset: Some(offset), to_copy: Bitmap::default(), pin: None, tally: None }
-            }
-            None => match self.lay_out_by_frames(object, bytes.clone()) {
+            Some(offset) => Layout { offset: Some(offset), ..Layout::default() },
+            None => match self.lay_out_by_frames(object, bytes.clone(), HOLES_FOR_A_PAGE) {
                 own if own.to_copy.is_empty() => own,
                 own => self
                     .assembled_layouts(object, bytes)
                     .fold(own, |best, next| std::cmp::min_by_key(best, next, |it| it.to_copy.count())),
             },
         }
+    }
+
+    /// For pages that [`lay_out`](Self::lay_out) would copy only because of their holes. The caller must watch what those take.
+    pub fn lay_out_sparse(&self, object: ObjectId, bytes: Range<u64>) -> Option<Layout> {
+        let held = self.count_pages(object, bytes.start - bytes.start % GRANULE);
+        (held * (1 + HOLES_FOR_A_PAGE as u64) < GRANULE_PAGES).then_some(())?;
+        let layout = self.lay_out_by_frames(object, bytes, GRANULE_PAGES as usize);
+        (layout.offset.is_some() && 2 * layout.to_copy.count() as u64 <= held)
+            .then_some(Layout { is_sparse: true, ..layout })
     }
 
     /// Most granules of a heap are dense, and lie in a home that holds nothing else. That takes no look at their frames.
@@ -68,7 +83,7 @@ impl Image {
         is_plain.then_some(slot as u64 * GRANULE)
     }
 
-    fn lay_out_by_frames(&self, object: ObjectId, bytes: Range<u64>) -> Layout {
+    fn lay_out_by_frames(&self, object: ObjectId, bytes: Range<u64>, holes_for_a_page: usize) -> Layout {
         let pages = bytes.start / PAGE..bytes.end / PAGE;
         let (mut held, mut slots) = (Bitmap::default(), Vec::<(usize, Bitmap)>::new());
         for (page, frame) in self.contents.frames(object, pages.clone()) {
@@ -82,11 +97,11 @@ impl Image {
         }
         let (arena, holes) = (&self.contents.arena, (pages.end - pages.start) as usize - held.count());
         let best = slots.into_iter().max_by_key(|(_, shown)| shown.count());
-        let best = best.filter(|(_, shown)| shown.count() * HOLES_FOR_A_PAGE >= holes);
+        let best = best.filter(|(_, shown)| shown.count() * holes_for_a_page >= holes);
         let Some((slot, shown, used)) =
             best.and_then(|(slot, shown)| Some((slot, shown, arena.used_pages(slot)?)))
         else {
-            return Layout { offset: None, to_copy: held, pin: None, tally: None };
+            return Layout { offset: None, to_copy: held, ..Layout::default() };
         };
         let mut to_copy = Bitmap::default();
         for position in pages.clone().map(|page| (page % GRANULE_PAGES) as usize) {
@@ -94,7 +109,12 @@ impl Image {
         }
         let granule = &self.contents.granules[&(object, pages.start - pages.start % GRANULE_PAGES)];
         let pin = (!granule.is_at_home_in(slot)).then(|| Arc::new(Pin::new(arena, slot)) as Hold);
-        Layout { offset: Some(slot as u64 * GRANULE + bytes.start % GRANULE), to_copy, pin, tally: None }
+        Layout {
+            offset: Some(slot as u64 * GRANULE + bytes.start % GRANULE),
+            to_copy,
+            pin,
+            ..Layout::default()
+        }
     }
 }
 
@@ -120,6 +140,13 @@ mod tests {
     #[test]
     fn a_mapping_stays_right_whatever_relatives_and_exports_do() {
         check_mappings(|image, object| image.lay_out(object, 0..PAGES * PAGE));
+    }
+
+    #[test]
+    fn so_does_one_that_is_mostly_holes() {
+        check_mappings(|image, object| {
+            image.lay_out_sparse(object, 0..GRANULE).unwrap_or_else(|| image.lay_out(object, 0..GRANULE))
+        });
     }
 
     #[test]
@@ -212,7 +239,7 @@ mod tests {
             }
             for object in image.objects() {
                 let Some(offset) = image.plain_offset(object, &(0..GRANULE)) else { continue };
-                let layout = image.lay_out_by_frames(object, 0..GRANULE);
+                let layout = image.lay_out_by_frames(object, 0..GRANULE, HOLES_FOR_A_PAGE);
                 assert!(layout.offset == Some(offset) && layout.to_copy.is_empty() && layout.pin.is_none());
                 plain += 1;
             }

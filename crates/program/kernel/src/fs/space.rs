@@ -22,6 +22,10 @@ const AMPLE_TENTHS: u64 = 7;
 /// How many pages a write through a mapping allocates at most.
 const MOST_AHEAD: u64 = 64;
 
+/// The host allows a process too few mappings for a large file with this many extents in each block of that many pages.
+const MANY_EXTENTS: usize = 4;
+const BLOCK_PAGES: u64 = 512;
+
 type Pages = Range<u64>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,12 +82,12 @@ impl Kernel {
             let mut ends = [all.end.min(page + ahead), page + 1].into_iter();
             ends.find(|&end| self.fs.allocate(id, page..end, disk_limit).is_ok())?;
         }
+        let for_reading = protection.difference(Protection::WRITE) | Protection::READ;
+        let block = page - page % BLOCK_PAGES..page - page % BLOCK_PAGES + BLOCK_PAGES;
         let (pages, protection) = match self.fs.extents_from(id, page).next() {
+            _ if !is_write && self.fs.has_many_extents(id, &block) => (block, for_reading),
             Some(extent) if extent.start <= page => (extent, protection),
-            next => (
-                page..next.map_or(all.end, |it| it.start),
-                protection.difference(Protection::WRITE) | Protection::READ,
-            ),
+            next => (page..next.map_or(all.end, |it| it.start), for_reading),
         };
         let (first, end) = (pages.start.max(all.start), pages.end.min(all.end));
         let address_of = |page: u64| range.start + (page - all.start) * PAGE_SIZE;
@@ -169,6 +173,10 @@ impl FileSystem {
         let first = Some(0..self.tree.inodes[id].regular().leading_pages).filter(|first| page < first.end);
         let others = self.space.extents.range((id, page + 1)..=(id, u64::MAX));
         first.into_iter().chain(others.map(|(&(_, end), &start)| start..end))
+    }
+
+    fn has_many_extents(&self, id: InodeId, pages: &Pages) -> bool {
+        self.extents_from(id, pages.start).nth(MANY_EXTENTS - 1).is_some_and(|it| it.start < pages.end)
     }
 
     /// Removes the extents that overlap some pages, whole.

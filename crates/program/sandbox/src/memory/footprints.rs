@@ -141,7 +141,9 @@ impl Memory {
         self.survey.seen.get(&space)?;
         let carriers = self.platform.carriers_of(self.spaces.get(&space)?.process).count();
         let (mut footprint, mut code_end) = (Footprint { carriers, ..Footprint::default() }, 0);
-        for window in self.windows.overlapping(space, &EVERYWHERE).take(MOST_WINDOWS) {
+        for window in
+            self.windows.overlapping(space, &EVERYWHERE).filter(|it| !it.is_narrow).take(MOST_WINDOWS)
+        {
             let (range, is_writable) = (window.range.clone(), window.is_writable);
             let origin = match (window.shows, window.origin.unwrap_or_default()) {
                 (Shows::Overlay(_), _) => {

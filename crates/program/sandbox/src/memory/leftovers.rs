@@ -44,6 +44,7 @@ impl Memory {
     pub(super) fn leave_windows(&mut self, space: SpaceId) -> Result<(), Error> {
         let is_last = self.spaces.len() == 1;
         if is_last
+            || self.blanks.count(space) > 0
             || self.windows.count(space) > MAX_LEFTOVERS
             || self.platform.tracking() != Tracking::Logged
         {

@@ -11,6 +11,7 @@ mod footprints;
 mod hot_pages;
 mod leftovers;
 mod live;
+mod narrowing;
 mod objects;
 mod opening;
 mod page_set;
@@ -62,6 +63,7 @@ struct Space {
     heat: Heat,
     /// At most how much its drafts take that the image doesn't count.
     uncharged: u64,
+    trail: narrowing::Trail,
 }
 
 pub(crate) struct Memory {
@@ -74,6 +76,8 @@ pub(crate) struct Memory {
     pub most_unwatched: u64,
     live: Live,
     windows: Windows,
+    /// What lies beneath [narrow windows](narrowing), and between them.
+    blanks: Windows,
     spaces: FxHashMap<SpaceId, Space>,
     space_in: FxHashMap<ProcessId, SpaceId>,
     /// Of processes that have no space.
@@ -96,6 +100,10 @@ pub(crate) struct Memory {
     adoptions: Adoptions,
     sweeps: Sweeps,
     cold_faults: warming::ColdFaults,
+    pace: narrowing::Pace,
+    sparse_slots: private::SparseSlots,
+    /// Whether live pages have ever been evicted for lack of room.
+    has_overflowed: bool,
     /// Of all spaces together.
     uncharged: u64,
     /// At most how much the live pages have grown since they were last measured.
@@ -121,6 +129,7 @@ impl Memory {
             most_unwatched: u64::MAX,
             live,
             windows: Windows::default(),
+            blanks: Windows::default(),
             spaces: FxHashMap::default(),
             space_in: FxHashMap::default(),
             leftovers: warm
@@ -138,6 +147,9 @@ impl Memory {
             adoptions: Adoptions::default(),
             sweeps: Sweeps::default(),
             cold_faults: Default::default(),
+            pace: Default::default(),
+            sparse_slots: private::SparseSlots::Unmapped,
+            has_overflowed: false,
             uncharged: 0,
             unmeasured: 0,
             next_to_evict: (ObjectId(0), 0),
@@ -185,6 +197,7 @@ impl Memory {
                 hot: HotPages::default(),
                 heat: Heat::default(),
                 uncharged: 0,
+                trail: Default::default(),
             },
         );
         self.take_leftovers(process, space, mappings)

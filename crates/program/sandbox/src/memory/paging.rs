@@ -11,7 +11,8 @@ use runtime::protocol::{PageIn, Writes};
 use state::ObjectId;
 
 use super::live::{OVERLAYS, granule_start, position};
-use super::windows::{Shows, Window};
+use super::private::SparseSlots;
+use super::windows::{Shows, Window, Windows};
 use super::{EVERYWHERE, Memory};
 use crate::Error;
 use crate::base::BaseFiles;
@@ -26,6 +27,8 @@ pub(super) const MAX_GRANULES: usize = 4 * MAX_WINDOWS;
 const SMALL_FILL: u64 = 8 * PAGE;
 const GREATEST_FILL: u64 = 64 * PAGE;
 const FEW_GRANULES: usize = 32;
+/// A granule of a file with fewer live pages may have no others that are wanted.
+const WANTED_PAGES: usize = 4;
 /// Live pages that are only read, and drafts that are as they were, take memory but don't count against the limit.
 /// Each kind may take what the image does, and this much more.
 pub(super) const ALLOWANCE: u64 = 256 << 20;
@@ -87,13 +90,13 @@ impl Memory {
             self.open_runs_for_reading(fault, object)?;
         }
         // Once a window has nothing more to get from the image, the host can fill its holes without us.
-        // And a hole in a file is mapped read-only until it is first written.
+        // And a hole in a file is mapped read-only until it is first written, as is data among many holes.
         if let Some(window) = self
             .windows
             .at(space, page)
             .filter(|it| it.traps_holes && !self.must_trap_holes(it) || is_write && !it.is_writable)
         {
-            self.unmap(space, window.range.clone())?;
+            self.unmap(space, window.range.start.max(range.start)..window.range.end.min(range.end))?;
         }
         let window = match self.windows.at(space, page) {
             Some(window) => window.clone(),
@@ -175,11 +178,20 @@ impl Memory {
         let Shows::Shared(object, start) = window.shows else { return Ok(()) };
         let least = if self.live.len() > FEW_GRANULES { PAGE } else { SMALL_FILL };
         let around = self.sweeps.pages_for(page, least);
-        let around = around.start.max(window.range.start)..around.end.min(window.range.end);
+        let mut around = around.start.max(window.range.start)..around.end.min(window.range.end);
+        let sweep = Some(around.clone()).filter(|it| it.end - it.start > least);
         let (process, offset_of) =
             (self.process_of(space)?, |address| start + (address - window.range.start));
         let granule = self.live.get(object, start).expect("a window's granule is live");
         let (absent, slot) = (granule.absent, granule.slot);
+        // A file can't be brought in bulk, since it may be far larger than memory, and scattered on a slow disk.
+        if self.image.is_file(object) && granule.filled.count() >= WANTED_PAGES && !self.has_overflowed {
+            let block = page - page % GREATEST_FILL;
+            let (first, end) = (block.max(window.range.start), window.range.end.min(block + GREATEST_FILL));
+            let row = self.image.in_one_read(object, offset_of(page), offset_of(first)..offset_of(end));
+            let address_of = |offset| window.range.start + (offset - start);
+            around = around.start.min(address_of(row.start))..around.end.max(address_of(row.end));
+        }
         let is_absent = |address: &u64| absent.get(position(offset_of(*address)));
         let pages = Vec::from_iter(around.clone().step_by(PAGE as usize));
         for run in pages.chunk_by(|page, next| is_absent(page) == is_absent(next)) {
@@ -201,8 +213,7 @@ impl Memory {
             self.unmeasured += length as u64;
         }
         if is_write {
-            let is_sweep = around.end - around.start > least;
-            self.open_for_writing(space, window, page, is_sweep.then_some(around))?;
+            self.open_for_writing(space, window, page, sweep)?;
         }
         if pages.len() == 1 && is_absent(&page) && !self.image.is_file(object) {
             self.warm_up(object)?;
@@ -262,7 +273,8 @@ impl Memory {
         if !range.start.is_multiple_of(PAGE) || !range.end.is_multiple_of(PAGE) {
             return Err(Error::lie("it unmapped part of a page"));
         }
-        if !range.is_empty() && self.windows.overlapping(space, &range).next().is_some() {
+        let has_some = |all: &Windows| all.overlapping(space, &range).next().is_some();
+        if !range.is_empty() && (has_some(&self.windows) || has_some(&self.blanks)) {
             self.suspect_ahead_of_logs(space, &range, own_writes)?;
             self.platform.unmap(self.process_of(space)?, range.clone())?;
             self.forget_windows(space, range)?;
@@ -272,6 +284,7 @@ impl Memory {
 
     /// For windows through which nothing more will be written.
     pub(super) fn forget_windows(&mut self, space: SpaceId, range: Range<u64>) -> Result<(), Error> {
+        self.blanks.remove(space, &range);
         let closed = self.windows.remove(space, &range);
         self.free_overlays.extend(closed.iter().filter_map(|window| window.shows.overlay()));
         if closed.iter().any(|window| window.is_writable) {
@@ -299,6 +312,11 @@ impl Memory {
         {
             self.empty(space)?;
         }
+        if self.blanks.len() >= MAX_WINDOWS / 2
+            && let Some((space, _)) = self.blanks.fullest().filter(|(_, count)| *count >= MAX_WINDOWS / 2)
+        {
+            self.empty(space)?;
+        }
         let allowed = |memory: &Self| memory.image.touched_bytes() + memory.unshipped_bytes() + ALLOWANCE;
         let for_drafts =
             |memory: &Self| allowed(memory).saturating_sub(memory.image.assembled_bytes()).max(ALLOWANCE / 2);
@@ -306,9 +324,16 @@ impl Memory {
             && let Some((&space, _)) = self.spaces.iter().max_by_key(|(_, space)| space.uncharged)
         {
             self.empty(space)?;
+            self.pace.note_eviction();
         }
         // Holes that are read all the time would come back at once, so they may have what drafts leave.
         let for_holes = ALLOWANCE.max(for_drafts(self).saturating_sub(self.uncharged));
+        if self.sparse_slots == SparseSlots::Mapped
+            && self.image.filled_holes().map_err(image::Error::from)? > for_holes
+        {
+            self.sparse_slots = SparseSlots::Shunned;
+            self.unmap_everything()?;
+        }
         self.image.free_filled_holes(for_holes).map_err(image::Error::from)?;
         if self.unmeasured < ALLOWANCE / 8 && self.live.len() < MAX_GRANULES {
             return Ok(());
@@ -320,6 +345,7 @@ impl Memory {
                 self.live.first_from(self.next_to_evict).or(self.live.first_from((ObjectId(0), 0)))
         {
             self.evict(name.0, name.1)?;
+            self.has_overflowed = true;
             (self.next_to_evict, excess) = (name, excess.saturating_sub(GRANULE));
         }
         Ok(())

@@ -4,9 +4,10 @@
 
 use std::ops::Range;
 use std::os::fd::AsFd;
+use std::time::Instant;
 
 use abi::Protection;
-use image::{Layout, PAGE};
+use image::{GRANULE, Layout, PAGE};
 use kernel::SpaceId;
 use platform::{Access, LentFile, PrivateMapping, Tracking};
 use runtime::protocol::PageIn;
@@ -14,6 +15,7 @@ use state::ObjectId;
 
 use super::Memory;
 use super::live::position;
+use super::narrowing::FEW_COPIES;
 use super::paging::ALLOWANCE;
 use super::tracking::suspects_in;
 use super::windows::{Origin, Shows, Window};
@@ -21,6 +23,15 @@ use crate::Error;
 
 const MANY_WINDOWS: usize = 48;
 pub(super) const READ_ONLY: Access = Access { write: false, execute: false };
+
+/// Whether slots of the image that are mostly holes are mapped. A hole takes memory once it is read there.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SparseSlots {
+    Unmapped,
+    Mapped,
+    /// The program has read too many holes.
+    Shunned,
+}
 
 impl Memory {
     pub(super) fn page_in_private(&mut self, fault: &PageIn) -> Result<(), Error> {
@@ -33,6 +44,9 @@ impl Memory {
             None => {
                 if !self.open_run(fault)? {
                     self.open_private(fault)?
+                }
+                if let Some((it, window)) = self.spaces.get_mut(&space).zip(self.windows.at(space, page)) {
+                    it.trail.extend(page, window.range.clone());
                 }
             }
         }
@@ -49,16 +63,37 @@ impl Memory {
             write: protection.contains(Protection::WRITE),
             execute: protection.contains(Protection::EXECUTE),
         };
-        let layout = self.lay_out(space, range.clone());
+        let (began, assembled) = (Instant::now(), self.image.assembled_bytes());
+        let may_copy = self.may_copy_much(space, fault.address, began);
+        let layout = self.lay_out(space, range.clone(), may_copy);
+        let copies_much = layout.to_copy.count() > FEW_COPIES || self.image.assembled_bytes() > assembled;
+        if copies_much && !may_copy {
+            return self.open_narrow(fault, range, access);
+        }
         let (mapping, window) = self.plan_private(space, range, layout, access)?;
         self.platform.map_private(process, &mapping, fault.has_company)?;
         self.windows.insert(space, window);
+        if copies_much {
+            self.pace.note_copying(began);
+        }
         Ok(())
     }
 
-    /// Relatives share their copies, once those take much memory.
-    fn lay_out(&mut self, space: SpaceId, range: Range<u64>) -> Layout {
-        let allowed = if self.has_many_copies() { self.image.touched_bytes() + ALLOWANCE / 2 } else { 0 };
+    /// Once copies take much memory, sparse pages are mapped where they lie, and relatives share their copies of others.
+    fn lay_out(&mut self, space: SpaceId, range: Range<u64>, may_copy: bool) -> Layout {
+        // Only a fault log has us look at what reading holes has taken, however the program goes on. And if that
+        // log overruns, we may read all of a space's holes at once.
+        if self.has_many_copies()
+            && self.sparse_slots != SparseSlots::Shunned
+            && self.platform.tracking() == Tracking::Logged
+            && let Some(layout) = self.image.lay_out_sparse(space.object(), range.clone())
+            && self.image.granules(space.object()).nth((self.page_limit / GRANULE) as usize).is_none()
+        {
+            self.sparse_slots = SparseSlots::Mapped;
+            return layout;
+        }
+        let allowed =
+            if may_copy && self.has_many_copies() { self.image.touched_bytes() + ALLOWANCE / 2 } else { 0 };
         self.image.lay_out_to_share(space.object(), range, allowed)
     }
 
@@ -75,7 +110,7 @@ impl Memory {
         access: Access,
     ) -> Result<(PrivateMapping, Window), Error> {
         let (object, origin) = (space.object(), Some(Origin::in_image(&layout, &range, access)));
-        let Layout { offset, to_copy, pin, tally } = layout;
+        let Layout { offset, to_copy, pin, tally, is_sparse } = layout;
         let pages =
             Vec::from_iter(range.clone().step_by(PAGE as usize).filter(|&it| to_copy.get(position(it))));
         let mut copies = Vec::new();
@@ -86,7 +121,7 @@ impl Memory {
         }
         let source = offset.map(|offset| self.lent_image().map(|file| (file, offset))).transpose()?;
         // A child that has got this far is going through its parent's heap, as a save does.
-        let is_read_ahead = pin.is_some() && self.windows.count(space) > MANY_WINDOWS;
+        let is_read_ahead = pin.is_some() && !is_sparse && self.windows.count(space) > MANY_WINDOWS;
         let mapping = PrivateMapping { range: range.clone(), source, copies, access, is_read_ahead };
         let shows = Shows::Private { object, over_zeros: source.is_none() };
         self.note_uncharged(space, pages.len() as u64 * PAGE);
@@ -100,7 +135,11 @@ impl Memory {
             return Ok(());
         }
         let process = self.process_of(space)?;
-        runs_of(&windows).try_for_each(|run| self.platform.set_access(process, &run, READ_ONLY))?;
+        let wide = Vec::from_iter(windows.iter().filter(|it| !it.is_narrow).cloned());
+        let blanks = self.blanks.within(space, range, Window::may_have_drafts);
+        for run in runs_of(&wide).chain(runs_of(&blanks)) {
+            self.platform.set_access(process, &run, READ_ONLY)?;
+        }
         self.gather_suspects(space, &windows)?;
         self.suspect_unlogged(space, runs_of(&windows))?;
         let pages =
@@ -143,11 +182,7 @@ impl Memory {
         range: &Range<u64>,
         wanted: fn(&Window) -> bool,
     ) -> Vec<Window> {
-        let pages =
-            range.start - range.start % PAGE..range.end.min(image::OBJECT_LIMIT).next_multiple_of(PAGE);
-        let windows =
-            self.windows.overlapping(space, &pages).filter(|window| !range.is_empty() && wanted(window));
-        windows.map(|it| it.part(it.range.start.max(pages.start)..it.range.end.min(pages.end))).collect()
+        self.windows.within(space, range, wanted)
     }
 
     /// For drafts that the image has no page of its own for, and so doesn't count against the limit.

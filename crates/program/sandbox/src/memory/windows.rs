@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use abi::Protection;
-use image::{GRANULE, Hold, Layout};
+use image::{GRANULE, Hold, Layout, PAGE};
 use kernel::{Mapping, SpaceId};
 use platform::Access;
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,8 @@ pub(super) struct Window {
     pub shows: Shows,
     pub is_writable: bool,
     pub traps_holes: bool,
+    /// Whether it is [one page of a blank](super::narrowing), and no mapping of its own.
+    pub is_narrow: bool,
     pub _holds: [Option<Hold>; 2],
     /// Only those that have one can be left over for another space.
     pub origin: Option<Origin>,
@@ -76,7 +78,15 @@ impl Shows {
 
 impl Window {
     pub fn new(range: Range<u64>, shows: Shows, is_writable: bool) -> Self {
-        Self { range, shows, is_writable, traps_holes: false, _holds: [None, None], origin: None }
+        Self {
+            range,
+            shows,
+            is_writable,
+            traps_holes: false,
+            is_narrow: false,
+            _holds: [None, None],
+            origin: None,
+        }
     }
 
     pub fn is_private(&self) -> bool {
@@ -168,6 +178,14 @@ impl Windows {
 
     pub fn overlapping(&self, space: SpaceId, range: &Range<u64>) -> impl Iterator<Item = &Window> {
         self.ending_above(space, range.start).take_while(|window| window.range.start < range.end)
+    }
+
+    /// The parts of some of them that lie in a range.
+    pub fn within(&self, space: SpaceId, range: &Range<u64>, wanted: fn(&Window) -> bool) -> Vec<Window> {
+        let pages =
+            range.start - range.start % PAGE..range.end.min(image::OBJECT_LIMIT).next_multiple_of(PAGE);
+        let windows = self.overlapping(space, &pages).filter(|window| !range.is_empty() && wanted(window));
+        windows.map(|it| it.part(it.range.start.max(pages.start)..it.range.end.min(pages.end))).collect()
     }
 
     /// The first private window that ends after this place, in this space or a later one.
