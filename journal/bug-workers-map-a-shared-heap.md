@@ -14,8 +14,9 @@
 | 200 that also write everywhere, 800 MB, beside another cluster | | 5.8 s |
 | 32 of those, 2,000 MB, 4,000 requests a second, likewise | | 3.2 s, and caught up within 5 |
 
-- **Tests.** `workers::reading_a_shared_heap_*` and `what_they_write_*`, in the sandbox's tests.
+- **Tests.** `workers::reading_a_shared_heap_*` and `what_they_write_*`, in the sandbox's tests. The cluster's `workers::a_crowd_that_writes_*` is expected to fail: its 200 writers of 800 MB waited 2.6 s on four free cores, and 8.9 s beside processes that took 1.3 of them.
 - **Cost.** A first write to a run that was read takes one more fault. A process may map twice what it needs.
 - **In vain.** Doubling for writers too. The 200 then gave 540 answers a second in the first 5 s, against 1,290 without, in one run each.
 - **Open.** Workers that write all over the heap stall as before. For readers the wait still grows with workers times heap, and can pass 3 s on a crowded machine. Untried: mapping shared memory in a warm sandbox.
 - **The collapse of a forking server** [on full cores](checks-before-the-release.md#the-final-runs) may have had this cause or [the copies](bug-workers-copy-their-table.md). That is not shown.
+  In one later run, that server of 2 GB was alone in its cluster, with the development build and on those crowded cores. It waited 5.7 s after a crash, and then caught up.

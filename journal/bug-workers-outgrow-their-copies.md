@@ -8,14 +8,15 @@
   - Among three processes or more, faults that copy over 16 pages may take a third of the time, and none for 2 s after a worker was emptied. A sweep in order is exempt.
     Any other such fault copies one page into a *blank*, a host mapping whose pages fault until they are filled (`sandbox/src/memory/narrowing.rs`).
 
-| Longest wait in 10 s at 1,000 requests a second, with a crash; four cores of a busy machine, one run each | Sparse | Rewritten |
+| Longest wait in 10 s at 1,000 requests a second, with a crash; four cores of a busy machine | Sparse | Rewritten |
 |---|---|---|
-| Before; release build | 47 s | 84 s |
+| Before; release build, beside processes that took 1.3 cores | 47 s | 84 s |
 | In vain: after the first emptying, a host mapping for every two copies | 4.4 s | 9.3 s |
-| The fix; development build | 0.5 s | 1.2 s |
+| The fix; development build | 0.5, 1.2, 0.4 s | 1.2, 1.6, 3.1 s |
+| The same, beside those processes | 1.8, 2.5, 2.3, 2.4 s | 8.0, 7.4, 7.8 s |
 
 - **Why the first try failed.** Each host mapping wakes the process's control thread, which cost more than the fault itself. And 30% of the time still went to assemblies that fitted only one worker.
-- **Tests.** `workers::they_keep_up_*`, and `so_does_one_that_is_mostly_holes` in `image`.
+- **Tests.** `workers::they_keep_up_*`, of which the rewritten table's is expected to fail, and `so_does_one_that_is_mostly_holes` in `image`.
   Some 400 of the sandbox's tests also ran with most private faults forced into blanks. Three of `moved_pages` failed, since they look for one whole host mapping.
 - **Cost.** A process of a family that reads all its scattered pages out of order may take three times as long to get them. Going back to copying empties every process once.
-  Workers whose copies don't fit still fault at most pages that they read, one after another. So a far higher rate would still outrun them, and so may granules with 16 copies or fewer, which are not paced. Neither was run.
+- **Open.** Workers whose copies don't fit still fault at most pages that they read, one after another. So crowded cores or a higher rate still put them behind. Granules with 16 copies or fewer are not paced, and that case was not run.
