@@ -235,6 +235,7 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [A failover beside a far backup that is copying takes over 3 s](bug-far-backup-that-copies.md).
 - [After a power cut, a busy service needs over 3 s for what has piled up](bug-backlog-after-outage.md).
 - [A little loss on a long path stalls a busy service](bug-long-lossy-path.md).
+- [A path that reorders and also loses, or delays a few packets by far, stalls a busy service](bug-stragglers.md).
 - [A slow disk beside a lost copy stalled Redis for 14 s](bug-slow-disk-window.md).
 - [A scan of a sparse mapped file takes seconds, every time](bug-too-many-windows.md).
 - [A large mapped file comes back one page at a time](bug-cold-mapped-file.md).
@@ -264,6 +265,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [Distant backups could not depose a primary that was suspected, and still talked](bug-talking-primary-is-kept.md).
 - [A backup whose copies always failed was never replaced](bug-failing-copies-keep-seat.md).
 - [A link between replicas kept sending packets that its path had stopped taking](bug-silent-link-keeps-large-packets.md).
+- [A busy service fell behind without end on a path that reorders](bug-reordered-packets-are-dropped.md).
 - [One lost rack held a service that was growing or shrinking](bug-four-voters.md).
 - [SIGTERM to two nodes cost a service in memory its connections](bug-stopped-together.md).
 - [A recovery replaced a majority that had only paused](bug-recovery-beside-a-pause.md).

@@ -26,7 +26,7 @@ Those are alternating runs of 6 s on four cores of a machine that was busy with 
 
 ## Limits
 
-- quinn drops a packet that more than 128 others have overtaken. With 30 ms of jitter that leaves a few MB/s.
+- quinn drops a packet that more than 128 others have overtaken. So a link [puts them in order first](bug-reordered-packets-are-dropped.md).
 - A replica's port changes with each start, so a link takes two handshakes: one over TLS at the node's port, and QUIC's.
 - Each packet is sealed by itself, so bulk costs more than TCP's large segments did, unless the network has a large MTU.
 
