@@ -28,7 +28,7 @@ state::saved! {
         of_threads: Table<(Tid, i32), SegmentDescriptor, 94>,
         local: Table<(SpaceId, u16), SegmentDescriptor, 95>,
         /// For each of the three entries, the local one for which it first stood in, in any thread of a space.
-        meanings: Table<(SpaceId, i32), u16, 240>,
+        meanings: Table<(SpaceId, i32), u16, 242>,
     }
 }
 
