@@ -203,3 +203,25 @@ fn systemd_rates_each_unit_but_the_nodes_under_4() {
         output_of(analyze.arg(format!("deploy/systemd/understudy-{daemon}.service")));
     }
 }
+
+/// The number in a saved field's type, as in `rows: Table<Key, Value, 20>,`.
+fn kind_of_record(line: &str) -> Option<u8> {
+    let (container, arguments) = line.split_once(": ")?.1.strip_suffix(">,")?.split_once('<')?;
+    let is_saved =
+        ["Table", "Map", "Single", "Queues", "Buckets", "Weighed"].iter().any(|it| container.ends_with(it));
+    arguments.split(", ").find_map(|it| it.parse().ok()).filter(|_| is_saved)
+}
+
+/// Two tables with one number would overwrite each other's rows, which shows only once both have some.
+#[test]
+fn each_saved_table_of_the_kernel_has_its_own_kind_of_record() {
+    let mut owners = BTreeMap::new();
+    for name in ["kernel", "tcp"] {
+        for (_, file) in sources(&Path::new(TOP).join(format!("crates/program/{name}/src")), &[]) {
+            for kind in fs::read_to_string(&file).unwrap().lines().filter_map(kind_of_record) {
+                assert_eq!(owners.insert(kind, file.clone()), None, "{file:?} has {kind} too");
+            }
+        }
+    }
+    assert!(owners.len() > 100, "only {} were found", owners.len());
+}
