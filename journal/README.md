@@ -214,17 +214,15 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 
 ### Still open
 
-- [Small differences from Linux in signals, stamps and inotify](bug-small-differences-in-signals-and-events.md).
-- [Forked workers fall behind if their memory is sparse, or differs all over](bug-workers-outgrow-their-copies.md).
-- [Beside slow disks, no election ever ended](bug-endless-election.md).
-- [A drain breaks off a copy out of a service](bug-drain-ends-a-copy.md).
-- [Clients that don't read shrink every send buffer](bug-stuck-readers.md).
-- [A client can't use a port again for a minute](bug-no-timestamps.md).
 Many of these are mended in part, and a title tells of what first showed. The [known issues](../docs/known-issues.md) say what is left.
 
+- [A private mapping showed zeros where its file had grown](bug-mapping-misses-growth.md).
+- [Beside slow disks, no election ever ended](bug-endless-election.md).
+- [A primary without a majority used up its packets' tries](bug-tries-spent-without-a-lease.md).
+- [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
+- [A client can't use a port again for a minute](bug-no-timestamps.md).
 - [A peer's reset was not believed once its gateway was gone or had forgotten it](bug-unheard-reset.md).
 - [Two machines with one address got each other's datagrams](bug-twin-gets-datagrams.md).
-- [Three seconds of read errors cost replicas their memory and stores](bug-passing-read-errors.md).
 - [A recovery or import never ended if its copies took a minute, or one disk failed](bug-founding-starts-over.md).
 - [A primary whose disk hung stayed `protected`](bug-hung-disk.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).
@@ -235,8 +233,11 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [A failover beside a far backup that is copying takes over 3 s](bug-far-backup-that-copies.md).
 - [After a power cut, a busy service needs over 3 s for what has piled up](bug-backlog-after-outage.md).
 - [A little loss on a long path stalls a busy service](bug-long-lossy-path.md).
+- [A path that reorders and also loses, or delays a few packets by far, stalls a busy service](bug-stragglers.md).
 - [A slow disk beside a lost copy stalled Redis for 14 s](bug-slow-disk-window.md).
-- [A scan of a sparse mapped file takes seconds, every time](bug-too-many-windows.md).
+- [Forked workers fell behind if their memory was sparse, or differed all over](bug-workers-outgrow-their-copies.md).
+- [Writes all over a sparse mapped file take seconds, every time](bug-too-many-windows.md).
+- [A failover stalled many workers that share a large heap](bug-workers-map-a-shared-heap.md).
 - [A large mapped file comes back one page at a time](bug-cold-mapped-file.md).
 - [A thousand connections stall a forking server](bug-forking-flood.md).
 - [A connection that a saving child holds ends late](bug-close-behind-a-child.md).
@@ -264,7 +265,10 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [Distant backups could not depose a primary that was suspected, and still talked](bug-talking-primary-is-kept.md).
 - [A backup whose copies always failed was never replaced](bug-failing-copies-keep-seat.md).
 - [A link between replicas kept sending packets that its path had stopped taking](bug-silent-link-keeps-large-packets.md).
+- [A busy service fell behind without end on a path that reorders](bug-reordered-packets-are-dropped.md).
 - [One lost rack held a service that was growing or shrinking](bug-four-voters.md).
+- [`--cpus` slowed the loading and copying of an image](bug-cpu-limit-slows-loading.md).
+- [Five replicas were paced as if two were a majority](bug-majority-of-two.md).
 - [SIGTERM to two nodes cost a service in memory its connections](bug-stopped-together.md).
 - [A recovery replaced a majority that had only paused](bug-recovery-beside-a-pause.md).
 - [A stopped node left while its successor needed it, since a vote waited behind a backlog](bug-vote-behind-a-backlog.md).
@@ -304,10 +308,10 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A recovery that had come to nothing wiped out the service later](bug-recovery-that-strikes-later.md).
 - [Clients wait for a primary whose large packets are lost](bug-primary-loses-large-packets.md).
 - [After a rally had come to nothing, the next was two seconds late](bug-slow-second-rally.md).
-- [A primary without a majority used up its packets' tries](bug-tries-spent-without-a-lease.md).
 
 ### Disks and files
 
+- [Three seconds of read errors cost replicas their memory and stores](bug-passing-read-errors.md).
 - [A node fetched one shared file twice](bug-file-fetched-twice.md).
 - [On a saturated disk, a replica's folder had no bound](bug-folder-without-bound.md).
 - [One unreadable sector held clients for over 3 s after a power cut](bug-unreadable-sector-stall.md).
@@ -345,6 +349,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### Commands and control
 
+- [A primary with an expired certificate was kept, and took in no replica](bug-expired-primary.md).
 - [A full node's reports outgrew their room](bug-reports-outgrew-their-room.md).
 - [A stop after a power cut could take a finished command for one under way](bug-revision-before-a-primary.md).
 - [`reclaim` refused a service whose first recovery had been called off](bug-reclaim-after-a-second-recovery.md).
@@ -441,6 +446,12 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [After a lost etcd, `apply` started a second service of the same name](bug-name-of-an-unheard-service.md).
 - [`status` said `holding` of a service whose primary had an expired certificate](bug-expired-primary-looks-dead.md).
 - [A power cut of the nodes was reported as the loss of all gateways](bug-gateways-blamed-for-the-nodes.md).
+- [A drain broke off a copy out of a service](bug-drain-ends-a-copy.md).
+- [`cp` parted hard links, and joining them had an update refused](bug-parted-hard-links.md).
+- [`update --replicas` waited in silence](bug-silent-resizing.md).
+- [During the upgrade, `update` and `cp` destroyed a program's data](bug-old-node-judges-files.md).
+- [A restart waited seconds for a core](bug-restart-waits-for-a-core.md).
+- [A restore that could not end held a serving service](bug-restore-without-a-fence.md).
 - [A drain ended an export](bug-drain-ends-an-export.md).
 - [`apply` deleted a service that was being imported, or had been since it looked](bug-apply-deletes-an-import.md).
 - [An update during an import was made by half](bug-update-during-an-import.md).
@@ -460,6 +471,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### TCP and gateways
 
+- [Clients that don't read shrink every send buffer](bug-stuck-readers.md).
 - [A primary was kept though its way to the gateways lost large packets, or a quarter of all](bug-lossy-way-to-the-primary.md).
 - [A restarted gateway cut off its machine's containers that only listen](bug-forgotten-containers.md).
 - [After 4 GiB, a gateway's old segments passed for new](bug-old-segments-after-wrap.md).
@@ -505,6 +517,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A quiet service never committed a peer's reset](bug-uncommitted-reset.md).
 - [The primary delivered a request that the program had aborted, after its successor](bug-aborted-request-waits-for-a-gateway.md).
 - [An aborted request undid a newer write after a moment's fault](bug-overtaken-request.md).
+- [Requests waited 5 s when a gateway's way reordered them](bug-reordered-requests.md).
 - [A machine with a client's address got its bytes, and ended its connection](bug-twin-ends-a-connection.md).
 - [A rebooted client was locked out of its port, though both gateways were well](bug-rebooted-client-is-locked-out.md).
 - [An upgrade put old and new gateways in different realms](bug-upgrade-splits-a-realm.md).
@@ -526,7 +539,6 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [After a drain, an uploader waited 15 s beside a good gateway](bug-lone-window-update.md).
 - [Clients that connected as SYN cookies ended were never answered](bug-last-cookies.md).
 - [An imported copy sent its own datagrams to the original](bug-import-writes-to-the-original.md).
-- [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).
 - [A gateway that was out of touch took clients to a program that had been replaced](bug-unaware-gateway.md).
 - [A gateway without etcd keeps the old `--connect-to`](bug-old-connect-to.md).
 - [With `--connect-to`, a new gateway forbids datagrams to a client that has subscribed](bug-forgotten-subscriber.md).
@@ -534,6 +546,8 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### The kernel and memory
 
+- [After one crash, Squid found itself in its old pid file for good](bug-stale-pid-file.md).
+- [Small differences from Linux in signals, stamps and inotify](bug-small-differences-in-signals-and-events.md).
 - [`MADV_REMOVE` freed none of a service's disk](bug-removed-pages-stay-charged.md).
 - [A drain made an idle service's timers late](bug-idle-time-taken-for-an-outage.md).
 - [A brief power cut made a quiet service's timers late](bug-idle-time-before-a-power-cut.md).
@@ -541,7 +555,6 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A write could be missed if its page's fault was logged after its window had closed](bug-fault-logged-late.md).
 - [A store that the host made for the program ended the tracking of its page](bug-host-store-ends-tracking.md).
 - [After a failover, forked workers stayed slow for good](bug-workers-copy-their-table.md).
-- [A failover stalled many workers that share a large heap](bug-workers-map-a-shared-heap.md).
 - [A passing shortage of memory cost a service its state](bug-passing-shortage.md).
 - [On Linux 6.1 a sandbox failed when two neighbouring mappings were written](bug-protection-across-mappings.md).
 - [`cpuid` gave the host's rate for `rdtsc`](bug-stated-rate.md).
@@ -619,6 +632,8 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A revoked admin removed a service](bug-lost-revocation.md).
 - [Secrets reached the audit log, a temporary folder and cores](bug-leaked-secrets.md).
 - [Any user could stop backups, and seven smaller gaps in the guards](bug-open-lock.md).
+- [An emptied list of the revoked cleared everyone](bug-emptied-revocations.md).
+- [An image's health check had no bound on its length](bug-endless-health-check.md).
 - [Two stolen keys can have a service taken for removed](bug-unsigned-tombstones.md).
 - [A gateway that was renewed in place never reached etcd again](bug-gateway-misses-renewal.md).
 - [One flipped bit on a gateway's disk stopped a service](bug-damaged-table.md).
@@ -641,6 +656,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### Checks that could pass a bug
 
+- [The scale benchmark missed a whole repair](bug-repair-between-two-looks.md).
 - [On under four cores, twenty fault tests passed whatever happened](bug-tests-that-could-not-fail.md).
 - [A campaign passed though copies differed and commands failed](bug-lenient-campaign.md).
 - [A load passed while its requests waited 6 s](bug-stall-measured-as-silence.md).

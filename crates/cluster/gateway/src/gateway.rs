@@ -18,7 +18,7 @@ use crate::clients::Clients;
 use crate::egress::Daemons;
 use crate::forwarder::Forwarder;
 use crate::lossy::LossyWays;
-use crate::orphans::Orphans;
+use crate::orphans::{OpenFlow, Orphans};
 use crate::outbox::Outbox;
 use crate::reunion::lacks_etcd;
 use crate::witness::Recovery;
@@ -26,6 +26,8 @@ use crate::witness::Recovery;
 /// For all of one thread's services together.
 const MAX_REPLAY_BYTES: usize = 512 << 20;
 const BEHIND_FOR: Duration = Duration::from_millis(100);
+/// Each wakes a primary.
+const CLOCKS_AT_ONCE: usize = 64;
 
 /// A line of the gateway's table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +71,8 @@ pub enum Update {
     Saved(BTreeMap<ServiceId, Recovery>),
     /// The [`Gateway::positions`] of its last run. This too must come before any route.
     Recalled(BTreeMap<ServiceId, Record>),
+    /// And so must its [`Gateway::open_flows`].
+    RecalledFlows(Vec<OpenFlow>),
 }
 
 impl Update {
@@ -154,6 +158,8 @@ pub(crate) struct Shared {
     pub queued_since: Option<Moment>,
     /// Until then it counts as behind with the replicas' messages, and does nothing that would bring more.
     pub behind_until: Moment,
+    /// See [`Gateway::set_choked`].
+    pub is_choked: bool,
     /// See [`Update::Listed`].
     pub listed_at: Option<Moment>,
     /// See [`Update::Followed`].
@@ -212,6 +218,7 @@ impl Gateway {
             late_services: 0,
             queued_since: None,
             behind_until: Moment::default(),
+            is_choked: false,
             listed_at: None,
             followed_at: None,
             is_questioned: false,
@@ -250,6 +257,11 @@ impl Gateway {
         self.shared.behind_until = now + BEHIND_FOR;
     }
 
+    /// Whether its way to the nodes has a queue that outlasts any lease. Primaries are then told to add nothing to that.
+    pub fn set_choked(&mut self, is_choked: bool) {
+        self.shared.is_choked = is_choked;
+    }
+
     pub fn update(&mut self, update: Update) {
         match update {
             Update::Put(service) => self.put(service),
@@ -263,6 +275,7 @@ impl Gateway {
             Update::Followed(at) => (self.shared.followed_at, self.has_missed) = (Some(at), [false; 2]),
             Update::Forgotten => self.forwarders.values_mut().for_each(|it| it.witness.note_forgotten()),
             Update::Recalled(positions) => self.recalled = positions,
+            Update::RecalledFlows(flows) => self.orphans.recall(flows),
             Update::Saved(recoveries) => {
                 for (id, recovery) in recoveries {
                     self.saved.insert(id, recovery);
@@ -290,9 +303,21 @@ impl Gateway {
         self.with(service, |forwarder, shared| forwarder.seek_lease(now, shared)).unwrap_or(false)
     }
 
+    /// Lets some of the primaries that have long heard nothing from it read its clock. They would else take a delay for
+    /// that clock's drift. If it `is_standby`, routers may at any time send it any service's clients.
+    pub fn show_clock(&mut self, now: Moment, is_standby: bool) {
+        let wanted = self.forwarders.values().filter(|it| is_standby || it.has_had_clients);
+        wanted.filter(|it| it.show_clock(now, &mut self.shared)).take(CLOCKS_AT_ONCE).for_each(drop);
+    }
+
     /// How far it has heard each service to be committed.
     pub fn positions(&self) -> Vec<(ServiceId, Record)> {
         self.forwarders.iter().filter_map(|(id, it)| Some((*id, it.witness.memory()?))).collect()
+    }
+
+    /// The connections whose clients must be told if their service is replaced.
+    pub fn open_flows(&mut self) -> Vec<OpenFlow> {
+        self.orphans.open_flows(&self.shared.clients)
     }
 
     /// The nodes of a service whose packets may be getting lost. It wants an [`Update::Tried`] for them.

@@ -269,6 +269,7 @@ impl Process {
         }
         self.cut_if_due(now)?;
         self.take_input()?;
+        self.service.carry_out_due_commands(&self.daemon.channel)?;
         if awaits_replay && !self.intake.awaits_replay() {
             self.service.serve_operators(now, &self.daemon.channel)?;
         }
@@ -427,7 +428,7 @@ impl Process {
         Path {
             round_trip: self.peers.links.round_trip(),
             repair: self.peers.links.repair(),
-            slow_flush: self.peers.links.slow_flush(self.disk.slow_flush()),
+            slow_flush: self.peers.links.slow_flush(self.disk.slow_flush(), self.replica.majority()),
             bottleneck: self.sharing.bottleneck(self.peers.links.is_contended()),
             idle_share: self.sharing.machine.idle_share(),
         }
@@ -453,8 +454,13 @@ impl Process {
                 self.receipts.note_packet(from, message.stamp);
             }
             self.intake.note_heard(from);
-            if let Some(program) = self.service.program_mut() {
+            if let Role::Primary(program, term) = &mut self.service.role {
                 program.note_gateway(arrived, message.stamp.postmark());
+                if let InboundBody::Replayed(1..) = message.body
+                    && message.term == *term
+                {
+                    program.note_replayed(message.stamp.postmark());
+                }
             }
             self.replica.tell_at(arrived, Input::Gateway { from, message });
         }
@@ -468,6 +474,7 @@ impl Process {
         if let (true, Role::Primary(program, _)) = (self.intake.awaits_replay(), &mut self.service.role) {
             let now = Instant::now();
             for (gateway, number) in self.intake.take_requests(now) {
+                program.note_replay_asked(now);
                 let body = OutboundBody::Replay { number, within: self.intake.deaf_for(now) };
                 self.replica.tell_at(now, Input::Tell { gateway, body });
             }
@@ -496,10 +503,11 @@ impl Process {
             let packets = epoch.output.iter().map(|packet| packet_hash(packet)).collect();
             Event::Cut { term: *term, index, synced: epoch.synced, packets }
         })?;
-        self.replica.propose(epoch);
-        if program.input_due().is_none() {
-            self.receipts.note_cut(now, index);
+        match program.input_due() {
+            Some(_) => self.replica.note_waiting_datagrams(program.last_datagrams()),
+            None => self.receipts.note_cut(now, index),
         }
+        self.replica.propose(epoch);
         if self.service.note_cut_for_commits() {
             self.replica.require_witness();
         }
@@ -547,13 +555,15 @@ impl Process {
         let status = self.replica.status();
         let is_holding = !matches!(status.holding, None | Some(Holding::CatchingUp));
         self.intake.note_holding(now, is_holding);
+        let lacks_gateways = self.replica.lacks_gateways(self.replica.clock.moment(now));
         if let Some(sandbox) = self.service.program_mut().and_then(|it| it.sandbox()) {
-            sandbox.set_cut_off(is_holding || self.replica.lacks_gateways(self.replica.clock.moment(now)));
+            sandbox.set_cut_off(is_holding || lacks_gateways);
         }
         if let Some(program) = self.service.program_mut().filter(|_| is_holding) {
             program.budget.note_outage();
         }
         if let Some(program) = self.service.program_mut() {
+            program.review_farewell(lacks_gateways, || self.replica.has_output_on_its_way());
             let (packets_in, searches) = (self.counters.packets_in, self.gateways.searches);
             let around = Surroundings { is_holding, packets_in, searches };
             if program.review_health(now, around, || self.replica.turnout()) {
@@ -565,7 +575,7 @@ impl Process {
         let (index, led_in) = (self.service.image().settled_index(), status.primary.map(|_| status.term));
         self.timekeeper.note_primary(self.replica.clock.moment(now), index, led_in);
         let standing = if status.holding.is_none() { self.sharing.standing } else { Default::default() };
-        let (copying, copies) = self.peers.review_copies(&status);
+        let (copying, copies) = self.peers.review_copies(&status, self.replica.majority());
         let can_wait = status.role == replica::Role::Learner && copies > 1;
         self.disk.install_gently(can_wait && self.sharing.should_write_gently(Instant::now()));
         self.daemon.report_copying(copying)?;

@@ -199,6 +199,11 @@ impl Replica {
         self.part.primary().is_some_and(|primary| primary.lacks_gateways(now))
     }
 
+    /// Whether output is held, or has segments that no gateway is known to have let out.
+    pub fn has_output_on_its_way(&self) -> bool {
+        self.part.primary().is_some_and(Primary::has_output_on_its_way)
+    }
+
     /// If so, what gateways send must not wait for the program to want input.
     pub fn awaits_gateways(&self) -> bool {
         self.regroup.inquiry.is_some() || self.part.primary().is_some_and(Primary::awaits_witness)
@@ -226,7 +231,14 @@ impl Replica {
         self.part.primary().map_or(Duration::ZERO, |primary| primary.epoch_spacing(&self.local))
     }
 
-    /// Takes the epoch that was cut as `next_epoch`, with no other call between the two.
+    /// The next epoch lacks the datagrams that each of these gateways has passed on after that postmark.
+    pub fn note_waiting_datagrams(&mut self, after: Vec<state::Postmark>) {
+        if let Some(primary) = self.part.primary_mut() {
+            primary.uncut.waiting_after = after;
+        }
+    }
+
+    /// Takes the epoch that was cut as `next_epoch`, with no input between the two.
     pub fn propose(&mut self, epoch: Epoch) {
         self.stirred = true;
         self.backoff.note_running(self.latest);
@@ -303,6 +315,12 @@ impl Replica {
     /// How many entries the slowest backup is behind.
     pub fn lag(&self) -> u64 {
         self.part.primary().map_or(0, |primary| primary.lag(&self.local))
+    }
+
+    /// How many copies a commit needs at least. A replica with no log yet goes by its placement.
+    pub fn majority(&self) -> usize {
+        let seats = self.local.membership().sets().map(<[_]>::len).max();
+        seats.or(self.local.placement().map(|it| it.members.len())).unwrap_or(0) / 2 + 1
     }
 
     /// The nodes whose failure this replica must hear of.

@@ -33,6 +33,9 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// The `lease_millis` of a gateway behind a queue that outlasts any lease. It can let out nothing that it is sent.
+    pub const CHOKED: u16 = u16::MAX - 1;
+
     pub fn postmark(self) -> state::Postmark {
         state::Postmark { session: self.session, at: state::Moment(self.nanos) }
     }
@@ -205,7 +208,7 @@ pub enum InboundBody {
     Stranger,
     /// Answers the question of this number, or else a primary.
     Witness { question: Option<u64>, record: Box<Record> },
-    /// Follows all that the `Replay` with this number has asked for.
+    /// Follows all that the `Replay` with this number has asked for. None has the number 0, which only shows the stamp.
     Replayed(u64),
     /// Before a recovery. Wants a `HasPrimary` from any replica that has one.
     SeekPrimary,

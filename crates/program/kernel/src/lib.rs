@@ -90,6 +90,7 @@ impl Kernel {
     pub fn restore(records: &dyn RecordSource) -> Result<Kernel, LoadError> {
         let mut kernel = Kernel::load(records)?;
         kernel.tasks.rebuild_index();
+        kernel.memory.rebuild_index();
         kernel.waits.rebuild_index();
         kernel.alarms.rebuild_index();
         kernel.epolls.rebuild_index();
@@ -98,6 +99,7 @@ impl Kernel {
         kernel.wake_misnamed_futexes();
         kernel.rebuild_heirs();
         kernel.rebuild_schedule();
+        kernel.retell_udp_ports();
         Ok(kernel)
     }
 

@@ -124,6 +124,10 @@ impl TimeWait {
         self.repeats = Repeats { keys, held: None, due: Some(now) };
     }
 
+    pub fn has_recent_resets(&self, now: Moment, resumed: Moment) -> bool {
+        self.resets.keys().filter_map(|key| self.entries.get(key)).any(|it| it.is_recent(now, resumed))
+    }
+
     pub fn repeats_due(&self) -> Option<Moment> {
         self.repeats.due.filter(|_| !self.repeats.keys.is_empty())
     }

@@ -4,22 +4,35 @@ use std::process::Command;
 
 use libtest_mimic::Trial;
 
-use crate::programs::{Running, compile_for_i386, folder, sandbox_with};
+use crate::programs::{Running, compile, compile_for_i386, folder, sandbox_with};
 
 pub fn all() -> Vec<Trial> {
     crate::trials![
         a_local_selector_that_is_read_means_the_same_in_another_thread,
-        local_segments_are_refused_unless_asked_for
+        local_segments_are_refused_unless_asked_for,
+        an_append_costs_no_memory_in_mappings_that_nobody_touches,
+        so_it_does_in_a_process_with_many_segments,
     ]
 }
 
 fn a_local_selector_that_is_read_means_the_same_in_another_thread() {
+    assert_eq!(verdict_on_a_passed_selector(0), Ok(()));
+}
+
+fn so_it_does_in_a_process_with_many_segments() {
+    known_bug::shows("reloaded-selector", verdict_on_a_passed_selector(2));
+}
+
+fn verdict_on_a_passed_selector(other_segments: usize) -> Result<(), String> {
     let program = compile_for_i386(&folder("sandbox/passed_selector.c"));
     let [native, sandboxed] =
-        [Command::new(&program), sandbox_with(&["--sysctl=kernel.modify_ldt=1"], &program)]
-            .map(|mut command| Running::start(&mut command).finish().expect_success());
+        [Command::new(&program), sandbox_with(&["--sysctl=kernel.modify_ldt=1"], &program)].map(
+            |mut command| {
+                Running::start(command.args(vec!["other"; other_segments])).finish().expect_success()
+            },
+        );
     assert_eq!(native, "the reader's\n");
-    known_bug::shows("reloaded-selector", (sandboxed == native).then_some(()).ok_or(sandboxed));
+    (sandboxed == native).then_some(()).ok_or(sandboxed)
 }
 
 fn local_segments_are_refused_unless_asked_for() {
@@ -29,4 +42,11 @@ fn local_segments_are_refused_unless_asked_for() {
     for words in ["no segment: Function not implemented", "--sysctl kernel.modify_ldt=1"] {
         assert!(run.stderr.contains(words), "{}", run.stderr);
     }
+}
+
+fn an_append_costs_no_memory_in_mappings_that_nobody_touches() {
+    let program = compile(&folder("sandbox/appended_copies.c"));
+    Running::start(&mut sandbox_with(&["--memory=1G"], &program)).finish().expect_success();
+    let run = Running::start(&mut sandbox_with(&["--memory=64M"], &program)).finish();
+    known_bug::shows("mapping-misses-growth", run.status.success().then_some(()).ok_or(run.stderr));
 }

@@ -63,6 +63,7 @@ enum Obstacle {
     Draining,
     Cordoned,
     HungDisk,
+    Expired,
     Full,
     Memory,
     Disk,
@@ -90,6 +91,7 @@ impl fmt::Display for Obstacles {
                 Obstacle::Draining => "drained",
                 Obstacle::Cordoned => "cordoned or in maintenance",
                 Obstacle::HungDisk => "with a disk that hangs",
+                Obstacle::Expired => "with an expired certificate",
                 Obstacle::Full => &format!("at the limit of {MOST_REPLICAS} replicas"),
                 Obstacle::Memory => "short of memory",
                 Obstacle::Disk => "short of disk",
@@ -332,6 +334,7 @@ impl<'a> Planner<'a> {
         let mut primary = placement.hand_to.or(health.primary());
         self.count(placement, primary, demand, -1);
         placement.members = placement.members.map(|member| if member == old { new } else { member });
+        self.keep_first_three_apart(&mut placement.members, new);
         placement.leaving.remove(&new);
         placement.leaving.insert(old);
         if primary == Some(old) {

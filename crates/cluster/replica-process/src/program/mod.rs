@@ -1,15 +1,15 @@
 //! The program, on a primary: runs it, cuts its epochs, and restarts it if its policy says so.
 
 mod connect_to;
+mod farewell;
 mod grace;
 pub mod health;
 mod machines;
-mod operator;
+pub(crate) mod operator;
 mod overtaking;
 pub mod records;
 mod ring;
 mod scrub;
-mod stragglers;
 mod updates;
 
 use std::collections::VecDeque;
@@ -99,6 +99,7 @@ pub(super) struct Program {
     /// Whether it was kept from running when it last had its turn.
     is_paused: bool,
     scrub: ScrubPace,
+    farewell: Option<farewell::Farewell>,
     /// When the cut began that the program has not yet resumed from.
     stopped_at: Option<Instant>,
     uncommitted: VecDeque<Uncommitted>,
@@ -191,6 +192,7 @@ impl Program {
             was_busy: false,
             is_paused: false,
             scrub: ScrubPace::new(now),
+            farewell: None,
             stopped_at: None,
             uncommitted: VecDeque::new(),
             committed_at: now,
@@ -302,6 +304,19 @@ impl Program {
         self.ledger.overtaking.note_message(now, postmark);
     }
 
+    pub fn note_replay_asked(&mut self, now: Instant) {
+        self.ledger.overtaking.note_question(now);
+    }
+
+    pub fn note_replayed(&mut self, postmark: state::Postmark) {
+        self.ledger.overtaking.note_answer(postmark);
+    }
+
+    /// See [`Overtaking::last_datagrams`](overtaking::Overtaking::last_datagrams).
+    pub fn last_datagrams(&self) -> Vec<state::Postmark> {
+        self.ledger.overtaking.last_datagrams()
+    }
+
     /// Clients' packets, in the order in which they have reached the gateways.
     pub fn let_in(&mut self, now: Instant, packets: impl IntoIterator<Item = (Bytes, state::Journey)>) {
         for (packet, journey) in self.ledger.overtaking.admit(now, packets) {
@@ -309,18 +324,25 @@ impl Program {
         }
     }
 
-    /// When `let_in` is next to be called, if some of those wait for a gateway that runs late.
+    /// When `let_in` is next to be called, if some of those or a command wait for a gateway that runs late.
     pub fn input_due(&self) -> Option<Instant> {
-        self.ledger.overtaking.deadline()
+        self.ledger.overtaking.deadline().into_iter().chain(self.command_due()).min()
     }
 
     fn deliver(&mut self, now: Instant, packet: &[u8], journey: state::Journey) {
-        self.ledger.writers.hear(packet, journey.realm);
+        self.hear(packet, journey.realm);
         match Headers::of(packet) {
             Some(Headers { source, tcp: Some(segment), .. }) if segment.fin || segment.reset => {
                 self.budget.note_closed(source)
             }
             Some(headers) if headers.matters() => {
+                if headers.tcp.is_none() {
+                    self.ledger.changed |= self
+                        .ledger
+                        .health
+                        .ports()
+                        .note_datagram(headers.source.port(), headers.destination.port());
+                }
                 self.budget.note_request(self.clock.moment(now), headers.source)
             }
             _ => {}

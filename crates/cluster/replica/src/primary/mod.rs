@@ -152,7 +152,8 @@ impl Primary {
 
     pub fn propose(&mut self, local: &mut Local, epoch: Epoch) {
         assert!(self.running, "only a promoted replica has epochs");
-        (self.has_epochs, self.uncut) = (true, Datagrams::default());
+        self.has_epochs = true;
+        self.uncut.note_cut();
         if self.succession.is_near() {
             self.feeds.iter_mut().for_each(Feed::probe_soon);
         }
@@ -263,6 +264,10 @@ impl Primary {
 
     pub fn lacks_gateways(&self, now: Moment) -> bool {
         self.output.is_cut_off(now)
+    }
+
+    pub fn has_output_on_its_way(&self) -> bool {
+        self.output.is_on_its_way()
     }
 
     pub fn has_passed_fence(&self, now: Moment) -> bool {

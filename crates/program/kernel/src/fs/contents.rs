@@ -9,7 +9,7 @@ use state::ObjectId;
 
 use super::inode::Data;
 use super::space::pages_of;
-use super::{Blob, InodeId, Regular, Via, report};
+use super::{Blob, InodeId, Regular, Via, report, report_attribute};
 use crate::Kernel;
 use crate::call::{Call, require};
 use crate::file::{Body, Contents};
@@ -80,7 +80,11 @@ pub(super) fn write_at(cx: &mut Call, id: InodeId, offset: u64, bytes: &[u8]) ->
         // A mapping reaches to the end of the last page.
         cx.host.zero_object(object, size..offset);
     }
-    if cx.host.write_object(object, offset, bytes).is_err() {
+    let added = &bytes[(size.clamp(offset, end) - offset) as usize..];
+    if end > size && cx.append_to_copies(object, size, offset.max(size), added).is_err()
+        || cx.host.write_object(object, offset, bytes).is_err()
+    {
+        cx.cut_copies(object, size);
         cx.host.zero_object(object, size..size.max(end));
         return Err(Errno::ENOSPC);
     }
@@ -95,6 +99,9 @@ pub(crate) fn resize(cx: &mut Call, id: InodeId, size: u64) -> Result<(), Errno>
         let file = cx.kernel.fs.tree.inodes[id].regular_mut();
         (file.data, file.size) = (Data::Zeros, 0);
         move_mappings_off_blob(cx, id)?;
+        if let Data::Object(object) = regular(cx, id).data {
+            cx.cut_copies(object, 0);
+        }
     }
     cx.kernel.fs.tree.pin(cx.host.base(), id)?;
     let old_size = regular(cx, id).size;
@@ -111,6 +118,7 @@ pub(crate) fn resize(cx: &mut Call, id: InodeId, size: u64) -> Result<(), Errno>
             for (space, area) in mappings_of(cx.kernel, object) {
                 cx.host.unmap(space, area.start..area.end);
             }
+            cx.cut_copies(object, size);
         }
         cx.host.zero_object(object, size.min(old_size)..size.max(old_size).next_multiple_of(PAGE_SIZE));
     }
@@ -208,18 +216,28 @@ pub(super) fn require_unsealed(cx: &Call, id: InodeId, seals: u32) -> Result<(),
     require(regular(cx, id).seals.unwrap_or(0) & seals == 0, Errno::EPERM)
 }
 
-/// Call after any change to a file's bytes or length.
+/// Call after any change to a file's bytes.
 pub(crate) fn note_change(cx: &mut Call, id: InodeId, via: &Via) {
+    mark_changed(cx, id);
+    report(cx, id, via, IN_MODIFY);
+}
+
+/// The same for a call that sets its length.
+pub(crate) fn note_resize(cx: &mut Call, id: InodeId, via: &Via) {
+    mark_changed(cx, id);
+    report_attribute(cx, id, via, IN_MODIFY);
+}
+
+pub(super) fn mark_changed(cx: &mut Call, id: InodeId) {
     let powers = cx.kernel.fs.tree.inodes[id].powers();
     if powers != 0 && !cx.credentials().has(CapabilitySet::FSETID) {
         cx.kernel.fs.tree.inodes[id].permissions &= !powers;
     }
     let now = cx.wall_time().into();
     cx.kernel.fs.tree.inodes[id].mark_modified(now);
-    report(cx, id, via, IN_MODIFY);
 }
 
-pub(super) fn mappings_of(kernel: &Kernel, object: ObjectId) -> Vec<(SpaceId, Area)> {
+pub(crate) fn mappings_of(kernel: &Kernel, object: ObjectId) -> Vec<(SpaceId, Area)> {
     mappings(kernel, |view| view.contents == Contents::Object(object))
 }
 

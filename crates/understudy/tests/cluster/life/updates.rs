@@ -1,6 +1,6 @@
 //! `stop`, `start`, `restart`, `update`, `apply` and `rm`.
 
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
@@ -13,6 +13,9 @@ use model::{Assignment, ProgramState};
 use super::{three_nodes, through_a_failover};
 use crate::harness::{TestCluster, await_value, machine, uninterrupted};
 use crate::moves::prepare;
+
+/// That of the run's first process, for a shell.
+const COMMAND_LINE: &str = "/proc/$(id=2; until [ -e /proc/$id ]; do id=$((id + 1)); done; echo $id)/cmdline";
 
 #[test]
 fn mariadb_starts_from_its_folder_and_keeps_its_rows_and_address_through_an_update() {
@@ -97,9 +100,9 @@ fn a_new_image_replaces_all_but_what_is_to_be_kept() {
     let shell = |line: &str| cluster.ok(&format!("exec app -- busybox sh -c '{line}'"));
     shell("cat seen; echo mine > changed; rm deleted; mv moved elsewhere; echo data > data");
     let look = || {
-        shell(
-            "echo $V $OWN only* $(cat /proc/2/cmdline seen unseen changed elsewhere data own; ls deleted moved)  || true",
-        )
+        shell(&format!(
+            "echo $V $OWN only* $(cat {COMMAND_LINE} seen unseen changed elsewhere data own; ls deleted moved)  || true",
+        ))
     };
     let expected = |version| {
         format!(
@@ -234,6 +237,52 @@ fn a_client_learns_of_a_removal_though_its_last_packets_are_lost() {
     cluster.ok("rm app --grace 1s");
     cluster.ok("dev fault restart gateways");
     client.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+    let end = uninterrupted(|| client.read(&mut [0])).map_err(|error| error.kind());
+    assert_ne!(end, Err(ErrorKind::WouldBlock), "it is left waiting");
+}
+
+/// Its program leaves a byte unread, and so ends the connection with a reset.
+fn waiting_client(cluster: &TestCluster, name: &str) -> TcpStream {
+    let program = "import socket, time; door = socket.create_server(('', 9)); client = door.accept()[0]; \
+                   client.send(client.recv(1)); time.sleep(600)";
+    cluster.ok(&format!("run {name} -- /usr/bin/python3 -c \"{program}\""));
+    let mut client = cluster.connect(name, 9);
+    client.write_all(b"12").unwrap();
+    client.read_exact(&mut [0]).unwrap();
+    client.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+    client
+}
+
+#[test]
+fn a_removal_waits_for_a_gateway_through_a_failover_unless_it_is_forced_or_has_no_clients() {
+    let cluster = three_nodes();
+    let [mut client, _other] = ["app", "forced"].map(|name| waiting_client(&cluster, name));
+    cluster.ok("run unused -- sleep 600");
+    cluster.ok("dev fault kill gateways");
+    let said = cluster.ok("rm app forced unused");
+    assert!(said.matches("once a gateway").count() == 2 && said.contains("unused is removed"), "{said}");
+    assert_eq!(cluster.ok("rm --force forced"), "forced is removed\n");
+
+    let old = cluster.await_state("app", State::Protected).primary.unwrap();
+    cluster.ok(&format!("dev fault kill {old}"));
+    cluster.await_state("app", State::Holding);
+    cluster.ok("dev fault restart gateways");
+    await_value(|| cluster.fleet().services.len(), |count| *count == 0);
+    let end = uninterrupted(|| client.read(&mut [0])).map_err(|error| error.kind());
+    assert_eq!(end, Err(ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn a_client_learns_of_the_removal_of_a_service_that_has_no_majority() {
+    let cluster = three_nodes();
+    let mut client = waiting_client(&cluster, "app");
+    cluster.ok("dev fault kill n1 n2");
+    let holds = || {
+        let fleet = cluster.fleet();
+        fleet.reports.len() == 1 && fleet.services.values().all(|it| !fleet.health(it).is_serving())
+    };
+    await_value(holds, |it| *it);
+    cluster.ok("rm app");
     let end = uninterrupted(|| client.read(&mut [0])).map_err(|error| error.kind());
     let verdict = (end != Err(ErrorKind::WouldBlock)).then_some(());
     known_bug::may_show("reader-outlasts-removal", verdict.ok_or("it is left waiting".into()));
@@ -593,7 +642,7 @@ fn apply_updates_in_order_and_stops_at_the_first_failure() {
         let lines = commands.iter().enumerate().map(|(number, it)| format!("s{number} -- {it}\n"));
         fs::write(cluster.scratch("fleet"), String::from_iter(lines)).unwrap();
     };
-    let argument = |name| cluster.ok(&format!("exec {name} -- cat /proc/2/cmdline"));
+    let argument = |name| cluster.ok(&format!("exec {name} -- sh -c 'cat {COMMAND_LINE}'"));
     write(["sleep 600"; 4]);
     cluster.ok("apply --allow-restart -f fleet");
     write(["sleep 601", "sleep 600", "false", "sleep 601"]);
@@ -620,7 +669,7 @@ fn an_apply_that_has_failed_takes_down_no_more_when_it_is_run_again() {
     for _ in 0..2 {
         cluster.refused("apply --allow-restart -f fleet", "a exited with status 1. Its update is undone");
     }
-    assert!(cluster.ok("exec a -- cat /proc/2/cmdline").contains("600"));
+    assert!(cluster.ok(&format!("exec a -- sh -c 'cat {COMMAND_LINE}'")).contains("600"));
     assert_eq!(cluster.ok("logs b"), "");
     write("sleep 601");
     assert_eq!(
