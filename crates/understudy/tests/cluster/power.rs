@@ -111,9 +111,11 @@ fn a_write_that_no_disk_has_synced_is_not_answered_and_is_on_no_disk_after_a_cut
     let mut random = seeded_random();
     let [synced, unsynced] = [(); 2].map(|()| format!("{:032x}", random.random::<u128>()));
     let disks_with = |text: &str| {
+        // An epoch is compressed, which may take a few bytes out of the text.
+        let pieces = Vec::from_iter((0..=text.len() - 12).map(|at| &text[at..at + 12])).join("\n");
         let holds = |node: &&Machine| {
             let mut grep = std::process::Command::new("grep");
-            grep.args(["-rqF", text]).arg(cluster.lab.disk(**node)).status().unwrap().success()
+            grep.args(["-rqF", &pieces]).arg(cluster.lab.disk(**node)).status().unwrap().success()
         };
         NODES.iter().filter(holds).count()
     };
@@ -124,13 +126,14 @@ fn a_write_that_no_disk_has_synced_is_not_answered_and_is_on_no_disk_after_a_cut
     client.write_all(format!("RPUSH list {unsynced}\r\n").as_bytes()).unwrap();
     cluster.await_state("kv", State::Holding);
     cluster.lab.fault(Action::Kill, &SITE).unwrap();
-    assert!(disks_with(&synced) >= 2);
+    let disks_with_synced = disks_with(&synced);
     assert_eq!(disks_with(&unsynced), 0);
     assert_silent(&mut client);
 
     NODES.iter().for_each(|node| cluster.lab.set_disk_fault(*node, None).unwrap());
     cut_power(&cluster, &SITE);
     expect(&mut client, ":2\r\n");
+    assert!(disks_with_synced >= 2, "{synced} was on {disks_with_synced} disks");
 }
 
 #[test]

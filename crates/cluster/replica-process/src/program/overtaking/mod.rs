@@ -276,7 +276,7 @@ impl Overtaking {
         self.stragglers.note_packet(now, session, date.likely, dated.is_late(now, journey));
         // A repeat's date is that of its first copy.
         if dated.is_reordered && journey.waited < Journey::PROMPT_WITHIN {
-            self.stragglers.note_reordered(now, date.likely);
+            self.stragglers.note_reordered(now, session, date.likely);
         }
         let is_bare_ack = headers.tcp.is_some_and(|it| it.start == it.end && !it.reset);
         if is_bare_ack {

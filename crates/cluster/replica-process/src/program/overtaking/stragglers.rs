@@ -20,6 +20,10 @@ const MARGIN: Nanos = nanos(Journey::PROMPT_WITHIN);
 const FORGOTTEN_AFTER: Nanos = nanos(Journey::STALE_AFTER);
 /// From the last message that came out of order. One that is later still is not waited for.
 const DISORDER_LASTS: Nanos = nanos(Duration::from_secs(1));
+/// Fewer than one packet in this many are left to probes, whose answers then nearly all come in time.
+const RARE: u32 = 5;
+/// The share is that among about so many of the latest packets.
+const COUNTED: u32 = 256;
 const MOST_WAITING: usize = 1 << 16;
 
 /// A packet's date, and when it came here.
@@ -53,12 +57,20 @@ struct Disorder {
     last_came: Nanos,
     lasts: bool,
     lateness: Nanos,
+    packets: u32,
+    reordered: u32,
+}
+
+impl Disorder {
+    fn awaited_until(&self, date: Nanos) -> Option<Nanos> {
+        (self.lasts && self.reordered * RARE >= self.packets).then(|| date + self.lateness)
+    }
 }
 
 /// Gateways go by their sessions.
 pub(super) struct Stragglers<T> {
     gateways: BTreeMap<u64, Straggler>,
-    disorder: Option<Disorder>,
+    disorders: BTreeMap<u64, Disorder>,
     /// By its turn, which is a date, and then by its arrival.
     waiting: BTreeMap<(Nanos, u64), T>,
     /// The last turn of each gateway, whose packets keep their order.
@@ -70,7 +82,7 @@ impl<T> Stragglers<T> {
     pub fn new() -> Self {
         Self {
             gateways: BTreeMap::new(),
-            disorder: None,
+            disorders: BTreeMap::new(),
             waiting: BTreeMap::new(),
             turns: BTreeMap::new(),
             arrivals: 0,
@@ -82,18 +94,32 @@ impl<T> Stragglers<T> {
         self.gateways.entry(session).or_insert(Straggler { first, newest: first });
     }
 
-    pub fn note_reordered(&mut self, now: Nanos, date: Nanos) {
+    pub fn note_reordered(&mut self, now: Nanos, session: u64, date: Nanos) {
         let lateness = now - date;
         if (MARGIN..DISORDER_LASTS).contains(&lateness) {
-            let new = Disorder { first: Passage { date, came: now }, last_came: now, lasts: false, lateness };
-            let disorder = self.disorder.get_or_insert(new);
+            let new = Disorder {
+                first: Passage { date, came: now },
+                last_came: now,
+                lasts: false,
+                lateness,
+                packets: 1,
+                reordered: 0,
+            };
+            let disorder = self.disorders.entry(session).or_insert(new);
+            disorder.reordered += 1;
             disorder.lasts |= (date - disorder.first.date).min(now - disorder.first.came) >= LASTING;
             (disorder.last_came, disorder.lateness) = (now, disorder.lateness.max(lateness));
         }
     }
 
     pub fn note_packet(&mut self, now: Nanos, session: u64, date: Nanos, is_late: bool) {
-        self.disorder.take_if(|it| now >= it.last_came + DISORDER_LASTS);
+        self.disorders.retain(|_, it| now < it.last_came + DISORDER_LASTS);
+        if let Some(it) = self.disorders.get_mut(&session) {
+            it.packets += 1;
+            if it.packets > COUNTED {
+                (it.packets, it.reordered) = (it.packets / 2, it.reordered / 2);
+            }
+        }
         self.gateways.retain(|id, it| (is_late || *id != session) && now < it.newest.came + FORGOTTEN_AFTER);
         if let Some(straggler) = self.gateways.get_mut(&session).filter(|it| date > it.newest.date) {
             straggler.newest = Passage { date, came: now };
@@ -109,7 +135,7 @@ impl<T> Stragglers<T> {
         let turn = self.turns.entry(session).or_insert(date);
         (*turn, self.arrivals) = (date.max(*turn), self.arrivals + 1);
         self.waiting.insert(
-            (if is_reordered && self.disorder.is_some() { date } else { *turn }, self.arrivals),
+            (if is_reordered && self.disorders.contains_key(&session) { date } else { *turn }, self.arrivals),
             packet,
         );
         None
@@ -117,7 +143,7 @@ impl<T> Stragglers<T> {
 
     /// Until when input of that date waits, if it does.
     pub fn awaited_until(&self, date: Nanos) -> Option<Nanos> {
-        let disorder = self.disorder.filter(|it| it.lasts).map(|it| date + it.lateness);
+        let disorder = self.disorders.values().filter_map(|it| it.awaited_until(date));
         self.gateways.values().filter_map(|it| it.awaited_until(date)).chain(disorder).max()
     }
 

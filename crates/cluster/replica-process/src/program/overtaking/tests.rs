@@ -239,6 +239,19 @@ fn input_is_put_back_in_order_for_as_long_as_a_way_reorders_it() {
 }
 
 #[test]
+fn nothing_waits_for_one_late_packet_in_a_hundred() {
+    let mut bench = Bench::new();
+    let mut waited = 0;
+    for now in (5000..10_000).step_by(5) {
+        if now % 500 == 0 && now >= 6000 {
+            bench.bring(now, b"x", [(1, now - 900, now - 900)]);
+        }
+        waited += usize::from(bench.bring(now, b"x", [(1, now, now)]).is_empty());
+    }
+    assert_eq!(waited, 0);
+}
+
+#[test]
 fn a_gateway_that_only_repeats_what_it_has_brought_is_not_waited_for() {
     let mut bench = Bench::new();
     for (session, now) in [(1, 5000), (1, 5200), (1, 5400), (2, 5500)] {
