@@ -98,6 +98,12 @@ TEST(locked_pages_are_not_discarded) {
     CHECK(!munlockall() && !madvise(memory, PAGE, MADV_DONTNEED));
 }
 
+TEST(advice_for_no_bytes_meets_no_lock) {
+    char *memory = anonymous(2 * PAGE, MAP_PRIVATE);
+    CHECK_EQ(mlock(memory, 2 * PAGE), 0);
+    CHECK_EQ(madvise(memory + PAGE, 0, MADV_DONTNEED), 0);
+}
+
 TEST(populating_fails_where_a_touch_would) {
     enum { POPULATE_READ = 22, POPULATE_WRITE };
     char *memory = mmap(NULL, 2 * PAGE, PROT_READ, MAP_SHARED, file_of('f', 1), 0);

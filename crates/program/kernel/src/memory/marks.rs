@@ -50,7 +50,8 @@ impl Marks {
 
     /// The parts of them that lie in `range`.
     pub fn within(&self, set: Set, range: &Range<GuestAddr>) -> Vec<Range<GuestAddr>> {
-        let touched = self.above(set, range.start.0).take_while(|it| it.start < range.end.0);
+        let touched =
+            self.above(set, range.start.0).take_while(|it| it.start.max(range.start.0) < range.end.0);
         touched.map(|it| GuestAddr(it.start).max(range.start)..GuestAddr(it.end).min(range.end)).collect()
     }
 
