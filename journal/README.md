@@ -216,7 +216,6 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 
 Many of these are mended in part, and a title tells of what first showed. The [known issues](../docs/known-issues.md) say what is left.
 
-- [A private mapping showed zeros where its file had grown](bug-mapping-misses-growth.md).
 - [Forked workers fall behind if their memory is sparse, or differs all over](bug-workers-outgrow-their-copies.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [A primary without a majority used up its packets' tries](bug-tries-spent-without-a-lease.md).
@@ -562,6 +561,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A call that slept went on with whatever file had got its number](bug-reused-descriptors.md).
 - [A write of over 256 kB could be torn](bug-torn-long-writes.md).
 - [Other threads saw a private mapping of a file half made](bug-half-made-mappings.md).
+- [A private mapping showed zeros where its file had grown](bug-mapping-misses-growth.md).
 - [A patched call could bring back old vector registers](bug-stale-vector-registers.md).
 - [On AMD a handler found the AVX-512 registers in the wrong place](bug-signal-frame-layout.md).
 - [After a move between Intel and AMD, `cpuid` misplaces the AVX-512 registers of a signal frame](bug-frames-after-a-move.md).

@@ -4,8 +4,11 @@
   `madvise` discarded locked pages, and `MADV_POPULATE_*` never failed. `MADV_DOFORK` ended `MADV_WIPEONFORK`. `mprotect` across a gap changed nothing. `shmdt` needed a segment's first page. A second thread lost its pending signals in `execve`.
 - **Found by** an independent check of files and memory, by a model. No stock server is known to meet them.
 - **Cause.** Such a mapping is copied once, as far as the file then reaches. Locks were not kept at all.
-- **Fix.** An append goes into each copy's page too, unless the program has changed that page, and a truncation clears them (`memory/copies.rs`). Locks are kept beside the ranges of `MADV_DONTDUMP` (`memory/marks.rs`).
-- **Open.** An independent check of this fix, by a model, found its price: each process gets its own copy of what is appended, so sixteen idle workers turned 15 MB into `ENOSPC` under `--memory 256M`. That is kept, as the lesser harm beside wrong bytes.
-  The fix left to try is to copy such a page when it is first touched. Test: `open_bugs::an_append_costs_no_memory_*`, marked.
+- **Fix.** The pages from the file's end on are marked as uncopied, at the copy and at a truncation (`memory/copies.rs`). The host maps the file itself there, for reading. A page is copied at its first write, by the program or by a call.
+  Those marks and locks are kept beside the ranges of `MADV_DONTDUMP` (`memory/marks.rs`).
+- **Tried first.** Each append went into every copy too, unless its page differed from the file's. An independent check of that, by a model, found its price: sixteen idle workers turned 15 MB into `ENOSPC` under `--memory 256M`, and with 200 a write of 4 MB took 9 s.
+  An append also overwrote a zero that the program had stored, and `madvise` of no bytes failed inside a lock.
+- **Weighed.** A copy at the first *touch* would hide later appends from a program that has only read the last page. A writable area that stayed `Sharing::Private` would let a replica of e60a440 write through to the file.
+- **Cost.** A fault for each such page that is written. State version 2 keeps no marks, so until a service from e60a440 is upgraded, a failover leaves its unwritten pages as that release has them: without what was appended.
 - **Left as it is.** A copy doesn't show a later write *within* the file. mmap(2) leaves that unspecified. Passing such a write on to pages that still equal the file's would break a program that stores the same bytes to take a snapshot, which is specified.
-- **Tests.** Five cases of `tests/syscalls/memory.c`, from `pages_that_were_kept_from_children_*` on; `a_segment_is_detached_though_*`; `a_second_threads_own_signal_*`.
+- **Tests.** `files::an_append_costs_no_memory_*`; ten cases of `tests/syscalls/memory.c`, from `pages_that_were_kept_from_children_*` on; `a_segment_is_detached_though_*`; `a_second_threads_own_signal_*`.

@@ -129,6 +129,43 @@ TEST(a_private_mapping_follows_its_files_end) {
     CHECK(changed[0] == 0 && changed[1] == 'c' && kept[2] == 0);
 }
 
+TEST(a_private_page_follows_its_growing_file_until_its_first_store) {
+    int file = file_of('a', 10);
+    volatile char *memory = mmap(NULL, 2 * PAGE, RW, MAP_PRIVATE, file, 0);
+    CHECK(memory[10] == 0 && write(file, "b", 1) == 1 && memory[10] == 'b');
+    memory[11] = 0;
+    CHECK(write(file, "cc", 2) == 2 && memory[10] == 'b' && memory[11] == 0 && memory[12] == 0);
+    CHECK_EQ(store_to(memory + PAGE), -SIGBUS);
+}
+
+TEST(a_private_mapping_shows_a_file_that_was_emptied_sized_and_rewritten) {
+    int file = file_of('a', PAGE);
+    volatile char *memory = mmap(NULL, PAGE, RW, MAP_PRIVATE, file, 0);
+    CHECK(!ftruncate(file, 0) && !ftruncate(file, PAGE) && pwrite(file, "b", 1, 0) == 1);
+    CHECK(memory[0] == 'b' && memory[1] == 0);
+}
+
+TEST(appended_pages_stay_private_through_calls_forks_and_moves) {
+    int file = file_of('a', 1);
+    char *memory = mmap(NULL, 4 * PAGE, RW, MAP_PRIVATE, file, 0), byte;
+    CHECK_EQ(write(file, memset(malloc(4 * PAGE), 'b', 4 * PAGE), 4 * PAGE), 4 * PAGE);
+    CHECK(memory[PAGE] == 'b' && pread(file, memory + PAGE, 1, 0) == 1 && memory[PAGE] == 'a');
+    memory = mremap(memory, 4 * PAGE, 6 * PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, anonymous(6 * PAGE, MAP_PRIVATE));
+    CHECK_EQ(outcome_of(IN_CHILD(memory[2 * PAGE] = 'x'; _exit(memory[2 * PAGE + 1]))), 'b');
+    CHECK(memory[PAGE] == 'a' && memory[PAGE + 1] == 'b' && memory[2 * PAGE] == 'b');
+    CHECK(write(file, "c", 1) == 1 && memory[4 * PAGE + 1] == 'c');
+    for (int i = 1; i < 3; i++) CHECK(pread(file, &byte, 1, i * PAGE) == 1 && byte == 'b');
+    CHECK(pwrite(file, memory + 3 * PAGE, 1, 0) == 1 && pread(file, &byte, 1, 0) == 1 && byte == 'b');
+}
+
+TEST(scattered_stores_hide_no_appended_page) {
+    enum { PAGES = 2200 };
+    volatile char *memory = mmap(NULL, PAGES * PAGE, RW, MAP_PRIVATE, file_of('a', 1), 0);
+    file_of('b', PAGES * PAGE);
+    for (int i = 0; i < PAGES; i += 2) memory[i * PAGE] = 'x';
+    for (int i = 0; i < PAGES; i++) CHECK(memory[i * PAGE] == "xb"[i % 2] && memory[i * PAGE + 1] == 'b');
+}
+
 TEST(discarded_pages_go_back_to_zeros_or_to_their_file) {
     char *private = anonymous(PAGE, MAP_PRIVATE), *shared = anonymous(PAGE, MAP_SHARED);
     char *file = mmap(NULL, PAGE, RW, MAP_PRIVATE, file_of('f', PAGE), 0);

@@ -75,7 +75,7 @@ pub(crate) fn require(condition: bool, errno: Errno) -> Result<(), Errno> {
 macro_rules! guest {
     ($cx:expr) => {
         $crate::memory::Guest {
-            memory: &$cx.kernel.memory,
+            memory: &mut $cx.kernel.memory,
             files: &$cx.kernel.files,
             fs: &mut $cx.kernel.fs,
             host: &mut *$cx.host,

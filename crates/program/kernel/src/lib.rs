@@ -90,7 +90,6 @@ impl Kernel {
     pub fn restore(records: &dyn RecordSource) -> Result<Kernel, LoadError> {
         let mut kernel = Kernel::load(records)?;
         kernel.tasks.rebuild_index();
-        kernel.memory.rebuild_index();
         kernel.waits.rebuild_index();
         kernel.alarms.rebuild_index();
         kernel.epolls.rebuild_index();

@@ -168,7 +168,15 @@ impl World {
 
     fn page_in(&mut self, space: SpaceId, address: GuestAddr, needed: Protection) -> Result<(), Refusal> {
         let mapping = self.kernel.mapping_at(space, address).filter(|it| it.protection.intersects(needed));
-        let (mapping, is_write) = (mapping.ok_or(Refusal::Forbidden)?, needed == Protection::WRITE);
+        let is_write = needed == Protection::WRITE;
+        if mapping.is_none() && is_write {
+            return match self.kernel.copy_for_store(&mut self.host, space, address) {
+                Ok(()) => self.page_in(space, address, needed),
+                Err(abi::Errno::ENOMEM) => Err(Refusal::NoMemory),
+                Err(_) => Err(Refusal::Forbidden),
+            };
+        }
+        let mapping = mapping.ok_or(Refusal::Forbidden)?;
         let mapping =
             self.kernel.allocated_part(self.host.machine.disk_limit, (space, address), mapping, is_write);
         let mapping = mapping.ok_or(Refusal::NoDisk)?;

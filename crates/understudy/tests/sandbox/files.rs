@@ -11,7 +11,7 @@ use sandbox::Archive;
 
 use crate::embedded::{self, run_for};
 use crate::hangs::HangGuard;
-use crate::programs::{PATIENCE, Running, sandbox};
+use crate::programs::{PATIENCE, Running, compile, folder, sandbox, sandbox_with};
 
 pub fn all() -> Vec<Trial> {
     crate::trials![
@@ -21,6 +21,7 @@ pub fn all() -> Vec<Trial> {
         no_path_leads_to_a_private_file_of_the_machine,
         a_full_file_system_refuses_writes_until_space_is_freed,
         files_are_not_memory,
+        an_append_costs_no_memory_in_mappings_that_nobody_touches,
         a_lock_ends_with_a_close_in_the_table_that_took_it,
         a_file_that_has_taken_the_name_of_shared_memory_is_like_any_other,
         only_allocated_pages_count_against_the_disk_limit,
@@ -261,4 +262,11 @@ fn written_and_copied_files_are_archived_from_an_image() {
     let unpack = "rm -r data; tar -xf archive; cd data; cat unopened hole; seq 9999 | cmp - link/written";
     let unpacked = Running::start(Command::new("sh").args(["-ec", unpack]).current_dir(&folder)).finish();
     assert_eq!(unpacked.expect_success(), "copied\0\0\0");
+}
+
+fn an_append_costs_no_memory_in_mappings_that_nobody_touches() {
+    let program = compile(&folder("sandbox/appended_copies.c"));
+    Running::start(&mut sandbox_with(&["--memory=1G"], &program)).finish().expect_success();
+    let run = Running::start(&mut sandbox_with(&["--memory=64M"], &program)).finish();
+    assert!(run.status.success(), "{}", run.stderr);
 }

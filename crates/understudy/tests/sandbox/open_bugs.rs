@@ -4,13 +4,12 @@ use std::process::Command;
 
 use libtest_mimic::Trial;
 
-use crate::programs::{Running, compile, compile_for_i386, folder, sandbox_with};
+use crate::programs::{Running, compile_for_i386, folder, sandbox_with};
 
 pub fn all() -> Vec<Trial> {
     crate::trials![
         a_local_selector_that_is_read_means_the_same_in_another_thread,
         local_segments_are_refused_unless_asked_for,
-        an_append_costs_no_memory_in_mappings_that_nobody_touches,
         so_it_does_in_a_process_with_many_segments,
     ]
 }
@@ -42,11 +41,4 @@ fn local_segments_are_refused_unless_asked_for() {
     for words in ["no segment: Function not implemented", "--sysctl kernel.modify_ldt=1"] {
         assert!(run.stderr.contains(words), "{}", run.stderr);
     }
-}
-
-fn an_append_costs_no_memory_in_mappings_that_nobody_touches() {
-    let program = compile(&folder("sandbox/appended_copies.c"));
-    Running::start(&mut sandbox_with(&["--memory=1G"], &program)).finish().expect_success();
-    let run = Running::start(&mut sandbox_with(&["--memory=64M"], &program)).finish();
-    known_bug::shows("mapping-misses-growth", run.status.success().then_some(()).ok_or(run.stderr));
 }

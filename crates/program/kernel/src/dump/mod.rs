@@ -66,8 +66,11 @@ impl Kernel {
         let threads =
             Vec::from_iter([first].into_iter().chain(self.tasks.threads_of(pid).filter(|&it| it != first)));
         let mut written = FxHashMap::default();
-        let areas = self.memory.areas_from(space, GuestAddr(0));
-        let areas = Vec::from_iter(areas.flat_map(|area| self.memory.marks.split(space, area)));
+        let areas = self
+            .memory
+            .areas_from(space, GuestAddr(0))
+            .flat_map(|&area| self.memory.split_at_runs(space, area));
+        let areas = Vec::from_iter(areas.flat_map(|area| self.memory.marks.split(space, &area)));
         let areas = Vec::from_iter(areas.iter().map(|(area, is_dumped)| {
             let parts = match (self.stored_bytes(area), area.locate(space, area.start)) {
                 _ if !is_dumped => Vec::new(),
@@ -96,7 +99,7 @@ impl Kernel {
         let (mut pieces, mut place) = (Vec::new(), 0);
         for segment in stored {
             let (address, len) = (segment.range.start, segment.stored);
-            let area = self.memory.area_at(space, address).expect("each segment lies in an area");
+            let area = self.memory.run_at(space, address).expect("each segment lies in an area");
             let (backing, offset) = area.locate(space, address);
             pieces.push(CorePiece { address, len, backing, offset });
             (segment.place, place) = (place, place + len);

@@ -80,11 +80,7 @@ pub(super) fn write_at(cx: &mut Call, id: InodeId, offset: u64, bytes: &[u8]) ->
         // A mapping reaches to the end of the last page.
         cx.host.zero_object(object, size..offset);
     }
-    let added = &bytes[(size.clamp(offset, end) - offset) as usize..];
-    if end > size && cx.append_to_copies(object, size, offset.max(size), added).is_err()
-        || cx.host.write_object(object, offset, bytes).is_err()
-    {
-        cx.cut_copies(object, size);
+    if cx.host.write_object(object, offset, bytes).is_err() {
         cx.host.zero_object(object, size..size.max(end));
         return Err(Errno::ENOSPC);
     }

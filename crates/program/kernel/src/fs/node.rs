@@ -157,7 +157,6 @@ pub(super) fn free_if_unused(cx: &mut Call, id: InodeId) {
     if let Kind::Regular(file) = &inode.kind {
         if let Data::Object(object) = file.data {
             cx.host.drop_object(object);
-            cx.kernel.memory.copied.remove(&object);
         }
         cx.kernel.fs.deallocate(id, 0..u64::MAX);
     }

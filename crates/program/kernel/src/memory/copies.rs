@@ -1,91 +1,85 @@
-//! Keeps the private copies of a mapped file in step with its end.
+//! The pages of a private copy that its file didn't fill, and may yet grow into.
+//!
+//! They are [`Mark::Uncopied`], and show the file itself until their first write.
 
 use std::ops::Range;
 
-use abi::{Errno, PAGE_SIZE};
+use abi::{Errno, GuestAddr, PAGE_SIZE, Protection};
 use state::ObjectId;
 
-use super::{Area, Memory, Sharing, SpaceId, View};
+use super::{Area, Guest, Mark, Memory, Sharing, SpaceId, View};
 use crate::call::Call;
-use crate::file::Contents;
+use crate::{Host, Kernel};
 
-impl Area {
-    /// The written file of which it is a private copy.
-    pub(super) fn copied_object(&self) -> Option<ObjectId> {
-        match self.view? {
-            View { sharing: Sharing::Copied, contents: Contents::Object(object), .. } => Some(object),
-            _ => None,
+impl Memory {
+    /// The part of an area around `addr` whose bytes are in one place. If that is uncopied, it is `Sharing::Private`.
+    pub fn run_at(&self, space: SpaceId, addr: GuestAddr) -> Option<Area> {
+        let mut area = *self.area_at(space, addr)?;
+        if let Some(view) = area.view.as_mut().filter(|view| view.sharing == Sharing::Copied) {
+            let (run, is_uncopied) = self.marks.around((space, Mark::Uncopied), addr);
+            if is_uncopied {
+                view.sharing = Sharing::Private;
+            }
+            area = area.part(&run);
         }
+        Some(area)
+    }
+
+    /// Splits an area, or a part of one, where its runs meet.
+    pub fn split_at_runs(&self, space: SpaceId, area: Area) -> impl Iterator<Item = Area> {
+        let from = move |start| {
+            let run = self.run_at(space, start).filter(|_| start < area.end)?;
+            Some(area.part(&(start..run.end)))
+        };
+        std::iter::successors(from(area.start), move |last| from(last.end))
     }
 }
 
-impl Memory {
-    pub fn rebuild_index(&mut self) {
-        let copies = self.areas.values().copied().filter(|area| area.copied_object().is_some());
-        Vec::from_iter(copies).iter().for_each(|area| self.note_copy(area));
-    }
-
-    pub(super) fn note_copy(&mut self, area: &Area) {
-        if let Some((object, view)) = area.copied_object().zip(area.view) {
-            let reach = self.copied.entry(object).or_default();
-            *reach = view.offset.saturating_add(area.len()).max(*reach);
+impl Guest<'_> {
+    /// Some bytes of a writable run, within its file, are about to be written. Gives the run that then holds them.
+    pub(super) fn copy_for_write(&mut self, run: Area, bytes: Range<GuestAddr>) -> Result<Area, Errno> {
+        if !run.needs_copy_for(Protection::WRITE) {
+            return Ok(run);
         }
+        let pages = bytes.start.page_floor()..bytes.end.page_ceil();
+        self.host.unmap(self.space, pages.clone());
+        let mut page = [0; PAGE_SIZE as usize];
+        for at in (pages.start.0..pages.end.0).step_by(page.len()) {
+            let (backing, offset) = run.locate(self.space, GuestAddr(at));
+            backing.read(self.host, offset, &mut page)?;
+            self.host.write_object(self.space.object(), at, &page).map_err(|_| Errno::ENOMEM)?;
+        }
+        self.memory.marks.remove((self.space, Mark::Uncopied), &pages);
+        self.memory.run_at(self.space, bytes.start).ok_or(Errno::EFAULT)
+    }
+}
+
+impl Kernel {
+    /// For a store that [`Kernel::mapping_at`] didn't allow. If the page only lacked its copy, it is now allowed.
+    pub fn copy_for_store(
+        &mut self,
+        host: &mut dyn Host,
+        space: SpaceId,
+        addr: GuestAddr,
+    ) -> Result<(), Errno> {
+        let run = self.mapping_at(space, addr).and(self.memory.run_at(space, addr));
+        let run = run.filter(|run| run.needs_copy_for(run.protection)).ok_or(Errno::EFAULT)?;
+        self.guest(host, space).copy_for_write(run, addr..addr + 1).map(drop)
     }
 }
 
 impl Call<'_> {
-    /// Each part of a private copy that shows some of these bytes, with its offset in the file.
-    fn copies_of(&mut self, object: ObjectId, bytes: Range<u64>) -> Vec<(SpaceId, Area, u64)> {
-        if self.kernel.memory.copied.get(&object).is_none_or(|reach| *reach <= bytes.start) {
-            return Vec::new();
-        }
-        let mut copies = crate::fs::mappings_of(self.kernel, object);
-        copies.retain(|(_, area)| area.copied_object().is_some());
-        if copies.is_empty() {
-            self.kernel.memory.copied.remove(&object);
-        }
-        let shown = |(space, area): (SpaceId, Area)| {
-            let offset = area.view?.offset;
-            let [start, end] =
-                [bytes.start, bytes.end].map(|at| area.start + at.saturating_sub(offset).min(area.len()));
-            (start < end).then(|| (space, area.part(&(start..end)), offset + (start - area.start)))
-        };
-        copies.into_iter().filter_map(shown).collect()
-    }
-
-    /// A file that ends at `size` is about to get `bytes`, none of which lie before that.
-    /// They show in each page that the program has not changed.
-    pub fn append_to_copies(
-        &mut self,
-        object: ObjectId,
-        size: u64,
-        offset: u64,
-        bytes: &[u8],
-    ) -> Result<(), Errno> {
-        let old_pages_end = size.next_multiple_of(PAGE_SIZE);
-        for (space, part, from) in self.copies_of(object, offset..offset + bytes.len() as u64) {
-            let mut skipped = 0;
-            if from < old_pages_end {
-                let [mut own, mut files] = [[0; PAGE_SIZE as usize]; 2];
-                self.host.read_object(space.object(), part.start.page_floor().0, &mut own);
-                self.host.read_object(object, old_pages_end - PAGE_SIZE, &mut files);
-                skipped = if own == files { 0 } else { part.len().min(old_pages_end - from) };
-            }
-            let shown = &bytes[(from - offset) as usize..][skipped as usize..part.len() as usize];
-            if !shown.is_empty() {
-                self.host
-                    .write_object(space.object(), part.start.0 + skipped, shown)
-                    .map_err(|_| Errno::ENOMEM)?;
-            }
-        }
-        Ok(())
-    }
-
     /// A file ends at `size`, and its later pages are gone, even those that the program has changed.
     pub fn cut_copies(&mut self, object: ObjectId, size: u64) {
-        for (space, part, _) in self.copies_of(object, size.next_multiple_of(PAGE_SIZE)..u64::MAX) {
-            self.host.discard(space, part.start..part.end);
-            self.host.zero_object(space.object(), part.start.0..part.end.0);
+        for (space, area) in crate::fs::mappings_of(self.kernel, object) {
+            let Some(View { sharing: Sharing::Copied, offset, .. }) = area.view else { continue };
+            let kept = size.next_multiple_of(PAGE_SIZE).saturating_sub(offset);
+            if kept < area.len() {
+                let gone = area.start + kept..area.end;
+                self.host.discard(space, gone.clone());
+                self.host.zero_object(space.object(), gone.start.0..gone.end.0);
+                self.kernel.memory.marks.add((space, Mark::Uncopied), &gone);
+            }
         }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use abi::{Errno, GuestAddr, PAGE_SIZE, Protection, USER_BOTTOM, USER_TOP};
 use linux_raw_sys::general::RLIMIT_AS;
 
-use super::{Area, Memory, Sharing, SpaceId, View};
+use super::{Area, Mark, Memory, Sharing, SpaceId, View};
 use crate::call::{Call, Outcome, require};
 use crate::fs;
 
@@ -248,7 +248,13 @@ impl Call<'_> {
                 self.host.write_object(self.space.object(), at, page).map_err(|_| Errno::ENOMEM)
             })
         });
-        copied.inspect_err(|_| self.host.zero_object(self.space.object(), area.start.0..area.end.0))
+        copied.inspect_err(|_| self.host.zero_object(self.space.object(), area.start.0..area.end.0))?;
+        // The page in which the file ends is both copied and marked, since state version 2 keeps no marks.
+        self.kernel
+            .memory
+            .marks
+            .add((self.space, Mark::Uncopied), &((area.start + len).page_floor()..area.end));
+        Ok(())
     }
 
     /// Takes a part out of the area that holds it, and puts `new`, which may lie anywhere free, in the map.
@@ -279,7 +285,6 @@ impl Call<'_> {
             self.remove_area(space, &after);
             area = whole;
         }
-        self.kernel.memory.note_copy(&area);
         self.kernel.memory.areas.insert((space, area.end.0), area);
         let totals = &mut self.kernel.memory.spaces[space];
         totals.areas += 1;

@@ -14,7 +14,7 @@ use crate::fs::FileSystem;
 const FURTHEST: u64 = USER_TOP.0;
 
 pub(crate) struct Guest<'a> {
-    pub memory: &'a Memory,
+    pub memory: &'a mut Memory,
     pub files: &'a Files,
     pub fs: &'a mut FileSystem,
     pub host: &'a mut dyn Host,
@@ -50,10 +50,10 @@ impl Guest<'_> {
             return Ok(was);
         }
         let area =
-            self.memory.area_at(self.space, word).filter(|area| area.protection.contains(Protection::WRITE));
+            self.memory.run_at(self.space, word).filter(|area| area.protection.contains(Protection::WRITE));
         let area = area.ok_or(Errno::EFAULT)?;
-        self.touch_file(area, word..word + 4, Protection::WRITE)?;
-        match area.locate(self.space, word) {
+        self.touch_file(&area, word..word + 4, Protection::WRITE)?;
+        match self.copy_for_write(area, word..word + 4)?.locate(self.space, word) {
             (Backing::Object(object), offset) if offset < FURTHEST => {
                 self.host.exchange_word(object, offset, expected, new).map_err(|_| Errno::ENOMEM)
             }
@@ -111,13 +111,15 @@ impl Guest<'_> {
         let mut done = 0;
         while done < len {
             let addr = start + done as u64;
-            let area =
-                self.memory.area_at(self.space, addr).filter(|area| area.protection.intersects(wanted));
-            let area = area.ok_or(Errno::EFAULT)?;
+            let area = self.memory.run_at(self.space, addr).filter(|area| area.protection.intersects(wanted));
+            let mut area = area.ok_or(Errno::EFAULT)?;
             let step = (len - done).min((area.end - addr) as usize);
+            self.touch_file(&area, addr..addr + step as u64, wanted)?;
+            if wanted == Protection::WRITE {
+                area = self.copy_for_write(area, addr..addr + step as u64)?;
+            }
             let (backing, offset) = area.locate(self.space, addr);
             require(offset + step as u64 <= FURTHEST, Errno::EFAULT)?;
-            self.touch_file(area, addr..addr + step as u64, wanted)?;
             visit(self.host, backing, offset, done..done + step)?;
             done += step;
         }

@@ -1,4 +1,4 @@
-//! What a program has asked for some of its pages. That goes with them through `mremap`.
+//! What sets some pages apart from the rest of their area. That goes with them through `mremap`.
 
 use std::ops::Range;
 
@@ -7,7 +7,8 @@ use state::Table;
 
 use super::{Area, SpaceId};
 
-/// For each space and mark. Beyond that a core lacks more than it must, and other marks are dropped.
+/// For each space and mark. Beyond that a core lacks more than it must, and other marks are dropped,
+/// except `Uncopied`: each of its ranges has cost the program an area or a page.
 const MOST_RANGES: usize = 1024;
 /// Above these, a key has its mark.
 const ADDRESS_BITS: u32 = 56;
@@ -22,9 +23,11 @@ pub(crate) enum Mark {
     Locked,
     /// `MCL_FUTURE`, which marks all addresses, mapped or not.
     LockedOnceMapped,
+    /// Pages of a `Sharing::Copied` area that still show the file, whatever the space's object has there.
+    Uncopied,
 }
 
-const OF_PAGES: [Mark; 3] = [Mark::Undumped, Mark::Wiped, Mark::Locked];
+const OF_PAGES: [Mark; 4] = [Mark::Undumped, Mark::Wiped, Mark::Locked, Mark::Uncopied];
 
 /// A space's ranges with one mark.
 type Set = (SpaceId, Mark);
@@ -53,6 +56,16 @@ impl Marks {
         let touched =
             self.above(set, range.start.0).take_while(|it| it.start.max(range.start.0) < range.end.0);
         touched.map(|it| GuestAddr(it.start).max(range.start)..GuestAddr(it.end).min(range.end)).collect()
+    }
+
+    /// The addresses around one that are marked as it is, and whether it is.
+    pub fn around(&self, set: Set, address: GuestAddr) -> (Range<GuestAddr>, bool) {
+        let next = self.above(set, address.0).next().unwrap_or(LAST_ADDRESS..LAST_ADDRESS);
+        if next.contains(&address.0) {
+            return (GuestAddr(next.start)..GuestAddr(next.end), true);
+        }
+        let before = self.ranges.range(key(set, 0)..=key(set, address.0)).next_back();
+        (GuestAddr(before.map_or(0, |(&(_, end), _)| end & LAST_ADDRESS))..GuestAddr(next.start), false)
     }
 
     pub fn add(&mut self, set: Set, range: &Range<GuestAddr>) {
@@ -85,6 +98,9 @@ impl Marks {
     }
 
     fn keep_few(&mut self, set: Set) {
+        if set.1 == Mark::Uncopied {
+            return;
+        }
         let Some(surplus) = self.above(set, 0).nth(MOST_RANGES) else { return };
         if set.1 != Mark::Undumped {
             self.ranges.remove(&key(set, surplus.end));
@@ -121,7 +137,7 @@ impl Marks {
 
     /// A child gets no locks.
     pub fn inherit(&mut self, parent: SpaceId, child: SpaceId, area: &Area) {
-        for mark in [Mark::Undumped, Mark::Wiped] {
+        for mark in [Mark::Undumped, Mark::Wiped, Mark::Uncopied] {
             self.within((parent, mark), &(area.start..area.end))
                 .iter()
                 .for_each(|range| self.add((child, mark), range));

@@ -2,7 +2,7 @@
 //!
 //! All of a space's private memory is one object, in which a page's offset is its address; where
 //! nothing private is mapped, that object is zero. Any other area shows a file's contents directly.
-//! A private mapping of a file is copied into private memory when it becomes writable.
+//! A private mapping of a file is copied into private memory when it becomes writable, as far as the file then reaches.
 
 pub(crate) mod aio;
 mod copies;
@@ -15,7 +15,6 @@ mod remap;
 mod replacing;
 mod space;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use abi::{Errno, GuestAddr, PAGE_SIZE, Protection};
@@ -90,7 +89,7 @@ pub(crate) enum Sharing {
     },
     /// Private, and never yet writable.
     Private,
-    /// Private, and now in the space's own object.
+    /// Private, and now in the space's own object, but for pages that are [`Mark::Uncopied`].
     Copied,
 }
 
@@ -174,8 +173,6 @@ state::saved! {
     }
     derived {
         gaps: gaps::Gaps,
-        /// The files' objects of which an area may be a private copy, and the offset beyond which none reaches.
-        pub copied: BTreeMap<ObjectId, u64>,
     }
 }
 
@@ -192,7 +189,6 @@ impl Memory {
     /// The bytes of a whole area's file have moved.
     pub fn set_contents(&mut self, space: SpaceId, area: &Area, contents: Contents) {
         self.areas[(space, area.end.0)].view = area.view.map(|view| View { contents, ..view });
-        self.note_copy(&{ self.areas[(space, area.end.0)] });
     }
 }
 
@@ -214,7 +210,7 @@ impl Kernel {
 
     /// What the host may map around an address. It stops at the end of a mapped file.
     pub fn mapping_at(&self, space: SpaceId, addr: GuestAddr) -> Option<Mapping> {
-        let area = self.memory.area_at(space, addr)?;
+        let area = self.memory.run_at(space, addr)?;
         let (backing, offset) = area.locate(space, area.start);
         let len = match area.view {
             Some(view) => area
@@ -223,7 +219,11 @@ impl Kernel {
             None => area.len(),
         };
         let range = area.start..area.start + len;
-        range.contains(&addr).then_some(Mapping { range, protection: area.protection, backing, offset })
+        let protection = match area.needs_copy_for(area.protection) {
+            true => area.protection.difference(Protection::WRITE) | Protection::READ,
+            false => area.protection,
+        };
+        range.contains(&addr).then_some(Mapping { range, protection, backing, offset })
     }
 
     /// Copies from a space's memory, whether or not the host has it mapped.
@@ -234,7 +234,11 @@ impl Kernel {
         from: GuestAddr,
         into: &mut [u8],
     ) -> Result<(), Errno> {
-        Guest { memory: &self.memory, files: &self.files, fs: &mut self.fs, host, space }.read(from, into)
+        self.guest(host, space).read(from, into)
+    }
+
+    fn guest<'a>(&'a mut self, host: &'a mut dyn Host, space: SpaceId) -> Guest<'a> {
+        Guest { memory: &mut self.memory, files: &self.files, fs: &mut self.fs, host, space }
     }
 
     pub fn is_mapped(&self, space: SpaceId, addr: GuestAddr) -> bool {
