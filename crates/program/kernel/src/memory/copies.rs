@@ -11,6 +11,8 @@ use super::{Area, Guest, Mark, Memory, Sharing, SpaceId, View};
 use crate::call::Call;
 use crate::{Host, Kernel};
 
+const MOST_AHEAD: u64 = 256 << 10;
+
 impl Memory {
     /// The part of an area around `addr` whose bytes are in one place. If that is uncopied, it is `Sharing::Private`.
     pub fn run_at(&self, space: SpaceId, addr: GuestAddr) -> Option<Area> {
@@ -64,7 +66,15 @@ impl Kernel {
     ) -> Result<(), Errno> {
         let run = self.mapping_at(space, addr).and(self.memory.run_at(space, addr));
         let run = run.filter(|run| run.needs_copy_for(run.protection)).ok_or(Errno::EFAULT)?;
-        self.guest(host, space).copy_for_write(run, addr..addr + 1).map(drop)
+        // A program that fills them in order gets more at once, of those that the file has whole.
+        let before = self
+            .memory
+            .run_at(space, addr.page_floor() - 1)
+            .filter(|it| it.is_private_memory() && it.view.is_some());
+        let ahead = before.map_or(0, |it| (it.len() / 8).min(MOST_AHEAD));
+        let in_file = run.view.map_or(0, |view| self.file_size(view.file).saturating_sub(view.offset));
+        let end = (addr + ahead).min(run.start + in_file.min(run.len())).page_floor().max(addr + 1);
+        self.guest(host, space).copy_for_write(run, addr..end).map(drop)
     }
 }
 
