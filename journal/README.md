@@ -656,6 +656,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### Checks that could pass a bug
 
+- [Two tests failed once in a crowded run](bug-two-failures-in-a-crowded-run.md).
 - [The scale benchmark missed a whole repair](bug-repair-between-two-looks.md).
 - [On under four cores, twenty fault tests passed whatever happened](bug-tests-that-could-not-fail.md).
 - [A campaign passed though copies differed and commands failed](bug-lenient-campaign.md).

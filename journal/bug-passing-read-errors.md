@@ -17,3 +17,8 @@
 - **Left.** Real damage still costs the replica its memory.
 - **Tried in vain.** A pause of 10 s there. After a power cut the others wait to hear what this replica has, so `one_disk_may_have_an_unreadable_sector_*` stalled for 11.5 s.
 - **Not taken.** Putting the epoch back, so that the backup's loop goes on. The consensus core counts it as applied by then, and would promote or copy an image that lacks it.
+
+## The page file
+
+Open. An independent check of the stores, by a model, gave one block of the page file `EIO` on two replicas for 25 s after a power cut. Both stores stayed aside, in 2 runs of 2: only a start's own verdict leaves the note by which a store is put back.
+The fix to try is to leave it whenever a verdict rests on failed reads alone.

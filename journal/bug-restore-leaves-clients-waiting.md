@@ -12,3 +12,7 @@
   Test: `life::restores::a_restore_in_place_resets_such_a_client_*`. That costs a pass over them every 2 s, or 1 s for each thousand, and a write of about 150 bytes for each if any has changed. A forwarding thread saves 65,536 at most.
   To have primaries probe their idle clients after a gateway's restart was weighed. But a service that is restored may have had no primary since, and an idle one never hears of the restart.
 - **Left.** A gateway that is gone for good tells nobody, and one that restarts lacks the connections since its last save. Such a client learns when it next sends.
+
+## Connections that clients have reset
+
+Open. An independent check of the gateways, by a model, found that those stay in the saved list. With 40,000 of them saves were 20 s apart, and a restart and a restore left waiting clients untold. The fix to try is to leave out a connection whose last packet was a plausible reset.

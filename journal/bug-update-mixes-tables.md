@@ -25,5 +25,8 @@
 - **Tables and a log with no folder of their own in common,** as in `/opt/app` and `/var/lib/app`, look like any program and its data. Doubt now refuses there too: any written file counts against data that was read (`possible_log_of`).
   Files in folders that Linux may empty at a boot don't count, or each pid file would. Nor is a distribution's own data held to it, or each new image would be refused for its time zones.
   Test: `an_update_leaves_tables_whose_log_*`. It costs an `--overwrite` for each changed lookup table of a program that writes anywhere, and such an update is not undone by itself.
+- **Two gaps in that,** found by an independent check of the commands, by a model. A program that first answered during the undo's grace got old tables under its confirmed writes, so the primary now asks again after the stop. And a silent run's undo was refused for data in other trees, which no longer counts there.
+  With `--restart`, a service that has ever spoken is not known to be silent, and its undo still takes `--overwrite`.
+  Tests: `so_it_does_if_the_first_answer_*`, `a_silent_runs_undo_*`.
 - **Left.** Tables that are named like pages or settings, or read with `O_NOATIME`, are taken for what they look like: their program's calls are those of one whose pages must change.
   `cp` looks only in the same tree. Its operator has named the very files, and clients would wait while it looked through all others.

@@ -49,3 +49,7 @@ Further independent checks, by models, read these.
 | `a_peer_whose_answers_are_as_slow_*` | Rightly changed, since it demanded the bug. Its guarantee for a slow gateway's clients has no equal replacement, and is [partly lost](bug-overtaken-request.md). |
 | The simulator's oracle, for a gateway's keep-alives | As strict for all that it judged before. A keep-alive's ACK may be up to 7 too high unnoticed. |
 | `two_disks_whose_syncs_take_three_seconds_*` | Stricter, but it passes with times that still fail on real daemons. |
+| `the_last_backup_before_a_slow_loop_*` | Stricter. It had demanded the bug. |
+| `files::a_copy_out_is_streamed_*`, and those in `life::updates` that find the first process | As strict. |
+| `two_stolen_keys_and_a_lost_etcd_*` | Stricter for its case, but nothing checks any more that `reclaim` leaves a removed service's files in `kept/ID`. |
+| `a_command_overtakes_nothing_*` | The same assertions, but it no longer goes through the code that lets waiting input in before a command. |

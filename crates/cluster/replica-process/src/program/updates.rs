@@ -256,7 +256,9 @@ impl Program {
         old.program.memory = old.program.memory.max(update.spec.program.memory);
         let changes =
             sandbox::base::changes(&old.program, &update.setup.program, sandbox.first_files(), blobs)?;
-        let files = FileUpdate { overrides: update.spec.overrides.clone(), ..changes };
+        let mut files = FileUpdate { overrides: update.spec.overrides.clone(), ..changes };
+        // The command asked that before the stop, and the program may have answered during its grace.
+        files.overrides.disregards_logs &= !self.ledger.has_spoken || self.ledger.health.is_silent;
         let (hash, size) = blobs.ingest(&postcard::to_stdvec(&files)?[..], None)?;
         let needed = update.setup.program.blobs_and_tree().chain([hash]);
         needed.for_each(|blob| sandbox.image_mut().need_blob(blob));

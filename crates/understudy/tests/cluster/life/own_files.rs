@@ -114,6 +114,32 @@ fn a_rollouts_undo_leaves_data_beside_a_plain_log_once_a_client_was_answered() {
 }
 
 #[test]
+fn so_it_does_if_the_first_answer_comes_during_the_undos_grace() {
+    let script = r#"mkdir rules log; echo $v > rules/rates
+        echo "[ $v = 1 ] && exec sleep 600; cat rules/rates >> log/events.log
+            trap 'echo ready; cat rules/rates | busybox nc -l -p 7000; exit' TERM; while :; do sleep 0.1; done" > server.sh
+        echo "exit $((v - 1))" > check.sh"#;
+    let check = "--health-cmd 'sh /app/check.sh' --health-interval 1s --health-start-period 1s";
+    let cluster = with_releases(script, &format!("--label a=b {check} -- sh server.sh"));
+    let mut update = cluster.command("update -l a=b --copy 2:/app --healthy-for 10m --grace 120");
+    let mut update = update.stdout(Stdio::null()).spawn().unwrap();
+    await_value(|| cluster.ok("logs app"), |log| log.contains("ready"));
+    cluster.connect("app", 7000).read_exact(&mut [0; 2]).unwrap();
+    assert!(!update.wait().unwrap().success());
+    cluster.ok("cp app:rules/rates rates");
+    assert_eq!(fs::read_to_string(cluster.scratch("rates")).unwrap(), "2\n");
+}
+
+#[test]
+fn a_silent_runs_undo_is_not_refused_for_older_data_in_another_tree() {
+    let script = "echo $v > rates; echo \"[ $v = 1 ] && exec sleep 600; cat rates; exit 1\" > server.sh";
+    let cluster = with_releases(script, "--label a=b -- sh server.sh");
+    shell(&cluster, "mkdir /store; echo mine > /store/rows");
+    cluster.refused("update -l a=b --copy 2:/app --healthy-for 10m", "Its update is undone");
+    assert_eq!(shell(&cluster, "cat rates /store/rows"), "1 mine");
+}
+
+#[test]
 fn a_copy_replaces_no_link_to_the_programs_data_unless_told_to() {
     let cluster = with_releases("echo $v | tee data rows; mkdir v$v; ln -s v$v now", "-- sleep 600");
     shell(

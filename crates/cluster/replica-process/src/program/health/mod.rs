@@ -87,7 +87,7 @@ pub(super) struct Health {
     /// The last that the log has named, since the program became unhealthy.
     told_outage: Option<Outage>,
     restart: Option<Restart>,
-    is_silent: bool,
+    pub is_silent: bool,
     saved: Record,
 }
 

@@ -29,6 +29,7 @@ const SETTINGS: &[&str] = &[
     "ico",
     "ini",
     "jpg",
+    "key",
     "md",
     "pem",
     "png",

@@ -70,7 +70,8 @@ impl Written {
             }
             self.trees[&id].clone()
         });
-        if near.is_some() || is_of_distribution(path) {
+        // An undo of a run that has answered nobody goes back to the tables with which other trees were written.
+        if near.is_some() || self.disregards_logs || is_of_distribution(path) {
             return near;
         }
         if self.lasting.is_none() {
