@@ -73,6 +73,8 @@ pub(crate) struct Link<P> {
     choked_until: Moment,
     /// From such a round until it has let a packet out in good time.
     pub is_stuck: bool,
+    /// Whether its last packet or claim has come through a backup.
+    pub goes_round: bool,
 }
 
 impl<P: Packet> Link<P> {
@@ -90,6 +92,7 @@ impl<P: Packet> Link<P> {
             progress: Default::default(),
             vain_rounds: 0,
             is_stuck: false,
+            goes_round: false,
             jammed_until: Moment::default(),
             choked_until: Moment::default(),
         }

@@ -28,6 +28,8 @@ use crate::{LinkId, Packet, Way, age};
 /// A new primary's first ACKs draw resets from peers that have just closed. Those may take another gateway, and get here
 /// before the peers' last bytes. So they wait until the gateways have had this long to replay.
 const TIME_TO_REPLAY: Duration = Duration::from_millis(1500);
+/// No gateway goes round sooner after a fault, so a check that is younger than this has met that fault too.
+const CHECKS_OF_WAYS_APART: Duration = Duration::from_millis(100);
 
 pub enum Event<P> {
     /// The gateway confirms it by its serial.
@@ -49,6 +51,7 @@ pub struct Router<P> {
     resets: Resets,
     calls: Calls,
     outage: Outage,
+    next_check_of_ways: Moment,
     given: u64,
     /// The resets that wait for [`TIME_TO_REPLAY`].
     early_resets: Vec<Kept>,
@@ -74,6 +77,7 @@ impl<P: Packet> Router<P> {
             spent: Spent::new(),
             resets: Resets::default(),
             calls: Calls::default(),
+            next_check_of_ways: now,
             outage: Outage::default(),
             given: 0,
             events: VecDeque::new(),
@@ -158,6 +162,9 @@ impl<P: Packet> Router<P> {
             InboundBody::Claim(claimed) => !claimed.is_empty(),
             body => matches!(body, InboundBody::Packet(_) | InboundBody::Packets(_)),
         };
+        let has_gone_round = (message.body.has_packets() || matches!(message.body, InboundBody::Claim(_)))
+            && !std::mem::replace(&mut link.goes_round, way.is_some())
+            && way.is_some();
         match message.body {
             InboundBody::Packet(packet) => self.on_packet(now, via, packet, journey),
             InboundBody::Packets(packets) => {
@@ -173,11 +180,25 @@ impl<P: Packet> Router<P> {
             }
             _ => {}
         }
+        if has_gone_round {
+            self.have_ways_checked(now, id, way);
+        }
         // TCP has backed off meanwhile, and would be long in repeating them.
         if was_stuck && !self.links[id.0].is_stuck {
             let wanted = self.spent.iter_mut().filter(|it| !self.resets.may_have_followed(it));
             let revived = wanted.filter_map(Tried::revive).collect();
             self.route_again(now, revived);
+        }
+    }
+
+    /// What has made one gateway go round may have cut off others. An idle one would notice only by losing a request,
+    /// which the first one's input would meanwhile overtake.
+    fn have_ways_checked(&mut self, now: Moment, first: LinkId, way: Way) {
+        let others = self.links.iter().filter(|it| it.gateway != self.links[first.0].gateway);
+        let gateways = Vec::from_iter(others.filter(|it| !it.is_choked(now)).map(|it| it.gateway));
+        if now >= self.next_check_of_ways && !gateways.is_empty() {
+            self.next_check_of_ways = now + CHECKS_OF_WAYS_APART;
+            self.events.push_back(Event::Tell { gateways, way, body: OutboundBody::HasPrimary });
         }
     }
 

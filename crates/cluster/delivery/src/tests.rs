@@ -104,10 +104,14 @@ impl Bench {
     }
 
     fn say(&mut self, gateway: usize, body: InboundBody) {
+        self.say_by(gateway, None, body);
+    }
+
+    fn say_by(&mut self, gateway: usize, way: crate::Way, body: InboundBody) {
         let stamp = Stamp { session: 1, nanos: self.now.0, lease_millis: self.lease_millis };
         let (admitted, source) = (self.admitted[gateway], Source::new(Duration::ZERO, Scope::SHARED));
         let message = Inbound { service: ServiceId(1), term: Term(1), stamp, admitted, source, body };
-        self.router.on_gateway(self.now, LinkId(gateway), None, true, message);
+        self.router.on_gateway(self.now, LinkId(gateway), way, true, message);
     }
 
     fn send(&mut self, to: u8, segments: u32) {
@@ -186,6 +190,30 @@ fn copies_die_out_though_every_gateway_answers_too_late() {
     let (sent, lasted) = (bench.sent, bench.last_word - Moment(0));
     println!("{given} segments were sent {sent} times, in {lasted:?}");
     assert!((given..=8 * given).contains(&sent) && lasted < Duration::from_secs(30));
+}
+
+#[test]
+fn the_other_gateways_are_told_once_when_one_goes_round() {
+    let backup = "n2".parse().ok();
+    for body in [InboundBody::Packet(segment(client(0), SERVICE, 0).0), InboundBody::Claim(Vec::new())] {
+        let mut bench = Bench::new(1, Duration::ZERO);
+        for (later, way, is_news) in [
+            (0, backup, true),
+            (500, backup, false),
+            (0, None, false),
+            (0, backup, true),
+            (0, None, false),
+            (50, backup, false),
+        ] {
+            bench.wait_ms(later);
+            bench.say_by(0, way, body.clone());
+            let told = std::iter::from_fn(|| bench.router.poll()).find_map(|event| match event {
+                Event::Tell { gateways, way, body: OutboundBody::HasPrimary } => Some((gateways, way)),
+                _ => None,
+            });
+            assert_eq!(told, is_news.then(|| (bench.names[1..].to_vec(), backup)));
+        }
+    }
 }
 
 #[test]

@@ -356,7 +356,12 @@ impl Forwarder {
         message: &Outbound,
     ) -> bool {
         if message.body == OutboundBody::HasPrimary {
-            self.fence.note_sign_of_life(now);
+            if !message.relayed {
+                self.fence.note_sign_of_life(now);
+            } else if self.hop.is_some_and(|hop| !hop.relays) {
+                // Another gateway has had to go round, so the direct way may have failed here too.
+                self.need(now);
+            }
             return true;
         }
         if let OutboundBody::Question(question) = message.body {

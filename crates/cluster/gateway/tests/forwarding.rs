@@ -773,6 +773,34 @@ fn a_backup_relays_for_as_long_as_the_direct_way_is_lossy_though_grants_come_by_
 }
 
 #[test]
+fn an_idle_gateway_checks_its_way_when_another_goes_round_and_leaves_it_only_if_it_has_failed() {
+    let (backup, its_daemon, relay) = ("n2".parse().unwrap(), replica(8), replica(9));
+    for is_cut in [false, true] {
+        let mut bench = Bench::new(1);
+        let nodes = [(node(), replica(0)), (backup, its_daemon)].into();
+        bench.gateway.update(Update::Put(Service { nodes, ..route() }));
+        bench.grant(1);
+        bench.wait_ms(5000);
+        let relayed = |grant, body| Outbound { relayed: true, ..from_primary(1, grant, body) };
+        bench.gateway.handle_replica(bench.now, backup, relay, relayed(None, OutboundBody::HasPrimary));
+        for _ in 0..3 {
+            bench.wait_ms(100);
+            for (to, ask) in bench.sent().into_iter().filter(|(_, it)| it.body == InboundBody::Ask) {
+                if to == its_daemon {
+                    let answer = relayed(Some(ask.stamp), OutboundBody::Answer);
+                    bench.gateway.handle_replica(bench.now, backup, relay, answer);
+                } else if !is_cut {
+                    bench.primary_says(1, Some(ask.stamp), OutboundBody::Answer);
+                }
+            }
+        }
+        let request = segment(CLIENT, SERVICE, ACK, 1, 0, b"request");
+        bench.gateway.handle_client(bench.now, request.clone());
+        assert_eq!(bench.sent_packets(if is_cut { relay } else { replica(1) }), [request]);
+    }
+}
+
+#[test]
 fn the_ways_of_large_datagrams_are_tried_once_a_second() {
     let mut bench = Bench::new(1);
     bench.primary_says(1, None, OutboundBody::Answer);

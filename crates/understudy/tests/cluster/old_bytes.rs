@@ -184,6 +184,23 @@ fn requests_before_a_reset_reach_a_primary_that_its_gateways_have_to_go_round_to
 }
 
 #[test]
+fn requests_before_a_reset_pass_an_idle_gateway_after_another_has_gone_round() {
+    let cluster = start(3, 2);
+    let primary = cluster.await_state("recorder", State::Protected).primary.unwrap();
+    let [busy, idle] = [1, 2].map(|gateway| greeted_through(&cluster, gateway));
+    // Until the greetings are confirmed, they too would show the second gateway that its way has failed.
+    thread::sleep(PROMISED_STALL / 3);
+    let ends = ["gateways".to_owned(), primary.to_string()].map(|name| [name.parse().unwrap()]);
+    cluster.lab.partition(&ends[0], &ends[1]).unwrap();
+    ask(&busy[0]);
+    thread::sleep(PROMISED_STALL / 2);
+    let words = say(&idle, "last");
+    drop(idle);
+    ask(&busy[1]);
+    assert_seen_once(&seen(&cluster), &words);
+}
+
+#[test]
 fn a_frozen_gateway_brings_no_abandoned_request_after_a_newer_one() {
     let cluster = start(3, 2);
     let clients = greeted(&cluster, CLIENTS);
