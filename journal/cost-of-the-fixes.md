@@ -25,3 +25,14 @@ The same comparison, on another such machine:
 | The programs' CPU, in µs a request | 43.1 (43.1 to 44.7) | 50.4 (50.4 to 55.5) |
 
 That is the same 8%, so these added no CPU that shows. Each new run had more latency than the two later old ones. The host withheld 5 s in the worst new run.
+
+## With the fixes of reordering, late gateways and mappings
+
+Three runs of 15 s each, in turn:
+
+| | 73f35cc | 149f9e6 |
+|---|---|---|
+| The worst service's p99, in ms | 11.5 (11.2 to 16.7) | 10.4 (10.1 to 11.5) |
+| Cores a service | 0.649 (0.628 to 0.653) | 0.628 (0.624 to 0.645) |
+
+So these cost nothing that shows.
