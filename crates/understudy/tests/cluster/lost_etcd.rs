@@ -658,3 +658,19 @@ fn a_tombstone_with_only_a_name_still_removes_a_service_from_machines_that_were_
     await_value(|| (fs::read_dir(&replicas).unwrap().count(), is_routed()), |left| *left == (0, false));
     cluster.ok("run app -- sleep 600");
 }
+
+#[test]
+fn a_removal_that_was_under_way_goes_on_after_reclaim() {
+    let cluster = TestCluster::start();
+    cluster.ok("run kv -- redis-server --protected-mode no");
+    let _client = cluster.connect("kv", 6379);
+    cluster.ok("dev fault kill gateways");
+    let said = cluster.command("rm kv").output().unwrap();
+    let said = String::from_utf8([said.stdout, said.stderr].concat()).unwrap();
+    assert!(said.contains("will be removed"), "{said}");
+
+    cluster.ok("dev fault wipe etcd");
+    cluster.ok("dev fault restart gateways");
+    reclaim(&cluster);
+    await_value(|| cluster.fleet().services.len(), |count| *count == 0);
+}

@@ -11,6 +11,7 @@ use super::addresses::any_address;
 use super::api::Api;
 use super::changes::Changes;
 use super::mirror::Mirror;
+use super::revisions::removal_due;
 use crate::agent::Founding;
 use crate::api::Reclaimed;
 use crate::fleet::{Fleet, Placement, Service, SpecDigest};
@@ -182,6 +183,7 @@ fn later_of(
         spec.program.cpu_features.clone_from(&service.asked_cpu);
         (service.spec, service.intent) = (SpecDigest::of(&spec), held.intent);
         (service.history.previous_spec, service.history.last_change) = (None, 0);
+        service.history.remove_by = held.intent.is_removal.then(|| removal_due(held.intent.grace));
         service.history.note_limits(&spec);
         service.connect_to.clone_from(&spec.connect_to);
         service.labels.clone_from(&spec.labels);

@@ -1,6 +1,6 @@
 //! Operators' changes to a service that exists. They are only recorded here: its primary carries them out.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -14,6 +14,11 @@ use crate::fleet::{Placement, Service, SpecDigest};
 use crate::https::Failure;
 use crate::placement::{Planner, TIME_TO_KILL};
 use crate::time::Time;
+
+/// When a removal that begins now should be over.
+pub(super) fn removal_due(grace: Duration) -> Time {
+    SystemTime::now().checked_add(grace.saturating_add(TIME_TO_KILL)).map_or(Time(u64::MAX), Time::from)
+}
 
 pub async fn spec(
     State(api): State<Api>,
@@ -70,11 +75,7 @@ fn apply(
         Change::Start if !intent.stopped => return Ok(service),
         Change::Start | Change::Restart => (intent.stopped, intent.run) = (false, intent.run + 1),
         Change::Stop => intent.stopped = true,
-        Change::Remove => {
-            let deadline = SystemTime::now().checked_add(revision.grace.saturating_add(TIME_TO_KILL));
-            (intent.stopped, service.history.remove_by) =
-                (true, Some(deadline.map_or(Time(u64::MAX), Time::from)));
-        }
+        Change::Remove => (intent.stopped, service.history.remove_by) = (true, Some(removal_due(grace))),
         Change::Update { spec, reserve, .. } => {
             let current = current.ok_or(Failure::Refused(format!("{name} has just changed: try again")))?;
             check_fixed_options(fleet, before, current, spec).map_err(Failure::Refused)?;
