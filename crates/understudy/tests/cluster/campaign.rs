@@ -1,10 +1,12 @@
 //! A short campaign must pass, and must fail with each deliberate bug. `make campaign` runs a long one.
 
+use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
 use sabotage::Bug;
 
-use crate::harness::{Turn, UNDERSTUDY};
+use crate::harness::{Turn, UNDERSTUDY, folder_for_logs};
 use crate::sizes::{Size, at_both_sizes};
 
 /// Named, so that a seed goes on drawing the same faults when kinds are added.
@@ -24,7 +26,12 @@ fn campaign(arguments: &str, bug: Option<Bug>) -> (bool, String) {
         .unwrap();
     let printed = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     if bug.is_none() && !output.status.success() {
-        eprintln!("the record is in {}", records.keep().display());
+        let is_copied_to = |folder: &PathBuf| {
+            let copy = || Command::new("cp").arg("-rT").args([records.path(), folder]).status();
+            fs::create_dir_all(folder).and_then(|()| copy()).is_ok_and(|it| it.success())
+        };
+        let kept = folder_for_logs().filter(is_copied_to).unwrap_or_else(|| records.keep());
+        eprintln!("the record is in {}", kept.display());
     }
     (output.status.success(), printed)
 }

@@ -252,10 +252,7 @@ impl TestCluster {
     }
 
     fn show_logs(&self) {
-        let test = thread::current().name().unwrap_or_default().replace("::", "-");
-        // Keeps what the last lines don't show; there is nothing to measure. Off because nobody would delete
-        // them. `make test` sets it. See journal/running-the-tests.md.
-        let keep = std::env::var_os("UNDERSTUDY_KEEP_LOGS").map(|folder| Path::new(&folder).join(test));
+        let keep = folder_for_logs();
         for machine in self.lab.layout().machines() {
             let log = fs::read_to_string(self.lab.log(machine)).unwrap_or_default();
             if let Some(folder) = &keep {
@@ -382,4 +379,12 @@ pub fn uninterrupted<T>(mut read: impl FnMut() -> std::io::Result<T>) -> std::io
             outcome => return outcome,
         }
     }
+}
+
+/// Where this test is to leave its evidence if it fails.
+pub fn folder_for_logs() -> Option<PathBuf> {
+    let test = thread::current().name().unwrap_or_default().replace("::", "-");
+    // Keeps what the last lines don't show; there is nothing to measure. Off because nobody would delete
+    // them. `make test` sets it. See journal/running-the-tests.md.
+    std::env::var_os("UNDERSTUDY_KEEP_LOGS").map(|folder| Path::new(&folder).join(test))
 }
