@@ -343,6 +343,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A node went on saving beneath a volume that was mounted late](bug-volume-mounted-late.md).
 - [A log that waited for a lost base file never got on](bug-log-waits-for-a-lost-base-file.md).
 - [One bad disk held a service whose program had just opened a system file](bug-unfetched-base-file.md).
+- [A new service's backups were elected before they had its files](bug-launch-without-files.md).
 - [`run` chose a node whose disk was full](bug-run-on-a-full-disk.md).
 - [A system file that is first opened after a move came from the new machine](bug-late-system-file.md).
 

@@ -47,6 +47,10 @@ impl BaseFiles {
         self.lost.iter().any(|blob| !self.store.contains(*blob))
     }
 
+    pub fn is_any_logged(&self) -> bool {
+        !self.logged.is_empty()
+    }
+
     pub fn note_entry(&mut self, index: u64, blobs: &[ContentHash]) {
         self.logged.extend(blobs.iter().map(|blob| (index, *blob)));
     }

@@ -248,6 +248,7 @@ impl Process {
         self.obey_daemon(now)?;
         self.hear_peers(now)?;
         self.service.found_if_due(&mut self.replica);
+        self.service.review_first_files(self.disk.base_files.is_any_logged(), &mut self.replica);
         if self.disk.base_files.review(now, self.service.image()) {
             self.peers.seek_blobs(self.disk.base_files.lost(), &self.service.assignment.placement);
             if self.disk.has_waited_in_vain(now) {

@@ -152,6 +152,7 @@ impl Replica {
     fn may_campaign(&self) -> bool {
         self.local.could_lead()
             && !self.local.lacks_files
+            && !self.local.cannot_launch
             && self.local.is_voter()
             && !self.local.forked
             && self.part.rally().is_none()

@@ -157,6 +157,8 @@ pub enum Input {
     /// Whether a blob that the image or the log needs is lost. Until it is back this replica is no copy: it
     /// acknowledges nothing more, and runs no program.
     LacksFiles(bool),
+    /// The program's files have yet to come with its first epoch. The replica votes and acknowledges, and doesn't stand.
+    CannotLaunch(bool),
     /// The program could not be restored, or its sandbox has failed. A primary steps down, and keeps its vote.
     ProgramFailed,
     /// Follows a promotion: who has sent datagrams to earlier primaries, and from where.

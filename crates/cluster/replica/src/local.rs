@@ -65,6 +65,7 @@ pub(crate) struct Local {
     pub disk_hangs_since: Option<Moment>,
     pub backlogged: bool,
     pub lacks_files: bool,
+    pub cannot_launch: bool,
     pub busy: Vec<NodeId>,
     pub suspected: Vec<NodeId>,
     /// Those of them whose machines are heard.
@@ -144,6 +145,7 @@ impl Local {
             disk_hangs_since: None,
             backlogged: false,
             lacks_files: false,
+            cannot_launch: false,
             busy: Vec::new(),
             suspected: Vec::new(),
             stuck: Vec::new(),

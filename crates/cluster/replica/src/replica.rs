@@ -140,6 +140,7 @@ impl Replica {
             Input::DiskHangs(hangs) => self.local.disk_hangs_since = hangs.then_some(now),
             Input::Backlogged(backlogged) => self.local.backlogged = backlogged,
             Input::ImageSize(bytes) => self.local.disk.image_size = bytes,
+            Input::CannotLaunch(cannot_launch) => self.local.cannot_launch = cannot_launch,
             Input::LacksFiles(lacks_files) => self.local.lacks_files = lacks_files,
             Input::ProgramFailed => self.on_program_failed(now),
             Input::Resign => {

@@ -234,6 +234,35 @@ fn a_backup_fetches_from_the_other_what_a_primary_with_a_bad_disk_gave_only_to_t
     scene.assert_first_read_in_time();
 }
 
+#[test]
+fn only_a_replica_that_has_the_programs_files_launches_it() {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    let (nodes, mut table) = ([1, 2, 3].map(Machine::Node), vec![0; TABLE_BYTES]);
+    seeded_random().fill_bytes(&mut table);
+    fs::write(cluster.scratch("table"), &table).unwrap();
+    let nft = |words: &str| nodes.map(|node| cluster.ok(&format!("dev exec --on {node} -- nft '{words}'")));
+    let has_logged = |node, text: &str| fs::read_to_string(cluster.lab.log(node)).unwrap().contains(text);
+    let logs_with = |text: &str| nodes.iter().filter(|it| has_logged(**it, text)).count();
+    // The group forms, but neither backup gets the whole table.
+    let sources = nodes.map(|node| node.address().to_string()).join(",");
+    let bulk = "meta l4proto tcp meta length > 1000 quota over 1 mbytes";
+    let rule = format!("ip saddr {{ {sources} }} {bulk} reject with tcp reset");
+    nft(&format!(
+        "table ip refuse {{ chain out {{ type filter hook output priority 0; ip daddr {{ {sources} }} {rule}; }}; }}"
+    ));
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.run_dispatch("first", "--copy table:/table", ""));
+        await_value(|| logs_with("can't fetch base files"), |count| *count >= 2);
+        let founder = nodes.into_iter().find(|it| has_logged(*it, "Fresh")).unwrap();
+        cluster.lab.fault(Action::Pause, &[founder.into()]).unwrap();
+        // Time for an election that must not come.
+        std::thread::sleep(Duration::from_secs(3));
+        cluster.lab.fault(Action::Resume, &[founder.into()]).unwrap();
+        nft("delete table ip refuse");
+    });
+    assert_eq!([logs_with("Fresh"), logs_with("stepping down")], [1, 0]);
+}
+
 /// Whether a stranded primary and one backup serve within 8 s.
 fn verdict_in_memory_mode(mut scene: Scene, meanwhile: impl FnOnce()) -> Result<(), String> {
     let mut state = State::Holding;

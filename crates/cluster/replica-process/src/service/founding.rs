@@ -1,6 +1,7 @@
 //! The first member of a pending service founds its group, once it has what the service starts from.
 
 use model::RecordState;
+use replica::Input;
 
 use super::Service;
 use crate::timed_replica::TimedReplica;
@@ -21,6 +22,24 @@ impl Service {
             let needs_no_files = self.assignment.spec.program.blobs().next().is_none();
             self.try_to_found(needs_no_files, replica);
         }
+    }
+
+    /// Until the first epoch names them, only the founder has the program's files.
+    pub fn review_first_files(&mut self, has_logged_files: bool, replica: &mut TimedReplica) {
+        let cannot_launch = self.image().index() == 0 && !has_logged_files && !self.has_first_files();
+        if std::mem::replace(&mut self.cannot_launch, cannot_launch) != cannot_launch {
+            replica.tell(Input::CannotLaunch(cannot_launch));
+        }
+    }
+
+    fn has_first_files(&mut self) -> bool {
+        let (program, blobs) = (&self.assignment.spec.program, &self.blobs);
+        if self.awaited_files.is_none() && program.listing.is_none_or(|it| blobs.contains(it)) {
+            self.awaited_files = image::listing::unstow(program, blobs).ok().map(|it| it.blobs().collect());
+        }
+        let Some(awaited) = &mut self.awaited_files else { return false };
+        while awaited.pop_if(|it| blobs.contains(*it)).is_some() {}
+        awaited.is_empty()
     }
 
     pub fn note_upload(&mut self, replica: &mut TimedReplica) {

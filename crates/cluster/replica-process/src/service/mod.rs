@@ -53,6 +53,10 @@ pub(crate) struct Service {
     /// Whether the assignment's spec names files that have yet to come.
     lacks_files: bool,
     has_system_files: bool,
+    /// What the replica was last told.
+    cannot_launch: bool,
+    /// Those that the program begins with and that have not been seen here, once their list has.
+    awaited_files: Option<Vec<ContentHash>>,
     pub founding: Founding,
     pub missing_files: MissingFiles,
     blobs: BlobStore,
@@ -77,6 +81,8 @@ impl Service {
             assignment,
             lacks_files,
             has_system_files: false,
+            cannot_launch: false,
+            awaited_files: None,
             founding: Founding::default(),
             missing_files,
             blobs,
