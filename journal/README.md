@@ -551,6 +551,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [`MADV_REMOVE` freed none of a service's disk](bug-removed-pages-stay-charged.md).
 - [A drain made an idle service's timers late](bug-idle-time-taken-for-an-outage.md).
 - [A brief power cut made a quiet service's timers late](bug-idle-time-before-a-power-cut.md).
+- [A timer that was set just after the last epoch started over at a move](bug-timer-starts-over.md).
 - [Answered updates were lost in a failover after Linux had moved a page](bug-moved-page.md).
 - [A write could be missed if its page's fault was logged after its window had closed](bug-fault-logged-late.md).
 - [A store that the host made for the program ended the tracking of its page](bug-host-store-ends-tracking.md).
