@@ -673,3 +673,4 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [Tests that failed by chance, or could hang](bug-chance-failures.md).
 - [The campaign took a repeated SYN for an ACK](bug-repeated-syn-judged.md).
 - [Two tests failed by chance](bug-tests-that-failed-by-chance-again.md).
+- [Fixes that were begun, and leads](unfinished-fixes.md).
