@@ -11,6 +11,7 @@
 //! The same is done when a gateway finds another way to a primary that has had no input from anyone meanwhile. That
 //! is no hold, so it excuses no age, and brings back only what has come since the last input.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -245,8 +246,13 @@ impl Intake {
         }
     }
 
-    /// All that has gathered, once the wait is over.
-    pub fn take_gathered(&mut self, now: Instant) -> Vec<(Bytes, Journey)> {
+    /// All that has gathered, once the wait is over. It is put in order by `elapsed`, since a journey knows nothing of
+    /// a queue that is older than this primary.
+    pub fn take_gathered(
+        &mut self,
+        now: Instant,
+        elapsed: impl FnMut(&Journey) -> Duration,
+    ) -> Vec<(Bytes, Journey)> {
         let now = self.moment(now);
         let is_over = |it: &mut Gathering| it.awaited.is_empty() || now >= it.until || it.bytes > MAX_BYTES;
         let arrivals = match (self.gathering.take_if(is_over), &mut self.gathering) {
@@ -259,26 +265,29 @@ impl Intake {
         };
         self.holds.forget_before(now);
         (self.newest, self.is_restored) = (now, false);
-        as_they_came(arrivals).map(|it| (it.packet, it.journey.after(now - it.at))).collect()
+        as_they_came(arrivals.into_iter().map(|it| (it.packet, it.journey.after(now - it.at))), elapsed)
     }
 }
 
 /// Puts requests in the order in which they reached the gateways. Each connection's packets keep their own order,
 /// so a packet goes no later than any that follows it there.
-fn as_they_came(arrivals: Vec<Arrival>) -> impl Iterator<Item = Arrival> {
+fn as_they_came(
+    arrivals: impl DoubleEndedIterator<Item = (Bytes, Journey)>,
+    mut elapsed: impl FnMut(&Journey) -> Duration,
+) -> Vec<(Bytes, Journey)> {
     let mut turns = BTreeMap::new();
-    let with_turn = |arrival: Arrival| {
-        let headers = Headers::of(&arrival.packet);
-        let turn = turns.entry(headers.map(|it| it.inbound_flow())).or_insert(Moment(u64::MAX));
+    let with_turn = |(packet, journey): (Bytes, Journey)| {
+        let headers = Headers::of(&packet);
+        let turn = turns.entry(headers.map(|it| it.inbound_flow())).or_insert(None);
         if headers.is_some_and(|it| it.matters()) {
-            *turn = arrival.at.earlier_by(arrival.journey.elapsed).min(*turn);
+            *turn = Some(elapsed(&journey)).max(*turn);
         }
-        (*turn, arrival)
+        (Reverse(*turn), (packet, journey))
     };
-    let mut order = Vec::from_iter(arrivals.into_iter().rev().map(with_turn));
+    let mut order = Vec::from_iter(arrivals.rev().map(with_turn));
     order.reverse();
     order.sort_by_key(|(turn, _)| *turn);
-    order.into_iter().map(|(_, arrival)| arrival)
+    order.into_iter().map(|(_, arrival)| arrival).collect()
 }
 
 #[cfg(test)]
@@ -344,7 +353,7 @@ mod tests {
             for (gateway, round) in self.intake.take_requests(self.now) {
                 self.intake.note_replayed(gateway, round);
             }
-            self.intake.take_gathered(self.now)
+            self.intake.take_gathered(self.now, |it| it.elapsed)
         }
 
         /// The most seconds ago that a packet may have reached its gateway.
@@ -466,15 +475,18 @@ mod tests {
                 .for_each(|(gateway, _)| bench.intake.note_heard(*gateway));
             bench.intake.note_replayed(asked[0].0, asked[0].1);
             bench.now += STRAGGLING;
-            assert!(bench.intake.take_gathered(bench.now).is_empty(), "it may have had a lease");
+            assert!(
+                bench.intake.take_gathered(bench.now, |it| it.elapsed).is_empty(),
+                "it may have had a lease"
+            );
 
             bench.intake.note_fence_passed(bench.now);
             bench.now += STRAGGLING;
-            assert_eq!(bench.intake.take_gathered(bench.now).len(), usize::from(opens));
+            assert_eq!(bench.intake.take_gathered(bench.now, |it| it.elapsed).len(), usize::from(opens));
             assert_eq!(bench.bring(request(1, 0), 0).is_some(), opens);
             assert!(bench.intake.awaits_replay());
             assert_eq!(
-                bench.intake.take_gathered(bench.now + SHORTEST_WAIT).len(),
+                bench.intake.take_gathered(bench.now + SHORTEST_WAIT, |it| it.elapsed).len(),
                 if opens { 0 } else { 2 }
             );
             assert!(!bench.intake.awaits_replay());
@@ -490,7 +502,7 @@ mod tests {
             bench.intake.note_replayed(asked[0].0, asked[0].1);
             bench.intake.note_replayed(asked[1].0, asked[1].1 - 1);
             assert_eq!(bench.intake.take_requests(began + ASK_EVERY), asked[1..]);
-            while bench.intake.take_gathered(bench.now).is_empty() {
+            while bench.intake.take_gathered(bench.now, |it| it.elapsed).is_empty() {
                 bench.intake.take_requests(bench.now);
                 bench.now = bench.intake.deadline().unwrap();
             }

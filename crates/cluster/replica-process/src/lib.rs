@@ -481,7 +481,8 @@ impl Process {
             if self.replica.has_passed_fence(self.replica.clock.moment(now)) {
                 self.intake.note_fence_passed(now);
             }
-            program.let_in(now, self.intake.take_gathered(now));
+            let gathered = self.intake.take_gathered(now, |journey| program.elapsed(now, journey));
+            program.let_in(now, gathered);
             self.act()?;
         }
         Ok(())

@@ -317,6 +317,11 @@ impl Program {
         self.ledger.overtaking.last_datagrams()
     }
 
+    /// See [`Overtaking::elapsed`](overtaking::Overtaking::elapsed).
+    pub fn elapsed(&mut self, now: Instant, journey: &state::Journey) -> Duration {
+        self.ledger.overtaking.elapsed(now, journey)
+    }
+
     /// Clients' packets, in the order in which they have reached the gateways.
     pub fn let_in(&mut self, now: Instant, packets: impl IntoIterator<Item = (Bytes, state::Journey)>) {
         for (packet, journey) in self.ledger.overtaking.admit(now, packets) {

@@ -21,6 +21,8 @@ use self::old_ties::OldTies;
 use self::stragglers::Stragglers;
 
 const KIND: Kind = Kind(178);
+/// The [old ties](old_ties) of the gateways that a primary has not heard.
+const UNHEARD: RecordKey = RecordKey { id: 3, ..NEWEST };
 const NEWEST: RecordKey = RecordKey::first(KIND);
 const OFFSETS: RecordKey = RecordKey { id: 1, ..NEWEST };
 
@@ -152,7 +154,8 @@ impl Overtaking {
             let reading = newest?.seen_from(session).checked_add(offset)?;
             Some((session, i64::try_from(reading).ok()?.into()))
         };
-        let old_ties = OldTies::new(offsets.clone(), newest.map_or(0, |it| it.likely));
+        let unheard = postcard::from_bytes(record(UNHEARD)).unwrap_or_default();
+        let old_ties = OldTies::new(&offsets, newest.map_or(0, |it| it.likely), unheard);
         let inherited = offsets.into_iter().filter_map(on_its_clock).collect();
         let (ties, stragglers) = (BTreeMap::new(), Stragglers::new());
         Self {
@@ -249,6 +252,13 @@ impl Overtaking {
             admitted.push(self.judge(now, before, arrival));
         }
         admitted
+    }
+
+    /// About how long ago a packet has reached its gateway, with any queue that its journey takes for a path.
+    pub fn elapsed(&mut self, now: Instant, journey: &Journey) -> Duration {
+        let Some(postmark) = journey.postmark else { return journey.elapsed };
+        let by_tie = self.reading(now) - self.date(now, postmark, journey).earliest;
+        journey.elapsed.max(Duration::from_nanos(by_tie.max(0) as u64))
     }
 
     /// When `admit` next has something to return, if any input waits.
@@ -360,6 +370,7 @@ impl Overtaking {
         if !are_ties_saved {
             *offsets = self.ties.iter().map(|(session, tie)| (*session, tie.offset)).collect();
             put(records, OFFSETS, offsets);
+            put(records, UNHEARD, &self.old_ties.pass_on(|session| !offsets.contains_key(session)));
         }
     }
 }

@@ -147,6 +147,48 @@ fn a_queue_that_is_older_than_the_primary_is_noticed() {
 }
 
 #[test]
+fn a_queue_is_still_noticed_after_terms_too_short_to_hear_its_gateway() {
+    for terms in 1..4 {
+        let mut bench = Bench::new();
+        for now in (0..terms).map(|it| 5000 + 200 * it) {
+            bench.fail_over(now, 0);
+            bench.is_stale((2, now + 100, now + 100));
+        }
+        bench.fail_over(6000, 0);
+        bench.is_stale((2, 6400, 6400));
+        bench.forgotten = 1000;
+        assert_eq!(bench.bring(7000, b"x", [(1, 6000, 6000)]), [true]);
+        assert_eq!(bench.bring(7500, b"x", [(1, 6500, 6500)]), [false]);
+    }
+}
+
+#[test]
+fn a_replay_is_put_in_order_across_a_queue_that_is_older_than_the_primary() {
+    // Each has its gateway, when it came there, and when it was passed on.
+    let (old, new) = ((1, 4100, 4100), (2, 4300, 5000));
+    for ways in [[old, new], [new, old]] {
+        let mut bench = Bench::new();
+        bench.fail_over(5000, 0);
+        let now = bench.zero + millis(5000);
+        let mut intake = crate::intake::Intake::new(now);
+        intake.promote(now, now, Duration::ZERO);
+        for (session, came, sent) in ways {
+            let postmark = Postmark { session, at: Moment(session << 50) + millis(sent) };
+            bench.primary.note_message(now, postmark);
+            let (waited, postmark) = (millis(sent - came), Some(postmark));
+            let journey =
+                Journey { waited, elapsed: waited, age: Duration::MAX, postmark, ..Journey::default() };
+            let ip = [0x45, 0, 0, 41, 0, 0, 0, 0, 64, 6, 0, 0, 10, 1, 0, 1, 10, 200, 0, 1];
+            let tcp = [0, session as u8, 0, 80, 0, 0, 0, 1, 0, 0, 0, 1, 0x50, 0x10, 0, 0, 0, 0, 0, 0];
+            assert!(intake.admit(now, [&ip[..], &tcp, b"x"].concat().into(), journey).is_none());
+        }
+        let gathered = intake.take_gathered(now, |it| bench.primary.elapsed(now, it));
+        let admitted = bench.primary.admit(now, gathered);
+        assert_eq!(Vec::from_iter(admitted.iter().map(|(_, it)| it.postmark.unwrap().session)), [1, 2]);
+    }
+}
+
+#[test]
 fn so_it_is_by_each_later_primary_and_if_the_late_gateway_speaks_first() {
     let mut bench = Bench::new();
     for now in [5000, 9000, 13_000] {
