@@ -570,6 +570,8 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A write of over 256 kB could be torn](bug-torn-long-writes.md).
 - [Other threads saw a private mapping of a file half made](bug-half-made-mappings.md).
 - [A private mapping showed zeros where its file had grown](bug-mapping-misses-growth.md).
+- [Corners of locks, private mappings, inotify and `SIGIO` differed from Linux](bug-corners-of-memory.md).
+- [A test of a restore counted faults that came from later cuts](bug-counted-adoptions.md).
 - [A patched call could bring back old vector registers](bug-stale-vector-registers.md).
 - [On AMD a handler found the AVX-512 registers in the wrong place](bug-signal-frame-layout.md).
 - [After a move between Intel and AMD, `cpuid` misplaces the AVX-512 registers of a signal frame](bug-frames-after-a-move.md).

@@ -13,4 +13,5 @@
   State version 2 keeps no marks, so until a service from e60a440 is upgraded, a failover leaves its unwritten pages as that release has them: without what was appended.
 - **Left as it is.** A copy doesn't show a later write *within* the file. mmap(2) leaves that unspecified. Passing such a write on to pages that still equal the file's would break a program that stores the same bytes to take a snapshot, which is specified.
 - **Tests.** `files::an_append_costs_no_memory_*`; ten cases of `tests/syscalls/memory.c`, from `pages_that_were_kept_from_children_*` on; `a_segment_is_detached_though_*`; `a_second_threads_own_signal_*`.
-- **Not tried.** The same checks found that `mlock` and `munlock` across a gap change nothing, that locks beyond 1,024 ranges are forgotten, that a refused `mprotect` leaves its first part unchanged, and a few more corners of inotify and `SIGIO`.
+  `open_bugs::a_mapping_shows_an_append_*` shows what state version 2 lacks.
+- **Later.** The same checks found [more corners](bug-corners-of-memory.md).

@@ -5,7 +5,6 @@ None of these is in the product: each still lacks its proof. The leads come from
 ## Tests that failed once
 
 - **`drains::so_is_every_node_of_a_full_cluster_of_six`** waited 4.07 s, with p99 at 1.96 s, while the host withheld 710 s of 16 cores in 143 s. The suspect is `Shedding` in `detector`: a machine that is only full of its own primaries lets them go as fast as one that is robbed of its cores, and overloads their heirs. The draft tells the two apart by each primary's usual share of CPU, and lets a full machine shed one in sixteen at a step.
-- **`restoring::restored_threads_do_not_each_wait_for_their_stacks`** had 303 page-ins, where 250 are allowed. Fourteen traced runs, eight of them crowded, had 58 to 118. `may_copy_much` depends on time, and may make `open_all` stop early.
 
 ## Drafts
 
@@ -21,16 +20,3 @@ None of these is in the product: each still lacks its proof. The leads come from
 - `run --copy` onto nodes of e60a440 split hard links without a word. After the upgrade, an unchanged fleet file with hard links gave "1 to update", and `status` still called `kernel.modify_ldt=1` unsupported.
 - A handover beside a late gateway lost 13 datagrams, on full cores.
 - A restarted backup writes no `served` notes until its next epoch.
-
-## [Corners that differ from Linux](bug-mapping-misses-growth.md)
-
-| Case | Likely cause |
-|---|---|
-| `mlock` across a gap | `mapped_pages` fails before anything is marked |
-| Over 1,024 locked ranges | `keep_few` drops `Locked` and `Wiped` ranges |
-| A partly refused `mprotect` | `Call::protect` checks all parts first |
-| `MAP_POPULATE` and `mlock` don't copy a partial last page | Neither copies `Uncopied` pages |
-| A writable, executable last page gets patched | `mapping_at` shows it as read-only |
-| A truncation and an append within one page | `cut_copies` keeps that page's copy |
-| `pread` into a mapping past the file's end gives `EFAULT` | `Buffer::advance` fails a whole piece |
-| inotify in nested removed folders | A held folder doesn't keep its parent |

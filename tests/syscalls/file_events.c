@@ -159,3 +159,36 @@ TEST(a_removed_directory_lasts_while_a_file_of_it_is_open) {
     close(file);
     expect_event(fd, watch, IN_CLOSE_WRITE, "f"), expect_event(fd, watch, IN_DELETE_SELF, "");
 }
+
+static void check_that_removed_directories_outlast(const char *path) {
+    CHECK(!mkdir("a", 0700) && !mkdir("a/b", 0700) && !mkdir("a/b/c", 0700) && !close(make_file("a/b/c/f", "")));
+    int held = open(path, O_RDONLY), fd = inotify_init1(IN_NONBLOCK);
+    int outer = inotify_add_watch(fd, "a", IN_DELETE_SELF), inner = inotify_add_watch(fd, "a/b/c", IN_DELETE_SELF);
+    CHECK(!unlink("a/b/c/f") && !rmdir("a/b/c") && !rmdir("a/b") && !rmdir("a"));
+    expect_no_event(fd);
+    close(held);
+    expect_event(fd, inner, IN_DELETE_SELF, ""), expect_event(fd, inner, IN_IGNORED, "");
+    expect_event(fd, outer, IN_DELETE_SELF, ""), expect_event(fd, outer, IN_IGNORED, "");
+}
+
+TEST(removed_directories_last_above_an_open_file) { check_that_removed_directories_outlast("a/b/c/f"); }
+TEST(removed_directories_last_above_an_open_directory) { check_that_removed_directories_outlast("a/b/c"); }
+
+TEST(a_directory_that_is_watched_later_lasts_above_a_removed_file) {
+    CHECK_EQ(mkdir("a", 0700), 0);
+    int file = make_file("a/f", ""), fd = inotify_init1(IN_NONBLOCK);
+    CHECK_EQ(unlink("a/f"), 0);
+    int watch = inotify_add_watch(fd, "a", IN_DELETE_SELF);
+    CHECK_EQ(rmdir("a"), 0);
+    expect_no_event(fd);
+    close(file);
+    expect_event(fd, watch, IN_DELETE_SELF, "");
+}
+
+TEST(a_replaced_working_directory_keeps_its_removed_parent) {
+    struct stat before, after;
+    int top = open(".", O_RDONLY);
+    CHECK(!mkdir("a", 0700) && !mkdir("a/b", 0700) && !mkdir("new", 0700) && !stat("a", &before) && !chdir("a/b"));
+    CHECK(!renameat(top, "new", top, "a/b") && !unlinkat(top, "a/b", AT_REMOVEDIR) && !unlinkat(top, "a", AT_REMOVEDIR));
+    CHECK(!stat("..", &after) && after.st_ino == before.st_ino && after.st_nlink == 0);
+}

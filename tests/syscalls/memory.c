@@ -4,6 +4,7 @@
 #include <setjmp.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/uio.h>
 #include <sys/vfs.h>
 
 #define PAGE 4096L
@@ -312,4 +313,132 @@ TEST(a_mapping_that_needs_no_syncing_is_refused) {
 
 TEST(a_protection_key_that_was_never_given_cannot_be_freed) {
     CHECK_ERRNO(syscall(SYS_pkey_free, 9), EINVAL);
+}
+
+static int is_locked(char *page) { return madvise(page, PAGE, MADV_DONTNEED) != 0; }
+
+TEST(locks_change_up_to_a_gap) {
+    char *memory = anonymous(3 * PAGE, MAP_PRIVATE);
+    CHECK_EQ(munmap(memory + PAGE, PAGE), 0);
+    CHECK_ERRNO(mlock(memory, 3 * PAGE), ENOMEM);
+    CHECK(is_locked(memory) && !is_locked(memory + 2 * PAGE) && !mlock(memory + 2 * PAGE, PAGE));
+    CHECK_ERRNO(munlock(memory, 3 * PAGE), ENOMEM);
+    CHECK_ERRNO(munlock(memory + PAGE, 2 * PAGE), ENOMEM);
+    CHECK(!is_locked(memory) && is_locked(memory + 2 * PAGE));
+}
+
+TEST(a_lock_fails_on_pages_that_cannot_be_touched) {
+    char *closed = mmap(NULL, PAGE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    char *too_long = mmap(NULL, 2 * PAGE, RW, MAP_PRIVATE, file_of('a', 1), 0);
+    CHECK_ERRNO(mlock(closed, PAGE), ENOMEM);
+    CHECK_ERRNO(mlock(too_long, 2 * PAGE), ENOMEM);
+    CHECK(is_locked(closed) && is_locked(too_long + PAGE) && !mlock2(closed, PAGE, MLOCK_ONFAULT));
+}
+
+TEST(none_of_many_locks_is_forgotten) {
+    enum { LOCKS = 1030 };
+    char *memory = anonymous(2 * LOCKS * PAGE, MAP_PRIVATE);
+    for (int i = 0; i < LOCKS; i++) CHECK_EQ(mlock(memory + 2 * i * PAGE, PAGE), 0);
+    for (int i = 2 * LOCKS - 20; i < 2 * LOCKS; i++) CHECK_EQ(is_locked(memory + i * PAGE), i % 2 == 0);
+    CHECK(is_locked(anonymous(PAGE, MAP_PRIVATE | MAP_LOCKED)));
+    CHECK_ERRNO(mlock2(memory, PAGE, 2), EINVAL);
+}
+
+TEST(none_of_many_wiped_ranges_is_forgotten) {
+    enum { RANGES = 1030 };
+    char *memory = anonymous(2 * RANGES * PAGE, MAP_PRIVATE), *last = memory + 2 * (RANGES - 1) * PAGE;
+    CHECK_EQ(madvise(memory, 2 * RANGES * PAGE, MADV_DONTFORK), 0);
+    for (int i = 0; i < RANGES; i++) CHECK_EQ(madvise(memory + 2 * i * PAGE, PAGE, MADV_WIPEONFORK), 0);
+    CHECK_EQ(madvise(memory, 2 * RANGES * PAGE, MADV_DOFORK), 0);
+    last[0] = last[PAGE] = 1;
+    CHECK_EQ(outcome_of(IN_CHILD(_exit(2 * last[0] + last[PAGE]))), 1);
+}
+
+TEST(rights_change_up_to_a_file_that_refuses_them) {
+    close(file_of('f', PAGE));
+    char *memory = mmap(NULL, 3 * PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    CHECK(mmap(memory + PAGE, PAGE, PROT_READ, MAP_SHARED | MAP_FIXED, open("file", O_RDONLY), 0) != MAP_FAILED);
+    CHECK_ERRNO(mprotect(memory, 3 * PAGE, RW), EACCES);
+    CHECK(store_to(memory) == 0 && store_to(memory + PAGE) == -SIGSEGV && store_to(memory + 2 * PAGE) == -SIGSEGV);
+}
+
+TEST(populating_or_locking_copies_a_files_last_page) {
+    enum { POPULATE_WRITE = 23 };
+    int file = file_of('a', 10), flags[] = {MAP_POPULATE, MAP_LOCKED, 0, 0, 0, MAP_POPULATE | MAP_NONBLOCK};
+    char *views[6], *read_only = mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE | MAP_LOCKED, file, 0);
+    for (int i = 0; i < 6; i++) views[i] = mmap(NULL, 2 * PAGE, RW, MAP_PRIVATE | flags[i], file, 0);
+    CHECK(!mlock(views[2], 1) && !madvise(views[3], PAGE, POPULATE_WRITE) && !mlock2(views[4], 1, MLOCK_ONFAULT));
+    CHECK_EQ(write(file, memset(malloc(PAGE), 'b', PAGE), PAGE), PAGE);
+    for (int i = 0; i < 6; i++) CHECK(views[i][9] == 'a' && views[i][10] == (i < 4 ? 0 : 'b') && views[i][PAGE] == 'b');
+    CHECK_EQ(read_only[10], 'b');
+}
+
+TEST(locking_everything_copies_a_files_last_page) {
+    int file = file_of('a', 10);
+    char *before = mmap(NULL, PAGE, RW, MAP_PRIVATE, file, 0);
+    CHECK_EQ(mlockall(MCL_CURRENT | MCL_FUTURE), 0);
+    char *after = mmap(NULL, PAGE, RW, MAP_PRIVATE, file, 0);
+    CHECK_EQ(mlockall(MCL_FUTURE | MCL_ONFAULT), 0);
+    char *on_fault = mmap(NULL, PAGE, RW, MAP_PRIVATE, file, 0);
+    CHECK(write(file, "b", 1) == 1 && before[10] == 0 && after[10] == 0 && on_fault[10] == 'b');
+}
+
+TEST(a_lock_copies_all_that_was_appended) {
+    const long len = 5 << 20;
+    char *memory = mmap(NULL, len, RW, MAP_PRIVATE, file_of('a', 1), 0);
+    int file = file_of('b', len - 1);
+    CHECK(!mlock(memory, len) && write(file, "c", 1) == 1 && pwrite(file, "c", 1, PAGE) == 1);
+    CHECK(memory[PAGE] == 'b' && memory[len - 2] == 'b' && memory[len - 1] == 0);
+}
+
+TEST(a_locked_last_page_is_copied_once_it_is_writable_or_mapped) {
+    int file = file_of('a', PAGE + 10);
+    char *read_only = mmap(NULL, 2 * PAGE, PROT_READ, MAP_PRIVATE | MAP_LOCKED, file, 0);
+    char *grown = mremap(mmap(NULL, PAGE, RW, MAP_PRIVATE | MAP_LOCKED, file, 0), PAGE, 2 * PAGE, MREMAP_MAYMOVE);
+    char *unlocked = mmap(NULL, 2 * PAGE, PROT_READ, MAP_PRIVATE | MAP_LOCKED, file, 0);
+    CHECK(!mprotect(read_only, 2 * PAGE, RW) && !munlock(unlocked, 2 * PAGE) && !mprotect(unlocked, 2 * PAGE, RW));
+    CHECK(write(file, "b", 1) == 1 && read_only[PAGE + 10] == 0 && grown[PAGE + 10] == 0 && unlocked[PAGE + 10] == 'b');
+}
+
+TEST(an_unwritten_page_follows_a_cut_and_an_append_within_it) {
+    int file = file_of('a', 3 * PAGE);
+    volatile char *views[3];
+    for (int i = 0; i < 3; i++) views[i] = mmap(NULL, 2 * PAGE, RW, MAP_PRIVATE | (i == 2 ? MAP_LOCKED : 0), file, PAGE);
+    views[1][0] = 'w';
+    CHECK(views[0][9] == 'a' && !ftruncate(file, PAGE + 5) && pwrite(file, "b", 1, PAGE + 5) == 1);
+    CHECK(views[0][4] == 'a' && views[0][5] == 'b' && views[0][6] == 0);
+    CHECK(views[1][0] == 'w' && views[1][5] == 'a' && views[2][5] == 'a');
+    views[0][0] = 'w';
+    CHECK(views[0][5] == 'b' && views[0][6] == 0);
+}
+
+TEST(a_last_page_that_was_stored_to_stays_through_a_cut) {
+    int file = file_of('a', 10);
+    volatile char *memory = mmap(NULL, PAGE, RW, MAP_PRIVATE, file, 0);
+    memory[0] = 'a';
+    CHECK(!ftruncate(file, 5) && pwrite(file, "b", 1, 5) == 1 && memory[5] == 'a');
+}
+
+TEST(a_transfer_stops_where_a_mapped_file_ends) {
+    int file = file_of('a', 3 * PAGE), mapped = open("short", O_RDWR | O_CREAT, 0600);
+    CHECK_EQ(write(mapped, "x", 1), 1);
+    for (int kind = MAP_PRIVATE; kind >= MAP_SHARED; kind--) {
+        char *memory = mmap(NULL, 3 * PAGE, RW, kind, mapped, 0);
+        CHECK_EQ(pread(file, memory + 100, 2 * PAGE, 0), PAGE - 100);
+        CHECK(memory[0] == 'x' && memory[PAGE - 1] == 'a');
+        CHECK_EQ(pread(file, memory + 10, 10, 0), 10);
+        CHECK_EQ(pwrite(file, memory + 100, 2 * PAGE, 0), PAGE - 100);
+        CHECK_ERRNO(pread(file, memory + PAGE, 1, 0), EFAULT);
+    }
+}
+
+TEST(a_transfer_stops_at_a_gap) {
+    char *memory = anonymous(3 * PAGE, MAP_PRIVATE);
+    int file = file_of('a', 3 * PAGE);
+    struct iovec pieces[] = {{memory, 10}, {memory + PAGE - 10, 20}, {memory + 2 * PAGE, 10}};
+    CHECK_EQ(munmap(memory + PAGE, PAGE), 0);
+    CHECK_EQ(preadv(file, pieces, 3, 0), 20);
+    CHECK_EQ(write(file, memory, 3 * PAGE), PAGE);
+    CHECK_EQ(lseek(file, 0, SEEK_CUR), 4 * PAGE);
+    CHECK_EQ(read(open("/dev/zero", O_RDONLY), memory, 3 * PAGE), PAGE);
 }

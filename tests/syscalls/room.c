@@ -189,3 +189,20 @@ static void shut(int fd) { close(fd); }
 
 TEST(an_unconnected_sender_gets_an_edge_when_its_receiver_has_read) { check_that_an_unconnected_sender_gets_an_edge(drain); }
 TEST(an_unconnected_sender_gets_an_edge_when_its_receiver_closes) { check_that_an_unconnected_sender_gets_an_edge(shut); }
+
+TEST(only_a_shutdown_that_ends_its_input_is_signalled_to_a_peer) {
+    CHECK_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends), 0);
+    ask_for_signals(ends[1]);
+    CHECK(!shutdown(ends[0], SHUT_RD) && !shutdown(ends[1], SHUT_RDWR) && next_code() == 0);
+    CHECK(!shutdown(ends[0], SHUT_WR) && next_code() == POLL_IN);
+    CHECK(!shutdown(ends[0], SHUT_RDWR) && next_code() == POLL_HUP && next_code() == 0);
+}
+
+TEST(a_signal_has_the_whole_band_of_its_code) {
+    siginfo_t info;
+    CHECK_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends), 0);
+    ask_for_signals(ends[1]);
+    fill(ends[1]), close(ends[0]);
+    CHECK(sigwaitinfo(&news, &info) > 0 && info.si_band == (POLLHUP | POLLERR));
+    CHECK(sigwaitinfo(&news, &info) > 0 && info.si_band == (POLLOUT | POLLWRNORM | POLLWRBAND));
+}

@@ -262,8 +262,13 @@ impl Waits {
 }
 
 impl Kernel {
-    /// Tells the threads and pollers that wait on a channel that these events happened.
+    /// Tells the threads and pollers that wait on a channel, and its files' owners, that these events happened.
     pub(crate) fn notify(&mut self, channel: Channel, events: Ready) {
+        self.notify_with_signal(channel, events, events);
+    }
+
+    /// The owners hear of `signalled` instead.
+    pub(crate) fn notify_with_signal(&mut self, channel: Channel, events: Ready, signalled: Ready) {
         let is_herd =
             self.waits.lines.has_several(channel) && !events.intersects(Ready::ERROR | Ready::HANG_UP);
         let mut has_turns = false;
@@ -282,7 +287,7 @@ impl Kernel {
             self.waits.watchful.clear();
             self.notify(Channel::Everything, Ready::READ);
         }
-        self.signal_owners(channel, events);
+        self.signal_owners(channel, signalled);
         for epoll in self.epolls.note(channel, events) {
             self.notify(epoll.changes(), Ready::READ);
         }

@@ -159,8 +159,9 @@ impl World {
         let (instruction, top, all_addresses) =
             if is_i386 { (INT_0X80, abi::i386::TOP, u32::MAX.into()) } else { (SYSCALL, USER_TOP, u64::MAX) };
         let mapping = self.kernel.mapping_at(space, GuestAddr(site))?;
-        let is_fixed =
-            matches!(mapping.backing, Backing::Blob(_)) && mapping.protection.contains(Protection::EXECUTE);
+        let is_fixed = matches!(mapping.backing, Backing::Blob(_))
+            && mapping.protection.contains(Protection::EXECUTE)
+            && !self.kernel.is_writable(space, GuestAddr(site));
         let (page, mut code) = (page_of(site), vec![0; PAGE_SIZE as usize]);
         (is_fixed && self.host.load(space, GuestAddr(page), &mut code)).then_some(())?;
         let jump: &mut [u8; JUMP_LENGTH as usize] = code[(site - page) as usize..].first_chunk_mut()?;

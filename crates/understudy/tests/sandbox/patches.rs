@@ -5,7 +5,7 @@ use std::process::Command;
 use libtest_mimic::Trial;
 use sabotage::Bug;
 
-use crate::programs::{Running, cases_of, compile, compile_for_i386, folder, sandbox_with};
+use crate::programs::{Running, cases_of, compile, compile_for_i386, folder, sandbox, sandbox_with};
 
 pub fn all() -> Vec<Trial> {
     let ways: [(&str, &[&str]); 4] = [
@@ -29,6 +29,7 @@ pub fn all() -> Vec<Trial> {
     }
     trials.extend(crate::trials![
         a_patch_that_loses_a_register_is_caught,
+        writable_code_in_a_files_last_page_is_the_programs_own,
         wide_registers_survive_while_the_host_switches_threads,
         a_program_can_have_more_children_than_there_are_host_processes,
         more_children_than_host_processes_get_on_when_all_are_ready,
@@ -45,6 +46,21 @@ fn a_patch_that_loses_a_register_is_caught() {
     let complaint = check(&[]).stderr;
     assert!(complaint.contains("changes_across("), "{complaint}");
     check(&["--no-patching"]).expect_success();
+}
+
+fn writable_code_in_a_files_last_page_is_the_programs_own() {
+    const CALLER: &str = r#"
+import ctypes, mmap, os
+code = mmap.mmap(os.open("/opt/code", os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
+before, call = code[:], ctypes.CFUNCTYPE(ctypes.c_int)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+assert all(call() == os.getpid() for _ in range(1000))
+assert code[:] == before, code[:].hex()
+"#;
+    // A `getpid` and a return. A jump from its site would lead a gigabyte down, where nothing is.
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, [0xb8, 39, 0, 0, 0, 0x0f, 0x05, 0xc3, 0, 0xc0]).unwrap();
+    let mut command = sandbox(&["--copy", &format!("{}:/opt/code", file.path().display())]);
+    Running::start(command.args(["--", "python3", "-c", CALLER])).finish().expect_success();
 }
 
 fn wide_registers_survive_while_the_host_switches_threads() {

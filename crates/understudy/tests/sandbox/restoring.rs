@@ -53,6 +53,7 @@ os.read(0, 1)
 os.write(gate[1], bytes(300))
 for thread in threads:
     thread.join()
+print("joined", flush=True)
 exit(len(passed) != 300)
 "#;
 
@@ -73,8 +74,14 @@ fn restored_threads_do_not_each_wait_for_their_stacks() {
 
     let mut sandbox = sandbox.replace_image(Ok).unwrap();
     sandbox.give_input(b"x");
+    // A cut may adopt a granule of stacks, which then fault for that reason.
+    let mut guard = HangGuard::new();
+    while !sandbox.has_output() {
+        guard.check().unwrap();
+        run_for(&mut sandbox, Duration::from_millis(10)).unwrap();
+    }
+    assert!(sandbox.page_ins() < 100, "{} waits", sandbox.page_ins());
     assert_eq!(exit_code(&mut sandbox), 0);
-    assert!(sandbox.page_ins() < 250, "{} waits", sandbox.page_ins());
 }
 
 /// An operator's input that has had to wait for room is put in its pipe by a save.

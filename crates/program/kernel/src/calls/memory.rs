@@ -12,7 +12,7 @@ use crate::fs::Node;
 use crate::memory::{Area, Backing, Mark, OnFork, Placement, SharedMemory, Sharing, View, page_range};
 
 calls![
-    brk, munmap, mprotect, pkey_mprotect, msync, mlock, mlock2 = mlock, munlock, mlockall, munlockall,
+    brk, munmap, mprotect, pkey_mprotect, msync, mlock, mlock2, munlock, mlockall, munlockall,
     pkey_free,
     mmap: "no huge pages; only the program's own touches grow a MAP_GROWSDOWN area; a file's time changes when it is mapped for writing, and at msync; a private mapping of a file is copied whole once it is writable",
     mremap: "no MREMAP_DONTUNMAP; a writable private mapping of a file grows by at most 256 MiB at a time",
@@ -55,7 +55,7 @@ fn mmap(
 ) -> Outcome {
     let protection = cx.granted(Protection::from_bits_truncate(protection as u8));
     if cx.progress.resumed {
-        return finish_private_mapping(cx, page_range(GuestAddr(cx.progress.note), len)?, protection);
+        return finish_private_mapping(cx, page_range(GuestAddr(cx.progress.note), len)?, protection, flags);
     }
     require(offset.is_multiple_of(PAGE_SIZE), Errno::EINVAL)?;
     let file = (flags & MAP_ANONYMOUS == 0).then(|| cx.file(fd)).transpose()?;
@@ -108,8 +108,9 @@ fn mmap(
         _ if area.needs_copy_for(protection) => {
             let replaced = cx.kernel.memory.parts(cx.space, &(area.start..area.end));
             cx.map(Area { protection: Protection::empty(), ..area })?;
+            lock_if_asked(cx, &area, flags);
             cx.progress.note = area.start.0;
-            let outcome = finish_private_mapping(cx, area.start..area.end, protection);
+            let outcome = finish_private_mapping(cx, area.start..area.end, protection, flags);
             if matches!(outcome, Err(Stop::Pause)) && replaced.iter().any(|part| !part.protection.is_empty())
             {
                 cx.begin_replacing();
@@ -118,8 +119,15 @@ fn mmap(
         }
         _ => cx.map(area)?,
     }
+    lock_if_asked(cx, &area, flags);
     note_stores(cx, &area);
     Ok(area.start.0)
+}
+
+fn lock_if_asked(cx: &mut Call, area: &Area, flags: u32) {
+    for mark in [Mark::Locked, Mark::Populated].into_iter().filter(|_| flags & MAP_LOCKED != 0) {
+        cx.kernel.memory.marks.add((cx.space, mark), &(area.start..area.end));
+    }
 }
 
 /// Stores are not seen as they happen. So a file counts as changed when they become possible, and when they are synced.
@@ -132,16 +140,27 @@ fn note_stores(cx: &mut Call, area: &Area) {
 }
 
 /// A writable private mapping of a file is first mapped with no rights, and gets them as it is copied.
-fn finish_private_mapping(cx: &mut Call, range: Range<GuestAddr>, protection: Protection) -> Outcome {
-    let outcome = protect(cx, &range, protection);
+fn finish_private_mapping(
+    cx: &mut Call,
+    range: Range<GuestAddr>,
+    protection: Protection,
+    flags: u32,
+) -> Outcome {
+    let outcome = cx.in_steps(
+        &range,
+        |_, part| part.needs_copy_for(protection),
+        |cx, step| {
+            cx.protect(step, protection)?;
+            if flags & (MAP_POPULATE | MAP_NONBLOCK) == MAP_POPULATE {
+                _ = cx.populate(step);
+            }
+            Ok(())
+        },
+    );
     if let Err(Stop::Fail(_)) = outcome {
         cx.unmap(&range);
     }
     outcome.map(|_| range.start.0)
-}
-
-fn protect(cx: &mut Call, range: &Range<GuestAddr>, protection: Protection) -> Outcome {
-    cx.in_steps(range, |part| part.needs_copy_for(protection), |cx, step| cx.protect(step, protection))
 }
 
 fn map_shared_memory(cx: &mut Call, area: Area) -> Result<(), Errno> {
@@ -181,9 +200,22 @@ fn mprotect(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32) -> Outcom
     if protection & PROT_GROWSDOWN != 0 {
         range.start = cx.kernel.memory.area_at(cx.space, addr).ok_or(Errno::ENOMEM)?.start;
     }
-    protect(cx, &range, cx.granted(rights.ok_or(Errno::EINVAL)?))?;
-    cx.kernel.memory.parts(cx.space, &range).iter().for_each(|part| note_stores(cx, part));
-    Ok(0)
+    let protection = cx.granted(rights.ok_or(Errno::EINVAL)?);
+    let copies = |cx: &Call, part: &Area| {
+        part.needs_copy_for(protection)
+            || protection.contains(Protection::WRITE)
+                && cx.kernel.memory.marks.has_any((cx.space, Mark::Populated), part)
+                && has_uncopied(cx, part)
+    };
+    cx.in_steps(&range, copies, |cx, step| {
+        let outcome = cx.protect(step, protection);
+        cx.kernel.memory.parts(cx.space, step).iter().for_each(|part| note_stores(cx, part));
+        outcome
+    })
+}
+
+fn has_uncopied(cx: &Call, part: &Area) -> bool {
+    cx.kernel.memory.marks.has_any((cx.space, Mark::Uncopied), part)
 }
 
 fn pkey_mprotect(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32, key: i32) -> Outcome {
@@ -255,12 +287,12 @@ fn madvise(cx: &mut Call, addr: GuestAddr, len: u64, advice: u32) -> Outcome {
         MADV_WIPEONFORK => |cx, part| {
             require(part.view.is_none(), Errno::EINVAL)?;
             if part.on_fork == OnFork::Omit {
-                cx.kernel.memory.marks.add((cx.space, Mark::Wiped), &(part.start..part.end));
+                cx.mark(Mark::Wiped, &(part.start..part.end), true)?;
             }
             change_on_fork(cx, part, OnFork::Keep, OnFork::Wipe)
         },
         MADV_KEEPONFORK => |cx, part| {
-            cx.kernel.memory.marks.remove((cx.space, Mark::Wiped), &(part.start..part.end));
+            cx.mark(Mark::Wiped, &(part.start..part.end), false)?;
             change_on_fork(cx, part, OnFork::Wipe, OnFork::Keep)
         },
         MADV_DONTDUMP => |cx, part| {
@@ -278,8 +310,10 @@ fn madvise(cx: &mut Call, addr: GuestAddr, len: u64, advice: u32) -> Outcome {
     };
     let range = page_range(addr, len)?;
     cx.note_peak_before_freeing(len);
-    let copies =
-        |part: &Area| matches!(advice, MADV_DONTNEED | MADV_DONTNEED_LOCKED) && part.is_private_memory();
+    let copies = |cx: &Call, part: &Area| match advice {
+        MADV_DONTNEED | MADV_DONTNEED_LOCKED => part.is_private_memory(),
+        _ => advice == MADV_POPULATE_WRITE && has_uncopied(cx, part),
+    };
     let evicts = matches!(advice, MADV_DONTNEED | MADV_FREE | MADV_REMOVE | MADV_COLD | MADV_PAGEOUT);
     let locked = cx.kernel.memory.marks.within((cx.space, Mark::Locked), &range).into_iter().find(|_| evicts);
     cx.in_steps(&(range.start..locked.as_ref().map_or(range.end, |it| it.start)), copies, |cx, step| {
@@ -293,6 +327,9 @@ fn madvise(cx: &mut Call, addr: GuestAddr, len: u64, advice: u32) -> Outcome {
 /// Fails where the program's own touches would.
 fn populate(cx: &mut Call, part: &Area, wanted: Protection) -> Result<(), Errno> {
     require(part.protection.contains(wanted), Errno::EINVAL)?;
+    if wanted == Protection::WRITE {
+        cx.populate(&(part.start..part.end))?;
+    }
     cx.guest().touch_file(part, part.start..part.end, wanted)
 }
 
@@ -364,22 +401,41 @@ fn mincore(cx: &mut Call, addr: GuestAddr, len: u64, residency: GuestAddr) -> Ou
     Ok(0)
 }
 
-fn mapped_pages(cx: &Call, addr: GuestAddr, len: u64) -> Outcome<Range<GuestAddr>> {
-    let range = page_range(addr.page_floor(), len.saturating_add(addr - addr.page_floor()))?;
-    mapped(cx, &range).map(|_| range)
+fn pages_around(addr: GuestAddr, len: u64) -> Result<Range<GuestAddr>, Errno> {
+    page_range(addr.page_floor(), len.saturating_add(addr - addr.page_floor()))
 }
 
-/// Nothing is ever swapped out, so a lock only keeps `madvise` from its pages.
 fn mlock(cx: &mut Call, addr: GuestAddr, len: u64) -> Outcome {
-    let range = mapped_pages(cx, addr, len)?;
-    cx.kernel.memory.marks.add((cx.space, Mark::Locked), &range);
+    mlock2(cx, addr, len, 0)
+}
+
+/// Nothing is ever swapped out, so a lock only keeps `madvise` from its pages, and copies those of private mappings.
+fn mlock2(cx: &mut Call, addr: GuestAddr, len: u64, flags: u32) -> Outcome {
+    require(flags & !MLOCK_ONFAULT == 0, Errno::EINVAL)?;
+    let (range, populates) = (pages_around(addr, len)?, flags & MLOCK_ONFAULT == 0);
+    if !cx.progress.resumed {
+        set_locks(cx, &range, true, populates)?;
+    }
+    if populates {
+        cx.in_steps(&range, has_uncopied, Call::populate)?;
+        for part in cx.kernel.memory.parts(cx.space, &range) {
+            let touched = cx.guest().touch_file(&part, part.start..part.end, Protection::READ);
+            require(touched.is_ok() && !part.protection.is_empty(), Errno::ENOMEM)?;
+        }
+    }
     Ok(0)
 }
 
 fn munlock(cx: &mut Call, addr: GuestAddr, len: u64) -> Outcome {
-    let range = mapped_pages(cx, addr, len)?;
-    cx.kernel.memory.marks.remove((cx.space, Mark::Locked), &range);
-    Ok(0)
+    set_locks(cx, &pages_around(addr, len)?, false, false)
+}
+
+/// What lies before the first gap is changed, though the call fails.
+fn set_locks(cx: &mut Call, range: &Range<GuestAddr>, is_locked: bool, is_populated: bool) -> Outcome {
+    let mapped = cx.kernel.memory.before_gap(cx.space, range);
+    cx.mark(Mark::Locked, &mapped, is_locked)?;
+    cx.mark(Mark::Populated, &mapped, is_populated)?;
+    if mapped.end == range.end { Ok(0) } else { fail(Errno::ENOMEM) }
 }
 
 fn mlockall(cx: &mut Call, flags: u32) -> Outcome {
@@ -387,26 +443,34 @@ fn mlockall(cx: &mut Call, flags: u32) -> Outcome {
         flags & (MCL_CURRENT | MCL_FUTURE) != 0 && flags & !(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) == 0,
         Errno::EINVAL,
     )?;
-    let memory = &mut cx.kernel.memory;
-    for part in memory.parts(cx.space, &EVERYWHERE).iter().filter(|_| flags & MCL_CURRENT != 0) {
-        memory.marks.add((cx.space, Mark::Locked), &(part.start..part.end));
+    let [current, future, on_fault] = [MCL_CURRENT, MCL_FUTURE, MCL_ONFAULT].map(|flag| flags & flag != 0);
+    if !cx.progress.resumed {
+        let memory = &mut cx.kernel.memory;
+        for part in memory.parts(cx.space, &EVERYWHERE).iter().filter(|_| current) {
+            memory.marks.add((cx.space, Mark::Locked), &(part.start..part.end));
+            memory.marks.put((cx.space, Mark::Populated), &(part.start..part.end), !on_fault);
+        }
+        memory.marks.put((cx.space, Mark::LockedOnceMapped), &EVERYWHERE, future);
+        memory.marks.put((cx.space, Mark::PopulatedOnceMapped), &EVERYWHERE, future && !on_fault);
     }
-    match flags & MCL_FUTURE {
-        0 => memory.marks.remove((cx.space, Mark::LockedOnceMapped), &EVERYWHERE),
-        _ => memory.marks.add((cx.space, Mark::LockedOnceMapped), &EVERYWHERE),
+    if !current || on_fault {
+        return Ok(0);
     }
-    Ok(0)
+    cx.in_steps(&EVERYWHERE, has_uncopied, |cx, step| {
+        cx.populate_locked(step);
+        Ok(())
+    })
 }
 
 fn munlockall(cx: &mut Call) -> Outcome {
-    for mark in [Mark::Locked, Mark::LockedOnceMapped] {
+    for mark in [Mark::Locked, Mark::LockedOnceMapped, Mark::Populated, Mark::PopulatedOnceMapped] {
         cx.kernel.memory.marks.remove((cx.space, mark), &EVERYWHERE);
     }
     Ok(0)
 }
 
 fn mbind(cx: &mut Call, addr: GuestAddr, len: u64) -> Outcome {
-    mapped_pages(cx, addr, len).map(|_| 0)
+    mapped(cx, &pages_around(addr, len)?)
 }
 
 fn set_mempolicy(_: &mut Call) -> Outcome {

@@ -1,6 +1,6 @@
 //! The bytes of one read or write, wherever they are, with a cursor.
 
-use abi::{Errno, GuestAddr, IoVec, UserPtr};
+use abi::{Errno, GuestAddr, IoVec, PAGE_SIZE, UserPtr};
 use smallvec::{SmallVec, smallvec};
 
 use crate::call::{Call, require};
@@ -14,6 +14,8 @@ pub(crate) struct Buffer {
     place: Place,
     len: usize,
     done: usize,
+    /// Else a piece that has a bad page fails as a whole.
+    goes_up_to_fault: bool,
 }
 
 enum Place {
@@ -23,9 +25,13 @@ enum Place {
 }
 
 impl Buffer {
+    fn new(place: Place, len: usize) -> Buffer {
+        Buffer { place, len, done: 0, goes_up_to_fault: false }
+    }
+
     pub fn user(base: GuestAddr, len: u64) -> Buffer {
         let len = len.min(LONGEST_TRANSFER);
-        Buffer { place: Place::User(smallvec![IoVec { base, len }]), len: len as usize, done: 0 }
+        Buffer::new(Place::User(smallvec![IoVec { base, len }]), len as usize)
     }
 
     pub fn vectored(cx: &mut Call, vector: UserPtr<IoVec>, count: u64) -> Result<Buffer, Errno> {
@@ -37,12 +43,18 @@ impl Buffer {
             piece.len = piece.len.min(LONGEST_TRANSFER - total);
             total += piece.len;
         }
-        Ok(Buffer { place: Place::User(pieces.into_iter().rev().collect()), len: total as usize, done: 0 })
+        Ok(Buffer::new(Place::User(pieces.into_iter().rev().collect()), total as usize))
     }
 
     /// Bytes to be written, or room to be read into, on the kernel's own behalf.
     pub fn kernel(bytes: Vec<u8>) -> Buffer {
-        Buffer { len: bytes.len(), done: 0, place: Place::Kernel(bytes) }
+        let len = bytes.len();
+        Buffer::new(Place::Kernel(bytes), len)
+    }
+
+    /// Has it move every byte before a bad page, as Linux does for files.
+    pub fn go_up_to_fault(&mut self) {
+        self.goes_up_to_fault = true;
     }
 
     /// What was read into a kernel buffer.
@@ -111,11 +123,16 @@ impl Buffer {
             self.done += count;
             return Ok(count);
         };
-        let mut moved = 0;
+        let (mut moved, mut by_pages) = (0, false);
         while let Some(piece) = pieces.last_mut().filter(|_| moved < count) {
-            let len = (count - moved).min(piece.len as usize);
+            let most = if by_pages { piece.len.min(PAGE_SIZE - piece.base.0 % PAGE_SIZE) } else { piece.len };
+            let len = (count - moved).min(most as usize);
             match copy(piece.base, moved, len) {
                 Ok(()) => moved += len,
+                Err(_) if self.goes_up_to_fault && !by_pages => {
+                    by_pages = true;
+                    continue;
+                }
                 Err(errno) if moved == 0 => return Err(errno),
                 Err(_) => break,
             }

@@ -1,7 +1,9 @@
 //! Signals to a file's owner: `SIGIO` for `O_ASYNC` and `F_NOTIFY`, and `SIGURG` for urgent data.
 
 use abi::{Errno, SigInfo, Signal};
-use linux_raw_sys::general::{POLL_ERR, POLL_HUP, POLL_IN, POLL_MSG, POLL_OUT, POLL_PRI, POLLMSG};
+use linux_raw_sys::general::{
+    POLL_ERR, POLL_HUP, POLL_IN, POLL_MSG, POLL_OUT, POLL_PRI, POLLERR, POLLMSG, POLLRDBAND, POLLWRBAND,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -11,13 +13,13 @@ use crate::net::{Kind, Socket};
 use crate::task::{Pid, Tid};
 use crate::wait::Channel;
 
-/// Each kind of news, most pressing first, with its `si_code`.
-const NEWS: [(Ready, u32); 5] = [
-    (Ready::ERROR, POLL_ERR),
-    (Ready::HANG_UP, POLL_HUP),
-    (Ready::READ, POLL_IN),
-    (Ready::PRIORITY, POLL_PRI),
-    (Ready::WRITE, POLL_OUT),
+/// Each kind of news, most pressing first, with its `si_code` and what else its `si_band` has.
+const NEWS: [(Ready, u32, u32); 5] = [
+    (Ready::ERROR, POLL_ERR, 0),
+    (Ready::HANG_UP, POLL_HUP, POLLERR),
+    (Ready::READ, POLL_IN, 0),
+    (Ready::PRIORITY, POLL_PRI, POLLRDBAND),
+    (Ready::WRITE, POLL_OUT, POLLWRBAND),
 ];
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -95,18 +97,15 @@ impl Kernel {
         }
         for file in self.owned_files(channel).iter().filter(|file| file.flags.contains(OpenFlags::ASYNC)) {
             let news = self.take_news(file, events);
-            if let Some(&(band, code)) = NEWS.iter().find(|(band, _)| news.intersects(*band)) {
-                self.signal_owner(file.owner, code, band.bits());
+            if let Some(&(band, code, more)) = NEWS.iter().find(|(band, ..)| news.intersects(*band)) {
+                self.signal_owner(file.owner, code, band.bits() | more);
             }
         }
     }
 
     fn take_news(&mut self, file: &OpenFile, events: Ready) -> Ready {
         let if_any = |causes, news| if events.intersects(causes) { news } else { Ready::empty() };
-        let mut input = events & (Ready::READ | Ready::HANG_UP);
-        if let Body::Socket(Socket::Unix(_)) = file.body {
-            input &= Ready::READ | file.body.readiness(self, file, Tid(0));
-        }
+        let input = events & (Ready::READ | Ready::HANG_UP);
         match file.body {
             Body::Pipe(_) => {
                 let mut ways = Ready::empty();

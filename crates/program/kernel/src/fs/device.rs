@@ -34,6 +34,7 @@ impl Device {
             return Ok(0);
         }
         buffer.skip(cx.progress.done as usize);
+        buffer.go_up_to_fault();
         let mut chunk = vec![0; buffer.remaining().min(CHUNK)];
         while buffer.remaining() > 0 {
             if cx.is_turn_over() && buffer.done() > 0 {

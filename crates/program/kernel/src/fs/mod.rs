@@ -93,6 +93,8 @@ state::saved! {
         opened_as: Weighed<(InodeId, FileId), via::Place, 226>,
         /// Those of the second kind, by that name's directory, which lasts as long as they do.
         lost_names: Table<(InodeId, FileId), (), 250>,
+        /// The inodes that outlast their last name, by that name's directory, which lasts as long as they do.
+        outlasting: Table<(InodeId, InodeId), (), 247>,
     }
     derived {
         /// The calls that wait for a claim to end, longest first.

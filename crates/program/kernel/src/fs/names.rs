@@ -4,7 +4,7 @@ use abi::Errno;
 use linux_raw_sys::general::*;
 
 use super::inotify::{report_entry, report_self};
-use super::node::free_if_unused;
+use super::node::free_or_outlast;
 use super::via::note_loss;
 use super::{Access, Follow, Identity, Inode, InodeId, Kind, Node, Target, Walk};
 use crate::call::{Call, require};
@@ -146,7 +146,7 @@ fn unname(
         report_self(cx, id, IN_ATTRIB);
     }
     report_entry(cx, directory, name, id, IN_DELETE, 0);
-    free_if_unused(cx, id);
+    free_or_outlast(cx, id, directory);
     Ok(())
 }
 
@@ -188,7 +188,7 @@ pub(crate) fn rename(cx: &mut Call, from: &Target, to: &Target, how: Renaming) -
         Some(displaced) if how == Renaming::Exchange => arrive(cx, displaced, destination, source),
         Some(displaced) => {
             report_self(cx, displaced, IN_ATTRIB);
-            free_if_unused(cx, displaced);
+            free_or_outlast(cx, displaced, to_directory);
         }
         None => {}
     }

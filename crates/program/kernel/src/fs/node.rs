@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::inode::Data;
 use super::proc::ProcNode;
-use super::{InodeId, Kind, Timestamp, inotify};
+use super::{FileSystem, Inode, InodeId, Kind, Timestamp, inotify};
 use crate::Kernel;
 use crate::call::Call;
 use crate::file::{Body, FileId, OpenFile, OpenFlags, Stat};
@@ -149,19 +149,45 @@ impl Node {
     }
 }
 
-pub(super) fn free_if_unused(cx: &mut Call, id: InodeId) {
-    let inode = &cx.kernel.fs.tree.inodes[id];
-    if inode.links > 0 || inode.holds > 0 || cx.kernel.fs.has_lost_names(id) {
-        return;
-    }
-    if let Kind::Regular(file) = &inode.kind {
-        if let Data::Object(object) = file.data {
-            cx.host.drop_object(object);
+/// With the removed directories that only it has kept.
+pub(super) fn free_if_unused(cx: &mut Call, mut id: InodeId) {
+    while !cx.kernel.fs.is_used(id) {
+        let Inode { kind, parent, .. } = &cx.kernel.fs.tree.inodes[id];
+        let parent = *parent;
+        if let Kind::Regular(file) = kind {
+            if let Data::Object(object) = file.data {
+                cx.host.drop_object(object);
+            }
+            cx.kernel.fs.deallocate(id, 0..u64::MAX);
         }
-        cx.kernel.fs.deallocate(id, 0..u64::MAX);
+        inotify::report_end(cx, id);
+        cx.kernel.fs.tree.remove(id);
+        if cx.kernel.fs.outlasting.remove(&(parent, id)).is_none() {
+            return;
+        }
+        id = parent;
     }
-    inotify::report_end(cx, id);
-    cx.kernel.fs.tree.remove(id);
+}
+
+/// A name of it in `directory` has been removed.
+pub(super) fn free_or_outlast(cx: &mut Call, id: InodeId, directory: InodeId) {
+    let fs = &mut cx.kernel.fs;
+    let Inode { links, parent, .. } = fs.tree.inodes[id];
+    // Files that go by names of their own keep those names' directories instead.
+    if links == 0 && parent == directory && fs.is_used(id) && !fs.has_other_names(id) {
+        fs.outlasting.insert((directory, id), ());
+    }
+    free_if_unused(cx, id);
+}
+
+impl FileSystem {
+    fn is_used(&self, id: InodeId) -> bool {
+        let inode = &self.tree.inodes[id];
+        inode.links > 0
+            || inode.holds > 0
+            || self.has_lost_names(id)
+            || self.outlasting.range((id, InodeId(0))..=(id, InodeId(u64::MAX))).next().is_some()
+    }
 }
 
 /// A file was read, or a directory listed.

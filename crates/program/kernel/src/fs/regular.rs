@@ -94,6 +94,7 @@ impl FileOps for RegularFile {
     fn read(&self, cx: &mut Call, file: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
         let claim = Claim::for_reading(file, how).await_others(cx, buffer.remaining())?;
         buffer.skip(cx.progress.done as usize);
+        buffer.go_up_to_fault();
         let start = how.offset.map_or(file.position, |offset| offset + cx.progress.done);
         let len = self.size(cx.kernel).saturating_sub(start).min(buffer.remaining() as u64);
         let moved = transfer(cx, start, len, |cx, offset, chunk| {
@@ -109,6 +110,7 @@ impl FileOps for RegularFile {
 
     fn write(&self, cx: &mut Call, file: &OpenFile, buffer: &mut Buffer, how: Transfer) -> Outcome {
         buffer.skip(cx.progress.done as usize);
+        buffer.go_up_to_fault();
         if buffer.remaining() == 0 {
             return Ok(0);
         }

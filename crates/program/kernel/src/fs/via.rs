@@ -118,6 +118,11 @@ impl FileSystem {
         }
     }
 
+    /// Whether some open file has a record of the name by which it reached this inode.
+    pub(super) fn has_other_names(&self, id: InodeId) -> bool {
+        self.opened_as.range(files_of(id)).next().is_some()
+    }
+
     /// Whether a file is open whose name was in this directory.
     pub(super) fn has_lost_names(&self, directory: InodeId) -> bool {
         self.lost_names.range(files_of(directory)).next().is_some()
@@ -132,7 +137,8 @@ fn files_of(id: InodeId) -> RangeInclusive<(InodeId, FileId)> {
 pub(super) fn note_loss(kernel: &mut Kernel, id: InodeId, directory: InodeId, name: &[u8]) {
     let inode = &kernel.fs.tree.inodes[id];
     // An inode remembers its only name, which spares most temporary files this search.
-    if inode.holds == 0 || inode.is_directory() || inode.links == 1 && !kernel.fs.is_watched() {
+    let is_remembered = inode.links == 1 && !kernel.fs.is_watched() && !kernel.fs.has_other_names(id);
+    if inode.holds == 0 || inode.is_directory() || is_remembered {
         return;
     }
     let open = kernel.files.open.values().filter(|file| Node::of(kernel, file) == Node::Inode(id));

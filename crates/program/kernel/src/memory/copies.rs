@@ -57,6 +57,11 @@ impl Guest<'_> {
 }
 
 impl Kernel {
+    /// Whether the program may store at an address, though the host may have to ask for a copy first.
+    pub fn is_writable(&self, space: SpaceId, addr: GuestAddr) -> bool {
+        self.memory.area_at(space, addr).is_some_and(|area| area.protection.contains(Protection::WRITE))
+    }
+
     /// For a store that [`Kernel::mapping_at`] didn't allow. If the page only lacked its copy, it is now allowed.
     pub fn copy_for_store(
         &mut self,
@@ -79,7 +84,29 @@ impl Kernel {
 }
 
 impl Call<'_> {
-    /// A file ends at `size`, and its later pages are gone, even those that the program has changed.
+    /// Copies what a store to each page of a range would, as far as its files reach.
+    pub fn populate(&mut self, range: &Range<GuestAddr>) -> Result<(), Errno> {
+        for uncopied in self.kernel.memory.marks.within((self.space, Mark::Uncopied), range) {
+            for part in self.kernel.memory.parts(self.space, &uncopied) {
+                let pages = part.start..(part.start + self.file_bytes(&part)).page_ceil();
+                let run = self.kernel.memory.run_at(self.space, part.start);
+                if let Some(run) = run.filter(|it| it.needs_copy_for(it.protection) && !pages.is_empty()) {
+                    self.guest().copy_for_write(run, pages)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// For a range that has just become writable, or been mapped. As on Linux, a lack of memory shows only later.
+    pub fn populate_locked(&mut self, range: &Range<GuestAddr>) {
+        for locked in self.kernel.memory.marks.within((self.space, Mark::Populated), range) {
+            _ = self.populate(&locked);
+        }
+    }
+
+    /// A file is about to end at `size`, and its later pages are gone, even those that the program has changed.
+    /// No thread can reach them.
     pub fn cut_copies(&mut self, object: ObjectId, size: u64) {
         for (space, area) in crate::fs::mappings_of(self.kernel, object) {
             let Some(View { sharing: Sharing::Copied, offset, .. }) = area.view else { continue };
@@ -90,6 +117,22 @@ impl Call<'_> {
                 self.host.zero_object(space.object(), gone.start.0..gone.end.0);
                 self.kernel.memory.marks.add((space, Mark::Uncopied), &gone);
             }
+            if !size.is_multiple_of(PAGE_SIZE) && (PAGE_SIZE..=self.file_bytes(&area)).contains(&kept) {
+                let last = area.start + (kept - PAGE_SIZE)..area.start + kept;
+                if self.seems_unwritten(space, last.start, (object, offset + (kept - PAGE_SIZE))) {
+                    self.kernel.memory.marks.add((space, Mark::Uncopied), &last);
+                }
+            }
         }
+    }
+
+    /// For a page that its file fills. Those are copied before any store, so only their bytes can tell.
+    fn seems_unwritten(&mut self, space: SpaceId, page: GuestAddr, original: (ObjectId, u64)) -> bool {
+        let [copy, original] = [(space.object(), page.0), original].map(|(object, offset)| {
+            let mut bytes = vec![0; PAGE_SIZE as usize];
+            self.host.read_object(object, offset, &mut bytes);
+            bytes
+        });
+        copy == original && !self.kernel.memory.marks.around((space, Mark::Populated), page).1
     }
 }

@@ -79,6 +79,12 @@ impl Memory {
         Ok(parts)
     }
 
+    /// A range, as far as it is mapped without a gap.
+    pub fn before_gap(&self, space: SpaceId, range: &Range<GuestAddr>) -> Range<GuestAddr> {
+        let reach = |end, part: &Area| if part.start == end { part.end } else { end };
+        range.start..self.parts(space, range).iter().fold(range.start, reach)
+    }
+
     pub fn is_free(&self, space: SpaceId, range: &Range<GuestAddr>) -> bool {
         self.areas_from(space, range.start).next().is_none_or(|area| area.start >= range.end)
     }
@@ -159,16 +165,12 @@ impl Call<'_> {
     }
 
     pub fn protect(&mut self, range: &Range<GuestAddr>, protection: Protection) -> Result<(), Errno> {
-        // What lies before the first gap is changed, though the call fails.
-        let (mut parts, mut reached) = (self.kernel.memory.parts(self.space, range), range.start);
-        parts.retain(|part| {
-            reached = if part.start == reached { part.end } else { reached };
-            reached == part.end
-        });
-        let read_only =
-            |part: &Area| part.view.is_some_and(|view| view.sharing == Sharing::Shared { may_write: false });
-        require(!protection.contains(Protection::WRITE) || !parts.iter().any(read_only), Errno::EACCES)?;
+        // What lies before the first gap or refusal is changed, though the call fails.
+        let mapped = self.kernel.memory.before_gap(self.space, range);
+        let parts = self.kernel.memory.parts(self.space, &mapped);
         for part in parts.into_iter().filter(|part| part.protection != protection) {
+            let is_read_only = part.view.is_some_and(|it| it.sharing == Sharing::Shared { may_write: false });
+            require(!protection.contains(Protection::WRITE) || !is_read_only, Errno::EACCES)?;
             self.check_area_count()?;
             let changed = self.copy_if_written(Area { protection, ..part })?;
             // The host maps nothing that can't be touched.
@@ -176,8 +178,9 @@ impl Call<'_> {
                 self.host.unmap(self.space, part.start..part.end);
             }
             self.replace_part(&part, Some(changed));
+            self.populate_locked(&(part.start..part.end));
         }
-        require(reached == range.end, Errno::ENOMEM)
+        require(mapped.end == range.end, Errno::ENOMEM)
     }
 
     /// Works on a range from its start, and pauses whenever that has meant copying a step's worth of files.
@@ -185,12 +188,12 @@ impl Call<'_> {
     pub fn in_steps(
         &mut self,
         range: &Range<GuestAddr>,
-        copies: impl Fn(&Area) -> bool,
+        copies: impl Fn(&Self, &Area) -> bool,
         work: impl FnOnce(&mut Self, &Range<GuestAddr>) -> Result<(), Errno>,
     ) -> Outcome {
         let mut step = range.start + self.progress.done..range.end;
         let mut room = fs::STEP;
-        for part in self.kernel.memory.parts(self.space, &step).iter().filter(|part| copies(part)) {
+        for part in self.kernel.memory.parts(self.space, &step).iter().filter(|part| copies(self, part)) {
             let Some(left) = room.checked_sub(self.file_bytes(part).next_multiple_of(PAGE_SIZE)) else {
                 step.end = part.start + room;
                 break;
@@ -202,7 +205,7 @@ impl Call<'_> {
     }
 
     /// How much of an area lies before the end of its file.
-    fn file_bytes(&self, area: &Area) -> u64 {
+    pub(super) fn file_bytes(&self, area: &Area) -> u64 {
         area.view
             .map_or(0, |view| area.len().min(self.kernel.file_size(view.file).saturating_sub(view.offset)))
     }

@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use abi::GuestAddr;
+use abi::{Errno, GuestAddr};
 use state::Table;
 
 use super::{Area, SpaceId};
+use crate::call::Call;
 
-/// For each space and mark. Beyond that a core lacks more than it must, and other marks are dropped,
-/// except `Uncopied`: each of its ranges has cost the program an area or a page.
-const MOST_RANGES: usize = 1024;
+/// For each space. Beyond that a core lacks more than it must. Only the memory limit bounds the other marks.
+const MOST_UNDUMPED: usize = 1024;
 /// Above these, a key has its mark.
 const ADDRESS_BITS: u32 = 56;
 const LAST_ADDRESS: u64 = (1 << ADDRESS_BITS) - 1;
@@ -25,9 +25,12 @@ pub(crate) enum Mark {
     LockedOnceMapped,
     /// Pages of a `Sharing::Copied` area that still show the file, whatever the space's object has there.
     Uncopied,
+    /// Locked, and not just on fault.
+    Populated,
+    PopulatedOnceMapped,
 }
 
-const OF_PAGES: [Mark; 4] = [Mark::Undumped, Mark::Wiped, Mark::Locked, Mark::Uncopied];
+const OF_PAGES: [Mark; 5] = [Mark::Undumped, Mark::Wiped, Mark::Locked, Mark::Uncopied, Mark::Populated];
 
 /// A space's ranges with one mark.
 type Set = (SpaceId, Mark);
@@ -58,6 +61,10 @@ impl Marks {
         touched.map(|it| GuestAddr(it.start).max(range.start)..GuestAddr(it.end).min(range.end)).collect()
     }
 
+    pub fn has_any(&self, set: Set, part: &Area) -> bool {
+        self.above(set, part.start.0).next().is_some_and(|it| it.start < part.end.0)
+    }
+
     /// The addresses around one that are marked as it is, and whether it is.
     pub fn around(&self, set: Set, address: GuestAddr) -> (Range<GuestAddr>, bool) {
         let next = self.above(set, address.0).next().unwrap_or(LAST_ADDRESS..LAST_ADDRESS);
@@ -70,6 +77,10 @@ impl Marks {
 
     pub fn add(&mut self, set: Set, range: &Range<GuestAddr>) {
         self.insert(set, range.start.0..range.end.0);
+    }
+
+    pub fn put(&mut self, set: Set, range: &Range<GuestAddr>, is_marked: bool) {
+        if is_marked { self.add(set, range) } else { self.remove(set, range) }
     }
 
     pub fn remove(&mut self, set: Set, range: &Range<GuestAddr>) {
@@ -98,13 +109,7 @@ impl Marks {
     }
 
     fn keep_few(&mut self, set: Set) {
-        if set.1 == Mark::Uncopied {
-            return;
-        }
-        let Some(surplus) = self.above(set, 0).nth(MOST_RANGES) else { return };
-        if set.1 != Mark::Undumped {
-            self.ranges.remove(&key(set, surplus.end));
-        } else {
+        if set.1 == Mark::Undumped && self.above(set, 0).nth(MOST_UNDUMPED).is_some() {
             let gaps =
                 self.above(set, 0).zip(self.above(set, 0).skip(1)).map(|(low, high)| low.end..high.start);
             if let Some(shortest) = gaps.min_by_key(|gap| gap.end - gap.start) {
@@ -118,8 +123,12 @@ impl Marks {
     }
 
     pub fn map(&mut self, space: SpaceId, range: &Range<GuestAddr>) {
-        if self.above((space, Mark::LockedOnceMapped), 0).next().is_some() {
-            self.add((space, Mark::Locked), range);
+        for (future, mark) in
+            [(Mark::LockedOnceMapped, Mark::Locked), (Mark::PopulatedOnceMapped, Mark::Populated)]
+        {
+            if self.above((space, future), 0).next().is_some() {
+                self.add((space, mark), range);
+            }
         }
     }
 
@@ -161,5 +170,17 @@ impl Marks {
             .filter(|(it, _)| !it.is_empty())
             .map(|(it, is_dumped)| (area.part(&it), is_dumped))
             .collect()
+    }
+}
+
+impl Call<'_> {
+    /// Sets or clears a mark. `ENOMEM` if that makes one more range, and memory is short.
+    pub fn mark(&mut self, mark: Mark, range: &Range<GuestAddr>, is_marked: bool) -> Result<(), Errno> {
+        let (run, was_marked) = self.kernel.memory.marks.around((self.space, mark), range.start);
+        if was_marked != is_marked && run.start < range.start && range.end < run.end && !range.is_empty() {
+            self.require_memory(Errno::ENOMEM)?;
+        }
+        self.kernel.memory.marks.put((self.space, mark), range, is_marked);
+        Ok(())
     }
 }

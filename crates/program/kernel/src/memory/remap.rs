@@ -17,6 +17,7 @@ impl Call<'_> {
         let added = self.place(Placement::Only(part.end), end - part.end).map_err(|_| Errno::ENOMEM)?;
         self.extend(part, added)?;
         self.kernel.memory.marks.remap(self.space, &(part.start..part.end), &(part.start..end));
+        self.populate_locked(&(part.end..end));
         Ok(())
     }
 
@@ -42,6 +43,7 @@ impl Call<'_> {
             }
             self.replace_part(part, Some(moved));
         }
+        self.populate_locked(&(moved.end..to.end));
         Ok(())
     }
 

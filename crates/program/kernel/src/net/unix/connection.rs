@@ -112,11 +112,11 @@ impl Unix {
         Ok(Unix { inbox, ..self })
     }
 
-    pub(super) fn stop(self, kernel: &mut Kernel, reading: bool, writing: bool) {
+    pub(super) fn stop(self, kernel: &mut Kernel, reading: bool, writing: bool, signalled: Ready) {
         let own = self.endpoint_mut(kernel);
         own.stopped_reading |= reading;
         own.stopped_writing |= writing;
-        kernel.notify(self.changes(), Ready::all());
+        kernel.notify_with_signal(self.changes(), Ready::all(), signalled);
         kernel.notify(self.room(), Ready::WRITE);
     }
 
@@ -126,7 +126,7 @@ impl Unix {
             if cut_off || !self.inbox.is_empty(kernel) {
                 peer.endpoint_mut(kernel).error = Some(Errno::ECONNRESET);
             }
-            peer.stop(kernel, true, true);
+            peer.stop(kernel, true, true, Ready::HANG_UP);
         }
         self.set_peer(kernel, None);
         self.forget_refusals(kernel);

@@ -265,9 +265,14 @@ impl Transport for Unix {
 
     fn shutdown(&self, cx: &mut Call, how: Shutdown) -> Result<(), Errno> {
         let (reading, writing) = (how != Shutdown::Write, how != Shutdown::Read);
-        self.stop(cx.kernel, reading, writing);
+        self.stop(cx.kernel, reading, writing, Ready::empty());
         if let Some(peer) = self.peer(cx.kernel).filter(|_| self.kind != Kind::Datagram) {
-            peer.stop(cx.kernel, writing, reading);
+            let signalled = match how {
+                Shutdown::Read => Ready::empty(),
+                Shutdown::Write => Ready::READ,
+                Shutdown::Both => Ready::HANG_UP,
+            };
+            peer.stop(cx.kernel, writing, reading, signalled);
         }
         Ok(())
     }
