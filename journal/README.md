@@ -226,6 +226,7 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [A primary whose disk hung stayed `protected`](bug-hung-disk.md).
 - [A stray write to our kernel can be committed](bug-stray-write.md).
 - [After failures on every machine, clients wait for the next try](bug-long-back-off.md).
+- [A timer that was set just after the last epoch started over at a move](bug-timer-starts-over.md).
 - [After a drain in a crowd, clients that waited to be greeted hung for good](bug-crowd-is-never-greeted.md).
 - [After `rm`, a client that had yet to read its answer waited for good](bug-reader-outlasts-removal.md).
 - [Without etcd and one node, quiet services' calls failed or stalled](bug-quiet-chain.md).
@@ -554,7 +555,6 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [`MADV_REMOVE` freed none of a service's disk](bug-removed-pages-stay-charged.md).
 - [A drain made an idle service's timers late](bug-idle-time-taken-for-an-outage.md).
 - [A brief power cut made a quiet service's timers late](bug-idle-time-before-a-power-cut.md).
-- [A timer that was set just after the last epoch started over at a move](bug-timer-starts-over.md).
 - [Answered updates were lost in a failover after Linux had moved a page](bug-moved-page.md).
 - [A write could be missed if its page's fault was logged after its window had closed](bug-fault-logged-late.md).
 - [A store that the host made for the program ended the tracking of its page](bug-host-store-ends-tracking.md).

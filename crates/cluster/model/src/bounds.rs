@@ -159,6 +159,7 @@ impl Bounded for Counters {
             file_limit,
             uncommitted_bytes,
             epochs,
+            follow_ups,
             lag,
             failovers,
             handovers,
@@ -177,7 +178,7 @@ impl Bounded for Counters {
         let sizes = [memory_bytes, connections, file_bytes, uncommitted_bytes];
         let counts =
             [epochs, lag, failovers, handovers, copies, differences, packets_in, packets_out, rejected];
-        sizes.into_iter().chain(counts).for_each(|figure| cuts.figure(figure));
+        sizes.into_iter().chain(counts).chain([follow_ups]).for_each(|figure| cuts.figure(figure));
         // A busy replica ships more than a figure's worth in some weeks, and a limit is the operator's choice.
         [epoch_bytes, copied_bytes].into_iter().for_each(|total| cuts.at_most(total, MOST_FIGURE << 12));
         [memory_limit, file_limit].into_iter().for_each(|limit| *limit = MOST_FIGURE.min(*limit));

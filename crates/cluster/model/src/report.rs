@@ -246,6 +246,9 @@ pub struct Counters {
     #[serde(default)]
     pub cpu: Option<CpuTime>,
     pub epochs: u64,
+    /// Those of them that only saved what the program had done in silence.
+    #[serde(default)]
+    pub follow_ups: u64,
     pub epoch_bytes: u64,
     /// How long the program was stopped for each epoch.
     pub pause: Timings,

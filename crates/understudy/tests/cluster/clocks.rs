@@ -1,14 +1,16 @@
-//! Machines whose wall clocks are wrong.
+//! A service's clocks and timers: through faults, and on machines whose wall clocks are wrong.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use control::health::State;
 use lab::dev::{Layout, Machine};
 use wire::NodeId;
 
-use crate::harness::{TestCluster, await_value, machine};
+use crate::census;
+use crate::harness::{PROMISED_STALL, TestCluster, await_value, machine};
+use crate::moves::prepare;
 
 const HOUR_MS: i64 = 3_600_000;
 /// Far more than a failover can add, and far less than the machines' errors.
@@ -130,4 +132,48 @@ fn a_hold_before_a_brief_power_cut_is_part_of_the_outage() {
         cluster.await_state(name, State::Protected);
         assert!(boot_time(&cluster, name) >= before + 5, "{name} has counted over 30 s");
     }
+}
+
+/// The answer takes 10 s, and the primary dies after 7.
+fn slow_answer_through_a_crash(arguments: &str) -> Result<(), String> {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    prepare(&cluster, "cc -o slow $PROGRAMS/slow_answer.c");
+    cluster.ok(&format!("run slow --copy slow:/slow -- /slow {arguments}"));
+    let mut client = cluster.connect("slow", 7000);
+    cluster.await_state("slow", State::Protected);
+    client.write_all(b"?").unwrap();
+    client.read_exact(&mut [0]).unwrap();
+    let began = Instant::now();
+    std::thread::sleep(Duration::from_secs(7));
+    cluster.ok(&format!("dev fault kill {}", cluster.status("slow").primary.unwrap()));
+    client.read_exact(&mut [0]).unwrap();
+    let late = began.elapsed().saturating_sub(Duration::from_secs(10));
+    println!("the answer was {late:?} late");
+    (late <= PROMISED_STALL).then_some(()).ok_or(format!("the answer was {late:?} late"))
+}
+
+#[test]
+fn a_timer_that_is_set_after_the_last_output_does_not_start_over_at_a_crash() {
+    slow_answer_through_a_crash("").unwrap();
+}
+
+#[test]
+fn a_wait_in_many_short_sleeps_does_not_start_over_at_a_crash() {
+    known_bug::shows("timer-starts-over", slow_answer_through_a_crash("steps"));
+}
+
+/// Redis wakes ten times a second.
+#[test]
+fn a_service_that_only_ticks_has_no_epochs_once_its_client_is_quiet() {
+    let mut scene = Scene::new();
+    let is_silent_after_a_request = || {
+        assert_eq!(scene.ask("PING", 1), ["+PONG"]);
+        std::thread::sleep(Duration::from_secs(2));
+        let began = census::now();
+        std::thread::sleep(Duration::from_secs(3));
+        census::epochs_by_copies(&scene.cluster.lab, began..census::now()).is_empty()
+    };
+    // A move or the scrub may have an epoch at any time.
+    assert!(std::iter::repeat_with(is_silent_after_a_request).take(3).any(|is_silent| is_silent));
+    assert!(!census::epochs_by_copies(&scene.cluster.lab, 0..census::now()).is_empty(), "nothing is traced");
 }

@@ -158,6 +158,8 @@ fn requests_before_a_reset_outlast_a_program_that_stands_still_until_it_is_repla
     let cluster = start(3, 2);
     let primary = cluster.await_state("recorder", State::Protected).primary.unwrap();
     let clients = greeted(&cluster, CLIENTS);
+    // The epoch that follows the greetings would find it standing still, before any request has come.
+    thread::sleep(PROMISED_STALL / 2);
     for process in cluster.program_processes("recorder", primary) {
         kill_process(process, Signal::STOP).unwrap();
     }

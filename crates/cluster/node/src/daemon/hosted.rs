@@ -42,7 +42,7 @@ pub(super) struct Status {
     pub report: Report,
     pub counters: Counters,
     pub activity: Activity,
-    /// Whether it had cut an epoch between its last two answers.
+    /// Whether it had cut an epoch, other than a follow-up, between its last two answers.
     pub is_in_use: bool,
     /// The latest verdict on each peer, for a process that starts later.
     pub peers: BTreeMap<NodeId, Verdict>,

@@ -346,7 +346,9 @@ impl Keeper {
         } else {
             Activity::Usual
         };
-        status.is_in_use = epochs > 0.0;
+        // A program that only computes has no clients to wait for it.
+        let wanted = |it: &Counters| it.epochs.saturating_sub(it.follow_ups);
+        status.is_in_use = wanted(&counters) > wanted(&status.counters);
         status.counters = counters;
     }
 

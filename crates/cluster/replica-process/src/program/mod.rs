@@ -2,6 +2,7 @@
 
 mod connect_to;
 mod farewell;
+mod follow_up;
 mod grace;
 pub mod health;
 mod machines;
@@ -28,6 +29,7 @@ use wire::packet::Headers;
 use wire::{RestartPolicy, ServiceSpec};
 
 use self::connect_to::Writers;
+use self::follow_up::FollowUp;
 use self::health::{Cause, Health};
 use self::machines::Origins;
 use self::overtaking::Overtaking;
@@ -99,6 +101,8 @@ pub(super) struct Program {
     /// Whether it was kept from running when it last had its turn.
     is_paused: bool,
     scrub: ScrubPace,
+    follow_up: FollowUp,
+    wants_follow_up: bool,
     farewell: Option<farewell::Farewell>,
     /// When the cut began that the program has not yet resumed from.
     stopped_at: Option<Instant>,
@@ -192,6 +196,8 @@ impl Program {
             was_busy: false,
             is_paused: false,
             scrub: ScrubPace::new(now),
+            follow_up: FollowUp::new(Instant::now()),
+            wants_follow_up: false,
             farewell: None,
             stopped_at: None,
             uncommitted: VecDeque::new(),
@@ -348,6 +354,7 @@ impl Program {
                         .ports()
                         .note_datagram(headers.source.port(), headers.destination.port());
                 }
+                self.follow_up.note_request(now);
                 self.budget.note_request(self.clock.moment(now), headers.source)
             }
             _ => {}
@@ -365,6 +372,7 @@ impl Program {
 
     pub fn plan(&mut self, now: Instant, group: Group) -> Plan {
         self.ledger.changed |= self.scrub_at().is_some_and(|at| at <= now);
+        self.wants_follow_up |= self.follow_up_at().is_some_and(|at| at <= now);
         let open = self.open();
         self.was_busy = open.is_busy;
         self.budget.plan(self.clock.moment(now), open, group)
@@ -376,7 +384,14 @@ impl Program {
     }
 
     pub fn review_at(&self, plan: Plan) -> Option<Instant> {
-        plan.review_at.map(|at| self.clock.instant(at)).into_iter().chain(self.scrub_at()).min()
+        let review_at = plan.review_at.map(|at| self.clock.instant(at));
+        review_at.into_iter().chain(self.scrub_at()).chain(self.follow_up_at()).min()
+    }
+
+    /// As `scrub_at`. So a service that holds gets no pile of epochs, which would stop its program.
+    fn follow_up_at(&self) -> Option<Instant> {
+        let is_running = matches!(self.ledger.state, ProgramState::Running { .. });
+        self.follow_up.due().filter(|_| is_running && self.uncommitted.is_empty() && !self.wants_follow_up)
     }
 
     /// When the scrub wants a cut of its own, if none is coming or under way.
@@ -392,7 +407,7 @@ impl Program {
         };
         let input = sandbox.input_progress();
         Open {
-            has_output: self.ledger.changed || sandbox.has_output(),
+            has_output: self.ledger.changed || self.wants_follow_up || sandbox.has_output(),
             dirty_bytes: sandbox.dirty_bytes(),
             is_busy: self.has_input || sandbox.is_serving(),
             is_behind: sandbox.is_behind(),
@@ -482,6 +497,8 @@ impl Program {
             still_dirty_bytes: self.open().dirty_bytes,
             packets: epoch.output.len(),
         };
+        self.follow_up.note_cut(began + cut.pause, &cut);
+        counters.follow_ups += u64::from(std::mem::take(&mut self.wants_follow_up) && !has_packets);
         self.budget.note_cut(cut);
         self.uncommitted.push_back(Uncommitted { index, cut_at: began, has_packets, mark, visible });
         counters.epochs += 1;

@@ -34,7 +34,7 @@ fn a_primary_without_etcd_is_shown_as_down_and_rm_still_ends_its_program() {
     assert_eq!(uninterrupted(|| client.read(&mut [0])).map_err(|error| error.kind()), Ok(0));
 }
 
-/// No epoch has the end of the handshake, and the new primary waits for the dead gateway's replay.
+/// The new primary waits for the dead gateway's replay.
 #[test]
 fn a_removal_that_comes_with_a_handover_follows_the_replay() {
     let cluster = three_nodes();
