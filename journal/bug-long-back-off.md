@@ -8,3 +8,5 @@
 - **Tried in vain.** Waiting 2 s at most passes that test. But the simulator then finds that "failovers that brought no progress did not back off", which is the promise `back-off`:
   a fatal input would have three machines restore the program every 2 s, for good.
 - **Weighed.** A short wait only after a kill from outside. That is also how a machine that lacks memory ends a sandbox, and there each try harms its neighbours.
+- **Weighed.** The replicas could take turns, so that one tries every 2 s and each every 6. That would pass the simulator's count, but the tries would no longer get rarer, and there would be five times as many.
+  No schedule keeps both promises: `stall` needs a try in every 3 s, since the cause may end just after one.

@@ -8,3 +8,4 @@
 - **Cost.** Such output no longer moves to a gateway that has etcd, and so takes the whole second.
 - **Open.** The seconds still add up along a chain. `three_quiet_services_in_a_row_*` is expected to fail.
 - **Weighed.** One service's wait could count for the next. But the network may have healed just in between, and the next one's replaced primary would then answer. That risks a lost update to save a stall.
+  So it is if only a call from the waiting service inherits its wait: that service may have got a new client through another gateway meanwhile, and this one can't know.
