@@ -447,6 +447,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [For seconds after etcd was wiped, a service passed for removed](bug-lost-service-passes-for-removed.md).
 - [After a lost etcd, `apply` started a second service of the same name](bug-name-of-an-unheard-service.md).
 - [`status` said `holding` of a service whose primary had an expired certificate](bug-expired-primary-looks-dead.md).
+- [`status` said "no majority" of a service that was serving](bug-one-replicas-no-majority.md).
 - [A power cut of the nodes was reported as the loss of all gateways](bug-gateways-blamed-for-the-nodes.md).
 - [A drain broke off a copy out of a service](bug-drain-ends-a-copy.md).
 - [`cp` parted hard links, and joining them had an update refused](bug-parted-hard-links.md).

@@ -11,8 +11,6 @@ None of these is in the product: each still lacks its proof. The leads come from
 
 - **[A queue that no primary has noticed](bug-overtaken-request.md).** The primary times a round trip to each gateway, and gives input a second, earlier date if 0.25 s of that is unexplained. Such a gateway's clients then lose bytes before a reset. Its cluster test, a gateway that restarts behind a queue of 0.6 s, also passed without it.
 - **[Reset connections slow a gateway's saves](bug-restore-leaves-clients-waiting.md).** They leave the saved list until the service next sends on them.
-- **[A restart waits for a core](bug-restart-waits-for-a-core.md).** After a second, a core ends with its stacks and small mappings. At `--cpus 0.1` that took 2.4 s in place of 6.2, in one run.
-- **`status` repeats a cut-off replica's "no majority"** although the service serves. It should leave that out.
 
 ## Leads
 

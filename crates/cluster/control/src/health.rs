@@ -403,7 +403,9 @@ impl<'a> Health<'a> {
                 return Some(format!("the replica on {node} ran out of memory: {advice}"));
             }
             let copied = self.member(node).and_then(|member| member.copied_percent);
-            match (copied, &replica.holding, self.primary()) {
+            // A replica that is cut off, or that others refuse, knows nothing of the majority that goes on without it.
+            let is_belied = |reason: &&String| self.is_serving() && reason.starts_with("no majority");
+            match (copied, replica.holding.as_ref().filter(|it| !is_belied(it)), self.primary()) {
                 (Some(percent), ..) => Some(format!("copying to {node} ({percent}%)")),
                 (_, Some(reason), _) => Some(reason.clone()),
                 _ if copies.contains(&node) => None,

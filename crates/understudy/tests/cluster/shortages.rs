@@ -50,6 +50,22 @@ fn a_service_goes_on_with_200_ms_between_its_nodes_and_one_packet_in_twenty_lost
 at_both_sizes!(a_service_goes_on_with_200_ms_between_its_nodes_and_one_packet_in_twenty_lost);
 
 #[test]
+fn a_backup_that_reaches_nobody_does_not_make_status_say_that_there_is_no_majority() {
+    let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
+    cluster.ok("run box -- sleep infinity");
+    let status = cluster.await_state("box", State::Protected);
+    let [alone, other, primary] = [status.backups[0], status.backups[1], status.primary.unwrap()]
+        .map(|node| Machine::of(node).unwrap().into());
+    cluster.lab.drop_packets(&[alone], &[other, primary], 100).unwrap();
+    cluster.lab.drop_packets(&[other, primary], &[alone], 100).unwrap();
+    let its_word =
+        || cluster.fleet().reports.get(&status.backups[0])?.values().next()?.replica.holding.clone();
+    await_value(its_word, |word| word.as_ref().is_some_and(|it| it.contains("no majority")));
+    let reason = cluster.await_state("box", State::Degraded).reason.unwrap();
+    assert!(reason.contains(status.backups[0].as_str()) && !reason.contains("no majority"), "{reason}");
+}
+
+#[test]
 fn all_replicas_keep_their_memory_through_a_shortage_of_the_hosts() {
     let cluster = TestCluster::with(Layout { nodes: 3, gateways: 1, ..Layout::default() });
     let load = cluster.load(&[cluster.run_redis("kv", "--durability memory")], light_load());
