@@ -8,3 +8,4 @@
 - **Tried.** Putting packets in order, which is not enough here.
 - **To try.** Take only a round trip that stays long for a queue, as `doubling.rs` does. Tell the sender how long the receiver waits.
 - **Test.** None yet. A link alone, in `wire`'s tests, carries 5 MB/s over both paths and falls at most 1.4 s behind. So the primary's budget or its repeats may have a part.
+  A cluster with `dispatch` at 1,000 requests a second, under 0 to 100 ms and 1% loss for 8 s, waited only 0.9 to 1.3 s in 20 runs. So a test may need the larger writes of the first report.
