@@ -4,7 +4,7 @@
 //! carries on where the last one stopped. A newcomer is fed until it is current, takes a seat under a joint
 //! membership, and then the seat's old holder is dropped. That one is fed until every voter is current, and
 //! has stored that. A group grows and shrinks in the same way, by all seats at once: four voters would not
-//! outlast the loss of a rack that has two of them.
+//! outlast the loss of a rack that has two of them. For the same reason, several voters that work are replaced at once.
 
 use std::time::Duration;
 
@@ -55,6 +55,14 @@ impl Succession {
 fn is_to_be_resized(local: &Local) -> bool {
     let size = local.placement().map(|it| it.members.len());
     size.is_some_and(|size| size >= SMALLEST_GROUP && size != local.membership().voters.len())
+}
+
+fn loses_several(local: &Local) -> bool {
+    local.membership().voters.iter().filter(|it| !local.wants(it.node)).count() > 1
+}
+
+fn saves(feed: &Feed) -> bool {
+    feed.is_current() && !feed.cannot_save
 }
 
 impl Primary {
@@ -112,7 +120,7 @@ impl Primary {
             let newcomers = self.feeds.iter().filter(|feed| feed.is_current() && !feed.is_voter(local));
             let newcomers = Vec::from_iter(newcomers.filter_map(Feed::member));
             let seated = || newcomers.iter().find_map(|it| self.seat(local, *it));
-            let voters = self.resized(local, &newcomers).or_else(seated)?;
+            let voters = self.whole_placement(local, &newcomers).or_else(seated)?;
             Membership { voters, outgoing: membership.voters.clone(), generation, ..membership.clone() }
         };
         (next.is_valid() && next.is_quorum(|voter| self.is_current(local, voter))).then_some(next)
@@ -131,29 +139,30 @@ impl Primary {
         Some(voters)
     }
 
-    /// The whole placement, if that has another size, once each of its nodes is ready.
-    fn resized(&self, local: &Local, newcomers: &[Member]) -> Option<Vec<Member>> {
+    /// If it has another size or replaces several voters, once each of its nodes is ready.
+    fn whole_placement(&self, local: &Local, newcomers: &[Member]) -> Option<Vec<Member>> {
         let (old, wanted) = (local.membership(), &local.placement()?.members);
-        let grows = wanted.len() > old.voters.len();
-        let staying = old.voters.iter().filter(|it| grows || self.is_current(local, it));
+        let shrinks = wanted.len() < old.voters.len();
+        let staying = old.voters.iter().filter(|it| !shrinks || self.is_current(local, it));
         let ready = staying.chain(newcomers.iter().filter(|it| !old.has_node(it.node)));
         let voters = Vec::from_iter(ready.filter(|it| wanted.contains(&it.node)).copied());
-        (is_to_be_resized(local) && voters.len() == wanted.len()).then_some(voters)
+        let is_due = is_to_be_resized(local) || wanted.len() == old.voters.len() && loses_several(local);
+        (is_due && voters.len() == wanted.len()).then_some(voters)
     }
 
-    /// The seat of the least useful voter that the placement has no place for. A larger placement begins with
+    /// The seat of a voter that the placement has no place for. A larger placement begins with
     /// those that are fit for the present seats, and its other newcomers may be in any voter's rack. So may a smaller
-    /// one's, which is no fair exchange for a voter that works.
+    /// one's, or one of several successors. That is no fair exchange for a voter that works.
     fn first_to_go(&self, local: &Local, newcomer: Member) -> Option<usize> {
         let seats = local.membership().voters.len();
         let added = local.placement().and_then(|it| it.members.get(seats..));
         if added.is_some_and(|added| added.contains(&newcomer.node)) {
             return None;
         }
-        let shrinks = is_to_be_resized(local) && added.is_none();
-        let may_go = |it: &Member| !(local.wants(it.node) || shrinks && self.is_current(local, it));
-        let unwanted = local.membership().voters.iter().enumerate().filter(|(_, it)| may_go(it));
-        unwanted.min_by_key(|(_, it)| (self.is_current(local, it), **it == local.me())).map(|(seat, _)| seat)
+        let may_be_unfair = is_to_be_resized(local) && added.is_none() || loses_several(local);
+        let works = |it: &Member| self.of(local, it.id, true, saves);
+        let may_go = |it: &Member| !(local.wants(it.node) || may_be_unfair && works(it));
+        local.membership().voters.iter().position(may_go)
     }
 
     pub(crate) fn must_leave(&self, now: Moment, local: &Local) -> bool {
@@ -164,7 +173,6 @@ impl Primary {
     /// A new term needs saved votes, which a service in memory does not. So the others' disks must have committed
     /// what this one lacks, and still work.
     fn does_without_hung_disk(&self, now: Moment, local: &Local) -> bool {
-        let saves = |feed: &Feed| feed.is_current() && !feed.cannot_save;
         local.disk_hangs_since.is_some_and(|since| now >= since + TO_TRY_DISKS)
             && local.disk.stored(local.log().last().index) < local.consensus.committed()
             && local.membership().is_quorum(|voter| self.of(local, voter.id, false, saves))

@@ -55,6 +55,8 @@ struct Group {
     lacks_links: bool,
     /// Whether a copy is of n0's image as it is, and not as it was imported.
     copies_live_image: bool,
+    /// How many nodes its first placement has, if the number of disks doesn't tell.
+    seats: Option<usize>,
     /// How long each disk's syncs take, and those that are under way.
     sync_times: [Duration; 4],
     syncs: VecDeque<(Moment, NodeId, Input)>,
@@ -142,7 +144,8 @@ impl Group {
             limits: Limits::default(),
         };
         let mut replica = Replica::new(self.now, config, self.disks[index].clone()).unwrap();
-        let members = (0..if self.disks.len() == 5 { 5 } else { 3 }).map(node).collect();
+        let members =
+            (0..self.seats.unwrap_or(if self.disks.len() == 5 { 5 } else { 3 })).map(node).collect();
         let desired = Desired { generation: 1, members, preferred_primary: None };
         replica.handle(self.now, Input::Desired(desired));
         replica.handle(self.now, Input::Gateways(self.gateway.iter().chain(&self.fleet).copied().collect()));
