@@ -12,4 +12,21 @@
   the controller keeps its first three members in different racks, and only those can take one of three seats. So a drain's seat no longer waits for the other newcomers either.
   Tests: `nor_does_a_drained_voter_*` and `a_drained_voter_gives_its_seat_*` in `replica`, and `the_first_three_of_five_*` in `control`. It costs a lost voter's seat a wait for one particular newcomer.
 - **Weighed.** Racks in the message that carries a placement. That changes the protocol, and every replica would have to repeat the controller's choice.
-- **Open.** If a newcomer dies and no node is free, the drain doesn't end: the controller keeps a leaver's copy until all members are current. `status` calls newcomers that wait for a seat "behind".
+
+## Two replacements at once
+
+- **Found by** an independent check of five replicas, by a model, which read the code.
+- **Cause.** The controller vets the old placement and the new, and no mix of them. The first newcomer took either leaver's seat, so one rack could have three of five voters, or two of three.
+- **Fix.** If several voters are to go, one that works keeps its seat until the whole placement can take over (`reconfiguration.rs`).
+- **Tests.** `voters_that_work_give_up_*` and `a_lost_voters_seat_*`, in `replica`.
+- **Cost.** Such a drain waits for the slower newcomer.
+- **Left.** A voter that is silent or can't save gives its seat to either newcomer, in whatever rack. That takes away no working vote. But had it waited for that voter's return, the racks might have been better.
+
+## A drain beside a lost newcomer
+
+- **Showed.** With no node free, the drain never ended, and `status` called the other newcomer "behind".
+- **Found by** an independent check of lost racks, by a model. The second cause showed while the cluster test was written.
+- **Cause.** The controller kept a leaver's copy until all members were current voters. And the lost newcomer could be the very one that was to take the drained seat.
+- **Fix.** Only members with a seat count, since no other needs a leaver to rally (`seated_members`). A lost newcomer that can't be replaced changes places with one that is ready (`pass_over`).
+- **Tests.** `five_replicas::a_drain_ends_though_*`, and `a_drain_ends_once_its_seat_is_taken_*` in `control`.
+- **Cost.** Two of the three voters may then share a rack until the growth ends, as after any drain with no better node.

@@ -152,6 +152,10 @@ impl<'a> Health<'a> {
         self.member(node).is_some_and(|member| member.voter && member.current) && !self.has_disk_error(node)
     }
 
+    pub fn waits_for_seat(&self, node: NodeId) -> bool {
+        self.member(node).is_some_and(|member| member.current && !member.voter) && !self.has_disk_error(node)
+    }
+
     /// The replicas that most of the service's nodes miss, some of them more than once.
     pub fn absentees(&self) -> impl Iterator<Item = NodeId> {
         let named = self.reports.iter().flat_map(|(_, report)| &report.absent).copied();
@@ -407,6 +411,7 @@ impl<'a> Health<'a> {
                 (Some(percent), ..) => Some(format!("copying to {node} ({percent}%)")),
                 (_, Some(reason), _) => Some(reason.clone()),
                 _ if copies.contains(&node) => None,
+                _ if self.waits_for_seat(node) => Some(format!("{node} has its copy, and waits for a seat")),
                 (.., Some(primary)) => Some(format!("{node} is behind, or out of reach of {primary}")),
                 (.., None) => Some(format!("{node} is waiting for a primary")),
             }

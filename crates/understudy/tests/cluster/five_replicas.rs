@@ -1,11 +1,12 @@
 //! `--replicas 5`: any two machines may fail, and a commit needs three.
 
 use control::health::State;
-use lab::dev::{Layout, Machine};
+use lab::dev::{DiskFault, Layout, Machine};
 
 use crate::backups::assert_silent;
 use crate::capture::Capture;
-use crate::harness::{TestCluster, assert_unharmed, await_value};
+use crate::harness::{TestCluster, assert_unharmed, await_value, machine};
+use crate::operating::Companion;
 use crate::sizes::Size;
 
 #[test]
@@ -69,4 +70,31 @@ fn a_change_of_the_number_says_what_it_waits_for() {
     let output = cluster.command("update app --replicas 5").output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success() && said.contains("app waits for its replicas"), "{said}");
+}
+
+/// The lost one is the best heir to the drained seat, since they share a rack.
+#[test]
+fn a_drain_ends_though_a_newcomer_is_lost_and_no_node_is_free() {
+    let cluster = TestCluster::start();
+    cluster.ok("run app -- sleep 600");
+    let (before, nodes) = (cluster.status("app"), cluster.fleet().nodes);
+    let drained = before.backups[0];
+    let mut others = Vec::from_iter(nodes.keys().copied().filter(|it| !before.members.contains(it)));
+    others.sort_by_key(|it| nodes[it].rack != nodes[&drained].rack);
+    let (lost, spare) = (others[0], others[1]);
+    let await_member = |node| await_value(|| cluster.status("app").members, |all| all.contains(&node));
+    cluster.ok(&format!("cordon {spare}"));
+    cluster.lab.set_disk_fault(machine(lost), Some(DiskFault::Failing)).unwrap();
+    let _growth = Companion(cluster.command("update app --replicas 5").spawn().unwrap());
+    await_member(lost);
+    cluster.ok(&format!("uncordon {spare}"));
+    let mut drain = Companion(cluster.command(&format!("drain {drained}")).spawn().unwrap());
+    await_member(spare);
+    cluster.ok(&format!("dev fault kill {lost}"));
+    assert!(await_value(|| drain.0.try_wait().unwrap(), Option::is_some).unwrap().success());
+
+    cluster.lab.set_disk_fault(machine(lost), None).unwrap();
+    cluster.ok(&format!("dev fault restart {lost}"));
+    let grown = cluster.await_state("app", State::Protected);
+    assert_eq!((grown.backups.len(), grown.racks), (4, 3));
 }

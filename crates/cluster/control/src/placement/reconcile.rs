@@ -12,7 +12,7 @@ use wire::NodeId;
 use super::handovers::Handovers;
 use super::load::{Demand, Load};
 use super::{Planner, Timers, others};
-use crate::fleet::{Fleet, Placement, Service, StandIn};
+use crate::fleet::{FEWEST_COPIES, Fleet, Placement, Service, StandIn};
 use crate::health::Health;
 
 /// Of records, in one pass. Commands wait while they are signed and written, and the next pass follows at once.
@@ -96,7 +96,14 @@ pub fn reconcile(fleet: &Fleet, timers: &Timers) -> Vec<Service> {
         match pass.try_move(service, member, ration, |_| true) {
             Outcome::Moved => {}
             Outcome::Busy => urgent_moves_wait = true,
-            Outcome::Nowhere => homeless.push((index, member)),
+            Outcome::Nowhere => {
+                homeless.push((index, member));
+                if !health.waits_for_seat(member)
+                    && let Some(members) = pass.planner.pass_over(service.placement.members, member, health)
+                {
+                    service.to_mut().placement.members = members;
+                }
+            }
         }
     }
     if !homeless.is_empty() {
@@ -171,14 +178,20 @@ fn record_progress(fleet: &Fleet, service: &mut Cow<Service>, health: &Health) {
     placement.hand_to.take_if(|heir| {
         health.primary() == Some(*heir) || !fleet.is_alive(*heir) || fleet.maintained.contains_key(heir)
     });
-    if all_are_current(&placement.members, health)
-        && health.have_all_moved(&placement.members, placement.generation)
-    {
+    let seated = seated_members(&placement.members, health);
+    if all_are_current(&seated, health) && health.have_all_moved(&seated, placement.generation) {
         placement.leaving.retain(|node| health.member(*node).is_some() || absent == Some(*node));
     }
     // Otherwise newcomers that can't catch up would pile up, each with a replica.
     let generation = placement.generation;
     placement.leaving.retain(|node| !health.has_left_with_nothing(*node, generation));
+}
+
+/// All of them, but for the newcomers of a growth. Those have no vote until all are current, which may be never.
+fn seated_members(members: &[NodeId], health: &Health) -> Vec<NodeId> {
+    let votes = |node: &NodeId| health.member(*node).is_some_and(|it| it.voter);
+    let seated = Vec::from_iter(members.iter().copied().filter(votes));
+    if seated.len() == health.voters().max(FEWEST_COPIES) { seated } else { members.to_vec() }
 }
 
 fn all_are_current(members: &[NodeId], health: &Health) -> bool {

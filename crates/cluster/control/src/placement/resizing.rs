@@ -5,7 +5,8 @@ use model::Replicas;
 use wire::NodeId;
 
 use super::{Need, Planner, Refusal};
-use crate::fleet::{Placement, Service};
+use crate::fleet::{Members, Placement, Service};
+use crate::health::Health;
 
 impl Planner<'_> {
     /// The placement with so many members, in the same generation.
@@ -50,6 +51,22 @@ impl Planner<'_> {
         {
             std::mem::swap(place, apart);
         }
+    }
+
+    /// If the newcomer that is to take one of the first three seats is `lost`, and can't be replaced, it changes places
+    /// with a later one that has its copy. That may cost the voters a rack, as any other replacement then would.
+    pub(super) fn pass_over(&self, mut members: Members, lost: NodeId, health: &Health) -> Option<Members> {
+        let votes = |node: &NodeId| health.member(*node).is_some_and(|it| it.voter);
+        let has_seat_to_give = members.iter().filter(|it| votes(it)).count() < health.voters();
+        let (first, later) = members.split_at_mut(Replicas::Three as usize);
+        let others = Vec::from_iter(first.iter().copied().filter(|it| *it != lost));
+        let place = first.iter_mut().find(|it| **it == lost && has_seat_to_give && !votes(it))?;
+        let ready = later.iter_mut().filter(|it| health.waits_for_seat(**it));
+        std::mem::swap(
+            place,
+            ready.max_by_key(|it| self.fleet.spread_of(others.iter().copied().chain([**it])))?,
+        );
+        Some(members)
     }
 
     fn least_needed(&self, service: &Service, members: &[NodeId]) -> Option<NodeId> {

@@ -78,3 +78,37 @@ fn the_first_three_of_five_stay_in_three_racks_when_one_is_replaced_from_another
         assert!(members[..3].iter().all(|voter| *voter == leaver || first.contains(voter)));
     }
 }
+
+#[test]
+fn a_drain_ends_once_its_seat_is_taken_though_a_growth_cannot() {
+    let mut world = World::new(6, 3).with_services(1);
+    let (id, [primary, backup, drained]) = (ServiceId(0), world.members());
+    let (mut planner, mut service) = (Planner::new(&world.fleet), world.fleet.services[&id].clone());
+    service.placement = planner.resize(&service, Replicas::Five).unwrap();
+    let free = (1..=6).map(node).find(|it| !service.is_held_by(*it)).unwrap();
+    planner.replace(&mut service, drained, free);
+    let Placement { members, generation, .. } = service.placement;
+    let (successor, waiting, dead) = (members[2], members[3], members[4]);
+    world.fleet.services.insert(id, service);
+    world.fleet.draining.insert(drained);
+    world.fleet.reports.remove(&dead);
+
+    // The third voter, whether that is current, and whether all voters have the membership.
+    let mut is_kept = |third: NodeId, is_current: bool, is_everywhere: bool| {
+        let current =
+            Vec::from_iter([primary, backup, waiting].into_iter().chain(is_current.then_some(third)));
+        for node in [primary, backup, third, waiting] {
+            let mut report = report(node, 1, primary, &[primary, backup, third, waiting, dead], &current);
+            report.replica.members.iter_mut().skip(3).for_each(|it| it.voter = false);
+            (report.replica.generation, report.replica.changing) = (generation, !is_everywhere);
+            world.fleet.reports.insert(node, [(id, report)].into());
+        }
+        world.decide().first().is_none_or(|it| it.is_held_by(drained))
+    };
+    assert!(
+        is_kept(drained, true, true) && is_kept(successor, false, true) && is_kept(successor, true, false)
+    );
+    assert!(!is_kept(successor, true, true));
+    let reason = ServiceStatus::all(&world.fleet).remove(0).reason.unwrap();
+    assert!(reason.contains(&format!("{waiting} has its copy, and waits for a seat")), "{reason}");
+}
