@@ -7,3 +7,11 @@
   A file that only gets other names keeps its time, and so is no change of data. A name that the program has written stays apart.
 - **Tests.** `life::own_files::a_copy_keeps_hard_links_*` and `an_update_that_only_joins_names_*`.
 - **Cost.** A copy out with hard links fails with e60a440's command, and on a file system that has none. A copy to `-` works with both.
+
+## During an upgrade
+
+- **Showed.** An independent check of upgrades, by a model, ran `run --copy` onto nodes of e60a440. The names of one file became separate files, without a word. `cp --overwrite` does the same.
+- **Cause.** That release joins only an image's hard links.
+- **Fix.** Both refuse such a copy, and name the node to upgrade. For a new service any node counts, since it has yet to be placed.
+- **Test.** `last_release::none_of_its_nodes_is_left_to_part_*`.
+- **No bug.** The same check saw "1 to update" for an unchanged fleet file after the upgrade. Its script had changed that service's `--memory`, which was the only difference that `apply` listed.

@@ -34,6 +34,11 @@ impl Versions {
         self.protocol > 5
     }
 
+    /// The first release keeps only an image's.
+    pub fn keeps_hard_links(&self) -> bool {
+        self.protocol > 5
+    }
+
     pub fn works_with(&self, other: &Self) -> bool {
         Protocol::is_shared(self.protocol, other.protocol)
             && (self.reads(other.newest_state) || other.reads(self.newest_state))

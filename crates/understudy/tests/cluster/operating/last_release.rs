@@ -213,3 +213,18 @@ fn none_of_its_nodes_is_left_to_judge_a_change_of_files() {
     cluster.refused("cp 2/db app:/app/db", "upgrade that node first");
     assert_eq!(cluster.ok("exec app -- cat /app/db /new"), "mine\n2\n");
 }
+
+#[test]
+#[cfg_attr(feature = "no-history", ignore = "needs the last release's commit")]
+fn none_of_its_nodes_is_left_to_part_a_copys_hard_links() {
+    let mut cluster = cluster_of(LAST);
+    crate::moves::prepare(
+        &cluster,
+        "mkdir plain linked; echo 1 | tee plain/a linked/a; ln linked/a linked/b",
+    );
+    cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
+    cluster.ok("run app --copy plain:/app -- sleep 600");
+    for command in ["run other --copy linked:/app -- sleep 600", "cp --overwrite linked app:/new"] {
+        cluster.refused(command, "would make separate files of");
+    }
+}
