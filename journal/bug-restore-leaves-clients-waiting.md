@@ -15,4 +15,7 @@
 
 ## Connections that clients have reset
 
-Open. An independent check of the gateways, by a model, found that those stay in the saved list. With 40,000 of them saves were 20 s apart, and a restart and a restore left waiting clients untold. The fix to try is to leave out a connection whose last packet was a plausible reset.
+- **Showed.** An independent check of the gateways, by a model, found that those stayed in the saved list. With 40,000 of them saves were 20 s apart, and a restart and a restore left waiting clients untold.
+- **Fix.** A connection is left out after a client's reset whose number fits, until the service next sends on it (`gateway/src/clients.rs`).
+- **Test.** `a_connection_that_its_client_has_reset_*`, in `gateway`.
+- **Cost.** A forged reset within 8 MiB of the right number can keep an idle connection from being saved.

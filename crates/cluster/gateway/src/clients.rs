@@ -38,6 +38,8 @@ struct Standing {
     handshake: Option<(TcpSeqNumber, TcpSeqNumber)>,
     /// Whether the service has sent its FIN.
     is_closed: bool,
+    /// Whether the client has reset it, and the service has said nothing since.
+    is_reset: bool,
     /// If the service has called: the number of its first byte.
     first_of_call: Option<TcpSeqNumber>,
 }
@@ -78,6 +80,12 @@ impl Clients {
             ends_handshake =
                 headers.tcp.is_some_and(|it| standing.handshake == it.ack.map(|ack| (it.start, ack)));
         }
+        if let Some(reset) = headers.tcp.filter(|it| it.reset) {
+            let key = (service, headers.inbound_flow());
+            if self.flows.get(&key).and_then(|it| it.answered).is_some_and(|it| it.expects(reset.start)) {
+                self.flows.entry(key, Standing::default).is_reset = true;
+            }
+        }
         ClientPacket { bytes, came, scope, is_stranger, ends_handshake, was_delivered: false }
     }
 
@@ -95,6 +103,7 @@ impl Clients {
         if let Some((segment, position)) = headers.tcp.zip(Position::of_outbound(headers)) {
             let standing = self.flows.entry((service, headers.outbound_flow()), Standing::default);
             standing.is_closed = segment.fin || standing.is_closed && !segment.syn;
+            standing.is_reset = false;
             standing.answered = (!segment.reset).then_some(position);
             standing.handshake = segment.ack.filter(|_| segment.syn).map(|ack| (ack, segment.end));
         }
@@ -121,13 +130,15 @@ impl Clients {
         self.flows.get(&(service, flow))?.heard.filter(|heard| heard.is_near(position))
     }
 
-    /// The connections that services have answered here, and have not ended. Those used lately come first.
+    /// The connections that services have answered here, and nobody has ended. Those used lately come first.
     pub fn open_flows(&self) -> impl Iterator<Item = (ServiceId, Flow, Position)> {
-        self.flows.iter().filter(|(_, it)| !it.is_closed).filter_map(|(&(service, flow), it)| {
-            let answered = it.answered?;
-            let heard = it.heard.filter(|heard| heard.is_near(answered));
-            Some((service, flow, heard.map_or(answered, |heard| answered.agreed(heard))))
-        })
+        self.flows.iter().filter(|(_, it)| !it.is_closed && !it.is_reset).filter_map(
+            |(&(service, flow), it)| {
+                let answered = it.answered?;
+                let heard = it.heard.filter(|heard| heard.is_near(answered));
+                Some((service, flow, heard.map_or(answered, |heard| answered.agreed(heard))))
+            },
+        )
     }
 
     pub fn has_seen(&self, service: ServiceId, flow: Flow) -> bool {

@@ -121,6 +121,18 @@ fn a_silent_gateway_shows_its_clock_twice_a_minute_to_a_primary_that_it_may_brin
 }
 
 #[test]
+fn a_connection_that_its_client_has_reset_is_not_saved_unless_the_service_goes_on_with_it() {
+    let mut bench = Bench::new(1);
+    let stamp = bench.stamp(1);
+    for (sequence, saved) in [(7, 0), (1 << 30, 1), (6, 1), (900, 0)] {
+        assert!(bench.output(1, stamp, 7));
+        assert_eq!(bench.gateway.open_flows().len(), 1);
+        bench.gateway.handle_client(bench.now, segment(CLIENT, SERVICE, RESET, sequence, 0, b""));
+        assert_eq!(bench.gateway.open_flows().len(), saved, "{sequence}");
+    }
+}
+
+#[test]
 fn a_choked_gateway_says_so_unless_it_has_a_lease() {
     let mut bench = Bench::new(1);
     bench.gateway.set_choked(true);

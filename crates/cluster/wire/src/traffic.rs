@@ -90,6 +90,11 @@ impl Position {
         Self { client: self.client, service: heard.service }
     }
 
+    /// Whether the client's next segment may begin at `start`.
+    pub fn expects(self, start: TcpSeqNumber) -> bool {
+        (start.0 as u32).wrapping_sub(self.client) <= LARGEST_WINDOW
+    }
+
     /// Whether the client has acknowledged all that comes before `end`.
     pub fn covers(self, end: TcpSeqNumber) -> bool {
         self.service.wrapping_sub(end.0 as u32) <= LARGEST_WINDOW
