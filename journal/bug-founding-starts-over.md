@@ -12,4 +12,6 @@
 - **Left.** The source saves its copy anew under the successor's id, so a recovery waits if the best copy is on a disk that takes no writes. `status` says so. Another node would have to fetch that copy and found from it.
   That alone would not be safe. The source must also save the successor's record, or a restored etcd can have it give its copy to a second one: the model of the records finds two histories without that wait (`Flaw::SourceIsNotAwaited`).
   The test with a failing disk once struck before the wiped node had made its store. What that replica held was then unknown, and the recovery waited, and said to stop that node.
-  That is the safe side, and it stays. The test now waits until the replica has loaded its store. An independent check, by a model, found it as strict for this bug, and that no test now has the other order.
+  The test now waits until the replica has loaded its store. An independent check, by a model, found it as strict for this bug.
+- **A store that was never made.** That other order is mended too. If the folder has no format, log or checkpoint, and has had none for a lease's length, the node reports that the replica has nothing (`node/src/daemon/keeper.rs`).
+  Test: `a_recovery_does_without_a_replica_*`. A store that exists and can't be opened may have the best copy, so a recovery still waits for that.

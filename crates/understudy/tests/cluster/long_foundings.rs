@@ -55,6 +55,20 @@ fn a_recovery_a_restore_and_an_import_do_without_a_disk_that_fails() {
 }
 
 #[test]
+fn a_recovery_does_without_a_replica_that_cannot_make_its_store() {
+    let cluster = three_nodes();
+    let (_, [_, emptied, failing]) = Counter::start(&cluster);
+    strike(&cluster, Action::Kill, [failing]);
+    cluster.lab.set_disk_fault(failing, Some(DiskFault::Failing)).unwrap();
+    strike(&cluster, Action::Wipe, [emptied, failing]);
+    await_hold(&cluster, "the disk failed");
+    cluster.ok("recover kv --accept-loss");
+    Counter::resume(&cluster, 5).count(1);
+    cluster.lab.set_disk_fault(failing, None).unwrap();
+    cluster.await_state("kv", State::Protected);
+}
+
+#[test]
 fn a_recovery_goes_on_from_the_only_copy_though_its_disk_takes_no_writes() {
     let cluster = three_nodes();
     let (_, nodes @ [source, one, other]) = Counter::start(&cluster);
@@ -71,4 +85,20 @@ fn a_recovery_goes_on_from_the_only_copy_though_its_disk_takes_no_writes() {
         "founding-starts-over",
         if names_disk(&status) { Err("it holds".into()) } else { Ok(()) },
     );
+}
+
+#[test]
+fn a_recovery_goes_on_though_a_replica_cannot_open_its_store() {
+    let cluster = three_nodes();
+    let (_, nodes @ [source, emptied, failing]) = Counter::start(&cluster);
+    strike(&cluster, Action::Kill, nodes);
+    cluster.lab.set_disk_fault(failing, Some(DiskFault::Failing)).unwrap();
+    strike(&cluster, Action::Wipe, [emptied]);
+    strike(&cluster, Action::Restart, [source, failing]);
+    await_hold(&cluster, "the disk failed");
+    let _recovery = Companion(cluster.command("recover kv --accept-loss").spawn().unwrap());
+    let waiting = format!("recovery waits to hear what {failing} holds");
+    let waits = |it: &ServiceStatus| it.reason.as_ref().is_some_and(|it| it.contains(&waiting));
+    let status = await_value(|| cluster.status("kv"), |it| waits(it) || it.state == State::Degraded);
+    known_bug::shows("founding-starts-over", if waits(&status) { Err("it holds".into()) } else { Ok(()) });
 }

@@ -47,6 +47,7 @@ pub use self::deleting::{delete_at_once, delete_gently};
 use self::disk::Disk;
 pub use self::disk::{BLOCK, Device, DirectWrites, Writes};
 pub(crate) use self::disk::{blocks_for, bypass_cache};
+pub use self::recovery::was_never_opened;
 use self::retry::Retries;
 pub use self::salvage::salvage;
 pub use self::unread::{await_readable, is_readable_again};

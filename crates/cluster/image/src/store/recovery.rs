@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread;
@@ -43,7 +44,7 @@ pub fn recover(
     let has = |name: &str| names.iter().any(|found| found == name);
     let salt = match has(FORMAT_NAME) {
         true => read_format(disk, FORMAT_NAME).and_then(|bytes| salt_in(disk, &bytes))?,
-        false if segments_among(&names).is_empty() && !has(chain::WHOLE) => write_format(disk)?,
+        false if is_new(&names) => write_format(disk)?,
         false => return Err(corrupt(disk, FORMAT_NAME, "it is missing")),
     };
     let check_pages = |image: &Image| {
@@ -87,6 +88,19 @@ pub enum Extent {
     UnbrokenLog,
     /// One that fails leaves no image.
     BeforeIncrements,
+}
+
+fn is_new(names: &[String]) -> bool {
+    segments_among(names).is_empty() && !names.iter().any(|it| it == FORMAT_NAME || it == chain::WHOLE)
+}
+
+/// True only if it is known that no store has ever been opened in this folder. No file is read for that.
+pub fn was_never_opened(folder: &Path) -> bool {
+    let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+    match fs::read_dir(folder).and_then(|entries| entries.map(name).collect::<io::Result<Vec<_>>>()) {
+        Ok(names) => is_new(&names),
+        Err(error) => error.kind() == io::ErrorKind::NotFound,
+    }
 }
 
 fn segments_among(names: &[String]) -> Vec<u64> {

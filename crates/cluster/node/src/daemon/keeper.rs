@@ -13,13 +13,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use detector::{Activity, Duty, Usage};
-use hosting::blob_requests;
 use hosting::channel::{Channel, Copying, Incarnation, Notice, Order};
 use hosting::marker::Lent;
+use hosting::{blob_requests, folder};
 use image::BlobWriter;
 use jail::{Jail, Limits};
 use model::bounds::Bounded;
+use model::{RecordState, Stopped};
 use rustix::process::{Pid, PidfdFlags};
+use wire::traffic::LONGEST_LEASE;
 
 use super::Daemon;
 use super::core_usage::CoreUsage;
@@ -56,7 +58,7 @@ impl Keeper {
     fn keep(&self) {
         let (name, mut backoff) = (self.hosted.original.name, FIRST_BACKOFF);
         self.aside(Daemon::prepare_system_files);
-        let mut leave = CpuLeave::new();
+        let (mut leave, mut storeless_since) = (CpuLeave::new(), None);
         loop {
             let started = Instant::now();
             let Some(outcome) = self.hosted.unless_ended(|| self.run_process(&mut leave)) else {
@@ -66,7 +68,8 @@ impl Keeper {
             tracing::warn!(service = %name, "restarting the replica: {cause:#}");
             let holding = Some(format!("the replica on {} is restarting: {cause:#}", self.daemon.name));
             let keeps_ending = backoff > FIRST_BACKOFF && started.elapsed() < STEADY;
-            self.publish(Report { service: self.hosted.service, holding, keeps_ending, ..Report::default() });
+            let report = self.stopped_without_store(&mut storeless_since).unwrap_or_default();
+            self.publish(Report { service: self.hosted.service, holding, keeps_ending, ..report });
             self.aside(|daemon, hosted| {
                 let _changing = daemon.changing.lock();
                 hosted.mend_assignment(&daemon.folder)
@@ -81,6 +84,20 @@ impl Keeper {
             backoff = if crashing { (backoff * 2).min(LONGEST_BACKOFF) } else { FIRST_BACKOFF };
             self.hosted.changed.wait_while_for(&mut self.hosted.status(), |status| !status.ended, backoff);
         }
+    }
+
+    /// A recovery waits to hear what each replica has. One that can't even make its store has nothing, and can't say
+    /// so. `since` is when that was first seen: a process before then may have backed a lease.
+    fn stopped_without_store(&self, since: &mut Option<Instant>) -> Option<Report> {
+        let Placement { generation, standing, .. } = self.hosted.status().placement.clone();
+        let replica = self.daemon.folder.replica(self.hosted.service);
+        let has_nothing = standing.state == RecordState::Suspended
+            && image::damaged_beside(&replica).is_ok_and(|unmoved| unmoved.is_empty())
+            && matches!(replica.join(folder::IMPORT).try_exists(), Ok(false))
+            && image::store::was_never_opened(&self.daemon.folder.store(self.hosted.service));
+        *since = since.or(Some(Instant::now())).filter(|_| has_nothing);
+        let report = Report { generation, stopped: Some(Stopped { copy: None }), ..Report::default() };
+        since.is_some_and(|it| it.elapsed() >= LONGEST_LEASE).then_some(report)
     }
 
     fn mend_folders(&self) -> io::Result<()> {
