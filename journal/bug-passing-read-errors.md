@@ -20,5 +20,9 @@
 
 ## The page file
 
-Open. An independent check of the stores, by a model, gave one block of the page file `EIO` on two replicas for 25 s after a power cut. Both stores stayed aside, in 2 runs of 2: only a start's own verdict leaves the note by which a store is put back.
-The fix to try is to leave it whenever a verdict rests on failed reads alone.
+- **Showed.** An independent check of the stores, by a model, gave one block of the page file `EIO` on two replicas for 25 s after a power cut. Both stores stayed aside, in 2 runs of 2.
+- **Cause.** Only a start's own verdict left the note by which a store is put back. And if the third replica was the primary, it gave the empty ones a copy at once. That ended their second chance, though without a majority they could get no seat.
+- **Fix.** The page file's verdict leaves the note too. The second chance lasts until the replica has a seat. A copy that it has got is set aside in its turn, so a recovery loses nothing by the exchange.
+- **Tests.** `read_errors::so_are_stores_*` and `so_they_are_*`, and `a_page_that_stays_unreadable_*` in `image`.
+- **Cost.** A node may hold one more copy until its replica is repaired.
+- **Left.** A process that starts with a copy can't tell whether that has ever had a seat, and so puts nothing back. `recover` still reads the old store.

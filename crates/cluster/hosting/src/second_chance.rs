@@ -1,7 +1,7 @@
-//! A store that a start set aside for a failed read is put back, if it can be read before anything has replaced it.
+//! A store that was set aside for failed reads is put back, if it can be read before anything has replaced it.
 //!
-//! Meanwhile the replica runs on an empty store, so that the others need not wait to hear from it. That store has another
-//! name, and has acknowledged nothing. So the old one has forgotten nothing, and returns like a machine that was off.
+//! Meanwhile the replica runs on a new store, so that the others need not wait to hear from it. That store has another
+//! name, and no seat yet. So the old one has forgotten nothing, and returns like a machine that was off.
 
 use std::fs;
 use std::path::Path;
@@ -49,8 +49,17 @@ impl SecondChance {
 }
 
 /// For a process that ends, so that the next can [`put_back`] the old store. Its own threads may still use the name.
-pub fn make_way(empty_store: &Path) -> Result<()> {
-    throw_away(empty_store).context("can't make way for the data that was set aside")
+/// A copy is set aside in its turn, since it may be the newest that a recovery will find.
+pub fn make_way(new_store: &Path, has_copy: bool) -> Result<()> {
+    let keep = || {
+        let place = new_store.with_extension("damaged-unseated");
+        if place.try_exists()? {
+            throw_away(&place)?;
+        }
+        fs::rename(new_store, place)
+    };
+    if has_copy { keep() } else { throw_away(new_store) }
+        .context("can't make way for the data that was set aside")
 }
 
 /// Before the store is opened.

@@ -39,7 +39,7 @@ const LONGEST_WAIT_FOR_BLOB: Duration = Duration::from_secs(3);
 pub(super) struct Disk {
     folder: PathBuf,
     store: Store,
-    /// Only while that is empty.
+    /// Only if this process began with that empty, and until it has a seat.
     second_chance: Option<SecondChance>,
     turns: CheckpointTurns,
     pub marker: MarkerFile,
@@ -290,16 +290,17 @@ impl Disk {
         Ok(())
     }
 
-    /// With a primary, a new copy is on its way. A suspended service's recovery counts on the files where they are.
+    /// With a primary that has a majority, a seat is on its way. A suspended service's recovery counts on the files
+    /// where they are.
     fn check_second_chance(&mut self, service: &Service, replica: &TimedReplica) -> Result<()> {
-        self.second_chance.take_if(|_| replica.last().index > 0);
+        self.second_chance.take_if(|_| replica.is_voter());
         if self.second_chance.as_ref().is_some_and(SecondChance::has_come)
             && service.assignment.placement.standing.state == RecordState::Live
             && replica.status().primary.is_none()
         {
-            // It is the empty store's, and would have the old one taken for a copy from the past.
+            // It is the new store's, and would have the old one taken for a copy from the past.
             self.marker.set(None);
-            second_chance::make_way(&self.folder)?;
+            second_chance::make_way(&self.folder, replica.last().index > 0)?;
             bail!("the data that was set aside can be read again");
         }
         Ok(())

@@ -277,6 +277,11 @@ impl Replica {
         self.local.is_resumed
     }
 
+    /// Whether its latest membership names it. Until one does, no commit rests on what it has.
+    pub fn is_voter(&self) -> bool {
+        self.local.is_voter()
+    }
+
     /// Whether the program has failed here more than once, and has not got on anywhere since.
     pub fn keeps_failing(&self) -> bool {
         self.backoff.unresolved_failures(self.latest).is_some_and(|failures| failures > 1)

@@ -55,3 +55,46 @@ fn stores_that_could_not_be_read_after_a_power_cut_are_used_once_they_can() {
     log.each("check_plain", 0..4);
     cluster.await_state("log", State::Protected);
 }
+
+#[test]
+fn so_are_stores_with_a_page_that_could_not_be_read_for_long() {
+    outlast_an_unreadable_page([1, 2].map(Machine::Node));
+}
+
+/// The first node leads the rally.
+#[test]
+fn so_they_are_if_the_primary_is_the_only_one_that_could_read_it() {
+    outlast_an_unreadable_page([2, 3].map(Machine::Node));
+}
+
+fn outlast_an_unreadable_page(victims: [Machine; 2]) {
+    let cluster = three_nodes();
+    let mut log = Log::start(&cluster, "--durability disk");
+    // So little is written to the page file only for a checkpoint. A start then reads it.
+    log.each("append", 0..12);
+    cluster.await_state("log", State::Protected);
+    let stores =
+        victims.map(|node| files(&cluster.lab.disk(node).join("replicas"), "").remove(0).join("store"));
+    let inodes = stores.each_ref().map(|store| {
+        let in_checkpoint = || {
+            // Mere growth makes no checkpoint due. Reading these changes the program's memory.
+            (0..2).for_each(|number| assert_eq!(log.ask(&format!("check {number}")), "True"));
+            let pages = fs::metadata(store.join("pages")).ok().filter(|it| it.len() > 8 << 20)?;
+            let chain = files(store, "increment-").into_iter().chain([store.join("checkpoint")]);
+            let latest = chain.filter_map(|it| fs::metadata(it).ok()?.modified().ok()).max()?;
+            (latest >= pages.modified().unwrap()).then(|| pages.ino())
+        };
+        await_value(in_checkpoint, Option::is_some).unwrap()
+    });
+    cluster.lab.fault(Action::Kill, &[Target::Nodes]).unwrap();
+    for (node, inode) in victims.into_iter().zip(inodes) {
+        fs::write(cluster.lab.disk_fault_file(node), format!("unreadable {inode} {}", 1 << 19)).unwrap();
+    }
+    cluster.lab.fault(Action::Restart, &[Target::Nodes]).unwrap();
+    await_value(|| stores.iter().all(|it| it.with_extension("damaged").exists()), |are_aside| *are_aside);
+    cluster.await_state("log", State::Holding);
+
+    victims.into_iter().for_each(|node| cluster.lab.set_disk_fault(node, None).unwrap());
+    cluster.await_state("log", State::Protected);
+    log.each("check", 0..12);
+}

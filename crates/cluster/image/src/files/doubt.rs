@@ -50,6 +50,9 @@ impl PageFile {
         let others = [0, size / 2, size.saturating_sub(1)];
         let is_local = is_unreadable(&error) && others.into_iter().any(|place| read(place).is_ok());
         let failed_tries = if is_local && failed == doubt.places.start { doubt.failed_tries + 1 } else { 0 };
+        if failed_tries == TRIES {
+            medium.note_unread();
+        }
         if failed_tries == TRIES || is_damage(&error) {
             return Err(io::Error::other(doubt.cause));
         }

@@ -35,6 +35,8 @@ pub trait Medium: Send {
     /// Reads from the disk itself.
     fn read_back(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()>;
     fn punch(&mut self, bytes: Range<u64>);
+    /// It is about to count as damaged for nothing but failed reads, which may yet pass.
+    fn note_unread(&mut self) {}
 }
 
 /// One version of one page of a file.

@@ -60,4 +60,8 @@ impl Medium for OnDisk {
     fn punch(&mut self, bytes: Range<u64>) {
         let _ = gently(|| self.file().map(|file| file.punch(bytes)));
     }
+
+    fn note_unread(&mut self) {
+        super::unread::leave_note(&self.disk.path(""));
+    }
 }

@@ -1,8 +1,8 @@
 //! A read has failed while a folder was being loaded. That is damage only if it fails again, and the disk gives
 //! other reads before and after. A disk that is down or late says nothing of what it holds.
 //!
-//! A start can't wait between its tries, so its verdict is not final. It leaves a note in the folder, which is worth
-//! another load once all of it has been read.
+//! A start can't wait between its tries, and the page file can't wait for ever. So their verdicts are not final. They
+//! leave a note in the folder, which is worth another load once all of it has been read.
 
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom};
@@ -69,13 +69,17 @@ pub fn judge_at_once<T>(
         load().inspect_err(|error| is_unread = matches!(error, StoreError::Unread(_)))
     });
     if is_unread && matches!(verdict, Err(StoreError::Corrupt(_))) {
-        // Without it, only a recovery reads the folder again.
-        let _ = File::create(folder.join(UNREAD));
+        leave_note(folder);
     }
     verdict
 }
 
-/// Whether a start gave the folder up for a failed read alone, and all of it has been read since.
+/// If that fails, only a recovery reads the folder again.
+pub(super) fn leave_note(folder: &Path) {
+    let _ = File::create(folder.join(UNREAD));
+}
+
+/// Whether the folder was given up for failed reads alone, and all of it has been read since.
 pub fn is_readable_again(folder: &Path) -> bool {
     folder.join(READ_SINCE).exists()
 }

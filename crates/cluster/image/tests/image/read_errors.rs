@@ -37,6 +37,12 @@ impl Machine {
         Replica::open_with(&self.folder.path().join("store"), self.options())
     }
 
+    fn becomes_readable(&self) -> bool {
+        let (folder, pauses) = (self.folder.path().join("store"), Cell::new(0));
+        store::await_readable(&folder, &self.options(), || pauses.replace(pauses.get() + 1) < 3);
+        store::is_readable_again(&folder)
+    }
+
     /// The store must say that it is in trouble, and be as good as before once the disk is back.
     #[track_caller]
     fn assert_outlasts_the_fault(&self, Replica { store, image }: &Replica) {
@@ -80,7 +86,7 @@ fn a_store_is_not_taken_for_damaged_if_it_is_opened_while_its_disk_is_down() {
 }
 
 #[test]
-fn a_page_that_stays_unreadable_among_readable_ones_is_damage() {
+fn a_page_that_stays_unreadable_among_readable_ones_is_damage_until_it_is_read() {
     let machine = Machine::new();
     let Replica { store, mut image } = machine.start().unwrap();
     let pages = fs::metadata(machine.folder.path().join("store/pages")).unwrap();
@@ -88,6 +94,12 @@ fn a_page_that_stays_unreadable_among_readable_ones_is_damage() {
     scrub(&mut image);
     await_that(|| matches!(store.durable(), Err(StoreError::Corrupt(_))));
     assert!(image.read(FILE, 3 * PAGE, &mut [0]).is_err());
+
+    drop((store, image));
+    assert!(!machine.becomes_readable());
+    machine.set_fault("");
+    assert!(machine.becomes_readable());
+    assert!(contents(&machine.start().unwrap().image, MEGABYTE).unwrap() == machine.bytes);
 }
 
 #[test]
@@ -155,16 +167,11 @@ fn a_store_that_a_start_gave_up_is_worth_another_only_once_the_error_has_passed(
     let checkpoint = fs::metadata(folder.join("checkpoint")).unwrap();
     machine.set_fault(&format!("unreadable {} 0", checkpoint.ino()));
     assert!(matches!(machine.start(), Err(StoreError::Corrupt(_))));
-    let becomes_readable = || {
-        let pauses = Cell::new(0);
-        store::await_readable(&folder, &machine.options(), || pauses.replace(pauses.get() + 1) < 3);
-        store::is_readable_again(&folder)
-    };
-    assert!(!becomes_readable());
+    assert!(!machine.becomes_readable());
     machine.set_fault("");
-    assert!(becomes_readable());
+    assert!(machine.becomes_readable());
     assert!(contents(&machine.start().unwrap().image, MEGABYTE).unwrap() == machine.bytes);
 
     fs::write(folder.join("checkpoint"), "wrong bytes").unwrap();
-    assert!(matches!(machine.start(), Err(StoreError::Corrupt(_))) && !becomes_readable());
+    assert!(matches!(machine.start(), Err(StoreError::Corrupt(_))) && !machine.becomes_readable());
 }
