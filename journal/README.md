@@ -242,6 +242,7 @@ Many of these are mended in part, and a title tells of what first showed. The [k
 - [A connection that a saving child holds ends late](bug-close-behind-a-child.md).
 - [Stalls of over 3 s with no known cause](bug-unexplained-stalls.md).
 - [A Java server that has just started falls behind](bug-young-java.md).
+- [Drains of a full cluster stall when the host takes its cores away](bug-drain-without-cores.md).
 - [New clients once waited 60 s for a service that was protected](bug-late-second-load.md).
 - [After an outage, a connection that has just moved gigabytes waits for its own timer](bug-replay-after-gigabytes.md).
 - [A `cp` of very many files holds up clients](bug-copy-of-many-files.md).
@@ -306,6 +307,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A restarted backup with a slow disk never caught up](bug-image-never-stored.md).
 - [A recovery that had come to nothing wiped out the service later](bug-recovery-that-strikes-later.md).
 - [Clients wait for a primary whose large packets are lost](bug-primary-loses-large-packets.md).
+- [A full machine fell silent, since its heartbeats waited for the heap's lock](bug-heartbeats-wait-for-the-heap.md).
 - [After a rally had come to nothing, the next was two seconds late](bug-slow-second-rally.md).
 
 ### Disks and files

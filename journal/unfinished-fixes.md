@@ -4,7 +4,6 @@ None of these is in the product: each still lacks its proof. The leads come from
 
 ## Tests that failed once
 
-- **`drains::so_is_every_node_of_a_full_cluster_of_six`** waited 4.07 s, with p99 at 1.96 s, while the host withheld 710 s of 16 cores in 143 s. The suspect is `Shedding` in `detector`: a machine that is only full of its own primaries lets them go as fast as one that is robbed of its cores, and overloads their heirs. The draft tells the two apart by each primary's usual share of CPU, and lets a full machine shed one in sixteen at a step.
 - **`restoring::restored_threads_do_not_each_wait_for_their_stacks`** had 303 page-ins, where 250 are allowed. Fourteen traced runs, eight of them crowded, had 58 to 118. `may_copy_much` depends on time, and may make `open_all` stop early.
 
 ## Drafts

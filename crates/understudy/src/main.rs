@@ -59,13 +59,16 @@ mod update;
 mod variables;
 mod web;
 
+use std::alloc::System;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use ::control::api::Change;
 use ::control::home::Home;
+use ::sandbox::UrgentApart;
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use shortage::Patient;
 
 /// Runs unmodified Linux servers as fault-tolerant services.
 #[derive(Parser)]
@@ -184,7 +187,7 @@ enum Command {
 shortage::start_threads_safely!();
 
 #[global_allocator]
-static HEAP: shortage::Patient<std::alloc::System> = shortage::Patient(std::alloc::System);
+static HEAP: Patient<UrgentApart<System>> = Patient(UrgentApart(System));
 
 fn main() -> ExitCode {
     completions::answer_shell(Arguments::command);

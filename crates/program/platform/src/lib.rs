@@ -60,7 +60,7 @@ pub use keys::{KERNEL_KEY_RIGHTS, has_protection_keys};
 pub use loader::{EntryPoints, executable_base};
 pub use memory::{Access, LentFile, Mapping};
 pub use platform::{Platform, ProcessId};
-pub use priority::run_in_real_time;
+pub use priority::{UrgentApart, run_in_real_time};
 pub use private::{PrivateMapping, Reader};
 pub use shared::SharedMemory;
 pub use stub::{LABELS, is_in_stub};

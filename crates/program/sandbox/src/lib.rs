@@ -34,7 +34,9 @@ use image::Image;
 pub use kernel::fs::DiskUse;
 pub use kernel::{ExitStatus, LAST_CORE, LaunchError, SpaceId, Stream};
 use operations::health::{Examination, Finding};
-pub use platform::{CpuFeatures, FaultLog, Heap, XsaveLayout, host_wall_clock, run_in_real_time};
+pub use platform::{
+    CpuFeatures, FaultLog, Heap, UrgentApart, XsaveLayout, host_wall_clock, run_in_real_time,
+};
 use platform::{Platform, Tracking};
 use runtime::protocol::{Boot, Mail};
 use state::Format;
