@@ -666,6 +666,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 
 ### Checks that could pass a bug
 
+- [A test's disk in memory waited for itself](bug-test-disk-waits-for-itself.md).
 - [Two tests failed once in a crowded run](bug-two-failures-in-a-crowded-run.md).
 - [The scale benchmark missed a whole repair](bug-repair-between-two-looks.md).
 - [On under four cores, twenty fault tests passed whatever happened](bug-tests-that-could-not-fail.md).

@@ -31,8 +31,8 @@ pub struct Device {
 impl Device {
     pub fn new() -> io::Result<Self> {
         let bytes = MmapOptions::new().len(SIZE as usize).no_reserve_swap().map_anon()?;
-        // Without them it only takes more of the test's processor time.
-        _ = bytes.advise(Advice::HugePage);
+        // To make room for one, Linux moves other pages, and waits for any that this very disk has yet to write.
+        _ = bytes.advise(Advice::NoHugePage);
         Ok(Self {
             bytes: Arc::new(bytes.into()),
             costs: Costs::new(Instant::now()).into(),
@@ -107,7 +107,10 @@ impl Filesystem for Device {
         let place = within(offset, data.len() as u64);
         let length = place.len();
         let end = self.costs.lock().end_of(Instant::now(), length);
-        self.bytes.lock()[place].copy_from_slice(&data[..length]);
+        let mut bytes = self.bytes.lock();
+        // One call in place of a fault for each page.
+        _ = bytes.advise_range(Advice::PopulateWrite, place.start, length);
+        bytes[place].copy_from_slice(&data[..length]);
         self.later.at(end, move || reply.written(length as u32));
     }
 

@@ -48,3 +48,12 @@ fn nothing_is_left_though_a_file_is_still_open() {
     assert!(!folder.exists());
     assert!(!fs::read_to_string("/proc/self/mounts").unwrap().contains(folder.to_str().unwrap()));
 }
+
+#[test]
+fn it_takes_no_huge_page_which_could_make_it_wait_for_itself() {
+    let (_disk, open) = mount();
+    open().write_all_at(&MmapMut::map_anon(16 << 20).unwrap(), 0).unwrap();
+    let server = fs::read_to_string("/proc/thread-self/children").unwrap();
+    let mappings = fs::read_to_string(format!("/proc/{}/smaps", server.trim())).unwrap();
+    assert!(!mappings.lines().any(|it| it.starts_with("VmFlags") && it.contains(" hg")), "{mappings}");
+}
