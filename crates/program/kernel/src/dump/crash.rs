@@ -20,11 +20,9 @@ use crate::{Backing, ExitStatus, Host, Pid, Tid};
 const LARGEST_KEPT: u64 = 256 << 20;
 /// A forked worker keeps its locks and its client meanwhile, while the service goes on around it.
 const LARGEST_OF_A_FORK: u64 = 16 << 20;
-/// The most that is kept of stacks and small pieces, once the time is up.
+/// Enough for the stacks.
 const KEPT_HOWEVER_SLOW: u64 = 32 << 20;
-/// Such pieces have the libraries' headers and the loader's list of them, without which a stack can't be read.
-const SMALL_PIECE: u64 = 256 << 10;
-/// Beyond those, a kept core grows only for so long after the crash. Linux would have written none.
+/// Beyond that size, a kept core grows only for so long after the crash. Linux would have written none.
 const TIME_TO_KEEP: Duration = Duration::from_secs(1);
 /// After a worker's core has been kept, no other's is for this many times as long as that took.
 /// Else clients that can make workers crash could fill the service's links with cores.
@@ -70,16 +68,6 @@ struct Piece {
 impl Crashes {
     pub fn has(&self, tid: Tid) -> bool {
         !self.writing.is_empty() && self.writing.contains_key(&tid)
-    }
-
-    /// Where a core that has `written` bytes can end. The small pieces follow the stacks, however large those are.
-    fn end_of_essentials(&self, tid: Tid, written: u64) -> u64 {
-        if written >= KEPT_HOWEVER_SLOW {
-            return written;
-        }
-        let ends = || self.pieces.range((tid, 0)..=(tid, u64::MAX)).map(|(&(_, end), _)| end);
-        let small = ends().zip(ends().skip(1)).filter(|(start, end)| end - start <= SMALL_PIECE);
-        small.map(|(_, end)| end.min(KEPT_HOWEVER_SLOW)).fold(written, u64::max)
     }
 }
 
@@ -145,8 +133,7 @@ impl Call<'_> {
         let (mut crash, mut chunk) = (self.kernel.crashes.writing[self.tid].clone(), Vec::new());
         let mut is_done = self.kernel.pending_signals(self.tid).contains(Signal::SIGKILL);
         if self.now() - crash.began >= TIME_TO_KEEP {
-            let end = self.kernel.crashes.end_of_essentials(self.tid, crash.written);
-            crash.files.iter_mut().for_each(|file| file.cut_if_kept(end));
+            crash.files.iter_mut().for_each(|file| file.cut_if_kept(crash.written.max(KEPT_HOWEVER_SLOW)));
         }
         while !is_done && !self.is_turn_over() {
             let mut left =
