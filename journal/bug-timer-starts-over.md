@@ -6,6 +6,8 @@
   A long computation that changes little started over in the same way.
 - **Fix.** One more epoch follows half a second after a request, a promotion, or an epoch that had packets or found the program awake (`replica-process/src/program/follow_up.rs`).
   A program that only ticks is found asleep, which ends the series. A node doesn't take these epochs for a sign of clients.
+- **A gap in it.** An independent check, by a model, had a program print a line 50 ms after its answer, and then sleep. It was 7 s late again: the line's epoch had called off the one that was owed.
+  Now only an epoch that is not early ends the series. Test: `an_early_epoch_without_packets_*`, in `replica-process`.
 - **Test.** `clocks::a_timer_that_is_set_after_the_last_output_*` was 5.2 s late without it. `clocks::a_service_that_only_ticks_*` checks that the series ends.
 - **Cost.** An epoch of under 1 MB at the end of each spell of traffic, and two a second while a program computes in silence.
   A handshake's last ACK or an unanswered datagram now gets into an epoch, so tests that let one lie for seconds no longer depend on its replay (`life::out_of_touch`, `old_bytes::datagrams_that_nothing_answers_*`).

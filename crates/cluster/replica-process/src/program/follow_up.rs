@@ -29,7 +29,9 @@ impl FollowUp {
     }
 
     pub fn note_cut(&mut self, ended: Instant, cut: &budget::Cut) {
-        self.due = (cut.packets > 0 || cut.reading.is_awake).then_some(ended + DELAY);
+        // A log line or a scrub may bring a cut before the program has set its timer.
+        let owed = self.due.filter(|due| *due > ended);
+        self.due = (cut.packets > 0 || cut.reading.is_awake).then_some(ended + DELAY).or(owed);
     }
 }
 
@@ -45,12 +47,20 @@ mod tests {
         let mut follow_up = FollowUp::new(now);
         assert_eq!(follow_up.due(), Some(now + DELAY));
         for (packets, is_awake, is_followed) in [(1, false, true), (0, true, true), (0, false, false)] {
-            let reading = Reading { is_awake, ..Reading::default() };
-            follow_up.note_cut(now + DELAY, &Cut { packets, reading, ..Cut::default() });
-            assert_eq!(follow_up.due(), is_followed.then_some(now + 2 * DELAY));
+            let (due, reading) = (follow_up.due().unwrap(), Reading { is_awake, ..Reading::default() });
+            follow_up.note_cut(due, &Cut { packets, reading, ..Cut::default() });
+            assert_eq!(follow_up.due(), is_followed.then_some(due + DELAY));
         }
         follow_up.note_request(now + 5 * DELAY);
         follow_up.note_request(now + 6 * DELAY);
         assert_eq!(follow_up.due(), Some(now + 6 * DELAY), "a stream of requests puts it off");
+    }
+
+    #[test]
+    fn an_early_epoch_without_packets_leaves_the_follow_up_due() {
+        let now = Instant::now();
+        let mut follow_up = FollowUp::new(now);
+        follow_up.note_cut(now + DELAY / 10, &Cut::default());
+        assert_eq!(follow_up.due(), Some(now + DELAY));
     }
 }
