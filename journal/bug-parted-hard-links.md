@@ -12,6 +12,7 @@
 
 - **Showed.** An independent check of upgrades, by a model, ran `run --copy` onto nodes of e60a440. The names of one file became separate files, without a word. `cp --overwrite` does the same.
 - **Cause.** That release joins only an image's hard links.
-- **Fix.** Both refuse such a copy, and name the node to upgrade. For a new service any node counts, since it has yet to be placed.
+- **Fix.** Both refuse such a copy, and name the node to upgrade. For a new service any node counts that is not drained, since it has yet to be placed.
+  At first drained ones counted too, which an independent check, by a model, found.
 - **Test.** `last_release::none_of_its_nodes_is_left_to_part_*`.
 - **No bug.** The same check saw "1 to update" for an unchanged fleet file after the upgrade. Its script had changed that service's `--memory`, which was the only difference that `apply` listed.

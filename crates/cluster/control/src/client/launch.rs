@@ -62,7 +62,8 @@ impl Cluster {
                 let program = image::listing::unstow(&spec.program, blobs)?;
                 if let Some(link) = copied_hard_link(&program) {
                     let fleet = self.fleet(Scope::Service(*name)).await?;
-                    fleet.require_hard_links(fleet.nodes.keys().copied(), link)?;
+                    let candidates = fleet.nodes.keys().copied().filter(|it| !fleet.draining.contains(it));
+                    fleet.require_hard_links(candidates, link)?;
                 }
                 files.insert(digest.clone(), BTreeSet::from_iter(program.blobs()));
                 admission.specs.insert(digest.clone(), (*spec).clone());

@@ -227,4 +227,17 @@ fn none_of_its_nodes_is_left_to_part_a_copys_hard_links() {
     for command in ["run other --copy linked:/app -- sleep 600", "cp --overwrite linked app:/new"] {
         cluster.refused(command, "would make separate files of");
     }
+
+    // A drained node can get no service, whatever its release.
+    cluster.ok("rm app");
+    cluster.ok("drain n4");
+    for node in (1..=3).map(Machine::Node) {
+        stop(&cluster, node);
+        cluster.ok(&format!("dev fault restart {node}"));
+    }
+    for node in cluster.fleet().nodes.into_keys().take(3) {
+        await_value(|| cluster.node(node), |it| it.state == NodeState::Up && it.versions.keeps_hard_links());
+    }
+    cluster.ok("run other --copy linked:/app -- sleep 600");
+    assert_eq!(cluster.ok("exec other -- stat -c %h /app/a"), "2\n");
 }
