@@ -24,3 +24,11 @@
   To tell them apart, every page would have to fault at its first store, for about 140 µs. Test: `open_bugs::a_page_that_was_given_*`, in the sandbox's tests.
 - **A pipe or socket refuses a buffer that has a bad page with `EFAULT`,** where Linux may first move some pages. How many depends on its own buffers. No byte is lost. Test: `open_bugs::a_pipe_takes_*`.
 - **Left as it is.** Linux also sends a pipe's writer `SIGIO` when a read fails with `EAGAIN`. That announces nothing.
+
+## After those fixes
+
+An independent check, by a model, compared 4,500 random sequences of calls with Linux: 33 differed, where 2,269 had. In 21 of them `mremap` succeeded and Linux's failed.
+
+- **A regression, mended.** After `MCL_FUTURE | MCL_ONFAULT`, `MAP_POPULATE` and `MAP_LOCKED` copied a file's last page, which then missed appends. Test: `locking_everything_copies_a_files_last_page`.
+- **Open, with no test.** A page that was locked while read-only, or by an `mlock` that failed, misses the file's bytes after a cut or an append.
+  An open `O_TMPFILE` doesn't keep its removed folder, so `IN_DELETE_SELF` comes early. A store to a read-only mapping past the file's end gives `SIGBUS`, and on Linux `SIGSEGV`.

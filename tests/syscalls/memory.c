@@ -380,7 +380,10 @@ TEST(locking_everything_copies_a_files_last_page) {
     char *after = mmap(NULL, PAGE, RW, MAP_PRIVATE, file, 0);
     CHECK_EQ(mlockall(MCL_FUTURE | MCL_ONFAULT), 0);
     char *on_fault = mmap(NULL, PAGE, RW, MAP_PRIVATE, file, 0);
+    char *populated = mmap(NULL, PAGE, RW, MAP_PRIVATE | MAP_POPULATE, file, 0);
+    char *locked = mmap(NULL, PAGE, RW, MAP_PRIVATE | MAP_LOCKED, file, 0);
     CHECK(write(file, "b", 1) == 1 && before[10] == 0 && after[10] == 0 && on_fault[10] == 'b');
+    CHECK(populated[10] == 'b' && locked[10] == 'b');
 }
 
 TEST(a_lock_copies_all_that_was_appended) {

@@ -125,9 +125,18 @@ fn mmap(
 }
 
 fn lock_if_asked(cx: &mut Call, area: &Area, flags: u32) {
-    for mark in [Mark::Locked, Mark::Populated].into_iter().filter(|_| flags & MAP_LOCKED != 0) {
-        cx.kernel.memory.marks.add((cx.space, mark), &(area.start..area.end));
+    let range = area.start..area.end;
+    if flags & MAP_LOCKED != 0 && !is_locked_on_fault_once_mapped(cx, &range) {
+        for mark in [Mark::Locked, Mark::Populated] {
+            cx.kernel.memory.marks.add((cx.space, mark), &range);
+        }
     }
+}
+
+/// After `MCL_FUTURE | MCL_ONFAULT`, no flag of `mmap` populates anything.
+fn is_locked_on_fault_once_mapped(cx: &Call, range: &Range<GuestAddr>) -> bool {
+    let has = |mark| !cx.kernel.memory.marks.within((cx.space, mark), range).is_empty();
+    has(Mark::LockedOnceMapped) && !has(Mark::PopulatedOnceMapped)
 }
 
 /// Stores are not seen as they happen. So a file counts as changed when they become possible, and when they are synced.
@@ -151,7 +160,9 @@ fn finish_private_mapping(
         |_, part| part.needs_copy_for(protection),
         |cx, step| {
             cx.protect(step, protection)?;
-            if flags & (MAP_POPULATE | MAP_NONBLOCK) == MAP_POPULATE {
+            if flags & (MAP_POPULATE | MAP_NONBLOCK) == MAP_POPULATE
+                && !is_locked_on_fault_once_mapped(cx, step)
+            {
                 _ = cx.populate(step);
             }
             Ok(())
