@@ -30,3 +30,5 @@
 - **Fix.** Only members with a seat count, since no other needs a leaver to rally (`seated_members`). A lost newcomer that can't be replaced changes places with one that is ready (`pass_over`).
 - **Tests.** `five_replicas::a_drain_ends_though_*`, and `a_drain_ends_once_its_seat_is_taken_*` in `control`.
 - **Cost.** Two of the three voters may then share a rack until the growth ends, as after any drain with no better node.
+- **Open.** An independent check, by a model, let the newcomer die first, and then a voter. The service had two voters after 59 s, twice, while the other newcomer waited for a seat.
+  A dead voter with nowhere to go stays a member, so `pass_over` does nothing. To try: let it change places with a ready newcomer, and have the primary give up a silent voter that is not among the first three.

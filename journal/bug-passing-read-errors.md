@@ -26,3 +26,5 @@
 - **Tests.** `read_errors::so_are_stores_*` and `so_they_are_*`, and `a_page_that_stays_unreadable_*` in `image`.
 - **Cost.** A node may hold one more copy until its replica is repaired.
 - **Left.** A process that starts with a copy can't tell whether that has ever had a seat, and so puts nothing back. `recover` still reads the old store.
+  An independent check, by a model, showed that in both modes: the service still held 25 s after the errors had ended.
+  To try: a note in the new store's folder that it has had no seat, removed durably before it acknowledges a membership that names it.

@@ -140,6 +140,16 @@ fn a_client_that_only_listens_hears_in_time_after_a_reboot_on_the_slowest_disks(
 }
 
 #[test]
+fn clients_are_served_in_time_after_two_rare_storms() {
+    for (seed, mix) in [(990_009_824, Mix::LostEtcd), (990_019_685, Mix::OldDisks)] {
+        let verdict = run(seed, Options { mix, ..Options::default() }).map(drop).map_err(|it| it.0);
+        let is_this_wait = |why: &String| why.contains("stalled for over 3 s after the storm's end");
+        assert!(verdict.as_ref().err().is_none_or(is_this_wait), "{verdict:?}");
+        known_bug::may_show("rare-holds", verdict);
+    }
+}
+
+#[test]
 fn a_seed_replays_its_run() {
     for seed in 0..10 {
         assert_eq!(run(seed, Options::default()), run(seed, Options::default()));

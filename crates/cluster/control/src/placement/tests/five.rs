@@ -112,3 +112,26 @@ fn a_drain_ends_once_its_seat_is_taken_though_a_growth_cannot() {
     let reason = ServiceStatus::all(&world.fleet).remove(0).reason.unwrap();
     assert!(reason.contains(&format!("{waiting} has its copy, and waits for a seat")), "{reason}");
 }
+
+#[test]
+fn a_dead_voter_gives_way_to_the_ready_newcomer_of_a_growth_that_has_lost_the_other() {
+    let mut world = World::new(5, 3).with_services(1);
+    let (id, [primary, backup, dead]) = (ServiceId(0), world.members());
+    let mut service = world.fleet.services[&id].clone();
+    service.placement = Planner::new(&world.fleet).resize(&service, Replicas::Five).unwrap();
+    let Placement { members, generation, .. } = service.placement;
+    let (waiting, lost) = (members[3], members[4]);
+    world.fleet.services.insert(id, service);
+    let current = [primary, backup, waiting];
+    for node in current {
+        let mut report = report(node, 1, primary, &[primary, backup, dead, waiting, lost], &current);
+        report.replica.members.iter_mut().skip(3).for_each(|it| it.voter = false);
+        report.replica.generation = generation;
+        world.fleet.reports.insert(node, [(id, report)].into());
+    }
+    [dead, lost].iter().for_each(|node| _ = world.fleet.reports.remove(node));
+    world.decide();
+    world.now += Duration::from_secs(600);
+    let gets_seat = world.decide().first().is_some_and(|it| it.placement.members[..3].contains(&waiting));
+    known_bug::shows("four-voters", if gets_seat { Ok(()) } else { Err(format!("{waiting} gets no seat")) });
+}
