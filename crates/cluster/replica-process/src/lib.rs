@@ -264,14 +264,14 @@ impl Process {
 
         self.launch_if_due()?;
         // The replay goes before a stop too, or the program would never see what clients had sent.
-        let awaits_replay = self.intake.awaits_replay();
+        let awaits_replay = self.awaits_replay();
         if !awaits_replay {
             self.service.serve_operators(now, &self.daemon.channel)?;
         }
         self.cut_if_due(now)?;
         self.take_input()?;
         self.service.carry_out_due_commands(&self.daemon.channel)?;
-        if awaits_replay && !self.intake.awaits_replay() {
+        if awaits_replay && !self.awaits_replay() {
             self.service.serve_operators(now, &self.daemon.channel)?;
         }
 
@@ -410,6 +410,14 @@ impl Process {
         Ok(())
     }
 
+    fn is_replaying_in_steps(&self) -> bool {
+        self.service.program().is_some_and(|program| program.replay_due().is_some())
+    }
+
+    fn awaits_replay(&self) -> bool {
+        self.intake.awaits_replay() || self.is_replaying_in_steps()
+    }
+
     /// What the budget says to do now, on a primary.
     fn plan(&mut self) -> Option<Plan> {
         let group = Group {
@@ -419,7 +427,7 @@ impl Process {
         let (path, program) = (self.path(), self.service.program_mut()?);
         program.budget.path = path;
         let plan = program.plan(Instant::now(), group);
-        let is_gathering = self.intake.is_gathering();
+        let is_gathering = self.intake.is_gathering() || self.is_replaying_in_steps();
         let takes_input =
             plan.takes_input || self.has_input_left || is_gathering || self.replica.awaits_gateways();
         Some(Plan { takes_input, cuts: plan.cuts && !is_gathering, ..plan })
@@ -437,6 +445,9 @@ impl Process {
 
     /// Hands the replica all that the gateways have sent, unless that is to gather for longer.
     fn take_input(&mut self) -> Result<()> {
+        if let Some(program) = self.service.program_mut().filter(|it| it.replay_due().is_some()) {
+            program.go_on_replaying(Instant::now());
+        }
         if let Some(program) = self.service.program_mut().filter(|it| it.input_due().is_some()) {
             program.let_in(Instant::now(), []);
         }
@@ -483,7 +494,7 @@ impl Process {
                 self.intake.note_fence_passed(now);
             }
             let gathered = self.intake.take_gathered(now, |journey| program.elapsed(now, journey));
-            program.let_in(now, gathered);
+            program.let_in_replay(now, gathered);
             self.act()?;
         }
         Ok(())
@@ -599,6 +610,7 @@ impl Process {
         let primary = self.service.program_mut().zip(plan);
         let review = primary.as_ref().and_then(|(program, plan)| program.review_at(*plan));
         let input = primary.as_ref().and_then(|(program, _)| program.input_due());
+        let step = primary.as_ref().and_then(|(program, _)| program.replay_due());
         let look = self.disk.base_files.deadline();
         let deadline = [
             busy.then(Instant::now),
@@ -606,6 +618,7 @@ impl Process {
             self.peers.links.deadline(),
             review,
             input,
+            step,
             look,
             self.intake.deadline(),
             self.sharing.deadline(),

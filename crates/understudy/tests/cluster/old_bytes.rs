@@ -31,6 +31,21 @@ while True:
         except OSError: words = []
         if not words and own is not listener: ready.unregister(own), own.close()
 ";
+/// The same for words, with a thread for each connection. An old word takes it some work.
+const THREADED_RECORDER: &str = "
+import socket, threading, zlib
+listener, seen = socket.create_server(('', 7000), backlog=4096), []
+def serve(peer):
+    try:
+        peer.send(b'hello\\n')
+        while words := peer.recv(4096).split():
+            if b'old' in words[0]: zlib.compress(bytes(1 << 19))
+            seen.extend(word for word in words if word != b'?')
+            if b'?' in words: peer.sendall(b' '.join(seen) + b'\\n')
+    except OSError: pass
+    peer.close()
+while True: threading.Thread(target=serve, args=listener.accept()[:1]).start()
+";
 const CLIENTS: usize = 24;
 /// Bytes that have waited this long are stale, unless the service has held.
 const LONG: Duration = PROMISED_STALL.saturating_add(Duration::from_secs(1));
@@ -38,8 +53,12 @@ const LONG: Duration = PROMISED_STALL.saturating_add(Duration::from_secs(1));
 const TIMEOUT: Duration = Duration::from_millis(100);
 
 fn start(nodes: u16, gateways: u16) -> TestCluster {
+    start_recorder(RECORDER, nodes, gateways)
+}
+
+fn start_recorder(recorder: &str, nodes: u16, gateways: u16) -> TestCluster {
     let cluster = TestCluster::with(Layout { nodes, gateways, ..Layout::default() });
-    std::fs::write(cluster.scratch("recorder.py"), RECORDER).unwrap();
+    std::fs::write(cluster.scratch("recorder.py"), recorder).unwrap();
     cluster.ok("run recorder --copy recorder.py:/recorder.py -- /usr/bin/python3 -BS /recorder.py");
     cluster.await_route_via(&Vec::from_iter(1..=gateways));
     cluster
@@ -151,6 +170,39 @@ fn requests_before_a_reset_outlast_a_long_hold_and_go_ahead_of_newer_ones() {
         assert_seen_once(earlier, &old_words);
         assert_seen_once(later, &new_words);
     }
+}
+
+/// In each pair the abandoned connection has the higher descriptor.
+fn assert_replay_keeps_its_order(recorder: &str) {
+    let cluster = start_recorder(recorder, 3, 1);
+    for (fault, cure) in [("pause", "resume"), ("kill", "restart")] {
+        cluster.await_state("recorder", State::Protected);
+        let pairs = [(); 2].map(|()| [(); 2].map(|()| greeted(&cluster, 1)));
+        cluster.ok(&format!("dev fault {fault} nodes"));
+        let (mut words, mut patient) = (Vec::new(), Vec::new());
+        for [new, old] in pairs {
+            words.extend(say_and_give_up(old, &format!("{fault}-old-{}", patient.len())));
+            thread::sleep(2 * TIMEOUT);
+            words.extend(say(&new, &format!("{fault}-new-{}", patient.len())));
+            patient.extend(new);
+        }
+        cluster.ok(&format!("dev fault {cure} nodes"));
+        patient.iter().for_each(|client| _ = ask(client));
+        let seen = ask(&greeted(&cluster, 1)[0]);
+        let place = |word| seen.iter().position(|it| it == word);
+        assert_seen_once(&seen, &words);
+        assert!(words.chunks(2).all(|pair| place(&pair[0]) < place(&pair[1])), "{seen:?}");
+    }
+}
+
+#[test]
+fn a_replay_keeps_its_order_in_a_server_that_uses_select() {
+    assert_replay_keeps_its_order(&RECORDER.replace("DefaultSelector", "SelectSelector"));
+}
+
+#[test]
+fn a_replay_keeps_its_order_in_a_server_with_threads() {
+    assert_replay_keeps_its_order(THREADED_RECORDER);
 }
 
 #[test]

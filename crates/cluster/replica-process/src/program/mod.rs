@@ -11,6 +11,7 @@ mod overtaking;
 pub mod records;
 mod ring;
 mod scrub;
+mod steps;
 mod updates;
 
 use std::collections::VecDeque;
@@ -35,6 +36,7 @@ use self::machines::Origins;
 use self::overtaking::Overtaking;
 use self::records::LogTail;
 use self::scrub::ScrubPace;
+use self::steps::{Activity, Steps};
 use super::clock::Clock;
 
 const FIRST_RESTART_DELAY: Duration = Duration::from_millis(100);
@@ -101,6 +103,7 @@ pub(super) struct Program {
     /// Whether it was kept from running when it last had its turn.
     is_paused: bool,
     scrub: ScrubPace,
+    steps: Steps,
     follow_up: FollowUp,
     wants_follow_up: bool,
     farewell: Option<farewell::Farewell>,
@@ -196,6 +199,7 @@ impl Program {
             was_busy: false,
             is_paused: false,
             scrub: ScrubPace::new(now),
+            steps: Steps::default(),
             follow_up: FollowUp::new(Instant::now()),
             wants_follow_up: false,
             farewell: None,
@@ -331,8 +335,32 @@ impl Program {
     /// Clients' packets, in the order in which they have reached the gateways.
     pub fn let_in(&mut self, now: Instant, packets: impl IntoIterator<Item = (Bytes, state::Journey)>) {
         for (packet, journey) in self.ledger.overtaking.admit(now, packets) {
+            if let Some((packet, journey)) = self.steps.admit(now, packet, journey) {
+                self.deliver(now, &packet, journey);
+            }
+        }
+    }
+
+    /// The same for what has gathered in a hold, which may go in [`steps`].
+    pub fn let_in_replay(&mut self, now: Instant, packets: Vec<(Bytes, state::Journey)>) {
+        self.steps.add_replay(now, self.ledger.overtaking.admit(now, packets));
+        self.go_on_replaying(now);
+    }
+
+    pub fn go_on_replaying(&mut self, now: Instant) {
+        let activity = match self.sandbox() {
+            Some(sandbox) if sandbox.is_serving() => Activity::Serving,
+            Some(sandbox) if !sandbox.is_asleep() => Activity::Computing,
+            _ => Activity::Asleep,
+        };
+        for (packet, journey) in self.steps.take_due(now, activity) {
             self.deliver(now, &packet, journey);
         }
+    }
+
+    /// When `go_on_replaying` is next to be called, if a replay has steps left.
+    pub fn replay_due(&self) -> Option<Instant> {
+        self.steps.deadline(Instant::now)
     }
 
     /// When `let_in` is next to be called, if some of those or a command wait for a gateway that runs late.
@@ -500,6 +528,7 @@ impl Program {
         self.follow_up.note_cut(began + cut.pause, &cut);
         counters.follow_ups += u64::from(std::mem::take(&mut self.wants_follow_up) && !has_packets);
         self.budget.note_cut(cut);
+        self.steps.note_cut();
         self.uncommitted.push_back(Uncommitted { index, cut_at: began, has_packets, mark, visible });
         counters.epochs += 1;
         counters.epoch_bytes += epoch.payload.len() as u64;

@@ -148,7 +148,9 @@ impl Kernel {
 
     /// Makes every IP packet that is due. Call it just before saving, and hold the packets.
     pub fn transmit(&mut self, now: Moment, emit: &mut dyn FnMut(&[u8])) -> Mark {
-        self.with_stack(|stack| stack.transmit(now, emit))
+        let mark = self.with_stack(|stack| stack.transmit(now, emit));
+        self.epolls.save_lines();
+        mark
     }
 
     /// The packets of `mark`, and all earlier ones, have left.
@@ -167,6 +169,7 @@ impl Kernel {
         self.with_stack(|stack| stack.resume_after_takeover(now));
         self.guess_held_closes(now);
         self.make_up_for_wake_ups();
+        self.review_restored_candidates();
     }
 
     /// Resets every connection with the outside. Listeners stay.

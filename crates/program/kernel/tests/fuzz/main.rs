@@ -3,6 +3,7 @@
 mod arguments;
 mod caller;
 mod clock_steps;
+mod epoll_order;
 mod fake_host;
 mod guided;
 mod operator;

@@ -2,16 +2,17 @@
 //!
 //! A notification makes the interests on its channel *candidates*, and a wait asks only the candidates
 //! whether they are ready. That set is not saved, so a request dirties no record here: after a restore,
-//! every level-triggered interest is a candidate once. Only edges that are still untold are saved.
+//! every level-triggered interest is a candidate once. Only edges that are still untold are saved, and the
+//! [order](line) of the candidates that a cut finds waiting.
 
-use std::collections::BTreeMap;
+mod line;
+
 use std::collections::BTreeSet;
-use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 
 use abi::{Errno, UserPtr};
 use linux_raw_sys::general::{EPOLLET, EPOLLEXCLUSIVE, EPOLLONESHOT};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use state::Map;
@@ -31,6 +32,8 @@ const LONGEST_REPORT: u64 = 2 * cost::POLL * 100_000;
 /// How long a chain of epolls may be, and how many may watch one. These bound a notification's work.
 const DEEPEST_NESTING: usize = 5;
 const MAX_PARENTS: usize = 32;
+/// So many of an epoll's candidates keep their order through a restore. It bounds the work of a cut.
+const LONGEST_SAVED_LINE: usize = 4096;
 
 state::id! {
     pub(crate) struct Epoll(u64);
@@ -78,13 +81,15 @@ state::saved! {
         interests: Map<InterestId, Interest, 69>,
         /// The candidates that are edge-triggered.
         edges: Map<InterestId, (), 70>,
-        /// Where the next wait starts, if one had to leave candidates out. So none of them starves.
+        /// The first candidate that a wait had to leave out. A restore lines the others up from there, so none starves.
         turns: Map<Epoll, u64, 71>,
+        /// The ages of the candidates in line at the last cut, where there were several.
+        saved_lines: Map<Epoll, Vec<u64>, 235>,
     }
     derived {
-        // Each with its place in the order of their news. Linux reports in that order, and programs notice.
-        candidates: BTreeMap<InterestId, u64>,
-        last_place: u64,
+        candidates: line::Line,
+        /// The epolls whose line may differ from the saved one.
+        unsaved: FxHashSet<Epoll>,
         by_channel: FxHashMap<Channel, SmallVec<[InterestId; 1]>>,
         by_file: FxHashMap<FileId, SmallVec<[(Fd, InterestId); 1]>>,
         in_order: BTreeSet<InterestId>,
@@ -107,16 +112,35 @@ fn remove_from<K: Eq + std::hash::Hash, V: PartialEq>(
 impl Epolls {
     pub fn rebuild_index(&mut self) {
         self.in_order = self.interests.keys().copied().collect();
-        let mut candidates = Vec::new();
         for &id in &self.in_order {
             let interest = &self.interests[id];
             self.by_channel.entry(interest.channel).or_default().push(id);
             self.by_file.entry(interest.file).or_default().push((interest.fd, id));
-            if !interest.is_edge_triggered() || self.edges.contains_key(&id) {
-                candidates.push((id, 0));
+        }
+        let saved =
+            self.saved_lines.iter().flat_map(|(&epoll, ages)| ages.iter().map(move |&age| (epoll, age)));
+        let all = self.in_order.iter().copied();
+        let from_turn = all.clone().filter(|(epoll, age)| self.turns.get(epoll) <= Some(age));
+        for id in saved.chain(from_turn).chain(all) {
+            if self
+                .interests
+                .get(&id)
+                .is_some_and(|it| !it.is_edge_triggered() || self.edges.contains_key(&id))
+            {
+                self.candidates.join(id);
             }
         }
-        self.candidates = candidates.into_iter().collect();
+    }
+
+    pub fn save_lines(&mut self) {
+        for epoll in self.unsaved.drain() {
+            let ages = Vec::from_iter(self.candidates.of(epoll).take(LONGEST_SAVED_LINE).map(|(_, age)| age));
+            if ages.len() < 2 {
+                self.saved_lines.remove(&epoll);
+            } else if self.saved_lines.get(&epoll) != Some(&ages) {
+                self.saved_lines.insert(epoll, ages);
+            }
+        }
     }
 
     /// Makes candidates of the interests in these events, and returns their epolls.
@@ -125,13 +149,12 @@ impl Epolls {
         for &id in self.by_channel.get(&channel).into_iter().flatten() {
             let interest = &self.interests[id];
             if interest.events & events.bits() != 0 {
-                if let Entry::Vacant(candidate) = self.candidates.entry(id) {
-                    self.last_place += 1;
-                    candidate.insert(self.last_place);
-                    if interest.is_edge_triggered() {
-                        self.edges.insert(id, ());
-                    }
+                if self.candidates.note_news(id, events.intersects(Ready::READ))
+                    && interest.is_edge_triggered()
+                {
+                    self.edges.insert(id, ());
                 }
+                self.unsaved.insert(id.0);
                 roused.push(id.0);
             }
         }
@@ -159,7 +182,8 @@ impl Epolls {
     }
 
     fn dismiss(&mut self, id: InterestId) {
-        self.candidates.remove(&id);
+        self.candidates.leave(id);
+        self.unsaved.insert(id.0);
         self.edges.remove(&id);
     }
 
@@ -172,6 +196,17 @@ impl Epolls {
         require(epoll != inner, Errno::ELOOP)?;
         self.parents(epoll)
             .try_fold(1, |longest, parent| Ok(longest.max(1 + self.chain_above(parent, inner)?)))
+    }
+}
+
+impl Kernel {
+    /// Before any input follows a restore. Whoever asks, a wrong answer would change only an order.
+    pub(crate) fn review_restored_candidates(&mut self) {
+        let Some(&asker) = self.tasks.threads.keys().next() else { return };
+        let has_no_input =
+            |id: &InterestId| self.epolls.interests[*id].ready_events(self, asker) & Ready::READ.bits() == 0;
+        let provisional = self.epolls.candidates.all().filter(has_no_input).collect();
+        self.epolls.candidates.set_provisional(provisional);
     }
 }
 
@@ -237,8 +272,7 @@ impl Epoll {
         let ready = interest.ready_events(cx.kernel, cx.tid);
         interest.note_poll(cx.kernel, ready);
         if ready != 0 {
-            cx.kernel.epolls.last_place += 1;
-            cx.kernel.epolls.candidates.insert(id, cx.kernel.epolls.last_place);
+            cx.kernel.epolls.candidates.join(id);
             if interest.is_edge_triggered() {
                 cx.kernel.epolls.edges.insert(id, ());
             }
@@ -254,35 +288,35 @@ impl Epoll {
     /// Gives the program up to `most` events, and returns how many. It gives up after a turn if it has found none.
     pub fn report(self, cx: &mut Call, to: UserPtr<Event>, most: usize) -> Result<usize, Errno> {
         let epolls = &cx.kernel.epolls;
-        let turn = (self, epolls.turns.get(&self).copied().unwrap_or(0));
-        let mut in_turn =
-            epolls.candidates.range(turn..=(self, u64::MAX)).chain(epolls.candidates.range((self, 0)..turn));
+        let mut in_turn = epolls.candidates.of(self);
 
-        let mut events = SmallVec::<[(u64, Event); 32]>::new();
+        let mut events = SmallVec::<[Event; 32]>::new();
+        let mut kept = SmallVec::<[InterestId; 32]>::new();
         let mut spent = SmallVec::<[InterestId; 32]>::new();
         let mut fired = SmallVec::<[InterestId; 4]>::new();
         let mut full = SmallVec::<[(Interest, u32); 4]>::new();
         let mut work = 0;
         while events.len() < most
             && work < if events.is_empty() { TURN } else { LONGEST_REPORT }
-            && let Some((&id, &place)) = in_turn.next()
+            && let Some(id) = in_turn.next()
         {
             work += 2 * cost::POLL;
             let interest = &epolls.interests[id];
             let ready = interest.ready_events(cx.kernel, cx.tid);
             if ready != 0 {
-                events.push((place, Event { events: ready, data: interest.data }));
+                events.push(Event { events: ready, data: interest.data });
                 fired.extend((interest.events & EPOLLONESHOT != 0).then_some(id));
             }
             if ready == 0 || interest.events & (EPOLLET | EPOLLONESHOT) != 0 {
                 spent.push(id);
+            } else {
+                kept.push(id);
             }
             full.extend((interest.events & !ready & Ready::WRITE.bits() != 0).then_some((*interest, ready)));
         }
-        let left_out = in_turn.next().map(|(id, _)| *id);
+        let left_out = in_turn.next();
+        drop(in_turn);
         cx.spend(work);
-        events.sort_by_key(|(place, _)| *place);
-        let events: SmallVec<[Event; 32]> = events.into_iter().map(|(_, event)| event).collect();
 
         cx.write_bytes(to.addr, events.as_bytes())?;
         full.into_iter().for_each(|(interest, ready)| interest.note_poll(cx.kernel, ready));
@@ -291,6 +325,8 @@ impl Epoll {
         fired.into_iter().for_each(|id| epolls.interests[id].events = 0);
         if let Some((_, age)) = left_out {
             epolls.turns.insert(self, age);
+            kept.into_iter().for_each(|id| epolls.candidates.send_back(id));
+            epolls.unsaved.insert(self);
         }
         Ok(events.len())
     }
@@ -302,13 +338,8 @@ impl FileOps for Epoll {
     }
 
     fn readiness(&self, kernel: &Kernel, _: &OpenFile, asker: Tid) -> Ready {
-        let is_ready =
-            |(id, _): (&InterestId, &u64)| kernel.epolls.interests[*id].ready_events(kernel, asker) != 0;
-        if kernel.epolls.candidates.range(self.interests()).any(is_ready) {
-            Ready::READ
-        } else {
-            Ready::empty()
-        }
+        let is_ready = |id| kernel.epolls.interests[id].ready_events(kernel, asker) != 0;
+        if kernel.epolls.candidates.of(*self).any(is_ready) { Ready::READ } else { Ready::empty() }
     }
 
     fn channel(&self, _: &Kernel, _: Tid) -> Option<Channel> {
@@ -321,5 +352,7 @@ impl FileOps for Epoll {
             epolls.remove(id);
         }
         epolls.turns.remove(self);
+        epolls.saved_lines.remove(self);
+        epolls.unsaved.remove(self);
     }
 }
