@@ -156,8 +156,9 @@ impl<P: Packet> Router<P> {
         let (elapsed, was_delivered) = (waited.saturating_add(delay), message.source.was_delivered());
         // TCP saves this, and so knows a connection's gateway when nothing else does.
         let realm = if via.is_declared { via.realm } else { link.private };
-        let postmark = Some(message.stamp.postmark());
-        let journey = Journey { waited, age, elapsed, was_delivered, realm, postmark, ..Journey::default() };
+        let (postmark, doubt) = (Some(message.stamp.postmark()), message.source.doubt());
+        let journey =
+            Journey { waited, doubt, age, elapsed, was_delivered, realm, postmark, ..Journey::default() };
         link.has_clients |= match &message.body {
             InboundBody::Claim(claimed) => !claimed.is_empty(),
             body => matches!(body, InboundBody::Packet(_) | InboundBody::Packets(_)),

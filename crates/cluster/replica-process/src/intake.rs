@@ -271,20 +271,29 @@ impl Intake {
 
 /// Puts requests in the order in which they reached the gateways. Each connection's packets keep their own order,
 /// so a packet goes no later than any that follows it there.
+///
+/// A request whose date is in [doubt](Journey::doubt) goes as late as it may have come, or one that was given up for it
+/// could follow it. But one before a reset goes as early, and for the same reason.
 fn as_they_came(
-    arrivals: impl DoubleEndedIterator<Item = (Bytes, Journey)>,
+    arrivals: impl Iterator<Item = (Bytes, Journey)>,
     mut elapsed: impl FnMut(&Journey) -> Duration,
 ) -> Vec<(Bytes, Journey)> {
-    let mut turns = BTreeMap::new();
-    let with_turn = |(packet, journey): (Bytes, Journey)| {
+    let (arrivals, mut turns) = (Vec::from_iter(arrivals), BTreeMap::new());
+    let resets =
+        arrivals.iter().filter_map(|it| Headers::of(&it.0)).filter(|it| it.tcp.is_some_and(|it| it.reset));
+    let aborted = BTreeSet::from_iter(resets.map(|it| it.inbound_flow()));
+    let with_turn = |(packet, mut journey): (Bytes, Journey)| {
         let headers = Headers::of(&packet);
+        if headers.is_some_and(|it| aborted.contains(&it.inbound_flow())) {
+            journey.doubt = Duration::ZERO;
+        }
         let turn = turns.entry(headers.map(|it| it.inbound_flow())).or_insert(None);
         if headers.is_some_and(|it| it.matters()) {
-            *turn = Some(elapsed(&journey)).max(*turn);
+            *turn = Some(elapsed(&journey).saturating_sub(journey.doubt)).max(*turn);
         }
         (Reverse(*turn), (packet, journey))
     };
-    let mut order = Vec::from_iter(arrivals.rev().map(with_turn));
+    let mut order = Vec::from_iter(arrivals.into_iter().rev().map(with_turn));
     order.reverse();
     order.sort_by_key(|(turn, _)| *turn);
     order.into_iter().map(|(_, arrival)| arrival).collect()

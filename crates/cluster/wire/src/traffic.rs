@@ -159,6 +159,7 @@ impl Scope {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
     /// The milliseconds that it has waited, and below them one bit for `was_delivered`. A message has no byte to spare.
+    /// So a [doubt](Self::doubt) takes the upper bits of a short wait, under a mark that protocol 5 reads as 12 days.
     #[serde(with = "postcard::fixint::le")]
     history: u32,
     pub scope: Scope,
@@ -166,9 +167,37 @@ pub struct Source {
 
 impl Source {
     const MOST_MILLIS: u32 = u32::MAX >> 1;
+    const DOUBTED: u32 = 0b10 << 30;
+    const WAIT_BITS: u32 = 19;
+    const DOUBT_STEP_MILLIS: u32 = 16;
+    /// It stands for the whole wait.
+    const MOST_STEPS: u32 = (1 << 11) - 1;
 
     pub fn new(waited: Duration, scope: Scope) -> Self {
-        Self { history: (waited.as_millis().min(Self::MOST_MILLIS.into()) as u32) << 1, scope }
+        let millis = u32::try_from(waited.as_millis()).ok().filter(|it| *it < Self::DOUBTED >> 1);
+        Self { history: millis.unwrap_or(Self::MOST_MILLIS) << 1, scope }
+    }
+
+    /// From protocol 6 on. A wait of over four minutes leaves no room for it.
+    pub fn doubted_by(self, doubt: Duration) -> Self {
+        let steps = doubt.as_millis().div_ceil(Self::DOUBT_STEP_MILLIS.into()).min(Self::MOST_STEPS.into());
+        if steps == 0 || self.history >> Self::WAIT_BITS != 0 {
+            return self;
+        }
+        Self { history: Self::DOUBTED | (steps as u32) << Self::WAIT_BITS | self.history, ..self }
+    }
+
+    fn is_doubted(self) -> bool {
+        self.history >> 30 == Self::DOUBTED >> 30
+    }
+
+    /// See [`state::Journey::doubt`].
+    pub fn doubt(self) -> Duration {
+        match self.history >> Self::WAIT_BITS & Self::MOST_STEPS {
+            _ if !self.is_doubted() => Duration::ZERO,
+            Self::MOST_STEPS => self.waited(),
+            steps => Duration::from_millis((steps * Self::DOUBT_STEP_MILLIS).into()).min(self.waited()),
+        }
     }
 
     pub fn delivered_if(self, was_delivered: bool) -> Self {
@@ -177,7 +206,8 @@ impl Source {
 
     /// The longest that the gateway can have had the packet when it made the stamp, in whole milliseconds.
     pub fn waited(self) -> Duration {
-        match self.history >> 1 {
+        let history = if self.is_doubted() { self.history % (1 << Self::WAIT_BITS) } else { self.history };
+        match history >> 1 {
             Self::MOST_MILLIS => Duration::MAX,
             millis => Duration::from_millis(millis.into()),
         }
@@ -381,6 +411,22 @@ mod tests {
         assert_eq!([5, 6].map(|it| Scope::SHARED.in_protocol(it)), [Scope::Undeclared, Scope::SHARED]);
         let others = [Scope::Undeclared, Scope::Private, Scope::Named(7)];
         assert_eq!(others.map(|it| it.in_protocol(5)), others);
+    }
+
+    #[test]
+    fn a_doubt_changes_nothing_else_that_a_source_says() {
+        let cases = [(0, 0, 0), (900, 0, 0), (900, 500, 512), (900, 950, 900), (262_143, 40_000, 262_143)];
+        for (waited, doubt, told) in cases.into_iter().chain([(262_144, 500, 0), ((1 << 30) - 1, 500, 0)]) {
+            let [waited, doubt, told] = [waited, doubt, told].map(Duration::from_millis);
+            for was_delivered in [false, true] {
+                let it = Source::new(waited, Scope::Private).delivered_if(was_delivered).doubted_by(doubt);
+                assert_eq!((it.waited(), it.doubt(), it.was_delivered()), (waited, told, was_delivered));
+            }
+        }
+        for waited in [Duration::from_millis(1 << 30), Duration::MAX] {
+            let it = Source::new(waited, Scope::Private).doubted_by(Duration::from_secs(1));
+            assert_eq!((it.waited(), it.doubt()), (Duration::MAX, Duration::ZERO));
+        }
     }
 
     #[test]

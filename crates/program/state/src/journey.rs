@@ -16,6 +16,9 @@ pub const TAKES_BACK: u16 = 1;
 pub struct Journey {
     /// About how long its gateway has had it.
     pub waited: Duration,
+    /// If its gateway stood still meanwhile, it may have come up to so much later than that says. TCP isn't told.
+    #[serde(skip)]
+    pub doubt: Duration,
     /// It reached its gateway no longer ago than this, whatever has stood still since.
     pub age: Duration,
     /// About how long ago that was: what it has waited there, and what it has surely spent on its way since.

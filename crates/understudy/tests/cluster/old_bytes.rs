@@ -220,6 +220,26 @@ fn a_frozen_gateway_brings_no_abandoned_request_after_a_newer_one() {
     assert!(seen.ends_with(&new_words), "{seen:?}");
 }
 
+/// That gateway dates the newer request by the start of its freeze, which is before the older ones came to the other.
+#[test]
+fn no_abandoned_request_follows_a_newer_one_that_has_lain_in_a_frozen_gateway() {
+    let cluster = start(3, 2);
+    cluster.await_state("recorder", State::Protected);
+    let [new, old] = [1, 2].map(|gateway| greeted_through(&cluster, gateway));
+    cluster.ok("dev fault pause nodes");
+    cluster.ok("dev fault pause g1");
+    thread::sleep(2 * TIMEOUT);
+    say_and_give_up(old, "old");
+    let new_words = say(&new[..1], "new");
+    cluster.ok("dev fault resume g1");
+    thread::sleep(2 * TIMEOUT);
+    cluster.ok("dev fault resume nodes");
+
+    assert!(ask(&new[0]).ends_with(&new_words));
+    let seen = ask(&greeted_through(&cluster, 2)[0]);
+    assert!(seen.ends_with(&new_words), "{seen:?}");
+}
+
 /// The newer request follows at once, so the abandoned ones are far too young to be stale by their age.
 #[test]
 fn no_abandoned_request_follows_a_newer_one_after_a_moments_fault() {

@@ -20,7 +20,7 @@ use rustix::time::{
 use state::Moment;
 use wire::traffic::{Outbound, OutboundBody};
 
-use super::backlog::{Backlog, LOOK_EVERY};
+use super::backlog::{Backlog, LOOK_EVERY, Standstills};
 use super::deferral::Deferral;
 use super::device::{Kind, QUEUE_LENGTH};
 use super::moderation::{Gathering, Moderation};
@@ -82,6 +82,7 @@ pub(super) struct Shard {
     in_device: [Backlog; 2],
     in_rings: Backlog,
     in_tunnel: Backlog,
+    standstills: Standstills,
     starvation: Starvation,
     clock_shown: Moment,
     train: Train,
@@ -123,6 +124,7 @@ impl Shard {
             in_device: [(); 2].map(|()| Backlog::new(now(), QUEUE_LENGTH as usize)),
             in_rings: Backlog::new(now(), xdp::CAPACITY),
             in_tunnel,
+            standstills: Standstills::new(now()),
             starvation: Starvation::default(),
             clock_shown: now(),
             train,
@@ -147,6 +149,7 @@ impl Shard {
     /// Returns the sources that have more.
     fn turn(&mut self, began: Moment, sources: Sources) -> anyhow::Result<Sources> {
         self.common.standing.pulses[self.index].note(began);
+        self.standstills.note_running(began);
         self.gateway.set_choked(self.common.is_choked.load(Ordering::Relaxed));
         let is_due = |backlog: &Backlog| began >= backlog.since() + LOOK_EVERY / 2;
         let mut left = Sources {
@@ -406,7 +409,16 @@ impl Shard {
     }
 
     fn write_tunnel(&mut self) {
+        self.standstills.note_running(now());
         while let Some((to, mut message)) = self.gateway.poll_tunnel() {
+            let doubt =
+                self.standstills.doubt(Moment(message.stamp.nanos).earlier_by(message.source.waited()));
+            if !doubt.is_zero()
+                && message.body.has_packets()
+                && self.replicas.version_at(message.service, to).is_some_and(|version| version >= 6)
+            {
+                message.source = message.source.doubted_by(doubt);
+            }
             if message.source.scope == wire::traffic::Scope::SHARED
                 && let Some(version) = self.replicas.version_at(message.service, to)
             {

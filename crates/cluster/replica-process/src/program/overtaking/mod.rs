@@ -116,6 +116,8 @@ struct Dated {
     headers: Headers,
     session: u64,
     date: Date,
+    /// If its gateway has stood still, the date is only the start of that. This is then the end.
+    latest: Nanos,
     /// It has come late, and yet is the newest from its gateway. A repeat is late too, but shows no queue.
     was_queued: bool,
     /// A later message from its gateway has come first.
@@ -273,7 +275,8 @@ impl Overtaking {
                 tie.last_postmark = tie.last_postmark.max(postmark.at);
                 postmark.at < tie.last_postmark
             });
-            let dated = Dated { headers, session, date, was_queued: false, is_reordered };
+            let latest = date.likely.max((date.earliest + nanos(journey.doubt)).min(self.reading(now)));
+            let dated = Dated { headers, session, date, latest, was_queued: false, is_reordered };
             let is_newest = self.ties.get_mut(&session).is_some_and(|tie| {
                 let before = tie.front;
                 tie.front = before.max(date.likely);
@@ -292,7 +295,7 @@ impl Overtaking {
         if is_bare_ack {
             Some(arrival)
         } else {
-            self.stragglers.admit(session, date.likely, dated.is_reordered, arrival)
+            self.stragglers.admit(session, dated.latest, dated.is_reordered, arrival)
         }
     }
 
@@ -301,6 +304,8 @@ impl Overtaking {
         if let Some(dated @ Dated { headers, session, date, .. }) = arrival.dated {
             // A datagram's sender can't be asked, and must expect any order.
             if headers.tcp.is_some() && dated.is_late(self.reading(now), journey) {
+                // What is in doubt has been put behind input that may be newer.
+                let before = if journey.doubt.is_zero() { before } else { self.newest };
                 let newest =
                     before.map(|it| it.seen_from(session)).max(Some(self.inheritance(Some(session))));
                 journey.is_overtaken = Some(date.likely + TOGETHER) < newest;
@@ -315,7 +320,7 @@ impl Overtaking {
                 self.stragglers.note_overtaken(self.reading(arrival.at), session, date.likely);
             }
             if has_data(&headers) {
-                self.note_input(date);
+                self.note_input(Date { likely: dated.latest, ..date });
             }
             if headers.tcp.is_none()
                 && let Some((tie, postmark)) = self.ties.get_mut(&session).zip(journey.postmark)

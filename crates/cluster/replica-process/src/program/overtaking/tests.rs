@@ -14,10 +14,16 @@ struct Bench {
     admitted: Vec<Journey>,
     /// How much of each packet's time on its way its journey takes for the length of the path.
     forgotten: u64,
+    /// Of each packet's date.
+    doubt: u64,
 }
 
 /// Its gateway, when it came there, and when it was passed on.
 type Way = (u64, u64, u64);
+
+/// TCP's flags.
+const REQUEST: u8 = 0x10;
+const RESET: u8 = 0x14;
 
 fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -33,6 +39,7 @@ impl Bench {
             records,
             admitted: Vec::new(),
             forgotten: 0,
+            doubt: 0,
         };
         bench.bring(1000, b"x", [(1, 1000, 1000), (2, 1000, 1000)]);
         bench
@@ -47,7 +54,9 @@ impl Bench {
             self.primary.note_message(self.zero + millis(now), postmark);
             let (waited, elapsed, postmark) =
                 (millis(sent - came), millis(now - came - self.forgotten), Some(postmark));
-            let journey = Journey { waited, elapsed, age: Duration::MAX, postmark, ..Journey::default() };
+            let doubt = millis(self.doubt);
+            let journey =
+                Journey { waited, doubt, elapsed, age: Duration::MAX, postmark, ..Journey::default() };
             (Bytes::from([&ip[..], &tcp, data].concat()), journey)
         });
         let admitted = self.primary.admit(self.zero + millis(now), packets);
@@ -70,6 +79,34 @@ impl Bench {
         let of = |session| self.admitted.iter().filter(move |it| it.postmark.unwrap().session == session);
         assert!(of(2).all(|it| !it.is_stale));
         (of(1).filter(|it| it.is_stale).count(), of(2).map(|it| it.elapsed.as_millis()).max().unwrap())
+    }
+
+    /// A new primary gathers segments, each with its doubt and its flags, of one connection for each gateway.
+    /// Returns their gateways as they go in, and which are stale.
+    fn replay(&mut self, now: u64, segments: &[(Way, u64, u8)]) -> Vec<(u64, bool)> {
+        self.fail_over(now, 0);
+        let now = self.zero + millis(now);
+        let mut intake = crate::intake::Intake::new(now);
+        intake.promote(now, now, Duration::ZERO);
+        for &((session, came, sent), doubt, flags) in segments {
+            let postmark = Postmark { session, at: Moment(session << 50) + millis(sent) };
+            self.primary.note_message(now, postmark);
+            let (waited, doubt, postmark) = (millis(sent - came), millis(doubt), Some(postmark));
+            let journey = Journey {
+                waited,
+                doubt,
+                elapsed: waited,
+                age: Duration::MAX,
+                postmark,
+                ..Journey::default()
+            };
+            let ip = [0x45, 0, 0, 41, 0, 0, 0, 0, 64, 6, 0, 0, 10, 1, 0, 1, 10, 200, 0, 1];
+            let tcp = [0, session as u8, 0, 80, 0, 0, 0, 1, 0, 0, 0, 1, 0x50, flags, 0, 0, 0, 0, 0, 0];
+            assert!(intake.admit(now, [&ip[..], &tcp, b"x"].concat().into(), journey).is_none());
+        }
+        let gathered = intake.take_gathered(now, |it| self.primary.elapsed(now, it));
+        let admitted = self.primary.admit(now, gathered);
+        admitted.iter().map(|(_, it)| (it.postmark.unwrap().session, it.is_stale)).collect()
     }
 
     fn fail_over(&mut self, now: u64, epoch_age: u64) {
@@ -164,28 +201,61 @@ fn a_queue_is_still_noticed_after_terms_too_short_to_hear_its_gateway() {
 
 #[test]
 fn a_replay_is_put_in_order_across_a_queue_that_is_older_than_the_primary() {
-    // Each has its gateway, when it came there, and when it was passed on.
-    let (old, new) = ((1, 4100, 4100), (2, 4300, 5000));
-    for ways in [[old, new], [new, old]] {
-        let mut bench = Bench::new();
-        bench.fail_over(5000, 0);
-        let now = bench.zero + millis(5000);
-        let mut intake = crate::intake::Intake::new(now);
-        intake.promote(now, now, Duration::ZERO);
-        for (session, came, sent) in ways {
-            let postmark = Postmark { session, at: Moment(session << 50) + millis(sent) };
-            bench.primary.note_message(now, postmark);
-            let (waited, postmark) = (millis(sent - came), Some(postmark));
-            let journey =
-                Journey { waited, elapsed: waited, age: Duration::MAX, postmark, ..Journey::default() };
-            let ip = [0x45, 0, 0, 41, 0, 0, 0, 0, 64, 6, 0, 0, 10, 1, 0, 1, 10, 200, 0, 1];
-            let tcp = [0, session as u8, 0, 80, 0, 0, 0, 1, 0, 0, 0, 1, 0x50, 0x10, 0, 0, 0, 0, 0, 0];
-            assert!(intake.admit(now, [&ip[..], &tcp, b"x"].concat().into(), journey).is_none());
-        }
-        let gathered = intake.take_gathered(now, |it| bench.primary.elapsed(now, it));
-        let admitted = bench.primary.admit(now, gathered);
-        assert_eq!(Vec::from_iter(admitted.iter().map(|(_, it)| it.postmark.unwrap().session)), [1, 2]);
+    let (old, new) = (((1, 4100, 4100), 0, REQUEST), ((2, 4300, 5000), 0, REQUEST));
+    for replay in [[old, new], [new, old]] {
+        assert_eq!(Bench::new().replay(5000, &replay), [(1, false), (2, false)]);
     }
+}
+
+#[test]
+fn in_a_replay_no_request_follows_unasked_one_that_may_be_newer() {
+    let (frozen, exact) = (((1, 4000, 5000), 800, REQUEST), ((2, 4300, 5000), 0, REQUEST));
+    assert_eq!(Bench::new().replay(5000, &[frozen, exact]), [(2, false), (1, true)]);
+    let later = ((2, 4900, 5000), 0, REQUEST);
+    assert_eq!(Bench::new().replay(5000, &[later, frozen]), [(1, false), (2, false)]);
+}
+
+#[test]
+fn in_a_replay_a_request_before_a_reset_arrives_whichever_gateway_was_frozen() {
+    for (own, other) in [((4000, 800), (4300, 0)), ((4300, 0), (4000, 800)), ((4000, 800), (4010, 800))] {
+        let [request, reset] = [REQUEST, RESET].map(|flags| ((1, own.0, 5000), own.1, flags));
+        let admitted = Bench::new().replay(5000, &[((2, other.0, 5000), other.1, REQUEST), request, reset]);
+        assert_eq!(admitted[0], (1, false));
+    }
+}
+
+#[test]
+fn what_a_frozen_gateway_brings_has_overtaken_all_from_before_it_woke() {
+    for fails_over in [false, true] {
+        let mut bench = Bench { doubt: 600, ..Bench::new() };
+        assert_eq!(bench.bring(2600, b"x", [(2, 2000, 2600); 2]), [false; 2]);
+        assert!(!bench.is_stale((2, 2000, 2610)), "its own queue keeps its order");
+        bench.doubt = 0;
+        if fails_over {
+            bench.fail_over(3000, 0);
+        }
+        assert_eq!(bench.bring(3200, b"x", [(1, 2300, 3200), (1, 2700, 3200)]), [true, false]);
+    }
+}
+
+#[test]
+fn it_waits_for_a_late_gateway_as_if_it_had_come_last() {
+    let mut bench = Bench::new();
+    bench.run(5000..7000, 1000);
+    bench.admitted.clear();
+    for now in (7000..9000).step_by(50) {
+        if now == 7600 {
+            bench.doubt = 600;
+            bench.bring(now, b"x", [(2, 7000, now)]);
+            bench.doubt = 0;
+        }
+        bench.bring(now, b"x", [(1, now - 1000, now - 1000)]);
+    }
+    let place = bench.admitted.iter().position(|it| !it.doubt.is_zero()).unwrap();
+    let (ahead, own, behind) =
+        (&bench.admitted[..place], bench.admitted[place], &bench.admitted[place + 1..]);
+    assert!(own.is_stale && ahead.iter().chain(behind).all(|it| !it.is_stale));
+    assert!(behind.iter().all(|it| it.postmark.unwrap().at >= Moment(1 << 50) + millis(7600)));
 }
 
 #[test]
