@@ -524,6 +524,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [An idle gateway lost requests on a path that another had already left](bug-idle-gateway-keeps-a-failed-path.md).
 - [An aborted request undid a write after two handovers in a row](bug-queue-across-handovers.md).
 - [An aborted request undid a newer one that had lain in a frozen gateway](bug-frozen-gateway-dates-early.md).
+- [A known queue became a path when the prompt gateway failed with the primary](bug-queue-outlives-prompt-gateway.md).
 - [A machine with a client's address got its bytes, and ended its connection](bug-twin-ends-a-connection.md).
 - [A rebooted client was locked out of its port, though both gateways were well](bug-rebooted-client-is-locked-out.md).
 - [An upgrade put old and new gateways in different realms](bug-upgrade-splits-a-realm.md).

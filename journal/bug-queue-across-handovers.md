@@ -9,4 +9,4 @@
 - **Fix.** The replay is put in order by the ties of the gateways' clocks (`Overtaking::elapsed`). And a primary passes on the old ties of gateways that it has not heard, each with its age (`overtaking/old_ties.rs`).
 - **Test.** `a_replay_is_put_in_order_across_*` and `a_queue_is_still_noticed_after_terms_*`, in `replica-process`. The check's script then undid none of 1,560 keys in six runs on full cores.
 - **Cost.** One more record whenever the ties are saved: a byte, and about 25 for each unheard run of a gateway, of which 256 are kept at most.
-- **Left as it is.** A primary that hears none of the last one's gateways can't read those ties, and passes none on.
+- **Left as it is.** A primary that hears none of the last one's gateways can't read those ties, and passes none on. [Later](bug-queue-outlives-prompt-gateway.md) it could.

@@ -96,6 +96,7 @@ impl Process {
             for (index, epoch) in epochs.drain(..) {
                 image.apply_checked(index, &epoch, |cause| self.daemon.wait_for_disk(cause).is_ok())?;
             }
+            self.primary_clock.note_image(now, image);
             self.disk.tell_backlog(image, &mut self.replica);
             let asked = self.replica.clock.moment(now);
             if self.timekeeper.is_time_to_ask(asked) {
@@ -147,7 +148,8 @@ impl Process {
             self.service.program_mut().and_then(|it| it.sandbox()).filter(|_| start != Start::Fresh);
         self.intake.promote(began, Instant::now(), sandbox.map(|it| it.since_last_cut()).unwrap_or_default());
         self.receipts = Default::default();
-        if let Some(program) = self.service.program() {
+        if let Some(program) = self.service.program_mut() {
+            program.note_last_primary(began, &self.primary_clock);
             self.replica.tell(Input::Writers(program.writers()));
         }
         let handed_over = self.replica.status().handed_over;

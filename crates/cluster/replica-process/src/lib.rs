@@ -87,6 +87,7 @@ struct Process {
     daemon: Daemon,
     gateways: Gateways,
     intake: Intake,
+    primary_clock: program::PrimaryClock,
     /// Whether the gateways had sent more than one turn takes.
     has_input_left: bool,
     receipts: Receipts,
@@ -220,6 +221,7 @@ impl Process {
             daemon: Daemon::new(daemon, load_turns::take_orders(&load)),
             gateways,
             intake: Intake::new(origin),
+            primary_clock: Default::default(),
             has_input_left: false,
             receipts: Receipts::default(),
             replica: TimedReplica::new(replica, Clock { zero: origin }),

@@ -33,6 +33,7 @@ use self::follow_up::FollowUp;
 use self::health::{Cause, Health};
 use self::machines::Origins;
 use self::overtaking::Overtaking;
+pub(crate) use self::overtaking::PrimaryClock;
 use self::records::LogTail;
 use self::scrub::ScrubPace;
 use super::clock::Clock;
@@ -306,6 +307,10 @@ impl Program {
         Ok(Some(attention))
     }
 
+    pub fn note_last_primary(&mut self, now: Instant, seen: &PrimaryClock) {
+        self.ledger.overtaking.note_last_primary(now, seen);
+    }
+
     pub fn note_gateway(&mut self, now: Instant, postmark: state::Postmark) {
         self.ledger.overtaking.note_message(now, postmark);
     }
@@ -455,7 +460,7 @@ impl Program {
                         .iter()
                         .for_each(|it| ledger.writers.note_sent(&ledger.spec.connect_to, it));
                     ledger.writers.save(image);
-                    ledger.overtaking.save(image);
+                    ledger.overtaking.save(began, image);
                     output.console.iter().for_each(|(_, text)| ledger.log.append(image, text));
                     ledger.note_events(image, index, &output.events);
                     ledger.note_packets(image, &output.packets);

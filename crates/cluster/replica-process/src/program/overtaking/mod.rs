@@ -5,6 +5,7 @@
 //! gone on meanwhile, and no machine's time of day plays a part.
 
 mod old_ties;
+mod primary_clock;
 mod stragglers;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,8 @@ use state::{Journey, Kind, Moment, Postmark, RecordKey, RecordSink, RecordSource
 use wire::packet::Headers;
 
 use self::old_ties::OldTies;
+pub(crate) use self::primary_clock::PrimaryClock;
+use self::primary_clock::{READING, Reading, SAVE_EVERY};
 use self::stragglers::Stragglers;
 
 const KIND: Kind = Kind(178);
@@ -133,6 +136,10 @@ impl Dated {
 
 pub(crate) struct Overtaking {
     began: Instant,
+    /// The names of that clock and of the last primary's.
+    clock: u64,
+    last_clock: Option<u64>,
+    reading_due: Nanos,
     /// By the gateway's session, as are the other maps.
     ties: BTreeMap<u64, Tie>,
     old_ties: OldTies,
@@ -149,7 +156,7 @@ pub(crate) struct Overtaking {
 
 impl Overtaking {
     pub fn load(now: Instant, records: &dyn RecordSource) -> Self {
-        let record = |key| records.records(KIND).find(|it| it.0 == key).map_or(&[][..], |it| it.1);
+        let record = |key| record(records, key);
         let newest = postcard::from_bytes::<Date>(record(NEWEST)).ok();
         let offsets: BTreeMap<u64, Nanos> = postcard::from_bytes(record(OFFSETS)).unwrap_or_default();
         let on_its_clock = |(session, offset): (u64, Nanos)| {
@@ -162,6 +169,9 @@ impl Overtaking {
         let (ties, stragglers) = (BTreeMap::new(), Stragglers::new());
         Self {
             began: now,
+            clock: Reading::new_clock(),
+            last_clock: Reading::load(records).map(|it| it.clock),
+            reading_due: 0,
             ties,
             old_ties,
             asked: None,
@@ -175,6 +185,12 @@ impl Overtaking {
 
     pub fn note_last_epoch(&mut self, now: Instant, age: Duration) {
         self.last_epoch = self.reading(now) - nanos(age);
+    }
+
+    /// As this replica has seen it while it was a backup. It comes before any gateway's message.
+    pub fn note_last_primary(&mut self, now: Instant, seen: &PrimaryClock) {
+        let lead = self.last_clock.and_then(|it| seen.at_least(now, it)).map(|it| it - self.reading(now));
+        self.old_ties.note_lead(lead);
     }
 
     fn reading(&self, now: Instant) -> Nanos {
@@ -353,7 +369,7 @@ impl Overtaking {
         known.unwrap_or(self.last_epoch).min(0)
     }
 
-    pub fn save(&mut self, records: &mut dyn RecordSink) {
+    pub fn save(&mut self, now: Instant, records: &mut dyn RecordSink) {
         let saved = self.saved.as_ref();
         let has_moved = |new: &Date| {
             saved.is_none_or(|(old, _)| {
@@ -370,6 +386,11 @@ impl Overtaking {
         }
         let newest = own.max(Date::exactly(self.inheritance(None)));
         put(records, NEWEST, &newest);
+        let now = self.reading(now);
+        if now >= self.reading_due {
+            self.reading_due = now + SAVE_EVERY;
+            put(records, READING, &Reading { clock: self.clock, at: now as i64 });
+        }
         let (date, offsets) = self.saved.get_or_insert((newest, BTreeMap::new()));
         *date = newest;
         if !are_ties_saved {
@@ -378,6 +399,10 @@ impl Overtaking {
             put(records, UNHEARD, &self.old_ties.pass_on(|session| !offsets.contains_key(session)));
         }
     }
+}
+
+fn record(records: &dyn RecordSource, key: RecordKey) -> &[u8] {
+    records.records(KIND).find(|it| it.0 == key).map_or(&[], |it| it.1)
 }
 
 fn put(records: &mut dyn RecordSink, key: RecordKey, value: &impl Serialize) {

@@ -1,7 +1,8 @@
 //! How the gateways' clocks stood to each other, as the last primary knew them.
 //!
 //! A new primary would take a queue that is there already for the length of its path, and date all that comes through
-//! it too late. But any one gateway that is prompt tells it where the others' clocks must stand.
+//! it too late. But any one gateway that is prompt tells it where the others' clocks must stand. So does the
+//! [last primary's clock](super::primary_clock).
 
 use std::collections::BTreeMap;
 
@@ -41,7 +42,12 @@ impl OldTies {
     /// A gateway's clock is at least `offset` ahead of ours. Returns whether that tells more of the others.
     pub fn note(&mut self, session: u64, offset: Nanos) -> bool {
         let by = |old: &OldTie| offset - old.offset - (self.saved - old.at).max(0) / DRIFT;
-        let lead = self.ties.get(&session).map(by).max(self.lead);
+        self.note_lead(self.ties.get(&session).map(by))
+    }
+
+    /// The same, for the last primary's clock.
+    pub fn note_lead(&mut self, lead: Option<Nanos>) -> bool {
+        let lead = lead.max(self.lead);
         std::mem::replace(&mut self.lead, lead) != lead
     }
 

@@ -11,6 +11,7 @@ struct Bench {
     zero: Instant,
     primary: Overtaking,
     records: MemoryRecords,
+    seen_by_backup: PrimaryClock,
     admitted: Vec<Journey>,
     /// How much of each packet's time on its way its journey takes for the length of the path.
     forgotten: u64,
@@ -37,6 +38,7 @@ impl Bench {
             zero,
             primary: Overtaking::load(zero, &records),
             records,
+            seen_by_backup: PrimaryClock::default(),
             admitted: Vec::new(),
             forgotten: 0,
             doubt: 0,
@@ -109,10 +111,17 @@ impl Bench {
         admitted.iter().map(|(_, it)| (it.postmark.unwrap().session, it.is_stale)).collect()
     }
 
+    /// An epoch that takes `delay` to reach the backup.
+    fn replicate(&mut self, now: u64, delay: u64) {
+        self.primary.save(self.zero + millis(now), &mut self.records);
+        self.seen_by_backup.note_image(self.zero + millis(now + delay), &self.records);
+    }
+
     fn fail_over(&mut self, now: u64, epoch_age: u64) {
-        self.primary.save(&mut self.records);
+        self.primary.save(self.zero + millis(now), &mut self.records);
         self.primary = Overtaking::load(self.zero + millis(now), &self.records);
         self.primary.note_last_epoch(self.zero + millis(now), millis(epoch_age));
+        self.primary.note_last_primary(self.zero + millis(now), &self.seen_by_backup);
     }
 }
 
@@ -266,6 +275,36 @@ fn so_it_is_by_each_later_primary_and_if_the_late_gateway_speaks_first() {
         bench.bring(now, b"", [(1, now - 1000, now - 1000)]);
         bench.is_stale((2, now + 400, now + 400));
         assert_eq!(bench.bring(now + 1000, b"x", [(1, now, now)]), [true]);
+    }
+}
+
+#[test]
+fn so_it_is_if_the_prompt_gateway_fails_with_the_primary() {
+    for last_delay in [1, 900] {
+        let mut bench = Bench::new();
+        bench.replicate(1000, 1);
+        bench.run(5000..7000, 1000);
+        bench.replicate(7000, last_delay);
+        bench.forgotten = 1000;
+        for now in [8000, 12_000] {
+            bench.fail_over(now, 0);
+            bench.bring(now, b"", [(1, now - 1000, now - 1000)]);
+            bench.primary.note_command(bench.zero + millis(now + 400));
+            assert_eq!(bench.bring(now + 1000, b"x", [(1, now, now)]), [true]);
+            assert_eq!(bench.bring(now + 1500, b"x", [(1, now + 500, now + 500)]), [false]);
+            bench.replicate(now + 1500, 1);
+        }
+    }
+}
+
+#[test]
+fn the_clock_of_an_earlier_primary_is_not_taken_for_that_of_the_last() {
+    let mut bench = Bench::new();
+    bench.replicate(1000, 1);
+    for now in [5000, 9000] {
+        bench.fail_over(now, 0);
+        bench.primary.note_command(bench.zero + millis(now));
+        assert!(!bench.is_stale((1, now + 100, now + 100)));
     }
 }
 
