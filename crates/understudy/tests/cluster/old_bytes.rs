@@ -232,7 +232,8 @@ fn no_abandoned_request_follows_a_newer_one_that_has_lain_in_a_frozen_gateway() 
     say_and_give_up(old, "old");
     let new_words = say(&new[..1], "new");
     cluster.ok("dev fault resume g1");
-    thread::sleep(2 * TIMEOUT);
+    // A shorter standstill is no hold, and no replay follows it.
+    thread::sleep(PROMISED_STALL);
     cluster.ok("dev fault resume nodes");
 
     assert!(ask(&new[0]).ends_with(&new_words));
