@@ -5,6 +5,7 @@
 //! gone on meanwhile, and no machine's time of day plays a part.
 
 mod old_ties;
+mod primary_clock;
 mod stragglers;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,8 @@ use state::{Journey, Kind, Moment, Postmark, RecordKey, RecordSink, RecordSource
 use wire::packet::Headers;
 
 use self::old_ties::OldTies;
+pub(crate) use self::primary_clock::PrimaryClock;
+use self::primary_clock::{READING, Reading, SAVE_EVERY};
 use self::stragglers::Stragglers;
 
 const KIND: Kind = Kind(178);
@@ -116,6 +119,8 @@ struct Dated {
     headers: Headers,
     session: u64,
     date: Date,
+    /// If its gateway has stood still, the date is only the start of that. This is then the end.
+    latest: Nanos,
     /// It has come late, and yet is the newest from its gateway. A repeat is late too, but shows no queue.
     was_queued: bool,
     /// A later message from its gateway has come first.
@@ -131,6 +136,10 @@ impl Dated {
 
 pub(crate) struct Overtaking {
     began: Instant,
+    /// The names of that clock and of the last primary's.
+    clock: u64,
+    last_clock: Option<u64>,
+    reading_due: Nanos,
     /// By the gateway's session, as are the other maps.
     ties: BTreeMap<u64, Tie>,
     old_ties: OldTies,
@@ -147,7 +156,7 @@ pub(crate) struct Overtaking {
 
 impl Overtaking {
     pub fn load(now: Instant, records: &dyn RecordSource) -> Self {
-        let record = |key| records.records(KIND).find(|it| it.0 == key).map_or(&[][..], |it| it.1);
+        let record = |key| record(records, key);
         let newest = postcard::from_bytes::<Date>(record(NEWEST)).ok();
         let offsets: BTreeMap<u64, Nanos> = postcard::from_bytes(record(OFFSETS)).unwrap_or_default();
         let on_its_clock = |(session, offset): (u64, Nanos)| {
@@ -160,6 +169,9 @@ impl Overtaking {
         let (ties, stragglers) = (BTreeMap::new(), Stragglers::new());
         Self {
             began: now,
+            clock: Reading::new_clock(),
+            last_clock: Reading::load(records).map(|it| it.clock),
+            reading_due: 0,
             ties,
             old_ties,
             asked: None,
@@ -173,6 +185,12 @@ impl Overtaking {
 
     pub fn note_last_epoch(&mut self, now: Instant, age: Duration) {
         self.last_epoch = self.reading(now) - nanos(age);
+    }
+
+    /// As this replica has seen it while it was a backup. It comes before any gateway's message.
+    pub fn note_last_primary(&mut self, now: Instant, seen: &PrimaryClock) {
+        let lead = self.last_clock.and_then(|it| seen.at_least(now, it)).map(|it| it - self.reading(now));
+        self.old_ties.note_lead(lead);
     }
 
     fn reading(&self, now: Instant) -> Nanos {
@@ -273,7 +291,8 @@ impl Overtaking {
                 tie.last_postmark = tie.last_postmark.max(postmark.at);
                 postmark.at < tie.last_postmark
             });
-            let dated = Dated { headers, session, date, was_queued: false, is_reordered };
+            let latest = date.likely.max((date.earliest + nanos(journey.doubt)).min(self.reading(now)));
+            let dated = Dated { headers, session, date, latest, was_queued: false, is_reordered };
             let is_newest = self.ties.get_mut(&session).is_some_and(|tie| {
                 let before = tie.front;
                 tie.front = before.max(date.likely);
@@ -292,7 +311,7 @@ impl Overtaking {
         if is_bare_ack {
             Some(arrival)
         } else {
-            self.stragglers.admit(session, date.likely, dated.is_reordered, arrival)
+            self.stragglers.admit(session, dated.latest, dated.is_reordered, arrival)
         }
     }
 
@@ -301,6 +320,8 @@ impl Overtaking {
         if let Some(dated @ Dated { headers, session, date, .. }) = arrival.dated {
             // A datagram's sender can't be asked, and must expect any order.
             if headers.tcp.is_some() && dated.is_late(self.reading(now), journey) {
+                // What is in doubt has been put behind input that may be newer.
+                let before = if journey.doubt.is_zero() { before } else { self.newest };
                 let newest =
                     before.map(|it| it.seen_from(session)).max(Some(self.inheritance(Some(session))));
                 journey.is_overtaken = Some(date.likely + TOGETHER) < newest;
@@ -315,7 +336,7 @@ impl Overtaking {
                 self.stragglers.note_overtaken(self.reading(arrival.at), session, date.likely);
             }
             if has_data(&headers) {
-                self.note_input(date);
+                self.note_input(Date { likely: dated.latest, ..date });
             }
             if headers.tcp.is_none()
                 && let Some((tie, postmark)) = self.ties.get_mut(&session).zip(journey.postmark)
@@ -348,7 +369,7 @@ impl Overtaking {
         known.unwrap_or(self.last_epoch).min(0)
     }
 
-    pub fn save(&mut self, records: &mut dyn RecordSink) {
+    pub fn save(&mut self, now: Instant, records: &mut dyn RecordSink) {
         let saved = self.saved.as_ref();
         let has_moved = |new: &Date| {
             saved.is_none_or(|(old, _)| {
@@ -365,6 +386,11 @@ impl Overtaking {
         }
         let newest = own.max(Date::exactly(self.inheritance(None)));
         put(records, NEWEST, &newest);
+        let now = self.reading(now);
+        if now >= self.reading_due {
+            self.reading_due = now + SAVE_EVERY;
+            put(records, READING, &Reading { clock: self.clock, at: now as i64 });
+        }
         let (date, offsets) = self.saved.get_or_insert((newest, BTreeMap::new()));
         *date = newest;
         if !are_ties_saved {
@@ -373,6 +399,10 @@ impl Overtaking {
             put(records, UNHEARD, &self.old_ties.pass_on(|session| !offsets.contains_key(session)));
         }
     }
+}
+
+fn record(records: &dyn RecordSource, key: RecordKey) -> &[u8] {
+    records.records(KIND).find(|it| it.0 == key).map_or(&[], |it| it.1)
 }
 
 fn put(records: &mut dyn RecordSink, key: RecordKey, value: &impl Serialize) {
