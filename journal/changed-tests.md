@@ -242,3 +242,15 @@ No independent check has judged these yet.
 | The simulator's gateways | Every packet was judged by the epoch written in it, and a [gateway's keep-alive](bug-restore-leaves-clients-waiting.md) has none. That must now acknowledge no more than the same gateway had let out. |
 
 `unaware_gateways::a_new_service_is_reached_*` failed once under load, when `run` was refused. By its logs it had cut the gateway off before that had answered the roll call, so it now waits for that. Its limits are the same. The change has had no independent check.
+
+## Restored threads, and the epoch that follows traffic
+
+**An independent check, by a model, judged these changes.** It ran the first two tests, and only read the others.
+
+| Test | Verdict |
+|---|---|
+| `restoring::restored_threads_do_not_each_wait_*` | As strict about its subject, with a bound of 100 in place of 250. In five runs the count was taken after all threads had ended, and was 17 to 19. Page-ins after the first cut are no longer bounded, but [those are not the restore's](bug-counted-adoptions.md). |
+| `old_bytes::*_stands_still_until_it_is_replaced` | As strict. The new pause keeps its case, a request to a program whose stop nobody has noticed. It hides no failure: three runs without the pause passed. |
+| `life::out_of_touch::a_removal_that_comes_with_a_handover_*` | **Weaker,** with the same assertion. [A later epoch](bug-timer-starts-over.md) now has the end of its handshake, so it would pass if [a stop overtook the replay](bug-stop-before-the-replay.md). No other test of that order was found. |
+| `life::out_of_touch::a_primary_without_etcd_*` | As strict. Its Redis accepts at once, and each accept had an epoch already. |
+| `old_bytes::datagrams_that_nothing_answers_*` | It checks the same promise, but is **weaker** as a test of the replay: its datagram is in an epoch long before the fault. One from the last half second is left to `a_successor_gets_*_datagrams_*`, in `replica`. |
