@@ -373,6 +373,8 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A port of `exec` had a program restarted, and checks' processes piled up](bug-outsiders-in-health.md).
 - [A daemon that `exec` had started again was ended while it served](bug-daemon-started-by-exec.md).
 - [An undo let a repeated `apply` past its failed canary](bug-undo-forgets-a-verdict.md).
+- [A canary that had crashed passed a release that exits with 0](bug-crashed-canary-passes.md).
+- [After `reclaim`, a repeated rollout went past its failed canary](bug-reclaim-forgets-a-canary.md).
 - [A database's outage restarted programs that poll, or soon give up](bug-hasty-callers-restarted.md).
 - [A hung program was never restarted while a thread retried a dead address](bug-dead-peer-shields-a-hang.md).
 - [A random UDP port failed a sound update of a TCP server](bug-random-udp-port.md).

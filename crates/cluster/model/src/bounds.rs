@@ -201,6 +201,7 @@ impl Bounded for Details {
             started,
             ports,
             has_udp_port: _,
+            lacks_a_port: _,
             has_spoken: _,
             is_silent: _,
             has_just_ended: _,

@@ -175,6 +175,9 @@ pub struct Details {
     /// Whether they can at a UDP port that it has chosen.
     #[serde(default)]
     pub has_udp_port: bool,
+    /// Whether they could at some port that it lacks now, as after a crash.
+    #[serde(default)]
+    pub lacks_a_port: bool,
     /// Whether anyone outside may ever have heard from it.
     #[serde(default)]
     pub has_spoken: bool,

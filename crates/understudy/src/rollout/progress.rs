@@ -62,8 +62,7 @@ impl<'a> Rollout<'a> {
         let has_risks =
             self.steps.iter().any(|it| self.is_watched(it) && self.fleet.may_be_running(it.service));
         let matters = |it: &&Step| {
-            let is_updated = it.service.history.previous_spec.is_some();
-            !it.service.intent.stopped && (it.is_unsettled() || has_risks && is_updated)
+            !it.service.intent.stopped && (it.is_unsettled() || has_risks && it.service.has_been_updated())
         };
         let updated = Vec::from_iter(self.unchanged.iter().filter(matters));
         if updated.is_empty() {
@@ -95,7 +94,11 @@ impl<'a> Rollout<'a> {
             _ if age > SETTLED => seen.restarts(),
             _ => 0,
         };
-        let may_finish = service.probation().is_none_or(|it| !it.was_server);
+        let may_finish = !match service.probation() {
+            Some(probation) => probation.was_server,
+            // If no copy tells, it may have been one.
+            None => self.cluster.is_server(fleet, service).await.unwrap_or(true),
+        };
         let (length, patience) = (self.pace.length(), self.pace.patience(step.new));
         let mut trial = Trial::new(step.new, length, patience, forgiven, may_finish);
         let on_record = (step.verdict() == Some(Verdict::Failed))

@@ -142,9 +142,12 @@ impl Rollout<'_> {
 /// For a service that an earlier command has updated.
 pub(super) fn explain_casualty(step @ Step { place, service, .. }: &Step, failure: &Failure) -> String {
     let name = service.name;
+    let undo =
+        service.history.previous_spec.as_ref().map(|_| format!(", or `understudy update {name} --undo`"));
     format!(
         "{place}{name} has failed since its update (it {failure}), so no other is restarted: mend its line, or \
-         restart or stop it, or `understudy update {name} --undo`.{}",
+         restart or stop it{}.{}",
+        undo.unwrap_or_default(),
         advice(step, failure)
     )
 }

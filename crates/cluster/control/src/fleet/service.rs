@@ -120,6 +120,11 @@ impl Service {
             || self.known_as() == other.known_as() && self.history.created == other.history.created
     }
 
+    /// `reclaim` loses the previous spec, but nodes keep the intent, in which each update leaves an earlier limit.
+    pub fn has_been_updated(&self) -> bool {
+        self.history.previous_spec.is_some() || self.intent.earlier_memory > 0
+    }
+
     pub fn specs(&self) -> impl Iterator<Item = &SpecDigest> {
         let previous = self.history.previous_spec.as_ref();
         let restored = self.history.restore.as_ref().map(|it| &it.spec).filter(|it| Some(*it) != previous);

@@ -8,6 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::health::{AILING, cluster_with, count, tell};
 use super::rollouts::begin;
 use crate::harness::{TestCluster, await_value};
+use crate::lost_etcd::wipe_and_reclaim;
 
 /// A server that ends with status 0 when it is told to crash.
 const POLITE: &str = "--copy ailing:/ailing -- sh -c 'python3 -S /ailing threads; true'";
@@ -43,6 +44,53 @@ fn a_canary_that_ends_while_nobody_watches_fails_the_next_command() {
     cluster.ok("restart a");
     assert_eq!(cluster.ok(&format!("{APPLY} --healthy-for 0")), "0 started, 1 updated, 1 unchanged\n");
     assert_eq!(cluster.ok(&format!("{APPLY} --healthy-for 10m")), "0 started, 2 unchanged\n");
+}
+
+#[test]
+fn a_server_that_had_crashed_does_not_pass_a_release_that_exits_with_0() {
+    let datagrams = "-- python3 -Suc 'import signal, socket; it = socket.socket(type=socket.SOCK_DGRAM); \
+        it.bind((\"\", 53)); print(\"bound\"); signal.pause()'";
+    let cluster = cluster_with(&format!("{}udp {datagrams}\njob -- sleep 600", lines(&["a", "b"], "")));
+    let other = cluster.connect("b", 7);
+    end_canary(&cluster);
+    await_value(|| cluster.ok("logs udp"), |log| log.contains("bound"));
+    cluster.ok("kill udp --signal KILL");
+    let apply = format!("{APPLY} --healthy-for 10m");
+    for name in ["a", "udp"] {
+        cluster.await_state(name, State::Exited);
+        fs::write(cluster.scratch("fleet"), format!("{name} -- true\nb -- true")).unwrap();
+        cluster.refused(&apply, &format!("{name} exited with status 0"));
+    }
+    assert_eq!(count(&other), 1);
+
+    cluster.ok("kill job --signal KILL");
+    cluster.await_state("job", State::Exited);
+    fs::write(cluster.scratch("fleet"), "job -- true").unwrap();
+    cluster.ok(&apply);
+}
+
+#[test]
+fn a_failed_canary_stops_the_next_command_after_a_reclaim() {
+    let check = "--health-cmd 'test ! -e /tmp/ill' --health-interval 200ms --health-start-period 5m";
+    let cluster = cluster_with(&lines(&["a", "b"], check));
+    let await_health = |wanted| await_value(|| cluster.status("a").health.to_string(), |it| it == wanted);
+    let other = cluster.connect("b", 7);
+    write(&cluster, &["a", "b"], &format!("{check} -e NEW=1"));
+    let (_rollout, said) = begin(&cluster, &format!("{APPLY} --healthy-for 10m"));
+    await_health("healthy");
+    assert_eq!(count(&cluster.connect("a", 7)), 1);
+    cluster.ok("exec a -- touch /tmp/ill");
+    assert!(String::from_iter(said).contains("is left running"));
+
+    wipe_and_reclaim(&cluster);
+    await_value(|| cluster.command("reclaim").status().unwrap(), |_| cluster.fleet().services.len() == 2);
+    drop(["a", "b"].map(|name| cluster.await_state(name, State::Protected)));
+    await_health("unhealthy");
+    cluster.refused(&format!("{APPLY} --healthy-for 0"), CASUALTY);
+    // Nor is it taken for a job that has finished.
+    end_canary(&cluster);
+    cluster.refused(&format!("{APPLY} --healthy-for 0"), CASUALTY);
+    assert_eq!(count(&other), 1);
 }
 
 #[test]

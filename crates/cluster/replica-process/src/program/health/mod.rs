@@ -75,6 +75,10 @@ pub(crate) fn has_udp_port(records: &dyn RecordSource) -> bool {
     !Record::load(records).past.named_ports.udp.is_empty()
 }
 
+pub(crate) fn lacks_a_port(records: &dyn RecordSource) -> bool {
+    Record::load(records).past.missing_ports.has_any()
+}
+
 pub(super) struct Health {
     monitor: Monitor,
     pub condition: Condition,

@@ -24,7 +24,7 @@ const AFTERMATH: Duration = Duration::from_secs(30);
 pub(super) struct Past {
     pub complaint: Option<String>,
     clients_wait: bool,
-    missing_ports: MissingPorts,
+    pub missing_ports: MissingPorts,
     restarts: Restarts,
     pub named_ports: NamedPorts,
     called_ports: Vec<u16>,
