@@ -423,6 +423,9 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [Replicas and daemons that had no place stayed](bug-strays.md).
 - [`reclaim` left a service's limits out of its record](bug-reclaim-forgets-limits.md).
 - [`reclaim` forgot a removal that was under way](bug-reclaim-forgets-removal.md).
+- [`reclaim --keep` said "is kept", and then deleted the service](bug-keep-finishes-a-removal.md).
+- [`rm` said "is removed" of a service that etcd had only lost](bug-removal-without-a-tombstone.md).
+- [`restore --accept-loss` over a service with another address left all its clients hanging](bug-restore-at-another-address.md).
 - [`update` failed with "the service has just changed" when etcd had only paused](bug-update-during-a-hiccup.md).
 - [`cp` into a service whose primary's disk is full waited in vain](bug-copy-into-a-full-primary.md).
 - [`dev down` left what `dev exec` had started](bug-down-leaves-commands.md).

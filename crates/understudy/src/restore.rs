@@ -203,6 +203,7 @@ async fn prepare(
     };
     let checked: Vec<_> = stream::iter(chosen).map(check).buffered(CHECKS_AT_ONCE).try_collect().await?;
     let (mut imports, networks): (Vec<_>, Vec<_>) = checked.into_iter().unzip();
+    require_same_addresses(&fleet, &imports)?;
     // Many services have one tree, and a look for its files takes seconds.
     let (began, mut found) = (std::time::Instant::now(), BTreeSet::new());
     for import in &mut imports {
@@ -222,6 +223,23 @@ async fn prepare(
     let networks = BTreeSet::from_iter(networks.into_iter().flatten());
     let is_widest = |it: &Ipv4Net| networks.iter().all(|other| other == it || !other.contains(it));
     Ok((imports, networks.iter().copied().filter(is_widest).collect()))
+}
+
+/// Only a successor at its address can reset the clients of a service that is replaced.
+fn require_same_addresses(fleet: &Fleet, imports: &[Import]) -> Result<()> {
+    let moved = imports.iter().filter_map(|Import { name, address, .. }| {
+        let (present, earlier) = (fleet.service_named(*name)?.address, (*address)?);
+        (present != earlier)
+            .then(|| (name.to_string(), format!("{name} has {present}, and its backup {earlier}")))
+    });
+    let (names, differences): (Vec<_>, Vec<_>) = moved.unzip();
+    ensure!(
+        names.is_empty(),
+        "{}. To tell the present clients, first run `understudy rm {}`",
+        differences.join("; "),
+        names.join(" ")
+    );
+    Ok(())
 }
 
 async fn settled_fleet(cluster: &Cluster, chosen: &BTreeMap<ServiceName, Time>) -> Result<Fleet> {

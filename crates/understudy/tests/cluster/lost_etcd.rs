@@ -15,6 +15,8 @@ use control::store::{self, keys};
 use etcd_client::Txn;
 use lab::dev::{Layout, Machine, Target};
 use lab::load::Load;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use records::{Record, RecordState};
 use wire::Role;
 
@@ -673,4 +675,50 @@ fn a_removal_that_was_under_way_goes_on_after_reclaim() {
     cluster.ok("dev fault restart gateways");
     reclaim(&cluster);
     await_value(|| cluster.fleet().services.len(), |count| *count == 0);
+}
+
+#[test]
+fn a_service_that_is_kept_outlives_a_removal_that_was_under_way() {
+    let cluster = TestCluster::start();
+    cluster.ok("run kv -- redis-server --protected-mode no");
+    cluster.ok("exec kv -- sh -c 'echo written > /file'");
+    let (id, _client) = (cluster.fleet().services.pop_first().unwrap().0, cluster.connect("kv", 6379));
+    cluster.ok("dev fault kill gateways");
+    let said = cluster.ok("rm kv");
+    assert!(said.contains("will be removed"), "{said}");
+
+    cluster.ok("dev fault wipe etcd");
+    let keep = || cluster.command(&format!("reclaim --keep {id}")).output().unwrap();
+    await_value(keep, |it| it.status.success());
+    cluster.ok("dev fault restart gateways");
+    cluster.ok("start kv");
+    assert_eq!(cluster.ok("exec kv -- cat /file"), "written\n");
+    assert_eq!(cluster.fleet().services[&id].history.remove_by, None);
+}
+
+#[test]
+fn rm_fails_if_etcd_is_wiped_while_it_waits() {
+    assert_rm_fails_after(|cluster| drop(cluster.ok("dev fault wipe etcd")));
+}
+
+#[test]
+fn rm_fails_if_etcd_is_restored_while_it_waits() {
+    assert_rm_fails_after(restore);
+}
+
+fn assert_rm_fails_after(loss: impl FnOnce(&TestCluster)) {
+    let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
+    cluster.ok("run app -- sh -c 'trap \"\" TERM; while :; do sleep 600; done'");
+    back_up(&cluster);
+    let rm = cluster.command("rm app --grace 10m").stderr(Stdio::piped()).spawn().unwrap();
+    await_value(|| cluster.fleet().services.pop_first().unwrap().1.history.remove_by, Option::is_some);
+    cluster.ok("dev fault kill nodes");
+    // It would give up on an etcd that is slow to come back.
+    let pid = Pid::from_raw(rm.id().try_into().unwrap());
+    kill(pid, Signal::SIGSTOP).unwrap();
+    loss(&cluster);
+    await_value(|| cluster.command("network ls").output().unwrap(), |it| it.status.success());
+    kill(pid, Signal::SIGCONT).unwrap();
+    let rm = rm.wait_with_output().unwrap();
+    assert!(!rm.status.success() && String::from_utf8_lossy(&rm.stderr).contains(ADVICE), "{rm:?}");
 }

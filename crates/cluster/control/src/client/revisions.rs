@@ -262,6 +262,12 @@ impl Cluster {
         while let Some(first) = stopping.first() {
             let fleet =
                 self.fleet(if stopping.len() == 1 { Scope::Service(first.name) } else { Scope::All }).await?;
+            for Service { name, history, .. } in stopping.iter().filter_map(|it| fleet.services.get(&it.id)) {
+                ensure!(
+                    history.remove_by.is_some(),
+                    "etcd has lost the removal of {name}, or it was called off: run `understudy reclaim`, and try again"
+                );
+            }
             // If the program's end is never reported, the controller decides when it has had its time.
             let has_ended = |it: &mut Service| {
                 fleet

@@ -154,7 +154,7 @@ pub async fn remove(State(api): State<Api>, Path(id): Path<String>, uri: Uri) ->
             changes.remove_service(&mirror.fleet, service);
             return Ok(());
         }
-        mirror.fleet.require_gone(id).map_err(Failure::refused)
+        mirror.require_removed(id).map_err(Failure::refused)
     });
     removed.await.map(Json)
 }

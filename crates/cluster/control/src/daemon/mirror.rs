@@ -5,7 +5,7 @@ use super::commands::Commands;
 use crate::fleet::{Fleet, Service};
 use crate::reporting::{self, Stored};
 use crate::store::{Change, Revision, keys};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use records::{Claim, Digest, Fence, Machine, RecordState, Registry, Tombstone, Verdict, merge};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
@@ -169,6 +169,17 @@ impl Mirror {
     /// Whether a claim that etcd lacks still holds its name and address.
     pub fn may_be_running(&self, claim: &Claim) -> bool {
         claim.is_in_force() && !self.fleet.services.contains_key(&claim.id)
+    }
+
+    /// For a service that has no record. Only a tombstone shows that etcd has not just lost it, with its nodes away.
+    pub fn require_removed(&self, id: ServiceId) -> Result<()> {
+        self.fleet.require_gone(id)?;
+        ensure!(
+            self.registry.listing.removed.contains_key(&id),
+            "etcd has lost the service {id}, which may still run: once its nodes are in touch, run \
+             `understudy reclaim`, and try again"
+        );
+        Ok(())
     }
 
     /// Whether no machine can be hiding that a service has outlived its removal.

@@ -109,6 +109,7 @@ fn write(
             *up_to = rival.generation.max(*up_to);
         }
         service.placement.standing.replaces.extend(replaces);
+        call_off_removal(&mut service);
     } else if registry.known().any(|it| matches!(Dispute::between(&own, it), Some(Dispute::Removed(_)))) {
         let why = fleet.explain_dispute(&service);
         return Err(Failure::Refused(why.unwrap_or_else(|| "it was removed or replaced".to_owned())));
@@ -133,6 +134,14 @@ fn write(
         known.into_iter().flat_map(Service::specs).filter(|old| service.specs().all(|it| it != *old));
     given_up.for_each(|old| changes.release_spec(fleet, &service, old));
     Ok(())
+}
+
+/// Its program may have been told to end already, so it stays stopped.
+fn call_off_removal(service: &mut Service) {
+    if service.history.remove_by.take().is_some() {
+        service.intent.is_removal = false;
+        service.intent.revision = service.intent.revision.saturating_add(1);
+    }
 }
 
 /// The services whose nodes are not ahead of etcd, although another machine is. A gateway may have saved a suspension

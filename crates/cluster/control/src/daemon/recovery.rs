@@ -32,9 +32,9 @@ pub async fn order(
     let gateways = view.mirror.borrow().fleet.gateways.clone();
     let leases = join_all(gateways.values().map(|gateway| lookout::is_serving(*gateway, id))).await;
     let serving = gateways.keys().zip(leases).find(|(_, gets_leases)| *gets_leases);
-    let suspended = view.change(None, |Mirror { fleet, .. }, changes| {
+    let suspended = view.change(None, |mirror @ Mirror { fleet, .. }, changes| {
         let Some(service @ Service { name, .. }) = fleet.services.get(&id) else {
-            return fleet.require_gone(id).map_err(Failure::refused);
+            return mirror.require_removed(id).map_err(Failure::refused);
         };
         fleet.require_undisputed(service).map_err(Failure::refused)?;
         let mut service = match (service.state(), serving) {

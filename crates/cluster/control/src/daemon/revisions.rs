@@ -45,7 +45,7 @@ pub async fn revise(
             let current = current.as_ref().filter(|_| Some(&service.spec) == digest.as_ref());
             apply(mirror, service, current, &revision, changes).map(Some)
         }
-        None => mirror.fleet.require_gone(id).map(|()| None).map_err(Failure::refused),
+        None => mirror.require_removed(id).map(|()| None).map_err(Failure::refused),
         done => Ok(done.cloned()),
     });
     revised.await.map(Json)

@@ -116,6 +116,7 @@ impl Program {
             (*intent, *spec, self.ledger.changed) = (assignment.intent, assignment.spec.clone(), true);
             grace.iter_mut().for_each(|grace| grace.shorten_to(intent.grace));
         }
+        self.farewell.take_if(|_| !assignment.intent.is_removal);
         self.ledger.update = Some(Update { intent: assignment.intent, spec: assignment.spec.clone(), setup });
     }
 

@@ -131,6 +131,26 @@ fn a_restore_in_place_resets_clients_that_only_wait() {
 }
 
 #[test]
+fn a_restore_in_place_leaves_no_client_at_an_address_that_nothing_has() {
+    let cluster = three_nodes();
+    cluster.run_redis("kv", "--address 10.200.7.1");
+    cluster.ok("backup kv --to vault");
+    cluster.ok("rm kv");
+    cluster.run_redis("kv", "--address 10.200.7.2");
+    let mut stream = cluster.connect("kv", 6379);
+    assert_eq!(increment(&stream).unwrap(), 1);
+    cluster.refused("restore kv --from vault --accept-loss", "`understudy rm kv`");
+    assert_eq!(increment(&stream).unwrap(), 2);
+
+    cluster.ok("rm kv");
+    assert!(matches!(
+        stream.read(&mut [0]).map_err(|it| it.kind()),
+        Ok(0) | Err(io::ErrorKind::ConnectionReset)
+    ));
+    assert!(cluster.ok("restore kv --from vault").contains("10.200.7.1"));
+}
+
+#[test]
 fn a_restore_in_place_resets_such_a_client_though_its_gateway_has_restarted_twice() {
     let cluster = three_nodes();
     cluster.run_redis("kv", "");
