@@ -347,6 +347,7 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [A log that waited for a lost base file never got on](bug-log-waits-for-a-lost-base-file.md).
 - [One bad disk held a service whose program had just opened a system file](bug-unfetched-base-file.md).
 - [A new service's backups were elected before they had its files](bug-launch-without-files.md).
+- [A founder that died as its service went live left it `starting` for good](bug-founder-dies-with-the-files.md).
 - [`run` chose a node whose disk was full](bug-run-on-a-full-disk.md).
 - [A system file that is first opened after a move came from the new machine](bug-late-system-file.md).
 
@@ -452,6 +453,8 @@ What is left of each is a limit in the [fault model](../docs/fault-model.md#wait
 - [`status` said "no majority" of a service that was serving](bug-one-replicas-no-majority.md).
 - [A power cut of the nodes was reported as the loss of all gateways](bug-gateways-blamed-for-the-nodes.md).
 - [A drain broke off a copy out of a service](bug-drain-ends-a-copy.md).
+- [`cp` and `update --copy` hung if the primary failed during the upload](bug-upload-to-a-dead-primary.md).
+- [`cp` and `update --copy` failed if two nodes were drained during the upload](bug-drains-end-an-upload.md).
 - [`cp` parted hard links, and joining them had an update refused](bug-parted-hard-links.md).
 - [`update --replicas` waited in silence](bug-silent-resizing.md).
 - [During the upgrade, `update` and `cp` destroyed a program's data](bug-old-node-judges-files.md).

@@ -105,6 +105,10 @@ pub enum Order {
     },
     /// The last [`Notice::Served`] of an earlier process, perhaps from before a power cut.
     Served(Served),
+    /// Ends a [`Notice::NeedFirstFiles`].
+    FirstFiles {
+        are_on_disk: bool,
+    },
 }
 
 /// From a replica process, which may have been taken over: nothing here may reach beyond its own service.
@@ -142,6 +146,8 @@ pub enum Notice {
         answer: Result<Answer, String>,
     },
     Served(Served),
+    /// Have the files that the spec names on disk, ahead of the first epoch.
+    NeedFirstFiles,
 }
 
 /// The primary of that term was still serving at that time, though it had cut no epoch lately.

@@ -120,6 +120,7 @@ impl Bounded for Report {
             is_excused: _,
             handed_over: _,
             awaits_upload: _,
+            first_files: _,
             awaits_gateway: _,
             could_serve: _,
             keeps_ending: _,

@@ -32,6 +32,9 @@ pub struct Report {
     /// Whether it is to found the group, and lacks the files or the export that a command uploads.
     #[serde(default)]
     pub awaits_upload: bool,
+    /// Set while it has a vote, and neither an epoch nor the program's files on its disk. An older release doesn't say.
+    #[serde(default)]
+    pub first_files: Option<FirstFiles>,
     /// Whether its removal waits, since no gateway answers through which to tell its clients.
     #[serde(default)]
     pub awaits_gateway: bool,
@@ -95,6 +98,14 @@ pub struct Report {
     /// [`Counters::differences`], as of the last second.
     #[serde(default)]
     pub differences: u64,
+}
+
+/// How the fetch goes of the files without which a replica could not launch its program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FirstFiles {
+    Coming,
+    /// A try has failed, and more follow.
+    Failing,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -306,6 +306,7 @@ impl Process {
             Order::Start { .. } | Order::Marker | Order::TryJail(_) => bail!("told to start twice"),
             Order::Enclosed => bail!("an order came without its file"),
             Order::SystemFilesTaken => service.note_system_files(replica),
+            Order::FirstFiles { are_on_disk } => service.first_fetch.end(are_on_disk),
             Order::Uploaded => service.note_upload(replica),
             Order::Renew(delegation) => _ = delegation.succeed(&self.credentials),
             Order::Resign => replica.tell(Input::Resign),
@@ -581,6 +582,8 @@ impl Process {
         let can_wait = status.role == replica::Role::Learner && copies > 1;
         self.disk.install_gently(can_wait && self.sharing.should_write_gently(Instant::now()));
         self.daemon.report_copying(copying)?;
+        let has_logged_files = self.disk.base_files.is_any_logged();
+        self.service.fetch_first_files(has_logged_files, status.role, &self.daemon.channel)?;
         self.daemon.report((&self.replica, &status), &self.service, &self.disk, standing, &mut self.trace)
     }
 

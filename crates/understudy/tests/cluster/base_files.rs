@@ -253,7 +253,8 @@ fn only_a_replica_that_has_the_programs_files_launches_it() {
     std::thread::scope(|scope| {
         scope.spawn(|| cluster.run_dispatch("first", "--copy table:/table", ""));
         await_value(|| logs_with("can't fetch base files"), |count| *count >= 2);
-        let founder = nodes.into_iter().find(|it| has_logged(*it, "Fresh")).unwrap();
+        assert_eq!(logs_with("Fresh"), 0);
+        let founder = nodes.into_iter().find(|it| !has_logged(*it, "can't fetch base files")).unwrap();
         cluster.lab.fault(Action::Pause, &[founder.into()]).unwrap();
         // Time for an election that must not come.
         std::thread::sleep(Duration::from_secs(3));

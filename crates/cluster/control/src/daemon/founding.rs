@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use model::{RecordState, ReplicaRole};
+use model::{FirstFiles, RecordState, ReplicaRole};
 use records::founding::{self, Command, Progress, Step};
 use wire::{NodeId, ServiceId, ServiceName};
 
@@ -193,7 +193,7 @@ fn fit_members(fleet: &Fleet, service: &Service) -> impl Iterator<Item = NodeId>
     service.placement.members.into_iter().filter(|node| is_fit(fleet, *node))
 }
 
-/// The members that have a vote and all of the log, by their own word and their leader's.
+/// The members that have a vote and all of the log, by their own word and their leader's, and could launch the program.
 fn copies(fleet: &Fleet, service: &Service) -> Vec<NodeId> {
     let health = fleet.health(service);
     // One member can keep the first entry from being committed, until the service is live and a gateway witnesses it.
@@ -202,7 +202,9 @@ fn copies(fleet: &Fleet, service: &Service) -> Vec<NodeId> {
     let seats = seats.into_iter().flat_map(|it| &it.members);
     let is_sound = |node: &NodeId| {
         seats.clone().any(|seat| seat.node == *node && seat.voter && seat.current)
-            && health.of(*node).is_some_and(|it| it.role == ReplicaRole::Backup && it.disk_error.is_none())
+            && health.of(*node).is_some_and(|it| {
+                it.role == ReplicaRole::Backup && it.disk_error.is_none() && it.first_files.is_none()
+            })
     };
     service.placement.members.into_iter().filter(is_sound).collect()
 }
@@ -213,6 +215,8 @@ fn is_busy(fleet: &Fleet, service: &Service) -> bool {
     let mut seats = health.forming_leader().into_iter().flat_map(|it| &it.members);
     fleet.awaits_upload(service)
         || health.system_files_percent().is_some()
+        || fit_members(fleet, service)
+            .any(|node| health.of(node).is_some_and(|it| it.first_files == Some(FirstFiles::Coming)))
         || seats.any(|seat| {
             seat.copied_percent.is_some() && is_fit(fleet, seat.node) && !health.has_disk_error(seat.node)
         })

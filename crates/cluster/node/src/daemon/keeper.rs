@@ -312,6 +312,15 @@ impl Keeper {
                 hosted.reload();
                 fetched
             }),
+            Notice::NeedFirstFiles => self.fetch_aside(|daemon, hosted| {
+                let kept = daemon.blobs.keep_named(daemon, hosted);
+                if kept.is_err() {
+                    // The replica asks again.
+                    thread::sleep(LONGEST_BACKOFF);
+                }
+                hosted.tell(&Order::FirstFiles { are_on_disk: kept.is_ok() });
+                kept
+            }),
             Notice::Stock { from, blob } => self.fetch_aside(move |daemon, hosted| {
                 let fetched = daemon.blobs.fetch(daemon, hosted, from, &[blob]);
                 let stocked =

@@ -114,6 +114,7 @@ impl Daemon {
             }),
             awaits_gateway: program.is_some_and(|it| it.awaits_gateway()),
             awaits_upload: service.founding == Founding::AwaitsUpload,
+            first_files: service.first_fetch.state(),
             could_serve: status.holding == Some(Holding::Suspended),
             stopped: (is_suspended && status.is_quiet).then(|| Stopped { copy: service.surviving(replica) }),
             forked: status.holding == Some(Holding::Forked),

@@ -1,7 +1,10 @@
-//! The first member of a pending service founds its group, once it has what the service starts from.
+//! The first member of a pending service founds its group, once it has what the service starts from. The others
+//! then fetch the program's files, so that any of them could launch it.
 
-use model::RecordState;
-use replica::Input;
+use anyhow::Result;
+use hosting::channel::{Channel, Notice};
+use model::{FirstFiles, RecordState};
+use replica::{Input, Role};
 
 use super::Service;
 use crate::timed_replica::TimedReplica;
@@ -16,6 +19,29 @@ pub(crate) enum Founding {
     Over,
 }
 
+/// How far the daemon has come with putting the program's files on this disk.
+#[derive(Default)]
+pub(crate) struct FirstFetch {
+    is_wanted: bool,
+    is_under_way: bool,
+    /// Whether the last try that has ended got them there.
+    outcome: Option<bool>,
+}
+
+impl FirstFetch {
+    pub fn end(&mut self, are_on_disk: bool) {
+        (self.is_under_way, self.outcome) = (false, Some(are_on_disk));
+    }
+
+    pub fn state(&self) -> Option<FirstFiles> {
+        match self.outcome {
+            None if self.is_wanted => Some(FirstFiles::Coming),
+            Some(false) if self.is_wanted => Some(FirstFiles::Failing),
+            _ => None,
+        }
+    }
+}
+
 impl Service {
     pub fn found_if_due(&mut self, replica: &mut TimedReplica) {
         if self.founding == Founding::Unexamined && replica.status().generation > 0 {
@@ -24,12 +50,28 @@ impl Service {
         }
     }
 
-    /// Until the first epoch names them, only the founder has the program's files.
+    /// Only the founder is sent the program's files, and no entry names them before the first epoch.
     pub fn review_first_files(&mut self, has_logged_files: bool, replica: &mut TimedReplica) {
-        let cannot_launch = self.image().index() == 0 && !has_logged_files && !self.has_first_files();
+        let cannot_launch = self.precedes_files(has_logged_files) && !self.has_first_files();
         if std::mem::replace(&mut self.cannot_launch, cannot_launch) != cannot_launch {
             replica.tell(Input::CannotLaunch(cannot_launch));
         }
+    }
+
+    /// A vote shows that the group is founded, and so that there is a node to fetch from.
+    pub fn fetch_first_files(&mut self, has_logged_files: bool, role: Role, daemon: &Channel) -> Result<()> {
+        self.first_fetch.is_wanted = self.precedes_files(has_logged_files)
+            && role == Role::Backup
+            && self.assignment.spec.program.blobs().next().is_some();
+        if self.first_fetch.state().is_some() && !std::mem::replace(&mut self.first_fetch.is_under_way, true)
+        {
+            daemon.send(&Notice::NeedFirstFiles)?;
+        }
+        Ok(())
+    }
+
+    fn precedes_files(&self, has_logged_files: bool) -> bool {
+        self.image().index() == 0 && !has_logged_files
     }
 
     fn has_first_files(&mut self) -> bool {

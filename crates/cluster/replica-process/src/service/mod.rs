@@ -23,6 +23,7 @@ use wire::{NodeId, Term};
 
 use self::exports::CommitRequest;
 use self::files::FilesRequest;
+use self::founding::FirstFetch;
 pub(crate) use self::founding::Founding;
 use self::missing_files::MissingFiles;
 use self::suspect::Suspect;
@@ -57,6 +58,7 @@ pub(crate) struct Service {
     cannot_launch: bool,
     /// Those that the program begins with and that have not been seen here, once their list has.
     awaited_files: Option<Vec<ContentHash>>,
+    pub first_fetch: FirstFetch,
     pub founding: Founding,
     pub missing_files: MissingFiles,
     blobs: BlobStore,
@@ -83,6 +85,7 @@ impl Service {
             has_system_files: false,
             cannot_launch: false,
             awaited_files: None,
+            first_fetch: FirstFetch::default(),
             founding: Founding::default(),
             missing_files,
             blobs,

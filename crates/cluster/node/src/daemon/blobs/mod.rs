@@ -151,6 +151,13 @@ impl Blobs {
         outcome
     }
 
+    /// The same, and they then outlast a power cut.
+    pub fn keep_named(&self, daemon: &Daemon, hosted: &Hosted) -> Result<()> {
+        self.fetch_named(daemon, hosted)?;
+        let named = Vec::from_iter(self.named_by(&hosted.assignment().spec.program));
+        self.portion(hosted.service)?.make_durable(&named).context("can't save the program's files")
+    }
+
     /// Returns the manifests among them, which the service does not have yet.
     fn bring(
         &self,
