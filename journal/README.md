@@ -216,6 +216,11 @@ Each says how it showed, its cause, its fix, its test and what it cost. One that
 
 Many of these are mended in part, and a title tells of what first showed. The [known issues](../docs/known-issues.md) say what is left.
 
+- [A server with `poll` reorders a frozen gateway's backlog](bug-poll-behind-a-frozen-gateway.md).
+- [Two frozen gateways lose a last request before a reset](bug-two-frozen-gateways.md).
+- [A replay in steps sets off further steps](bug-steps-breed-steps.md).
+- [A job that has finished well stops the rollouts of its file](bug-finished-job-stops-a-rollout.md).
+- [One slow member keeps a new service from starting](bug-slow-member-delays-a-start.md).
 - [Beside slow disks, no election ever ended](bug-endless-election.md).
 - [A primary without a majority used up its packets' tries](bug-tries-spent-without-a-lease.md).
 - [A service's own calls went for ever to a gateway that had lost its link](bug-calls-through-a-withdrawn-gateway.md).

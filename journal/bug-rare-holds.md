@@ -14,6 +14,6 @@
   and the gateway refused them all as too old. It reports on its last 32 packets only, and the primary took the earlier ones to have arrived, since a later one had by the same way. The program's own timer had backed off beyond 3 s.
   A packet that is relayed with a stale grant, or kept from a gateway that is not enrolled, now counts as lost until the gateway says otherwise. That alone makes the seed pass. Test: `a_burst_that_a_backup_passes_on_*`, in `replica`.
 - **A split vote, open.** In 830003100 of `slow-syncs` all three processes were killed, with syncs of 398 ms. Two stood in the same instant, and each outbid the other once, at two syncs a term. A client that only listens waited over 3 s.
-- **Two more, open.** Of 219,000 fresh runs on 1124338f, two had a wait of over 3 s after the storm. Neither cause was traced.
+- **Two more, open.** Of 222,000 fresh runs on 1124338f, two had a wait of over 3 s after the storm. Neither cause was traced.
   In 990009824 of `lost-etcd`, a suspension had been lifted and the primary served, but one client got nothing. In 990019685 of `old-disks`, a disk was rolled back as a handover began, and no primary came.
   Test: `seeds::clients_are_served_in_time_after_two_rare_storms`.

@@ -254,3 +254,10 @@ No independent check has judged these yet.
 | `life::out_of_touch::a_removal_that_comes_with_a_handover_*` | **Weaker,** with the same assertion. [A later epoch](bug-timer-starts-over.md) now has the end of its handshake, so it would pass if [a stop overtook the replay](bug-stop-before-the-replay.md). No other test of that order was found. |
 | `life::out_of_touch::a_primary_without_etcd_*` | As strict. Its Redis accepts at once, and each accept had an epoch already. |
 | `old_bytes::datagrams_that_nothing_answers_*` | It checks the same promise, but is **weaker** as a test of the replay: its datagram is in an epoch long before the fault. One from the last half second is left to `a_successor_gets_*_datagrams_*`, in `replica`. |
+
+## A service that goes live only with its files
+
+`base_files::only_a_replica_that_has_the_programs_files_*` failed once with two fresh starts. By its logs, a backup had got the files just after the pause, and won an election, which is allowed.
+Since 5461d2be nothing launches before each member has the files, and the test asserts that. It then passed 20 of 20.
+
+An independent check, by a model, judged it **weaker** for its first purpose. Its pause now hits a pending service, so it would pass without the `cannot_launch` guard, which still matters under the control daemons of e60a440. It should also assert that no backup is elected.

@@ -36,3 +36,17 @@ Three runs of 15 s each, in turn:
 | Cores a service | 0.649 (0.628 to 0.653) | 0.628 (0.624 to 0.645) |
 
 So these cost nothing that shows.
+
+## All of them, with a crash and a drain
+
+`bench machine --test steady,kill,drain --heap 200M --duration 15s`, three runs each in turn. In the third pair the host withheld 208 and 99 s, and in the others under 1 s.
+
+| | e60a440 | e244879 |
+|---|---|---|
+| The worst service's p99, in ms | 106.9, 9.2, 246.0 | 11.2, 10.5, 26.3 |
+| Cores a service | 0.592, 0.584, 0.858 | 0.677, 0.639, 0.747 |
+| The longest wait at a crash, in ms | 173, 131, 502 | 142, 195, 410 |
+| The longest wait in a drain | 44, 40, 110 | 755, 106, 143 |
+| The drain itself, in s | 9.1, 9.3, 11.8 | 11.3, 11.1, 15.5 |
+
+On a quiet host a service takes 9 to 14% more CPU. A drain takes longer, and so did its longest wait in each pair. The cause of the 755 ms was not traced.

@@ -85,3 +85,14 @@ These failed once each with restores, and are not on the list:
 | `tcp_writealot` | It ran out of time. A second run of the whole suite, beside the first, passed. |
 | `mq_open.16-1`, `sigaction.17-7` | By their sources, parent and child race. Both passed when run again. |
 | `timer_gettime.1-4`, `timer_settime.1-2` | They check the length of a wait. Both passed when run again. |
+
+## After the fixes of correctness
+
+| Run | Commit | Result |
+|---|---|---|
+| The simulator, from seed 990000000 | 1124338f | 220 of 222 batches of 1,000 seeds passed, about 31,000 seeds of each mix. [Two seeds had a long wait](bug-rare-holds.md). |
+| An independent check of a record of clients, by a model, on a real disk and four cores | 1124338f | 2,663,105 answers, with no loss, wrong answer or reset. 5 of 27 scenarios had known stalls, of 3.1 to 7.3 s. |
+| `make test` in a fresh clone, beside builds | aef8ff45 | 5,329 passed and 5 failed: three by [a test's disk](bug-test-disk-waits-for-itself.md), one by [a core that ended too soon](bug-restart-waits-for-a-core.md), and one by [a race in its test](changed-tests.md). |
+| `make test` in a fresh clone | e2448792 | 5,372 passed, and none failed. |
+
+The campaign, the soak and the conformance suites were not run again.
