@@ -8,11 +8,9 @@ use crate::tls::Route;
 
 /// Oldest first. The last is how the messages encode themselves, and so has no translation.
 ///
-/// Version 3 knows nothing of a service's record, so it is not spoken. There is no version 4: builds that
-/// are two apart refuse each other by name, from either end. Version 6 only adds messages, so their senders ask
-/// what the peer speaks, and nothing is translated.
+/// Builds that are two or more apart refuse each other by name, from either end.
 const PROTOCOLS: &[Protocol] =
-    &[Protocol { version: 5, translation: None }, Protocol { version: 6, translation: None }];
+    &[Protocol { version: 6, translation: None }, Protocol { version: 7, translation: None }];
 
 #[derive(Clone, Copy)]
 pub struct Protocol {

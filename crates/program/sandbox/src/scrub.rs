@@ -52,18 +52,18 @@ impl Sandbox {
     /// The kernel has just saved its changes.
     pub(crate) fn compare_records(&mut self, sample: Sample) -> Result<(), Error> {
         let Sample { keys, records, unloaded, is_last } = sample;
-        let [low, high] =
+        let stretches =
             KERNEL_KINDS.map(|it| RecordKey::first(Kind(it.start))..RecordKey::first(Kind(it.end)));
         if !is_the_kernels(keys.start)
             || keys.end < keys.start
-            || !(is_the_kernels(keys.end) || [low.end, high.end].contains(&keys.end))
+            || !(is_the_kernels(keys.end) || stretches.iter().any(|own| own.end == keys.end))
             || records.iter().any(|it| !keys.contains(&it.0) || !is_the_kernels(it.0))
         {
             return Err(Error::lie("it sampled records that are not its own"));
         }
         self.scrub.next_record = (!is_last).then_some(keys.end);
-        // The records between the two stretches are the sandbox's and the node's.
-        let parts = [low, high].map(|own| keys.start.max(own.start)..keys.end.min(own.end));
+        // The records between the stretches are the sandbox's and the node's.
+        let parts = stretches.map(|own| keys.start.max(own.start)..keys.end.min(own.end));
         for keys in parts.into_iter().filter(|part| !part.is_empty()) {
             let (mut live, within) =
                 (MemoryRecords::default(), records.iter().filter(|it| keys.contains(&it.0)));

@@ -17,10 +17,11 @@ const FORMATS: &[Format] = &[
     Format {
         version: StateVersion(1),
         translation: Some(Translation { read: migration::from_version_1, write: None }),
-        later_kinds: migration::ADDED_IN_3,
+        later_kinds: migration::ADDED_SINCE_2,
     },
-    Format { version: StateVersion(2), translation: None, later_kinds: migration::ADDED_IN_3 },
-    Format { version: StateVersion(3), translation: None, later_kinds: &[] },
+    Format { version: StateVersion(2), translation: None, later_kinds: migration::ADDED_SINCE_2 },
+    Format { version: StateVersion(3), translation: None, later_kinds: migration::ADDED_SINCE_3 },
+    Format { version: StateVersion(4), translation: None, later_kinds: &[] },
 ];
 
 /// The one record whose encoding never changes.

@@ -1,5 +1,5 @@
 //! What each state version has changed. A record of version 1 becomes one of version 2, with no way back.
-//! Version 3 only adds kinds.
+//! Versions 3 and 4 only add kinds.
 //!
 //! A new kind needs no step here, if having no records of it means what the version before did.
 
@@ -7,9 +7,13 @@ use std::ops::Range;
 
 use crate::{Kind, RecordKey};
 
-const KERNELS_SECOND_STRETCH: Range<u8> = 192..255;
-/// None may be under 128: version 2's kernel would take those records for its own.
-pub(crate) const ADDED_IN_3: &[Range<u8>] = &[KERNELS_SECOND_STRETCH];
+/// A version adds only kinds that the kernel of the version before doesn't take for its own.
+const ADDED_IN_3: Range<u8> = 192..255;
+/// The sandbox's, and from 144 on the kernel's.
+const ADDED_IN_4: Range<u8> = 136..160;
+
+pub(crate) const ADDED_SINCE_2: &[Range<u8>] = &[ADDED_IN_3, ADDED_IN_4];
+pub(crate) const ADDED_SINCE_3: &[Range<u8>] = &[ADDED_IN_4];
 
 type Step = fn(&[u8]) -> Vec<u8>;
 
