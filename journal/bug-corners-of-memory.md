@@ -20,7 +20,7 @@
 
 ## Open
 
-- **A whole page that was populated, or given its own bytes again, follows its file after a truncation within it.** Linux keeps that page. This is the price of the first fix: such a page can't be told from one that was never written, which is the usual kind.
+- **Since mended: [no copy is given back any more](bug-lost-store-to-a-mapping.md).** **A whole page that was populated, or given its own bytes again, follows its file after a truncation within it.** Linux keeps that page. This is the price of the first fix: such a page can't be told from one that was never written, which is the usual kind.
   To tell them apart, every page would have to fault at its first store, for about 140 µs. Test: `open_bugs::a_page_that_was_given_*`, in the sandbox's tests.
 - **A pipe or socket refuses a buffer that has a bad page with `EFAULT`,** where Linux may first move some pages. How many depends on its own buffers. No byte is lost. Test: `open_bugs::a_pipe_takes_*`.
 - **Left as it is.** Linux also sends a pipe's writer `SIGIO` when a read fails with `EAGAIN`. That announces nothing.

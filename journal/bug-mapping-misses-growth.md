@@ -15,3 +15,4 @@
 - **Tests.** `files::an_append_costs_no_memory_*`; ten cases of `tests/syscalls/memory.c`, from `pages_that_were_kept_from_children_*` on; `a_segment_is_detached_though_*`; `a_second_threads_own_signal_*`.
   `open_bugs::a_mapping_shows_an_append_*` shows what state version 2 lacks.
 - **Later.** The same checks found [more corners](bug-corners-of-memory.md).
+- **Closed.** What state version 2 lacks is [unspecified, and loses no store](bug-lost-store-to-a-mapping.md).

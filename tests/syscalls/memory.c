@@ -403,16 +403,57 @@ TEST(a_locked_last_page_is_copied_once_it_is_writable_or_mapped) {
     CHECK(write(file, "b", 1) == 1 && read_only[PAGE + 10] == 0 && grown[PAGE + 10] == 0 && unlocked[PAGE + 10] == 'b');
 }
 
-TEST(an_unwritten_page_follows_a_cut_and_an_append_within_it) {
-    int file = file_of('a', 3 * PAGE);
-    volatile char *views[3];
-    for (int i = 0; i < 3; i++) views[i] = mmap(NULL, 2 * PAGE, RW, MAP_PRIVATE | (i == 2 ? MAP_LOCKED : 0), file, PAGE);
-    views[1][0] = 'w';
-    CHECK(views[0][9] == 'a' && !ftruncate(file, PAGE + 5) && pwrite(file, "b", 1, PAGE + 5) == 1);
-    CHECK(views[0][4] == 'a' && views[0][5] == 'b' && views[0][6] == 0);
-    CHECK(views[1][0] == 'w' && views[1][5] == 'a' && views[2][5] == 'a');
-    views[0][0] = 'w';
-    CHECK(views[0][5] == 'b' && views[0][6] == 0);
+TEST(a_page_that_was_given_its_own_bytes_stays_through_a_cut_and_an_append_within_it) {
+    enum { SAME_BYTE, OTHER_BYTE, BY_A_CALL, POPULATED, LOCKED, VIEWS };
+    int file = file_of('a', 3 * PAGE), flags[VIEWS] = {[POPULATED] = MAP_POPULATE, [LOCKED] = MAP_LOCKED};
+    volatile char *views[VIEWS];
+    for (int i = 0; i < VIEWS; i++) views[i] = mmap(NULL, 2 * PAGE, RW, MAP_PRIVATE | flags[i], file, PAGE);
+    views[SAME_BYTE][5] = 'a', views[OTHER_BYTE][0] = 'w';
+    CHECK_EQ(pread(file, (char *)views[BY_A_CALL] + 5, 2, 0), 2);
+    CHECK(!ftruncate(file, PAGE + 5) && pwrite(file, "b", 1, PAGE + 5) == 1);
+    for (int i = 0; i < VIEWS; i++) CHECK(views[i][5] == 'a' && views[i][6] == 'a');
+    CHECK_EQ(views[OTHER_BYTE][0], 'w');
+}
+
+/* Once a page has been stored to, only the program changes it, until it is discarded or lies wholly past the end. */
+TEST(no_store_to_a_private_mapping_is_lost_whatever_happens_to_its_file) {
+    enum { PAGES = 6, LENGTH = PAGES * PAGE, STEPS = 400 };
+    static char stored[PAGES][PAGE], is_stored[PAGES];
+    int file = file_of('a', LENGTH / 2 + 10), ends[2];
+    char *view = mmap(NULL, LENGTH, RW, MAP_PRIVATE, file, 0);
+    long size = LENGTH / 2 + 10;
+    CHECK(view != MAP_FAILED && !pipe(ends));
+    srand(1);
+    for (int step = 0; step < STEPS; step++) {
+        long at = rand() % LENGTH, page = at / PAGE, choice = rand() % 12;
+        char *start = view + page * PAGE, byte = 'b' + rand() % 20;
+        if (choice < 4 && page * PAGE < size) {
+            if (rand() % 4) byte = view[at];
+            if (choice < 2) *(volatile char *)(view + at) = byte;
+            else CHECK(write(ends[1], &byte, 1) == 1 && read(ends[0], view + at, 1) == 1);
+            if (!is_stored[page]) memcpy(stored[page], start, PAGE);
+            stored[page][at % PAGE] = byte, is_stored[page] = 1;
+        } else if (choice == 4) {
+            CHECK_EQ(ftruncate(file, size = at), 0);
+            for (long gone = (size + PAGE - 1) / PAGE; gone < PAGES; gone++) is_stored[gone] = 0;
+        } else if (choice == 5 || choice == 6) {
+            CHECK_EQ(pwrite(file, &byte, 1, at), 1);
+            size = at < size ? size : at + 1;
+        } else if (choice == 7) {
+            CHECK_EQ(fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, at, PAGE + 10), 0);
+        } else if (choice == 8) {
+            CHECK(!mprotect(start, PAGE, PROT_READ) && !mprotect(start, PAGE, RW));
+        } else if (choice == 9) {
+            CHECK_EQ(madvise(start, PAGE, MADV_DONTNEED), 0);
+            is_stored[page] = 0;
+        } else if (choice == 10) {
+            view = mremap(view, LENGTH, LENGTH + PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, anonymous(LENGTH + PAGE, MAP_PRIVATE));
+            CHECK(view != MAP_FAILED && !munmap(view + LENGTH, PAGE));
+        } else if (choice == 11 && is_stored[page]) {
+            CHECK_EQ(outcome_of(IN_CHILD(CHECK(!memcmp(start, stored[page], PAGE)); *start = ~*start)), 0);
+        }
+        for (page = 0; page < PAGES; page++) CHECK(!is_stored[page] || !memcmp(view + page * PAGE, stored[page], PAGE));
+    }
 }
 
 TEST(a_last_page_that_was_stored_to_stays_through_a_cut) {

@@ -57,9 +57,25 @@ print("joined", flush=True)
 exit(len(passed) != 300)
 "#;
 
+/// Two private mappings end in their file's last page. It stores to one, appends, and exits with a bit for each
+/// that later shows what Linux would.
+const STORE_AND_APPEND: &str = r#"
+import ctypes, mmap, os
+file = os.open("/tmp/file", os.O_RDWR | os.O_CREAT)
+os.write(file, b"a")
+views = [mmap.mmap(file, 1, mmap.MAP_PRIVATE) for _ in range(2)]
+views[0][0:1] = b"w"
+os.write(file, b"b")
+print("appended", flush=True)
+os.read(0, 1)
+stored, unwritten = (ctypes.string_at(ctypes.addressof(ctypes.c_char.from_buffer(it)), 2) for it in views)
+exit((stored == b"w\0") + 2 * (unwritten == b"ab"))
+"#;
+
 pub fn all() -> Vec<Trial> {
     crate::trials![
         a_program_of_the_first_release_sees_no_device_change_until_it_starts_again,
+        a_private_mapping_keeps_its_stores_through_a_restore_and_since_state_version_3_shows_appends,
         a_new_start_after_a_restore_is_not_given_the_old_exit,
         pages_that_only_a_copy_has_twice_do_not_count,
         restored_threads_do_not_each_wait_for_their_stacks,
@@ -147,6 +163,21 @@ fn pages_that_only_a_copy_has_twice_do_not_count() {
     sandbox.give_input(b"x");
     run_until(&mut sandbox, |cut| cut.output.exit.is_some());
     assert_eq!(sandbox.exit_status(), Some(ExitStatus::Exited(0)));
+}
+
+fn a_private_mapping_keeps_its_stores_through_a_restore_and_since_state_version_3_shows_appends() {
+    let verdicts = [2, 3, 4].map(|version| {
+        let blobs = tempfile::tempdir().unwrap();
+        let setup = embedded::setup(&["python3", "-c", STORE_AND_APPEND], &[], blobs.path());
+        let format = state::Format::to_begin_with(state::StateVersion(version));
+        let started = Sandbox::start_on(None, format, setup, Image::new().unwrap());
+        let mut sandbox = started.map_err(|failure| failure.error).unwrap();
+        run_until(&mut sandbox, |cut| !cut.output.console.is_empty());
+        let mut sandbox = sandbox.replace_image(Ok).unwrap();
+        sandbox.give_input(b"x");
+        exit_code(&mut sandbox)
+    });
+    assert_eq!(verdicts, [1, 3, 3]);
 }
 
 fn a_new_start_after_a_restore_is_not_given_the_old_exit() {

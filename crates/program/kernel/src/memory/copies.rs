@@ -106,7 +106,8 @@ impl Call<'_> {
     }
 
     /// A file is about to end at `size`, and its later pages are gone, even those that the program has changed.
-    /// No thread can reach them.
+    /// No thread can reach them. The page in which it ends keeps its copy: a store may have left that equal to the
+    /// file's bytes, so nothing tells whether the program wrote it.
     pub fn cut_copies(&mut self, object: ObjectId, size: u64) {
         for (space, area) in crate::fs::mappings_of(self.kernel, object) {
             let Some(View { sharing: Sharing::Copied, offset, .. }) = area.view else { continue };
@@ -117,22 +118,6 @@ impl Call<'_> {
                 self.host.zero_object(space.object(), gone.start.0..gone.end.0);
                 self.kernel.memory.marks.add((space, Mark::Uncopied), &gone);
             }
-            if !size.is_multiple_of(PAGE_SIZE) && (PAGE_SIZE..=self.file_bytes(&area)).contains(&kept) {
-                let last = area.start + (kept - PAGE_SIZE)..area.start + kept;
-                if self.seems_unwritten(space, last.start, (object, offset + (kept - PAGE_SIZE))) {
-                    self.kernel.memory.marks.add((space, Mark::Uncopied), &last);
-                }
-            }
         }
-    }
-
-    /// For a page that its file fills. Those are copied before any store, so only their bytes can tell.
-    fn seems_unwritten(&mut self, space: SpaceId, page: GuestAddr, original: (ObjectId, u64)) -> bool {
-        let [copy, original] = [(space.object(), page.0), original].map(|(object, offset)| {
-            let mut bytes = vec![0; PAGE_SIZE as usize];
-            self.host.read_object(object, offset, &mut bytes);
-            bytes
-        });
-        copy == original && !self.kernel.memory.marks.around((space, Mark::Populated), page).1
     }
 }
