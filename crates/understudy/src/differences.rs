@@ -63,6 +63,7 @@ fn options(spec: &ServiceSpec, reserve: u64) -> BTreeMap<String, String> {
         ("--hostname", program.identity.hostname.clone()),
         ("--image", program.image.as_ref().map(|image| image.id.clone())),
         ("--image's HOME", program.account().home),
+        ("--job", Some(spec.is_job.to_string())),
         ("--mac-address", program.identity.mac_address.map(|address| address.to_string())),
         ("--memory", size(program.memory)),
         ("--no-patching", Some(program.forbids_patches.to_string())),

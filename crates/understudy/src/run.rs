@@ -58,7 +58,7 @@ pub struct ServiceOptions {
 
 /// The options that `update` can change while the program runs.
 #[derive(clap::Args)]
-#[group(args = ["restart", "connect_to", "replicas", "reserve", "label"])]
+#[group(args = ["restart", "connect_to", "replicas", "reserve", "label", "job"])]
 pub struct Policies {
     /// What to do when the program ends by itself: never, on-failure or always [default: never]
     // Brings back a program that has ended, with no operator; how soon was not measured. Off because the new
@@ -66,6 +66,9 @@ pub struct Policies {
     // recovers from its files. See journal/defaults.md.
     #[arg(long, value_name = "POLICY")]
     restart: Option<RestartPolicy>,
+    /// It is meant to finish: an exit with 0 fails no update or rollout. --job=false takes that back
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    job: Option<bool>,
     /// Let it connect only to these, such as 192.0.2.7:5432, 10.1.0.0/16, any:443 or none; repeatable
     /// [default: anywhere but to the cluster's own daemons]
     // Keeps a program that is taken over from the rest of the network; its cost was not measured. Off because
@@ -93,6 +96,7 @@ pub struct Policies {
 impl Policies {
     pub fn apply_to(&self, spec: &mut ServiceSpec) -> Result<()> {
         spec.restart = self.restart.unwrap_or(spec.restart);
+        spec.is_job = self.job.unwrap_or(spec.is_job);
         spec.replicas = self.replicas.unwrap_or(spec.replicas);
         if !self.connect_to.is_empty() {
             spec.connect_to.clone_from(&self.connect_to);

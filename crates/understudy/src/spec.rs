@@ -102,6 +102,7 @@ fn words(service: &Service, spec: &ServiceSpec, names_origins: bool) -> Vec<Stri
         health,
         on_unhealthy,
         labels,
+        is_job,
     } = spec;
     let HealthOptions { check, interval, timeout, retries, start_period } = health;
     let mut line = Line(vec![service.name.to_string()]);
@@ -111,6 +112,7 @@ fn words(service: &Service, spec: &ServiceSpec, names_origins: bool) -> Vec<Stri
     line.add("durability", unusual(*durability));
     line.add("replicas", unusual(*replicas).map(|it| it as usize));
     line.add("restart", unusual(*restart));
+    line.0.extend(is_job.then(|| "--job".to_owned()));
     line.add("reserve", unusual(service.reserve).map(size));
     line.add("cpus", millicores.map(|it| f64::from(it) / 1000.0));
     line.add("connect-to", connect_to);

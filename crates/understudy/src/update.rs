@@ -156,25 +156,24 @@ async fn update_one(
         () if service.intent.stopped => "is updated, and still stopped",
         () => "is updated and restarted",
     };
-    // If no copy tells, it may have been one.
-    let was_server = !new.same_program(old) && cluster.is_server(fleet, service).await.unwrap_or(true);
     // Even with nothing new, it finishes an update that was waiting for its files.
     update(cluster, fleet, service, new.clone(), reserve, grace, blobs).await?;
-    if was_server {
+    if step.starts_program() && !new.is_job {
         require_unfinished(cluster, service).await?;
     }
     println!("{} {outcome}", service.name);
     Ok(())
 }
 
-/// For a server that has just been updated. Only a job may end with status 0.
+/// For a service that has just been updated. Only a job may end with status 0.
 async fn require_unfinished(cluster: &Cluster, before @ Service { name, .. }: &Service) -> Result<()> {
     let fleet = cluster.survey(Scope::Service(*name)).await?.fleet;
     let health = fleet.health(before);
     match health.program() {
         ProgramState::Exited(exit) if health.revision() == before.intent.revision + 1 => {
             bail!(
-                "{name} {}, and so serves no more. To go back: `understudy update {name} --undo`.",
+                "{name} {}, and so serves no more. To go back: `understudy update {name} --undo`. If it is meant to \
+                 finish, give it --job.",
                 exit.reason
             )
         }

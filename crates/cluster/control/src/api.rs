@@ -136,6 +136,7 @@ pub fn check_fixed_options(
     old: &ServiceSpec,
     new: &ServiceSpec,
 ) -> Result<(), String> {
+    fleet.require_known_options(service.name, new)?;
     // A record that was reclaimed has only the features that were granted.
     let asked = new.program.cpu_features.as_deref();
     let keeps_cpu = asked.is_none()

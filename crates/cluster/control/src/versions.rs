@@ -39,6 +39,11 @@ impl Versions {
         self.protocol > 5
     }
 
+    /// Whether it has all of [`model::ServiceSpec`]'s fields.
+    pub fn knows_all_options(&self) -> bool {
+        self.protocol >= 7
+    }
+
     pub fn works_with(&self, other: &Self) -> bool {
         Protocol::is_shared(self.protocol, other.protocol)
             && (self.reads(other.newest_state) || other.reads(self.newest_state))

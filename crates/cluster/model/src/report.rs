@@ -183,12 +183,6 @@ pub struct Details {
     pub started: Option<u64>,
     /// The TCP ports at which clients can reach it.
     pub ports: Vec<u16>,
-    /// Whether they can at a UDP port that it has chosen.
-    #[serde(default)]
-    pub has_udp_port: bool,
-    /// Whether they could at some port that it lacks now, as after a crash.
-    #[serde(default)]
-    pub lacks_a_port: bool,
     /// Whether anyone outside may ever have heard from it.
     #[serde(default)]
     pub has_spoken: bool,

@@ -31,6 +31,9 @@ pub struct ServiceSpec {
     pub on_unhealthy: OnUnhealthy,
     #[serde(default, skip_serializing_if = "crate::Labels::is_empty")]
     pub labels: crate::Labels,
+    /// Whether its program is meant to finish, so that an exit with 0 is success.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_job: bool,
 }
 
 /// A field that is left out of JSON leaves the digests of older specs as they were.
@@ -45,6 +48,11 @@ impl ServiceSpec {
         let ProgramSpec { user, memory, disk, .. } = self.program;
         let program = ProgramSpec { user, memory, disk, ..ProgramSpec::default() };
         Self { program, epoch, durability, replicas, restart, millicores, on_unhealthy, ..Self::default() }
+    }
+
+    /// One of its options that release 0.3 doesn't know, and would drop.
+    pub fn option_of_protocol_7(&self) -> Option<&'static str> {
+        self.is_job.then_some("--job")
     }
 
     /// The operator's options, and with no check among them, the image's too.

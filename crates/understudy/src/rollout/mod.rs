@@ -114,7 +114,7 @@ impl Step<'_> {
         self.is_recorded() && is_made && !lacks_its_files(fleet, self.service)
     }
 
-    fn starts_program(&self) -> bool {
+    pub fn starts_program(&self) -> bool {
         !self.old.same_program(self.new) && !self.service.intent.stopped
     }
 
@@ -194,8 +194,11 @@ impl<'a> Rollout<'a> {
         let mut complaints = self.watch(&mut taken).await?;
         let earlier = taken.len();
         // Those that have not passed before go first and alone, or each repeat would put one more at risk.
+        // Any whose verdict is lost may be such a one, so they come next.
         let (retrials, others): (Vec<_>, Vec<_>) = self.steps.iter().partition(|step| step.is_retrial());
-        for mut rest in [&retrials[..], &others[..]] {
+        let (unknown, others): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|step| step.service.has_lost_its_verdict());
+        for mut rest in [&retrials[..], &unknown[..], &others[..]] {
             for length in self.pace.batches(&Vec::from_iter(rest.iter().map(|step| self.is_watched(step)))) {
                 if !complaints.is_empty() {
                     break;
@@ -266,10 +269,10 @@ impl<'a> Rollout<'a> {
         // The plan was made from etcd, which may not have heard of its end.
         Step { service, ..*step }.require_living(fleet)?;
         let is_afresh = step.starts_program() || step.is_recorded();
-        let probation = self.probation(fleet, service, step).await?;
+        let probation = step.probation(fleet, service);
         let revision = service.intent.revision + 1;
         let (length, patience) = (self.pace.length(), self.pace.patience(step.new));
-        let mut trial = Trial::new(step.new, length, patience, probation.restarts, !probation.was_server);
+        let mut trial = Trial::new(step.new, length, patience, probation.restarts);
         if !is_afresh && step.changes_checks() && step.new.on_unhealthy == OnUnhealthy::Restart {
             // A wrong check must be taken back before it can have the program restarted.
             trial.hurry(
@@ -338,7 +341,7 @@ impl<'a> Rollout<'a> {
     /// For services that have just been started, and so have nothing to go back to.
     pub async fn await_health(&self, started: &'a [Step<'a>]) -> Result<()> {
         let mut taken = Vec::from_iter(started.iter().map(|step| {
-            let trial = Trial::new(step.new, self.pace.length(), self.pace.patience(step.new), 0, true);
+            let trial = Trial::new(step.new, self.pace.length(), self.pace.patience(step.new), 0);
             Taken {
                 step,
                 revision: step.service.intent.revision,

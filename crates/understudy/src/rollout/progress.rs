@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use control::api::Judgement;
 use control::fleet::{Fleet, Probation, Scope, Service, SpecDigest, Verdict};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -32,6 +32,21 @@ impl Step<'_> {
         !self.service.intent.stopped && (self.is_unsettled() || is_at_risk)
     }
 
+    /// What a later command needs to judge this step, which is about to be taken. `service` is as it is now.
+    pub(super) fn probation(&self, fleet: &Fleet, service: &Service) -> Probation {
+        if let Some(begun) = service.probation().filter(|_| self.is_recorded()) {
+            return Probation { verdict: Verdict::Open, ..begun.clone() };
+        }
+        let is_afresh = self.starts_program() || self.is_recorded();
+        Probation {
+            spec: SpecDigest::of(self.new),
+            verdict: Verdict::Open,
+            was_server: !self.new.is_job,
+            restarts: if is_afresh { 0 } else { Sighting::of(fleet, service, 0).restarts() },
+            labels: service.labels.clone(),
+        }
+    }
+
     /// An undo to options that had not passed, as `spec`, brings their verdict back too.
     pub(super) fn probation_after_undo(&self, spec: SpecDigest) -> Option<Probation> {
         let before = self.service.probation().filter(|_| self.is_unsettled())?;
@@ -39,13 +54,15 @@ impl Step<'_> {
         Some(Probation { spec, restarts, ..before.clone() })
     }
 
-    /// A canary that has ended could show nothing, so the next service would take its place.
+    /// A canary that has ended could show nothing, so the next service would take its place. One that
+    /// turns out to be a job shows its status.
     pub(super) fn require_living(&self, fleet: &Fleet) -> Result<()> {
         let name = self.service.name;
         ensure!(
             !self.is_retrial()
                 || self.starts_program()
                 || self.is_recorded()
+                || self.new.is_job && !self.old.is_job
                 || fleet.may_be_running(self.service),
             "{name} has ended under an earlier update, and this one would not start it: \
              `understudy start {name}` to try it again, or `understudy stop {name}` to go on without it"
@@ -94,13 +111,8 @@ impl<'a> Rollout<'a> {
             _ if age > SETTLED => seen.restarts(),
             _ => 0,
         };
-        let may_finish = !match service.probation() {
-            Some(probation) => probation.was_server,
-            // If no copy tells, it may have been one.
-            None => self.cluster.is_server(fleet, service).await.unwrap_or(true),
-        };
         let (length, patience) = (self.pace.length(), self.pace.patience(step.new));
-        let mut trial = Trial::new(step.new, length, patience, forgiven, may_finish);
+        let mut trial = Trial::new(step.new, length, patience, forgiven);
         let on_record = (step.verdict() == Some(Verdict::Failed))
             .then(|| Failure::Unwell("did not stay healthy while it was watched".to_owned()));
         if let Some(failure) = trial.judge(&seen, Duration::ZERO).or(on_record) {
@@ -110,7 +122,8 @@ impl<'a> Rollout<'a> {
         if step.verdict() == Some(Verdict::Passed) && !is_amiss {
             trial.pass();
         }
-        let is_watched = step.is_unsettled() || is_amiss || age < length + patience;
+        let is_watched =
+            step.is_unsettled() || service.has_lost_its_verdict() || is_amiss || age < length + patience;
         let saved = step.is_unsettled().then_some(Verdict::Open);
         Ok(is_watched.then_some(Taken { step, revision, trial: Some(trial), failure: None, saved }))
     }
@@ -120,39 +133,11 @@ impl<'a> Rollout<'a> {
         self.cluster.details(fleet, service).await.map(|(_, details)| details.age()).unwrap_or_default()
     }
 
-    /// What a later command needs to judge the step, which is about to be taken. `service` is as it is now.
-    pub(super) async fn probation(
-        &self,
-        fleet: &Fleet,
-        service: &Service,
-        step: &Step<'_>,
-    ) -> Result<Probation> {
-        if let Some(begun) = service.probation().filter(|_| step.is_recorded()) {
-            return Ok(Probation { verdict: Verdict::Open, ..begun.clone() });
-        }
-        let unsettled = service.probation().filter(|it| it.verdict != Verdict::Passed);
-        let name = service.name;
-        let was_server = unsettled.is_some_and(|it| it.was_server)
-            || self.cluster.is_server(fleet, service).await.with_context(|| {
-                format!(
-                    "{name} is left as it is, since no copy tells its ports: see `understudy status {name}`"
-                )
-            })?;
-        let is_afresh = step.starts_program() || step.is_recorded();
-        Ok(Probation {
-            spec: SpecDigest::of(step.new),
-            verdict: Verdict::Open,
-            was_server,
-            restarts: if is_afresh { 0 } else { Sighting::of(fleet, service, 0).restarts() },
-            labels: service.labels.clone(),
-        })
-    }
-
     /// One that can't be saved stays open, and the next command watches that service again.
     pub(super) async fn save_verdicts(&self, taken: &mut [Taken<'_>]) {
         let news = taken.iter_mut().filter_map(|it| {
             let verdict = match &it.failure {
-                Some(Failure::Ended(_) | Failure::Unwell(_)) => Verdict::Failed,
+                Some(Failure::Ended(_) | Failure::Finished(_) | Failure::Unwell(_)) => Verdict::Failed,
                 None if it.trial.as_ref()?.has_passed() => Verdict::Passed,
                 // One that was only slow may yet pass, with no further restart.
                 _ => return None,

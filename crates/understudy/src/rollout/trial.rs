@@ -17,6 +17,8 @@ const LONGEST_GAP: Duration = Duration::from_secs(3);
 pub(super) enum Failure {
     /// It has lost its memory by itself.
     Ended(String),
+    /// So it has, with status 0, and is no job.
+    Finished(String),
     Unwell(String),
     /// It has not become healthy in time.
     Late(String),
@@ -32,7 +34,11 @@ impl Failure {
 
 impl fmt::Display for Failure {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let (Self::Ended(why) | Self::Unwell(why) | Self::Late(why) | Self::Unseen(why)) = self;
+        let (Self::Ended(why)
+        | Self::Finished(why)
+        | Self::Unwell(why)
+        | Self::Late(why)
+        | Self::Unseen(why)) = self;
         out.write_str(why)
     }
 }
@@ -72,8 +78,7 @@ pub(super) struct Trial {
     length: Duration,
     patience: Duration,
     forgiven_restarts: u32,
-    /// A job may, and a server may not.
-    may_finish: bool,
+    is_job: bool,
     is_unchecked: bool,
     /// Its update must be taken back in time, whatever keeps it from passing.
     is_urgent: bool,
@@ -85,20 +90,14 @@ pub(super) struct Trial {
 }
 
 impl Trial {
-    pub fn new(
-        spec: &ServiceSpec,
-        length: Duration,
-        patience: Duration,
-        forgiven_restarts: u32,
-        may_finish: bool,
-    ) -> Self {
+    pub fn new(spec: &ServiceSpec, length: Duration, patience: Duration, forgiven_restarts: u32) -> Self {
         let is_unchecked = spec.health.check == Some(Check::Off);
         let (healthy_for, unwell_for, unseen_for, has_passed) = Default::default();
         Self {
             length,
             patience,
             forgiven_restarts,
-            may_finish,
+            is_job: spec.is_job,
             is_unchecked,
             is_urgent: false,
             healthy_for,
@@ -131,9 +130,9 @@ impl Trial {
                 return (!self.has_passed)
                     .then(|| Failure::Unseen("was changed by another command".to_owned()));
             }
-            (Some(ProgramState::Exited(exit)), _) if exit.status == 0 && self.may_finish => {
-                self.has_passed = true;
-                return None;
+            (Some(ProgramState::Exited(exit)), _) if exit.status == 0 => {
+                self.has_passed |= self.is_job;
+                return (!self.is_job).then(|| Failure::Finished(exit.reason.clone()));
             }
             (Some(ProgramState::Exited(exit)), _) => return Some(Failure::Ended(exit.reason.clone())),
             _ if seen.restarts() > self.forgiven_restarts => {
@@ -176,9 +175,9 @@ mod tests {
 
     /// A letter for each second: healthy, doubtful, unhealthy, held, restarted, finished, an old report,
     /// unhealthy and excused, or healthy under a new primary.
-    fn outcome(story: &str, may_finish: bool) -> Result<bool, Failure> {
+    fn outcome(story: &str, is_job: bool) -> Result<bool, Failure> {
         let [length, patience, second] = [3, 5, 1].map(Duration::from_secs);
-        let mut trial = Trial::new(&ServiceSpec::default(), length, patience, 0, may_finish);
+        let mut trial = Trial::new(&ServiceSpec { is_job, ..ServiceSpec::default() }, length, patience, 0);
         let well = || Sighting {
             is_superseded: false,
             is_serving: true,
@@ -225,7 +224,7 @@ mod tests {
         assert!(matches!(outcome("hhhhhr", false), Err(Failure::Ended(_))));
         assert_eq!(
             [true, false].map(|it| outcome("hf", it)),
-            [Ok(true), Err(Failure::Ended("finished".into()))]
+            [Ok(true), Err(Failure::Finished("finished".into()))]
         );
     }
 

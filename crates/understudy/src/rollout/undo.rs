@@ -158,6 +158,7 @@ fn advice(step: &Step, failure: &Failure) -> &'static str {
         (Failure::Late(_), None) => {
             " If it is only slow, raise --healthy-within. If its ports were meant to change, give it --health tcp:PORT."
         }
+        (Failure::Finished(_), _) => " If it is meant to finish, give it --job.",
         _ => "",
     }
 }

@@ -56,6 +56,12 @@ impl Cluster {
         done: impl FnMut(Launched),
     ) -> Result<()> {
         let (mut admission, mut files) = (self.new_admission(), BTreeMap::new());
+        if let Some(Launch { name, spec, .. }) =
+            launches.iter().find(|it| it.spec.option_of_protocol_7().is_some())
+        {
+            let fleet = self.fleet(Scope::Service(*name)).await?;
+            fleet.require_known_options(*name, spec).map_err(anyhow::Error::msg)?;
+        }
         for Launch { name, spec, reserve, address } in launches {
             let digest = SpecDigest::of(spec);
             if !files.contains_key(&digest) {

@@ -251,6 +251,18 @@ impl Fleet {
         self.nodes.values().map(|node| node.versions.newest_state).min().unwrap_or_default()
     }
 
+    /// A service may come to any node, and one that dropped an option would act without it.
+    pub fn require_known_options(&self, name: ServiceName, spec: &model::ServiceSpec) -> Result<(), String> {
+        let Some(option) = spec.option_of_protocol_7() else { return Ok(()) };
+        match self.nodes.iter().find(|(_, it)| !it.versions.knows_all_options()) {
+            None => Ok(()),
+            Some((node, _)) => Err(format!(
+                "{name} can't have {option} yet, since the release of {node} doesn't know it: upgrade that node first, \
+                 or `understudy forget` it if it is gone"
+            )),
+        }
+    }
+
     pub fn racks_among(&self, nodes: impl IntoIterator<Item = NodeId>) -> usize {
         let racks = nodes.into_iter().filter_map(|node| Some(&self.nodes.get(&node)?.rack));
         racks.collect::<BTreeSet<_>>().len()

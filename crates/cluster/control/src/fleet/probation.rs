@@ -10,7 +10,7 @@ pub struct Probation {
     /// The one that is tried. After an undo the service has another.
     pub spec: SpecDigest,
     pub verdict: Verdict,
-    /// Whether the program had ports before, and so may not finish.
+    /// Whether the spec is no job's. Only release 0.3 reads this, and it refuses a record without it.
     pub was_server: bool,
     /// The restarts that its present run had before.
     pub restarts: u32,

@@ -125,6 +125,11 @@ impl Service {
         self.history.previous_spec.is_some() || self.intent.earlier_memory > 0
     }
 
+    /// Whether its last update may have failed a rollout, of which no record is left.
+    pub fn has_lost_its_verdict(&self) -> bool {
+        self.has_been_updated() && self.history.previous_spec.is_none() && self.probation().is_none()
+    }
+
     pub fn specs(&self) -> impl Iterator<Item = &SpecDigest> {
         let previous = self.history.previous_spec.as_ref();
         let restored = self.history.restore.as_ref().map(|it| &it.spec).filter(|it| Some(*it) != previous);

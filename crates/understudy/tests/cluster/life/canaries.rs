@@ -56,17 +56,48 @@ fn a_server_that_had_crashed_does_not_pass_a_release_that_exits_with_0() {
     await_value(|| cluster.ok("logs udp"), |log| log.contains("bound"));
     cluster.ok("kill udp --signal KILL");
     let apply = format!("{APPLY} --healthy-for 10m");
-    for name in ["a", "udp"] {
+    // The last has never had a port.
+    cluster.ok("kill job --signal KILL");
+    for name in ["a", "udp", "job"] {
         cluster.await_state(name, State::Exited);
         fs::write(cluster.scratch("fleet"), format!("{name} -- true\nb -- true")).unwrap();
         cluster.refused(&apply, &format!("{name} exited with status 0"));
     }
     assert_eq!(count(&other), 1);
 
-    cluster.ok("kill job --signal KILL");
-    cluster.await_state("job", State::Exited);
-    fs::write(cluster.scratch("fleet"), "job -- true").unwrap();
+    fs::write(cluster.scratch("fleet"), "job --job -- true").unwrap();
     cluster.ok(&apply);
+}
+
+#[test]
+fn a_job_that_has_listened_and_finished_stops_no_rollout() {
+    let fleet = |options| lines(&["a"], "--job --label new=1") + &lines(&["b"], options);
+    let cluster = cluster_with(&fleet(""));
+    cluster.ok("update a --label new=2");
+    cluster.ok("update a --label new=1");
+    end_canary(&cluster);
+    fs::write(cluster.scratch("fleet"), fleet("-e NEW=1")).unwrap();
+    assert_eq!(cluster.ok(&format!("{APPLY} --healthy-for 0")), "0 started, 1 updated, 1 unchanged\n");
+    assert!(cluster.ok("spec a").contains(" --job "));
+    cluster.ok("update a -- true");
+    cluster.refused("update a --job=false -- true again", "give it --job");
+}
+
+#[test]
+fn a_service_that_has_lost_its_verdict_goes_first_however_well_it_looks() {
+    let cluster = cluster_with(&lines(&["a", "b"], ""));
+    let other = cluster.connect("b", 7);
+    write(&cluster, &["a", "b"], "-e NEW=1");
+    drop(begin(&cluster, &format!("{APPLY} --healthy-for 10m")));
+    wipe_and_reclaim(&cluster);
+    await_value(|| cluster.command("reclaim").status().unwrap(), |_| cluster.fleet().services.len() == 2);
+    drop(["a", "b"].map(|name| cluster.await_state(name, State::Protected)));
+    // Whether it has the new options already or not, `begin` sees it watched before any other.
+    for options in ["-e NEW=1", "-e NEW=2"] {
+        write(&cluster, &["b", "a"], options);
+        drop(begin(&cluster, &format!("{APPLY} --healthy-for 10m")));
+    }
+    assert_eq!(count(&other), 1);
 }
 
 #[test]

@@ -64,7 +64,10 @@ fn a_bad_change_reaches_only_the_canary_which_keeps_what_it_has_told_clients() {
     }
     assert_eq!(others.each_ref().map(count), [1, 1]);
     cluster.ok("update c --label site=");
-    assert_eq!(cluster.ok("restart -l site="), "c is restarted\n");
+    for command in ["stop", "start", "restart", "update --label a=b", "status", "spec", "top"] {
+        cluster.refused(&format!("{command} -l site="), "its value is empty");
+    }
+    assert_eq!(cluster.ok("restart -l '!site'"), "c is restarted\n");
     cluster.refused("restart -l site=east", "no service has site=east");
 }
 

@@ -71,14 +71,6 @@ pub(crate) fn is_silent(records: &dyn RecordSource) -> bool {
     !records::has_spoken(records) || Record::load(records).is_silent
 }
 
-pub(crate) fn has_udp_port(records: &dyn RecordSource) -> bool {
-    !Record::load(records).past.named_ports.udp.is_empty()
-}
-
-pub(crate) fn lacks_a_port(records: &dyn RecordSource) -> bool {
-    Record::load(records).past.missing_ports.has_any()
-}
-
 pub(super) struct Health {
     monitor: Monitor,
     pub condition: Condition,

@@ -24,9 +24,9 @@ const AFTERMATH: Duration = Duration::from_secs(30);
 pub(super) struct Past {
     pub complaint: Option<String>,
     clients_wait: bool,
-    pub missing_ports: MissingPorts,
+    missing_ports: MissingPorts,
     restarts: Restarts,
-    pub named_ports: NamedPorts,
+    named_ports: NamedPorts,
     called_ports: Vec<u16>,
 }
 

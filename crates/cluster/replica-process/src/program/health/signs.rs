@@ -29,16 +29,9 @@ pub(super) struct MissingPorts {
     /// What it had named by then. Of the UDP ports, one will do: a resolver picks its own at random.
     #[serde(default)]
     named: NamedPorts,
-    /// Whether it has closed a UDP port that was for clients, and has named none since.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    has_lost_udp: bool,
 }
 
 impl MissingPorts {
-    pub fn has_any(&self) -> bool {
-        self.has_lost_udp || [&self.lost, &self.awaited, &self.named.udp].iter().any(|it| !it.is_empty())
-    }
-
     fn accept_tcp(&mut self) {
         self.awaited.clear();
         self.named.tcp.clear();
@@ -92,8 +85,6 @@ impl Ports {
     }
 
     pub fn note_named(&mut self, NamedPorts { tcp, udp }: &NamedPorts) {
-        let served_udp = !self.called.is_empty() || self.named.udp.iter().any(|it| WELL_KNOWN.contains(it));
-        self.missing.has_lost_udp = udp.is_empty() && (self.missing.has_lost_udp || served_udp);
         self.named.tcp = tcp.iter().copied().filter(|it| EPHEMERAL.contains(it)).take(MAX_LISTED).collect();
         self.named.udp = udp.iter().copied().take(MAX_LISTED).collect();
         self.called.retain(|port| self.named.udp.contains(port));
@@ -119,8 +110,7 @@ impl Ports {
 
     pub fn note_start(&mut self, now: Moment, cause: super::Cause) {
         self.note(now, &[]);
-        let MissingPorts { lost, awaited, named, has_lost_udp } = &mut self.missing;
-        *has_lost_udp &= cause != super::Cause::Restart;
+        let MissingPorts { lost, awaited, named } = &mut self.missing;
         let NamedPorts { tcp, udp } = std::mem::take(&mut self.named);
         let called = std::mem::take(&mut self.called);
         // An operator who restarts a program as it is accepts the ports that it has.

@@ -214,22 +214,6 @@ fn a_new_program_must_listen_where_the_last_sound_one_did() {
 }
 
 #[test]
-fn a_udp_port_that_was_for_clients_stays_missed_until_a_restart() {
-    for (port, sender, is_missed) in [(53, 53, true), (8125, 40_000, true), (1779, 53, false)] {
-        let mut trial = Trial::new(None);
-        trial.monitor.ports = signs::Ports::default();
-        trial.monitor.ports.note_named(&NamedPorts { tcp: Vec::new(), udp: vec![port] });
-        trial.monitor.ports.note_datagram(sender, port);
-        trial.monitor.ports.note_named(&NamedPorts::default());
-        for cause in [Cause::Exit, Cause::NewProgram, Cause::Restart] {
-            assert_eq!(trial.monitor.past().missing_ports.has_any(), is_missed, "{port}");
-            trial.start(cause, &[]);
-        }
-        assert!(!trial.monitor.past().missing_ports.has_any());
-    }
-}
-
-#[test]
 fn three_short_runs_are_a_loop_until_one_lasts() {
     let mut trial = Trial::new(None);
     for seconds in [3, 3, 100, 3, 3, 3] {
