@@ -88,9 +88,6 @@ async fn copy_in(
     let (program, (blobs, _folder)) = (cluster.details(fleet, service).await?.0.program, scratch_blobs()?);
     let owners = if keep_owners { Owners::Kept } else { Owners::Program };
     let (files, hard_links) = list_files(owners, &program, source, &blobs)?;
-    if let Some(link) = hard_links.iter().flatten().next() {
-        fleet.require_hard_links(service.holders(), &source.join(link).display().to_string())?;
-    }
     let changes = Vec::from_iter(files.into_iter().map(|file| addition(file, overwrite)));
     let (hash, size) = blobs.ingest(&postcard::to_stdvec(&(&changes, hard_links))?[..], None)?;
     let needed = BTreeSet::from_iter(operations::blobs_of(&changes).chain([hash]));

@@ -21,7 +21,7 @@ pub struct Held {
     pub address: Ipv4Addr,
     pub generation: u64,
     pub revision: u64,
-    /// Of the record, unless the last release signed that.
+    /// Of the record, unless release 0.1 signed that.
     #[serde(default)]
     pub digest: Option<Digest>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

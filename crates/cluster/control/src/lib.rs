@@ -20,6 +20,7 @@
 pub mod agent;
 pub mod api;
 pub mod client;
+pub mod compat;
 pub mod daemon;
 pub mod events;
 pub mod fleet;

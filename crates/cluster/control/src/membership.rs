@@ -87,7 +87,7 @@ pub async fn follow_revocations(
 
 pub(crate) type Revocations = Vec<(Identity, Option<Revocation>)>;
 
-/// The last release signed none.
+/// Release 0.2 signed none.
 pub(crate) fn revoked_in(changes: &[Change]) -> Revocations {
     let entry = |change: &Change| {
         let holder = Identity::from_dns_name(change.key().strip_prefix(keys::REVOKED.0)?)?;

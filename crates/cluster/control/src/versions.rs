@@ -34,11 +34,6 @@ impl Versions {
         self.protocol > 5
     }
 
-    /// The first release keeps only an image's.
-    pub fn keeps_hard_links(&self) -> bool {
-        self.protocol > 5
-    }
-
     /// Whether it has all of [`model::ServiceSpec`]'s fields.
     pub fn knows_all_options(&self) -> bool {
         self.protocol >= 7

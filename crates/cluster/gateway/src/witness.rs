@@ -16,7 +16,7 @@ pub(crate) enum Lineage {
     Forked,
 }
 
-/// From a file of the last release, in which a recovery went on under the old id. It ends all earlier terms.
+/// From a file of release 0.1, in which a recovery went on under the old id. It ends all earlier terms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {
     committed: Position,

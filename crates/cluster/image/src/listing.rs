@@ -32,7 +32,7 @@ pub fn unstow(program: &ProgramSpec, blobs: &BlobStore) -> Result<ProgramSpec> {
 
 type HardLinks = Vec<Vec<String>>;
 
-/// The last release listed no hard links.
+/// Release 0.1 listed no hard links.
 fn read(listing: ContentHash, blobs: &BlobStore) -> Result<(Vec<CopiedFile>, Option<HardLinks>)> {
     let mut bytes = Vec::new();
     let read = blobs.open_blob(listing).and_then(|mut file| file.read_to_end(&mut bytes));

@@ -17,13 +17,13 @@ const MOST_REPLACED: usize = 32;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum Tombstone {
-    /// A recovery has gone on from the copy `chosen`. The last release reads it as `UpTo`.
+    /// A recovery has gone on from the copy `chosen`. Release 0.2 reads it as `UpTo`.
     Recovered { generation: u64, chosen: model::Surviving },
-    /// An operator has given up all that it had. The last release reads it as `UpTo`.
+    /// An operator has given up all that it had. Release 0.2 reads it as `UpTo`.
     GivenUp { generation: u64, is_given_up: bool },
-    /// Why is not known: etcd had lost it, or the last release wrote it.
+    /// Why is not known: etcd had lost it, or release 0.2 wrote it.
     UpTo { generation: u64 },
-    /// An older form, which the last release's etcd may still hold. It covers every generation.
+    /// An older form, which release 0.2's etcd may still hold. It covers every generation.
     Named(ServiceName),
 }
 

@@ -13,7 +13,7 @@ use crate::entry::{Summary, encode};
 use crate::evidence::Evidence;
 use crate::log::Log;
 use crate::membership::StoreIdentity;
-use crate::{Action, Config, Entry, Malformed, Marker, Position, ReplicaId, Saved, SyncId, migration};
+use crate::{Action, Config, Entry, Malformed, Marker, Position, ReplicaId, Saved, SyncId, compat};
 
 /// How a saved term and vote begin. None of state version 1 does.
 const BALLOT: [u8; 2] = [0, 2];
@@ -45,10 +45,10 @@ impl HardState {
         let Some(meta) = &saved.meta else { return Ok(Default::default()) };
         let read = match meta.strip_prefix(&BALLOT) {
             Some(rest) => Self::decode(rest).ok(),
-            None => migration::open_version_1(saved, node),
+            None => compat::v1::open_version_1(saved, node),
         };
         let (hard_state, evidence) = read.ok_or(Malformed("term and vote"))?;
-        migration::drop_entry_of_trial(saved, |term, _| hard_state.term < term);
+        compat::v1::drop_entry_of_trial(saved, |term, _| hard_state.term < term);
         Ok((hard_state, evidence))
     }
 }

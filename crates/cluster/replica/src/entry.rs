@@ -7,7 +7,7 @@ use wire::Term;
 use wire::witness::TERMS_SKIPPED;
 
 use crate::membership::Membership;
-use crate::{Malformed, Position, migration};
+use crate::{Malformed, Position, compat};
 
 pub(crate) fn is_valid_position(position: Position) -> bool {
     (position.index == 0) == (position.term.0 == 0)
@@ -181,7 +181,7 @@ impl Summary {
     }
 
     pub fn include(&mut self, entry: &Entry) {
-        if migration::begins_timeline(self.position.term, entry.term) && self.last_epoch != LastEpoch::None {
+        if compat::v1::begins_timeline(self.position.term, entry.term) && self.last_epoch != LastEpoch::None {
             self.last_epoch = LastEpoch::Inherited;
         }
         self.position = entry.position();

@@ -17,6 +17,7 @@
 
 mod backoff;
 mod backup;
+mod compat;
 mod consensus;
 mod copy;
 mod datagrams;
@@ -35,7 +36,6 @@ mod log;
 mod marker;
 mod membership;
 mod message;
-mod migration;
 mod output;
 mod part;
 mod primary;

@@ -98,7 +98,7 @@ impl Folder {
     }
 }
 
-/// Whoever can open the file can hold it, so it is private. The last release left it open to all.
+/// Whoever can open the file can hold it, so it is private. Release 0.2 left it open to all.
 fn share_lock(path: &Path) -> io::Result<File> {
     let lock = File::options().read(true).append(true).create(true).mode(files::PRIVATE).open(path);
     let lock = lock.or_else(|_| File::open(path))?;

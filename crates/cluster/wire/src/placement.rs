@@ -25,7 +25,7 @@ pub fn signers_certificate(placement_signature: Option<&Signature>) -> Option<&[
     postcard::take_from_bytes(&placement_signature?.0).ok().map(|(certificate, _)| certificate)
 }
 
-/// Whether it claims to cover all of a record. The last release's leave out `--connect-to`.
+/// Whether it claims to cover all of a record. Release 0.1's leave out `--connect-to`.
 pub fn covers_whole_record(signature: Option<&Signature>) -> bool {
     signature
         .and_then(|it| postcard::take_from_bytes::<Proof>(&it.0).ok())

@@ -170,7 +170,7 @@ fn is_from_the_last_release(text: &str) -> bool {
         || text.find("\n\n").is_some_and(|end| files::verified(&text[..=end]).is_some())
 }
 
-/// The last release reads the bare names, and passes over all other lines.
+/// Release 0.2 reads the bare names, and passes over all other lines.
 fn lines_of((holder, proof): Entry) -> String {
     let name = holder.dns_name();
     proof.map_or(format!("{name}\n"), |Revocation(proof)| format!("{name}\n{name} {proof}\n"))

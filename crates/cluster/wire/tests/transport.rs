@@ -47,7 +47,7 @@ fn a_list_of_the_revoked_that_cannot_be_read_clears_nobody() {
     std::fs::write(&file, [node("n2").dns_name().as_bytes(), b"\n\xff"].concat()).unwrap();
     assert!(matches!(load(), Err(CredentialsError::File { .. })));
 
-    // As the last release wrote it.
+    // As release 0.2 wrote it.
     std::fs::write(&file, format!("\n{}", node("n2").dns_name())).unwrap();
     let list = load().unwrap().revoked().clone();
     list.extend([(node("n4"), None)]);
@@ -65,7 +65,7 @@ fn a_list_of_the_revoked_that_was_emptied_clears_nobody() {
     let folder = tempfile::tempdir().unwrap();
     issue(&Authority::generate().unwrap(), Role::Node, "n1").save(folder.path()).unwrap();
     let (file, load) = (folder.path().join("revoked"), || Credentials::load(folder.path()));
-    // As the last release left it.
+    // As release 0.2 left it.
     std::fs::write(&file, "").unwrap();
     let list = load().unwrap().revoked().clone();
     list.extend([(node("n2"), None)]);

@@ -49,7 +49,7 @@ pub enum Operation {
     Exec(Command),
     Session(SessionCall),
     /// Copies files in, as `docker cp` does. `listing` holds a `Vec<Change>`, parents first, whose paths are
-    /// relative to the top, and then the paths of each file that has several, which the first release leaves out.
+    /// relative to the top, and then the paths of each file that has several, which release 0.2 leaves out.
     /// Without a `name`, the top is a folder whose contents go in `destination`.
     CopyIn {
         listing: Listing,

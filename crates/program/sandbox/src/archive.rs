@@ -62,11 +62,7 @@ impl Archive {
                 _ => return Err(io::Error::other("it has kept no core of a crash")),
             }
         }
-        let mut files = files.map_err(|errno| io::Error::other(format!("{}: {errno}", path.display())))?;
-        // Until the upgrade is over, the command may be the first release's, which takes no hard links.
-        if Format::of(image).is_ok_and(|it| it.version < Format::newest().version) {
-            files.iter_mut().for_each(|file| file.same_as = None);
-        }
+        let files = files.map_err(|errno| io::Error::other(format!("{}: {errno}", path.display())))?;
         let is_folder = files.first().is_none_or(|it| matches!(it.kind, ExportedKind::Directory));
         if top == Path::new(".") && !is_folder {
             return Err(io::Error::other(format!("{}: it is not a folder", path.display())));

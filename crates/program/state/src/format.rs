@@ -10,17 +10,17 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fetch, Kind, LoadError, MemoryRecords, RecordKey, RecordSink, RecordSource, migration};
+use crate::{Fetch, Kind, LoadError, MemoryRecords, RecordKey, RecordSink, RecordSource, compat};
 
 /// Oldest first. The last is how the saved types encode themselves, and so has no translation.
 const FORMATS: &[Format] = &[
     Format {
         version: StateVersion(1),
-        translation: Some(Translation { read: migration::from_version_1, write: None }),
-        later_kinds: migration::ADDED_SINCE_2,
+        translation: Some(Translation { read: compat::v1::read, write: None }),
+        later_kinds: compat::ADDED_SINCE_2,
     },
-    Format { version: StateVersion(2), translation: None, later_kinds: migration::ADDED_SINCE_2 },
-    Format { version: StateVersion(3), translation: None, later_kinds: migration::ADDED_SINCE_3 },
+    Format { version: StateVersion(2), translation: None, later_kinds: compat::ADDED_SINCE_2 },
+    Format { version: StateVersion(3), translation: None, later_kinds: compat::ADDED_SINCE_3 },
     Format { version: StateVersion(4), translation: None, later_kinds: &[] },
 ];
 
@@ -93,7 +93,7 @@ impl Format {
         if found.is_written() {
             return Ok(found);
         }
-        let kinds = versioned_kinds().filter(|kind| migration::changes(Kind(*kind)));
+        let kinds = versioned_kinds().filter(|kind| compat::v1::changes(Kind(*kind)));
         found.convert_kinds(kinds, stored, Self::oldest_written());
         Ok(Self::oldest_written())
     }

@@ -6,10 +6,10 @@
 #![forbid(unsafe_code)]
 
 mod buckets;
+mod compat;
 mod deadlines;
 mod format;
 mod journey;
-mod migration;
 mod names;
 mod queues;
 mod record;

@@ -20,7 +20,7 @@ pub fn all() -> Vec<Trial> {
     ]
 }
 
-/// The first release kept no record, and always had Intel's layout. So this can fail only on AMD's processors.
+/// Release 0.1 kept no record, and always had Intel's layout. So this can fail only on AMD's processors.
 fn signal_frames_agree_with_cpuid_after_an_upgrade() {
     with_layout(None, |setup, image| {
         assert_eq!(exit_code(&mut restore(Purpose::GoOn, setup, image).unwrap()), 0);

@@ -30,7 +30,7 @@ pub struct Particulars {
     /// An export has the processor features that were granted in the place of these.
     pub asked_cpu: Option<Vec<String>>,
     pub is_stopped: bool,
-    /// Whether its program may have ended by then, by itself or not. The last release did not say, and a primary may not.
+    /// Whether its program may have ended by then, by itself or not. Release 0.2 did not say, and a primary may not.
     #[serde(default)]
     pub has_ended: Option<bool>,
     /// How often its policy had restarted the program that ran.

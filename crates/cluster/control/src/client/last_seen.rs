@@ -26,7 +26,7 @@ struct Seen {
     address: Option<Ipv4Addr>,
     #[serde(default)]
     created: Time,
-    /// The last release kept none.
+    /// Release 0.1 kept none.
     #[serde(default)]
     claim: Option<Claim>,
     /// The ids that it had before its recoveries.

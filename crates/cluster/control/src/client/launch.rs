@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow};
 use axum::http::Method;
 use futures::{StreamExt, stream};
 use image::BlobStore;
-use model::{Exit, ProgramSpec, ProgramState};
+use model::{Exit, ProgramState};
 use tokio::time::{Instant, sleep};
 use wire::{NodeId, ServiceId, ServiceName, ServiceSpec};
 
@@ -40,12 +40,6 @@ pub struct Launch<'a> {
 /// What became of one service. One that failed has been removed again, unless it may have served anyone.
 pub type Launched = (ServiceName, Result<ServiceStatus>);
 
-/// One name of a file that has several, and is not the image's.
-fn copied_hard_link(program: &ProgramSpec) -> Option<&String> {
-    let copied = BTreeSet::from_iter(program.copies.iter().filter(|it| !it.is_from_image).map(|it| &it.path));
-    program.hard_links.iter().find(|names| names.iter().all(|it| copied.contains(it)))?.first()
-}
-
 impl Cluster {
     /// Starts services whose copied files are in `blobs`, and calls `done` for each. An error means that
     /// the cluster refused them all, or could not be reached.
@@ -66,11 +60,6 @@ impl Cluster {
             let digest = SpecDigest::of(spec);
             if !files.contains_key(&digest) {
                 let program = image::listing::unstow(&spec.program, blobs)?;
-                if let Some(link) = copied_hard_link(&program) {
-                    let fleet = self.fleet(Scope::Service(*name)).await?;
-                    let candidates = fleet.nodes.keys().copied().filter(|it| !fleet.draining.contains(it));
-                    fleet.require_hard_links(candidates, link)?;
-                }
                 files.insert(digest.clone(), BTreeSet::from_iter(program.blobs()));
                 admission.specs.insert(digest.clone(), (*spec).clone());
             }

@@ -103,18 +103,6 @@ impl Fleet {
         service.holders().find(|node| self.nodes.get(node).is_some_and(|it| !it.versions.guards_files()))
     }
 
-    /// For a copy in which `name` is a hard link, and which any of `nodes` may have to lay out.
-    pub fn require_hard_links(&self, nodes: impl IntoIterator<Item = NodeId>, name: &str) -> Result<()> {
-        let parts = |node: &NodeId| self.nodes.get(node).is_some_and(|it| !it.versions.keeps_hard_links());
-        match nodes.into_iter().find(parts) {
-            None => Ok(()),
-            Some(node) => bail!(
-                "the release of {node} would make separate files of {name} and its other hard links: \
-                 upgrade that node first, or copy files that have one name each"
-            ),
-        }
-    }
-
     /// Whether a service's program may have memory to lose.
     pub fn may_be_running(&self, service: &Service) -> bool {
         let health = self.health(service);

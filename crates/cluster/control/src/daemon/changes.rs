@@ -74,7 +74,7 @@ impl Changes {
         let service = &service;
         let copies = service.holders().map(|node| keys::assignment(node, service.id));
         let mut writes = store::put_each([keys::SERVICES.key(service.id)].into_iter().chain(copies), service);
-        // Every node watches the roster, so a mere move is left out. The last release kept only addresses there.
+        // Every node watches the roster, so a mere move is left out. Release 0.1 kept only addresses there.
         let is_only_moved =
             fleet.services.get(&service.id).is_some_and(|Service { placement: earlier, .. }| {
                 service.state() == RecordState::Live

@@ -112,7 +112,7 @@ fn found_and_recover(mirror: &Mirror, attempts: &Attempts, lookout: &Lookout, ch
     }
 }
 
-/// Records that the last release signed, and those whose signer has since been renewed.
+/// Records that release 0.1 signed, and those whose signer has since been renewed.
 fn due_a_signature<'a>(fleet: &'a Fleet, own: &'a Credentials) -> impl Iterator<Item = &'a Service> {
     let mut verdicts = BTreeMap::new();
     fleet.services.values().filter(|it| it.state() == RecordState::Live).filter(move |service| {

@@ -2,8 +2,9 @@
 
 use super::changes::Plan;
 use super::commands::Commands;
+use crate::compat::v1::Stored;
 use crate::fleet::{Fleet, Service};
-use crate::reporting::{self, Stored};
+use crate::reporting;
 use crate::store::{Change, Revision, keys};
 use anyhow::{Result, ensure};
 use records::{Claim, Digest, Fence, Machine, RecordState, Registry, Tombstone, Verdict, merge};

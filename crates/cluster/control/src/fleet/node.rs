@@ -48,7 +48,7 @@ pub struct Node {
     /// Its daemon has been told to stop, and stays only for its handovers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_stopping: bool,
-    /// When its certificate runs out. The last release doesn't say.
+    /// When its certificate runs out. Release 0.2 doesn't say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expires: Option<Time>,
     /// By its own clock. It then keeps the connections that it has, and gets no new one.
@@ -129,7 +129,7 @@ impl fmt::Display for NodeState {
 /// A node's leave to be away for a while. It leads no service, and takes no new replica.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Maintenance {
-    /// For showing. Only the last release's records, which have no length, end by it.
+    /// For showing. Only release 0.2's records, which have no length, end by it.
     pub until: Time,
     /// As of when this was written.
     #[serde(default)]

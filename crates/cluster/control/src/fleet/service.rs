@@ -71,7 +71,7 @@ pub struct History {
     pub probation: Option<super::Probation>,
     /// Chosen by whoever made the latest revision, so that a repeated call is known for what it is.
     pub last_change: u64,
-    /// It is to be removed once its program has stopped. Only a controller of the last release goes by this time.
+    /// It is to be removed once its program has stopped. Only a controller of release 0.2 goes by this time.
     pub remove_by: Option<Time>,
     /// The highest `--memory` and `--disk` that it has had, if they are on record.
     #[serde(default, skip_serializing_if = "Option::is_none")]

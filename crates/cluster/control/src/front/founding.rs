@@ -24,7 +24,7 @@ use crate::home::replace_file;
 
 pub(super) const PROTOCOL: &[u8] = b"understudy-founding";
 const FILE: &str = "token";
-/// etcd's own, which the last release left it.
+/// etcd's own, which release 0.2 left it.
 const FIXED_TOKEN: &str = "etcd-cluster";
 const ASK_TIMEOUT: Duration = Duration::from_secs(3);
 const SERVING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -166,7 +166,7 @@ fn choose(answers: &[Option<Answer>], place: usize, may_draw: bool) -> Option<St
     })
 }
 
-/// A drawn one comes first, since a member that runs the last release, or has rejoined under it, knows of none.
+/// A drawn one comes first, since a member that runs release 0.2, or has rejoined under it, knows of none.
 fn given(answers: &[Option<Answer>]) -> Option<String> {
     let tokens =
         answers.iter().flatten().filter_map(|it| if let Answer::Token(it) = it { Some(it) } else { None });

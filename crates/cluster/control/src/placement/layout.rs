@@ -1,4 +1,4 @@
-//! Keeps a service of the first release on one maker's processors.
+//! Keeps a service of release 0.1 on one maker's processors.
 //!
 //! It has AVX-512 and no layout of those registers among its features, and its members may be of both makers.
 //! Its program runs only where the layout is the one that it is used to, so its primary's node tells which that is.

@@ -1,33 +1,26 @@
 //! A gateway's table on its disk.
 
-use std::collections::BTreeMap;
 use std::fs;
-use std::net::Ipv4Addr;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use files::Mirrored;
-use records::{Claims, Record, Table};
-use serde::Deserialize;
-use serde::de::DeserializeOwned;
-use wire::{Destination, Placement, ServiceId};
+use records::{Record, Table};
 
-use crate::fleet::Service;
+use crate::compat::v1;
 use crate::kept_file::JsonFile;
-use crate::reporting::nameless;
 
 const FILE: &str = "records.json";
-/// The last release kept its table in these.
-const EARLIER: [&str; 4] = ["routes.json", "shown.json", "provisional.json", "removed.json"];
 
 /// There is none on a new disk.
 pub fn load(data: &Path) -> Result<Option<Table<Record>>> {
-    file(data).load()?.map_or_else(|| migrate(data), |table| Ok(Some(table)))
+    file(data).load()?.map_or_else(|| v1::routes::load(data), |table| Ok(Some(table)))
 }
 
 pub fn save(data: &Path, table: &Table<Record>) -> Result<()> {
     file(data).save(table).with_context(|| format!("can't write {}", data.join(FILE).display()))?;
-    let earlier = Vec::from_iter(EARLIER.map(|name| data.join(name)).into_iter().filter(|it| it.exists()));
+    let earlier =
+        Vec::from_iter(v1::routes::FILES.map(|name| data.join(name)).into_iter().filter(|it| it.exists()));
     if !earlier.is_empty() && load(data)?.as_ref() == Some(table) {
         earlier.into_iter().try_for_each(fs::remove_file)?;
     }
@@ -38,55 +31,19 @@ fn file(data: &Path) -> Mirrored {
     Mirrored::at(data.join(FILE)).once_bare_json()
 }
 
-fn read<T: DeserializeOwned>(data: &Path, name: &str) -> Result<Option<T>> {
-    Mirrored::at(data.join(name)).once_bare_json().load().context(name.to_owned())
-}
-
-fn migrate(data: &Path) -> Result<Option<Table<Record>>> {
-    #[derive(Deserialize)]
-    struct Provisional {
-        id: ServiceId,
-        placement: Placement,
-        connect_to: Vec<Destination>,
-        instead_of: Option<ServiceId>,
-    }
-    let [routes, shown, provisional, removed] = EARLIER;
-    let Some(routes) = read::<BTreeMap<ServiceId, Service>>(data, routes)? else { return Ok(None) };
-    let shown: BTreeMap<ServiceId, Placement> = read(data, shown)?.unwrap_or_default();
-    let provisional: BTreeMap<Ipv4Addr, Provisional> = read(data, provisional)?.unwrap_or_default();
-    let removed: Vec<(Service, u64)> = read(data, removed)?.unwrap_or_default();
-
-    let mut table = Table::from_iter(routes.values().map(Service::record));
-    for (id, placement) in shown {
-        let Some(known) = table.get(id).cloned() else { continue };
-        table.merge(Record {
-            placement: Placement { standing: known.placement.standing, ..placement },
-            ..known
-        });
-    }
-    for (address, Provisional { id, mut placement, connect_to, instead_of }) in provisional {
-        if table.get(id).is_none() {
-            instead_of.into_iter().for_each(|displaced| table.forget(displaced));
-            placement.standing.connect_to = connect_to;
-            table.merge(Record { id, name: nameless(id, address).name, address, placement });
-        }
-    }
-    for (service, generation) in removed {
-        if table.get(service.id).is_none() {
-            table.merge(service.record().removed_at(generation));
-        }
-    }
-    Ok(Some(table))
-}
-
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+    use std::net::Ipv4Addr;
+
     use records::RecordState::{Live, Removed};
+    use wire::ServiceId;
 
     use super::*;
+    use crate::compat::v1::nameless;
 
     #[test]
-    fn the_last_releases_files_open_whole_and_stay_until_the_table_is_saved() {
+    fn the_files_of_release_0_1_open_whole_and_stay_until_the_table_is_saved() {
         let data = tempfile::tempdir().unwrap();
         let (data, stored) =
             (data.path(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/fixtures/gateway-1"));

@@ -13,8 +13,9 @@ use wire::ServiceId;
 
 use super::Routes;
 use super::contact::BETWEEN_QUESTIONS;
+use crate::compat::v1::nameless;
 use crate::fleet::Service;
-use crate::reporting::{self, nameless};
+use crate::reporting;
 use crate::store::{Change, Session, keys};
 
 #[derive(Default)]

@@ -10,7 +10,6 @@ mod flows;
 mod from_etcd;
 mod from_replicas;
 mod positions;
-mod recoveries;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -63,7 +62,7 @@ struct Routes {
 /// Keeps a gateway's table up to date, and answers `GET /health` for routers: with its counters once
 /// it is ready, and while the forwarding threads answer. `GET /metrics` gives the same to Prometheus.
 pub async fn feed(config: Config, gateway: Handle) -> Result<Infallible> {
-    gateway.update(Update::Saved(recoveries::load(&config.data)?));
+    gateway.update(Update::Saved(crate::compat::v1::recoveries::load(&config.data)?));
     let positions = positions::load(&config.data);
     gateway.update(Update::Recalled(positions.clone()));
     let flows = flows::load(&config.data);

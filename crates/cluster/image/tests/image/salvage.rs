@@ -90,7 +90,7 @@ fn all_that_does_not_rest_on_a_damaged_file_is_salvaged() {
 fn a_flipped_bit_in_the_only_format_file_costs_nothing() {
     let folder = tempfile::tempdir().unwrap();
     counted_to_five(folder.path());
-    // The last release made no copy.
+    // Release 0.2 made no copy.
     let _ = fs::remove_file(folder.path().join("format.copy"));
     assert_eq!(count_in(salvaged_after(Harm::Flipped, &folder.path().join("format"))), 5);
 }

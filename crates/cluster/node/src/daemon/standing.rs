@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
 use anyhow::{Result, bail, ensure};
+use control::compat::v1::nameless;
 use control::kept_file::JsonFile;
-use control::reporting::nameless;
 use hosting::folder::{self, Folder};
 use records::{Claim, Digest, Outcome, Record, RecordState, Table, Verdict, merge};
 use tokio::sync::watch;
@@ -18,7 +18,7 @@ use crate::{Assignment, GatewayAddress, Placement};
 /// A roster that is lost comes back from etcd, but only the roster can tell that etcd has forgotten a successor.
 pub(super) fn load_roster(folder: &Folder) -> Result<Table<Claim>> {
     let file = folder.roster();
-    // An earlier release kept only each service's address.
+    // Release 0.1 kept only each service's address.
     let addresses = |_| {
         let addresses = file.load::<BTreeMap<ServiceId, Ipv4Addr>>()?.unwrap_or_default();
         std::io::Result::Ok(addresses.into_iter().map(|(id, address)| nameless(id, address)).collect())

@@ -1,7 +1,7 @@
 //! Numbers on packets that the receiver can read before QUIC does, so as to put them in [order](super::order).
 //!
 //! QUIC's own are sealed. Ours travel in the first half of the connection's id, which the receiver has left blank, and
-//! blanks again. So a packet grows by nothing. A peer of protocol 5 leaves no blank, and fills none.
+//! blanks again. So a packet grows by nothing.
 
 use quinn_proto::{ConnectionId, ConnectionIdGenerator};
 
@@ -22,7 +22,7 @@ impl Numbering {
     }
 
     pub fn mark(&mut self, packet: &mut [u8]) {
-        if let Some(field) = field(packet).filter(|field| **field == BLANK) {
+        if let Some(field) = field(packet) {
             self.0 = self.0.wrapping_add(1);
             *field = self.0.to_le_bytes();
         }

@@ -55,7 +55,7 @@ state::saved! {
         totals: Single<Totals, 34>,
         /// Clients often choose names, and must not be able to choose ones that collide.
         pub hash_key: Single<[u8; 16], 63>,
-        /// It has a row unless the first release began it, which let a program set the time of an unpinned file.
+        /// It has a row unless release 0.1 began it, which let a program set the time of an unpinned file.
         pub has_only_base_times: Table<u8, bool, 53>,
         /// It has a row once a later release than the first has started the program. Until then, that has seen
         /// `/dev/shm` on the same device as all else.

@@ -10,7 +10,7 @@ use crate::file::{Body, Descriptors};
 use crate::net::Socket;
 
 impl Kernel {
-    /// A primary of the last release has kept no list of them.
+    /// A primary of release 0.2 has kept no list of them.
     pub(crate) fn retell_udp_ports(&mut self) {
         let [.., named] = self.port_events();
         if matches!(&named, Event::Named(ports) if !ports.udp.is_empty()) {

@@ -206,7 +206,7 @@ impl Kernel {
         }
     }
 
-    /// Whether a process is one of an operator's, and so not the program's. The first release marked none.
+    /// Whether a process is one of an operator's, and so not the program's. Release 0.1 marked none.
     pub(crate) fn is_outsider(&self, pid: Pid) -> bool {
         let leader = self.tasks.processes[pid].session;
         self.tasks.outsiders.contains_key(&pid)

@@ -88,7 +88,7 @@ impl Lab {
                 let (clients, hardware) = (Machine::Clients.address(), Machine::Clients.hardware_address());
                 network.run(Tool::Ip, &format!("neighbour replace {clients} lladdr {hardware} dev eth0"))?;
                 daemon.args(["--threads", &self.layout().gateway_threads.to_string()]);
-                // The last release would refuse an option.
+                // Release 0.1 would refuse an option.
                 daemon.env("UNDERSTUDY_BLOCKS", self.layout().blocks.to_string());
                 // The campaign finds each captured packet in an epoch by its hash.
                 daemon.args(self.layout().instrumented.then_some("--no-offloads"));

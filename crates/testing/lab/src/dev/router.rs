@@ -37,7 +37,7 @@ impl Lab {
             router.args(["route", &services.to_string(), "--follow"]);
             router.args(gateways.iter().map(|gateway| format!("--via={gateway}")));
         } else {
-            // Benchmarks run the last release too, whose lab has its own router.
+            // Benchmarks run release 0.1 too, whose lab has its own router.
             router.args(["dev", "router", &services.to_string()]);
             router.args(gateways.into_iter().map(|gateway| second_port(gateway).to_string()));
         }

@@ -2,10 +2,10 @@
 
 mod browser;
 mod fixtures;
-mod last_release;
 mod machines;
 mod mistakes;
 mod prometheus;
+pub mod releases;
 mod seeing;
 mod upgrade;
 

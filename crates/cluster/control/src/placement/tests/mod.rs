@@ -634,7 +634,7 @@ fn a_service_of_the_first_release_keeps_to_the_layout_of_its_nodes() {
     assert!(Planner::new(&world.fleet).check_drain(&members[..1]).is_ok());
 }
 
-/// Services of the first release, placed when no node told its layout. The first `intels` nodes have one, and the rest another.
+/// Services of release 0.1, placed when no node told its layout. The first `intels` nodes have one, and the rest another.
 fn spread_over_two_makers(nodes: usize, intels: usize, services: usize) -> World {
     let mut world = World::new(nodes, 3);
     world.cpu = ["avx512f", "sse2"].into_iter().collect();

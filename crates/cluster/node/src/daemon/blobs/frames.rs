@@ -43,16 +43,10 @@ impl FetchRequest {
         Ok(connection)
     }
 
-    /// With its offset. Protocol 5 has none.
+    /// With its offset.
     pub(super) fn decode(frame: &[u8]) -> postcard::Result<(Self, u64)> {
-        let (request, rest) = postcard::take_from_bytes(frame)?;
-        Ok((request, if rest.is_empty() { 0 } else { postcard::from_bytes(rest)? }))
+        postcard::from_bytes(frame)
     }
-}
-
-/// A source of protocol 5 overlooks the offset, and sends the whole blob.
-pub fn heeds_offsets(connection: &Connection) -> bool {
-    connection.protocol().is_some_and(|protocol| protocol.version > 5)
 }
 
 /// Returns the hash of what it has sent.

@@ -11,7 +11,7 @@ use wire::tls::{self, Connection};
 use wire::{Credentials, NodeId};
 
 use super::fetches::Source;
-use super::frames::{FetchRequest, PEER_TIMEOUT, heeds_offsets};
+use super::frames::{FetchRequest, PEER_TIMEOUT};
 
 const STALLED_AFTER: Duration = Duration::from_millis(300);
 
@@ -24,9 +24,10 @@ pub struct Transfer<'a> {
     sources: Vec<Source>,
     failed: Vec<NodeId>,
     connection: &'a mut Connection,
-    /// Of the blob's bytes: how many have arrived, and where the connection is, once it has sent the heading.
+    /// How many of the blob's bytes have.
     arrived: u64,
-    position: Option<u64>,
+    /// Whether the present source has sent it.
+    has_heading: bool,
     is_public: bool,
     piece: Bytes,
     has_ended: bool,
@@ -40,7 +41,7 @@ impl<'a> Transfer<'a> {
         (source, connection): (Source, &'a mut Connection),
         others: &'a dyn Fn() -> Vec<Source>,
     ) -> Self {
-        let (failed, arrived, position, piece, has_ended) = Default::default();
+        let (failed, arrived, has_heading, piece, has_ended) = Default::default();
         let (sources, is_public) = (vec![source], true);
         Self {
             credentials,
@@ -50,7 +51,7 @@ impl<'a> Transfer<'a> {
             failed,
             connection,
             arrived,
-            position,
+            has_heading,
             is_public,
             piece,
             has_ended,
@@ -87,7 +88,7 @@ impl<'a> Transfer<'a> {
                     *self.connection = request.send_from(offset, self.credentials, next.from)?;
                     self.sources.push(next);
                     // Where every handshake is slow, one must get to its end.
-                    (self.position, patience) = (None, patience.max(silence));
+                    (self.has_heading, patience) = (false, patience.max(silence));
                 }
                 None if is_silent => {}
                 None => return Err(error),
@@ -103,18 +104,13 @@ impl<'a> Transfer<'a> {
     }
 
     fn receive_piece(&mut self, patience: Duration) -> Result<()> {
-        let position = match self.position {
-            Some(position) => position,
-            None => {
-                self.is_public &= postcard::from_bytes::<bool>(&self.connection.receive_blocking(patience)?)?;
-                *self.position.insert(if heeds_offsets(self.connection) { self.arrived } else { 0 })
-            }
-        };
-        let piece = self.connection.receive_blocking(patience)?;
-        let end = position + piece.len() as u64;
-        self.has_ended = piece.is_empty();
-        self.piece = piece.slice((self.arrived.min(end) - position) as usize..);
-        (self.position, self.arrived) = (Some(end), self.arrived.max(end));
+        if !self.has_heading {
+            self.is_public &= postcard::from_bytes::<bool>(&self.connection.receive_blocking(patience)?)?;
+            self.has_heading = true;
+        }
+        self.piece = self.connection.receive_blocking(patience)?;
+        self.has_ended = self.piece.is_empty();
+        self.arrived += self.piece.len() as u64;
         Ok(())
     }
 }

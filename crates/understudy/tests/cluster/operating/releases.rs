@@ -16,19 +16,44 @@ use crate::harness::{TestCluster, Turn, UNDERSTUDY, assert_unharmed, await_value
 
 const REDIS: &str = "redis-server --protected-mode no --save ''";
 
-const OF_PROTOCOL_3: &str = "7ba0775";
-const LAST: &str = "e60a440";
-
-fn build_of(release: &str) -> PathBuf {
-    let program =
-        Path::new(UNDERSTUDY).ancestors().nth(2).unwrap().join(format!("releases/{release}/understudy"));
-    assert!(program.exists(), "build it first: scripts/build-releases");
-    program
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Release {
+    V0_1,
+    V0_2,
+    V0_3,
 }
 
-fn cluster_of(release: &str) -> TestCluster {
-    let program = build_of(release);
-    TestCluster::made_by(&program, Turn::wait(), &["--nodes", "4", "--racks", "4"])
+impl Release {
+    pub fn build(self) -> PathBuf {
+        let commit = match self {
+            Self::V0_1 => "7ba0775",
+            Self::V0_2 => "e60a440",
+            Self::V0_3 => "2f1c1fe",
+        };
+        let target = Path::new(UNDERSTUDY).ancestors().nth(2).unwrap();
+        let program = target.join(format!("releases/{commit}/understudy"));
+        assert!(program.exists(), "build it first: scripts/build-releases");
+        program
+    }
+}
+
+pub fn cluster_of(release: Release) -> TestCluster {
+    TestCluster::made_by(&release.build(), Turn::wait(), &["--nodes", "4", "--racks", "4"])
+}
+
+/// Makes a test of a function for each release that is named.
+macro_rules! for_releases {
+    ($test:ident: $($name:ident = $release:ident),*) => {
+        mod $test {
+            $(
+                #[test]
+                #[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
+                fn $name() {
+                    super::$test(super::Release::$release);
+                }
+            )*
+        }
+    };
 }
 
 fn stop_all(cluster: &TestCluster, is_meant: fn(&Machine) -> bool) {
@@ -63,10 +88,10 @@ fn redis(cluster: &TestCluster, name: &str, request: &str) -> String {
     cluster.ok(&format!("dev exec -- redis-cli -h {} {request}", cluster.status(name).address))
 }
 
-#[test]
-#[cfg_attr(feature = "no-history", ignore = "needs the last release's commit")]
-fn its_services_keep_their_answers_and_connections_through_the_upgrade() {
-    let mut cluster = cluster_of(OF_PROTOCOL_3);
+for_releases!(services_keep_their_answers_and_connections_through_a_paused_upgrade: from_0_1 = V0_1, from_0_2 = V0_2);
+
+fn services_keep_their_answers_and_connections_through_a_paused_upgrade(release: Release) {
+    let mut cluster = cluster_of(release);
     let targets = [
         cluster.run_dispatch("jobs", "", "--heap 16M --journal /tmp/journal"),
         cluster.run_redis("cache", "--durability memory"),
@@ -93,10 +118,10 @@ fn its_services_keep_their_answers_and_connections_through_the_upgrade() {
     assert_unharmed(load);
 }
 
-#[test]
-#[cfg_attr(feature = "no-history", ignore = "needs the last release's commit")]
-fn all_else_that_it_stored_opens_whole() {
-    let mut cluster = cluster_of(OF_PROTOCOL_3);
+for_releases!(all_that_was_stored_opens_whole: of_0_1 = V0_1, of_0_2 = V0_2, of_0_3 = V0_3);
+
+fn all_that_was_stored_opens_whole(release: Release) {
+    let mut cluster = cluster_of(release);
     fs::write(cluster.scratch("note"), "copied\n").unwrap();
     fs::write(cluster.scratch("fleet"), format!("kv --copy note:/note --env A=1 -- {REDIS}\n")).unwrap();
     cluster.ok("apply -f fleet");
@@ -107,6 +132,10 @@ fn all_else_that_it_stored_opens_whole() {
         assert_eq!(redis(&cluster, name, &format!("set key {name}")), "OK\n");
     }
     cluster.ok("export kv exported");
+    let has_backups = release > Release::V0_1;
+    if has_backups {
+        cluster.ok("backup kv --to vault");
+    }
     cluster.ok("exec stopped -- sh -c 'echo written > /tmp/file'");
     cluster.ok("stop stopped");
     cluster.ok("rm removed");
@@ -133,6 +162,11 @@ fn all_else_that_it_stored_opens_whole() {
     let taken = cluster.status("twin").address;
     assert!(before.iter().all(|(_, address)| *address != taken));
     assert_eq!(cluster.ok("exec kv -- cat /note"), "copied\n");
+    if has_backups {
+        assert_eq!(redis(&cluster, "kv", "set key later"), "OK\n");
+        cluster.ok("restore kv --from vault --accept-loss");
+        assert_eq!(redis(&cluster, "kv", "get key"), "kv\n");
+    }
     cluster.await_state("stopped", State::Exited);
     cluster.ok("start stopped");
     assert_eq!(cluster.ok("exec stopped -- cat /tmp/file"), "written\n");
@@ -141,9 +175,9 @@ fn all_else_that_it_stored_opens_whole() {
 }
 
 #[test]
-#[cfg_attr(feature = "no-history", ignore = "needs the last release's commit")]
-fn the_upgrade_from_protocol_5_goes_node_by_node_under_load_and_all_that_was_stored_opens() {
-    let mut cluster = cluster_of(LAST);
+#[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
+fn the_upgrade_from_0_3_goes_node_by_node_under_load_and_all_that_was_stored_opens() {
+    let mut cluster = cluster_of(Release::V0_3);
     fs::write(cluster.scratch("note"), "copied\n").unwrap();
     cluster.run_redis("kv", "--copy note:/note");
     assert_eq!(redis(&cluster, "kv", "set key saved"), "OK\n");
@@ -175,7 +209,7 @@ fn the_upgrade_from_protocol_5_goes_node_by_node_under_load_and_all_that_was_sto
     }
     for node in cluster.fleet().nodes.into_keys() {
         fail_over(&cluster);
-        assert_eq!(cluster.status("jobs").state_version, StateVersion(2));
+        assert_eq!(cluster.status("jobs").state_version, StateVersion(3));
         cluster.ok(&format!("drain {node}"));
         stop(&cluster, machine(node));
         cluster.ok(&format!("dev fault restart {node}"));
@@ -197,9 +231,9 @@ fn the_upgrade_from_protocol_5_goes_node_by_node_under_load_and_all_that_was_sto
 }
 
 #[test]
-#[cfg_attr(feature = "no-history", ignore = "needs the last release's commit")]
+#[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
 fn none_of_its_nodes_is_left_to_judge_a_change_of_files() {
-    let mut cluster = cluster_of(LAST);
+    let mut cluster = cluster_of(Release::V0_3);
     crate::moves::prepare(&cluster, "for v in 1 2; do mkdir $v; echo $v > $v/db; done");
     cluster.ok("run app --copy 1:/app -- sleep 600");
     cluster.ok("exec app -- sh -c 'echo mine | tee /app/db /app/log'");
@@ -212,32 +246,4 @@ fn none_of_its_nodes_is_left_to_judge_a_change_of_files() {
     cluster.ok("dev fault kill etcd");
     cluster.refused("cp 2/db app:/app/db", "upgrade that node first");
     assert_eq!(cluster.ok("exec app -- cat /app/db /new"), "mine\n2\n");
-}
-
-#[test]
-#[cfg_attr(feature = "no-history", ignore = "needs the last release's commit")]
-fn none_of_its_nodes_is_left_to_part_a_copys_hard_links() {
-    let mut cluster = cluster_of(LAST);
-    crate::moves::prepare(
-        &cluster,
-        "mkdir plain linked; echo 1 | tee plain/a linked/a; ln linked/a linked/b",
-    );
-    cluster.lab.install(UNDERSTUDY.as_ref()).unwrap();
-    cluster.ok("run app --copy plain:/app -- sleep 600");
-    for command in ["run other --copy linked:/app -- sleep 600", "cp --overwrite linked app:/new"] {
-        cluster.refused(command, "would make separate files of");
-    }
-
-    // A drained node can get no service, whatever its release.
-    cluster.ok("rm app");
-    cluster.ok("drain n4");
-    for node in (1..=3).map(Machine::Node) {
-        stop(&cluster, node);
-        cluster.ok(&format!("dev fault restart {node}"));
-    }
-    for node in cluster.fleet().nodes.into_keys().take(3) {
-        await_value(|| cluster.node(node), |it| it.state == NodeState::Up && it.versions.keeps_hard_links());
-    }
-    cluster.ok("run other --copy linked:/app -- sleep 600");
-    assert_eq!(cluster.ok("exec other -- stat -c %h /app/a"), "2\n");
 }

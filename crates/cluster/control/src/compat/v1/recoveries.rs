@@ -1,4 +1,4 @@
-//! The recoveries that a gateway of the last release has left on its disk. Those went on under the old service's id, so
+//! The recoveries that a gateway of release 0.1 has left on its disk. Those went on under the old service's id, so
 //! no record keeps out the copies that they left behind. Nothing is added any more.
 
 use std::collections::BTreeMap;

@@ -1,0 +1,3 @@
+//! Readers of what earlier releases stored, by their state version.
+
+pub mod v1;
