@@ -7,7 +7,12 @@ build:
 	cargo build --release --locked --workspace
 	@! grep -q -e UNDERSTUDY_SABOTAGE -e UNDERSTUDY_RELEASES_AHEAD target/release/understudy target/release/understudy-replica || { echo "test hooks are in the release build"; exit 1; }
 
-.PHONY: profile
+.PHONY: quick profile
+
+# An optimized build with no test hooks, in target/quick.
+quick:
+	@scripts/install-packages scripts/packages-to-build.txt
+	cargo build --profile quick --locked --workspace
 
 # Renews the profile by which release builds lay out their code. Commit the result.
 profile: packages

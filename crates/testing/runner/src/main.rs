@@ -1,6 +1,7 @@
 //! `run-tests`, which `make test` calls. It runs each test once.
 
 mod builds;
+mod calm;
 mod host;
 mod jobs;
 mod order;
@@ -19,6 +20,7 @@ use clap::Parser;
 use runner::{Room, Share};
 
 use crate::builds::OtherBuilds;
+use crate::calm::Calm;
 use crate::host::Times;
 use crate::jobs::Job;
 use crate::running::{End, Outcome, Running};
@@ -83,8 +85,10 @@ fn run_all(jobs: Vec<Job>, mut room: Room, builds: &OtherBuilds, logs: &Path) ->
     let (mut after_the_builds, others): (Vec<_>, Vec<_>) =
         jobs.into_iter().partition(Job::follows_the_builds);
     let (mut waiting, mut timed): (Vec<_>, _) = others.into_iter().partition(Job::is_untimed);
-    let mut builds_share = None;
+    let (mut builds_share, mut calm, cores) = (None, Calm::default(), room.free_cores().to_vec());
+    let (began, before) = (Instant::now(), Times::of(&cores));
     while outcomes.len() < all {
+        calm.note(began.elapsed(), Times::of(&cores).since(before));
         match builds.have_succeeded() {
             Some(true) => {
                 builds_share.take().inspect(|share| room.give_back(share));
@@ -105,6 +109,7 @@ fn run_all(jobs: Vec<Job>, mut room: Room, builds: &OtherBuilds, logs: &Path) ->
         order::sort(&mut waiting);
         while let Some(next) =
             order::next(&waiting, &room, running.iter().map(|it| (it.seconds_left(), &it.share)).collect())
+            && (waiting[next].is_untimed() || calm.lets_timed_tests_start())
         {
             let job = waiting.remove(next);
             let share = room.take(job.needs).expect("it was chosen because it has room");
@@ -119,6 +124,9 @@ fn run_all(jobs: Vec<Job>, mut room: Room, builds: &OtherBuilds, logs: &Path) ->
                 outcomes.push(outcome);
             }
         }
+    }
+    if !calm.waited.is_zero() {
+        println!("Timed tests waited {:.0?} to start, while the host withheld CPU.", calm.waited);
     }
     Ok(outcomes)
 }

@@ -1,0 +1,67 @@
+//! The Debian package, as `make deb` builds it.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+const TOP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+fn output_of(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// The numbers in the changelog's headings, newest first.
+fn releases() -> Vec<String> {
+    let changelog = fs::read_to_string(format!("{TOP}/CHANGELOG.md")).unwrap();
+    let headings = changelog.lines().filter_map(|line| line.strip_prefix("## "));
+    headings.map(|heading| heading.split(' ').next().unwrap().to_owned()).collect()
+}
+
+/// What apt would do with `package` on a machine that has this version. It only simulates, in a database of its own.
+fn plan_over(installed: &str, package: &Path) -> String {
+    let state = tempfile::tempdir().unwrap();
+    let path = |name: &str| state.path().join(name).display().to_string();
+    let needed = output_of(Command::new("dpkg-deb").arg("--field").arg(package).arg("Depends"));
+    let needed = needed.split(',').map(|it| (it.split_whitespace().next().unwrap(), "99:0"));
+    let entry = |(name, version)| {
+        format!("Package: {name}\nVersion: {version}\nArchitecture: amd64\nStatus: install ok installed\n\n")
+    };
+    fs::write(path("status"), String::from_iter(needed.chain([("understudy", installed)]).map(entry)))
+        .unwrap();
+    fs::create_dir_all(path("lists/partial")).unwrap();
+    let mut apt = Command::new("apt-get");
+    for (setting, name) in [("State", ""), ("State::status", "status"), ("Cache", ""), ("Etc", "none")] {
+        apt.arg(format!("--option=Dir::{setting}={}", path(name)));
+    }
+    output_of(apt.args(["--simulate", "install"]).arg(package))
+}
+
+#[test]
+fn apt_installs_the_package_over_each_earlier_release() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut script = Command::new(format!("{TOP}/scripts/package"));
+    output_of(script.arg(env!("CARGO_BIN_EXE_understudy")).arg(folder.path()));
+    let package = folder.path().join(format!("understudy_{VERSION}_amd64.deb"));
+    let installs_over = |version: &str| plan_over(version, &package).contains("\nInst understudy ");
+    for earlier in &releases()[1..] {
+        assert!(installs_over(earlier), "{earlier}");
+    }
+    assert!(!installs_over(VERSION));
+}
+
+#[test]
+fn this_build_has_a_number_that_no_earlier_release_has() {
+    let script = fs::read_to_string(format!("{TOP}/scripts/build-releases")).unwrap();
+    let commits = script.lines().find(|line| line.starts_with("commits=")).unwrap();
+    let releases = releases();
+    assert_eq!(releases[0], VERSION, "begin the changelog with this version");
+    assert_eq!(
+        releases.len(),
+        commits.split(' ').count() + 1,
+        "give the changelog one heading for each release"
+    );
+    assert!(!releases[1..].contains(&releases[0]), "raise the version in Cargo.toml");
+}
