@@ -24,13 +24,15 @@ fn releases() -> Vec<String> {
 fn plan_over(installed: &str, package: &Path) -> String {
     let state = tempfile::tempdir().unwrap();
     let path = |name: &str| state.path().join(name).display().to_string();
-    let needed = output_of(Command::new("dpkg-deb").arg("--field").arg(package).arg("Depends"));
-    let needed = needed.split(',').map(|it| (it.split_whitespace().next().unwrap(), "99:0"));
-    let entry = |(name, version)| {
-        format!("Package: {name}\nVersion: {version}\nArchitecture: amd64\nStatus: install ok installed\n\n")
+    let fields = |names: &[&str]| output_of(Command::new("dpkg-deb").arg("--field").arg(package).args(names));
+    let library = |need: &str| {
+        format!("Package: {}\nVersion: 99:0\nArchitecture: amd64\n", need.split_whitespace().next().unwrap())
     };
-    fs::write(path("status"), String::from_iter(needed.chain([("understudy", installed)]).map(entry)))
-        .unwrap();
+    // apt would replace a package that differs in any other field, whatever its version.
+    let earlier = fields(&[]).replace(&format!("Version: {VERSION}"), &format!("Version: {installed}"));
+    let entries = Vec::from_iter(fields(&["Depends"]).split(',').map(library).chain([earlier]));
+    let status = entries.iter().map(|entry| format!("{entry}Status: install ok installed\n\n"));
+    fs::write(path("status"), String::from_iter(status)).unwrap();
     fs::create_dir_all(path("lists/partial")).unwrap();
     let mut apt = Command::new("apt-get");
     for (setting, name) in [("State", ""), ("State::status", "status"), ("Cache", ""), ("Etc", "none")] {

@@ -149,7 +149,8 @@ fn all_that_was_stored_opens_whole(release: Release) {
     };
     let (before, log) = (addresses(&cluster), cluster.ok("logs kv"));
 
-    upgrade(&mut cluster, &["recovered"]);
+    // From 0.3 on, a node that is stopped saves what it has in memory.
+    upgrade(&mut cluster, if release < Release::V0_3 { &["recovered"] } else { &[] });
 
     assert_eq!(addresses(&cluster), before);
     assert!(cluster.ok("logs kv").starts_with(&log));
