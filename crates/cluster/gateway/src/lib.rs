@@ -22,6 +22,7 @@ mod ring;
 mod unanswered;
 mod witness;
 
+pub use daemon::backlog::{Backlog, Standstills};
 pub use daemon::{Config, Daemon, Handle};
 pub use egress::Daemons;
 pub use gateway::{Counters, Gateway, Service, Update};

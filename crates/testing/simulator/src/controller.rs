@@ -12,7 +12,7 @@ use wire::{NodeId, ServiceId};
 
 use crate::etcd::desired_by;
 use crate::machine::MACHINES;
-use crate::segment::SERVICE;
+use crate::packets::SERVICE;
 use crate::world::World;
 
 const TIME_TO_FORM: Duration = Duration::from_secs(10);
@@ -37,10 +37,10 @@ impl World {
     }
 
     pub fn review_record(&mut self) {
-        let Some(record) = self.changeable() else { return };
+        let Some(record) = self.changeable() else { return self.controller.lose_sight(self.now) };
         match record.state() {
             RecordState::Pending => self.review_pending(&record),
-            RecordState::Live | RecordState::Removed => self.review_placement(),
+            RecordState::Live | RecordState::Removed => self.review_placement(&record),
             RecordState::Suspended => {
                 self.gather_acknowledgements();
                 if record.placement.standing.recovery.is_none() {

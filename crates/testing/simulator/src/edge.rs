@@ -1,27 +1,81 @@
 //! The gateways' hosts, and the way from each client to one of them.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
-use gateway::{Gateway, Service, Update};
+use bytes::Bytes;
+use gateway::{Backlog, Gateway, Service, Standstills, Update};
 use rand::Rng;
 use records::{Record, RecordState, Table};
-use state::Moment;
+use state::{Journey, Moment};
+use wire::packet::{Headers, TcpSeqNumber};
 use wire::traffic::{Outbound, OutboundBody};
 use wire::witness::Position;
 use wire::{GatewayId, ServiceId};
 
-use crate::client::CLIENTS;
+use crate::clients::addressee;
 use crate::machine::MACHINES;
 use crate::network::Datagram;
 use crate::oracle::EpochId;
-use crate::segment::{Segment, client_address};
-use crate::world::{Clock, Event, World};
+use crate::packets;
+use crate::world::{Clock, Event, MAX_BACKLOG, World};
 
 pub const GATEWAYS: usize = 2;
 const CLIENT_LATENCY: Duration = Duration::from_micros(100);
 /// How long a shared pair's router takes to notice that a gateway has stopped.
 const REROUTE: Duration = Duration::from_millis(700);
+
+/// One of the host's queues, and what the gateway's own code knows of the age of its contents.
+struct Queue<T> {
+    waiting: Vec<T>,
+    backlog: Backlog,
+}
+
+impl<T> Queue<T> {
+    fn new(now: Moment) -> Self {
+        Self { waiting: Vec::new(), backlog: Backlog::new(now, MAX_BACKLOG) }
+    }
+
+    fn push(&mut self, item: T) {
+        self.waiting.extend((self.waiting.len() < MAX_BACKLOG).then_some(item));
+    }
+
+    /// All that waits, and the earliest that it can have come. An empty queue is read only now and then.
+    fn read(&mut self, now: Moment) -> (Vec<T>, Moment) {
+        let since = self.backlog.since();
+        if !self.waiting.is_empty() || now >= since + Journey::LOOK_EVERY / 2 {
+            self.backlog.note_read(now, self.waiting.len(), true);
+        }
+        (std::mem::take(&mut self.waiting), since)
+    }
+}
+
+/// What a gateway's thread has around the gateway. Its times are by that one's clock.
+struct Thread {
+    device: Queue<Bytes>,
+    tunnel: Queue<Datagram>,
+    standstills: Standstills,
+    /// When an idle thread takes its next turn. `None` while it stands still.
+    next_look: Option<Moment>,
+}
+
+impl Thread {
+    fn new(now: Moment) -> Self {
+        let (standstills, next_look) = (Standstills::new(now), Some(now));
+        Self { device: Queue::new(now), tunnel: Queue::new(now), standstills, next_look }
+    }
+
+    /// Takes the turns in which it would have found nothing, so that they need no events.
+    fn idle_until(&mut self, now: Moment) {
+        while let Some(at) = self.next_look.filter(|at| *at < now) {
+            self.standstills.note_running(at);
+            self.device.backlog.note_read(at, 0, true);
+            self.tunnel.backlog.note_read(at, 0, true);
+            self.next_look = Some(at + Journey::LOOK_EVERY);
+        }
+    }
+}
 
 pub struct Edge {
     pub id: GatewayId,
@@ -41,13 +95,14 @@ pub struct Edge {
     /// The latest epoch that it has let out since it started.
     pub let_out: EpochId,
     /// The most that it has let out an acknowledgement of, for each client.
-    acknowledged: std::collections::BTreeMap<std::net::SocketAddrV4, u32>,
+    acknowledged: BTreeMap<SocketAddrV4, TcpSeqNumber>,
     /// The latest commit that it has been asked to record since then.
     pub told: Position,
     /// That, when it last had a question from each machine.
     pub knew: [Position; MACHINES],
     /// The last output that reached it.
     last_output: Option<Datagram>,
+    thread: Thread,
     clock: Clock,
     wake_at: Option<Moment>,
 }
@@ -56,6 +111,12 @@ impl Edge {
     /// It has yet to get a table from etcd, and does not say that it is ready.
     fn is_blank(&self) -> bool {
         self.records.iter().next().is_none()
+    }
+
+    pub fn freeze(&mut self, now: Moment) {
+        self.stopped_since.get_or_insert(now);
+        self.thread.idle_until(self.clock.read(now));
+        self.thread.next_look = None;
     }
 
     pub fn new(index: usize) -> Self {
@@ -75,6 +136,7 @@ impl Edge {
             told: Position::default(),
             knew: Default::default(),
             last_output: None,
+            thread: Thread::new(Moment::default()),
             clock: Clock::default(),
             wake_at: None,
         }
@@ -93,17 +155,15 @@ pub fn home_gateway(client: usize) -> usize {
 impl World {
     pub fn start_gateway(&mut self, index: usize) {
         let shared = self.setup.shared_gateways;
-        let is_own = move |address| {
-            (0..CLIENTS)
-                .any(|client| client_address(client) == address && (shared || home_gateway(client) == index))
-        };
+        let is_own =
+            move |address| packets::client_at(address).is_some_and(|it| shared || home_gateway(it) == index);
         let scope = if shared { wire::traffic::Scope::SHARED } else { wire::traffic::Scope::Private };
         let gateway = Gateway::new(self.random.random(), is_own).with_scopes(move |_| scope);
         self.edges[index].gateway = Some(gateway.into());
         self.edges[index].clock = Clock::boot(self.now, &mut self.random);
         self.edges[index].stopped_since = None;
         let edge = &mut self.edges[index];
-        edge.ran_as = edge.id;
+        (edge.ran_as, edge.thread) = (edge.id, Thread::new(edge.clock.read(self.now)));
         (edge.let_out, edge.told, edge.knew) = Default::default();
         self.gateway_started = Some(self.now).filter(|_| self.is_loaded);
         self.route(index, Vec::new());
@@ -150,44 +210,53 @@ impl World {
         }
     }
 
-    pub fn send_from_client(&mut self, segment: Segment) {
-        let home = home_gateway(segment.client);
-        let is_dropped = self.edges[home].stopped_since.is_some_and(|since| self.now >= since + REROUTE)
-            || self.edges[home].is_blank();
-        let gateway = if self.setup.shared_gateways && is_dropped { (home + 1) % GATEWAYS } else { home };
-        self.after(CLIENT_LATENCY, Event::FromClient(gateway, segment));
+    pub fn send_from_client(&mut self, route: usize, packet: Bytes) {
+        let is_dropped = self.edges[route].stopped_since.is_some_and(|since| self.now >= since + REROUTE)
+            || self.edges[route].is_blank();
+        let gateway = if self.setup.shared_gateways && is_dropped { (route + 1) % GATEWAYS } else { route };
+        self.after(CLIENT_LATENCY, Event::FromClient(gateway, packet));
     }
 
-    pub fn gateway_hears_client(&mut self, index: usize, segment: Segment) {
-        self.drive_gateway(index, |gateway, now| gateway.handle_client(now, segment.to_service()));
+    pub fn gateway_hears_client(&mut self, index: usize, packet: Bytes) {
+        if self.edges[index].gateway.is_some() {
+            let way = self.network.way_from(index);
+            packets::requests_in(&packet).for_each(|it| self.requests.note_reached(it, self.now, index, way));
+            self.edges[index].thread.device.push(packet);
+            self.drive_gateway(index, |_, _| {});
+        }
     }
 
     pub fn gateway_receives(&mut self, index: usize, datagram: Datagram) {
-        if let Some(message) = Outbound::decode(&datagram.bytes) {
-            self.trace_traffic(datagram.from, datagram.to, &message);
-            if message.body.packets().next().is_some() {
-                self.edges[index].last_output = Some(datagram.clone());
+        self.edges[index].thread.tunnel.push(datagram);
+        self.drive_gateway(index, |_, _| {});
+    }
+
+    fn read_tunnel(&mut self, index: usize, now: Moment, since: Moment, datagram: Datagram) {
+        let Some(message) = Outbound::decode(&datagram.bytes) else { return };
+        self.trace_traffic(datagram.from, datagram.to, &message);
+        let edge = &mut self.edges[index];
+        if message.body.packets().next().is_some() {
+            edge.last_output = Some(datagram.clone());
+        }
+        let (node, held) = (self.machines[datagram.from].node, edge.records.get(datagram.service));
+        let is_holder = held.iter().flat_map(|it| it.placement.nodes()).any(|it| it.node == node);
+        let wants_record = !is_holder || held.is_some_and(|it| it.state() != RecordState::Live);
+        match message.body {
+            _ if !is_holder => {}
+            OutboundBody::Question(_) => edge.knew[datagram.from] = edge.told,
+            OutboundBody::Record { .. } if message.committed > 0 => {
+                edge.told = edge.told.max(message.statement().0)
             }
-            let edge = &mut self.edges[index];
-            let (node, held) = (self.machines[datagram.from].node, edge.records.get(datagram.service));
-            let is_holder = held.iter().flat_map(|it| it.placement.nodes()).any(|it| it.node == node);
-            let wants_record = !is_holder || held.is_some_and(|it| it.state() != RecordState::Live);
-            match message.body {
-                _ if !is_holder => {}
-                OutboundBody::Question(_) => edge.knew[datagram.from] = edge.told,
-                OutboundBody::Record { .. } if message.committed > 0 => {
-                    edge.told = edge.told.max(message.statement().0)
-                }
-                _ => {}
-            }
-            self.drive_gateway(index, |gateway, now| {
-                gateway.handle_replica(now, node, address(datagram.from, 2), message)
-            });
-            // Its signed record came with the message.
-            if wants_record && !self.edges[index].is_blank() {
-                let shown = self.machines[datagram.from].records.get(datagram.service).cloned();
-                self.route(index, Vec::from_iter(shown));
-            }
+            _ => {}
+        }
+        if let Some(gateway) = &mut edge.gateway {
+            gateway.note_queued_since(since);
+            gateway.handle_replica(now, node, address(datagram.from, 2), message);
+        }
+        // Its signed record came with the message.
+        if wants_record && !edge.is_blank() {
+            let shown = self.machines[datagram.from].records.get(datagram.service).cloned();
+            self.route(index, Vec::from_iter(shown));
         }
     }
 
@@ -206,29 +275,28 @@ impl World {
         }
     }
 
+    /// One turn of its thread, unless that stands still.
     pub fn drive_gateway(&mut self, index: usize, input: impl FnOnce(&mut Gateway, Moment)) {
-        let Some(mut gateway) = self.edges[index].gateway.take() else { return };
-        let clock = self.edges[index].clock;
-        let now = clock.read(self.now);
+        let Edge { gateway, thread, clock, .. } = &mut self.edges[index];
+        if gateway.is_none() || self.backlogs[MACHINES + index].is_some() {
+            return;
+        }
+        let (clock, now) = (*clock, clock.read(self.now));
+        thread.idle_until(now);
+        thread.standstills.note_running(now);
+        thread.next_look = Some(now + Journey::LOOK_EVERY);
+        let ((datagrams, since), (packets, came)) = (thread.tunnel.read(now), thread.device.read(now));
+        datagrams.into_iter().for_each(|it| self.read_tunnel(index, now, since, it));
+        let mut gateway = self.edges[index].gateway.take().expect("it runs");
+        packets.into_iter().for_each(|packet| gateway.handle_queued_client(now, came, packet));
         input(&mut gateway, now);
         gateway.advance(now);
         while let Some(packet) = gateway.admit(now) {
-            let Some(segment) = Segment::decode(&packet) else { continue };
-            let acknowledged = self.edges[index].acknowledged.entry(segment.client_endpoint()).or_default();
-            if Segment::is_keep_alive(&packet) {
-                self.oracle
-                    .require(segment.received <= *acknowledged, "a keep-alive acknowledged something new");
-                continue;
-            }
-            *acknowledged = segment.received.max(*acknowledged);
-            self.oracle.check_admission(EpochId(segment.epoch));
-            self.edges[index].let_out = EpochId(segment.epoch.max(self.edges[index].let_out.0));
-            if self.setup.shared_gateways || home_gateway(segment.client) == index {
-                self.after(CLIENT_LATENCY, Event::ToClient(segment));
-            }
+            self.let_out(index, packet);
         }
-        while let Some((to, message)) = gateway.poll_tunnel() {
+        while let Some((to, mut message)) = gateway.poll_tunnel() {
             let SocketAddr::V4(to) = to else { unreachable!("machines have IPv4 addresses") };
+            self.edges[index].thread.standstills.date(&mut message);
             let mut bytes = Vec::new();
             message.encode(&mut bytes);
             self.transmit(message.service, MACHINES + index, to.ip().octets()[3].into(), bytes);
@@ -236,5 +304,26 @@ impl World {
         let (deadline, wake_at) = (gateway.deadline().map(|at| clock.when(at)), self.edges[index].wake_at);
         self.edges[index].wake_at = self.wake_earlier(wake_at, deadline, Event::WakeGateway(index));
         self.edges[index].gateway = Some(gateway);
+    }
+
+    fn let_out(&mut self, index: usize, packet: Bytes) {
+        let Some((headers, client)) = Headers::of(&packet).and_then(|it| Some((it, addressee(&it)?))) else {
+            return;
+        };
+        let (edge, ack) = (&mut self.edges[index], headers.tcp.and_then(|it| it.ack));
+        let is_news = ack.filter(|ack| edge.acknowledged.get(&headers.destination).is_none_or(|it| ack > it));
+        if let Some(epoch) = packets::epoch_of(&packet) {
+            let is_handshake = headers.tcp.is_some_and(|it| it.syn);
+            edge.acknowledged
+                .extend(is_news.or(ack.filter(|_| is_handshake)).map(|it| (headers.destination, it)));
+            edge.let_out = edge.let_out.max(epoch);
+            self.oracle.check_admission(epoch);
+        } else if ack.is_some() {
+            // Its client has forgotten that connection with the recovery.
+            return self.oracle.require(is_news.is_none(), "a keep-alive acknowledged something new");
+        }
+        if self.setup.shared_gateways || home_gateway(client) == index {
+            self.after(CLIENT_LATENCY, Event::ToClient(client, packet));
+        }
     }
 }

@@ -39,6 +39,9 @@ pub enum Fault {
     /// One way each.
     Cut(Vec<(usize, usize)>),
     Weather(Weather),
+    /// All that this gateway sends to the machines takes so much longer.
+    #[expect(dead_code, reason = "no mix has clients that abort yet")]
+    Queue(usize, Duration),
     FalseAlarm {
         observer: usize,
         about: usize,
@@ -71,6 +74,7 @@ pub enum Damage {
     Files(usize),
     Cut(Vec<(usize, usize)>),
     Weather,
+    Queue(usize),
     GatewayDown(usize),
     EtcdDown,
     EtcdLost(usize),
@@ -122,6 +126,10 @@ impl World {
             Fault::Weather(weather) => {
                 self.network.weather = weather;
                 Some(Damage::Weather)
+            }
+            Fault::Queue(gateway, length) => {
+                self.network.queues[gateway] = length;
+                Some(Damage::Queue(gateway))
             }
             Fault::FalseAlarm { observer, about, gone } => {
                 let node = self.machines[about].node;
@@ -188,6 +196,10 @@ impl World {
         // A recovery takes seconds, and what it meets must last as long.
         let is_recovering = self.command == Command::Running || matches!(fault, Fault::Recover);
         let duration = self.up_to(Duration::from_millis(if is_recovering { 8_000 } else { longest }));
+        self.inflict_for(fault, duration);
+    }
+
+    pub fn inflict_for(&mut self, fault: Fault, duration: Duration) {
         if let Some(damage) = self.inflict(fault) {
             // Some faults go on having effects after their repair.
             let aftermath = match damage {
@@ -213,6 +225,7 @@ impl World {
             Damage::Files(index) => self.set_file_trouble(index, None),
             Damage::Cut(links) => links.iter().for_each(|(from, to)| self.network.cut[*from][*to] = false),
             Damage::Weather => self.network.weather = Weather::default(),
+            Damage::Queue(gateway) => self.network.queues[gateway] = Duration::ZERO,
             Damage::GatewayDown(index) if self.edges[index].gateway.is_none() => {
                 self.resume(MACHINES + index);
                 self.start_gateway(index);
@@ -364,7 +377,7 @@ impl World {
     fn pause(&mut self, host: usize, hang: Option<ThreadState>) -> Damage {
         self.backlogs[host].get_or_insert_default();
         match host.checked_sub(MACHINES) {
-            Some(gateway) => _ = self.edges[gateway].stopped_since.get_or_insert(self.now),
+            Some(gateway) => self.edges[gateway].freeze(self.now),
             None => self.machines[host].daemon.hang = hang,
         }
         Damage::Paused(host)
@@ -372,8 +385,12 @@ impl World {
 
     fn resume(&mut self, host: usize) {
         self.backlogs[host].take().into_iter().flatten().for_each(|event| self.after(Duration::ZERO, event));
-        match host.checked_sub(MACHINES).map(|gateway| &mut self.edges[gateway]) {
-            Some(edge) => _ = edge.stopped_since.take_if(|_| edge.gateway.is_some()),
+        match host.checked_sub(MACHINES) {
+            Some(gateway) => {
+                let edge = &mut self.edges[gateway];
+                edge.stopped_since.take_if(|_| edge.gateway.is_some());
+                self.after(Duration::ZERO, Event::Thaw(gateway));
+            }
             None => self.machines[host].daemon.hang = None,
         }
     }

@@ -5,7 +5,7 @@
 
 #![forbid(unsafe_code)]
 
-mod client;
+mod clients;
 mod control;
 mod controller;
 mod daemon;
@@ -20,12 +20,13 @@ mod machine;
 mod network;
 mod operator;
 mod oracle;
+mod packets;
 mod program;
+mod requests;
 mod ruin;
 mod scenario;
 #[cfg(test)]
 mod scripts;
-mod segment;
 mod sizes;
 mod slow_syncs;
 mod world;
@@ -63,6 +64,8 @@ pub struct Summary {
     pub promotions: u64,
     pub copies: u64,
     pub recoveries: u64,
+    /// Replicas that `reconcile` has chosen to move.
+    pub moves: u64,
     /// Processes that kept the vote of the one before them.
     pub resumptions: u64,
     /// Rallies that went on without some voter's disk.

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use budget::{Budget, Cut, Group, Open, Plan};
-use bytes::Bytes;
 use detector::ThreadState;
 use model::Surviving;
 use rand::Rng;
@@ -13,6 +12,7 @@ use replica::{
     Action, Config, Epoch, Input, Mark, Marker, Message, Replica, ReplicaId, Saved, Start, Status,
 };
 use state::Moment;
+use wire::packet::Headers;
 use wire::traffic::{Inbound, InboundBody, OutboundBody};
 use wire::witness::TERMS_SKIPPED;
 use wire::{GatewayId, NodeId, Term};
@@ -24,9 +24,9 @@ use crate::faults::Fault;
 use crate::files::{self, FileTrouble};
 use crate::network::Datagram;
 use crate::oracle::{EpochId, Reign};
+use crate::packets;
 use crate::program::{Program, TICK};
 use crate::ruin::Asked;
-use crate::segment::Segment;
 use crate::world::{Clock, Event, World};
 
 pub const MACHINES: usize = 5;
@@ -75,9 +75,7 @@ struct Running {
     term: Term,
     program: Program,
     budget: Budget,
-    unsettled: VecDeque<(u64, EpochId)>,
-    /// The first of those at the last tick that found any.
-    oldest_at_tick: Option<u64>,
+    unsettled: VecDeque<(u64, EpochId, tcp::Mark)>,
     /// The index of the first epoch that has a request.
     first_request: Option<u64>,
 }
@@ -105,9 +103,13 @@ pub enum Happening {
 }
 
 impl Machine {
+    pub fn name(index: usize) -> NodeId {
+        format!("n{index}").parse().expect("a valid name")
+    }
+
     pub fn new(index: usize) -> Self {
         Self {
-            node: format!("n{index}").parse().expect("a valid name"),
+            node: Self::name(index),
             is_on: true,
             disk: Disk::default(),
             file_trouble: None,
@@ -135,13 +137,17 @@ impl Process {
         self.copy.map(|_| self.source)
     }
 
+    pub fn has_copy(&self) -> bool {
+        self.image != Some(EpochId::default())
+    }
+
     fn plan(&mut self, now: Moment) -> Option<Plan> {
         let Running { program, budget, .. } = self.running.as_mut()?;
         let group = Group {
             takes_epochs: self.replica.next_epoch().is_some(),
             interval: self.replica.epoch_spacing(),
         };
-        Some(budget.plan(now, Open { has_output: program.is_dirty, ..Open::default() }, group))
+        Some(budget.plan(now, Open { has_output: program.has_output(), ..Open::default() }, group))
     }
 
     /// Returns whether there was any, and the budget let it in.
@@ -302,11 +308,9 @@ impl World {
                 let Some(running) = process.running.as_mut().filter(|running| running.term == term) else {
                     return;
                 };
-                let oldest = running.unsettled.front().map(|(index, _)| *index);
-                if oldest.is_some() && std::mem::replace(&mut running.oldest_at_tick, oldest) == oldest {
-                    running.program.note_held(now);
+                if self.is_loaded {
+                    running.program.tick(self.now, &mut self.random);
                 }
-                running.program.tick(now, self.is_loaded, &mut self.random);
                 self.happen_after(TICK, index, Happening::Tick(term));
             }
             Happening::SyncDone(count) => {
@@ -367,6 +371,9 @@ impl World {
         let Some(mut process) = self.machines[index].process.take() else { return };
         let clock = self.machines[index].clock;
         let now = clock.read(self.now);
+        if let Some(running) = &mut process.running {
+            running.program.run(self.now, &self.requests, &mut self.random);
+        }
         while self.backlogs[index].is_none() {
             match process.replica.poll(now) {
                 Some(action) => self.perform(index, &mut process, action),
@@ -395,7 +402,10 @@ impl World {
         };
         let review_at = process.plan(now).and_then(|plan| plan.review_at);
         let deadline = process.replica.deadline().into_iter().chain(review_at).min();
-        process.wake_at = self.wake_earlier(process.wake_at, deadline.map(|at| clock.when(at)), wake);
+        let of_tcp = process.running.as_ref().and_then(|it| it.program.stack.next_deadline());
+        let of_tcp = of_tcp.map(|at| at.max(self.now + Duration::from_micros(1)));
+        let deadline = deadline.map(|at| clock.when(at)).into_iter().chain(of_tcp).min();
+        process.wake_at = self.wake_earlier(process.wake_at, deadline, wake);
         if self.options.trace && process.status.replace(process.replica.status()) != process.status {
             self.trace(format_args!(
                 "n{index} of {} {:?} {:?}",
@@ -431,10 +441,9 @@ impl World {
                 }
             }
             Action::ToGateway { to, message } => {
-                for packet in message.body.packets() {
+                for epoch in message.body.packets().filter_map(packets::epoch_of) {
                     let before = self.oracle.releasing;
-                    self.oracle
-                        .check_release(EpochId(Segment::decode(packet).map_or(0, |segment| segment.epoch)));
+                    self.oracle.check_release(epoch);
                     if self.oracle.releasing > before {
                         self.haunt_gateways();
                     }
@@ -451,15 +460,18 @@ impl World {
             // Its clients never give a request up, so it asks for no replay.
             Action::Missed(_) | Action::Replayed(..) => {}
             Action::Deliver(..) if self.is_poisoned => process.replica.handle(now, Input::ProgramFailed),
-            Action::Deliver(packet, _) => match (&mut process.running, Segment::decode(&packet)) {
-                (Some(running), Some(segment)) => {
-                    if segment.message.is_some() {
-                        running.budget.note_request(now, segment.client_endpoint());
+            Action::Deliver(packet, journey) => match &mut process.running {
+                Some(running) => {
+                    if let Some(headers) = Headers::of(&packet).filter(Headers::matters) {
+                        running.budget.note_request(now, headers.source);
+                    }
+                    running.program.deliver(self.now, &packet, journey);
+                    running.program.run(self.now, &self.requests, &mut self.random);
+                    if !packets::payload(&packet).is_empty() {
                         running.first_request.get_or_insert(process.replica.last().index + 1);
                     }
-                    running.program.deliver(now, segment, &mut self.random);
                 }
-                _ => self.oracle.fail("a packet was delivered to no program"),
+                None => self.oracle.fail("a packet was delivered to no program"),
             },
             Action::Apply { epoch, .. } => {
                 self.oracle.require(process.running.is_none(), "an epoch was applied to a primary");
@@ -469,13 +481,14 @@ impl World {
             }
             Action::Promote { term, start } => self.promote(index, process, term, start),
             Action::Settle(settled) => {
-                let Running { unsettled, budget, first_request, .. } =
+                let Running { program, unsettled, budget, first_request, .. } =
                     process.running.as_mut().expect("only a primary settles");
                 budget.note_commit(now, settled);
                 if first_request.is_some_and(|index| index <= settled) {
                     self.sync_chain.at_first_answer.get_or_insert(self.sync_chain.length);
                 }
-                while let Some((_, epoch)) = unsettled.pop_front_if(|(index, _)| *index <= settled) {
+                while let Some((_, epoch, mark)) = unsettled.pop_front_if(|(index, ..)| *index <= settled) {
+                    program.stack.released(mark, self.now);
                     self.oracle.check_report(epoch);
                     process.image = Some(epoch);
                 }
@@ -502,17 +515,16 @@ impl World {
         self.note_promotion(reign);
         self.oracle.check_promotion(reign, start, process.whole_image());
         if start != Start::Resume {
-            self.clients.iter_mut().for_each(|client| client.reconnect());
+            self.reconnect_clients();
         }
-        let (now, state) =
-            (self.machines[index].clock.read(self.now), self.oracle.state(process.image.unwrap_or_default()));
-        let program = Program::restore(now, state, start == Start::Recovered);
+        let (now, image) =
+            (self.machines[index].clock.read(self.now), self.oracle.image(process.image.unwrap_or_default()));
+        let program = Program::start(self.now, &image, start == Start::Recovered, &mut self.random);
         process.running = Some(Running {
             term,
             program,
             budget: Budget::new(now, None),
             unsettled: VecDeque::new(),
-            oldest_at_tick: None,
             first_request: None,
         });
         self.happen_after(TICK, index, Happening::Tick(term));
@@ -527,22 +539,14 @@ impl World {
         let now = self.machines[machine].clock.read(self.now);
         let index = process.plan(now).filter(|plan| plan.cuts).and(process.replica.next_epoch());
         let (Some(running), Some(index)) = (&mut process.running, index) else { return false };
-        let parent = running.unsettled.back().map(|(_, epoch)| *epoch).or(process.image).unwrap_or_default();
+        let parent =
+            running.unsettled.back().map(|(_, epoch, _)| *epoch).or(process.image).unwrap_or_default();
         let synced = self.random.random_bool(self.setup.fsync_share);
-        let id = self.oracle.cut(
-            machine,
-            Reign(self.service.0, running.term),
-            parent,
-            running.program.state.clone(),
-            synced,
-        );
+        let (changes, output, mark) = running.program.cut(self.now, self.oracle.next_id());
+        let id = self.oracle.cut(machine, Reign(self.service.0, running.term), parent, changes, synced);
         let is_reported = self.random.random_bool(self.setup.reported_share);
         self.oracle.reported.extend(is_reported.then_some(id));
-        running.unsettled.push_back((index, id));
-        running.program.is_dirty = false;
-        let packets =
-            running.program.output.drain(..).map(|segment| Segment { epoch: id.0, ..segment }.to_client());
-        let output: Vec<Bytes> = packets.collect();
+        running.unsettled.push_back((index, id, mark));
         running.budget.note_cut(Cut { index, began: now, packets: output.len(), ..Cut::default() });
         process.replica.propose(Epoch { payload: id.0.to_le_bytes().into(), synced, is_reported, output });
         true

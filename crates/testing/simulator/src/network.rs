@@ -28,8 +28,19 @@ pub struct Network {
     /// By sender and receiver.
     pub cut: [[bool; HOSTS]; HOSTS],
     pub weather: Weather,
+    /// What each gateway's place adds to every message between it and a machine.
+    pub distances: [Duration; GATEWAYS],
+    /// What a queue adds to every message from it.
+    pub queues: [Duration; GATEWAYS],
     busy_until: [[Moment; HOSTS]; HOSTS],
     pub messages: u64,
+}
+
+impl Network {
+    /// What any message from that gateway takes beyond a usual hop.
+    pub fn way_from(&self, gateway: usize) -> Duration {
+        self.distances[gateway] + self.queues[gateway]
+    }
 }
 
 #[derive(Clone)]
@@ -48,12 +59,21 @@ impl World {
             return;
         }
         for _ in 0..=usize::from(self.random.random_bool(weather.duplication)) {
-            let latency = self.setup.latency + self.up_to(self.setup.latency);
+            let gateway = from.checked_sub(MACHINES);
+            let way = match (gateway, to.checked_sub(MACHINES)) {
+                (Some(from), _) => self.network.way_from(from),
+                (_, Some(to)) => self.network.distances[to],
+                _ => Duration::ZERO,
+            };
+            let latency = way + self.setup.latency + self.up_to(self.setup.latency);
             let busy_until = &mut self.network.busy_until[from][to];
             *busy_until = (self.now + latency).max(*busy_until);
             let mut delay = *busy_until - self.now;
             if self.random.random_bool(weather.lateness) {
                 delay += self.up_to(weather.delay);
+            }
+            if delay > 2 * self.setup.latency && to < MACHINES {
+                self.requests.note_delay(self.now, gateway, delay);
             }
             let bytes = self.perhaps_garbled(bytes.clone()).into();
             self.after(delay, Event::Arrival(Datagram { service, from, to, bytes }));

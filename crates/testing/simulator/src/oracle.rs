@@ -8,7 +8,8 @@ use wire::{Durability, ServiceId, Term};
 use crate::Replicas;
 
 use crate::Failure;
-use crate::program::State;
+use crate::program::{Changes, Image};
+use crate::requests::RequestId;
 
 /// An epoch's payload is just its id. The first stands for the empty image.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,7 +29,7 @@ pub struct Reign(pub u64, pub Term);
 struct Epoch {
     parent: EpochId,
     term: Reign,
-    state: State,
+    changes: Changes,
     /// The latest epoch up to this one that followed an `fsync`.
     synced: EpochId,
     /// The machines that have had it, one bit each.
@@ -91,8 +92,28 @@ impl Oracle {
         }
     }
 
-    pub fn state(&self, id: EpochId) -> State {
-        self.epoch(id).state.clone()
+    /// The changes that make up the state as of an epoch, the latest first.
+    fn lineage(&self, id: EpochId) -> impl Iterator<Item = &Changes> {
+        let earlier = |id: &EpochId| (id.0 > 0).then(|| self.epoch(*id).changes.basis);
+        std::iter::successors(Some(id), earlier).map(|id| &self.epoch(id).changes)
+    }
+
+    pub fn image(&self, id: EpochId) -> Image {
+        let epoch = Some(id).filter(|id| *id < self.next_id()).unwrap_or_default();
+        let mut image =
+            Image { epoch, heap: self.epoch(epoch).changes.heap.clone(), records: Default::default() };
+        Vec::from_iter(self.lineage(epoch)).into_iter().rev().for_each(|it| it.apply_to(&mut image.records));
+        image
+    }
+
+    /// In the history that clients have seen, the latest first.
+    #[expect(dead_code, reason = "no mix has clients that abort yet")]
+    pub fn carried_out(&self) -> impl Iterator<Item = RequestId> {
+        self.lineage(self.visible).flat_map(|it| it.carried_out.iter().rev().copied())
+    }
+
+    pub fn next_id(&self) -> EpochId {
+        EpochId(self.epochs.len() as u32)
     }
 
     pub fn cut(
@@ -100,14 +121,14 @@ impl Oracle {
         machine: usize,
         term: Reign,
         parent: EpochId,
-        state: State,
+        changes: Changes,
         synced: bool,
     ) -> EpochId {
-        let id = EpochId(self.epochs.len() as u32);
+        let id = self.next_id();
         // A garbled message can leave an image that names an epoch yet to come, which would be its own ancestor.
         let parent = if parent.0 < id.0 { parent } else { EpochId::default() };
         let synced = if synced { id } else { self.epoch(parent).synced };
-        self.epochs.push(Epoch { parent, term, state, synced, memories: 1 << machine, disks: 0 });
+        self.epochs.push(Epoch { parent, term, changes, synced, memories: 1 << machine, disks: 0 });
         id
     }
 
@@ -229,6 +250,7 @@ impl Oracle {
         self.is_outdated.range_mut(service..).for_each(|(_, is_outdated)| *is_outdated = true);
         self.require(self.epoch(id).term >= self.releasing, "a gateway admitted zombie output");
         self.show(id, "clients saw two histories");
+        self.epoch(id).changes.heap.wrong.clone().into_iter().for_each(|wrong| self.fail(wrong));
     }
 
     /// A replica takes this epoch for committed.

@@ -60,6 +60,8 @@ pub enum Mix {
     Recoveries,
     /// None, and etcd is wiped or restored among such recoveries.
     LostEtcd,
+    /// One, among the usual faults and long outages. The controller replaces lost machines and carries out drains.
+    Repairs,
 }
 
 /// What has been done to disks since the service was last protected.
@@ -83,7 +85,7 @@ impl Ruin {
     fn allows(&self, mix: Mix, wipe: bool) -> bool {
         match mix {
             Mix::Usual => self.count == 0 || (wipe && self.roll_backs == 0),
-            Mix::OneDisk | Mix::Recoveries => self.count == 0,
+            Mix::OneDisk | Mix::Recoveries | Mix::Repairs => self.count == 0,
             Mix::OldAndEmpty => wipe || self.roll_backs == 0,
             Mix::OldDisks => true,
             Mix::SlowSyncs | Mix::LostEtcd => false,

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use control::placement::Timeouts;
 use detector::ThreadState;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -165,11 +166,14 @@ impl World {
             Duration::from_millis(*[30, 300, 1000].choose(&mut self.random).expect("three choices"));
         let is_usual = self.options.mix == Mix::Usual;
         let draw = match self.options.mix {
-            Mix::Usual => Self::draw_fault,
+            Mix::Usual | Mix::Repairs => Self::draw_fault,
             Mix::Recoveries | Mix::LostEtcd => Self::draw_fault_of_control,
             _ => Self::draw_ruinous_fault,
         };
         self.ambushes = if is_usual { 0 } else { self.random.random_range(0..8u32).saturating_sub(3) };
+        if self.options.mix == Mix::Repairs {
+            self.begin_long_outage()?;
+        }
         for _ in 0..self.random.random_range(2..12) {
             if self.random.random_bool(0.2) {
                 self.back_up_disks();
@@ -186,6 +190,17 @@ impl World {
         self.ambushes = 0;
         self.run_for(self.calm_at - self.now)?;
         self.await_service()
+    }
+
+    /// A member is out of reach for so long that the controller gives it up during the storm that follows.
+    fn begin_long_outage(&mut self) -> Result<(), Failure> {
+        self.controller.undrain_all();
+        let (victim, grace) = (self.shuffled_members()[0], Timeouts::default().grace);
+        let choices = [Fault::PowerCut(victim), Fault::Pause(victim), Fault::LoseEtcd(victim)];
+        let fault = choices.choose(&mut self.random).expect("three choices").clone();
+        let length = grace + self.up_to(grace / 2);
+        self.inflict_for(fault, length);
+        self.run_for(grace - Duration::from_millis(500))
     }
 
     /// Everything has been repaired.
@@ -250,6 +265,8 @@ impl World {
         (status.current_voters(), status.members.len(), status.holding) == (self.size(), self.size(), None)
             && self.leaving.is_empty()
             && !status.is_changing
+            && (self.size() == MACHINES
+                || !self.desired.members.iter().any(|it| self.controller.is_draining(*it)))
             && self.desired.preferred_primary.is_none_or(|node| node == primary.node)
             && self.machines.iter().all(|machine| {
                 let is_desired = self.desired.members.contains(&machine.node);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Arguments, Debug};
 use std::time::Duration;
 
+use bytes::Bytes;
 use detector::Activity;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -13,8 +14,8 @@ use replica::{Desired, Limits};
 use state::Moment;
 use wire::{Durability, GatewayId, NodeId, ServiceId};
 
-use crate::client::{CLIENTS, Client};
-use crate::control::REVIEW_INTERVAL;
+use crate::clients::{Client, Manner};
+use crate::control::{Controller, REVIEW_INTERVAL};
 use crate::daemon;
 use crate::edge::{Edge, GATEWAYS};
 use crate::etcd::Etcd;
@@ -23,15 +24,15 @@ use crate::groups::Group;
 use crate::machine::{Happening, MACHINES, Machine};
 use crate::network::{Datagram, HOSTS, Network};
 use crate::oracle::Oracle;
+use crate::requests::{RequestId, Requests};
 use crate::ruin::Ruin;
-use crate::segment::Segment;
 use crate::slow_syncs::SyncChain;
 use crate::{Failure, Mix, Options, Summary};
 
 /// Later services count up from this.
 pub const FIRST_ID: ServiceId = ServiceId(7);
 /// What a paused host's buffers hold.
-const MAX_BACKLOG: usize = 2000;
+pub const MAX_BACKLOG: usize = 2000;
 /// Many times what the busiest run needs.
 const MAX_EVENTS: u64 = 1_000_000;
 
@@ -120,9 +121,12 @@ pub enum Event {
         incarnation: u32,
         happening: Box<Happening>,
     },
-    FromClient(usize, Segment),
+    FromClient(usize, Bytes),
     WakeGateway(usize),
-    ToClient(Segment),
+    /// A gateway that has stood still goes on.
+    Thaw(usize),
+    ToClient(usize, Bytes),
+    WakeClient(usize),
     ClientTurn(usize),
     Heartbeats,
     /// Control's news reaches a host.
@@ -138,11 +142,17 @@ impl Event {
     /// The host that must be awake for it.
     fn host(&self) -> Option<usize> {
         match self {
+            // A gateway has queues of its own.
+            Self::Arrival(Datagram { to: MACHINES.., .. }) | Self::FromClient(..) | Self::Thaw(_) => None,
             Self::Arrival(Datagram { to: host, .. })
             | Self::Process { machine: host, .. }
             | Self::Placement(host) => Some(*host),
-            Self::FromClient(gateway, _) | Self::WakeGateway(gateway) => Some(MACHINES + gateway),
-            Self::ToClient(_) | Self::ClientTurn(_) | Self::Heartbeats | Self::Repair(_) => None,
+            Self::WakeGateway(gateway) => Some(MACHINES + gateway),
+            Self::ToClient(..)
+            | Self::WakeClient(_)
+            | Self::ClientTurn(_)
+            | Self::Heartbeats
+            | Self::Repair(_) => None,
             Self::Review | Self::Ambush(_) => None,
         }
     }
@@ -161,7 +171,10 @@ pub struct World {
     pub other_groups: BTreeMap<ServiceId, Group>,
     pub machines: [Machine; MACHINES],
     pub edges: [Edge; GATEWAYS],
-    pub clients: [Client; CLIENTS],
+    pub clients: Vec<Client>,
+    pub requests: Requests,
+    /// Those that were sent together with a reset, and that no check has looked for yet.
+    pub last_requests: Vec<RequestId>,
     pub network: Network,
     /// What waits for each host that is paused.
     pub backlogs: [Option<Vec<Event>>; HOSTS],
@@ -171,6 +184,7 @@ pub struct World {
     /// Every packet makes the sandbox fail.
     pub is_poisoned: bool,
 
+    pub controller: Controller,
     pub etcd: Etcd,
     pub etcd_backup: Etcd,
     /// From a wipe or a restore until the operator reclaims the service.
@@ -221,6 +235,7 @@ impl World {
             scheduled: 0,
             service: FIRST_ID,
             other_groups: BTreeMap::new(),
+            controller: Controller::new(),
             etcd: Etcd::default(),
             etcd_backup: Etcd::default(),
             etcd_has_forgotten: false,
@@ -230,7 +245,9 @@ impl World {
             command: Command::Ended,
             machines: std::array::from_fn(Machine::new),
             edges: std::array::from_fn(Edge::new),
-            clients: Default::default(),
+            clients: Vec::new(),
+            requests: Requests::default(),
+            last_requests: Vec::new(),
             network: Network::default(),
             backlogs: Default::default(),
             restore_time: Duration::ZERO,
@@ -260,7 +277,9 @@ impl World {
             .iter_mut()
             .for_each(|machine| machine.clock = Clock::boot(Moment::default(), &mut world.random));
         (0..GATEWAYS).for_each(|index| world.start_gateway(index));
-        (0..CLIENTS).for_each(|index| world.after(Duration::ZERO, Event::ClientTurn(index)));
+        for manner in [Manner::Patient, Manner::Patient, Manner::Listening] {
+            world.add_client(manner, Duration::ZERO);
+        }
         world.after(daemon::TICK, Event::Heartbeats);
         world.after(Duration::ZERO, Event::Review);
         world
@@ -310,7 +329,7 @@ impl World {
 
     fn dispatch(&mut self, event: Event) {
         if let Some(backlog) = event.host().and_then(|host| self.backlogs[host].as_mut()) {
-            if backlog.len() < MAX_BACKLOG || !matches!(event, Event::Arrival(_) | Event::FromClient(..)) {
+            if backlog.len() < MAX_BACKLOG || !matches!(event, Event::Arrival(_)) {
                 backlog.push(event);
             }
             return;
@@ -322,9 +341,11 @@ impl World {
                     world.happen(machine, *happening);
                 }
             }),
-            Event::FromClient(gateway, segment) => self.gateway_hears_client(gateway, segment),
+            Event::FromClient(gateway, packet) => self.gateway_hears_client(gateway, packet),
+            Event::Thaw(gateway) => self.drive_gateway(gateway, |_, _| {}),
             Event::WakeGateway(gateway) => self.wake_gateway(gateway),
-            Event::ToClient(segment) => self.client_receives(segment),
+            Event::ToClient(client, packet) => self.client_receives(client, packet),
+            Event::WakeClient(client) => self.wake_client(client),
             Event::ClientTurn(client) => self.client_turn(client),
             Event::Heartbeats => {
                 self.tick_groups();

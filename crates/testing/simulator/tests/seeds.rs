@@ -52,6 +52,12 @@ fn one_history_answers_through_recoveries_though_gateways_or_etcd_forget() {
 }
 
 #[test]
+fn every_promise_holds_while_the_controller_replaces_lost_machines_and_drains_others() {
+    let runs = passing(0..60, Options { mix: Mix::Repairs, ..Options::default() });
+    assert!(runs.iter().map(|run| run.moves).sum::<u64>() > runs.len() as u64);
+}
+
+#[test]
 fn every_promise_holds_for_a_group_of_five_and_while_its_size_changes() {
     for replicas in [Replicas::Five, Replicas::Changing] {
         for mix in [Mix::Usual, Mix::OldDisks, Mix::Recoveries] {

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use state::{Journey, Moment};
+use wire::traffic::Inbound;
 
 /// An idle queue is looked at this often, or a packet that ends a silence could be as old as that.
 pub(super) const LOOK_EVERY: Duration = Journey::LOOK_EVERY;
@@ -16,7 +17,7 @@ const STANDSTILL: Duration = Duration::from_secs(1);
 const AFTERMATH: Duration = Duration::from_millis(100);
 const STANDSTILLS_KEPT: usize = 256;
 
-pub(super) struct Backlog {
+pub struct Backlog {
     capacity: usize,
     since: Moment,
     /// A later moment, and how much has been read after it.
@@ -53,7 +54,7 @@ impl Backlog {
 }
 
 /// When a thread has stood still. All that came meanwhile is dated by the start of that, however late it came.
-pub(super) struct Standstills {
+pub struct Standstills {
     last_seen: Moment,
     /// When each began, and when the last packet that it has held up can have come.
     spans: VecDeque<(Moment, Moment)>,
@@ -74,8 +75,16 @@ impl Standstills {
         }
     }
 
+    /// Says in a message of packets how much later than their date they may have come.
+    pub fn date(&self, message: &mut Inbound) {
+        let doubt = self.doubt(Moment(message.stamp.nanos).earlier_by(message.source.waited()));
+        if !doubt.is_zero() && message.body.has_packets() {
+            message.source = message.source.doubted_by(doubt);
+        }
+    }
+
     /// How much later than its date a packet may have come. A queue was last found empty a little before a standstill.
-    pub fn doubt(&self, date: Moment) -> Duration {
+    fn doubt(&self, date: Moment) -> Duration {
         let mut later = self.spans.iter().rev().take_while(|(_, ended)| date < *ended);
         later
             .find(|(began, _)| (began.earlier_by(LOOK_EVERY)..*began + LOOK_EVERY).contains(&date))

@@ -462,7 +462,7 @@ fn outgrow_a_record(world: &mut World, all @ [primary, backup, _]: [usize; 3]) {
     // Nothing can notice the loss until the first gateway is back.
     world.heeds_oracle = false;
     world.boot_and_wait(&all);
-    world.clients.iter_mut().for_each(|client| client.reconnect());
+    world.reconnect_clients();
     world.run_for(5 * SECOND).unwrap();
     world.strike(world.primary().map(Fault::KillProgram));
     world.run_for(3 * SECOND).unwrap();

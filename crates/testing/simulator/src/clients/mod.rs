@@ -1,0 +1,260 @@
+//! Clients, which check their answers and time their stalls.
+//!
+//! Three are patient, and keep one connection for good. The others take part only in some runs, and reset theirs.
+
+mod host;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use state::Moment;
+use wire::packet::Headers;
+
+use self::host::{Host, Port};
+use crate::edge::{GATEWAYS, home_gateway};
+use crate::packets::{self, PUSH};
+use crate::program::PUSH_INTERVAL;
+use crate::requests::RequestId;
+use crate::world::{Event, World};
+
+pub const MOST_CLIENTS: usize = 6;
+/// This client sends one request, and then only listens.
+pub const LISTENER: usize = 2;
+const WINDOW: usize = 4;
+/// A client that aborts keeps so many connections, so that it can write again while no handshake gets through.
+const POOL: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Manner {
+    /// It has several requests under way.
+    Patient,
+    Listening,
+    /// It has one. After this long it resets that connection, and writes again on another.
+    #[expect(dead_code, reason = "no mix has clients that abort yet")]
+    Impatient(Duration),
+    /// It sends a last request and a reset together.
+    Parting,
+}
+
+pub struct Client {
+    number: usize,
+    pub manner: Manner,
+    /// The longest time between its turns.
+    think_time: Duration,
+    /// It sends no new request meanwhile.
+    pub is_quiet: bool,
+    host: Host,
+    ports: Vec<Port>,
+    /// How many requests it has made that wait for a connection to open.
+    unsent: usize,
+    has_asked: bool,
+    /// Each with its connection, and the time when it was sent.
+    unanswered: VecDeque<(RequestId, Port, Moment)>,
+    /// Since when it has been owed a message.
+    waiting_since: Option<Moment>,
+    longest_stall: Duration,
+    pub last_abort: Moment,
+    wake_at: Option<Moment>,
+}
+
+impl Client {
+    fn new(number: usize, manner: Manner, think_time: Duration, secret: [u8; 32]) -> Self {
+        Self {
+            number,
+            manner,
+            think_time,
+            is_quiet: false,
+            host: Host::new(number, secret),
+            ports: Vec::new(),
+            unsent: 0,
+            has_asked: false,
+            unanswered: VecDeque::new(),
+            waiting_since: None,
+            longest_stall: Duration::ZERO,
+            last_abort: Moment::default(),
+            wake_at: None,
+        }
+    }
+
+    pub fn stall(&self, now: Moment) -> Duration {
+        self.longest_stall.max(self.waiting_since.map_or(Duration::ZERO, |since| now - since))
+    }
+
+    /// Counts stalls from now on only.
+    pub fn restart_timing(&mut self, now: Moment) {
+        self.longest_stall = Duration::ZERO;
+        self.waiting_since = self.waiting_since.map(|since| since.max(now));
+    }
+
+    #[expect(dead_code, reason = "no mix has clients that abort yet")]
+    pub fn has_waited_since(&self, moment: Moment) -> bool {
+        self.waiting_since.is_some_and(|since| since <= moment)
+    }
+
+    /// For when the client's own way to a gateway was broken, which no promise covers.
+    pub fn stop_backing_off(&mut self, now: Moment) {
+        self.host.stop_backing_off(now);
+    }
+
+    fn aborts(&self) -> bool {
+        matches!(self.manner, Manner::Impatient(_) | Manner::Parting)
+    }
+
+    fn abort(&mut self, now: Moment, port: Port) {
+        self.ports.retain(|it| *it != port);
+        self.host.abort(now, port);
+    }
+
+    /// Returns how many answers it has read, or what was wrong with one.
+    fn read(&mut self, now: Moment, port: Port) -> Result<u64, &'static str> {
+        let mut count = 0;
+        while let Some(request) = self.host.read(now, port).map_err(|_| "saw its connection end")? {
+            if request != PUSH && self.unanswered.pop_front().is_none_or(|(asked, ..)| asked != request) {
+                return Err("got an answer out of turn");
+            }
+            (self.longest_stall, count) = (self.stall(now), count + 1);
+            self.waiting_since = match self.manner {
+                Manner::Listening => Some(now + PUSH_INTERVAL),
+                _ => (!self.unanswered.is_empty()).then_some(now),
+            };
+        }
+        Ok(count)
+    }
+}
+
+impl World {
+    pub fn add_client(&mut self, manner: Manner, think_time: Duration) {
+        let number = self.clients.len();
+        self.clients.push(Client::new(number, manner, think_time, self.random.random()));
+        self.after(Duration::ZERO, Event::ClientTurn(number));
+    }
+
+    /// They forget their connections, as they must when those are not to go on.
+    pub fn reconnect_clients(&mut self) {
+        (0..self.clients.len()).for_each(|index| self.reconnect(index));
+    }
+
+    fn reconnect(&mut self, index: usize) {
+        let Client { number, manner, think_time, is_quiet, .. } = self.clients[index];
+        self.clients[index] =
+            Client { is_quiet, ..Client::new(number, manner, think_time, self.random.random()) };
+    }
+
+    pub fn client_turn(&mut self, index: usize) {
+        let (now, client) = (self.now, &mut self.clients[index]);
+        if let Manner::Impatient(timeout) = client.manner
+            && let Some((request, port, _)) =
+                client.unanswered.pop_front_if(|(.., sent)| now >= *sent + timeout)
+        {
+            client.abort(now, port);
+            client.last_abort = now;
+            self.requests.note_aborted(request, now);
+            self.trace(format_args!("client {index} aborts request {}", request.0));
+            // It may write again only at its next turn.
+            if self.random.random() {
+                self.ask(index);
+            }
+        } else if !client.host.repeat(now) || client.aborts() {
+            self.ask(index);
+        }
+        self.flush_client(index);
+        // Scripts change the setup's time.
+        let longest = match self.clients[index].manner {
+            Manner::Patient | Manner::Listening => self.setup.think_time * if index == 0 { 1 } else { 4 },
+            _ => self.clients[index].think_time,
+        };
+        let pause = self.up_to(longest);
+        self.after(pause, Event::ClientTurn(index));
+    }
+
+    /// Makes a request, if the client has room for one.
+    fn ask(&mut self, index: usize) {
+        let (now, client) = (self.now, &mut self.clients[index]);
+        let under_way = client.unanswered.len() + client.unsent;
+        if !self.is_loaded || client.is_quiet {
+            client.waiting_since = client.waiting_since.filter(|_| !client.aborts() || under_way > 0);
+            return;
+        }
+        while client.ports.len() < if client.aborts() { POOL } else { 1 } {
+            let may_choose = client.aborts() && self.setup.shared_gateways;
+            let gateway =
+                if may_choose { self.random.random_range(0..GATEWAYS) } else { home_gateway(index) };
+            client.ports.push(client.host.connect(now, gateway));
+        }
+        let has_room = match client.manner {
+            Manner::Patient => under_way < WINDOW,
+            Manner::Listening => !client.has_asked,
+            Manner::Impatient(_) | Manner::Parting => under_way == 0,
+        };
+        if has_room {
+            (client.unsent, client.has_asked) = (client.unsent + 1, true);
+            client.waiting_since.get_or_insert(now);
+            self.send_requests(index);
+        }
+    }
+
+    fn send_requests(&mut self, index: usize) {
+        while let (now, client @ Client { unsent: 1.., .. }) = (self.now, &mut self.clients[index]) {
+            let open = client.ports.iter().filter(|port| client.host.is_open(**port));
+            let Some(&port) = open.choose(&mut self.random) else { return };
+            let request = self.requests.add(now);
+            client.unsent -= 1;
+            client.host.send(now, port, request);
+            if client.manner == Manner::Parting {
+                client.abort(now, port);
+                (client.longest_stall, client.waiting_since) = (client.stall(now), None);
+                self.requests.note_aborted(request, now);
+                self.last_requests.push(request);
+            } else {
+                client.unanswered.push_back((request, port, now));
+            }
+            self.trace(format_args!("client {index} sends request {} from port {port}", request.0));
+        }
+    }
+
+    pub fn client_receives(&mut self, index: usize, packet: Bytes) {
+        let (Some(headers), Some(client)) = (Headers::of(&packet), self.clients.get_mut(index)) else {
+            return;
+        };
+        let port = headers.destination.port();
+        let outcome = match client.host.receive(self.now, &packet, headers) {
+            false => Err("got two different answers"),
+            true if client.ports.contains(&port) => client.read(self.now, port),
+            true => Ok(0),
+        };
+        match outcome {
+            Ok(count) => self.summary.answers += count,
+            Err(wrong) => {
+                self.oracle.fail(format!("client {index} {wrong}"));
+                self.reconnect(index);
+            }
+        }
+        self.send_requests(index);
+        self.flush_client(index);
+    }
+
+    pub fn wake_client(&mut self, index: usize) {
+        if self.clients[index].wake_at.take_if(|at| self.now >= *at).is_some() {
+            self.flush_client(index);
+        }
+    }
+
+    fn flush_client(&mut self, index: usize) {
+        let host = &mut self.clients[index].host;
+        host.advance(self.now);
+        for (port, packet) in std::mem::take(&mut host.output) {
+            let route = self.clients[index].host.routes.get(&port).copied();
+            self.send_from_client(route.unwrap_or(home_gateway(index)), packet);
+        }
+        let Client { host, wake_at, .. } = &self.clients[index];
+        self.clients[index].wake_at = self.wake_earlier(*wake_at, host.deadline(), Event::WakeClient(index));
+    }
+}
+
+/// Whom a packet from the service is for.
+pub fn addressee(headers: &Headers) -> Option<usize> {
+    packets::client_at(*headers.destination.ip())
+}
