@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use control::api::{LastBackup, Network};
-use control::client::{Cluster, Particulars};
+use control::client::Cluster;
 use control::fleet::{Fleet, Scope};
 use control::home::Home;
 use control::time::Time;
@@ -19,6 +19,7 @@ use tokio::time::{Duration, Instant, sleep};
 use vault::{Key, Saved, Vault};
 use wire::{NodeId, ServiceName};
 
+use crate::lineage;
 use crate::operator::with_cluster;
 use crate::retention::superfluous;
 
@@ -57,7 +58,7 @@ pub struct Arguments {
     /// Go on until interrupted, and begin again this often
     #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
     every: Option<Duration>,
-    /// Once a service is saved, delete all but its latest so many backups, and the last in which it ran [default: keep all]
+    /// Once a service is saved, delete all but the latest so many backups that this cluster has made of it, and the last in which it ran [default: keep all]
     #[arg(long, value_name = "N")]
     keep: Option<NonZeroUsize>,
     /// How many services to save at once
@@ -171,9 +172,10 @@ impl Round<'_> {
 
     /// One that can't be read may be anyone's, and stays.
     fn prune(&self, name: ServiceName, saved: SystemTime, keep: usize) -> Result<()> {
-        let read = |time| Some((time, self.vault.about(name, time).ok()?));
-        let all = self.vault.times(name)?.into_iter().filter_map(read).collect();
-        superfluous(all, saved, keep).into_iter().try_for_each(|time| self.vault.forget(name, time))
+        let all = lineage::readable(&self.vault, name)?;
+        superfluous(all, self.cluster.id(), saved, keep)
+            .into_iter()
+            .try_for_each(|time| self.vault.forget(name, time))
     }
 
     async fn try_to_save(&self, name: ServiceName) -> Result<(NodeId, Saved)> {
@@ -194,15 +196,17 @@ impl Round<'_> {
     async fn note_removals(&self, present: &BTreeSet<ServiceName>) -> Result<()> {
         let mut absent = BTreeMap::new();
         for name in self.vault.services()?.into_iter().filter(|name| !present.contains(name)) {
-            if let Some(&latest) = self.vault.times(name)?.last()
-                && self.vault.removal_after(name, latest)?.is_none()
-                && let Ok(Particulars { id, .. }) = self.vault.about(name, latest)
+            let all = lineage::readable(&self.vault, name)?;
+            let may_be_own = |(_, it): &&lineage::Listed| it.cluster.is_none_or(|it| it == self.cluster.id());
+            if let Some((time, latest)) = all.iter().rfind(may_be_own)
+                && self.vault.removal_after(name, latest.id, *time)?.is_none()
             {
-                absent.insert(id, name);
+                absent.insert(latest.id, name);
             }
         }
         let removed = self.cluster.removed_among(&Vec::from_iter(absent.keys().copied())).await?;
-        removed.iter().filter_map(|id| absent.get(id)).try_for_each(|name| self.vault.note_removal(*name))
+        absent.retain(|id, _| removed.contains(id));
+        absent.into_iter().try_for_each(|(id, name)| self.vault.note_removal(name, id))
     }
 }
 

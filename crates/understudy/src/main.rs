@@ -2,6 +2,7 @@
 
 mod apply;
 mod backup;
+mod choosing;
 mod completions;
 mod control;
 mod cordon;
@@ -28,6 +29,7 @@ mod join;
 mod kill;
 mod lab;
 mod lifecycle;
+mod lineage;
 mod logs;
 mod maintain;
 mod network;

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use control::api::{LastBackup, Restoration};
 use control::client::{Cluster, Import, POLL, Particulars};
 use control::fleet::{Fleet, Scope};
-use control::home::Home;
+use control::home::{ClusterId, Home};
 use control::time::Time;
 use futures::{StreamExt, TryStreamExt, stream};
 use image::BlobStore;
@@ -16,10 +16,12 @@ use model::RecordState;
 use tokio::task::spawn_blocking;
 use tokio::time::{Duration, Instant, sleep};
 use vault::{Key, Vault};
-use wire::ServiceName;
+use wire::{Role, ServiceName};
 
 use crate::backup::{Services, fail_for};
-use crate::operator::{parse_time, with_cluster};
+use crate::choosing::{Choice, Chosen, label, unreadable};
+use crate::lineage;
+use crate::operator::{parse_time, print_table, with_cluster};
 use crate::program::scratch_blobs;
 use crate::system_files::{settle_import, warn_of_lost_files};
 
@@ -36,7 +38,7 @@ Each program goes on from the instant of its backup, with none of its connection
 before anything changes.
 
 Examples:
-  understudy restore --all --from /mnt/backups --key backups.key
+  understudy restore --all --from /mnt/backups --key backups.key --site-is-off
   understudy restore kv --from /mnt/backups --list
   understudy restore kv --from /mnt/backups --at 2h --accept-loss")]
 #[command(mut_arg("all", |all| {
@@ -53,6 +55,14 @@ pub struct Arguments {
     /// Take the last backup at or before this time, such as 2030-01-31T12:00:00Z, or 2h for so long ago [default: the latest]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     at: Option<Time>,
+    /// Take only the backups that this cluster has made. --list shows each one's, if several share the folder
+    #[arg(long, value_name = "ID")]
+    cluster: Option<ClusterId>,
+    /// Restore another cluster's services, at their addresses. Say so only if that site is off, or no client reaches both
+    // Brings a lost site's services back. Off because nothing here can stop the other site, and both would answer. Turn
+    // it on once you have. See journal/bug-drill-prunes-backups.md.
+    #[arg(long)]
+    site_is_off: bool,
     /// Replace services that exist. All that they have answered since their backups is forgotten, and connections are reset
     // Goes back in place, with no moment at which the name or address is free. Off because it gives up answers. Turn it
     // on if the present state is spoiled or lost. See journal/backups.md.
@@ -64,7 +74,7 @@ pub struct Arguments {
     #[arg(long)]
     refresh_system: bool,
     /// Print the time of each of their backups, and change nothing
-    #[arg(long, conflicts_with_all = ["at", "accept_loss", "refresh_system"])]
+    #[arg(long, conflicts_with_all = ["at", "cluster", "site_is_off", "accept_loss", "refresh_system"])]
     list: bool,
 }
 
@@ -73,19 +83,13 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     let vault = Vault::open(&arguments.from, key.as_ref())?;
     let names = if arguments.services.all { vault.services()? } else { arguments.services.names.clone() };
     if arguments.list {
-        let mut rows = Vec::new();
-        for name in names {
-            rows.extend(
-                vault
-                    .times(name)?
-                    .into_iter()
-                    .map(|it| [name.to_string(), Time::from(vault.date_of(name, it)).to_string()]),
-            );
-        }
-        return crate::operator::print_table(["NAME", "TIME"], rows);
+        return list(home, &vault, names);
     }
-    let (chosen, (blobs, _folder)) = (choose(&vault, names, &arguments)?, scratch_blobs()?);
+    let (blobs, _folder) = scratch_blobs()?;
     with_cluster(home, async |cluster| {
+        let Arguments { ref services, ref from, at, cluster: of, .. } = arguments;
+        let choice = Choice { vault: &vault, folder: from, at, of, is_all: services.all, own: cluster.id() };
+        let chosen = choice.among(names, cluster).await?;
         let prepared = prepare(cluster, &vault, chosen, &arguments, &blobs).await;
         let (imports, networks) = prepared.context("nothing is restored")?;
         for network in networks {
@@ -101,78 +105,28 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     })
 }
 
-fn choose(
-    vault: &Vault,
-    names: Vec<ServiceName>,
-    arguments: &Arguments,
-) -> Result<BTreeMap<ServiceName, Time>> {
-    let (mut chosen, folder) = (BTreeMap::new(), arguments.from.display());
-    let is_early_enough = |time: &Time| arguments.at.is_none_or(|at| *time <= at);
-    vault.require_latest(|name, time| {
-        (arguments.services.all || names.contains(&name)) && is_early_enough(&time.into())
-    })?;
+fn list(home: &Home, vault: &Vault, names: Vec<ServiceName>) -> Result<()> {
+    let own = home.credentials(Role::Admin).ok().as_ref().map(ClusterId::of);
+    let (mut rows, mut clusters) = (Vec::new(), BTreeSet::new());
     for name in names {
-        let times = Vec::from_iter(vault.times(name)?.into_iter().map(Time::from));
-        let first = times
-            .first()
-            .with_context(|| format!("{folder} has no backup of {name}: --all --list shows what it has"))?;
-        let date = |time: Time| arguments.at.map_or(time, |_| vault.date_of(name, time.into()).into());
-        let dated = times.iter().map(|time| (date(*time), *time));
-        let Some((_, time)) = dated.filter(|(date, _)| is_early_enough(date)).max() else {
-            ensure!(
-                arguments.services.all,
-                "{folder} has no backup of {name} from that early: its first is of {first}"
-            );
-            eprintln!("note: {name} is left out, since its first backup is of {first}");
-            continue;
-        };
-        match vault
-            .removal_after(name, time.into())?
-            .map(Time::from)
-            .filter(|it| arguments.services.all && is_early_enough(it))
-        {
-            Some(removal) => {
-                eprintln!("note: {name} is left out unless you name it, since it was removed by {removal}")
-            }
-            None => _ = chosen.insert(name, time),
-        }
+        let readable = BTreeMap::from_iter(lineage::readable(vault, name)?);
+        clusters.extend(readable.values().map(|it| it.cluster));
+        rows.extend(vault.times(name)?.into_iter().map(|time| {
+            let cluster = readable.get(&time).and_then(|it| it.cluster);
+            [name.to_string(), Time::from(vault.date_of(name, time)).to_string(), label(cluster, own)]
+        }));
     }
-    ensure!(!chosen.is_empty(), "{folder} has no backup to restore: --list shows what it has");
-    settle_addresses(vault, &mut chosen, arguments.services.all)?;
-    Ok(chosen)
-}
-
-/// Of two services with one address, that of the earlier backup had been removed by the time of the later.
-fn settle_addresses(
-    vault: &Vault,
-    chosen: &mut BTreeMap<ServiceName, Time>,
-    may_leave_out: bool,
-) -> Result<()> {
-    let (mut by_date, mut holders) = (Vec::from_iter(chosen.clone()), BTreeMap::new());
-    by_date.sort_by_cached_key(|&(name, time)| vault.date_of(name, time.into()));
-    for (name, time) in by_date.into_iter().rev() {
-        // One that can't be read is refused when it is checked.
-        let Ok(Particulars { address, .. }) = vault.about(name, time.into()) else { continue };
-        let later = *holders.entry(address).or_insert(name);
-        if later != name {
-            ensure!(
-                may_leave_out,
-                "nothing is restored, since {name} and {later} both have {address}: name only one"
-            );
-            eprintln!(
-                "note: {name} is left out, since {later} has its address, {address}, in a later backup"
-            );
-            chosen.remove(&name);
-        }
+    match clusters.len() {
+        ..=1 => print_table(["NAME", "TIME"], rows.into_iter().map(|[name, time, _]| [name, time])),
+        _ => print_table(["NAME", "TIME", "CLUSTER"], rows),
     }
-    Ok(())
 }
 
 /// Refuses all that can be known to be wrong. Also gives the networks that the cluster lacks.
 async fn prepare(
     cluster: &Cluster,
     vault: &Vault,
-    mut chosen: BTreeMap<ServiceName, Time>,
+    mut chosen: Chosen,
     arguments: &Arguments,
     blobs: &BlobStore,
 ) -> Result<(Vec<Import>, BTreeSet<Ipv4Net>)> {
@@ -180,14 +134,15 @@ async fn prepare(
     if !arguments.accept_loss {
         require_no_loss(&fleet, &mut chosen)?;
     }
+    if !arguments.site_is_off {
+        require_own(&chosen, cluster.id())?;
+    }
     let known = cluster.networks().await?;
     let check = async |(name, time): (ServiceName, Time)| {
         let (vault, store) = (vault.clone(), blobs.clone());
         let checked = spawn_blocking(move || vault.check(name, time.into(), &store)).await?;
         let (Particulars { address, network, reserve, asked_cpu, is_stopped, .. }, header, snapshot) =
-            checked.with_context(|| {
-                format!("can't read the backup of {name} of {time} (--at takes an earlier one)")
-            })?;
+            checked.with_context(|| unreadable(name, time))?;
         let (over, seen_cpu) =
             (fleet.service_named(name).map(|it| it.id), header.spec.program.cpu_features.clone());
         let import = Import {
@@ -201,7 +156,8 @@ async fn prepare(
         };
         anyhow::Ok((import, network.filter(|_| !known.iter().any(|it| it.network.contains(&address)))))
     };
-    let checked: Vec<_> = stream::iter(chosen).map(check).buffered(CHECKS_AT_ONCE).try_collect().await?;
+    let times = chosen.iter().map(|(name, (time, _))| (*name, Time::from(*time)));
+    let checked: Vec<_> = stream::iter(times).map(check).buffered(CHECKS_AT_ONCE).try_collect().await?;
     let (mut imports, networks): (Vec<_>, Vec<_>) = checked.into_iter().unzip();
     require_same_addresses(&fleet, &imports)?;
     // Many services have one tree, and a look for its files takes seconds.
@@ -225,6 +181,26 @@ async fn prepare(
     Ok((imports, networks.iter().copied().filter(is_widest).collect()))
 }
 
+/// This cluster can fence only its own services.
+fn require_own(chosen: &Chosen, own: ClusterId) -> Result<()> {
+    let mut foreign = chosen.iter().filter(|(_, (_, it))| it.cluster != Some(own));
+    let Some((name, (_, Particulars { cluster, address, .. }))) = foreign.next() else { return Ok(()) };
+    let origin = match cluster {
+        Some(other) => format!("{name} was saved in another cluster, {other}"),
+        None => {
+            format!("{name} was saved by an earlier release, in a cluster that is not known to be this one")
+        }
+    };
+    let others = match foreign.count() {
+        0 => String::new(),
+        count => format!(", and the same holds for {count} more"),
+    };
+    bail!(
+        "{origin}, and may still answer there at {address}{others}. Once that site is off, or no client reaches both, \
+         add --site-is-off. For only this cluster's backups, add --cluster {own}"
+    )
+}
+
 /// Only a successor at its address can reset the clients of a service that is replaced.
 fn require_same_addresses(fleet: &Fleet, imports: &[Import]) -> Result<()> {
     let moved = imports.iter().filter_map(|Import { name, address, .. }| {
@@ -242,7 +218,7 @@ fn require_same_addresses(fleet: &Fleet, imports: &[Import]) -> Result<()> {
     Ok(())
 }
 
-async fn settled_fleet(cluster: &Cluster, chosen: &BTreeMap<ServiceName, Time>) -> Result<Fleet> {
+async fn settled_fleet(cluster: &Cluster, chosen: &Chosen) -> Result<Fleet> {
     let began = Instant::now();
     loop {
         let fleet = cluster.fleet(Scope::All).await?;
@@ -261,11 +237,12 @@ async fn settled_fleet(cluster: &Cluster, chosen: &BTreeMap<ServiceName, Time>) 
 }
 
 /// If the same command was interrupted before, those that it has restored are left as they are.
-fn require_no_loss(fleet: &Fleet, chosen: &mut BTreeMap<ServiceName, Time>) -> Result<()> {
+fn require_no_loss(fleet: &Fleet, chosen: &mut Chosen) -> Result<()> {
     let existing = Vec::from_iter(fleet.services.values().filter(|it| chosen.contains_key(&it.name)));
     let is_any_missing = existing.len() < chosen.len();
-    let mut others =
-        existing.iter().filter(|it| !is_any_missing || it.history.restored_from != Some(chosen[&it.name]));
+    let mut others = existing
+        .iter()
+        .filter(|it| !is_any_missing || it.history.restored_from != Some(chosen[&it.name].0.into()));
     if let Some(first) = others.next() {
         let which = match others.count() {
             0 => format!("{} exists", first.name),

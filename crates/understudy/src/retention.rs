@@ -3,16 +3,24 @@
 use std::time::{Duration, SystemTime};
 
 use control::client::Particulars;
+use control::home::ClusterId;
 use control::time::Time;
+
+use crate::lineage::{Listed, is_same_service};
 
 /// Runs that get ever shorter must not fill the folder. The longest ones count.
 const MOST_FAILED_RUNS: usize = 8;
 
-pub type Listed = (SystemTime, Particulars);
-
-/// Of the backups under one name, those that can go now that the one of `saved` is there. A namesake's are another
-/// service's. And the last that has the program running is the only way back to its memory.
-pub fn superfluous(all: Vec<Listed>, saved: SystemTime, keep: usize) -> Vec<SystemTime> {
+/// Of the backups under one name, those that can go now that the one of `saved` is there. Only those that are known to be
+/// of `cluster` count, and a namesake's are another service's. The last that has the program running is the only way back to
+/// its memory.
+pub fn superfluous(
+    mut all: Vec<Listed>,
+    cluster: ClusterId,
+    saved: SystemTime,
+    keep: usize,
+) -> Vec<SystemTime> {
+    all.retain(|(_, it)| it.cluster == Some(cluster));
     let (mut own, mut others): (Vec<_>, Vec<_>) = all.into_iter().partition(|(time, _)| *time == saved);
     for next in 0.. {
         let Some(known) = own.get(next) else { break };
@@ -55,11 +63,9 @@ fn before_failures(own: &[Listed]) -> Vec<usize> {
     places.split_off(places.len().saturating_sub(MOST_FAILED_RUNS))
 }
 
-/// A recovery gives a service a new id, and a restore a new time of creation as well.
+/// Within one cluster, a restore continues the service that it replaces.
 fn is_of_one_service((_, known): &Listed, (time, other): &Listed) -> bool {
-    known.id == other.id
-        || known.created.is_some() && known.created == other.created
-        || known.restored_from == Some(Time::from(*time))
+    is_same_service(known, other) || known.restored_from == Some(Time::from(*time))
 }
 
 #[cfg(test)]
@@ -67,19 +73,26 @@ mod tests {
     use serde_json::{Value, json};
 
     use super::*;
+    use crate::lineage::tests::{EAST, WEST, at, listed};
 
     /// The backups are of the seconds 1, 2 and so on.
     fn pruned(keep: usize, backups: &[Value]) -> Vec<u64> {
-        let time = |second| SystemTime::UNIX_EPOCH + Duration::from_secs(second);
-        let listed = (1..).zip(backups).map(|(second, fields)| {
-            let mut all =
-                json!({ "address": "10.200.0.1", "reserve": 0, "is_stopped": false, "has_ended": false });
-            all.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
-            all.as_object_mut().unwrap().retain(|_, it| !it.is_null());
-            (time(second), serde_json::from_value(all).unwrap())
-        });
-        let gone = superfluous(listed.collect(), time(backups.len() as u64), keep);
-        (1..=backups.len() as u64).filter(|second| gone.contains(&time(*second))).collect()
+        let gone = superfluous(listed(backups), EAST.parse().unwrap(), at(backups.len() as u64), keep);
+        (1..=backups.len() as u64).filter(|second| gone.contains(&at(*second))).collect()
+    }
+
+    #[test]
+    fn the_backups_of_the_cluster_that_a_service_was_restored_from_stay() {
+        let (original, drill) =
+            (json!({ "id": 1, "cluster": WEST }), json!({ "id": 2, "restored_from": 1000 }));
+        assert_eq!(pruned(1, &[original.clone(), original, drill.clone(), drill]), [3]);
+    }
+
+    #[test]
+    fn a_backup_that_names_no_cluster_goes_only_if_it_is_of_the_very_same_service() {
+        let old = |id, created| json!({ "id": id, "created": created, "cluster": null });
+        let new = json!({ "id": 3, "created": 9, "restored_from": 1000 });
+        assert_eq!(pruned(1, &[old(1, 5), old(1, 5), old(2, 8), old(3, 8), old(3, 9), new]), [3, 4, 5]);
     }
 
     #[test]

@@ -3,9 +3,10 @@
 //! Every home has `cluster.toml` and `credentials/`. The one that made the cluster also has `authority/`,
 //! and issues the others; those that it issues for daemons also have `machine.toml`.
 
-use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::{fmt, fs};
 
 use anyhow::{Context, Result, ensure};
 use ipnet::Ipv4Net;
@@ -37,6 +38,48 @@ pub fn default_port(role: Role) -> u16 {
 /// join tokens, or etcd's peers.
 pub fn second_port(address: SocketAddr) -> SocketAddr {
     SocketAddr::new(address.ip(), address.port().saturating_add(1))
+}
+
+/// Names a cluster by its authority's certificate, which outlasts its etcd, its machines and their certificates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct ClusterId(u64);
+
+impl ClusterId {
+    pub fn of(credentials: &Credentials) -> Self {
+        // A copy of the file may have other line ends.
+        let hash = blake3::hash(String::from_iter(credentials.authority_pem().split_whitespace()).as_bytes());
+        Self(u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
+    }
+}
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for ClusterId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let number = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+        number.map(Self).ok_or("give a cluster's 16 digits, as `understudy restore --list` shows them")
+    }
+}
+
+impl From<ClusterId> for String {
+    fn from(id: ClusterId) -> Self {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for ClusterId {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use model::ServiceName;
+use model::{ServiceId, ServiceName};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
@@ -15,7 +15,7 @@ use crate::folder::{INCOMING, SERVICES, damaged, names_in, sync};
 use crate::turns::Turn;
 use crate::{Backup, Vault};
 
-/// The end of the name of a file which says that the service had been removed by then.
+/// The end of the name of a file which says that a service had been removed by then. It holds that service's id.
 const REMOVED: &str = ".removed";
 const LATEST: &str = "latest";
 
@@ -44,14 +44,28 @@ impl Vault {
         self.backup::<IgnoredAny>(name, time).ok().and_then(|backup| backup.dated).unwrap_or(time)
     }
 
-    /// The first time after that backup at which its service was found removed.
-    pub fn removal_after(&self, name: ServiceName, time: SystemTime) -> Result<Option<SystemTime>> {
-        Ok(self.removals(name)?.into_iter().filter(|removal| *removal > time).min())
+    /// The first time after that backup at which its service, `id`, was found removed. Another cluster's may have the name too.
+    pub fn removal_after(
+        &self,
+        name: ServiceName,
+        id: ServiceId,
+        time: SystemTime,
+    ) -> Result<Option<SystemTime>> {
+        let next = self.times(name)?.into_iter().find(|next| *next > time);
+        let is_of_it = |removal: &SystemTime| {
+            let contents = self.0.read(&self.folder_of(name).join(format_time(*removal) + REMOVED));
+            match contents.ok().and_then(|it| serde_json::from_slice::<ServiceId>(&it).ok()) {
+                Some(removed) => removed == id,
+                // Before 0.4 it was empty, and about the latest backup.
+                None => next.is_none_or(|next| *removal < next),
+            }
+        };
+        Ok(self.removals(name)?.into_iter().filter(|removal| *removal > time).filter(is_of_it).min())
     }
 
-    pub fn note_removal(&self, name: ServiceName) -> Result<()> {
+    pub fn note_removal(&self, name: ServiceName, id: ServiceId) -> Result<()> {
         let file = format_time(self.next_time(name, now()?)?) + REMOVED;
-        self.write_for(&self.0.path.join(INCOMING), name, &file, &[]).map(drop)
+        self.write_for(&self.0.path.join(INCOMING), name, &file, &serde_json::to_vec(&id)?).map(drop)
     }
 
     /// Removed services are left out, since an operator may delete their backups.
@@ -59,7 +73,7 @@ impl Vault {
         let mut latest = BTreeMap::new();
         for name in self.services()? {
             if let Some(time) = self.times(name)?.pop()
-                && self.removal_after(name, time)?.is_none()
+                && self.removals(name)?.iter().all(|removal| *removal <= time)
             {
                 latest.insert(name, time);
             }

@@ -236,6 +236,20 @@ fn a_copy_of_the_folder_that_lacks_a_services_last_backup_is_not_whole() {
     );
 }
 
+#[test]
+fn a_removal_is_of_one_service_and_not_of_its_namesakes() {
+    let (rig, [kept, removed]) = (Rig::new(None), [1, 2].map(model::ServiceId));
+    let ([first, second], vault) = ([1, 2].map(|seed| rig.save(&image_of(seed)).time), rig.open());
+    let is_removed = |id, time| vault.removal_after(name(), id, time).unwrap().is_some();
+    vault.note_removal(name(), removed).unwrap();
+    assert!(is_removed(removed, second) && !is_removed(kept, first) && !is_removed(kept, second));
+
+    // As 0.3 wrote it.
+    let files = fs::read_dir(vault.folder_of(name())).unwrap().map(|it| it.unwrap().path());
+    vault.0.write(&files.max().unwrap(), &[]).unwrap();
+    assert!(is_removed(removed, second) && !is_removed(kept, first));
+}
+
 impl Vault {
     fn forget_all_but(&self, name: ServiceName, latest: usize) -> anyhow::Result<()> {
         self.times(name)?.into_iter().rev().skip(latest).try_for_each(|time| self.forget(name, time))

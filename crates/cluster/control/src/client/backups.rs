@@ -17,6 +17,7 @@ use super::Cluster;
 use super::exports::{pieces, request};
 use crate::api::{LastBackup, Network};
 use crate::fleet::Service;
+use crate::home::ClusterId;
 use crate::time::Time;
 
 /// All that an operator has chosen for a service, and that its export lacks.
@@ -44,9 +45,16 @@ pub struct Particulars {
     pub created: Option<Time>,
     #[serde(default)]
     pub restored_from: Option<Time>,
+    /// Where it ran. Backups before 0.4 don't say.
+    #[serde(default)]
+    pub cluster: Option<ClusterId>,
 }
 
 impl Cluster {
+    pub fn id(&self) -> ClusterId {
+        ClusterId::of(&self.credentials)
+    }
+
     /// An export with all that clients have been told so far, and whose copy it is. Another thread must read it.
     pub async fn open_backup(
         &self,
@@ -105,6 +113,7 @@ impl Cluster {
             age: details.unwrap_or_default().age(),
             created,
             restored_from,
+            cluster: Some(self.id()),
         };
         Ok((particulars, node, SyncIoBridge::new(StreamReader::new(pieces))))
     }

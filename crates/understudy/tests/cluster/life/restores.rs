@@ -74,8 +74,8 @@ fn a_cluster_that_is_backed_up_under_load_comes_back_in_a_new_one_and_goes_back_
     let cluster = TestCluster::with(four_nodes());
     write_fleet(&cluster);
     prepare(&cluster, &format!("ln -s {}/vault .", elsewhere.path().display()));
-    let restore = |words: &str| format!("restore --from vault --key key {words}");
-    let list = cluster.ok(&restore("kv --list"));
+    let restore = |words: &str| format!("restore --from vault --key key --site-is-off {words}");
+    let list = cluster.ok("restore --from vault --key key kv --list");
     let [_, _, _, time, _, _] = Vec::from_iter(list.split_whitespace())[..] else { panic!("{list}") };
     cluster.refused("restore --all --from vault --key other", "wrong key");
     prepare(&cluster, "cp -r vault/services/parked .; truncate -s -1 vault/services/parked/*");
@@ -110,6 +110,43 @@ fn a_cluster_that_is_backed_up_under_load_comes_back_in_a_new_one_and_goes_back_
     assert_eq!(increment(&stream).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
     assert_count_in(&cluster, earlier);
     assert_eq!(cluster.ok("apply -f fleet --dry-run").matches("kv").count(), 0);
+}
+
+#[test]
+fn a_drill_in_a_second_cluster_neither_prunes_nor_replaces_the_backups_of_the_first() {
+    let (east, west, shared) = (three_nodes(), three_nodes(), tempfile::tempdir().unwrap());
+    let vault = shared.path().display();
+    let (backup, restore) =
+        (format!("backup --all --to {vault} --keep 2"), format!("restore --from {vault}"));
+    let count = |cluster: &TestCluster| increment(&cluster.connect("kv", 6379)).unwrap();
+    let listed =
+        || Vec::from_iter(east.ok(&format!("{restore} kv --list")).lines().skip(1).map(String::from));
+    east.run_redis("kv", "");
+    count(&east);
+    east.ok(&backup);
+
+    west.refused(&format!("{restore} --all"), "--site-is-off");
+    assert!(west.services().is_empty());
+    west.ok(&format!("{restore} --all --site-is-off"));
+    assert_eq!(count(&east), 2);
+    east.ok(&backup);
+    (0..3).for_each(|_| drop(west.ok(&backup)));
+    west.ok("rm kv");
+    west.ok(&backup);
+    assert_eq!(Vec::from_iter(listed().iter().map(|it| it.contains("this one"))), [true, true, false, false]);
+
+    // It stays the same cluster, with the same backups.
+    east.ok("renew");
+    lost_etcd::wipe_and_reclaim(&east);
+    let own = east.as_operator(async |it| Ok(it.id()));
+    assert_eq!(count(&east), 3);
+    east.refused(&format!("{restore} kv --accept-loss"), &format!("--cluster {own}"));
+    assert_eq!(count(&east), 4);
+    east.ok(&backup);
+    assert_eq!(Vec::from_iter(listed().iter().map(|it| it.contains("this one"))), [true, false, false, true]);
+    let second = listed()[0].split_whitespace().nth(1).unwrap().to_owned();
+    east.ok(&format!("{restore} --all --cluster {own} --at {second} --accept-loss"));
+    assert_eq!(count(&east), 3);
 }
 
 #[test]
