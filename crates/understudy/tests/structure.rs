@@ -15,7 +15,7 @@ const RULES: &[(&str, &str)] = &[
     ("program/", "wire rustls tokio replica hosting jail gateway control node replica-process"),
     // These do no I/O.
     ("abi state tcp kernel", "platform sandbox image mio"),
-    ("replica delivery", "image hosting jail tokio"),
+    ("replica delivery ingress", "image hosting jail tokio"),
     ("records", "wire image hosting tokio mio"),
     // No daemon holds code that reads a program's calls or a client's segments.
     ("control gateway wire image replica hosting", "kernel tcp sandbox platform node replica-process"),

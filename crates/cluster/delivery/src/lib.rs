@@ -14,7 +14,6 @@
 
 #![forbid(unsafe_code)]
 
-mod age;
 mod calls;
 mod datagrams;
 mod echoes;

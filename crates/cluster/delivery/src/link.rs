@@ -9,7 +9,6 @@ use wire::traffic::{Admitted, Scope, Stamp};
 use wire::{GatewayId, NodeId};
 
 use crate::Packet;
-use crate::age::GatewayClock;
 
 const MAX_UNCONFIRMED: usize = 1024;
 /// The steps after output that a gateway hasn't confirmed, and when each is taken.
@@ -58,7 +57,6 @@ pub(crate) struct Link<P> {
     pub is_forgotten: bool,
     /// Whether it has brought or claimed any client in this term.
     pub has_clients: bool,
-    pub clock: GatewayClock,
     /// Of the clients on its own machine.
     pub private: Realm,
 
@@ -84,7 +82,6 @@ impl<P: Packet> Link<P> {
             way: None,
             is_forgotten: false,
             has_clients: false,
-            clock: GatewayClock::default(),
             private: Realm::Private(name_hash(gateway)),
             serial: 0,
             unconfirmed: VecDeque::new(),

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use state::Moment;
 use wire::{NodeId, Term};
 
-use crate::holds::STANDSTILL;
+use ingress::STANDSTILL;
 
 /// The rates of two machines' monotonic clocks differ by at most one part in this many.
 const DRIFT: u32 = 1000;

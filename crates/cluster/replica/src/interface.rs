@@ -190,12 +190,18 @@ pub enum Action {
         to: GatewayId,
         message: Outbound,
     },
+    /// A gateway's message has come, whose packets follow. It may show that it was made after some moment.
+    Heard {
+        gateway: GatewayId,
+        postmark: state::Postmark,
+        made_after: Option<state::Moment>,
+    },
     /// A client's packet, for the program.
     Deliver(Bytes, state::Journey),
     /// A gateway's way to this primary has failed, and the newest packet that it keeps is so old.
     Missed(Duration),
     /// A gateway has sent all that the request for a replay with this number has asked for.
-    Replayed(GatewayId, u64),
+    Replayed(GatewayId, state::Postmark, u64),
 
     /// Apply a committed epoch to a backup's image.
     Apply {

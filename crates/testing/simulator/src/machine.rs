@@ -458,7 +458,7 @@ impl World {
                 }
             }
             // Its clients never give a request up, so it asks for no replay.
-            Action::Missed(_) | Action::Replayed(..) => {}
+            Action::Heard { .. } | Action::Missed(_) | Action::Replayed(..) => {}
             Action::Deliver(..) if self.is_poisoned => process.replica.handle(now, Input::ProgramFailed),
             Action::Deliver(packet, journey) => match &mut process.running {
                 Some(running) => {

@@ -26,6 +26,7 @@ use self::files::FilesRequest;
 use self::founding::FirstFetch;
 pub(crate) use self::founding::Founding;
 use self::missing_files::MissingFiles;
+pub(crate) use self::questions::reply;
 use self::suspect::Suspect;
 use crate::program::Program;
 use crate::program::records;

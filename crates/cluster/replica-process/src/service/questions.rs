@@ -78,6 +78,6 @@ impl Service {
     }
 }
 
-pub(super) fn reply(id: u64, answer: Result<Answer>) -> Notice {
+pub(crate) fn reply(id: u64, answer: Result<Answer>) -> Notice {
     Notice::Answer { id, answer: answer.map_err(|error| format!("{error:#}")) }
 }

@@ -142,12 +142,15 @@ impl Output {
         if message.body == InboundBody::Ask && lease.note_ask(self.round, way) && way.is_none() {
             send(local, [gateway], None, None, OutboundBody::Answer);
         }
-        match message.body {
-            InboundBody::Missed => local.actions.push_back(Action::Missed(message.source.waited())),
-            InboundBody::Replayed(number) => local.actions.push_back(Action::Replayed(gateway, number)),
-            _ => {}
-        }
-        self.router.on_gateway(now, id, way, is_current, message);
+        let postmark = message.stamp.postmark();
+        let news = match message.body {
+            InboundBody::Missed => Some(Action::Missed(message.source.waited())),
+            InboundBody::Replayed(number) if is_current => Some(Action::Replayed(gateway, postmark, number)),
+            _ => None,
+        };
+        let made_after = self.router.on_gateway(now, id, way, is_current, message);
+        local.actions.push_back(Action::Heard { gateway, postmark, made_after });
+        local.actions.extend(news);
         self.follow_router(now, local);
     }
 

@@ -191,15 +191,37 @@ fn an_overtaken_request_is_dropped_at_its_reset_though_its_peer_was_heard_just_b
     }
 }
 
+/// It may have answered, given up, and had a newer request confirmed by a quicker path.
 #[test]
-fn a_peer_whose_answers_are_as_slow_as_its_requests_is_not_asked_about_each() {
+fn an_answer_that_anything_has_overtaken_lets_nothing_in_and_the_peer_is_asked_again() {
+    let (mut script, id) = kept_back();
+    let overtaken = Journey { is_overtaken: true, ..Journey::default() };
+    for text in [". 4 ack 1", ". 4:5 ack 1"] {
+        script.stack.receive_after(script.now, &script.packet(text), overtaken);
+        assert_eq!(script.read(id), Err(Error::WouldBlock));
+    }
+    script.wait_for_timer();
+    script.expect(&PROBE);
+    script.inject(". 5 ack 1");
+    assert_eq!(script.read(id), Ok(vec![1, 2, 3, 4]));
+}
+
+#[test]
+fn a_sign_of_life_does_not_speak_for_an_overtaken_request_that_comes_just_after_it() {
     let (mut script, id) = Script::connected();
-    for (text, read) in
-        [(". 1:2 ack 1", Err(Error::WouldBlock)), (". 2 ack 1", Ok(vec![1])), (". 2:3 ack 1", Ok(vec![2]))]
-    {
-        script.wait_ms(400);
-        bring_stale(&mut script, 400, false, text);
-        assert_eq!(script.read(id), read);
+    script.inject(". 4 ack 1");
+    bring_overtaken(&mut script, 300, ". 1:4 ack 1");
+    script.inject("R 1");
+    assert_eq!(script.read(id), Err(Error::ConnectionReset));
+}
+
+#[test]
+fn a_peers_own_retransmission_brings_in_its_own_bytes_and_no_others() {
+    let (mut script, id) = kept_back();
+    let overtaken = Journey { is_overtaken: true, ..Journey::default() };
+    for (text, read) in [(". 1:3 ack 1", vec![1, 2]), (". 3:4 ack 1", vec![3]), (". 4:5 ack 1", vec![4])] {
+        script.stack.receive_after(script.now, &script.packet(text), overtaken);
+        assert_eq!(script.read(id), Ok(read));
     }
 }
 

@@ -1,0 +1,84 @@
+//! The offset between a gateway's clock and ours, bounded from both sides.
+//!
+//! A message was made before it came, so the quickest one gives a lower bound. And it was made after whatever it shows
+//! that the gateway knew, so the quickest round trip gives an upper bound. No queue or pause can make either wrong.
+
+use std::time::Duration;
+
+use crate::time::{LONG_AGO, Nanos, nanos};
+
+/// The bounds widen by 0.1% of elapsed time, to allow for drift.
+const DRIFT: Nanos = 1000;
+/// The quickest message is remembered for one to two such periods, which is time enough for routes to leave a queue.
+/// A delay that lasts longer counts as the length of the path.
+const PERIOD: Nanos = nanos(Duration::from_secs(15));
+/// A peak of the lag decays by a quarter of elapsed time.
+const LAG_DECAY: Nanos = 4;
+
+#[derive(Clone, Copy)]
+pub(crate) struct PeerClock {
+    /// The least that it is ahead of ours, by the last period and by this one.
+    least: [Nanos; 2],
+    period_ends: Nanos,
+    /// The most that it is ahead.
+    most: Nanos,
+    /// The greatest age that its recent messages may have had when they came.
+    lag: Nanos,
+    /// When its last message came.
+    pub heard: Nanos,
+}
+
+impl PeerClock {
+    pub fn new(now: Nanos) -> Self {
+        Self { least: [LONG_AGO; 2], period_ends: now + PERIOD, most: -LONG_AGO, lag: 0, heard: now }
+    }
+
+    /// A message has come `now` that it made `at` its own time, and after `made_after` by ours.
+    pub fn note_message(&mut self, now: Nanos, at: Nanos, made_after: Option<Nanos>) {
+        let silence = (now - self.heard).max(0);
+        (self.heard, self.lag) = (self.heard + silence, self.lag - silence / LAG_DECAY);
+        (self.least, self.most) = (self.least.map(|it| it - silence / DRIFT), self.most + silence / DRIFT);
+        if now >= self.period_ends {
+            (self.least, self.period_ends) = ([self.least[1], LONG_AGO], now + PERIOD);
+        }
+        self.least[1] = self.least[1].max(at - now);
+        // Our clock has stood still.
+        if self.most < at - now {
+            self.most = -LONG_AGO;
+        }
+        made_after.into_iter().for_each(|asked| self.note_round_trip(at, asked));
+        if self.has_round_trip() {
+            self.lag = self.lag.max(now - self.earliest(at));
+        }
+    }
+
+    /// What it made `at` its own time was made after `asked`.
+    pub fn note_round_trip(&mut self, at: Nanos, asked: Nanos) {
+        self.most = self.most.min(at - asked);
+        // They are higher only if its clock has stood still.
+        self.least = self.least.map(|it| it.min(self.most));
+    }
+
+    pub fn has_round_trip(&self) -> bool {
+        self.most < -LONG_AGO
+    }
+
+    /// The earliest that our clock can have read when it read `at`.
+    pub fn earliest(&self, at: Nanos) -> Nanos {
+        at - self.most
+    }
+
+    /// The latest that our clock can have read then.
+    pub fn latest(&self, at: Nanos) -> Nanos {
+        at - self.least[0].max(self.least[1])
+    }
+
+    /// The most that it can have read when ours read `ours`.
+    pub fn at_most(&self, ours: Nanos) -> Nanos {
+        ours + self.most
+    }
+
+    pub fn lag(&self, now: Nanos) -> Nanos {
+        (self.lag - (now - self.heard) / LAG_DECAY).max(0)
+    }
+}

@@ -1,0 +1,3 @@
+//! What earlier releases have saved.
+
+pub(crate) mod v3;

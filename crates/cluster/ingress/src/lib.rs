@@ -1,0 +1,408 @@
+//! The one queue of a primary's input: clients' packets and operators' commands. It does no I/O and reads no clock.
+//!
+//! A client may give a request up and have a newer one confirmed, which the old one must not undo. So a segment is
+//! marked as [stale](Journey::is_stale) if newer input has gone in ahead of it ([`horizon`]), or if it is 3 s old, not
+//! counting [`holds`]. TCP then asks its client about it.
+//!
+//! Input usually passes straight through. It waits for three things, each for a bounded time: the gateways' [`replay`],
+//! the program's work on one of a replay's [`steps`], and the answers to TCP's [`probes`].
+
+#![forbid(unsafe_code)]
+
+mod clock;
+mod compat;
+mod holds;
+mod horizon;
+mod probes;
+mod replay;
+mod steps;
+mod time;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use state::{Journey, Moment, Postmark, RecordSink, RecordSource};
+use wire::GatewayId;
+use wire::packet::Headers;
+use wire::traffic::{LONGEST_LEASE, OutboundBody};
+
+pub use self::holds::{Holds, STANDSTILL};
+use self::horizon::{Ahead, Horizon};
+use self::probes::Probes;
+use self::replay::{BRIEF, LONGEST_WAIT, ReplayWait};
+pub use self::steps::Activity;
+use self::steps::{APART, Backlog, Steps};
+use self::time::{LONG_AGO, Nanos, moment, nanos, reading, span};
+
+/// A gateway that lags by more gets no lease, so it lets no probe out.
+const LONGEST_DELAY: Nanos = nanos(LONGEST_LEASE) + nanos(Journey::PROMPT_WITHIN);
+/// A packet that seems this much older than an epoch may have come after it: input gathers before the program gets it.
+const IN_FLIGHT: Nanos = 2 * nanos(Journey::PROMPT_WITHIN);
+/// Steps and delays end once so much has come behind a replay.
+const MAX_WAITING: usize = 1 << 16;
+const MAX_COMMANDS: usize = 256;
+
+/// `C` is an operator's command.
+#[derive(Debug)]
+pub enum Event<C> {
+    /// For the program's TCP.
+    Packet(Bytes, Journey),
+    Command(C),
+    /// A request for a replay, to be sent.
+    Ask {
+        gateway: GatewayId,
+        body: OutboundBody,
+    },
+}
+
+enum Input<C> {
+    /// The journey is as of its arrival here.
+    Packet(Bytes, Option<Headers>, Journey),
+    Command(C),
+}
+
+struct Entry<C> {
+    input: Input<C>,
+    arrived: Nanos,
+    /// The queue is sorted by this. It is [`LONG_AGO`] for what is never delayed.
+    turn: Nanos,
+    is_replayed: bool,
+    ends_step: bool,
+}
+
+impl<C> Entry<C> {
+    fn headers(&self) -> Option<&Headers> {
+        if let Input::Packet(_, headers, _) = &self.input { headers.as_ref() } else { None }
+    }
+}
+
+/// Lives from a promotion to the demotion. The gateways keep what waits here, for the next primary.
+pub struct Ingress<C> {
+    gateways: BTreeSet<GatewayId>,
+    queue: VecDeque<Entry<C>>,
+    /// How many of its entries are commands, and how many are not of a replay.
+    commands: usize,
+    behind_replay: usize,
+    horizon: Horizon,
+    holds: Holds,
+    /// Until anything has gone in: when the last epoch was cut.
+    restored_from: Option<Nanos>,
+    last_input: Nanos,
+    /// By session: the postmark of the last datagram that has gone in.
+    datagrams: BTreeMap<u64, Moment>,
+    replay: Option<ReplayWait>,
+    backlog: Backlog,
+    steps: Steps,
+    probes: Probes,
+}
+
+impl<C> Ingress<C> {
+    /// Between `began` and `now` the program was restored from `records`, whose last epoch is now `epoch_age` old.
+    pub fn new(
+        began: Moment,
+        now: Moment,
+        mut holds: Holds,
+        epoch_age: Duration,
+        gateways: BTreeSet<GatewayId>,
+        records: &dyn RecordSource,
+    ) -> Self {
+        holds.note(began, true);
+        holds.note(now, false);
+        let (now, epoch_age) = (holds.last_turn, nanos(epoch_age));
+        holds.forget_before(now - epoch_age);
+        let mut replay = ReplayWait::new(now, gateways.clone(), holds.since(now - LONGEST_WAIT), None);
+        replay.heard = (1..BRIEF).contains(&epoch_age).then(BTreeSet::new);
+        Self {
+            gateways,
+            queue: VecDeque::new(),
+            commands: 0,
+            behind_replay: 0,
+            horizon: Horizon::load(reading(began), records),
+            holds,
+            restored_from: Some(now - epoch_age),
+            last_input: now,
+            datagrams: BTreeMap::new(),
+            replay: Some(replay),
+            backlog: Backlog::default(),
+            steps: Steps::default(),
+            probes: Probes::new(),
+        }
+    }
+
+    pub fn set_gateways(&mut self, gateways: BTreeSet<GatewayId>) {
+        self.gateways = gateways;
+    }
+
+    /// Follows every turn.
+    pub fn note_holding(&mut self, now: Moment, is_holding: bool) {
+        if self.holds.note(now, is_holding) {
+            self.ask_for_replay(None);
+        }
+    }
+
+    /// Any message of a gateway's, ahead of its packets. What it says may show that it was `made_after` some moment.
+    pub fn note_message(
+        &mut self,
+        now: Moment,
+        gateway: GatewayId,
+        postmark: Postmark,
+        made_after: Option<Moment>,
+    ) {
+        let now = self.read(now);
+        self.horizon.note_message(now, postmark, made_after.map(reading));
+        self.replay.iter_mut().flat_map(|it| &mut it.heard).for_each(|heard| _ = heard.insert(gateway));
+    }
+
+    /// A gateway's way here has failed, and the newest packet that it keeps is so old. If there has been no input from
+    /// anyone since, a replay can still put that in its place.
+    pub fn note_missed(&mut self, now: Moment, age: Duration) {
+        if nanos(age) < self.read(now) - self.last_input && !self.is_gathering() {
+            self.ask_for_replay(Some(self.last_input));
+        }
+    }
+
+    /// A gateway has sent all that the request with this number has asked for.
+    pub fn note_replayed(&mut self, gateway: GatewayId, postmark: Postmark, number: u64) {
+        if let Some(replay) = self.replay.as_mut().filter(|it| it.number == number) {
+            replay.note_answer(gateway);
+            self.horizon.note_round_trip(postmark, number.into());
+        }
+    }
+
+    /// Each gateway that had a lease from an earlier primary has spoken, or has let that run out.
+    pub fn note_fence_passed(&mut self, now: Moment) {
+        let now = self.read(now);
+        self.replay.iter_mut().for_each(|it| it.note_fence_passed(now));
+    }
+
+    /// The program must have had a turn since the last [`Self::poll`].
+    pub fn note_activity(&mut self, now: Moment, activity: Activity) {
+        self.steps.note_activity(reading(now), activity);
+    }
+
+    pub fn push_packet(&mut self, now: Moment, packet: Bytes, journey: Journey) {
+        let now = self.read(now);
+        // A primary that was cut off may hear a gateway again before it hears its backups.
+        if self.holds.since(std::mem::replace(&mut self.last_input, now)) >= LONGEST_WAIT
+            && !self.is_gathering()
+        {
+            self.ask_for_replay(None);
+        }
+        let (headers, mut journey) = (Headers::of(&packet), self.horizon.complete(now, journey));
+        journey.is_stale = self.is_too_old(now, &journey);
+        if let Some(replay) = self.replay.as_mut().filter(|it| !it.is_open) {
+            replay.bytes += packet.len() + size_of::<Entry<C>>();
+        } else if headers.is_some_and(|it| self.backlog.note(now, &it, &journey)) {
+            self.steps.plan(now, self.queue.back_mut().map(|it| &mut it.ends_step));
+        }
+        let turn = self.horizon.take_turn(&journey).unwrap_or(now);
+        let place = match headers.filter(|_| self.probes.are_out(now) && !self.is_gathering()) {
+            Some(headers) if self.probes.may_be_answer(&headers) => Some(LONG_AGO),
+            // A reset must not pass its connection's bytes, whatever gateway has brought those.
+            headers => headers.filter(|it| it.tcp.is_none_or(|it| !it.reset)).map(|_| turn),
+        };
+        self.insert(now, Input::Packet(packet, headers, journey), turn, place);
+    }
+
+    /// Gives the command back if too many are waiting.
+    pub fn push_command(&mut self, now: Moment, command: C) -> Result<(), C> {
+        if self.commands == MAX_COMMANDS {
+            return Err(command);
+        }
+        let now = self.read(now);
+        self.commands += 1;
+        self.insert(now, Input::Command(command), now, None);
+        Ok(())
+    }
+
+    /// Call it until it has nothing, in each turn, once the gateways' messages have been read.
+    pub fn poll(&mut self, now: Moment) -> Option<Event<C>> {
+        let now = self.read(now);
+        if let Some(replay) = &mut self.replay {
+            if let Some((gateway, body)) = replay.next_question(now) {
+                return Some(Event::Ask { gateway, body });
+            }
+            if replay.open(now) {
+                self.arrange_replay(now);
+            }
+            self.replay.take_if(|it| it.is_over(now));
+        }
+        if self.behind_replay > MAX_WAITING {
+            self.steps.cut_short(now);
+        }
+        self.next_due(now).filter(|due| *due <= now)?;
+        let entry = self.queue.pop_front()?;
+        Some(self.let_in(now, entry))
+    }
+
+    /// When [`Self::note_activity`] and [`Self::poll`] are next to be called.
+    pub fn deadline(&self, now: Moment) -> Option<Moment> {
+        let (now, replay) = (reading(now), self.replay.as_ref().map(ReplayWait::deadline));
+        [replay, self.steps.deadline(now), self.next_due(now)].into_iter().flatten().min().map(moment)
+    }
+
+    /// A successor would take a cut during a replay for the end of the hold.
+    pub fn may_cut(&self) -> bool {
+        !self.is_gathering() && !self.steps.are_under_way()
+    }
+
+    /// A stop must wait meanwhile, or the program would never see what clients had sent.
+    pub fn awaits_replay(&self) -> bool {
+        self.replay.is_some() || self.steps.are_under_way()
+    }
+
+    /// Then the gateways' messages are not to be left unread, since older input may be among them.
+    pub fn has_input(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// Whether there is nothing to do until more input comes.
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty() && !self.awaits_replay()
+    }
+
+    /// An epoch is being cut, with this output.
+    pub fn note_cut(&mut self, now: Moment, records: &mut dyn RecordSink, output: &[impl AsRef<[u8]>]) {
+        self.horizon.save(records);
+        self.steps.note_cut();
+        self.probes.note_output(reading(now), output);
+    }
+
+    /// `None` if no input waits, so that a cut has all that has come. Otherwise, for each session with datagrams, a
+    /// postmark after which none has gone in.
+    pub fn datagrams_let_in(&self) -> Option<Vec<Postmark>> {
+        let postmarks = self.datagrams.iter().map(|(&session, &at)| Postmark { session, at });
+        self.has_input().then(|| postmarks.collect())
+    }
+
+    /// Takes the time, which may show that this process has stood still.
+    fn read(&mut self, now: Moment) -> Nanos {
+        if self.holds.note_turn(now) {
+            self.ask_for_replay(None);
+        }
+        self.holds.last_turn
+    }
+
+    fn is_gathering(&self) -> bool {
+        self.replay.as_ref().is_some_and(|it| !it.is_open)
+    }
+
+    fn ask_for_replay(&mut self, deaf_since: Option<Nanos>) {
+        let now = self.holds.last_turn;
+        let pause = deaf_since.map_or(self.holds.since(now - LONGEST_WAIT), |since| now - since);
+        let bytes = self.replay.take().filter(|it| !it.is_open).map_or(0, |it| it.bytes);
+        self.replay.insert(ReplayWait::new(now, self.gateways.clone(), pause, deaf_since)).bytes = bytes;
+    }
+
+    /// A packet ages from its arrival at a gateway, but only while the service could answer anyone.
+    fn is_too_old(&self, now: Nanos, journey: &Journey) -> bool {
+        let came = now - nanos(journey.elapsed);
+        // A primary that had it and cut no epoch was not idle, but stuck.
+        let was_stuck =
+            || journey.was_delivered && self.restored_from.is_some_and(|cut| came + IN_FLIGHT >= cut);
+        journey.elapsed > Journey::STALE_AFTER
+            && span(now - came - self.holds.since(came)) > Journey::STALE_AFTER
+            && !was_stuck()
+    }
+
+    /// Puts it last, unless it has a `place` of its own.
+    fn insert(&mut self, now: Nanos, input: Input<C>, turn: Nanos, place: Option<Nanos>) {
+        if let Input::Packet(_, Some(Headers { tcp: None, .. }), Journey { postmark: Some(it), .. }) = input {
+            self.datagrams.entry(it.session).or_default();
+        }
+        let turn = place.unwrap_or(self.queue.back().map_or(turn, |last| last.turn.max(turn)));
+        let index = place.map_or(self.queue.len(), |_| self.queue.partition_point(|it| it.turn <= turn));
+        self.queue.insert(index, Entry { input, arrived: now, turn, is_replayed: false, ends_step: false });
+        self.behind_replay += 1;
+    }
+
+    /// When the first entry may go in, unless that depends on more than time.
+    fn next_due(&self, now: Nanos) -> Option<Nanos> {
+        let first = self.queue.front().filter(|_| !self.is_gathering() && !self.steps.bar_input())?;
+        let is_delayed = self.probes.are_out(now) && self.behind_replay <= MAX_WAITING;
+        Some(if is_delayed { first.turn + self.horizon.lag(now).min(LONGEST_DELAY) } else { now })
+    }
+
+    /// Sorts the queue by when its requests reached the gateways, and divides it into steps.
+    fn arrange_replay(&mut self, now: Nanos) {
+        self.holds.forget_before(now);
+        (self.restored_from, self.behind_replay, self.steps) = (None, 0, Steps::default());
+        let date = |entry: &Entry<C>| match &entry.input {
+            Input::Packet(.., journey) => {
+                self.horizon.date(journey).unwrap_or(entry.arrived - nanos(journey.elapsed))
+            }
+            Input::Command(_) => entry.arrived,
+        };
+        // Each connection keeps its own order, so a packet goes no later than any request that follows it there.
+        let (mut turns, mut hung_up) = (BTreeMap::new(), BTreeSet::new());
+        for entry in self.queue.iter_mut().rev() {
+            (entry.is_replayed, entry.ends_step) = (true, false);
+            let Some(headers) = entry.headers().copied() else {
+                entry.turn = date(entry);
+                continue;
+            };
+            let turn = turns.entry(headers.inbound_flow()).or_insert(-LONG_AGO);
+            *turn = if headers.matters() { date(entry).min(*turn) } else { *turn };
+            entry.turn = *turn;
+            hung_up.extend(headers.tcp.is_some_and(|it| it.reset || it.fin).then(|| headers.inbound_flow()));
+        }
+        self.queue.make_contiguous().sort_by_key(|it| it.turn);
+
+        // The date of the oldest abandoned request in the step.
+        let mut abandoned: Option<Nanos> = None;
+        for index in 0..self.queue.len() {
+            let entry = &mut self.queue[index];
+            entry.turn = LONG_AGO;
+            let (came, headers) = (date(entry), entry.headers().copied());
+            if headers.is_some_and(|it| !is_request(&it)) {
+                continue;
+            }
+            if abandoned.take_if(|oldest| *oldest + APART <= came).is_some() {
+                self.steps.plan(now, Some(&mut self.queue[index - 1].ends_step));
+            }
+            if headers.is_some_and(|it| it.tcp.is_some() && hung_up.contains(&it.inbound_flow())) {
+                abandoned = Some(abandoned.map_or(came, |oldest| oldest.min(came)));
+            }
+        }
+        // The newer request may come just after the replay.
+        if abandoned.is_some() {
+            self.steps.plan(now, self.queue.back_mut().map(|it| &mut it.ends_step));
+        }
+    }
+
+    fn let_in(&mut self, now: Nanos, entry: Entry<C>) -> Event<C> {
+        self.behind_replay -= usize::from(!entry.is_replayed);
+        if entry.ends_step {
+            self.steps.begin(now);
+        }
+        let (packet, headers, mut journey) = match entry.input {
+            Input::Packet(packet, headers, journey) => (packet, headers, journey),
+            Input::Command(command) => {
+                self.commands -= 1;
+                self.horizon.note_command(entry.arrived);
+                return Event::Command(command);
+            }
+        };
+        if let Some(headers) = headers {
+            // A datagram's sender can't be asked, and must expect any order.
+            if headers.tcp.is_some() {
+                let ahead = self.horizon.judge(&journey, entry.is_replayed);
+                journey.is_stale |= ahead == Ahead::MuchNewer;
+                journey.is_overtaken = ahead >= Ahead::PerhapsNewer;
+                self.probes.note_input(now, &headers, &journey);
+            } else if let Some(Postmark { session, at }) = journey.postmark {
+                self.datagrams.entry(session).and_modify(|last| *last = at.max(*last));
+            }
+            if is_request(&headers) {
+                self.horizon.note_request(now, &journey);
+            }
+        }
+        Event::Packet(packet, journey.after(span(now - entry.arrived)))
+    }
+}
+
+/// Whether a program may act on it: it has a connection's bytes, or begins a datagram.
+fn is_request(headers: &Headers) -> bool {
+    headers.tcp.map_or(headers.destination.port() != 0, |it| it.has_data())
+}

@@ -1,0 +1,79 @@
+//! The connections whose stale bytes TCP keeps back, while it asks their clients whether they still mean them.
+//!
+//! A client may answer, give up, and send a newer request by a quicker path. So an answer counts only if nothing at all
+//! has overtaken it. To give it that chance, other input is delayed while a probe is out. No order depends on that.
+
+use std::collections::BTreeMap;
+
+use state::Journey;
+use wire::packet::{Flow, Headers, TcpSeqNumber};
+
+use crate::time::{LONG_AGO, Nanos, nanos};
+
+/// TCP repeats a probe much sooner, and any answer that can still be of use is here by then.
+const FORGOTTEN_AFTER: Nanos = nanos(Journey::STALE_AFTER);
+const MAX_FLOWS: usize = 1 << 16;
+
+struct KeptBack {
+    end: TcpSeqNumber,
+    until: Nanos,
+    is_probed: bool,
+}
+
+pub(crate) struct Probes {
+    flows: BTreeMap<Flow, KeptBack>,
+    /// How many of those are probed, and when the last is forgotten.
+    out: usize,
+    until: Nanos,
+}
+
+impl Probes {
+    pub fn new() -> Self {
+        Self { flows: BTreeMap::new(), out: 0, until: LONG_AGO }
+    }
+
+    pub fn are_out(&self, now: Nanos) -> bool {
+        self.out > 0 && now < self.until
+    }
+
+    pub fn may_be_answer(&self, headers: &Headers) -> bool {
+        let is_bare_ack = headers.tcp.is_some_and(|it| it.start == it.end && !it.reset);
+        is_bare_ack && self.flows.contains_key(&headers.inbound_flow())
+    }
+
+    /// A segment goes to TCP.
+    pub fn note_input(&mut self, now: Nanos, headers: &Headers, journey: &Journey) {
+        let (Some(segment), flow) = (headers.tcp, headers.inbound_flow()) else { return };
+        if journey.is_stale && segment.has_data() && self.flows.len() < MAX_FLOWS {
+            let new = KeptBack { end: segment.end, until: now, is_probed: false };
+            let kept = self.flows.entry(flow).or_insert(new);
+            kept.until = now + FORGOTTEN_AFTER;
+            if kept.end.0.wrapping_sub(segment.end.0) < 0 {
+                kept.end = segment.end;
+            }
+        } else if let Some(kept) =
+            self.flows.get_mut(&flow).filter(|_| segment.reset || !journey.is_overtaken)
+        {
+            self.out -= usize::from(std::mem::take(&mut kept.is_probed));
+        }
+    }
+
+    /// An epoch's output. A segment that doesn't acknowledge stale bytes shows that TCP has kept them back.
+    pub fn note_output(&mut self, now: Nanos, packets: &[impl AsRef<[u8]>]) {
+        if self.flows.is_empty() {
+            return;
+        }
+        for headers in packets.iter().filter_map(|it| Headers::of(it.as_ref())) {
+            let flow = headers.outbound_flow();
+            let Some((segment, kept)) = headers.tcp.zip(self.flows.get_mut(&flow)) else { continue };
+            if !segment.reset && segment.ack.is_some_and(|ack| ack.0.wrapping_sub(kept.end.0) < 0) {
+                self.until = now + FORGOTTEN_AFTER;
+                (kept.until, kept.is_probed) = (self.until, true);
+            } else {
+                self.flows.remove(&flow);
+            }
+        }
+        self.flows.retain(|_, it| now < it.until);
+        self.out = self.flows.values().filter(|it| it.is_probed).count();
+    }
+}

@@ -1,0 +1,90 @@
+//! A probe's answer counts only if nothing has overtaken it, and other input waits to give it that chance.
+
+use super::*;
+
+/// The second gateway is 80 ms away. TCP has kept its request back, and has answered with this.
+fn with_stale_request(acknowledges: bool) -> Bench {
+    let mut bench = Bench::with_path(80);
+    bench.send(0, (1, 'n'));
+    bench.bring(1, (2, 'x'), repeat(300));
+    assert_eq!(bench.take(), "nX");
+    bench.cut(&[answer(2, acknowledges)]);
+    bench
+}
+
+#[test]
+fn an_answer_is_overtaken_by_a_request_that_is_newer_by_however_little() {
+    for (sent_after, is_overtaken) in [(79, true), (120, false)] {
+        let mut bench = with_stale_request(true);
+        bench.send(0, (3, 'y'));
+        bench.wait(sent_after);
+        bench.send(1, (2, ACK));
+        assert_eq!(bench.last().is_overtaken, is_overtaken);
+    }
+}
+
+#[test]
+fn requests_and_commands_wait_for_an_answer_that_may_be_on_its_way_and_no_longer() {
+    let mut bench = with_stale_request(false);
+    let probed = bench.now;
+    bench.wait(10);
+    bench.send(0, (3, 'y'));
+    bench.ingress.push_command(bench.now, 'c').unwrap();
+    bench.wait(75);
+    assert!(bench.ingress.may_cut());
+    bench.hear(1, Some(probed));
+    bench.send(1, (2, ACK));
+    assert!(!bench.input[0].1.is_overtaken);
+    assert_eq!(bench.take(), ".yc");
+    bench.send(0, (3, 'z'));
+    assert_eq!(bench.take(), "z");
+}
+
+#[test]
+fn older_requests_from_behind_a_queue_go_ahead_of_those_that_wait_but_no_reset_does() {
+    let mut bench = with_stale_request(false);
+    bench.wait(50);
+    bench.send(0, (3, 'b'));
+    bench.wait(20);
+    bench.paths[1] += 40 * MS;
+    bench.send(1, (4, 'a'));
+    bench.send(1, (3, RESET));
+    bench.wait(300);
+    assert_eq!(bench.take(), "ab!");
+}
+
+#[test]
+fn a_client_that_never_answers_delays_others_only_by_the_gateways_lag_and_only_for_a_while() {
+    let mut bench = with_stale_request(false);
+    bench.send(0, (3, 'y'));
+    bench.wait(145);
+    assert_eq!(bench.take(), "y");
+    bench.wait(3000);
+    bench.send(0, (3, 'z'));
+    assert_eq!(bench.take(), "z");
+}
+
+#[test]
+fn nothing_waits_for_a_repeat_of_acknowledged_bytes_or_after_a_reset() {
+    let mut bench = with_stale_request(true);
+    bench.send(0, (3, 'y'));
+    assert_eq!(bench.take(), "y");
+
+    let mut bench = with_stale_request(false);
+    bench.send(1, (2, RESET));
+    bench.wait(145);
+    bench.send(0, (3, 'y'));
+    assert_eq!(bench.take(), "!y");
+}
+
+#[test]
+fn a_cut_tells_which_datagrams_it_lacks() {
+    let mut bench = with_stale_request(false);
+    assert_eq!(bench.ingress.datagrams_let_in(), None);
+    bench.send(0, (0, 'd'));
+    bench.wait(100);
+    bench.send(0, (0, 'e'));
+    assert_eq!(bench.ingress.datagrams_let_in(), Some(vec![Postmark { session: 1, at: Moment(0) }]));
+    bench.wait(50);
+    assert_eq!(bench.ingress.datagrams_let_in(), Some(Vec::from_iter(bench.last().postmark)));
+}

@@ -1,0 +1,122 @@
+//! The program is through with an abandoned request before it sees a newer one.
+
+use ingress::Activity::*;
+
+use super::*;
+
+/// Each is a port, a name, and an age in milliseconds.
+type Packets<'a> = &'a [(u8, char, u32)];
+
+fn with_replay(packets: Packets) -> Bench {
+    let mut bench = Bench::new();
+    bench.pass(1000, true);
+    bench.wait(0);
+    packets.iter().for_each(|&(port, name, millis)| bench.bring(0, (port, name), repeat(millis)));
+    bench.finish_replay();
+    bench
+}
+
+fn with_two_abandoned() -> Bench {
+    with_replay(&[
+        (1, 'a', 900),
+        (2, 'b', 890),
+        (3, 'c', 700),
+        (4, 'd', 300),
+        (1, RESET, 700),
+        (4, RESET, 100),
+    ])
+}
+
+/// What goes in at a turn so much later, in which the program is found at that.
+fn after(bench: &mut Bench, millis: u32, activity: Activity) -> String {
+    (bench.now, bench.activity) = (bench.now + MS * millis, activity);
+    bench.poll();
+    bench.take()
+}
+
+/// First copies that have lain in the primary's socket. Returns what goes in at once.
+fn bring_backlog(bench: &mut Bench, packets: Packets) -> String {
+    for &(port, name, millis) in packets {
+        bench.paths[0] = MS * millis;
+        bench.push(0, (port, name), Journey::default());
+    }
+    after(bench, 0, Serving).to_lowercase()
+}
+
+#[test]
+fn a_replay_that_nobody_has_abandoned_goes_in_at_once() {
+    let mut bench = with_replay(&[(1, 'a', 900), (2, 'b', 500), (3, RESET, 100)]);
+    assert_eq!(bench.take(), "ab!");
+    assert!(bench.ingress.is_idle());
+}
+
+#[test]
+fn what_came_after_an_abandoned_request_waits_until_the_program_sleeps() {
+    let mut bench = with_two_abandoned();
+    assert_eq!([Serving, Serving, Computing].map(|it| after(&mut bench, 0, it)), ["ab", "", ""]);
+    bench.send(0, (5, 'e'));
+    bench.ingress.push_command(bench.now, 'f').unwrap();
+    assert!(!bench.ingress.may_cut() && bench.ingress.awaits_replay());
+    assert_eq!([Asleep, Serving, Asleep].map(|it| after(&mut bench, 0, it)), ["cd!!", "", "ef"]);
+    assert!(bench.ingress.is_idle());
+}
+
+#[test]
+fn a_backlog_goes_in_steps_too() {
+    let mut bench = Bench::new();
+    let backlog =
+        [(1, 'a', 900), (1, RESET, 700), (2, 'b', 700), (3, 'c', 690), (3, RESET, 500), (4, 'd', 0)];
+    assert_eq!(bring_backlog(&mut bench, &backlog), "a!");
+    assert_eq!([Serving, Asleep, Serving, Asleep].map(|it| after(&mut bench, 0, it)), ["", "bc!", "", "d"]);
+    assert!(bench.ingress.is_idle());
+}
+
+#[test]
+fn backlogs_leave_room_for_a_cut() {
+    let (mut bench, backlog) = (Bench::new(), [(1, 'a', 900), (1, RESET, 700), (2, 'b', 0)]);
+    assert_eq!(bring_backlog(&mut bench, &backlog), "a!");
+    assert_eq!(after(&mut bench, 500, Serving), "b");
+    assert_eq!(bring_backlog(&mut bench, &backlog), "a!b");
+    bench.cut(&[]);
+    assert_eq!(bring_backlog(&mut bench, &backlog), "a!");
+}
+
+/// While steps keep cuts off, gateways repeat requests that have gone in, and their clients give up.
+#[test]
+fn the_repeats_and_resets_that_steps_have_drawn_cause_no_more_steps() {
+    let mut bench = with_two_abandoned();
+    assert_eq!([250, 250].map(|it| after(&mut bench, it, Computing)).concat(), "abcd!!");
+    bench.cut(&[]);
+    bench.bring(0, (2, 'b'), repeat(240));
+    bench.send(0, (2, RESET));
+    bench.send(0, (5, 'e'));
+    assert_eq!(bench.take().to_lowercase(), "b!e");
+    assert!(bench.ingress.may_cut());
+}
+
+#[test]
+fn input_that_is_steadily_late_or_prompt_waits_for_nothing() {
+    let mut bench = Bench::new();
+    for late in [0, 900] {
+        assert_eq!(bring_backlog(&mut bench, &[(1, 'a', late), (1, RESET, late), (2, 'b', late)]), "a!b");
+    }
+    bench.wait(100);
+    assert_eq!(bring_backlog(&mut bench, &[(2, RESET, 0), (3, 'c', 0)]), "!c");
+}
+
+#[test]
+fn a_program_that_takes_long_over_an_abandoned_request_sees_no_newer_one() {
+    let mut bench = with_two_abandoned();
+    let [_, newer] = [0, 600].map(|it| after(&mut bench, it, Serving));
+    known_bug::shows("replay-at-once", newer.is_empty().then_some(()).ok_or(format!("it got {newer}")));
+}
+
+#[test]
+fn a_program_that_never_sleeps_gets_all_in_time() {
+    for (activity, share) in [(Computing, 250), (Serving, 500)] {
+        let mut bench = with_two_abandoned();
+        assert_eq!([0, share - 1, 1].map(|it| after(&mut bench, it, activity)), ["ab", "", "cd!!"]);
+        after(&mut bench, 500 - share, activity);
+        assert!(bench.ingress.is_idle());
+    }
+}
