@@ -63,6 +63,14 @@ fn random_faults_break_no_promise(size: Size) {
 }
 at_both_sizes!(random_faults_break_no_promise);
 
+#[test]
+fn random_faults_break_no_promise_to_impatient_clients() {
+    let options =
+        "--seed 3 --faults 5 --services 2 --rate 100 --impatient=100ms --only kill,pause,gateway,drain";
+    let (passed, printed) = campaign(options, None);
+    assert!(passed, "{printed}");
+}
+
 fn random_faults_break_no_promise_with_the_durabilities_swapped(size: Size) {
     assert_passes(size, 2);
 }

@@ -64,6 +64,7 @@ mod subscribers;
 mod system_files;
 mod turns;
 mod unaware_gateways;
+mod uneven;
 mod unlike;
 mod uploads;
 mod workers;

@@ -18,7 +18,7 @@ use super::host::Watch;
 use super::stage::{Loads, Stage, is_past_mending};
 use super::{Record, Run};
 use crate::dev::{Layout, Machine, Target, TemporaryLab};
-use crate::load::{Load, Plan, preload};
+use crate::load::{Impatience, Load, Plan, preload};
 use crate::parallel::at_once;
 
 /// Between episodes, so that each failover has fresh state to carry.
@@ -50,6 +50,8 @@ pub struct Settings {
     /// The busy connections to each service
     #[arg(long, default_value_t = 8)]
     connections: usize,
+    #[command(flatten)]
+    impatience: Impatience,
     /// The data in each service
     #[arg(long, default_value = "4M", value_parser = dispatch::parse_size)]
     heap: u64,
@@ -158,6 +160,7 @@ impl Round<'_> {
             rate: settings.rate,
             bursty: settings.bursty,
             connections: settings.connections,
+            impatience: settings.impatience,
             saves: 0.01,
             heap: Some(settings.heap),
             idle: 2,

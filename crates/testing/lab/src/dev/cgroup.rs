@@ -39,6 +39,10 @@ impl Cgroup {
         self.says("frozen 1")
     }
 
+    pub fn is_told_to_freeze(&self) -> bool {
+        fs::read_to_string(self.0.join("cgroup.freeze")).is_ok_and(|it| it.starts_with('1'))
+    }
+
     pub fn processes(&self) -> Vec<u32> {
         self.members("cgroup.procs")
     }

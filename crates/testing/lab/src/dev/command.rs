@@ -3,10 +3,11 @@
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use control::home::Home;
 use control::size::parse_node_memory;
 
+use super::unevenness::{Severity, Unevenness};
 use super::{Action, Lab, Layout, Machine, Target};
 
 /// Run a whole cluster on this machine, and break it
@@ -65,13 +66,23 @@ enum Command {
         #[arg(required = true, trailing_var_arg = true)]
         command: Vec<OsString>,
     },
-    /// Kill, pause or cut off machines, or bring them back
+    /// Kill, pause, slow or cut off machines, or bring them back
     Fault {
         action: Action,
         /// A node n1.., rack r1.., gateway g1.., etcd member e1.. or control daemon c1..; or all of a
         /// kind: nodes, gateways, etcd, control. A rack includes every kind of machine in it
         #[arg(required = true)]
         targets: Vec<Target>,
+        #[command(flatten)]
+        severity: Severity,
+    },
+    /// The process behind `fault slow` and `fault delay`
+    #[command(hide = true)]
+    Keep {
+        how: Unevenness,
+        machine: Machine,
+        #[command(flatten)]
+        severity: Severity,
     },
     /// Stop the cluster, and delete all that it kept
     Down,
@@ -119,7 +130,15 @@ pub fn command(home: &Home, arguments: Arguments) -> Result<()> {
             let error = std::process::Command::new(&command[0]).args(&command[1..]).exec();
             Err(error).with_context(|| format!("can't run {}", command[0].display()))
         }
-        Command::Fault { action, targets } => Lab::open(home)?.fault(action, &targets),
+        Command::Fault { action, targets, severity } => {
+            let is_graded = matches!(action, Action::Slow | Action::Delay);
+            ensure!(
+                is_graded || severity == Severity::default(),
+                "only `slow` and `delay` take those options"
+            );
+            Lab::open(home)?.fault_of(severity, action, &targets)
+        }
+        Command::Keep { how, machine, severity } => Lab::open(home)?.keep_uneven(machine, how, severity),
         Command::Down => Lab::down(home),
         Command::Prepare => Ok(super::system_files::fill_shared_store()?),
     }

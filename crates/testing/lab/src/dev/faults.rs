@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::boot::for_each_at_once;
 use super::cgroup::allow_missing;
 use super::switch::Cut;
+use super::unevenness::{Severity, Unevenness};
 use super::{Lab, Machine, Target};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -29,7 +30,11 @@ pub enum Action {
     Resume,
     /// Drop all packets to and from each target. The machines of a rack still reach each other
     Isolate,
-    /// End every cut and loss that touches the target
+    /// Take a share of its time, as a crowded host does
+    Slow,
+    /// Delay, reorder and repeat the packets that it sends
+    Delay,
+    /// End every cut, loss, slowness and delay that touches the target
     Heal,
 }
 
@@ -46,8 +51,16 @@ pub enum DiskFault {
 impl Lab {
     /// Strikes all targets at the same moment, and returns when the fault is in force.
     pub fn fault(&self, action: Action, targets: &[Target]) -> Result<()> {
+        self.fault_of(Severity::default(), action, targets)
+    }
+
+    pub fn fault_of(&self, severity: Severity, action: Action, targets: &[Target]) -> Result<()> {
         let machines = Vec::from_iter(self.machines_of(targets)?);
         let _lock = self.lock()?;
+        let make_uneven = |how| {
+            machines.iter().try_for_each(|machine| self.network(*machine).map(drop))?;
+            for_each_at_once(&machines, |machine| self.make_uneven(machine, how, severity))
+        };
         match action {
             Action::Kill => self.cut_power(&machines),
             Action::Restart => self.cut_power(&machines).and_then(|()| self.power_on(&machines)),
@@ -62,7 +75,12 @@ impl Lab {
             }
             Action::Resume => self.set_frozen(&machines, false),
             Action::Isolate => self.isolate(targets),
-            Action::Heal => self.change_cuts(|cuts| cuts.iter_mut().for_each(|cut| cut.heal(&machines))),
+            Action::Slow => make_uneven(Unevenness::Slow),
+            Action::Delay => make_uneven(Unevenness::Delay),
+            Action::Heal => {
+                self.make_even(&machines)?;
+                self.change_cuts(|cuts| cuts.iter_mut().for_each(|cut| cut.heal(&machines)))
+            }
         }
     }
 
@@ -89,6 +107,7 @@ impl Lab {
 
     pub fn heal_all(&self) -> Result<()> {
         let _lock = self.lock()?;
+        self.make_even(&self.layout().machines())?;
         self.change_cuts(Vec::clear)
     }
 
@@ -163,6 +182,7 @@ impl Lab {
         // sockets go nowhere.
         self.set_frozen(machines, true)?;
         self.switch()?.unplug(machines)?;
+        self.make_even(machines)?;
         for_each_at_once(machines, |machine| self.cgroup.child(machine).destroy())
     }
 

@@ -27,6 +27,7 @@ mod router;
 mod switch;
 mod system_files;
 mod temporary;
+mod unevenness;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -46,6 +47,7 @@ pub use namespace::{Namespace, Traffic};
 pub use oddity::Oddity;
 use serde::{Deserialize, Serialize};
 pub use temporary::{TemporaryFolder, TemporaryLab};
+pub use unevenness::Severity;
 
 pub(crate) use self::cgroup::Cgroup;
 use self::cgroup::allow_missing;

@@ -28,22 +28,38 @@ impl Chain {
         result
     }
 
-    /// Once every request is answered, a number that nobody got is an effect that nobody asked for.
-    pub fn finish(&self) -> Result<(), String> {
-        match self.ahead.len() {
-            0 => Ok(()),
-            later => Err(format!(
-                "history has a gap: nobody got answer {}, but {later} later ones",
-                self.last.sequence + 1
-            )),
+    /// Once every request is answered or given up, any further number is an effect that nobody asked for.
+    pub fn finish(&self, given_up: u64) -> Result<(), String> {
+        let (mut earlier, mut missing) = (&self.last, 0);
+        for later in self.ahead.values() {
+            match later.sequence.get() - earlier.sequence.get() - 1 {
+                0 => check_link(earlier, later)?,
+                gap if missing + gap <= given_up => {
+                    missing += gap;
+                    check_clocks(earlier, later)?;
+                }
+                _ => {
+                    let (lacking, later) = (earlier.sequence + 1, self.ahead.len());
+                    return Err(format!(
+                        "history has a gap: nobody got answer {lacking}, but {later} later ones"
+                    ));
+                }
+            }
+            earlier = later;
         }
+        Ok(())
     }
 }
 
 fn check_link(earlier: &Answer, later: &Answer) -> Result<(), String> {
-    let fault = if later.previous != earlier.hash {
-        "history forked"
-    } else if later.monotonic_ns < earlier.monotonic_ns {
+    if later.previous != earlier.hash {
+        return Err(format!("history forked between answers {} and {}", earlier.sequence, later.sequence));
+    }
+    check_clocks(earlier, later)
+}
+
+fn check_clocks(earlier: &Answer, later: &Answer) -> Result<(), String> {
+    let fault = if later.monotonic_ns < earlier.monotonic_ns {
         "the monotonic clock went back"
     } else if later.wall_ns < earlier.wall_ns {
         "the wall clock went back"
@@ -73,8 +89,17 @@ mod tests {
     }
 
     fn verdict(answers: &[Answer]) -> String {
+        verdict_with(0, answers)
+    }
+
+    fn verdict_with(given_up: u64, answers: &[Answer]) -> String {
         let mut chain = Chain::after(answer(1));
-        answers.iter().try_for_each(|answer| chain.add(*answer)).and(chain.finish()).err().unwrap_or_default()
+        answers
+            .iter()
+            .try_for_each(|answer| chain.add(*answer))
+            .and(chain.finish(given_up))
+            .err()
+            .unwrap_or_default()
     }
 
     #[test]
@@ -83,6 +108,13 @@ mod tests {
         assert!(verdict(&[2, 2].map(answer)).contains("forked"));
         assert!(verdict(&[3, 3, 2].map(answer)).contains("forked"));
         assert!(verdict(&[2, 4].map(answer)).contains("gap"));
+    }
+
+    #[test]
+    fn each_request_that_was_given_up_excuses_one_missing_answer_and_no_fork() {
+        assert_eq!(verdict_with(2, &[3, 5, 6].map(answer)), "");
+        assert!(verdict_with(2, &[3, 6].map(answer)).contains("gap"));
+        assert!(verdict_with(2, &[answer(3), Answer { previous: 0.into(), ..answer(4) }]).contains("forked"));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! What each answer of one service must be.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::SystemTime;
 
@@ -23,13 +23,33 @@ pub(super) struct Checker {
     /// The stamp that each key had at its last answer. A hash map would stall the load when it grows.
     values: BTreeMap<u64, u64>,
     chain: Option<Chain>,
+    given_up: u64,
+    /// The keys and stamps of writes that were given up, and have not shown yet. Each may take effect once.
+    in_doubt: BTreeSet<(u64, u64)>,
+    /// How many of those have replaced a newer write.
+    pub late_writes: u64,
 }
 
 impl Checker {
     /// `last_answer` is `dispatch`'s, from before the run.
     pub fn new(last_answer: Option<Answer>) -> Self {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
-        Self { stamps: now..now, values: BTreeMap::new(), chain: last_answer.map(Chain::after) }
+        let (values, given_up, in_doubt, late_writes) = Default::default();
+        Self {
+            stamps: now..now,
+            values,
+            chain: last_answer.map(Chain::after),
+            given_up,
+            in_doubt,
+            late_writes,
+        }
+    }
+
+    pub fn give_up(&mut self, request: Request) {
+        self.given_up += 1;
+        if let Request::Set { key, stamp } = request {
+            self.in_doubt.insert((key, stamp));
+        }
     }
 
     pub fn fresh_stamp(&mut self) -> u64 {
@@ -64,6 +84,10 @@ impl Checker {
         let found = stamp_of(key, value)?;
         match self.values.insert(key, written.unwrap_or(found)) {
             Some(expected) if found == expected => Ok(()),
+            expected if self.in_doubt.remove(&(key, found)) => {
+                self.late_writes += u64::from(expected.is_some_and(|newer| found < newer));
+                Ok(())
+            }
             None if !self.stamps.contains(&found) => Ok(()),
             Some(expected) if found < expected => {
                 Err(format!("lost update: key {key} has stamp {found}, not {expected}"))
@@ -73,6 +97,37 @@ impl Checker {
     }
 
     pub fn finish(&self) -> Result<(), String> {
-        self.chain.as_ref().map_or(Ok(()), Chain::finish)
+        self.chain.as_ref().map_or(Ok(()), |chain| chain.finish(self.given_up))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: u64 = 7;
+
+    fn finds(checker: &mut Checker, found: u64, written: Option<u64>) -> Result<(), String> {
+        checker.check_value(KEY, &stamped_value(KEY, found), written)
+    }
+
+    #[test]
+    fn a_write_that_was_given_up_may_take_effect_once_and_counts_if_it_follows_a_newer_one() {
+        let mut checker = Checker::new(None);
+        let [old, new, newest] = [(); 3].map(|()| checker.fresh_stamp());
+        checker.give_up(Request::Set { key: KEY, stamp: old });
+        finds(&mut checker, 0, Some(new)).unwrap();
+        finds(&mut checker, old, Some(newest)).unwrap();
+        assert_eq!(checker.late_writes, 1);
+        assert!(finds(&mut checker, old, None).unwrap_err().contains("lost update"));
+    }
+
+    #[test]
+    fn a_write_that_was_given_up_excuses_no_loss_of_a_confirmed_one() {
+        let mut checker = Checker::new(None);
+        let [confirmed, given_up] = [(); 2].map(|()| checker.fresh_stamp());
+        finds(&mut checker, 0, Some(confirmed)).unwrap();
+        checker.give_up(Request::Set { key: KEY, stamp: given_up });
+        assert!(finds(&mut checker, 0, None).unwrap_err().contains("lost update"));
     }
 }

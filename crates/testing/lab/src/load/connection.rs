@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
@@ -115,6 +115,13 @@ impl Connection {
     pub fn close(&mut self, now: Instant) {
         self.closing = true;
         self.waiting_since.get_or_insert(now);
+    }
+
+    /// Resets it, and returns what had no answer.
+    pub fn abort(self) -> VecDeque<Asked> {
+        // If it has failed already, there is nothing to reset.
+        _ = sockopt::set_socket_linger(&self.stream, Some(Duration::ZERO));
+        self.unanswered
     }
 
     pub fn flush(&mut self) -> io::Result<()> {

@@ -22,7 +22,7 @@ use super::{Protocol, Target};
 const BATCH: usize = 256;
 const KEYS_IN_FLIGHT: usize = 1000;
 
-/// One answered request. Times are since 1970.
+/// One request that was answered or given up. Times are since 1970.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub target: Target,
@@ -34,6 +34,9 @@ pub struct Entry {
     pub request: Request,
     pub intended_us: u64,
     pub answered_us: u64,
+    /// Its client reset the connection. Then `answered_us` is when the next connection got its first answer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_given_up: bool,
     /// The stamp of the value that a `get` or `set` found.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub found: Option<u64>,
@@ -64,7 +67,8 @@ impl Recorder {
         Self { target, writer, batch: Vec::new() }
     }
 
-    pub fn add(&mut self, connection: usize, asked: &Asked, reply: &Reply, now: Instant) {
+    /// With no `reply`, it was given up.
+    pub fn add(&mut self, connection: usize, asked: &Asked, reply: Option<&Reply>, now: Instant) {
         if self.writer.is_none() {
             return;
         }
@@ -75,11 +79,14 @@ impl Recorder {
             request: asked.request,
             intended_us: unix_time(asked.intended).as_micros() as u64,
             answered_us: unix_time(now).as_micros() as u64,
-            found: match (asked.request, reply.payload) {
-                (Request::Get { key } | Request::Set { key, .. }, Ok(value)) => stamp_of(key, value).ok(),
+            is_given_up: reply.is_none(),
+            found: match (asked.request, reply.map(|reply| reply.payload)) {
+                (Request::Get { key } | Request::Set { key, .. }, Some(Ok(value))) => {
+                    stamp_of(key, value).ok()
+                }
                 _ => None,
             },
-            link: reply.link.map(|answer| Link {
+            link: reply.and_then(|reply| reply.link).map(|answer| Link {
                 sequence: answer.sequence.get(),
                 random: answer.random.get(),
                 monotonic_ns: answer.monotonic_ns.get(),
@@ -123,8 +130,9 @@ pub fn check_saved(history: &Path, patience: Duration) -> Result<usize> {
     // For each target, the stamp of each key's last write, or of each save under itself.
     let mut confirmed: BTreeMap<Target, BTreeMap<u64, u64>> = BTreeMap::new();
     for entry in read_history(history)? {
-        let Entry { target, request, found, .. } = entry?;
+        let Entry { target, request, found, is_given_up, .. } = entry?;
         let (name, stamp) = match (target.protocol, request) {
+            _ if is_given_up => continue,
             (Protocol::Dispatch, Request::Save { stamp }) => (stamp, stamp),
             (Protocol::Redis, Request::Set { key, stamp }) if found.is_some() => (key, stamp),
             _ => continue,

@@ -1,4 +1,4 @@
-//! The load generator. It never reconnects, and it checks every answer.
+//! The load generator. It checks every answer, and reconnects only if it is told to be impatient.
 //!
 //! Each key is used on one connection only, and a write returns the value that it replaces. So there
 //! is exactly one right answer to every request, and a lost or repeated write shows in the next
@@ -33,7 +33,7 @@ pub use self::command::{Arguments, command};
 pub use self::dump::write_redis_dump;
 pub use self::history::{Entry, Link, check_saved, read_history};
 use self::outages::Outages;
-pub use self::plan::{Plan, Protocol, Target};
+pub use self::plan::{Impatience, Plan, Protocol, Target};
 pub use self::prepare::{dirtied_bytes, preload};
 pub use self::report::{
     Figures, Latency, Report, Second, ServiceReport, Stall, Violation, ViolationKind, Wait,

@@ -83,6 +83,16 @@ impl TryFrom<String> for Target {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Impatience {
+    /// Reset a main connection when a request has waited this long, and open another [default: 1s]
+    // Breeds the load that follows a real stall. Off because the answers that are given up go unchecked. Turn it on
+    // beside faults. See journal/impatient-clients.md.
+    #[arg(long = "impatient", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "1s")]
+    pub timeout: Option<Duration>,
+}
+
 /// Every number is for each target.
 #[derive(Clone, Debug, Parser)]
 pub struct Plan {
@@ -98,6 +108,8 @@ pub struct Plan {
     /// The main connections, which are long-lived and pipelined
     #[arg(long, default_value_t = 64)]
     pub connections: usize,
+    #[command(flatten)]
+    pub impatience: Impatience,
     /// The skew of the keys' popularity; 0 is uniform
     #[arg(long, default_value_t = 0.99)]
     pub zipf: f64,
@@ -172,6 +184,7 @@ impl Plan {
             self.connections > 0 && self.closed_loop != Some(0),
             "--connections and --closed-loop start at 1"
         );
+        ensure!(self.impatience.timeout != Some(Duration::ZERO), "--impatient needs a time above 0");
         ensure!(self.zipf >= 0.0, "--zipf can't be negative");
         let shares = [self.writes, self.saves, self.writes + self.saves];
         ensure!(

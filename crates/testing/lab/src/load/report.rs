@@ -76,6 +76,12 @@ pub struct Figures {
     pub unanswered: u64,
     /// Requests' waits and connections' silences beyond the plan's `max_stall`.
     pub long_stalls: u64,
+    /// Requests that impatient clients gave up. Each counts as having waited until its client next got an answer.
+    #[serde(default)]
+    pub given_up: u64,
+    /// Of those, the writes that replaced a newer one. A server that reads in its own order does that on Linux too.
+    #[serde(default)]
+    pub late_writes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -219,13 +225,26 @@ impl Tally {
     pub fn answered(&mut self, intended: Option<Instant>, now: Instant) {
         self.report.figures.checked += 1;
         if let Some(intended) = intended {
-            self.judge_wait("a request waited", intended, now);
+            self.waited(intended, now, true);
         }
-        let Some(latency) =
-            intended.filter(|intended| self.is_measured(*intended)).map(|intended| now - intended)
-        else {
+    }
+
+    /// The client that gave this request up is served again.
+    pub fn given_up(&mut self, intended: Instant, now: Instant) {
+        self.report.figures.given_up += 1;
+        self.waited(intended, now, false);
+    }
+
+    pub fn note_late_writes(&mut self, count: u64) {
+        self.report.figures.late_writes = count;
+    }
+
+    fn waited(&mut self, intended: Instant, now: Instant, is_answered: bool) {
+        self.judge_wait("a request waited", intended, now);
+        if !self.is_measured(intended) {
             return;
-        };
+        }
+        let latency = now - intended;
         self.latencies.record(latency);
         self.report.waits.extend(self.keep_waits.then(|| Wait { due: now - latency, answered: now }));
         let (unix_second, latency_ms) = (unix_time(now).as_secs(), milliseconds(latency));
@@ -234,8 +253,11 @@ impl Tally {
             timeline.push(Second { unix_second, ..Second::default() });
         }
         let second = timeline.last_mut().expect("it has this second");
-        second.answers += 1;
-        second.mean_ms += (latency_ms - second.mean_ms) / second.answers as f64;
+        if is_answered {
+            self.report.figures.answers += 1;
+            second.answers += 1;
+            second.mean_ms += (latency_ms - second.mean_ms) / second.answers as f64;
+        }
         second.max_ms = second.max_ms.max(latency_ms);
         if self.histograms {
             let bucket = (latency.as_micros() as f64).log2() * BUCKETS_A_DOUBLING;
@@ -305,7 +327,7 @@ impl Report {
         let (mut latencies, mut send_lags, mut total) = (Spread::new(), Spread::new(), Figures::default());
         for tally in &mut tallies {
             let figures = &mut tally.report.figures;
-            (figures.answers, figures.latency) = (tally.latencies.0.len(), tally.latencies.latency());
+            figures.latency = tally.latencies.latency();
             if !tally.measured_for.is_zero() {
                 figures.answers_per_second = figures.answers as f64 / tally.measured_for.as_secs_f64();
             }
@@ -333,6 +355,8 @@ impl Figures {
         self.wrong_answers += other.wrong_answers;
         self.unanswered += other.unanswered;
         self.long_stalls += other.long_stalls;
+        self.given_up += other.given_up;
+        self.late_writes += other.late_writes;
     }
 }
 
@@ -369,6 +393,9 @@ impl fmt::Display for Report {
             writeln!(out, "own send lag   {}", self.send_lag)?;
         }
         writeln!(out, "longest stall  {:.1} ms", total.longest_stall_ms)?;
+        if total.given_up > 0 {
+            writeln!(out, "given up       {}; {} replaced a newer write", total.given_up, total.late_writes)?;
+        }
         writeln!(out, "resets         {}", total.resets)?;
         writeln!(out, "wrong answers  {}", total.wrong_answers)?;
         write!(out, "unanswered     {}", total.unanswered)?;

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::arrivals::Bursts;
 use super::checker::Checker;
 use super::codec::Request;
-use super::connection::{Connection, Reading};
+use super::connection::{Asked, Connection, Reading};
 use super::history::{Entry, Recorder};
 use super::prepare::Prepared;
 use super::report::{Tally, ViolationKind};
@@ -71,6 +71,8 @@ struct Client {
     /// When it takes its next sip, or opens its next connection.
     resting_until: Option<Instant>,
     to_read_back: Vec<u64>,
+    /// What it has given up since its last answer.
+    given_up: Vec<Asked>,
 }
 
 /// What a service needs of its worker.
@@ -90,6 +92,8 @@ pub(super) struct Service {
     clients: Vec<Client>,
     /// When the next request is due, or in other phases the next look at the clients.
     next_tick: Option<Instant>,
+    /// When impatient clients next look at their watches.
+    next_timeouts: Option<Instant>,
     last_heard: Instant,
 
     keys: u64,
@@ -125,9 +129,16 @@ impl Service {
             target,
             phase: Phase::Connecting,
             clients: kinds
-                .map(|kind| Client { kind, connection: None, resting_until: None, to_read_back: Vec::new() })
+                .map(|kind| Client {
+                    kind,
+                    connection: None,
+                    resting_until: None,
+                    to_read_back: Vec::new(),
+                    given_up: Vec::new(),
+                })
                 .collect(),
             next_tick: None,
+            next_timeouts: None,
             last_heard: Instant::now(),
             keys: prepared.keys,
             ranks: Zipf::new(prepared.keys as f64, plan.zipf)?,
@@ -161,7 +172,7 @@ impl Service {
 
     pub fn next_deadline(&self) -> Option<Instant> {
         let rests = self.clients[self.side_clients()].iter().filter_map(|client| client.resting_until);
-        rests.chain(self.next_tick).min()
+        rests.chain(self.next_tick).chain(self.next_timeouts).min()
     }
 
     pub fn start(&mut self, io: &mut Io) {
@@ -186,6 +197,8 @@ impl Service {
             self.progress.started.fetch_add(1, Ordering::Relaxed);
         }
         (self.phase, self.last_heard, self.next_tick) = (phase, now, Some(now + PHASE_TICK));
+        self.next_timeouts =
+            self.plan.impatience.timeout.filter(|_| phase == Phase::Running).map(|it| now + it);
         match phase {
             Phase::Connecting => {}
             Phase::Running => {
@@ -226,6 +239,7 @@ impl Service {
         if let (false, Err(detail)) = (self.tally.has_lost_answers(), self.checker.finish()) {
             self.tally.violation(ViolationKind::WrongAnswer, detail);
         }
+        self.tally.note_late_writes(self.checker.late_writes);
         self.recorder.flush();
     }
 
@@ -234,6 +248,10 @@ impl Service {
             if self.clients[index].resting_until.take_if(|until| *until <= now).is_some() {
                 self.serve(index, io);
             }
+        }
+        if self.next_timeouts.is_some_and(|due| due <= now) {
+            self.next_timeouts = Some(now + PHASE_TICK);
+            (0..self.plan.connections).for_each(|index| self.reconnect_if_overdue(index, now, io));
         }
         while let Some(due) = self.next_tick.filter(|due| *due <= now) {
             if self.phase == Phase::Running {
@@ -245,6 +263,24 @@ impl Service {
                 self.end_phase_if_answered(now, io);
             }
         }
+    }
+
+    fn reconnect_if_overdue(&mut self, index: usize, now: Instant, io: &mut Io) {
+        let is_overdue = |connection: &mut Connection| {
+            let oldest = connection.unanswered.front().zip(self.plan.impatience.timeout);
+            oldest.is_some_and(|(asked, timeout)| asked.intended + timeout <= now)
+        };
+        let Some(connection) = self.clients[index].connection.take_if(is_overdue) else { return };
+        let silent_since = connection.waiting_since;
+        for asked in connection.abort() {
+            self.checker.give_up(asked.request);
+            self.clients[index].given_up.push(asked);
+        }
+        self.open(index, &GREETING, io);
+        if let Some(connection) = &mut self.clients[index].connection {
+            connection.waiting_since = silent_since;
+        }
+        self.go_on(index, io);
     }
 
     fn end_phase_if_answered(&mut self, now: Instant, io: &mut Io) {
@@ -334,10 +370,14 @@ impl Service {
                 client.kind == Kind::Main && matches!(self.phase, Phase::Running | Phase::Draining);
             let limit = if client.kind.reads_slowly() { SIP } else { usize::MAX };
             let result = connection.read(limit, io.buffer, |asked, reply, now| {
+                for earlier in client.given_up.drain(..) {
+                    self.recorder.add(index, &earlier, None, now);
+                    self.tally.given_up(earlier.intended, now);
+                }
                 if let Err(detail) = self.checker.check(asked.request, asked.digest, reply) {
                     self.tally.violation(ViolationKind::WrongAnswer, detail);
                 }
-                self.recorder.add(index, &asked, reply, now);
+                self.recorder.add(index, &asked, Some(reply), now);
                 self.tally.answered(measured.then_some(asked.intended), now);
                 self.counts.answers.fetch_add(measured.into(), Ordering::Relaxed);
             });

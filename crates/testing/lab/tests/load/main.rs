@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use dispatch::{Mode, Pattern, Settings};
-use lab::load::{Load, Plan, Protocol, Report, Target, ViolationKind, check_saved, read_history};
+use lab::load::{Impatience, Load, Plan, Protocol, Report, Target, ViolationKind, check_saved, read_history};
 
 use crate::meddler::{Fault, meddle};
 
@@ -161,6 +161,25 @@ fn a_connection_that_falls_silent_is_a_stall_and_is_unanswered() {
     assert_caught(&report, ViolationKind::Unanswered, "still waits");
     assert_caught(&report, ViolationKind::LongStall, "stalled");
     assert!(report.total.longest_stall_ms >= 2000.0);
+}
+
+#[test]
+fn an_impatient_client_leaves_a_silent_connection_and_its_wait_still_counts() {
+    let (redis, timeout) = (Redis::start(), Duration::from_millis(300));
+    let plan = Plan { connections: 1, impatience: Impatience { timeout: Some(timeout) }, ..small_plan() };
+    for server in [redis.target, dispatch(Mode::Pool, None)] {
+        let armed = Box::leak(Box::new(AtomicBool::new(false)));
+        let load = Load::start(&[meddle(server, Fault::Hang, armed)], &plan).unwrap();
+        armed.store(true, Ordering::Relaxed);
+        load.wait_for_answers(500).unwrap();
+        let report = load.finish().unwrap();
+        let least = timeout.as_millis() as f64;
+        assert!(report.ok && report.total.given_up > 0, "{report}");
+        assert!(
+            report.total.latency.max_ms >= least * 0.99 && report.total.longest_wait_ms >= least,
+            "{report}"
+        );
+    }
 }
 
 #[test]

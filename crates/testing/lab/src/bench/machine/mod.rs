@@ -48,6 +48,8 @@ pub struct Arguments {
     /// Long-lived, pipelined connections to each service
     #[arg(long, default_value_t = 64)]
     connections: usize,
+    #[command(flatten)]
+    impatience: crate::load::Impatience,
     /// What Java allocates in a second at 4,000 requests a second, beyond its needs
     #[arg(long, value_name = "SIZE", default_value = "0", value_parser = dispatch::parse_size)]
     garbage: u64,
@@ -215,6 +217,7 @@ impl<'a> Machine<'a> {
             rate,
             bursty: !self.arguments.even,
             connections: self.arguments.connections,
+            impatience: self.arguments.impatience,
             warm_up: self.arguments.warm_up,
             patience: PATIENCE,
             seed: rand::random(),

@@ -161,7 +161,7 @@ pub fn check(record: &Record) -> Result<Verdict> {
         answers::check(&history, is_complete, &mut findings);
         verdict.counts.fenced_packets +=
             output::check(&packets, &testimony, run.clock_error_micros, &mut findings);
-        streams::check(&packets, &testimony, &mut findings);
+        streams::check(&packets, &history, &testimony, &mut findings);
         let circumstances = Circumstances::new(&run, name, &testimony);
         let sendings = sendings.remove(&address).unwrap_or_default();
         verdict.stalls.extend(waits::check(&history, load, &sendings, &circumstances, &mut findings));

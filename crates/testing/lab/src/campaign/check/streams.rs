@@ -12,6 +12,8 @@ use super::packets::Packet;
 use super::testimony::{EpochId, Testimony};
 use super::{Findings, Promise};
 use crate::campaign::clients::FORGED_PORTS;
+use crate::campaign::record::Micros;
+use crate::load::Entry;
 
 /// No window is as large, so a byte that far ahead is from another connection.
 const FURTHEST_JUMP: usize = 64 << 20;
@@ -22,7 +24,9 @@ struct Stream {
     start: TcpSeqNumber,
     /// `None` is a byte that was lost before the gateway, and has not come again yet.
     bytes: Vec<Option<u8>>,
+    began: Micros,
     has_fin: bool,
+    is_aborted: bool,
     latest: Option<Knowledge>,
 }
 
@@ -36,9 +40,11 @@ struct Knowledge {
 
 type Breach = (Promise, String);
 
-pub fn check(packets: &[Packet], testimony: &Testimony, findings: &mut Findings) {
+pub fn check(packets: &[Packet], history: &[Entry], testimony: &Testimony, findings: &mut Findings) {
     // A client uses its ports again, and a late segment may be for an earlier connection.
     let mut connections: HashMap<(u16, SocketAddrV4), Vec<Stream>> = HashMap::new();
+    let mut given_up: HashMap<u16, Vec<&Entry>> = HashMap::new();
+    history.iter().filter(|it| it.is_given_up).for_each(|it| given_up.entry(it.port).or_default().push(it));
     for packet in packets {
         let ip = Ipv4Packet::new_unchecked(&packet.bytes[..]);
         let segment =
@@ -50,7 +56,16 @@ pub fn check(packets: &[Packet], testimony: &Testimony, findings: &mut Findings)
             Some([only]) => Some(only.epoch),
             _ => None,
         };
-        if let Err((promise, detail)) = follow(streams, &segment, epoch) {
+        // Its client has reset it, so a reset may answer what was still on its way.
+        let mut last_requests = given_up.get(&client.port()).into_iter().flatten();
+        let is_aborted = |stream: &&mut Stream| {
+            last_requests.any(|it| it.intended_us <= packet.micros && stream.began <= it.answered_us)
+        };
+        streams.last_mut().filter(is_aborted).into_iter().for_each(|stream| stream.is_aborted = true);
+        let known = streams.len();
+        let outcome = follow(streams, &segment, epoch);
+        streams[known..].iter_mut().for_each(|stream| stream.began = packet.micros);
+        if let Err((promise, detail)) = outcome {
             findings.add(promise, packet.micros, format!("to {client}: {detail}"));
         }
     }
@@ -64,7 +79,14 @@ fn follow(
     let first = segment.seq_number() + usize::from(segment.syn());
     if segment.syn() && streams.iter().all(|stream| stream.start != first) {
         let is_in_use = streams.last().is_some_and(|stream| stream.is_open());
-        streams.push(Stream { start: first, bytes: Vec::new(), has_fin: false, latest: None });
+        streams.push(Stream {
+            start: first,
+            bytes: Vec::new(),
+            began: 0,
+            has_fin: false,
+            is_aborted: false,
+            latest: None,
+        });
         return breach_if(is_in_use, Promise::NoReset, "a second SYN-ACK, with another sequence number");
     }
     let is_known = !streams.is_empty();
@@ -87,7 +109,7 @@ fn follow(
 impl Stream {
     /// A stray SYN may start a handshake that no client wants. If one did want it, its load reports the reset.
     fn is_open(&self) -> bool {
-        !self.bytes.is_empty() && !self.has_fin
+        !self.bytes.is_empty() && !self.has_fin && !self.is_aborted
     }
 
     fn offset_of(&self, number: TcpSeqNumber) -> Option<usize> {

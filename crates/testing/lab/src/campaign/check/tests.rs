@@ -74,7 +74,7 @@ impl Story {
     fn broken(&self) -> Vec<Promise> {
         let mut findings = Findings::about(service());
         output::check(&self.packets, &self.testimony, 0, &mut findings);
-        streams::check(&self.packets, &self.testimony, &mut findings);
+        streams::check(&self.packets, &[], &self.testimony, &mut findings);
         findings.list.iter().map(|finding| finding.promise).collect()
     }
 
@@ -352,6 +352,7 @@ fn entry(request: Request, found: u64) -> Entry {
         request,
         intended_us: 0,
         answered_us: 0,
+        is_given_up: false,
         found: Some(found),
         link: None,
     }
@@ -369,6 +370,20 @@ fn a_history_shows_lost_and_repeated_writes() {
     assert_eq!(broken(&[(set, 0), (get, 5)]), None);
     assert_eq!(broken(&[(set, 0), (get, 0)]), Some(Promise::NoForgottenAnswer));
     assert_eq!(broken(&[(set, 5)]), Some(Promise::NoDuplicateEffect));
+}
+
+#[test]
+fn a_write_that_was_given_up_may_show_once_in_a_history() {
+    let (set, get) = (|stamp| Request::Set { key: 1, stamp }, Request::Get { key: 1 });
+    let broken = |later: &[Entry]| {
+        let earlier = [entry(set(4), 0), Entry { is_given_up: true, found: None, ..entry(set(5), 0) }];
+        let mut findings = Findings::about(service());
+        answers::check(&[&earlier, later].concat(), true, &mut findings);
+        findings.list.first().map(|finding| finding.promise)
+    };
+    assert_eq!(broken(&[entry(get, 4), entry(get, 5)]), None);
+    assert_eq!(broken(&[entry(get, 0)]), Some(Promise::NoForgottenAnswer));
+    assert_eq!(broken(&[entry(set(6), 5), entry(get, 5)]), Some(Promise::NoForgottenAnswer));
 }
 
 #[test]
