@@ -52,6 +52,7 @@ def main():
     option("--large", type=int, default=0, help="how many of the services have a heap of 2G")
     option("--programs", required=True, help="the folder with understudy, understudy-lab and dispatch on every machine")
     option("--understudy", help="another version to measure")
+    option("--node-option", dest="node_options", action="append", default=[], help="for every node; repeatable")
     option("--data", default="/var/lib/understudy-fleet")
     option("--logs", default="/var/log/understudy-fleet")
 
@@ -64,6 +65,7 @@ def main():
         option("name", nargs="?", default=function.__name__, help="of this run, in the report")
         option("--rate", type=int, default=2000)
         option("--seconds", type=int, default=20)
+    option("--impatient", action="store_true", help="clients reset a connection after 1 s, and open another")
     option("--lose", metavar="RACK")
     option("--drain", type=addresses, metavar="NODE,...")
     option("--after", type=int, default=25, help="the second of the load in which either of those begins")

@@ -12,7 +12,7 @@ from plan import CLIENT_NETWORK, CONTROL_MACHINES, SERVICE_NETWORK
 
 NAMESPACE = "understudy-fleet"
 IN_NAMESPACE = ["ip", "netns", "exec", NAMESPACE]
-DEVICE = "understudy0"
+DEVICE = "fleet-clients"
 
 
 def up(plan, link):
@@ -24,9 +24,11 @@ def up(plan, link):
         if number <= CONTROL_MACHINES:
             launch(plan, "etcd", f"e{number}")
             launch(plan, "control", f"c{number}")
-        launch(plan, "node", name, "--link-mbit", link * 8, "--rebuild-rate", link * 1_000_000 // 3)
-    elif launch(plan, "gateway", name, "--clients", CLIENT_NETWORK):
-        give_device_to_clients(plan)
+        rates = ["--link-mbit", link * 8, "--rebuild-rate", link * 1_000_000 // 3]
+        launch(plan, "node", name, *rates, *plan.node_options)
+    else:
+        connect_clients(plan)
+        launch(plan, "gateway", name, "--clients", CLIENT_NETWORK)
 
 
 def start(plan):
@@ -64,16 +66,15 @@ def lose_power(plan):
 
 
 def launch(plan, role, name, *options):
-    """Returns whether it was not running."""
+    """Unless it is running."""
     pid_file, home = plan.data / f"{role}.pid", plan.data / f"{role}-home"
     if pid_file.exists():
-        return False
+        return
     shutil.copytree(plan.home / "issued" / f"{role}-{name}", home, dirs_exist_ok=True)
     words = map(str, [plan.understudy, role, "--home", home, "--data", plan.data / role, *options])
     with open(plan.logs / f"{role}.log", "a") as log:
         daemon = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
     pid_file.write_text(str(daemon.pid))
-    return True
 
 
 def kill_daemons(plan):
@@ -89,15 +90,20 @@ def set_reachable(plan, is_reachable):
     subprocess.run(["ip", "-force", "-batch", "-"], input=lines.encode(), capture_output=True, check=not is_reachable)
 
 
-def give_device_to_clients(plan):
-    """In a namespace of their own, no packet for a service can take a default route."""
-    wait_for("the gateway's route", lambda: DEVICE.encode() in run("ip", "route", "show", SERVICE_NETWORK))
+def connect_clients(plan):
+    """In a namespace of their own, no packet for a service can take a default route, nor can one for a client."""
+    if NAMESPACE.encode() in run("ip", "netns", "list"):
+        return
+    outside, inside = (CLIENT_NETWORK[2 * plan.me["index"] + end] for end in (1, 2))
+    for network in SERVICE_NETWORK, CLIENT_NETWORK:
+        run("ip", "route", "replace", "blackhole", network, "metric", 1000)
+    run("sysctl", "-qw", "net.ipv4.ip_forward=1")
     run("ip", "netns", "add", NAMESPACE)
-    run("ip", "link", "set", DEVICE, "netns", NAMESPACE)
-    run(*IN_NAMESPACE, "tc", "qdisc", "replace", "dev", DEVICE, "root", "noqueue")
-    run(*IN_NAMESPACE, "ip", "address", "add", CLIENT_NETWORK[plan.me["index"] + 1], "dev", DEVICE)
-    run(*IN_NAMESPACE, "ip", "link", "set", DEVICE, "up")
-    run(*IN_NAMESPACE, "ip", "route", "add", SERVICE_NETWORK, "dev", DEVICE)
+    run("ip", "link", "add", DEVICE, "type", "veth", "peer", "name", DEVICE, "netns", NAMESPACE)
+    for prefix, own, peer in ([], outside, inside), (IN_NAMESPACE, inside, outside):
+        run(*prefix, "ip", "address", "add", own, "peer", peer, "dev", DEVICE)
+        run(*prefix, "ip", "link", "set", DEVICE, "up")
+    run(*IN_NAMESPACE, "ip", "route", "add", SERVICE_NETWORK, "via", outside)
 
 
 def ask(plan, what):

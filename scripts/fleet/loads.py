@@ -35,7 +35,7 @@ def native(plan, name, rate, seconds):
     measure(plan, name, rate, seconds, [], targets)
 
 
-def load(plan, name, rate, seconds, lose, drain, after):
+def load(plan, name, rate, seconds, impatient, lose, drain, after):
     """Load the services, and perhaps lose a rack or drain nodes meanwhile."""
     targets = []
     if not plan.is_server:
@@ -44,7 +44,7 @@ def load(plan, name, rate, seconds, lose, drain, after):
     loss = time.time() + WARM_UP + after if lose and plan.me.get("rack") == lose else None
     with ThreadPoolExecutor() as thread:
         drained = drain and plan.is_operator and thread.submit(time_drain, plan, drain, WARM_UP + after)
-        measure(plan, name, rate, seconds, daemons.IN_NAMESPACE, targets, loss, watches=plan.is_operator)
+        measure(plan, name, rate, seconds, daemons.IN_NAMESPACE, targets, loss, plan.is_operator, impatient)
     if drained:
         print(f"the drain took {drained.result():.0f} s")
         plan.order("undrain", *drain)
@@ -67,7 +67,7 @@ def start_natively(plan, service, port):
         pid_file.write_text(str(subprocess.Popen(words, start_new_session=True, **quiet).pid))
 
 
-def measure(plan, name, rate, seconds, prefix, targets, loss=None, watches=False):
+def measure(plan, name, rate, seconds, prefix, targets, loss=None, watches=False, impatient=False):
     began, done, meter, witnesses = time.time(), threading.Event(), Meter(), Witnesses()
     record = {"machine": plan.me, "cores": os.cpu_count(), "rate": rate, "usage": [], "status": []}
 
@@ -87,6 +87,7 @@ def measure(plan, name, rate, seconds, prefix, targets, loss=None, watches=False
         words = [*prefix, f"{plan.programs}/understudy-lab", "load", "--bursty", "--json", "--histograms"]
         words += ["--rate", rate, "--warm-up", f"{WARM_UP}s", "--duration", f"{seconds}s", "--max-stall", "3s"]
         words += ["--threads", max(os.cpu_count() // 2, 1), "--seed", plan.me["index"] << 16]
+        words += ["--impatient"] * impatient
         words += [f"dispatch://{target}" for target in targets]
         record["load"] = json.loads(subprocess.run(map(str, words), stdout=subprocess.PIPE).stdout)
     done.set()

@@ -20,6 +20,7 @@ mod files;
 mod first_files;
 mod five_replicas;
 mod fleet;
+mod fleet_script;
 mod gateways;
 mod harness;
 mod images;

@@ -46,6 +46,7 @@ pub use layout::{Layout, Machine, Target};
 pub use namespace::{Namespace, Traffic};
 pub use oddity::Oddity;
 use serde::{Deserialize, Serialize};
+pub use system_files::shared_store;
 pub use temporary::{TemporaryFolder, TemporaryLab};
 pub use unevenness::Severity;
 
