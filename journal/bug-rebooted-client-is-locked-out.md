@@ -10,3 +10,4 @@
 - **Test.** `twins::a_port_is_not_called_taken_*`, `twins::the_machine_that_the_carrier_*`, `twins::what_asks_*` and `twins::*a_reset_counts_for_*`, in `replica`; `provenance::a_gateway_with_no_realm_*`, in `tcp`.
 - **Cost.** A probe for each tried gateway, and a round trip. A connection that has been idle since the release, and that no gateway remembers, is as open to another machine's reset as it was then. So is one of the shared realm, while none of its gateways has spoken to the primary.
   A peer that is still in its handshake answers such a probe with a reset too.
+- **Since then,** [a realm is required](required-realms.md), and the echoes are gone.

@@ -20,3 +20,4 @@
   The packets are the same for as long as the carrier is away. To wait costs the first case time, and to believe costs the second its connection.
 - **Weighed, and not built.** To believe that reset after some seconds: a gateway may be away for longer. To ping each client through each gateway beforehand, and see by which the answers come: many answer no ping, and a new gateway would have no proof.
   To take gateways that one router checks for one realm: two sites' routers may have one address too, so routers would need names on the wire.
+- **Since then,** [a realm is required](required-realms.md), and these proofs are gone.

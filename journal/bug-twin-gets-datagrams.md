@@ -17,3 +17,4 @@
   Later fragments now wait with their first, if that came before them. The test is `twins::later_fragments_wait_*`.
 - **Why the open cases stay.** Take two networks. In one, both gateways reach the subscriber. In the other, the second reaches another machine with its address. The subscriber says nothing, and the first gateway dies.
   Pings through the second are answered alike in both, so the primary sees the same. To hold the datagrams in the second network is to cut the subscriber off in the first. Named realms tell the two apart.
+- **Ended** by [requiring a realm](required-realms.md).

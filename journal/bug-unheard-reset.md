@@ -23,3 +23,4 @@
 - **Since then,** [declared realms and the primary's own check](realms.md) have mended what was open.
 - **Open again, in part.** That default let [another machine end a connection](bug-twin-ends-a-connection.md), which is worse. With no realm declared, the case above in which the carrier is gone is open,
   unless that host has moved another connection. `twins::a_rebooted_peer_is_believed_though_*` is expected to fail.
+- **Ended** by [requiring a realm](required-realms.md).

@@ -39,3 +39,4 @@ Another private gateway is now tried once the carrier's has been forgotten, as i
 ## The default, since then
 
 To presume one realm let [one machine end another's connection](bug-twin-ends-a-connection.md). The shared realm is now declared, and gateways that declare none go by proof.
+A realm is now [required](required-realms.md), and the proofs are gone.

@@ -31,7 +31,7 @@ def prepare(folder, servers, clients, racks, **settings):
     for server in plan.servers:
         plan.order("issue", "node", server["name"], "--address", server["address"], "--rack", server["rack"])
     for client in plan.clients:
-        plan.order("issue", "gateway", client["name"], "--address", client["address"])
+        plan.order("issue", "gateway", client["name"], "--address", client["address"], "--unique-clients")
 
 
 class Plan:

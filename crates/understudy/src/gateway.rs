@@ -6,9 +6,9 @@ use std::num::NonZeroU8;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
-use control::home::{Home, second_port};
+use control::home::{Home, MachineConfig, second_port};
 use control::routes;
 use ipnet::Ipv4Net;
 use tokio::signal::unix::{SignalKind, signal};
@@ -44,9 +44,8 @@ pub struct Arguments {
     #[arg(long, value_name = "NAME", conflicts_with = "local")]
     realm: Option<model::RealmName>,
     /// No two clients' machines have one address, among all gateways that are told so
-    // A rebooted peer's reset then counts though its gateway has died, and a connection saves a record less. Off
-    // because a gateway can't tell whether it is true, and if not, one machine can end another's connection. Turn it on
-    // for gateways behind the same routers. See journal/bug-twin-ends-a-connection.md.
+    // A gateway for other machines needs this or a realm. Neither is the default, because a gateway can't tell which
+    // is true, and either guess harms clients. See journal/required-realms.md.
     #[arg(long, conflicts_with = "realm")]
     unique_clients: bool,
     /// Whether routers send each block of four addresses through one gateway, with the others standing by [default: on]
@@ -71,15 +70,40 @@ pub struct Arguments {
     xdp: Option<bool>,
 }
 
+/// What to choose from, for a gateway that [lacks a realm](MachineConfig::lacks_realm).
+pub const REALM_OPTIONS: &str = "--unique-clients if no two clients' machines have one address, as behind common routers, \
+    or else --realm NAME, with the same name at each gateway of its clients' network";
+
+impl Arguments {
+    /// The networks of the other machines that it serves, and their realm. Options go before the settings.
+    fn clients(&self, home: &Home) -> Result<(Vec<Ipv4Net>, Scope)> {
+        let (_, credentials, saved) = (home.cluster()?, home.credentials(Role::Gateway)?, home.machine()?);
+        let machine = MachineConfig {
+            clients: self.local.then(Vec::new).or(self.clients.clone()).or(saved.clients),
+            realm: self.realm.or(saved.realm).filter(|_| !self.unique_clients),
+            unique_clients: self.unique_clients.then_some(true).or(saved.unique_clients),
+            ..saved
+        };
+        ensure!(
+            !machine.lacks_realm(),
+            "a gateway that serves other machines must declare their realm: add `unique_clients = true` or \
+             `realm = \"NAME\"` to {}/machine.toml. As options, that is {REALM_OPTIONS}. \
+             If it serves only this machine, set `clients = []`, or give --local",
+            home.path().display()
+        );
+        let realm = match (machine.realm, machine.unique_clients) {
+            (Some(name), _) => Scope::named(&name.to_string()),
+            (None, Some(true)) => Scope::SHARED,
+            (None, _) => Scope::named(credentials.identity().name()),
+        };
+        Ok((machine.clients.unwrap_or_else(|| vec![Ipv4Net::default()]), realm))
+    }
+}
+
 pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
-    let Setup { cluster, credentials, machine, data } = arguments.daemon.set_up(home, Role::Gateway)?;
+    let (clients, realm) = arguments.clients(home)?;
+    let Setup { cluster, machine, data, .. } = arguments.daemon.set_up(home, Role::Gateway)?;
     await_predecessor(machine.listen);
-    let clients = arguments.local.then(Vec::new).or(arguments.clients).or(machine.clients);
-    let own = (machine.unique_clients == Some(false)).then(|| credentials.identity().name().to_string());
-    let saved = machine.realm.map(|it| it.to_string()).or(own).filter(|_| !arguments.unique_clients);
-    let realm = arguments.realm.map(|it| it.to_string()).or(saved);
-    let is_unique = arguments.unique_clients || machine.unique_clients == Some(true);
-    let unnamed = if is_unique { Scope::SHARED } else { Scope::Undeclared };
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let usual = if arguments.local { 1 } else { (cores / 2).min(MAX_THREADS.into()) as u8 };
     let (forwarder, handle) = gateway::Daemon::start(gateway::Config {
@@ -89,8 +113,8 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
         checks: second_port(machine.listen),
         device: arguments.device,
         services: cluster.service_network,
-        clients: clients.unwrap_or_else(|| vec![Ipv4Net::default()]),
-        realm: realm.as_deref().map_or(unnamed, Scope::named),
+        clients,
+        realm,
         blocks: arguments.blocks.or(machine.blocks).unwrap_or(true),
         threads: NonZeroU8::new(arguments.threads.unwrap_or(usual)).unwrap_or(NonZeroU8::MIN),
         offloads: !arguments.no_offloads,

@@ -13,7 +13,7 @@ use crate::issue::{self, Address};
 Example:
   understudy init --etcd 192.0.2.1,192.0.2.2,192.0.2.3
   understudy token node n1 --address 192.0.2.1 --rack r1
-  understudy token gateway g1 --address 192.0.2.9")]
+  understudy token gateway g1 --address 192.0.2.9 --unique-clients")]
 pub struct Arguments {
     /// The addresses of the etcd members: three, in different racks
     #[arg(long, required = true, value_name = "IP[:PORT]", value_delimiter = ',')]

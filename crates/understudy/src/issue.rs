@@ -45,7 +45,7 @@ pub struct Holder {
     #[arg(long, value_name = "NAME")]
     realm: Option<model::RealmName>,
     /// No two clients' machines have one address, among all gateways that are told so
-    // Writes the setting for `gateway --unique-clients`, which says why it is off.
+    // Writes the setting for `gateway --unique-clients`, which says why it is no default.
     #[arg(long, conflicts_with = "realm")]
     unique_clients: bool,
 }
@@ -68,6 +68,10 @@ impl Holder {
 
 pub fn main(home: &Home, Arguments { holder, out }: Arguments) -> Result<()> {
     let (holder, machine) = holder.describe()?;
+    // Whoever starts the daemon by hand may still give the option there.
+    if holder.role() == Role::Gateway && machine.as_ref().is_some_and(MachineConfig::lacks_realm) {
+        eprintln!("To serve other machines, this gateway will need {}.", crate::gateway::REALM_OPTIONS);
+    }
     issue(home, holder, machine, out)
 }
 

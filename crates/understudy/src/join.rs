@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use control::home::Home;
+use control::home::{Home, MachineConfig};
 use control::tokens::Token;
 use wire::Role;
 
@@ -22,7 +22,7 @@ Run it where `understudy init` was run. A token works once, and until then is as
 
 Examples:
   understudy token node n4 --address 192.0.2.7 --rack r1
-  ssh 192.0.2.9 understudy join $(understudy token gateway g2 --address 192.0.2.9)")]
+  ssh 192.0.2.9 understudy join $(understudy token gateway g2 --address 192.0.2.9 --unique-clients)")]
 pub struct TokenArguments {
     #[command(flatten)]
     holder: Holder,
@@ -52,6 +52,12 @@ pub fn token(home: &Home, TokenArguments { holder, ttl }: TokenArguments) -> Res
     ensure!(
         matches!(role, Role::Node | Role::Gateway | Role::Admin | Role::Viewer),
         "only a node, a gateway, an admin or a viewer joins with a token: use `understudy issue {role}`"
+    );
+    ensure!(
+        role != Role::Gateway || !machine.as_ref().is_some_and(MachineConfig::lacks_realm),
+        "a gateway that serves other machines must declare their realm: add {}. \
+         If it serves only its own machine, give a bare --clients",
+        crate::gateway::REALM_OPTIONS
     );
     ensure!(ttl.as_secs() <= 30 * 24 * 3600, "give a --ttl of 30 days at most");
     // It is kept, so that `renew` finds it.

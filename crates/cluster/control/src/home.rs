@@ -140,6 +140,13 @@ impl MachineConfig {
             blocks: None,
         }
     }
+
+    /// Whether a gateway would serve other machines, and not know which other gateways reach the same ones.
+    pub fn lacks_realm(&self) -> bool {
+        self.clients.as_ref().is_none_or(|it| !it.is_empty())
+            && self.realm.is_none()
+            && self.unique_clients.is_none()
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -17,37 +17,24 @@ const FIRST_PING: Duration = Duration::from_secs(1);
 const LAST_PING: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
-pub(crate) struct Silence {
-    /// When the host was last heard, or else was claimed.
+struct Host {
+    via: Via,
+    /// When it was last heard, or else was claimed.
     heard: Moment,
     /// The first and the last ping since then.
     pinged: Option<(Moment, Moment)>,
 }
 
-impl Silence {
-    pub fn since(heard: Moment) -> Self {
-        Self { heard, pinged: None }
-    }
-
-    pub fn first_ping(&self) -> Option<Moment> {
-        self.pinged.map(|(first, _)| first)
-    }
-
+impl Host {
     /// Whether a ping is to go with the datagram that goes there now.
-    pub fn take_ping(&mut self, now: Moment) -> bool {
+    fn take_ping(&mut self, now: Moment) -> bool {
         let (first, last) = self.pinged.unwrap_or((self.heard, self.heard));
-        let is_due = now >= last + ((last - first) / 4).clamp(FIRST_PING, LAST_PING);
+        let is_due = self.via.has_others() && now >= last + ((last - first) / 4).clamp(FIRST_PING, LAST_PING);
         if is_due {
-            self.pinged = Some((self.first_ping().unwrap_or(now), now));
+            self.pinged = Some((self.pinged.map_or(now, |_| first), now));
         }
         is_due
     }
-}
-
-#[derive(Clone, Copy)]
-struct Host {
-    via: Via,
-    silence: Silence,
 }
 
 #[derive(Default)]
@@ -59,16 +46,16 @@ impl Hosts {
     }
 
     pub fn heard(&mut self, now: Moment, address: Ipv4Addr, via: Via) {
-        let host = Host { via, silence: Silence::since(now) };
+        let host = Host { via, heard: now, pinged: None };
         *self.0.entry(address, || host) = host;
     }
 
     pub fn claim(&mut self, now: Moment, address: Ipv4Addr, via: Via) {
-        self.0.entry(address, || Host { via, silence: Silence::since(now) });
+        self.0.entry(address, || Host { via, heard: now, pinged: None });
     }
 
     pub fn take_ping(&mut self, now: Moment, address: Ipv4Addr) -> bool {
-        self.0.get_mut(&address).is_some_and(|host| host.via.has_others() && host.silence.take_ping(now))
+        self.0.get_mut(&address).is_some_and(|host| host.take_ping(now))
     }
 
     pub fn forget(&mut self, lost: LinkId) {

@@ -5,8 +5,8 @@
 //!
 //! | to see how | read |
 //! |---|---|
-//! | a packet finds its gateway | `router`, `routes`, `datagrams`, `homes`, `hosts` |
-//! | two machines with one address are kept apart | `routes`, `moves`, `echoes`, `turns` |
+//! | a packet finds its gateway | `router`, `routes`, `datagrams`, `hosts` |
+//! | two machines with one address are kept apart | `routes`, `datagrams`, `turns` |
 //! | one that has none gets one, or its call fails | `search`, `calls` |
 //! | a dead gateway is noticed, or the loss of all | `link`, `outage` |
 //! | copies are bounded | `tries`, `spent` |
@@ -15,12 +15,10 @@
 #![forbid(unsafe_code)]
 
 mod calls;
+mod compat;
 mod datagrams;
-mod echoes;
-mod homes;
 mod hosts;
 mod link;
-mod moves;
 mod outage;
 mod packet;
 mod resets;

@@ -9,6 +9,8 @@ use wire::traffic::{Admitted, Scope, Stamp};
 use wire::{GatewayId, NodeId};
 
 use crate::Packet;
+use crate::compat::protocol6;
+use crate::routes::Via;
 
 const MAX_UNCONFIRMED: usize = 1024;
 /// The steps after output that a gateway hasn't confirmed, and when each is taken.
@@ -60,6 +62,9 @@ pub(crate) struct Link<P> {
     /// Of the clients on its own machine.
     pub private: Realm,
 
+    /// When the last packet was sent that it has confirmed. What it says now, it has said after that.
+    pub confirmed_until: Moment,
+
     serial: u64,
     unconfirmed: VecDeque<Sent<P>>,
     steps_taken: usize,
@@ -83,6 +88,7 @@ impl<P: Packet> Link<P> {
             is_forgotten: false,
             has_clients: false,
             private: Realm::Private(name_hash(gateway)),
+            confirmed_until: Moment::default(),
             serial: 0,
             unconfirmed: VecDeque::new(),
             steps_taken: 0,
@@ -95,12 +101,15 @@ impl<P: Packet> Link<P> {
         }
     }
 
-    pub fn realm(&self, scope: Scope) -> Realm {
-        match scope {
-            Scope::Undeclared | Scope::SHARED => Realm::Shared,
+    /// This gateway, which is `link`, as the way to the clients of `scope`.
+    pub fn via(&self, link: LinkId, scope: Scope) -> Via {
+        let realm = match scope {
+            Scope::Undeclared => return protocol6::without_realm(link, self.private),
+            Scope::SHARED => Realm::Shared,
             Scope::Private => self.private,
             Scope::Named(hash) => Realm::Named(hash),
-        }
+        };
+        Via { link, realm, is_unplaced: false }
     }
 
     pub fn number(&mut self, now: Moment, packet: P) -> u64 {
@@ -119,12 +128,6 @@ impl<P: Packet> Link<P> {
         self.serial
     }
 
-    /// For a packet that must never be sent again, since that might be through another gateway.
-    pub fn number_once(&mut self) -> u64 {
-        self.serial += 1;
-        self.serial
-    }
-
     pub fn is_progress(&self, admitted: Admitted) -> bool {
         admitted.latest > self.progress.0
     }
@@ -138,6 +141,7 @@ impl<P: Packet> Link<P> {
         let latest = self.unconfirmed.binary_search_by_key(&admitted.latest, |sent| sent.serial);
         let good_way = latest.ok().map(|place| self.unconfirmed[place].way);
         let sent_at = latest.ok().map(|place| self.unconfirmed[place].at);
+        self.confirmed_until = self.confirmed_until.max(sent_at.unwrap_or_default());
         self.is_stuck &= sent_at.is_none_or(|at| now >= at + IN_GOOD_TIME);
         let mut place = 0;
         while let Some(sent) = self.unconfirmed.get_mut(place).filter(|sent| sent.serial <= admitted.latest) {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
-use wire::packet::{Flow, Headers, TcpSeqNumber};
+use wire::packet::{Flow, Headers};
 
 /// A service's packet. The router can make none, so all that it sends was given to it.
 pub trait Packet: Clone {
@@ -14,8 +14,7 @@ pub trait Packet: Clone {
     fn ping(&self) -> Option<Self>;
 
     /// A segment with none of this one's data, which a client answers if it has all that came before.
-    /// With `ack`, it acknowledges only that much.
-    fn probe(&self, ack: Option<TcpSeqNumber>) -> Option<Self>;
+    fn probe(&self) -> Option<Self>;
 }
 
 /// The start and the end of a segment or an ACK that neither opens nor resets its connection.

@@ -1,6 +1,6 @@
 //! Which gateway carries each connection.
 //!
-//! An address doesn't tell: two machines may have the same one, unless their gateways declare one realm. So it serves
+//! An address doesn't tell: two machines may have the same one, unless their gateways are of one realm. So it serves
 //! only for what opens a connection. Nor do the ports: a gateway may bring a segment of an earlier connection between
 //! them. So a gateway carries only what is near to where it saw its client stand.
 
@@ -15,7 +15,6 @@ use wire::traffic::Position;
 use crate::LinkId;
 use crate::datagrams::Datagrams;
 use crate::hosts::Hosts;
-use crate::moves::Moves;
 
 pub(crate) const ROUTES: usize = 1 << 16;
 /// Bare ACKs that are closer together than this are one answer.
@@ -23,32 +22,31 @@ const ONE_ANSWER: Duration = Duration::from_millis(100);
 /// For this long a connection's client may answer before another's SYN is shown anything. The gateway repeats that
 /// SYN, each copy draws a probe, and Linux answers one of those in 500 ms. The SYN's own timer takes a second.
 const TIME_TO_ANSWER: Duration = Duration::from_millis(900);
-/// A packet draws no reset after this long: a gateway keeps it for 2 s at most, and Linux for 3 s while it seeks the next hop.
-pub(crate) const LATEST_RESET: Duration = Duration::from_secs(5);
 
 /// A gateway, as the way to one client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Via {
     pub link: LinkId,
     pub realm: Realm,
-    /// If not, the shared realm is only presumed, which is good enough to look for a client there.
-    pub is_declared: bool,
+    /// See [`crate::compat::protocol6`].
+    pub is_unplaced: bool,
 }
 
 impl Via {
     /// Whether other gateways may reach this client too.
     pub fn has_others(self) -> bool {
-        !matches!(self.realm, Realm::Private(_))
+        !matches!(self.realm, Realm::Private(_)) || self.is_unplaced
     }
 
-    /// Whether an address is known to mean the same machine by both.
-    pub fn is_surely(self, other: Self) -> bool {
-        self.link == other.link || self.realm == other.realm && self.is_declared && other.is_declared
-    }
-
-    /// Whether an address may mean the same machine by both. A gateway that declares a new realm keeps its clients.
+    /// Whether an address means the same machine by both. A gateway that declares a new realm keeps its clients.
     pub fn meets(self, other: Self) -> bool {
         self.realm == other.realm || self.link == other.link
+    }
+
+    /// Whether the one is worth asking about the other's client.
+    pub fn may_meet(self, other: Self) -> bool {
+        self.meets(other)
+            || (self.is_unplaced || other.is_unplaced) && self.has_others() && other.has_others()
     }
 }
 
@@ -85,8 +83,8 @@ struct Route {
     handshake: Option<TcpSeqNumber>,
     /// The end of what was sent since the client was last heard, and when the last of it was.
     unanswered: Option<(TcpSeqNumber, Moment)>,
-    /// When a packet last went a way that may lead to another machine.
-    guessed: Moment,
+    /// Where its client has reset it. What still comes of that connection shows nobody to be there.
+    reset: Option<Position>,
     /// Where the client stood when it last acknowledged more, and how many packets the router had been given then.
     acknowledged: Option<(Position, u64)>,
 }
@@ -97,24 +95,23 @@ pub(crate) struct Opener {
     pub syn: TcpSeqNumber,
     /// When it first came.
     since: Moment,
-    /// The connection's own client has been heard since, so this is another machine's.
+    /// The connection's own client has spoken since, so this is another machine's.
     is_second: bool,
+    /// It has come only in replays, so its client may have given it up long ago.
+    is_replayed: bool,
     is_refused: bool,
-    /// The carrier's gateway, if that has been seen to reach the same machine.
-    moved_from: Option<LinkId>,
 }
 
 impl Opener {
-    /// Whether it may be taken for the client that had the connection, and has given that up. Silence doesn't show
-    /// that: another machine's client may only be cut off.
+    /// Whether it may be taken for the client that had the connection, and has given that up. Silence shows that only
+    /// within a realm: another machine's client may only be cut off.
     fn may_succeed(self, carrier: Option<Carrier>) -> bool {
-        let is_its_machine = |it: Carrier| it.via.is_surely(self.via) || self.moved_from == Some(it.via.link);
-        !self.is_second && self.via.has_others() && carrier.is_none_or(is_its_machine)
+        !self.is_second && self.via.has_others() && carrier.is_none_or(|it| it.via.meets(self.via))
     }
 
     /// Whether the carrier's machine may yet show that it has given up the connection, and is this very one.
     fn may_yet_succeed(self, now: Moment, carrier: Via) -> bool {
-        !self.is_second && self.via.realm == carrier.realm && now < self.since + TIME_TO_ANSWER
+        !self.is_second && self.via.may_meet(carrier) && now < self.since + TIME_TO_ANSWER
     }
 
     fn must_wait(self, now: Moment, carrier: Option<Carrier>) -> bool {
@@ -156,8 +153,8 @@ impl Route {
         let answers = |opener: &mut Opener| headers.tcp.is_some_and(|it| it.ack == Some(opener.syn + 1));
         let answered = self.opener.take_if(answers);
         if let Some(opener) = answered {
-            (self.carrier, self.rival, self.unanswered) =
-                (Some(Carrier::new(opener.via, position)), None, None);
+            self.carrier = Some(Carrier::new(opener.via, position));
+            (self.rival, self.unanswered, self.reset) = (None, None, None);
         }
         if position.is_some() {
             self.sent = position;
@@ -179,7 +176,7 @@ impl Route {
         let Some(via) = via else { return Choice::default() };
         let too_late =
             self.opener.as_mut().filter(|opener| opener.via.link != via.link && successor.is_none());
-        let too_late = too_late.filter(|it| !it.may_yet_succeed(now, via));
+        let too_late = too_late.filter(|it| !it.is_replayed && !it.may_yet_succeed(now, via));
         let too_late = too_late.and_then(|it| (!std::mem::replace(&mut it.is_refused, true)).then_some(*it));
         let is_repeat =
             headers.tcp.filter(|it| !it.syn && !it.reset).is_some_and(|it| self.note_sent(now, it));
@@ -199,6 +196,27 @@ impl Route {
         let is_behind = segment.start.0.wrapping_sub(end.0) < 0;
         self.unanswered = Some((if is_behind { end } else { segment.end }, now));
         is_behind || (segment.start == segment.end && now >= at + ONE_ANSWER)
+    }
+
+    fn note_syn(&mut self, now: Moment, via: Via, syn: TcpSeqNumber, is_repeat: bool) {
+        // A client that gives up sooner than that, and tries anew, must get its port in the end.
+        let earlier =
+            self.opener.filter(|it| it.syn == syn || now < it.since + 2 * TIME_TO_ANSWER && !it.is_second);
+        let (since, is_second) = earlier.map_or((now, false), |it| (it.since, it.is_second));
+        let is_replayed = is_repeat && earlier.is_none_or(|it| it.syn != syn || it.is_replayed);
+        self.opener = Some(Opener { via, syn, since, is_second, is_replayed, is_refused: false });
+    }
+
+    /// One machine sends nothing of a connection after the SYN of its next. But a gateway may bring it later, so it
+    /// shows a second machine only if it surely reached its gateway after the SYN came here.
+    fn note_segment(&mut self, segment: Segment, position: Option<Position>, came: Option<Moment>) {
+        let is_at = |other: Option<Position>| other.zip(position).is_some_and(|(it, own)| it.is_near(own));
+        if segment.reset && (self.sent.is_none() || is_at(self.sent)) {
+            self.reset = position;
+        }
+        let Some(opener) = &mut self.opener else { return };
+        let is_later = came.is_some_and(|it| it >= opener.since);
+        opener.is_second = !is_at(self.reset) && (opener.is_second || is_later && !segment.reset);
     }
 
     /// Whether a reset without an ACK may come from the machine that had the connection. One that has given up a
@@ -224,7 +242,6 @@ pub(crate) struct Routes {
     /// Apart from connections, since the same ports may be another machine's.
     pub datagrams: Datagrams,
     hosts: Hosts,
-    moves: Moves,
 }
 
 /// Whether a service's packet belongs to a connection that some gateway should know.
@@ -264,31 +281,21 @@ impl Routes {
             // This is a new connection, whoever carried the last one between those ports.
             return Choice { too_late: choice.too_late, ..by_address(host, true) };
         }
-        if choice.via.is_none() && segment.syn {
-            self.note_guess(now, flow);
-        }
         Choice { via: choice.via.or(host.filter(|_| segment.syn)), ..choice }
     }
 
-    pub fn note_guess(&mut self, now: Moment, flow: Flow) {
-        self.flows.get_mut(&flow).into_iter().for_each(|route| route.guessed = now);
-    }
-
-    /// Whether the connection's data may go through `via` before its client has answered there.
+    /// Whether the connection's data may go through `via` before its client has answered there. With no carrier its
+    /// realm is unknown, and only in the shared one does nobody else have its address.
     pub fn surely_reaches(&self, flow: Flow, via: Via) -> bool {
-        let carrier = self.flows.get(&flow).and_then(|route| route.carrier).map(|it| it.via);
-        via.is_declared && carrier.is_none_or(|it| it.is_declared)
-            || carrier.is_some_and(|it| self.moves.is_one_machine(*flow.client.ip(), it, via))
+        let carrier = self.flows.get(&flow).and_then(|route| route.carrier);
+        carrier.map_or(via.realm == Realm::Shared, |it| it.via.meets(via))
     }
 
-    /// Whether a reset that has reached `via` at `came` is from the machine that the flow's carrier reaches. That is
-    /// also so if no other can have seen the number in it, in a term that `began` then. `None` without a carrier.
-    pub fn is_own_reset(&self, flow: Flow, via: Via, came: Moment, began: Moment) -> Option<bool> {
-        let route = self.flows.get(&flow)?;
-        let carrier =
-            [route.carrier, route.rival].into_iter().flatten().find(|it| it.is_near(route.sent))?.via;
-        let is_secret = came >= route.guessed.max(began) + LATEST_RESET;
-        Some(self.moves.is_one_machine(*flow.client.ip(), carrier, via) || is_secret && carrier.meets(via))
+    /// Whether `via` reaches the same machine as the carrier of the connection that the service has.
+    pub fn meets_carrier(&self, flow: Flow, via: Via) -> bool {
+        let Some(route) = self.flows.get(&flow) else { return false };
+        let carrier = [route.carrier, route.rival].into_iter().flatten().find(|it| it.is_near(route.sent));
+        carrier.is_some_and(|it| it.via.meets(via))
     }
 
     /// Whether it is a datagram whose flow may have passed to another machine since it was first sent.
@@ -296,17 +303,12 @@ impl Routes {
         headers.tcp.is_none() && self.datagrams.is_contested(now, headers.outbound_flow())
     }
 
-    /// Whether a datagram may go to the program, or its answer could be taken for another machine's.
-    pub fn has_turn(&self, now: Moment, flow: Flow, via: Via) -> bool {
-        self.datagrams.asker(now, flow).is_none_or(|it| self.moves.is_one_machine(*flow.client.ip(), it, via))
-    }
-
     /// Whether the flow's client may be the one that `via` reaches. Its realm is known once it has had a carrier.
     /// But a private realm goes by its gateway's name, and that machine may have taken another since it was forgotten.
     pub fn may_reach(&self, flow: Flow, via: Via, is_forgotten: impl Fn(LinkId) -> bool) -> bool {
         let may_be_renamed = |old: Via| !old.has_others() && !via.has_others() && is_forgotten(old.link);
         let carrier = self.flows.get(&flow).and_then(|route| route.carrier);
-        carrier.is_none_or(|it| it.via.meets(via) || may_be_renamed(it.via))
+        carrier.is_none_or(|it| it.via.may_meet(via) || may_be_renamed(it.via))
     }
 
     /// Whether a segment through `link` may have overtaken what its client has sent through another gateway.
@@ -362,45 +364,28 @@ impl Routes {
             && carrier.is_some_and(|it| it.via.link != link && !it.is_lost && it.is_near(position))
     }
 
-    /// Returns whether the client's packet is to be believed.
-    pub fn heard(&mut self, now: Moment, headers: &Headers, via: Via) -> bool {
+    /// Returns whether the client's packet is to be believed. Unless it is replayed, it reached its gateway after `came`.
+    pub fn heard(&mut self, now: Moment, headers: &Headers, via: Via, came: Option<Moment>) -> bool {
         let flow = headers.inbound_flow();
         match headers.tcp {
             Some(segment) if is_bare_reset(segment) => {
                 return self.flows.get(&flow).is_some_and(|it| it.believes_reset(via, segment.start));
             }
             Some(segment) if segment.opens() => {
-                let (route, syn) = (self.flows.entry(flow, Route::default), segment.start);
-                // A client that gives up sooner than that, and tries anew, must get its port in the end.
-                let earlier = route
-                    .opener
-                    .filter(|it| it.syn == syn || now < it.since + 2 * TIME_TO_ANSWER && !it.is_second);
-                let (since, is_second) = earlier.map_or((now, false), |it| (it.since, it.is_second));
-                let carrier =
-                    route.carrier.filter(|it| self.moves.is_one_machine(*flow.client.ip(), it.via, via));
-                let moved_from = carrier.map(|it| it.via.link);
-                route.opener = Some(Opener { via, syn, since, is_second, is_refused: false, moved_from });
+                self.flows.entry(flow, Route::default).note_syn(now, via, segment.start, came.is_none());
             }
             // No stack sends this, and having no position it would be near to every connection.
             Some(segment) if segment.ack.is_none() => return true,
             None => self.datagrams.heard(now, flow, via),
-            Some(_) => {
+            Some(segment) => {
                 let route = self.flows.entry(flow, Route::default);
                 let position = Position::of_inbound(headers);
                 if position.is_some_and(|it| route.is_guess(via, it)) {
                     return true;
                 }
-                let goes_on = |old: &Carrier| {
-                    old.position
-                        .zip(position)
-                        .is_some_and(|(old, new)| old.is_near(new) && new.follows(old, route.furthest))
-                };
-                if let Some(old) = route.carrier.filter(|it| it.via.link != via.link).filter(goes_on) {
-                    self.moves.note(*flow.client.ip(), old.via, via);
-                }
                 route.carry(Carrier::new(via, position));
                 (route.handshake, route.unanswered) = (None, None);
-                route.opener.iter_mut().for_each(|it| it.is_second = true);
+                route.note_segment(segment, position, came);
             }
         }
         self.hosts.heard(now, *flow.client.ip(), via);
@@ -443,8 +428,8 @@ mod tests {
 
     const CLIENT: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 0, 0, 1), 40_000);
     const SERVICE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 200, 0, 1), 80);
-    const OWN: Via = Via { link: LinkId(0), realm: Realm::Private(0), is_declared: true };
-    const OTHER: Via = Via { link: LinkId(1), realm: Realm::Private(1), is_declared: true };
+    const OWN: Via = Via { link: LinkId(0), realm: Realm::Private(0), is_unplaced: false };
+    const OTHER: Via = Via { link: LinkId(1), realm: Realm::Private(1), is_unplaced: false };
 
     fn from_client(flag: char, seq: i32, ack: Option<i32>) -> Headers {
         let (start, ack, syn, reset) = (TcpSeqNumber(seq), ack.map(TcpSeqNumber), flag == 'S', flag == 'R');
@@ -459,23 +444,23 @@ mod tests {
     #[test]
     fn a_handshake_can_be_reset_through_any_gateway_until_it_is_complete() {
         let mut routes = Routes::default();
-        routes.heard(Moment(0), &from_client('S', 100, None), OWN);
+        routes.heard(Moment(0), &from_client('S', 100, None), OWN, Some(Moment(0)));
         routes.choose(Moment(0), &syn_ack(101));
-        assert!(routes.heard(Moment(0), &from_client('R', 101, None), OTHER));
-        assert!(!routes.heard(Moment(0), &from_client('R', 102, None), OTHER));
+        assert!(routes.heard(Moment(0), &from_client('R', 101, None), OTHER, Some(Moment(0))));
+        assert!(!routes.heard(Moment(0), &from_client('R', 102, None), OTHER, Some(Moment(0))));
 
-        routes.heard(Moment(0), &from_client('.', 101, Some(1)), OWN);
-        assert!(!routes.heard(Moment(0), &from_client('R', 101, None), OTHER));
+        routes.heard(Moment(0), &from_client('.', 101, Some(1)), OWN, Some(Moment(0)));
+        assert!(!routes.heard(Moment(0), &from_client('R', 101, None), OTHER, Some(Moment(0))));
     }
 
     #[test]
     fn a_new_primary_believes_the_reset_of_a_handshake_only_once_its_port_is_used_again() {
         let mut routes = Routes::default();
         routes.choose(Moment(0), &syn_ack(101));
-        assert!(!routes.heard(Moment(0), &from_client('R', 101, None), OWN));
+        assert!(!routes.heard(Moment(0), &from_client('R', 101, None), OWN, Some(Moment(0))));
 
-        routes.heard(Moment(0), &from_client('S', 5000, None), OWN);
+        routes.heard(Moment(0), &from_client('S', 5000, None), OWN, Some(Moment(0)));
         routes.choose(Moment(0), &syn_ack(101));
-        assert!(routes.heard(Moment(0), &from_client('R', 101, None), OWN));
+        assert!(routes.heard(Moment(0), &from_client('R', 101, None), OWN, Some(Moment(0))));
     }
 }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use state::Moment;
-use wire::packet::{Flow, Segment, TcpSeqNumber};
+use wire::packet::Flow;
 use wire::traffic::{Position, Sought};
 
 use crate::packet::{has_data, is_reset};
@@ -37,7 +37,7 @@ const BROADCASTS_IN_A_BURST: u32 = 8;
 /// A carrier that answers later than this loses nothing, but another machine may see a packet of its client's.
 const GUESS_AFTER: Duration = Duration::from_millis(20);
 /// Longer than a client that is there takes to answer.
-pub(crate) const DOUBT_AFTER: Duration = Duration::from_millis(400);
+const DOUBT_AFTER: Duration = Duration::from_millis(400);
 /// Nothing repeats what comes before a reset, and Linux answers one probe in 500 ms. So many searches take about 3 s.
 const SEARCHES_BEFORE_A_RESET: u32 = 8;
 const FIRST_RETRY: Duration = Duration::from_millis(100);
@@ -171,11 +171,6 @@ impl<P: Packet> Unrouted<P> {
         true
     }
 
-    /// Whether a gateway that is well would have answered by now.
-    pub fn has_lasted(&self, now: Moment, flow: Flow) -> bool {
-        self.flows.get(&flow).is_some_and(|waiting| now >= waiting.since + FIRST_RETRY)
-    }
-
     pub fn is_doubted(&self, flow: Flow) -> bool {
         self.flows.get(&flow).is_some_and(|waiting| waiting.doubted.is_some())
     }
@@ -203,8 +198,7 @@ impl<P: Packet> Unrouted<P> {
     pub fn guess(&mut self, flow: Flow, via: Via, is_sure: bool) -> Vec<P> {
         let link = via.link;
         let is_wanted = |it: &&mut Waiting<P>| {
-            let may_reach =
-                it.doubted.is_none_or(|carrier| carrier.link != link && carrier.realm == via.realm);
+            let may_reach = it.doubted.is_none_or(|carrier| carrier.link != link && carrier.may_meet(via));
             may_reach && (it.guesses.is_empty() || (it.tries_all && !it.guesses.contains(&link)))
         };
         let Some(waiting) = self.flows.get_mut(&flow).filter(is_wanted) else { return Vec::new() };
@@ -220,15 +214,6 @@ impl<P: Packet> Unrouted<P> {
     /// The flow's packets, if `link` is only probed for it.
     pub fn withheld_from(&self, flow: Flow, link: LinkId) -> Option<&[P]> {
         self.flows.get(&flow).filter(|it| it.probed.contains(&link)).map(|it| &it.packets[..])
-    }
-
-    /// A waiting segment that a reset with the number `start` may answer, and the gateways that are being tried.
-    pub fn answered_by_reset(&self, flow: Flow, start: TcpSeqNumber) -> Option<(P, Vec<LinkId>)> {
-        let waiting = self.flows.get(&flow)?;
-        let draws_it = |it: Segment| !it.syn && !it.reset && it.ack == Some(start);
-        let segment = waiting.packets.iter().find(|it| it.headers().tcp.is_some_and(draws_it))?;
-        let tried = waiting.guesses.iter().copied().chain(waiting.doubted.map(|it| it.link));
-        Some((segment.clone(), tried.collect()))
     }
 
     /// Whether segments wait that no gateway has been given.

@@ -33,7 +33,7 @@ impl Packet for Plain {
         None
     }
 
-    fn probe(&self, _: Option<wire::packet::TcpSeqNumber>) -> Option<Self> {
+    fn probe(&self) -> Option<Self> {
         None
     }
 }

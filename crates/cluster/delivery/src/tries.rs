@@ -70,7 +70,7 @@ impl<P: Packet> Packet for Tried<P> {
         self.packet.ping().map(|ping| Self::new(ping, self.order))
     }
 
-    fn probe(&self, ack: Option<wire::packet::TcpSeqNumber>) -> Option<Self> {
-        self.packet.probe(ack).map(|probe| Self::new(probe, self.order))
+    fn probe(&self) -> Option<Self> {
+        self.packet.probe().map(|probe| Self::new(probe, self.order))
     }
 }

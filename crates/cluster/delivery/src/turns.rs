@@ -1,6 +1,6 @@
-//! Datagrams that wait while the service answers what has come from their address and port through another gateway.
+//! Datagrams that wait while the service answers what has come from their address and port in another realm.
 //!
-//! The senders may be two machines, and nothing in an answer tells which it is for. So they take turns.
+//! The senders are two machines, and nothing in an answer tells which it is for. So they take turns.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::Ipv4Addr;

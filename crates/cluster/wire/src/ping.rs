@@ -4,7 +4,7 @@ use bytes::Bytes;
 use smoltcp::phy::ChecksumCapabilities;
 use smoltcp::wire::{Icmpv4Packet, Icmpv4Repr, IpProtocol, Ipv4Packet, Ipv4Repr, TcpPacket};
 
-use crate::packet::{Headers, TcpSeqNumber};
+use crate::packet::Headers;
 
 /// It goes between the same addresses, and carries nothing.
 pub fn beside(headers: &Headers) -> Bytes {
@@ -23,7 +23,7 @@ pub fn beside(headers: &Headers) -> Bytes {
 }
 
 /// A segment's headers alone, numbered as the byte before it. To its client that is a keep-alive.
-pub fn in_place_of(segment: &[u8], ack: Option<TcpSeqNumber>) -> Option<Bytes> {
+pub fn in_place_of(segment: &[u8]) -> Option<Bytes> {
     let whole = Ipv4Packet::new_checked(segment).ok()?;
     let length = whole.header_len() + TcpPacket::new_checked(whole.payload()).ok()?.header_len();
     let mut ip = Ipv4Packet::new_unchecked(segment[..length.into()].to_vec());
@@ -31,7 +31,6 @@ pub fn in_place_of(segment: &[u8], ack: Option<TcpSeqNumber>) -> Option<Bytes> {
     ip.fill_checksum();
     let mut tcp = TcpPacket::new_unchecked(ip.payload_mut());
     tcp.set_seq_number(tcp.seq_number() - 1);
-    tcp.set_ack_number(ack.unwrap_or(tcp.ack_number()));
     tcp.clear_flags();
     tcp.set_ack(true);
     tcp.fill_checksum(&whole.src_addr().into(), &whole.dst_addr().into());

@@ -54,11 +54,7 @@ impl Provenance {
             && segment.ack.is_none()
             && !journey.is_from_peer
             && journey.realm != self.realm(id)
-            && !self.was_presumed_shared(id, journey)
-    }
-
-    fn was_presumed_shared(&self, id: SocketId, journey: Journey) -> bool {
-        journey.may_be_shared && self.realm(id) == Realm::Shared
+            && journey.gateways_realm != Some(self.realm(id))
     }
 
     fn realm(&self, id: SocketId) -> Realm {

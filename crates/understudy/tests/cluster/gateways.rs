@@ -259,18 +259,22 @@ fn restart_the_gateway_of_a_container(spoil_data_folder: fn(&Path)) {
 
 const TWINS: [Machine; 2] = [Machine::Control(2), Machine::Control(3)];
 
-/// A socket on each of two machines, with the same address and port, and each behind a gateway with these options.
-fn twin_sockets(cluster: &TestCluster, options: impl Fn(Machine) -> String) -> [Socket; 2] {
+/// A socket on each of two machines, with the same address and port, and each behind a gateway with a realm of its own.
+fn twin_sockets(cluster: &TestCluster) -> [Socket; 2] {
     TWINS.map(|machine| {
         // Sockets there may use the address, and yet it is none of the gateway's own.
         cluster.ok(&format!("dev exec --on {machine} -- ip route add local 192.168.7.0/24 dev lo"));
-        start_gateway(cluster, machine, &options(machine));
+        start_gateway(cluster, machine, &in_own_realm(machine));
         let new_socket = || Ok(Socket::new(Domain::IPV4, Type::STREAM, None)?);
         let socket = cluster.lab.network(machine).unwrap().within(new_socket).unwrap();
         socket.bind(&SocketAddr::from(([192, 168, 7, 7], 5000)).into()).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         socket
     })
+}
+
+fn in_own_realm(machine: Machine) -> String {
+    format!("--clients 192.168.7.0/24 --realm {machine}")
 }
 
 fn ping_redis(mut stream: &Socket) {
@@ -283,7 +287,7 @@ fn containers_with_one_address_behind_shared_gateways_are_told_apart() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     let service = cluster.run_redis("kv", "").address;
     cluster.connect("kv", 6379);
-    let [first, second] = twin_sockets(&cluster, |_| "--clients 192.168.7.0/24".into());
+    let [first, second] = twin_sockets(&cluster);
     first.connect_timeout(&service.into(), PATIENCE).unwrap();
     ping_redis(&first);
     let refusal = second.connect_timeout(&service.into(), PATIENCE).unwrap_err();
@@ -293,37 +297,28 @@ fn containers_with_one_address_behind_shared_gateways_are_told_apart() {
 
 #[test]
 fn a_client_without_its_gateway_keeps_its_port_against_another_realm() {
-    keep_a_port_against_a_twin(|machine| format!("--clients 192.168.7.0/24 --realm {machine}"));
-}
-
-#[test]
-fn a_client_without_its_gateway_keeps_its_port_though_no_realm_is_declared() {
-    keep_a_port_against_a_twin(|_| "--clients 192.168.7.0/24".into());
-}
-
-fn keep_a_port_against_a_twin(options: fn(Machine) -> String) {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     let service = cluster.run_redis("kv", "").address;
     cluster.connect("kv", 6379);
-    let [first, second] = twin_sockets(&cluster, options);
+    let [first, second] = twin_sockets(&cluster);
     first.connect_timeout(&service.into(), PATIENCE).unwrap();
     ping_redis(&first);
     kill_own_gateway(&cluster, TWINS[0]);
     // Within one realm it would have the port by then.
     second.connect_timeout(&service.into(), Duration::from_secs(4)).unwrap_err();
     drop(second);
-    start_gateway(&cluster, TWINS[0], &options(TWINS[0]));
+    start_gateway(&cluster, TWINS[0], &in_own_realm(TWINS[0]));
     ping_redis(&first);
 }
 
 #[test]
-fn a_client_that_only_listens_is_found_through_another_gateway_that_declares_no_realm() {
+fn a_client_that_only_listens_is_found_through_another_gateway_of_its_named_realm() {
     let cluster = TestCluster::with(Layout { nodes: 3, ..Layout::default() });
     for gateway in [1, 2] {
         let settings = cluster.lab.folder(Machine::Gateway(gateway)).join("machine.toml");
         let declared = fs::read_to_string(&settings).unwrap();
         let (before, after) = declared.split_once("unique_clients = true").unwrap();
-        fs::write(settings, [before, after].concat()).unwrap();
+        fs::write(settings, [before, "realm = 'site'", after].concat()).unwrap();
     }
     cluster.ok("dev fault restart g1 g2");
     cluster.run_redis("kv", "");

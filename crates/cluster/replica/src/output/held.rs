@@ -29,8 +29,8 @@ impl delivery::Packet for Released {
         Self::derived(wire::ping::beside(&self.headers))
     }
 
-    fn probe(&self, ack: Option<wire::packet::TcpSeqNumber>) -> Option<Self> {
-        Self::derived(wire::ping::in_place_of(&self.bytes, ack)?)
+    fn probe(&self) -> Option<Self> {
+        Self::derived(wire::ping::in_place_of(&self.bytes)?)
     }
 }
 

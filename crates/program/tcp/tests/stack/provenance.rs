@@ -178,9 +178,11 @@ fn a_late_segment_beyond_a_gap_is_not_reported() {
 }
 
 #[test]
-fn a_gateway_with_no_realm_may_reset_a_connection_whose_gateway_was_never_saved() {
-    let reset = Journey { realm: Realm::Private(1), may_be_shared: true, ..Journey::default() };
-    for (realm, error) in [(Realm::Shared, Error::ConnectionReset), (Realm::Private(2), Error::WouldBlock)] {
+fn a_gateway_may_reset_a_connection_that_it_carried_before_it_declared_a_realm() {
+    let reset =
+        Journey { realm: Realm::Named(7), gateways_realm: Some(Realm::Private(1)), ..Journey::default() };
+    let foreign = [Realm::Shared, Realm::Private(2)].map(|it| (it, Error::WouldBlock));
+    for (realm, error) in [(Realm::Private(1), Error::ConnectionReset)].into_iter().chain(foreign) {
         let (mut script, id) = Script::connected();
         inject_after(&mut script, ". 1:2 ack 1", Journey { realm, ..Journey::default() });
         assert_eq!(script.read(id), Ok(vec![1]));

@@ -1,5 +1,6 @@
 //! A local cluster that lasts as long as one value, for tests and benchmarks.
 
+use std::fs;
 use std::ops::Deref;
 use std::os::unix::process::CommandExt;
 use std::panic::{RefUnwindSafe, UnwindSafe};
@@ -10,7 +11,7 @@ use anyhow::{Result, ensure};
 use control::home::Home;
 use control::status::{NodeStatus, ServiceStatus};
 
-use super::{Lab, Layout};
+use super::{Lab, Layout, Machine};
 
 /// It is deleted when this is dropped.
 pub struct TemporaryFolder(pub Box<dyn AsRef<Path> + Send + Sync + UnwindSafe + RefUnwindSafe>);
@@ -59,6 +60,14 @@ impl TemporaryLab {
 
     /// Commands, and machines that start from now on, run `program`.
     pub fn install(&mut self, program: &Path) -> Result<()> {
+        // As the package demands. Release 0.2 gave a local cluster's gateways no realm.
+        for gateway in self.layout().machines().into_iter().filter(|it| matches!(it, Machine::Gateway(_))) {
+            let home = Home::new(self.folder(gateway))?;
+            if home.machine()?.lacks_realm() {
+                let file = home.path().join("machine.toml");
+                fs::write(&file, format!("unique_clients = true\n{}", fs::read_to_string(&file)?))?;
+            }
+        }
         program.clone_into(&mut self.lab.settings.program);
         self.lab.settings.save(self.lab.home())
     }

@@ -68,6 +68,20 @@ fn a_wrong_flag_key_or_address_is_named() {
 }
 
 #[test]
+fn a_gateway_for_other_machines_is_refused_until_it_declares_their_realm() {
+    let papers = Papers::new();
+    let cause = "must declare their realm";
+    assert_explains(papers.command("token gateway g1 --address 192.0.2.4"), cause, "--unique-clients");
+    assert!(!papers.path("issued/gateway-g1").exists());
+    assert!(papers.command("issue gateway g1 --address 192.0.2.4").output().unwrap().status.success());
+    for options in ["", "--clients 198.51.100.0/24"] {
+        let gateway = papers.command(format!("gateway --home issued/gateway-g1 {options}").trim());
+        assert_explains(gateway, cause, "gateway-g1/machine.toml");
+    }
+    assert!(!papers.path("issued/gateway-g1/data").exists());
+}
+
+#[test]
 fn a_cluster_that_is_missing_or_out_of_reach_is_explained() {
     let papers = Papers::new();
     assert_explains(papers.command("status --home elsewhere"), "no cluster in", "understudy dev up");

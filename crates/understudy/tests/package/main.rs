@@ -1,5 +1,7 @@
 //! The Debian package, as `make deb` builds it.
 
+mod preinst;
+
 use std::fs;
 use std::path::Path;
 use std::process::Command;

@@ -1,0 +1,3 @@
+//! What daemons of earlier releases say.
+
+pub(crate) mod protocol6;
