@@ -10,3 +10,4 @@
   A listed gateway that lies can hold a service until `recover --accept-loss`. Speed was not measured.
 - **Tried in vain.** Nothing can notice two old disks once the third copy has lagged and the gateways have restarted: every byte that is left is as after an honest power cut at an
   earlier moment. Only a commit on all three, or an operator after each power cut, would close that, and each breaks another promise.
+- **Since then,** a rally [waits for the witnesses](record-of-an-absence.md) if a copy was away.

@@ -65,6 +65,14 @@ impl Entry {
         self.membership().map(|membership| membership.nodes())
     }
 
+    /// Of a membership that has voters on record as away: those, and the gateways that a rally must then hear.
+    pub fn absence(&self) -> Option<(Vec<wire::NodeId>, Vec<wire::GatewayId>)> {
+        let membership = self.membership()?;
+        let mut away = membership.nodes();
+        away.retain(|it| membership.dropped.absent.contains(it));
+        (!away.is_empty()).then(|| (away, membership.all_gateways().copied().collect()))
+    }
+
     pub(crate) fn membership(&self) -> Option<Membership> {
         (self.kind()? == Kind::Membership).then(|| Membership::decode(&self.content()))?
     }

@@ -81,8 +81,12 @@ impl Inquiry {
         now >= self.since + PATIENCE || self.has_all_answers(local)
     }
 
+    pub fn has_answer(&self, gateway: &GatewayId) -> bool {
+        self.answers.contains_key(gateway)
+    }
+
     pub fn has_all_answers(&self, local: &Local) -> bool {
-        known_gateways(local).iter().all(|it| self.answers.contains_key(it))
+        known_gateways(local).iter().all(|it| self.has_answer(it))
     }
 
     /// An empty set vouches for nothing.

@@ -94,13 +94,15 @@ pub(crate) struct Membership {
     /// In the tail too: those of the latest rallies that the gateways did not vouch for.
     #[serde(skip)]
     pub gaps: Vec<Gap>,
-    /// At the tail's end, if there are any.
+    /// At the tail's end, unless it is empty.
     #[serde(skip)]
     pub dropped: Dropped,
 }
 
 /// Witnesses that fell silent while some voters were absent. Such a gateway lets nothing out. Its record still commits
 /// what all the other voters have stored, so a rally needs its word unless one of those has kept its vote.
+///
+/// With no gateways it is only the record that those voters were away, so that the others' disks alone had each commit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Dropped {
     pub gateways: Vec<GatewayId>,
@@ -122,7 +124,7 @@ impl Membership {
     }
 
     pub fn tail(&self) -> Vec<u8> {
-        let dropped = if self.dropped.gateways.is_empty() { Vec::new() } else { encode(&self.dropped) };
+        let dropped = if self.dropped == Dropped::default() { Vec::new() } else { encode(&self.dropped) };
         [encode(&(&self.gateways, self.secret, &self.gaps)), dropped].concat()
     }
 

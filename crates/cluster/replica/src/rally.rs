@@ -1,9 +1,11 @@
 //! Carrying on when most voters have restarted, so that no election can succeed.
 //!
 //! A disk counts only if it is the very one that took the seat, and is not known to have gone back. If all count,
-//! one may be old unnoticed. A majority needs more: the word of the group's witnesses that nothing later has got out,
-//! or an operator's that no disk is old. `docs/replication.md` says why that is enough.
+//! one may be old unnoticed. If they have a record that a copy was away, each witness must be heard as well.
+//! A majority needs more: the witnesses' word that nothing later has got out, or an operator's that no disk is old.
+//! `docs/replication.md` says why that is enough.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sabotage::Bug;
@@ -117,6 +119,28 @@ impl Replica {
         }
     }
 
+    /// The voters that were away by the log's record, if the others could have gone on and then all forgotten it.
+    fn left_behind(&self, now: Moment) -> Vec<NodeId> {
+        let membership = self.local.membership();
+        let is_away = |node: &NodeId| membership.dropped.absent.contains(node);
+        let may_be_old = |seat: &Member| !is_away(&seat.node) && !self.has_kept_its_vote(now, seat);
+        membership.nodes().into_iter().filter(|it| is_away(it) && membership.is_quorum(may_be_old)).collect()
+    }
+
+    /// Those that a rally of all disks has yet to hear, if a copy was left behind. Any answer will do: a gateway that
+    /// has restarted can't vouch, but it objects by what it has saved.
+    pub(crate) fn silent_witnesses(&self) -> Vec<GatewayId> {
+        let local = &self.local;
+        let enrolled = local.consensus.possible_memberships().flat_map(Membership::all_gateways);
+        let is_forgotten =
+            |it: &&GatewayId| local.forgotten_gateways.contains(it) && !local.gateways.contains(it);
+        let has_answered =
+            |it: &&GatewayId| self.regroup.inquiry.as_ref().is_some_and(|inquiry| inquiry.has_answer(it));
+        let silent =
+            enrolled.chain(&local.spare_witnesses).filter(|it| !is_forgotten(it) && !has_answered(it));
+        Vec::from_iter(BTreeSet::from_iter(silent.copied()))
+    }
+
     pub(crate) fn awaited_witnesses(&self, now: Moment) -> Vec<GatewayId> {
         self.regroup.inquiry.as_ref().map_or_else(Vec::new, |it| it.awaited(&self.needed_witnesses(now)))
     }
@@ -160,6 +184,11 @@ impl Replica {
             || self.regroup.inquiry.as_ref().is_some_and(|it| it.is_vouched(&self.witnesses(now)));
         match plan {
             Some(Plan { proof: Proof::Gateways, .. }) if !is_vouched() => Err(self.lacking_disks(now)),
+            Some(Plan { proof: Proof::AllDisks, .. }) if trust.is_none() => {
+                let away = self.left_behind(now);
+                let may_go_on = away.is_empty() || self.silent_witnesses().is_empty();
+                if may_go_on { Ok(plan) } else { Err(Holding::AwaitingWitnesses(away)) }
+            }
             _ => Ok(plan),
         }
     }

@@ -73,6 +73,12 @@ pub enum Holding {
     #[error("restarted replicas need {} back to compare logs: or see `understudy recover`", list(.0))]
     AwaitingReturn(Vec<NodeId>),
     #[error(
+        "{} had been away, so only the gateways can tell whether the other disks are old: start each, \
+         `understudy forget` those that are gone, or see `understudy recover --trust-disks`",
+        list(.0)
+    )]
+    AwaitingWitnesses(Vec<NodeId>),
+    #[error(
         "most replicas lost their memory, so the last answers may be forgotten: see `understudy recover`"
     )]
     MemoryLost,

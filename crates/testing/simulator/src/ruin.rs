@@ -134,11 +134,16 @@ impl World {
     }
 
     /// A term begins on this machine. It may lack what was seen only if two old disks pass for sound ones, no
-    /// voter's sound disk has it, and each gateway that knows of it was asked in vain.
+    /// voter's sound disk has it, and each gateway that knows of it was asked in vain. If the old disks have a record
+    /// that the others were away, no witness's silence will do.
     pub fn note_opening(&mut self, index: usize, process: &Process, opening: &Entry) {
         let machine = &self.machines[index];
         let (tip, now) = (machine.disk.last_epoch(), machine.clock.read(self.now));
         let follows = machine.disk.position(opening.index - 1);
+        let is_old = |node| self.index_of(node).is_some_and(|it| self.ruin.unmarked.contains(&it));
+        let absence = opening.absence().filter(|(away, _)| {
+            opening.voters().into_iter().flatten().all(|node| away.contains(&node) || is_old(node))
+        });
         let is_no_use = |edge: &Edge| {
             let knew = edge.knew[index];
             let agrees = self.oracle.descends(tip, edge.let_out) && knew <= follows;
@@ -146,7 +151,10 @@ impl World {
             // No wait would bring an answer from one that is dead. One that it gave before still counts.
             let has_died_unheard =
                 edge.gateway.is_none() && asked.is_none_or(|it| it.unanswered_since.is_some());
-            agrees || has_died_unheard || asked.is_some_and(|it| it.is_in_vain(now))
+            let must_answer =
+                edge.is_listed && absence.as_ref().is_some_and(|(_, all)| all.contains(&edge.id));
+            let is_silent = has_died_unheard || asked.is_some_and(|it| it.is_in_vain(now));
+            agrees || is_silent && !must_answer
         };
         let has_lost_it = |voter: usize| {
             self.ruin.unmarked.contains(&voter)

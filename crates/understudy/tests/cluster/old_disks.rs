@@ -158,6 +158,22 @@ fn two_old_disks_hold_the_service_though_the_gateways_have_restarted_too() {
 }
 
 #[test]
+fn disks_that_record_an_absence_wait_for_a_dead_gateway_until_it_is_forgotten() {
+    let cluster = three_nodes();
+    let (mut counter, nodes @ [primary, _, away]) = Counter::start(&cluster);
+    strike(&cluster, Action::Kill, [away, Machine::Gateway(2)]);
+    let log = || fs::read_to_string(cluster.lab.log(primary)).unwrap();
+    await_value(log, |it| it.contains("does without g2"));
+    counter.count(5);
+    strike(&cluster, Action::Restart, nodes);
+    await_hold(&cluster, &format!("{away} had been away"));
+    await_hold(&cluster, "--trust-disks` (gateways awaited as witnesses: g2)");
+    assert_keeps_holding(&cluster);
+    cluster.ok("forget gateway g2");
+    counter.count(1);
+}
+
+#[test]
 fn an_old_disk_beside_a_dead_machine_is_not_trusted_and_waits_for_that_machine() {
     let cluster = three_nodes();
     let [dead, old, lagging] = leave_one_behind(&cluster);

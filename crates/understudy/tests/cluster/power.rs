@@ -101,6 +101,20 @@ fn a_service_answers_in_time_once_all_its_machines_are_back() {
     assert_unharmed(load);
 }
 
+/// One backup is spared, and so is behind at any moment. That is no absence.
+#[test]
+fn a_power_cut_under_load_ends_by_itself_though_a_gateway_is_dead() {
+    let cluster = three_nodes();
+    let target = cluster.run_redis("kv", "--durability disk");
+    cluster.lab.fault(Action::Kill, &[Machine::Gateway(2).into()]).unwrap();
+    cluster.await_route_via(&[1]);
+    cluster.await_state("kv", State::Protected);
+    let load = cluster.load(&[target], busy_load());
+    load.wait_for_answers(1000).unwrap();
+    cut_power_under(&load, &cluster, &[Target::Nodes]);
+    assert_unharmed(load);
+}
+
 /// This also shows that the local cluster's power cuts are real ones.
 #[test]
 fn a_write_that_no_disk_has_synced_is_not_answered_and_is_on_no_disk_after_a_cut() {

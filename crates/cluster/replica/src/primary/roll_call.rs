@@ -2,12 +2,13 @@
 //!
 //! A rally needs the word of each. So while a voter is away, and one more restart would call for a rally, the
 //! primary calls the roll and drops those that stay silent. Safety does not rest on any of these choices.
+//! It also puts on record that the voter is away, since nothing else would then show two old disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use state::Moment;
-use wire::{GatewayId, NodeId, ServiceId};
+use wire::{Durability, GatewayId, NodeId, ServiceId};
 
 use super::witness::{LAST_RETRY, is_forgotten};
 use crate::local::Local;
@@ -18,6 +19,8 @@ pub(super) const SPARES: usize = 8;
 const BETWEEN_CALLS: Duration = LAST_RETRY;
 /// A gateway is dropped once it has missed so many calls in a row.
 const MOST_MISSED: u32 = 5;
+/// A voter is away once it has been absent for so many calls. Machines that lose power together don't stop at one instant.
+const CALLS_UNTIL_AWAY: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct RollCall {
@@ -25,6 +28,8 @@ pub(super) struct RollCall {
     heard: Vec<GatewayId>,
     /// The voters that are not current.
     absent: Vec<NodeId>,
+    /// How many calls there have been since those changed.
+    calls: u32,
     missed: BTreeMap<GatewayId, u32>,
     next_call: Option<Moment>,
     /// Whether the membership is known to have the right ones.
@@ -77,10 +82,11 @@ impl RollCall {
 
     /// Returns whom to call now.
     pub fn advance(&mut self, now: Moment, local: &mut Local, absent: Vec<NodeId>) -> Vec<GatewayId> {
-        self.is_settled &= absent == self.absent;
-        self.absent = absent;
+        if absent != self.absent {
+            (self.absent, self.calls, self.is_settled) = (absent, 0, false);
+        }
         if self.absent.is_empty() || !self.has_quorum(local) || roll(local).next().is_none() {
-            self.next_call = None;
+            (self.next_call, self.calls) = (None, 0);
             self.missed.clear();
             return Vec::new();
         }
@@ -88,6 +94,7 @@ impl RollCall {
             return Vec::new();
         }
         (self.next_call, self.is_settled) = (Some(now + BETWEEN_CALLS), false);
+        self.calls = self.calls.saturating_add(1);
         local.wake_at(now + BETWEEN_CALLS);
         let heard = std::mem::take(&mut self.heard);
         let quiet = BTreeSet::from_iter(roll(local).filter(|it| !heard.contains(it)).copied());
@@ -97,6 +104,13 @@ impl RollCall {
 
     fn has_quorum(&self, local: &Local) -> bool {
         local.membership().is_quorum(|voter| !self.absent.contains(&voter.node))
+    }
+
+    /// With durability `memory` no rally goes by the disks, and a membership would wait for them.
+    fn away(&self, local: &Local) -> Vec<NodeId> {
+        let is_due = self.calls >= CALLS_UNTIL_AWAY && local.config.durability == Durability::Disk;
+        let recorded = &local.membership().dropped.absent;
+        self.absent.iter().copied().filter(|it| is_due || recorded.contains(it)).collect()
     }
 
     /// The membership with the witnesses that it should have, if those are others.
@@ -122,7 +136,7 @@ impl RollCall {
             .filter(is_dropped);
         let dropped = Vec::from_iter(BTreeSet::from_iter(dropped.copied()));
         let dropped = match dropped.is_empty() || self.absent.is_empty() {
-            true => Dropped::default(),
+            true => Dropped { gateways: Vec::new(), absent: self.away(local) },
             false => Dropped { gateways: dropped, absent: self.absent.clone() },
         };
         let next = Membership { gateways: Vec::from_iter(gateways), dropped, ..old.clone() };

@@ -6,6 +6,7 @@ use super::{SECOND, parted, prepared_worlds, with_one_left_behind, with_one_part
 use crate::faults::{Damage, Fault, isolation};
 use crate::machine::MACHINES;
 use crate::world::World;
+use replica::Holding;
 
 impl World {
     #[track_caller]
@@ -115,6 +116,73 @@ fn a_service_that_holds_for_a_witness_names_it_and_has_no_other_read_etcd() {
             world.boot_and_wait(&[1]);
             assert_eq!([0, 1].map(|machine| world.awaited_by(machine)), [[world.edges[1].id]; 2]);
             assert!(!world.edges[0].gateway.as_mut().unwrap().take_questioned());
+        }
+    }
+}
+
+/// The third voter has been off for long enough to be on record as away, when the disks are backed up.
+fn after_an_absence() -> impl Iterator<Item = World> {
+    prepared_worlds(|_| {}, Fault::PowerCut(2)).map(|mut world| {
+        world.run_for(SECOND).unwrap();
+        world.back_up_disks();
+        world.run_for(2 * SECOND).unwrap();
+        world
+    })
+}
+
+#[test]
+fn two_old_disks_that_record_an_absence_wait_for_the_witnesses_which_then_object() {
+    for mut world in after_an_absence() {
+        world.strike([Fault::RollBack(0), Fault::RollBack(1)]);
+        let cuts = world.strike([isolation(MACHINES, true, true), isolation(MACHINES + 1, true, true)]);
+        world.boot_and_wait(&[0, 1, 2]);
+        assert_eq!(world.awaited_by(0), world.edges.each_ref().map(|it| it.id));
+        cuts.into_iter().for_each(|cut| world.repair(cut));
+        world.run_for(3 * SECOND).unwrap();
+        world.assert_answers_lost(0);
+    }
+}
+
+#[test]
+fn a_power_cut_after_an_absence_ends_once_each_witness_answers_or_is_forgotten_or_the_operator_trusts_the_disks()
+ {
+    let remedies: [fn(&mut World); 3] = [
+        |world| world.repair(Damage::GatewayDown(1)),
+        |world| {
+            world.edges[1].is_listed = false;
+            (0..MACHINES).for_each(|it| world.learn_placement(it));
+        },
+        |world| assert!(world.trust_disks()),
+    ];
+    for remedy in remedies {
+        for mut world in after_an_absence() {
+            world.strike([Fault::PowerCut(0), Fault::PowerCut(1), Fault::KillGateway(1)]);
+            world.boot_and_wait(&[0, 1, 2]);
+            let holding = world.machines[0].status().unwrap().holding;
+            assert!(matches!(holding, Some(Holding::AwaitingWitnesses(_))), "{holding:?}");
+            assert_eq!(world.awaited_by(0), [world.edges[1].id]);
+            remedy(&mut world);
+            world.assert_lets_out(0);
+        }
+    }
+}
+
+#[test]
+fn a_power_cut_under_load_ends_by_itself_beside_a_dead_gateway_if_no_copy_is_away() {
+    for has_been_away in [false, true] {
+        for mut world in prepared_worlds(|_| {}, Fault::KillGateway(1)) {
+            world.is_loaded = true;
+            if has_been_away {
+                world.strike([Fault::PowerCut(2)]);
+                world.run_for(3 * SECOND).unwrap();
+                world.boot_and_wait(&[2]);
+            }
+            for machine in [2, 1, 0] {
+                world.strike([Fault::PowerCut(machine)]);
+                world.run_for(SECOND / 2).unwrap();
+            }
+            world.boot_and_wait(&[0, 1, 2]);
+            world.assert_lets_out(0);
         }
     }
 }

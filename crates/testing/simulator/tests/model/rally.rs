@@ -36,6 +36,19 @@ enum Flaw {
     DropCountsAtOnce,
     DroppedGatewayHasNoVeto,
     EmptySetVouches,
+    /// A rally of all disks goes on without a silent witness, though a voter is on record as away.
+    SilenceWillDo,
+    /// It does without those that were dropped.
+    DroppedGatewayMayBeSilent,
+}
+
+/// Why a rally of all disks has lost what was seen, with every machine as it would be after a power cut.
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+enum Limit {
+    /// The old disks are from before anyone was on record as away, and the gateways that know better are silent.
+    NoRecord,
+    /// Each witness answers, but one has restarted and lost its last position.
+    LostPosition,
 }
 
 /// How much may happen.
@@ -54,6 +67,8 @@ struct Budget {
     gateway_restarts: u8,
     gateway_changes: u8,
     drops: u8,
+    /// How often the record of who is away may change. With any, gateways may be silent at a rally of all disks.
+    absences: u8,
     replacements: u8,
     /// Whether a run ends with its last election, whose winner must have all that was seen.
     ends_with_elections: bool,
@@ -78,7 +93,7 @@ struct Membership {
     outgoing: Voters,
     gateways: [bool; GATEWAYS],
     dropped: [bool; GATEWAYS],
-    /// The nodes that were away when those were dropped, one bit each.
+    /// The nodes that are on record as away, one bit each. Any gateways were dropped without them.
     absent: u8,
 }
 
@@ -133,6 +148,8 @@ struct State {
     has_rallied_a_majority: bool,
     has_rallied_unseated: bool,
     is_undetectable: bool,
+    limit: Option<Limit>,
+    has_rallied_beside_silence: bool,
     is_broken: bool,
 }
 
@@ -173,6 +190,11 @@ enum Step {
         gateway: usize,
         absent: u8,
     },
+    /// Puts those nodes on record as away, or strikes all off.
+    NoteAway {
+        primary: usize,
+        absent: u8,
+    },
     /// The only gateway is forgotten, though it may be running, and the other takes its place.
     ReplaceGateway(usize),
     /// Voters are a set of nodes, one bit each.
@@ -183,6 +205,8 @@ enum Step {
     Rally {
         candidate: usize,
         voters: u8,
+        /// Every gateway that it can do without is silent.
+        is_lonely: bool,
     },
     Reboot(usize),
     RollBack {
@@ -407,7 +431,7 @@ impl Rally {
         can_vouch.then(|| (0..GATEWAYS).filter(is_needed).collect())
     }
 
-    fn rally(&self, state: &mut State, candidate: usize, voters: u8) -> Option<()> {
+    fn rally(&self, state: &mut State, candidate: usize, voters: u8, is_lonely: bool) -> Option<()> {
         let (best, is_present) = (&state.nodes[candidate], |node: usize| voters >> node & 1 == 1);
         let (old, last) = (best.membership()?, best.last());
         let counts = |node: usize, id: Id| is_present(node) && state.nodes[node].id.store == id.store;
@@ -416,9 +440,19 @@ impl Rally {
         let excuses = |node| self.has(Flaw::EmptyDiskCounts) && is_present(node);
         let has_all_disks = old.seats().all(|(node, id)| counts(node, id) || excuses(node));
 
+        let is_away = |node: usize| old.absent >> node & 1 == 1;
+        let has_left_one_behind = old.seats().any(|(node, _)| is_away(node))
+            && old.is_quorum(|node, id| !is_away(node) && state.nodes[node].id != id);
+        let must_answer = |gateway: &usize| {
+            let heeds_dropped = !self.has(Flaw::DroppedGatewayMayBeSilent);
+            let is_witness = |it: Membership| it.gateways[*gateway] || it.dropped[*gateway] && heeds_dropped;
+            has_left_one_behind && best.memberships().any(is_witness) && !self.has(Flaw::SilenceWillDo)
+        };
         // Any other gateway may be out of reach. But with all disks there, no rally may pass over one that knows better.
-        let asked =
-            if has_all_disks { Vec::from_iter(0..GATEWAYS) } else { self.witnesses(state, best, voters)? };
+        let asked = match has_all_disks {
+            true => (0..GATEWAYS).filter(|it| !is_lonely || must_answer(it)).collect(),
+            false => self.witnesses(state, best, voters).filter(|_| !is_lonely)?,
+        };
         let knows_better = |gateway: &usize| state.gateways[*gateway].record > last;
         let has_veto =
             |gateway: &&usize| !(old.dropped[**gateway] && self.has(Flaw::DroppedGatewayHasNoVeto));
@@ -448,10 +482,20 @@ impl Rally {
         // and what only an operator has seen must be gone from the third disk too.
         let lacks = |length: usize| !best.log.starts_with(&state.seen[..length]);
         let has_two_old_disks = self.0.roll_backs - state.left.roll_backs > 1;
+        let has_lost_position = state.left.gateway_restarts < self.0.gateway_restarts;
+        let limit = if has_left_one_behind {
+            has_lost_position.then_some(Limit::LostPosition)
+        } else {
+            Some(Limit::NoRecord)
+        };
+        let limit = limit.filter(|_| has_all_disks);
         state.is_undetectable = has_two_old_disks
             && !knows_better
             && lacks(state.seen.len())
-            && (has_all_disks || (!lacks(state.let_out) && sets.into_iter().any(are_all_heard)));
+            && (limit.is_some()
+                || (!has_all_disks && !lacks(state.let_out) && sets.into_iter().any(are_all_heard)));
+        state.limit = limit.filter(|_| state.is_undetectable && self.0.absences > 0);
+        state.has_rallied_beside_silence |= is_lonely && asked.is_empty() && !state.is_undetectable;
 
         // A disk that doesn't count may lead those that do, if all are heard and its log is the best.
         let is_fed = |node| node == candidate && old.seats().all(|(node, _)| is_present(node));
@@ -513,8 +557,9 @@ impl Model for Rally {
                     && voters & !seated == 0
             };
             for voters in (0..1u8 << NODES).filter(is_electorate).filter(|_| state.left.elections > 0) {
-                steps
-                    .extend([Step::Elect { candidate: one, voters }, Step::Rally { candidate: one, voters }]);
+                let rally = |is_lonely| Step::Rally { candidate: one, voters, is_lonely };
+                steps.extend([Step::Elect { candidate: one, voters }, rally(false)]);
+                steps.extend((self.0.absences > 0).then(|| rally(true)));
             }
             let Some(primary) = node.lead.map(|_| one) else { continue };
             steps.extend([Step::Epoch(primary), Step::LeaveJoint(primary), Step::ReplaceGateway(primary)]);
@@ -533,6 +578,7 @@ impl Model for Rally {
             for absent in [1 << last, 3 << (last - 1)].into_iter().take(self.0.voters / 2) {
                 steps.push(Step::Drop { primary, gateway: 0, absent });
             }
+            steps.extend([0, 1 << last].map(|absent| Step::NoteAway { primary, absent }));
         }
     }
 
@@ -579,6 +625,11 @@ impl Model for Rally {
                 (membership.gateways[gateway], membership.dropped[gateway]) = (false, true);
                 next.append(primary, Some(Membership { absent, ..membership }))?;
             }
+            Step::NoteAway { primary, absent } => {
+                spend(&mut next.left.absences)?;
+                let old = state.nodes[primary].settled().filter(|it| it.absent != absent)?;
+                next.append(primary, Some(Membership { absent, dropped: [false; GATEWAYS], ..old }))?;
+            }
             Step::ReplaceGateway(primary) => {
                 spend(&mut next.left.replacements)?;
                 let old = state.nodes[primary].settled().filter(|it| it.gateways[0] != it.gateways[1])?;
@@ -594,7 +645,9 @@ impl Model for Rally {
                 (are_seated && membership.is_quorum(votes)).then_some(())?;
                 next.elect(candidate, voters, state.latest_term(voters) + 1, membership)?;
             }
-            Step::Rally { candidate, voters } => self.rally(&mut next, candidate, voters)?,
+            Step::Rally { candidate, voters, is_lonely } => {
+                self.rally(&mut next, candidate, voters, is_lonely)?
+            }
             Step::Reboot(node) => {
                 spend(&mut next.left.reboots).map(|()| next.nodes[node].restart(usize::MAX))?
             }
@@ -638,6 +691,21 @@ impl Model for Rally {
             Property::sometimes("two old disks pass for sound ones", |rally: &Self, state: &State| {
                 rally.0.roll_backs < 2 || state.is_undetectable
             }),
+            Property::sometimes(
+                "with nobody away, a power cut needs no gateway",
+                |rally: &Self, state: &State| rally.0.absences == 0 || state.has_rallied_beside_silence,
+            ),
+            Property::sometimes("so disks from before an absence pass", |rally: &Self, state: &State| {
+                rally.0.absences == 0 || state.limit == Some(Limit::NoRecord)
+            }),
+            Property::sometimes(
+                "and so do those that a restarted witness can't contradict",
+                |rally: &Self, state: &State| {
+                    rally.0.absences == 0
+                        || rally.0.gateway_restarts == 0
+                        || state.limit == Some(Limit::LostPosition)
+                },
+            ),
         ]
     }
 }
@@ -655,6 +723,7 @@ const ONE_OLD_DISK: Budget = Budget {
     gateway_restarts: 1,
     gateway_changes: 0,
     drops: 0,
+    absences: 0,
     replacements: 0,
     ends_with_elections: false,
 };
@@ -675,6 +744,26 @@ const DROP_AND_FAILOVER: Budget = Budget { epochs: 0, elections: 2, ..BRIEF_DROP
 const DROP_AND_FORGET: Budget = Budget { epochs: 0, replacements: 1, ..BRIEF_DROP };
 const DROP_AND_TWO_OLD_DISKS: Budget = Budget { roll_backs: 2, gateway_restarts: 1, ..BRIEF_DROP };
 const DROP_AMONG_FIVE: Budget = Budget { voters: 5, ..BRIEF_DROP };
+const ABSENCE: Budget =
+    Budget { entries: 4, roll_backs: 2, absences: 1, ends_with_elections: true, ..ONE_OLD_DISK };
+const ABSENCE_AND_RETURN: Budget = Budget { entries: 5, absences: 2, gateway_restarts: 0, ..ABSENCE };
+const ABSENCE_AND_NEW_GATEWAY: Budget =
+    Budget { entries: 5, gateway_changes: 1, gateway_restarts: 0, ..ABSENCE };
+const ABSENCE_AND_DROP: Budget =
+    Budget { witnesses: 2, entries: 5, epochs: 2, drops: 1, gateway_restarts: 0, ..ABSENCE };
+
+#[test]
+fn two_old_disks_that_record_an_absence_pass_only_if_a_witness_has_lost_its_position() {
+    for budget in [ABSENCE, ABSENCE_AND_RETURN, ABSENCE_AND_NEW_GATEWAY, ABSENCE_AND_DROP] {
+        crate::assert_safe(Rally(budget, None));
+    }
+}
+
+#[test]
+fn each_witness_must_answer_for_that() {
+    crate::assert_unsafe(Rally(ABSENCE, Some(Flaw::SilenceWillDo)));
+    crate::assert_unsafe(Rally(ABSENCE_AND_DROP, Some(Flaw::DroppedGatewayMayBeSilent)));
+}
 
 #[test]
 fn a_group_does_without_the_gateways_that_it_has_dropped() {
