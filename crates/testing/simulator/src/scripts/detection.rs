@@ -14,8 +14,17 @@ fn brisk_worlds() -> impl Iterator<Item = (World, usize)> {
         |world: &mut World| (world.setup.think_time, world.setup.activity) = (5 * STEP, Activity::Brisk);
     prepared_worlds(prepare, Fault::PowerCut(2)).map(|mut world| {
         world.repair(Damage::Down(2));
-        world.await_protection().unwrap();
-        world.run_for(3 * SECOND).unwrap();
+        // Some setups keep less log than a copy takes, so the returning backup may have to copy many times.
+        let (began, mut protected_since) = (world.now, world.now);
+        while world.now < protected_since + 3 * SECOND {
+            assert!(world.now < began + 60 * SECOND);
+            let before = world.now;
+            world.await_protection().unwrap();
+            if world.now > before {
+                protected_since = world.now;
+            }
+            world.run_for(10 * STEP).unwrap();
+        }
         let primary = world.primary().unwrap();
         (world, primary)
     })
