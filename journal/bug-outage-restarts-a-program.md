@@ -4,7 +4,7 @@
   It was restarted, and lost its connection and five confirmed updates.
 - **Found by** two independent checks, of rollouts and of the clients' record, each by a model.
 - **Cause.** The primary noticed missing gateways only by output that none confirmed. A program that waits for input sends nothing. So having heard of no outage passed for there being none.
-- **Fix.** A restart needs answers (`replica-process/src/program/health/reach.rs`). From the second second of any trouble, the primary calls the group's gateways, directly and through the backups,
+- **Fix.** A restart needs answers (`primary/src/health/reach.rs`). From the second second of any trouble, the primary calls the group's gateways, directly and through the backups,
   and TCP probes the program's connections (`tcp/src/connection/attendance.rs`). [The manual](../docs/health.md#restarting) has the rules. Reading for the same mistake gave two more, which are mended too:
   1. Checks that had failed in an outage still counted after it. With an interval of 60 s, the restart came 30 s after the outage, before any new check.
   2. A client's repeats are up to 120 s apart, which is more than those 30 s. So a peer counts as in touch only once its ACK shows that none of its bytes are missing.

@@ -4,7 +4,7 @@
   It took a gateway that was frozen for half a second, or whose link dropped packets while the primary died or was handed over.
 - **Found by** an independent check of the gateways, by a model.
 - **Cause.** [Old bytes](old-bytes.md) were stale only at an age of 3 s, whatever had gone ahead of them. And TCP took even stale bytes unasked if it had heard their peer in the last 0.6 s, which may have been before they were sent.
-- **Fix.** A delayed segment is stale if the program has had data, or an operator's command, that came to a gateway after it (`replica-process/src/program/overtaking.rs`). TCP then asks its peer, unless that has been heard within 0.1 s.
+- **Fix.** A delayed segment is stale if the program has had data, or an operator's command, that came to a gateway after it (`primary/src/overtaking.rs`). TCP then asks its peer, unless that has been heard within 0.1 s.
   The date of the newest input is in the image, with each gateway's clock as the primary saw it. A new primary compares readings of one gateway's clock, so no time of day plays a part.
   The time of the last epoch stands in only if no gateway of that record has spoken, or there is no record yet. A record that an earlier release has carried along only names too early a date.
 - **Test.** `old_bytes::no_abandoned_request_follows_*`; `overtaking::tests`, in `replica-process`; `stale::an_overtaken_request_*`, in `tcp`.

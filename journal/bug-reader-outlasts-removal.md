@@ -3,7 +3,7 @@
 - **Showed.** A program wrote 300 kB and closed, and its service was removed. The client read 51 kB two seconds later, and then got neither an end nor a reset.
 - **Found by** an independent check of clients, and one of operations.
 - **Cause.** A removal sent only the resets that [abrupt closes](bug-answer-before-a-reset.md) owed. A connection with bytes behind a closed window just vanished.
-- **Fix.** Once the program has ended, the removal waits for what is left of the grace, while any peer has yet to acknowledge its bytes (`replica-process/src/program/updates.rs`).
+- **Fix.** Once the program has ended, the removal waits for what is left of the grace, while any peer has yet to acknowledge its bytes (`primary/src/updates.rs`).
   It doesn't wait for a peer that has taken nothing for 3 s. Then it resets every peer for which there is more to send (`tcp/src/calls.rs`).
 - **Test.** `life::updates::a_client_that_reads_slowly_*`. In `tcp`, `a_peer_that_reads_slowly_*`, `a_peer_that_takes_nothing_*` and `a_stack_that_is_about_to_go_resets_a_peer_*`.
   The last also expected no reset for a peer that is still reading, since it might get all in time. Such a peer is now expected to be waited for.
@@ -14,7 +14,7 @@
   Test: `life::updates::a_client_that_has_stopped_reading_*`.
 - **Later again.** Nothing repeated a last packet that was lost once the service was gone, as when no gateway ran. A removal also counted as done when its last epoch had committed, which is before its packets have left.
   That may be why 6 removals of 89 left a client untold with two clusters on one core; those runs were not repeated.
-  A removal now has a last step (`replica-process/src/program/farewell.rs`). It ends when every FIN is acknowledged and gateways have confirmed all segments, or after 3 s. Time with no gateway or no majority doesn't count, here or at the controller.
+  A removal now has a last step (`primary/src/farewell.rs`). It ends when every FIN is acknowledged and gateways have confirmed all segments, or after 3 s. Time with no gateway or no majority doesn't count, here or at the controller.
   Nothing acknowledges a reset, so those of the last minute are repeated for all 3 s. To trust their gateway's word was tried first, and left a client untold just after the gateways had started.
   If it waits for a gateway, `rm` says so after 3 s and returns, and the controller finishes. `--force` skips the step.
   Tests: `life::updates::a_client_learns_of_a_removal_though_*` and `a_removal_waits_for_a_gateway_*`.

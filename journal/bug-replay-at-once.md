@@ -3,7 +3,7 @@
 - **Showed.** In a hold, a client gives up on a request, and 0.2 s later sends another on an older connection. Afterwards the server carried out the newer one first. It takes no failover.
 - **Found by** reading, after an independent check of the network's promises, by a model, had shown [the same with epoll](bug-replay-in-descriptor-order.md).
 - **Cause.** TCP got the replay in order, but all before the program ran. `poll` and `select` have no order, and threads that wake together race.
-- **Fix** (`replica-process/src/program/steps.rs`). If a replay has a request and also its connection's reset or FIN, what came 30 ms or more after that request waits until the program sleeps.
+- **Fix** (`primary/src/steps.rs`). If a replay has a request and also its connection's reset or FIN, what came 30 ms or more after that request waits until the program sleeps.
   So does input that comes after the replay. No epoch is cut meanwhile, and operators wait, so receipts and dates never count what the program hasn't had.
   A standstill of under 2 s brings no replay, only a full socket, and the tests still failed there. So a request also waits if it is 30 ms less late than one that has just gone in late, followed by its reset.
 - **Tests.** `old_bytes::a_replay_keeps_its_order_in_a_server_*`, and those of `steps`.

@@ -4,7 +4,7 @@
 - **Found by** an independent check of clients' connections, by a model.
 - **Cause.** The epoch with the request's ACK can be cut before the program has reached `sleep`. It then sends nothing and changes little, so no epoch followed, and the next primary resumed before the `sleep`.
   A long computation that changes little started over in the same way.
-- **Fix.** One more epoch follows half a second after a request, a promotion, or an epoch that had packets or found the program awake (`replica-process/src/program/follow_up.rs`).
+- **Fix.** One more epoch follows half a second after a request, a promotion, or an epoch that had packets or found the program awake (`primary/src/follow_up.rs`).
   A program that only ticks is found asleep, which ends the series. A node doesn't take these epochs for a sign of clients.
 - **A gap in it.** An independent check, by a model, had a program print a line 50 ms after its answer, and then sleep. It was 7 s late again: the line's epoch had called off the one that was owed.
   Now only an epoch that is not early ends the series. Test: `an_early_epoch_without_packets_*`, in `replica-process`.

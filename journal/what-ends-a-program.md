@@ -9,7 +9,7 @@ So this lists every place that ends or restarts a program, found by searching fo
 
 | Place | Code | It acts on |
 |---|---|---|
-| `stop`, `restart`, `update` | `replica-process/src/program/updates.rs` | an operator's intent in etcd, with a later revision than the image has |
+| `stop`, `restart`, `update` | `primary/src/updates.rs` | an operator's intent in etcd, with a later revision than the image has |
 | `SIGKILL` at the end of their grace | the same, and `grace.rs` | time in which the program could run and commit |
 | `rm` | the same, and `may_go` in `control` | that intent. The record goes at the primary's report, or at a deadline |
 | `start` of a service that is not stopped | `control/src/client/revisions.rs` | the report of a primary with a majority that the program has exited |
@@ -17,8 +17,8 @@ So this lists every place that ends or restarts a program, found by searching fo
 | A rollout's undo | `rollout/undo.rs` | the primary's report of an exit, or of ill health that [no outage excuses](bug-outage-undoes-a-rollout.md). For a running program, also its word that no client has heard from it |
 | `--undo-on-failure` | the same | such a failure of any service that this command has watched |
 | An update that goes back by itself | `go_back` in `control/src/client/revisions.rs` | the primary's report that the program has ended, and that its files were refused |
-| `--on-unhealthy restart`, and `SIGKILL` 5 s later | `replica-process/src/program/health` | failures [while the gateways and its peers answered](bug-outage-restarts-a-program.md), of [its own ports and threads](bug-outsiders-in-health.md) |
-| `--restart` | `exited` in `replica-process/src/program/mod.rs` | the program's own exit |
+| `--on-unhealthy restart`, and `SIGKILL` 5 s later | `primary/src/health` | failures [while the gateways and its peers answered](bug-outage-restarts-a-program.md), of [its own ports and threads](bug-outsiders-in-health.md) |
+| `--restart` | `exited` in `primary/src/life.rs` | the program's own exit |
 | The rest of a program whose main process has failed | `kernel/src/task/main_process.rs` | that process's exit |
 | `--memory` | `sandbox/src/cut.rs`, `runtime/src/traps.rs` | a count of pages. Those of `exec` and of checks count too |
 | `kill` | `kernel/src/operator/mod.rs` | an operator's request, carried out once for its id |

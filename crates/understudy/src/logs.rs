@@ -12,7 +12,6 @@ use control::fleet::{Fleet, Scope, Service};
 use control::home::Home;
 use control::time::Time;
 use futures::future::try_join_all;
-use hosting::channel::LOG_BYTES;
 use model::Logs;
 use node::ProgramState;
 use tokio::time::sleep;
@@ -168,7 +167,7 @@ async fn read_to_end(
     }
     let mut all = cluster.log_page(fleet, service, from).await?;
     // A node that lies could go on for ever.
-    let mut pages = 0..2 * LOG_BYTES as u64 / Logs::PAGE;
+    let mut pages = 0..2 * Logs::KEPT / Logs::PAGE;
     while all.next < all.end && pages.next().is_some() {
         let page = cluster.log_page(fleet, service, all.next).await?;
         if page.next <= all.next {

@@ -15,7 +15,8 @@ const RULES: &[(&str, &str)] = &[
     ("program/", "wire rustls tokio replica hosting jail gateway control node replica-process"),
     // These do no I/O.
     ("abi state tcp kernel", "platform sandbox image mio"),
-    ("replica delivery ingress", "image hosting jail tokio"),
+    ("replica delivery", "image hosting jail tokio"),
+    ("primary ingress", "image hosting jail platform sandbox kernel tokio"),
     ("records", "wire image hosting tokio mio"),
     // No daemon holds code that reads a program's calls or a client's segments.
     ("control gateway wire image replica hosting", "kernel tcp sandbox platform node replica-process"),
@@ -168,6 +169,44 @@ fn temporary_folders_come_only_from_the_function_that_makes_them_private() {
             let is_for_tests = module.iter().any(|it| it == "tests" || it == "hostile");
             let makes_one = ["tempdir(", "tempdir_in(", "TempDir::"].iter().any(|it| code.contains(it));
             assert!(is_for_tests || !makes_one, "{} must use files::temporary_folder", file.display());
+        }
+    }
+}
+
+/// Words that stand for the host's clock, files, sockets, threads or random numbers. A hash map's order is random too,
+/// but one that is only looked up in does no harm.
+const WAYS_TO_THE_HOST: &str = "Instant SystemTime UNIX_EPOCH io fs os env thread process File UdpSocket TcpStream \
+    TcpListener ToSocketAddrs RandomState print println eprint eprintln dbg rand getrandom libc rustix nix mio";
+
+/// Those of them that it has as a type, a macro or a part of a path, outside comments and its tests.
+fn ways_to_the_host(source: &str) -> BTreeSet<&'static str> {
+    let code = source.split("#[cfg(test)]\nmod tests {").next().unwrap().lines();
+    let code = Vec::from_iter(code.map(|line| line.split("//").next().unwrap())).join("\n");
+    let is_in_name = |letter: char| letter.is_alphanumeric() || letter == '_';
+    let has = |word: &&str| {
+        code.match_indices(word).any(|(at, _)| {
+            let (before, after) = (&code[..at], &code[at + word.len()..]);
+            let is_imported = before.rsplit(';').next().unwrap().contains("use ");
+            let is_item =
+                word.starts_with(char::is_uppercase) || after.starts_with("::") || after.starts_with('!');
+            !before.ends_with(is_in_name) && !after.starts_with(is_in_name) && (is_item || is_imported)
+        })
+    };
+    WAYS_TO_THE_HOST.split_whitespace().filter(has).collect()
+}
+
+/// Otherwise the simulator could not run them, or a seed would not replay.
+#[test]
+fn the_primary_and_its_input_queue_do_no_io_and_read_no_clock() {
+    let sample =
+        "use std::{fs, time}; fn f() { time::Instant::now(); println!(); let process = spec.env; } // File";
+    assert_eq!(ways_to_the_host(sample), ["Instant", "fs", "println"].into());
+    for name in ["primary", "ingress", "budget"] {
+        let files = sources(&Path::new(&manifest_of(name)).with_file_name("src"), &[]);
+        assert!(files.len() > 1);
+        for (_, file) in files.iter().filter(|(module, _)| !module.iter().any(|it| it == "tests")) {
+            let found = ways_to_the_host(&fs::read_to_string(file).unwrap());
+            assert!(found.is_empty(), "{} uses {found:?}: take that as an argument", file.display());
         }
     }
 }

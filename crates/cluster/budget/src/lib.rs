@@ -95,7 +95,7 @@ pub struct Cut {
 }
 
 /// What to do now, in this order. It holds until `review_at`, or until the program, a client or a backup has done something.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
     pub cuts: bool,
     /// If not, clients' packets are left where they are, and wake nobody.

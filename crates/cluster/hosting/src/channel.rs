@@ -32,9 +32,6 @@ const MAX_QUEUED_ORDER: usize = 8 << 10;
 /// The most hashes, and bytes of log, that one message carries.
 pub const MAX_BLOBS: usize = 1024;
 pub const MAX_LOG: usize = 16 << 10;
-/// How much of a program's log is kept, at least. After a stall, a program writes at once what it would have written
-/// meanwhile, before any follower can read it. This is ten seconds of 4,000 lines a second.
-pub const LOG_BYTES: usize = 8 << 20;
 
 /// From the daemon.
 #[derive(Debug, Serialize, Deserialize)]

@@ -174,6 +174,9 @@ pub struct Logs {
 impl Logs {
     /// About the most that a node gives at a time.
     pub const PAGE: u64 = 256 << 10;
+    /// How much of a program's log is kept, at least. After a stall, a program writes at once what it would have written
+    /// meanwhile, before any follower can read it. This is ten seconds of 4,000 lines a second.
+    pub const KEPT: u64 = 8 << 20;
 }
 
 /// What one replica knows of the program, beyond its report.

@@ -226,6 +226,14 @@ impl ProgramSpec {
         self.image.as_ref().map(|image| image.account.clone()).unwrap_or_default()
     }
 
+    /// What the program starts with, each as `KEY=VALUE`.
+    pub fn environment(&self) -> Vec<String> {
+        const DEFAULT_PATH: &str = "PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+        let defaults = [DEFAULT_PATH.to_owned()].into_iter().chain(self.account().home_variable());
+        let is_set = |pair: &str| self.env.iter().any(|own| own.split('=').next() == pair.split('=').next());
+        defaults.filter(|pair| !is_set(pair)).chain(self.env.iter().cloned()).collect()
+    }
+
     pub fn set_user(&mut self, (user, account): (User, Account)) {
         self.user = user;
         if let Some(image) = &mut self.image {

@@ -18,12 +18,12 @@ use image::store::{self, Need, Recovered, Store, StoreError, Ticket};
 use image::{BlobStore, Image};
 use mio::Waker;
 use model::{Assignment, RecordState};
+use primary::records;
 use replica::{Entry, Input, Mark, Position, Role, Saved, SyncId};
 use wire::{Durability, Term};
 
 use super::base_files::BaseFiles;
 use super::checkpoint_turns::CheckpointTurns;
-use super::program::records;
 use super::service::Service;
 use super::timed_replica::TimedReplica;
 

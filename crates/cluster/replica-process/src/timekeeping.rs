@@ -10,12 +10,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hosting::channel::Served;
+use ingress::STANDSTILL;
 use replica::Position;
 use serde::{Deserialize, Serialize};
 use state::Moment;
 use wire::{NodeId, Term};
-
-use ingress::STANDSTILL;
 
 /// The rates of two machines' monotonic clocks differ by at most one part in this many.
 const DRIFT: u32 = 1000;

@@ -49,7 +49,7 @@ pub use crate::clock::wall_clock;
 pub use crate::cut::Cut;
 pub use crate::dump::path_of_core;
 pub use crate::error::{Error, NotStarted};
-pub use crate::life::{KnownTime, Purpose, Setup, environment};
+pub use crate::life::{KnownTime, Purpose, Setup};
 use crate::mailbox::Mailbox;
 pub use crate::memory::EmptySandbox;
 use crate::memory::Memory;

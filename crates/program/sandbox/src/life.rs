@@ -22,7 +22,6 @@ use crate::{Error, NotStarted, Sandbox};
 
 /// Saved records go to the kernel in runs of about this size.
 const RUN: usize = 1 << 20;
-const DEFAULT_PATH: &str = "PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 
 /// What a sandbox needs besides its image.
 #[derive(Clone, Debug)]
@@ -56,13 +55,6 @@ pub enum Purpose {
     Recover,
 }
 
-/// What a program starts with, each as `KEY=VALUE`.
-pub fn environment(program: &ProgramSpec) -> Vec<String> {
-    let defaults = [DEFAULT_PATH.to_owned()].into_iter().chain(program.account().home_variable());
-    let is_set = |pair: &str| program.env.iter().any(|own| own.split('=').next() == pair.split('=').next());
-    defaults.filter(|pair| !is_set(pair)).chain(program.env.iter().cloned()).collect()
-}
-
 impl Setup {
     pub(crate) fn time_of_day(&self) -> Duration {
         self.known_time.map_or_else(wall_clock, |it| it.since_1970 + it.at.elapsed())
@@ -83,7 +75,7 @@ impl Setup {
         Launch {
             takes_new_ids: false,
             command: command.iter().map(|word| bytes(word)).collect(),
-            environment: environment(&self.program).into_iter().map(String::into_bytes).collect(),
+            environment: self.program.environment().into_iter().map(String::into_bytes).collect(),
             volumes: self
                 .program
                 .image

@@ -5,13 +5,13 @@ use budget::Standing;
 use hosting::channel::{Copying, Notice};
 use hosting::trace::{Event, Trace};
 use model::{Counters, MemberReport, RecordState, ReplicaRole, Report, Stopped};
+use primary::records;
 use replica::{Holding, MemberStatus, Replica, Role, Status};
 use wire::NodeId;
 
 use super::Daemon;
 use super::copy_progress::CopyProgress;
 use crate::disk::Disk;
-use crate::program::records;
 use crate::service::{Founding, Service};
 use crate::timed_replica::TimedReplica;
 
@@ -57,7 +57,7 @@ impl Daemon {
         standing: Standing,
         trace: &mut Trace,
     ) -> Result<()> {
-        let (reported, program) = (&mut self.reported, service.program());
+        let (reported, primary, sandbox) = (&mut self.reported, service.primary(), service.sandbox());
         reported.copied.follow(&status.members);
         if reported.dropped_witnesses != status.dropped_witnesses {
             for gateway in
@@ -82,26 +82,26 @@ impl Daemon {
             term: status.term,
             primary: status.primary,
             members: status.members.iter().map(|member| reported.member(member)).collect(),
-            program: match program {
-                Some(program) => program.committed.state.clone(),
+            program: match primary {
+                Some(primary) => primary.committed().state.clone(),
                 None => records::program_state(service.image()),
             },
-            revision: match program {
-                Some(program) => program.committed.revision,
+            revision: match primary {
+                Some(primary) => primary.committed().revision,
                 None => records::record(service.image())
                     .revision_for(records::identity(service.image(), service.assignment.service)),
             },
-            killed_by: program
-                .map_or_else(|| records::killed_by(service.image()), |it| it.committed.killed_by),
-            unsupported_calls: program.map_or_else(Vec::new, |program| program.unsupported_calls()),
+            killed_by: primary
+                .map_or_else(|| records::killed_by(service.image()), |it| it.committed().killed_by),
+            unsupported_calls: sandbox.map_or_else(Vec::new, |it| it.unsupported_calls()),
             system_files_percent: None,
-            foreign_files: program.map_or_else(Vec::new, |program| program.foreign_files()),
-            stopped_process: program.and_then(|program| program.stopped_process()),
-            warming_up: program.is_some_and(|program| program.is_warming_up),
-            condition: program.map(|program| program.condition()).unwrap_or_default(),
-            is_excused: program.is_some_and(|program| program.is_excused()),
+            foreign_files: primary.map_or_else(Vec::new, |it| it.foreign_files()),
+            stopped_process: sandbox.and_then(|it| it.quarantined()),
+            warming_up: primary.is_some_and(|it| it.is_warming_up()),
+            condition: primary.map(|it| it.condition()).unwrap_or_default(),
+            is_excused: primary.is_some_and(|it| it.is_excused()),
             handed_over: status.handed_over,
-            disk_warnings: program.map_or(0, |program| program.committed.disk.warnings),
+            disk_warnings: primary.map_or(0, |it| it.committed().disk.warnings),
             differences: reported.differences,
             holding: status.holding.as_ref().map(|why| match why {
                 Holding::ProgramFails(_) => format!("on {}, {why}: {}", service.node, service.program_error),
@@ -112,7 +112,7 @@ impl Daemon {
                     format!("{why} (gateways awaited as witnesses: {})", gateways.join(", "))
                 }
             }),
-            awaits_gateway: program.is_some_and(|it| it.awaits_gateway()),
+            awaits_gateway: primary.is_some_and(|it| it.awaits_gateway()),
             awaits_upload: service.founding == Founding::AwaitsUpload,
             first_files: service.first_fetch.state(),
             could_serve: status.holding == Some(Holding::Suspended),
@@ -158,15 +158,15 @@ impl Daemon {
     ) -> Result<()> {
         let image = service.image();
         // The kernel also counts what is allocated and not yet written.
-        let (memory, allocated) = match service.program() {
-            Some(program) => (program.memory_bytes(), program.committed.disk.bytes),
+        let (memory, allocated) = match service.primary() {
+            Some(primary) => (primary.sandbox().memory_bytes(), primary.committed().disk.bytes),
             None => (image.touched_bytes(), 0),
         };
         let counters = Counters {
             age: replica.clock.zero.elapsed(),
             memory_bytes: memory + image.file_overhead(),
             memory_limit: service.assignment.spec.program.memory,
-            connections: service.program().map_or(0, |program| program.open_connections()),
+            connections: service.sandbox().map_or(0, |it| it.open_connections()),
             file_bytes: image.file_bytes().max(allocated),
             file_limit: service.assignment.spec.program.disk_limit(),
             uncommitted_bytes: replica.uncommitted_bytes(),

@@ -15,7 +15,7 @@ use state::ContentHash;
 use wire::NodeId;
 
 use super::links::{Header, Links};
-use crate::program::Program;
+use crate::program::Primary;
 
 const RETRY: Duration = Duration::from_secs(60);
 
@@ -48,13 +48,12 @@ impl LateTree {
         &mut self,
         now: Instant,
         node: NodeId,
-        program: Option<&mut Program>,
+        primary: Option<&mut Primary>,
         replica: &Replica,
         links: &mut Links,
     ) {
-        let lacks_tree =
-            |program: &mut Program| program.sandbox().as_deref().is_some_and(Sandbox::lacks_tree);
-        let Some(program) = program.and_then(|program| lacks_tree(program).then_some(program)) else {
+        let Some(primary) = primary.filter(|it| it.sandbox().running().is_some_and(Sandbox::lacks_tree))
+        else {
             return self.step = Step::Idle;
         };
         let is_due = now >= self.next_try;
@@ -83,8 +82,12 @@ impl LateTree {
                 }
                 if members.len() > 1 && members.iter().all(|member| stocked.contains(&member.node)) {
                     tracing::info!(%tree, "the service has a tree from now on");
-                    program.sandbox().into_iter().for_each(|sandbox| sandbox.keep_tree(tree));
-                    program.want_epoch();
+                    primary
+                        .sandbox_mut()
+                        .running_mut()
+                        .into_iter()
+                        .for_each(|sandbox| sandbox.keep_tree(tree));
+                    primary.want_epoch();
                 }
                 Step::Spreading { tree, asked, stocked }
             }

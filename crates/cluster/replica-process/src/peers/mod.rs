@@ -138,7 +138,7 @@ impl Peers {
     }
 
     pub fn advance_late_tree(&mut self, now: Instant, service: &mut Service, replica: &Replica) {
-        self.late_tree.advance(now, self.node, service.program_mut(), replica, &mut self.links);
+        self.late_tree.advance(now, self.node, service.primary_mut(), replica, &mut self.links);
     }
 
     pub fn note_stocked(&mut self, backup: NodeId, blob: ContentHash, has_it: bool) {

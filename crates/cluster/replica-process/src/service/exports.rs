@@ -7,12 +7,12 @@ use anyhow::{Context, Result, anyhow, ensure};
 use hosting::channel::{Answer, Channel};
 use image::Export;
 use model::ServiceSpec;
+use primary::records;
 use replica::{Position, Replica};
 
 use super::Service;
 use super::questions::reply;
 use super::whole_log::Turn;
-use crate::program::records;
 
 const NICENESS: i32 = 19;
 
@@ -31,9 +31,8 @@ pub(super) fn has_settled(replica: &Replica, at_least: Option<Position>) -> bool
 impl Service {
     /// An epoch that is cut on request has a witness.
     pub(super) fn request_commit(&mut self, id: u64, replica: &Replica) -> Result<()> {
-        let program = self.role.program_on(self.node)?;
-        program.want_epoch();
-        let asked_after = Position { term: replica.status().term, index: program.image().index() };
+        self.role.primary_on(self.node)?.want_epoch();
+        let asked_after = Position { term: replica.status().term, index: self.image().index() };
         self.commit_requests.push_back(CommitRequest { id, asked_after, is_cut: false });
         Ok(())
     }
@@ -46,7 +45,7 @@ impl Service {
     pub fn answer_commits(&mut self, replica: &Replica, daemon: &Channel) -> Result<()> {
         while let Some(&CommitRequest { id, asked_after, .. }) = self.commit_requests.front() {
             let (status, index) = (replica.status(), self.image().settled_index());
-            let answer = if self.program().is_none() || status.term != asked_after.term {
+            let answer = if self.primary().is_none() || status.term != asked_after.term {
                 Err(anyhow!("{} is no longer the primary", self.node))
             } else if index > asked_after.index {
                 Ok(Answer::Committed(Position { term: status.term, index }))
@@ -73,8 +72,8 @@ impl Service {
             });
         }
         // A primary's spec is that of its open epoch.
-        let is_settled = match self.program() {
-            Some(program) => !program.is_changing(),
+        let is_settled = match self.primary() {
+            Some(primary) => !primary.is_changing(),
             // With no majority a stop never ends, and its files are still worth having.
             None => at_least.is_none() || !records::is_stopping(image),
         };

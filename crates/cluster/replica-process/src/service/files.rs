@@ -11,13 +11,13 @@ use hosting::frames::FrameWriter;
 use image::Image;
 use model::ServiceSpec;
 use operations::Outcome;
+use primary::records;
 use replica::Replica;
 use sandbox::{Archive, Setup};
 
 use super::Service;
 use super::questions::reply;
 use super::whole_log::WholeLog;
-use crate::program::records;
 
 const FRAME: usize = 256 << 10;
 
@@ -41,9 +41,7 @@ impl Service {
     /// A silent program's writes may be in no epoch yet, so a primary first commits one.
     pub(super) fn request_files(&mut self, id: u64, purpose: Purpose, extent: Extent) {
         self.files_requests.push(FilesRequest { id, purpose, extent, asked_after: self.image().index() });
-        if let Some(program) = self.program_mut() {
-            program.want_epoch();
-        }
+        self.want_epoch();
     }
 
     pub fn has_files_requests(&self) -> bool {
@@ -52,7 +50,7 @@ impl Service {
 
     pub fn serve_files(&mut self, replica: &Replica, daemon: &Arc<Channel>) -> Result<()> {
         while let Some(request) = self.files_requests.first() {
-            let commits = self.program().is_some() && replica.status().holding.is_none();
+            let commits = self.primary().is_some() && replica.status().holding.is_none();
             if commits && self.image().settled_index() <= request.asked_after {
                 break;
             }
@@ -72,7 +70,7 @@ impl Service {
         daemon: &Arc<Channel>,
     ) -> Result<()> {
         ensure!(replica.mark().is_some(), "this replica is being copied to: ask another");
-        let is_current = self.program().is_some() && self.image().settled_index() > asked_after;
+        let is_current = self.primary().is_some() && self.image().settled_index() > asked_after;
         ensure!(
             is_current || extent != Extent::Committed,
             "{} has just lost its majority: try again",

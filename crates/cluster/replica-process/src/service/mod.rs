@@ -1,4 +1,4 @@
-//! The service as this node has it: its assignment, its image, and on a primary its program.
+//! The service as this node has it: its assignment, its image, and on a primary the [`Primary`] that runs its program.
 
 mod exports;
 mod files;
@@ -14,12 +14,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use image::{BlobStore, Image, Region};
+use ingress::Holds;
 use model::{Assignment, Placement, ProgramState};
-use replica::Start;
-use sandbox::base::{LargeFile, Sources};
-use sandbox::{NotStarted, Setup, Warmer};
+use primary::{NotPromoted, Promotion, records};
+use replica::{Replica, Start};
+use sandbox::base::Sources;
+use sandbox::{Sandbox, Setup, Warmer};
 use state::ContentHash;
-use wire::{NodeId, Term};
+use wire::{GatewayId, NodeId, Term};
 
 use self::exports::CommitRequest;
 use self::files::FilesRequest;
@@ -28,24 +30,28 @@ pub(crate) use self::founding::Founding;
 use self::missing_files::MissingFiles;
 pub(crate) use self::questions::reply;
 use self::suspect::Suspect;
-use crate::program::Program;
-use crate::program::records;
+use crate::clock::Clock;
+use crate::program::{Primary, Program};
 
 /// Who has the image.
 pub(crate) enum Role {
     Backup(Box<Image>),
-    Primary(Box<Program>, Term),
+    Primary(Box<Primary>),
     /// Only within a promotion or a demotion.
     Changing,
 }
 
 impl Role {
-    fn program_mut(&mut self) -> Option<&mut Program> {
-        if let Role::Primary(program, _) = self { Some(program) } else { None }
+    fn primary_mut(&mut self) -> Option<&mut Primary> {
+        if let Role::Primary(primary) = self { Some(primary) } else { None }
     }
 
-    fn program_on(&mut self, node: NodeId) -> Result<&mut Program> {
-        self.program_mut().with_context(|| format!("{node} is not the primary"))
+    fn primary_on(&mut self, node: NodeId) -> Result<&mut Primary> {
+        self.primary_mut().with_context(|| format!("{node} is not the primary"))
+    }
+
+    fn sandbox_mut(&mut self) -> Option<&mut Sandbox> {
+        self.primary_mut()?.sandbox_mut().running_mut()
     }
 }
 
@@ -103,7 +109,7 @@ impl Service {
     pub fn image(&self) -> &Image {
         match &self.role {
             Role::Backup(image) => image,
-            Role::Primary(program, _) => program.image(),
+            Role::Primary(primary) => primary.sandbox().image(),
             Role::Changing => unreachable!("nothing looks at the image while it changes hands"),
         }
     }
@@ -113,17 +119,26 @@ impl Service {
         if let Role::Backup(image) = &mut self.role { Some(image) } else { None }
     }
 
-    pub fn program(&self) -> Option<&Program> {
-        if let Role::Primary(program, _) = &self.role { Some(program) } else { None }
+    pub fn primary(&self) -> Option<&Primary> {
+        if let Role::Primary(primary) = &self.role { Some(primary) } else { None }
     }
 
-    pub fn program_mut(&mut self) -> Option<&mut Program> {
-        self.role.program_mut()
+    pub fn primary_mut(&mut self) -> Option<&mut Primary> {
+        self.role.primary_mut()
+    }
+
+    /// On a primary whose program has been started.
+    pub fn sandbox(&self) -> Option<&Sandbox> {
+        self.primary()?.sandbox().running()
+    }
+
+    pub fn sandbox_mut(&mut self) -> Option<&mut Sandbox> {
+        self.role.sandbox_mut()
     }
 
     /// What the program's wall clock reads, if it runs here.
     pub fn time_of_day(&self) -> Option<Duration> {
-        self.program()?.time_of_day()
+        self.sandbox().map(Sandbox::time_of_day)
     }
 
     pub fn has_ended(&self) -> bool {
@@ -131,10 +146,20 @@ impl Service {
     }
 
     pub fn place(&mut self, placement: Placement) {
-        if let Some(program) = self.program_mut() {
-            program.upgrade_state(placement.state_version);
-        }
         self.assignment.placement = placement;
+        self.upgrade_state();
+    }
+
+    fn upgrade_state(&mut self) {
+        let version = self.assignment.placement.state_version;
+        if self.sandbox_mut().is_some_and(|sandbox| sandbox.upgrade_state(version)) {
+            tracing::info!(%version, "upgraded the saved state");
+            self.want_epoch();
+        }
+    }
+
+    fn want_epoch(&mut self) {
+        self.primary_mut().into_iter().for_each(Primary::want_epoch);
     }
 
     /// A backup keeps a sandbox ready for its promotion.
@@ -143,50 +168,42 @@ impl Service {
         self.warmer.tend(now, image.filter(|image| !image.is_torn()), &self.blobs);
     }
 
-    /// Gives a backup's image to a program. If that fails, it stays a backup.
+    /// Gives a backup's image to a primary. If that fails, it stays a backup.
     pub fn promote(
         &mut self,
-        now: Instant,
-        term: Term,
-        start: Start,
+        (clock, now): (Clock, Instant),
+        (term, start): (Term, Start),
         setup: Setup,
-        prepare_large_file: impl Fn(LargeFile) + 'static,
+        (replica, holds, gateways): (&mut Replica, &Holds, BTreeSet<GatewayId>),
     ) -> Result<()> {
-        // What a copy has left would count against the program's memory.
-        self.image_mut().into_iter().for_each(Image::roll_back);
-        records::require_readable(self.image())?;
-        let Role::Backup(image) = std::mem::replace(&mut self.role, Role::Changing) else {
+        let Role::Backup(mut image) = std::mem::replace(&mut self.role, Role::Changing) else {
             unreachable!("only a backup is promoted");
         };
-        let service = records::identity(&*image, self.assignment.service);
-        let assignment = Assignment { service, ..self.assignment.clone() };
-        let mut program = match Program::promote(now, setup, &assignment, (*image, self.warmer.take()), start)
-        {
-            Ok(program) => program,
-            Err(NotStarted { error, mut image }) => {
-                image.roll_back();
-                self.role = Role::Backup(image);
-                return Err(error.into());
+        // What a copy has left would count against the program's memory.
+        image.roll_back();
+        let program = Program::new(image, self.warmer.take(), clock);
+        let (began, node, assignment, seed) =
+            (clock.moment(now), self.node, &mut self.assignment, rand::random());
+        let promotion = Promotion { began, term, start, node, assignment, gateways, holds, replica, seed };
+        let mut primary = match Primary::promote(promotion, program, setup, || clock.now()) {
+            Ok(primary) => Box::new(primary),
+            Err(NotPromoted { error, sandbox }) => {
+                self.role = Role::Backup(sandbox.into_image());
+                return Err(error);
             }
         };
-        if let Some(sandbox) = program.sandbox() {
-            sandbox.prepare_large_files(prepare_large_file);
+        primary.sandbox_mut().end_promotion();
+        if let Some(sandbox) = primary.sandbox_mut().running_mut() {
             sandbox.fail_if_frozen();
             self.suspect.take_culprit(now).into_iter().for_each(|space| sandbox.quarantine(space));
         }
-        program.arrive_on(self.node);
-        if let Some((intent, spec)) = program.stop_under_way()
-            && intent.revision > self.assignment.intent.revision
-        {
-            (self.assignment.spec, self.assignment.intent) = (spec.clone(), intent);
-        }
-        program.upgrade_state(self.assignment.placement.state_version);
-        self.role = Role::Primary(Box::new(program), term);
+        self.role = Role::Primary(primary);
+        self.upgrade_state();
         Ok(())
     }
 
     pub fn note_failure(&mut self, error: &sandbox::Error) {
-        let space = self.program_mut().and_then(|program| program.sandbox()?.suspect(error));
+        let space = self.sandbox().and_then(|sandbox| sandbox.suspect(error));
         self.suspect.note_failure(Instant::now(), space);
     }
 
@@ -197,7 +214,7 @@ impl Service {
     }
 
     fn note_sources(&mut self) {
-        if let Some(sandbox) = self.role.program_mut().and_then(Program::sandbox) {
+        if let Some(sandbox) = self.role.sandbox_mut() {
             self.sources.take_over(sandbox.sources());
         }
     }
@@ -205,9 +222,9 @@ impl Service {
     pub fn demote(&mut self) {
         self.note_sources();
         self.role = match std::mem::replace(&mut self.role, Role::Changing) {
-            Role::Primary(program, term) => {
-                tracing::info!(%term, "demoted");
-                Role::Backup(Box::new(program.demote()))
+            Role::Primary(primary) => {
+                tracing::info!(term = %primary.term(), "demoted");
+                Role::Backup(primary.demote().into_image())
             }
             backup => backup,
         };
@@ -215,10 +232,10 @@ impl Service {
 
     /// For a backup's scrub. If its request is lost, or this primary is, the next pass finds the region again.
     pub fn repair(&mut self, backup: NodeId, region: Region) {
-        if let Some(program) = self.program_mut() {
+        if self.primary().is_some() {
             tracing::warn!(%backup, ?region, "repairing");
-            program.sandbox().into_iter().for_each(|it| it.image_mut().repair(region.clone()));
-            program.want_epoch();
+            self.sandbox_mut().into_iter().for_each(|it| it.image_mut().repair(region.clone()));
+            self.want_epoch();
         }
     }
 }

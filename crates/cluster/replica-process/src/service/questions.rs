@@ -4,11 +4,11 @@ use std::os::fd::OwnedFd;
 
 use anyhow::{Context, Result, ensure};
 use hosting::channel::{Answer, Extent, MAX_LOG, Notice, Question};
+use primary::records;
 
 use super::Service;
 use super::exports::has_settled;
 use super::files::Purpose;
-use crate::program::records;
 use crate::timed_replica::TimedReplica;
 
 impl Service {
@@ -34,7 +34,7 @@ impl Service {
         Ok(Some(match question {
             Question::Logs { from } => {
                 ensure!(!image.is_torn(), "this replica is being copied to: ask another");
-                let end = self.program().map_or(u64::MAX, |program| program.committed.log_end);
+                let end = self.primary().map_or(u64::MAX, |primary| primary.committed().log_end);
                 Answer::Logs(records::read_log(image, from, end, MAX_LOG))
             }
             Question::Files { extent: Extent::Settled { at_least }, .. }
@@ -53,7 +53,7 @@ impl Service {
                 return Ok(None);
             }
             Question::Operate(operation_id, operation) => {
-                self.operate(id, operation_id, operation)?;
+                self.operate(replica.clock.now(), id, operation_id, operation)?;
                 return Ok(None);
             }
             Question::Commit => {
@@ -64,7 +64,7 @@ impl Service {
                 self.export(at_least, file.context("nowhere to write")?.into(), replica)?;
                 Answer::Done
             }
-            Question::Details => Answer::Details(self.details()?),
+            Question::Details => Answer::Details(self.details(replica.clock.now())?),
             Question::Surviving => Answer::Surviving(self.surviving(replica)),
             Question::Snapshot => {
                 self.snapshot(file.context("nowhere to write")?.into(), replica)?;

@@ -1,8 +1,9 @@
 //! Tells the gateways how much of their input is committed. No ACK does that for bytes before a reset.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use state::Moment;
 use wire::GatewayId;
 use wire::traffic::Stamp;
 
@@ -10,12 +11,12 @@ use wire::traffic::Stamp;
 const EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(super) struct Receipts {
+pub(crate) struct Receipts {
     /// Of each gateway's latest packet.
     heard: BTreeMap<GatewayId, Stamp>,
     /// The same, as it was at the cut of an epoch.
     in_epoch: Option<(u64, BTreeMap<GatewayId, Stamp>)>,
-    next: Option<Instant>,
+    next: Option<Moment>,
 }
 
 impl Receipts {
@@ -23,7 +24,7 @@ impl Receipts {
         self.heard.insert(gateway, stamp);
     }
 
-    pub fn note_cut(&mut self, now: Instant, index: u64) {
+    pub fn note_cut(&mut self, now: Moment, index: u64) {
         if self.in_epoch.is_none() && self.next <= Some(now) {
             (self.in_epoch, self.next) = (Some((index, std::mem::take(&mut self.heard))), Some(now + EVERY));
         }

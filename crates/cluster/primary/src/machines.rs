@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use model::NodeId;
-use sandbox::base::MAX_SYSTEM_FILES_TOLD;
 use serde::{Deserialize, Serialize};
 use state::{Kind, RecordKey, RecordSink, RecordSource};
 
-use super::{Program, Run};
+use crate::{Primary, Sandbox};
 
 const ORIGINS: RecordKey = RecordKey { kind: Kind(166), id: 0, part: 0 };
+const MAX_FOREIGN_FILES: usize = 8;
 const CLOCK_ERROR_WORTH_TELLING: Duration = Duration::from_secs(3);
 
 #[derive(Default, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ struct Saved {
 }
 
 /// Which machines a program's system files have come from.
-pub(super) struct Origins {
+pub(crate) struct Origins {
     saved: Saved,
     is_new: bool,
     is_abroad: bool,
@@ -29,10 +29,10 @@ pub(super) struct Origins {
 }
 
 impl Origins {
-    pub fn load(image: &image::Image) -> Self {
+    /// `is_new` says that no program has been started in the image.
+    pub fn load(records: &dyn RecordSource, is_new: bool) -> Self {
         let saved =
-            image.records(ORIGINS.kind).next().and_then(|(_, bytes)| postcard::from_bytes(bytes).ok());
-        let is_new = !sandbox::Sandbox::can_restore(image);
+            records.records(ORIGINS.kind).next().and_then(|(_, bytes)| postcard::from_bytes(bytes).ok());
         Self { saved: saved.unwrap_or_default(), is_new, is_abroad: false, has_changed: false }
     }
 
@@ -47,7 +47,7 @@ impl Origins {
         if self.is_abroad && !paths.is_empty() {
             let files = &mut self.saved.foreign_files;
             files.extend(paths);
-            files.drain(..files.len().saturating_sub(MAX_SYSTEM_FILES_TOLD));
+            files.drain(..files.len().saturating_sub(MAX_FOREIGN_FILES));
             self.has_changed = true;
         }
     }
@@ -59,18 +59,20 @@ impl Origins {
     }
 }
 
-impl Program {
-    pub fn arrive_on(&mut self, node: NodeId) {
+impl<S: Sandbox> Primary<S> {
+    pub(crate) fn arrive_on(&mut self, node: NodeId) {
         self.ledger.origins.arrive_on(node);
-        let Run::Sandbox(sandbox) = &mut self.run else { return };
-        let (service, machine) = (sandbox.time_of_day(), sandbox::wall_clock());
+        if !self.sandbox.has_program() {
+            return;
+        }
+        let (service, machine) = (self.sandbox.time_of_day(), S::wall_clock());
         let error = machine.abs_diff(service);
         if error >= CLOCK_ERROR_WORTH_TELLING {
             let (seconds, side) = (error.as_secs(), if machine > service { "ahead of" } else { "behind" });
             let text =
                 format!("the clock of {node} is {seconds} s {side} the service's, which keeps its own time");
             tracing::warn!("{text}");
-            self.ledger.remark(sandbox.image_mut(), &text);
+            self.ledger.remark(self.sandbox.records_mut(), &text);
         }
     }
 

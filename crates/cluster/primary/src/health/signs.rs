@@ -39,7 +39,7 @@ impl MissingPorts {
 }
 
 #[derive(Default)]
-pub(in crate::program) struct Ports {
+pub(crate) struct Ports {
     open: Vec<u16>,
     /// Those at which operators' commands and checks listen.
     outsiders: Vec<u16>,

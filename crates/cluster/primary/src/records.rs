@@ -1,17 +1,18 @@
 //! The node's own part of a service's replicated state: the program's spec and log, and how it is doing.
 
-use hosting::channel::LOG_BYTES;
+use std::time::Duration;
+
 use model::bounds::MOST_LETTERS;
 use model::{Logs, ProgramState};
 use model::{ServiceId, ServiceSpec};
 use serde::{Deserialize, Serialize};
 use state::{Kind, RecordKey, RecordSink, RecordSource};
 
-use super::updates::Stopping;
+use crate::updates::SavedStop;
 
 /// A log record holds the bytes from a multiple of this on. Only the last record ever grows.
 const CHUNK: u64 = 1024;
-const CHUNKS_KEPT: u64 = LOG_BYTES as u64 / CHUNK + 1;
+const CHUNKS_KEPT: u64 = Logs::KEPT / CHUNK + 1;
 
 const PROGRAM: RecordKey = RecordKey { kind: Kind(160), id: 0, part: 0 };
 const LOG: Kind = Kind(161);
@@ -31,7 +32,7 @@ const MAX_TIMES_IN_A_CHUNK: usize = 128;
 const TIME_GRAIN_MS: u64 = 10;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Record {
+pub struct Record {
     /// Another than the replica's own in an image that has just been imported.
     pub service: Option<ServiceId>,
     /// Of the latest intent that has been carried out.
@@ -61,7 +62,7 @@ pub(crate) fn require_readable(records: &dyn RecordSource) -> anyhow::Result<()>
         (RECORD, |bytes| postcard::from_bytes::<Record>(bytes).is_ok()),
         (PROGRAM, |bytes| postcard::from_bytes::<ProgramState>(bytes).is_ok()),
         (SPEC, |bytes| serde_json::from_slice::<ServiceSpec>(bytes).is_ok()),
-        (STOP, |bytes| serde_json::from_slice::<Stopping>(bytes).is_ok()),
+        (STOP, |bytes| serde_json::from_slice::<SavedStop>(bytes).is_ok()),
     ];
     for (RecordKey { kind, .. }, decodes) in all {
         anyhow::ensure!(
@@ -75,13 +76,13 @@ pub(crate) fn require_readable(records: &dyn RecordSource) -> anyhow::Result<()>
 
 /// The id by which the records know `service`. A recovery gives it a new one, and it goes on with its revisions and any
 /// stop that is under way, where an import begins anew.
-pub(crate) fn identity(records: &dyn RecordSource, service: ServiceId) -> ServiceId {
+pub fn identity(records: &dyn RecordSource, service: ServiceId) -> ServiceId {
     let saved = records.records(SUCCESSION.kind).next();
     let ids: Option<(ServiceId, ServiceId)> = saved.and_then(|(_, bytes)| postcard::from_bytes(bytes).ok());
     ids.filter(|(successor, _)| *successor == service).map_or(service, |(_, first)| first)
 }
 
-pub(crate) fn set_identity(records: &mut dyn RecordSink, successor: ServiceId, first: ServiceId) {
+pub fn set_identity(records: &mut dyn RecordSink, successor: ServiceId, first: ServiceId) {
     records.put(SUCCESSION, &postcard::to_stdvec(&(successor, first)).expect("plain data serializes"));
 }
 
@@ -89,11 +90,11 @@ pub(crate) fn kept_failing(records: &dyn RecordSource) -> bool {
     records.records(KEPT_FAILING.kind).next().is_some()
 }
 
-pub(crate) fn set_kept_failing(records: &mut dyn RecordSink, kept_failing: bool) {
+pub fn set_kept_failing(records: &mut dyn RecordSink, kept_failing: bool) {
     if kept_failing { records.put(KEPT_FAILING, &[]) } else { records.delete(KEPT_FAILING) }
 }
 
-pub(crate) fn record(records: &dyn RecordSource) -> Record {
+pub fn record(records: &dyn RecordSource) -> Record {
     let saved = records.records(RECORD.kind).next();
     saved.and_then(|(_, bytes)| postcard::from_bytes(bytes).ok()).unwrap_or_default()
 }
@@ -103,7 +104,7 @@ pub(crate) fn set_record(records: &mut dyn RecordSink, record: &Record) {
 }
 
 /// What the program runs. It is JSON, as everywhere else, so that a spec can gain fields.
-pub(crate) fn spec(records: &dyn RecordSource) -> Option<ServiceSpec> {
+pub fn spec(records: &dyn RecordSource) -> Option<ServiceSpec> {
     serde_json::from_slice(records.records(SPEC.kind).next()?.1).ok()
 }
 
@@ -112,16 +113,16 @@ pub(crate) fn set_spec(records: &mut dyn RecordSink, spec: &ServiceSpec) {
 }
 
 /// It has a spec in it, and so is JSON too.
-pub(super) fn stop(records: &dyn RecordSource) -> Option<Stopping> {
+pub(crate) fn stop(records: &dyn RecordSource) -> Option<SavedStop> {
     serde_json::from_slice(records.records(STOP.kind).next()?.1).ok()
 }
 
 /// Whether an operator has had the program told to end, and what is to follow has yet to be done.
-pub(crate) fn is_stopping(records: &dyn RecordSource) -> bool {
+pub fn is_stopping(records: &dyn RecordSource) -> bool {
     records.records(STOP.kind).next().is_some()
 }
 
-pub(super) fn set_stop(records: &mut dyn RecordSink, stop: Option<&Stopping>) {
+pub(crate) fn set_stop(records: &mut dyn RecordSink, stop: Option<&SavedStop>) {
     match stop {
         Some(stop) => records.put(STOP, &serde_json::to_vec(stop).expect("plain data serializes")),
         None => records.delete(STOP),
@@ -129,11 +130,11 @@ pub(super) fn set_stop(records: &mut dyn RecordSink, stop: Option<&Stopping>) {
 }
 
 /// See [`model::Report::killed_by`].
-pub(crate) fn killed_by(records: &dyn RecordSource) -> Option<u64> {
+pub fn killed_by(records: &dyn RecordSource) -> Option<u64> {
     Some(u64::from_le_bytes(*records.records(KILLED_BY.kind).next()?.1.first_chunk()?))
 }
 
-pub(super) fn set_killed_by(records: &mut (impl RecordSource + RecordSink), revision: Option<u64>) {
+pub(crate) fn set_killed_by(records: &mut (impl RecordSource + RecordSink), revision: Option<u64>) {
     match revision {
         _ if revision == killed_by(records) => {}
         Some(revision) => records.put(KILLED_BY, &revision.to_le_bytes()),
@@ -141,7 +142,7 @@ pub(super) fn set_killed_by(records: &mut (impl RecordSource + RecordSink), revi
     }
 }
 
-pub(crate) fn program_state(records: &dyn RecordSource) -> ProgramState {
+pub fn program_state(records: &dyn RecordSource) -> ProgramState {
     let saved = records.records(PROGRAM.kind).next();
     let mut state = saved.and_then(|(_, bytes)| postcard::from_bytes(bytes).ok()).unwrap_or_default();
     if let ProgramState::Exited(exit) = &mut state {
@@ -164,7 +165,7 @@ pub(crate) fn set_program_state(records: &mut dyn RecordSink, state: &ProgramSta
     records.put(PROGRAM, &postcard::to_stdvec(state).expect("plain data serializes"));
 }
 
-pub(crate) fn has_spoken(records: &dyn RecordSource) -> bool {
+pub fn has_spoken(records: &dyn RecordSource) -> bool {
     records.records(SPOKEN.kind).next().is_some()
 }
 
@@ -193,9 +194,9 @@ impl LogTail {
         self.chunk * CHUNK + self.bytes.len() as u64
     }
 
-    pub fn append(&mut self, records: &mut dyn RecordSink, mut text: &[u8]) {
+    pub fn append(&mut self, records: &mut dyn RecordSink, since_1970: Duration, mut text: &[u8]) {
         let key = |kind, id| RecordKey { kind, id, part: 0 };
-        let now = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let now = since_1970.as_millis() as u64;
         while !text.is_empty() {
             if self.bytes.len() >= CHUNK as usize {
                 self.chunk += 1;
@@ -224,7 +225,7 @@ impl LogTail {
 }
 
 /// At most `limit` bytes of the log that lie in `from..end`, starting later if `from` is no longer kept.
-pub(crate) fn read_log(records: &dyn RecordSource, from: u64, end: u64, limit: usize) -> Logs {
+pub fn read_log(records: &dyn RecordSource, from: u64, end: u64, limit: usize) -> Logs {
     let mut logs = Logs { next: from, ..Logs::default() };
     for (key, bytes) in records.records(LOG) {
         let start = key.id * CHUNK;
@@ -265,19 +266,19 @@ mod tests {
         let (mut records, mut written) = (MemoryRecords::default(), Vec::new());
         for line in 0..1000 {
             let text = format!("{line}\n").repeat(line % 400 * 32);
-            LogTail::load(&records).append(&mut records, text.as_bytes());
+            LogTail::load(&records).append(&mut records, Duration::ZERO, text.as_bytes());
             written.extend(text.bytes());
         }
         let logs = read_log(&records, 0, u64::MAX, usize::MAX);
         assert_eq!(logs.next, written.len() as u64);
         assert!(written.ends_with(&logs.bytes));
-        assert!((LOG_BYTES..LOG_BYTES + 2 * CHUNK as usize).contains(&logs.bytes.len()));
+        assert!((Logs::KEPT..Logs::KEPT + 2 * CHUNK).contains(&(logs.bytes.len() as u64)));
     }
 
     #[test]
     fn nothing_past_the_committed_end_is_read() {
         let mut records = MemoryRecords::default();
-        LogTail::load(&records).append(&mut records, b"committed, not yet");
+        LogTail::load(&records).append(&mut records, Duration::ZERO, b"committed, not yet");
         let read = |limit| read_log(&records, 3, 9, limit);
         assert_eq!((read(100).bytes, read(100).next), (b"mitted".to_vec(), 9));
         assert_eq!((read(2).bytes, read(2).next), (b"mi".to_vec(), 5));

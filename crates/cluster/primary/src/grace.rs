@@ -1,28 +1,29 @@
 //! The time that a program has left to end in. It runs only while the program can.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use model::Intent;
+use state::Moment;
 
 /// A longer wait for a commit, or between two looks at the clock, is an outage, and not the program's doing.
-pub(super) const OUTAGE: Duration = Duration::from_secs(1);
+pub(crate) const OUTAGE: Duration = Duration::from_secs(1);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 
-pub(super) struct Grace {
+pub(crate) struct Grace {
     left: Duration,
-    counted_at: Instant,
+    counted_at: Moment,
     /// What is left when half is over, until that has been told.
     half: Option<Duration>,
     /// Whether the program wanted a core at the last look. Only the time for which it gets one then counts.
     wants_core: bool,
     /// When its CPU time was last read, what that was, and how much of it is yet to be counted.
-    read_at: Instant,
+    read_at: Moment,
     run_time: Duration,
     uncounted: Duration,
 }
 
 impl Grace {
-    pub fn new(now: Instant, left: Duration) -> Self {
+    pub fn new(now: Moment, left: Duration) -> Self {
         let (wants_core, run_time, uncounted) = Default::default();
         Self { left, counted_at: now, half: Some(left / 2), wants_core, read_at: now, run_time, uncounted }
     }
@@ -47,13 +48,13 @@ impl Grace {
         self.half.take_if(|half| self.left <= *half).is_some()
     }
 
-    pub fn next_look(&self) -> Instant {
+    pub fn next_look(&self) -> Moment {
         self.counted_at + BETWEEN_LOOKS
     }
 
     /// Counts the time since the last look, unless the program was held, and says whether it is over.
-    pub fn count(&mut self, now: Instant, was_held: bool) -> bool {
-        let passed = now.saturating_duration_since(std::mem::replace(&mut self.counted_at, now));
+    pub fn count(&mut self, now: Moment, was_held: bool) -> bool {
+        let passed = now - std::mem::replace(&mut self.counted_at, now);
         if !was_held && passed < OUTAGE {
             let least = if self.wants_core { passed / Intent::MOST_STRETCH } else { passed };
             let used = self.uncounted.clamp(least, passed);
@@ -72,7 +73,7 @@ mod tests {
 
     #[test]
     fn neither_a_hold_nor_a_standstill_of_the_replica_counts() {
-        let (start, mut looks) = (Instant::now(), Vec::new());
+        let (start, mut looks) = (Moment(0), Vec::new());
         let mut grace = Grace::new(start, Duration::from_millis(500));
         for (at, was_held) in [(400, false), (900, true), (9000, false), (9099, false), (9100, false)] {
             looks.push(grace.count(start + Duration::from_millis(at), was_held));
@@ -83,7 +84,7 @@ mod tests {
     #[test]
     fn a_program_that_waits_for_a_core_has_longer_up_to_a_bound() {
         let seconds_with = |percent_of_a_core: u32| {
-            let start = Instant::now();
+            let start = Moment(0);
             let mut grace = Grace::new(start, Duration::from_secs(10));
             let mut looks = (1..).map(|look| BETWEEN_LOOKS * look);
             let is_over = |&at: &Duration| {

@@ -136,7 +136,7 @@ pub(super) fn probe_for(check: &Check, program: &ProgramSpec, address: Ipv4Addr)
         let workdir = Path::new("/").join(program.workdir.as_deref().unwrap_or_default());
         let command = Command {
             arguments,
-            environment: sandbox::environment(program),
+            environment: program.environment(),
             workdir: workdir.display().to_string(),
             uid: program.user.uid,
             gid: program.user.gid,

@@ -10,12 +10,11 @@ mod signs;
 mod tests;
 
 use std::net::Ipv4Addr;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use image::Image;
-use model::{Condition, OnUnhealthy, ProgramState, ServiceSpec};
+use model::{Condition, OnUnhealthy, ServiceSpec};
 use operations::health::Examination;
-use operations::{NamedPorts, Operation, OperationId};
+use operations::{NamedPorts, Operation};
 use replica::Turnout;
 use serde::{Deserialize, Serialize};
 use state::{Kind, Moment, RecordKey, RecordSink, RecordSource};
@@ -23,8 +22,8 @@ use wire::packet::Headers;
 
 use self::monitor::{Monitor, Past};
 use self::reach::{Outage, Reach};
-use super::grace::OUTAGE;
-use super::{Program, Run, records};
+use crate::grace::OUTAGE;
+use crate::{Life, Order, Primary, Sandbox, records};
 
 const RECORD: RecordKey = RecordKey::first(Kind(177));
 const TICK: Duration = Duration::from_secs(1);
@@ -33,7 +32,7 @@ const GRACE: Duration = Duration::from_secs(5);
 
 /// Why the program is started.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Cause {
+pub(crate) enum Cause {
     /// It is new, or an update has changed it.
     NewProgram,
     Restart,
@@ -67,15 +66,17 @@ impl Record {
 }
 
 /// Whether nobody outside can have heard from the program since it last started.
-pub(crate) fn is_silent(records: &dyn RecordSource) -> bool {
+pub fn is_silent(records: &dyn RecordSource) -> bool {
     !records::has_spoken(records) || Record::load(records).is_silent
 }
 
-pub(super) struct Health {
+pub(crate) struct Health {
     monitor: Monitor,
     pub condition: Condition,
-    /// The program's own time, and when it was last brought up to date.
-    clock: (Moment, Instant),
+    /// The program's own time, in which all other moments here are given. It stands still while the program is held.
+    time: Moment,
+    /// When that was last brought up to date, by the replica's clock.
+    counted_at: Moment,
     next_tick: Moment,
     /// Nothing while no verdict can change. Ticks then go with other work.
     wake_at: Option<Moment>,
@@ -93,13 +94,14 @@ struct Restart {
 }
 
 impl Health {
-    pub fn load(now: Instant, image: &Image, address: Ipv4Addr, spec: &ServiceSpec) -> Self {
-        let saved = Record::load(image);
-        let mut monitor = Monitor::new(address, spec, records::record(image).ports, saved.past.clone());
+    pub fn load(now: Moment, records: &dyn RecordSource, address: Ipv4Addr, spec: &ServiceSpec) -> Self {
+        let saved = Record::load(records);
+        let mut monitor = Monitor::new(address, spec, records::record(records).ports, saved.past.clone());
         Self {
             condition: monitor.judge(Moment(0)).0,
             monitor,
-            clock: (Moment(0), now),
+            time: Moment(0),
+            counted_at: now,
             next_tick: Moment(0),
             wake_at: None,
             at_last_tick: Surroundings::default(),
@@ -114,19 +116,19 @@ impl Health {
         Record { past: self.monitor.past(), is_restarting: self.restart.is_some(), is_silent: self.is_silent }
     }
 
-    pub fn save(&mut self, image: &mut Image) {
+    pub fn save(&mut self, records: &mut dyn RecordSink) {
         match self.record() {
             record if record == self.saved => return,
-            record if record == Record::default() => image.delete(RECORD),
-            record => image.put(RECORD, &serde_json::to_vec(&record).expect("plain data serializes")),
+            record if record == Record::default() => records.delete(RECORD),
+            record => records.put(RECORD, &serde_json::to_vec(&record).expect("plain data serializes")),
         }
         self.saved = self.record();
     }
 
     /// The verdict must not lag behind a revision that is reported with it.
     fn tell(&mut self, news: impl FnOnce(&mut Monitor, Moment)) {
-        news(&mut self.monitor, self.clock.0);
-        (self.condition, self.wake_at) = (self.monitor.judge(self.clock.0).0, Some(self.clock.0));
+        news(&mut self.monitor, self.time);
+        (self.condition, self.wake_at) = (self.monitor.judge(self.time).0, Some(self.time));
     }
 
     pub fn configure(&mut self, spec: &ServiceSpec) {
@@ -175,24 +177,23 @@ impl Health {
         was_silent != self.is_silent
     }
 
-    pub fn deadline(&self) -> Option<Instant> {
-        self.wake_at.map(|at| self.clock.1 + (at - self.clock.0))
+    pub fn deadline(&self) -> Option<Moment> {
+        self.wake_at.map(|at| self.counted_at + (at - self.time))
     }
 
     /// Moves the program's time on, and gives it if there is anything to do.
-    fn advance(&mut self, now: Instant, is_paused: bool, is_out: bool) -> Option<Moment> {
+    fn advance(&mut self, now: Moment, is_paused: bool, is_out: bool) -> Option<Moment> {
         let has_stood_still = !is_paused && self.deadline().is_some_and(|due| due + OUTAGE < now);
-        let passed = now.saturating_duration_since(std::mem::replace(&mut self.clock.1, now));
+        let passed = now - std::mem::replace(&mut self.counted_at, now);
         if is_out || has_stood_still {
-            self.monitor.excuse(self.clock.0);
-            (self.next_tick, self.wake_at) = (self.clock.0, Some(self.clock.0 + TICK));
+            self.monitor.excuse(self.time);
+            (self.next_tick, self.wake_at) = (self.time, Some(self.time + TICK));
             return None;
         } else if is_paused {
             return None;
         }
-        self.clock.0 = self.clock.0 + passed;
-        Some(self.clock.0)
-            .filter(|time| *time >= self.next_tick || self.wake_at.is_some_and(|at| *time >= at))
+        self.time = self.time + passed;
+        Some(self.time).filter(|time| *time >= self.next_tick || self.wake_at.is_some_and(|at| *time >= at))
     }
 
     fn tick(&mut self, now: Moment, around: Surroundings, turnout: Turnout) -> [Option<Examination>; 2] {
@@ -215,7 +216,7 @@ impl Health {
         match self.condition {
             Condition::Healthy | Condition::Unknown => false,
             Condition::Unhealthy(_) if !self.monitor.reach.is_proven() => true,
-            _ => self.monitor.is_spared(self.clock.0),
+            _ => self.monitor.is_spared(self.time),
         }
     }
 
@@ -230,7 +231,7 @@ impl Health {
     }
 }
 
-impl Program {
+impl<S: Sandbox> Primary<S> {
     pub fn condition(&self) -> Condition {
         self.ledger.health.condition.clone()
     }
@@ -241,27 +242,33 @@ impl Program {
     }
 
     /// Says whether the gateways are to be called. `turnout` is that of the last call.
-    pub fn review_health(
+    pub(crate) fn review_health(
         &mut self,
-        now: Instant,
+        now: Moment,
         around: Surroundings,
         turnout: impl FnOnce() -> Turnout,
     ) -> bool {
-        let is_out = around.is_holding || self.uncommitted.front().is_some_and(|it| it.cut_at + OUTAGE < now);
-        let (ledger, Run::Sandbox(sandbox)) = (&mut self.ledger, &mut self.run) else { return false };
+        let is_out = around.is_holding || self.is_commit_overdue(now);
+        let Self { ledger, sandbox, .. } = self;
+        if !sandbox.has_program() {
+            return false;
+        }
         let health = &mut ledger.health;
         let Some(now) = health.advance(now, self.is_paused, is_out) else { return false };
-        let is_ending = ledger.stopping.is_some() || ledger.restart_at.is_some() || health.restart.is_some();
-        if is_ending || matches!(ledger.state, ProgramState::Exited(_)) {
+        if !matches!(ledger.life, Life::Running { .. }) || health.restart.is_some() {
             health.monitor.note_end(now);
         }
         sandbox.take_findings().for_each(|finding| health.monitor.hear(now, finding));
         let is_tick = now >= health.next_tick;
         if is_tick {
-            health.tick(now, around, turnout()).into_iter().flatten().for_each(|it| sandbox.examine(it));
+            health
+                .tick(now, around, turnout())
+                .into_iter()
+                .flatten()
+                .for_each(|it| sandbox.tell(Order::Examine(it)));
         }
         let calls_gateways = is_tick && health.monitor.reach.asks_gateways();
-        health.monitor.poll(now).into_iter().for_each(|it| sandbox.examine(it));
+        health.monitor.poll(now).into_iter().for_each(|it| sandbox.tell(Order::Examine(it)));
 
         let (condition, is_due) = health.monitor.judge(now);
         let restarts = is_due && health.monitor.reach.is_proven();
@@ -281,7 +288,7 @@ impl Program {
                 Some(Operation::Terminate(ledger.spec.program.signal_to_stop()))
             }
             // An operator's stop has a grace of its own.
-            Some(Restart { kill_at }) if ledger.stopping.is_none() => {
+            Some(Restart { kill_at }) if ledger.life.stop().is_none() => {
                 kill_at.take_if(|at| *at <= now).map(|_| Operation::KillAll)
             }
             _ => None,
@@ -292,8 +299,8 @@ impl Program {
             [checks, clients, needs_ticks.then_some(health.next_tick)].into_iter().flatten().min();
         let remarks = remark.into_iter().chain(health.tell_of_outage());
         ledger.changed |= health.record() != health.saved;
-        remarks.for_each(|text| ledger.remark(sandbox.image_mut(), &text));
-        step.into_iter().for_each(|operation| self.submit(None, OperationId(rand::random()), operation));
+        remarks.for_each(|text| ledger.remark(sandbox.records_mut(), &text));
+        step.into_iter().for_each(|operation| self.submit_with_new_id(operation));
         calls_gateways
     }
 }

@@ -3,7 +3,9 @@
 //! Each cut that has a turn compares a slice of the live program with the image, and carries checksums of a slice
 //! of the image for the backups. A service that is too quiet for that gets cuts of its own.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use state::Moment;
 
 /// Every page and record is compared this often, at least.
 const PASS: Duration = Duration::from_secs(300);
@@ -14,22 +16,22 @@ const EAGER: Duration = Duration::from_millis(100);
 /// A slice of this size gets a cut of its own.
 const LARGE_SLICE: u64 = 2 << 20;
 
-pub(super) struct ScrubPace {
-    last_slice: Instant,
+pub(crate) struct ScrubPace {
+    last_slice: Moment,
 }
 
 impl ScrubPace {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Moment) -> Self {
         Self { last_slice: now }
     }
 
     /// When a cut is wanted for the scrub's sake, if a pass costs `pass` bytes.
-    pub fn due(&self, pass: u64) -> Instant {
+    pub fn due(&self, pass: u64) -> Moment {
         self.last_slice + PASS.mul_f64((LARGE_SLICE as f64 / pass as f64).min(1.0))
     }
 
     /// How many bytes a cut at this moment compares.
-    pub fn take_slice(&mut self, now: Instant, pass: u64) -> u64 {
+    pub fn take_slice(&mut self, now: Moment, pass: u64) -> u64 {
         let waited = now - self.last_slice;
         let owed = (pass as f64 * waited.div_duration_f64(PASS)).ceil() as u64;
         if owed < SMALL_SLICE && waited < EAGER {
@@ -50,7 +52,7 @@ mod tests {
         for (pass, gap_ms) in
             [1 << 20, 200 << 20, 2 << 30].into_iter().flat_map(|it| [(it, 1), (it, 1_000_000)])
         {
-            let start = Instant::now();
+            let start = Moment(0);
             let (mut pace, mut now, mut done) = (ScrubPace::new(start), start, 0);
             while done < pass {
                 now = pace.due(pass).min(now + Duration::from_millis(gap_ms));

@@ -4,24 +4,23 @@
 //! fault makes it forget a subscriber, or where that is. And so are its own calls, since an answer makes nobody a writer.
 
 use std::net::SocketAddrV4;
-use std::time::Instant;
 
 use bytes::Bytes;
 use model::ServiceId;
-use state::{Kind, Realm, RecordSink, RecordSource};
+use state::{Kind, Moment, Realm, RecordSink, RecordSource};
 use wire::Destination;
 use wire::packet::{Flow, Headers, answerable};
 use wire::refusal::{self, Reason};
 
-use super::Program;
-use super::ring::Ring;
+use crate::ring::Ring;
+use crate::{Primary, Sandbox};
 
 const WRITERS: Kind = Kind(180);
 const CALLS: Kind = Kind(183);
 const MOST_WRITERS: u64 = 1 << 17;
 const MOST_CALLS: u64 = 1 << 16;
 
-pub(super) struct Writers {
+pub(crate) struct Writers {
     /// Port 0 stands for a whole host, as it does in the headers of ICMP and of a later fragment.
     heard: Ring<SocketAddrV4, Realm, MOST_WRITERS>,
     /// The flows of datagrams in which the service wrote first.
@@ -75,12 +74,12 @@ impl Writers {
     }
 }
 
-impl Program {
-    pub fn writers(&self) -> Vec<(SocketAddrV4, Realm)> {
+impl<S: Sandbox> Primary<S> {
+    pub(crate) fn writers(&self) -> Vec<(SocketAddrV4, Realm)> {
         self.ledger.writers.heard.iter().collect()
     }
 
-    pub(super) fn hear(&mut self, packet: &[u8], realm: Realm) {
+    pub(crate) fn hear(&mut self, packet: &[u8], realm: Realm) {
         let Some(headers) = answerable(packet).and_then(|_| Headers::of(packet)) else { return };
         let is_given = self.ledger.health.ports().was_given(headers.destination.port());
         if !self.ledger.writers.may_be_old_call(headers.source, is_given) {
@@ -89,7 +88,7 @@ impl Program {
     }
 
     /// Takes out what may not leave, and refuses it as a firewall does.
-    pub(super) fn refuse_forbidden(&mut self, now: Instant, output: &mut Vec<Bytes>) {
+    pub(crate) fn refuse_forbidden(&mut self, now: Moment, output: &mut Vec<Bytes>) {
         if self.ledger.spec.connect_to.is_empty() {
             return;
         }

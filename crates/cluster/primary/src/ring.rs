@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use state::{Kind, RecordKey, RecordSink, RecordSource};
 
 /// A key is remembered until at least half of `SIZE` others have come since it was last noted.
-pub(super) struct Ring<K, V, const SIZE: u64> {
+pub(crate) struct Ring<K, V, const SIZE: u64> {
     kind: Kind,
     service: ServiceId,
     numbers: HashMap<K, u64>,

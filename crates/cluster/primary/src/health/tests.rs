@@ -168,8 +168,8 @@ fn clients_that_waited_before_a_failover_are_not_forgotten() {
 
 #[test]
 fn time_counts_only_while_the_program_can_run_and_be_heard() {
-    let (start, spec) = (Instant::now(), ServiceSpec::default());
-    let mut health = Health::load(start, &Image::new().unwrap(), Ipv4Addr::UNSPECIFIED, &spec);
+    let (start, spec) = (Moment(0), ServiceSpec::default());
+    let mut health = Health::load(start, &state::MemoryRecords::default(), Ipv4Addr::UNSPECIFIED, &spec);
     let steps = [
         (500, false, false),
         (900, true, false),
@@ -180,7 +180,7 @@ fn time_counts_only_while_the_program_can_run_and_be_heard() {
     for (at, is_paused, is_out) in steps {
         health.advance(start + Duration::from_millis(at), is_paused, is_out);
     }
-    assert_eq!(health.clock.0 - Moment(0), Duration::from_millis(600));
+    assert_eq!(health.time - Moment(0), Duration::from_millis(600));
 }
 
 #[test]
