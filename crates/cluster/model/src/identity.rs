@@ -91,6 +91,9 @@ sysctls! {
     // not exact: a selector that one thread reads means something else in another. See journal/bug-reloaded-selector.md.
     // A new kernel sets it to 0. The 1 here is for services that are older than the setting.
     LocalSegments: "kernel.modify_ldt" = 1, 0..=1;
+    // Each start sets it to 0. The 1 is for a program that has run since release 0.3 or before: it has been told so,
+    // and there is no record of what it has mapped with `MAP_NORESERVE`.
+    Overcommit: "vm.overcommit_memory" = 1, 0..=1;
 }
 
 impl Sysctl {

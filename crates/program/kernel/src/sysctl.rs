@@ -18,6 +18,7 @@ impl Kernel {
     pub(crate) fn reset_sysctls(&mut self) {
         let has_setting = self.sysctls.contains_key(&(Sysctl::LocalSegments as u8));
         self.sysctls.remove_range(..);
+        self.sysctls.insert(Sysctl::Overcommit as u8, 0);
         if has_setting {
             self.refuse_local_segments();
         }

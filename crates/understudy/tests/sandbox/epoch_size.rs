@@ -35,7 +35,8 @@ pub fn all() -> Vec<Trial> {
         ),
         (
             "a_huge_sparse_reservation",
-            r#"python3 -c "import mmap; mmap.mmap(-1, 1 << 45, mmap.MAP_PRIVATE)[::1 << 40] = bytes(range(32))""#,
+            // 0x4000 is `MAP_NORESERVE`, without which Linux refuses it.
+            r#"python3 -c "import mmap; mmap.mmap(-1, 1 << 45, mmap.MAP_PRIVATE | 0x4000)[::1 << 40] = bytes(range(32))""#,
         ),
     ];
     let with_slow_backups =

@@ -34,7 +34,10 @@ fn brk(cx: &mut Call, wanted: GuestAddr) -> Outcome {
     let (old_top, new_top) = (heap.end.page_ceil(), wanted.page_ceil());
     if new_top > old_top {
         // brk(2) reports failure by returning the old end.
-        let Ok(added) = cx.place(Placement::Only(old_top), new_top - old_top) else { return Ok(heap.end.0) };
+        let len = new_top - old_top;
+        let Ok(added) = cx.check_commit(len).and_then(|()| cx.place(Placement::Only(old_top), len)) else {
+            return Ok(heap.end.0);
+        };
         cx.map(Area::anonymous(added, cx.granted(Protection::READ | Protection::WRITE)))?;
     } else {
         cx.note_peak_before_freeing(old_top - new_top);
@@ -103,12 +106,16 @@ fn mmap(
         view = Some(View { file: file.id, contents: contents?, offset, sharing });
     }
     let area = Area { view: view.filter(|view| view.contents != Contents::Zeros), ..area };
+    let commits = if shared { area.view.is_none() } else { protection.contains(Protection::WRITE) };
+    if commits && flags & MAP_NORESERVE == 0 {
+        cx.check_commit(area.len())?;
+    }
     match area.view {
         None if shared => map_shared_memory(cx, area)?,
         _ if area.needs_copy_for(protection) => {
             let replaced = cx.kernel.memory.parts(cx.space, &(area.start..area.end));
             cx.map(Area { protection: Protection::empty(), ..area })?;
-            lock_if_asked(cx, &area, flags);
+            mark_as_asked(cx, &area, flags);
             cx.progress.note = area.start.0;
             let outcome = finish_private_mapping(cx, area.start..area.end, protection, flags);
             if matches!(outcome, Err(Stop::Pause)) && replaced.iter().any(|part| !part.protection.is_empty())
@@ -119,13 +126,16 @@ fn mmap(
         }
         _ => cx.map(area)?,
     }
-    lock_if_asked(cx, &area, flags);
+    mark_as_asked(cx, &area, flags);
     note_stores(cx, &area);
     Ok(area.start.0)
 }
 
-fn lock_if_asked(cx: &mut Call, area: &Area, flags: u32) {
+fn mark_as_asked(cx: &mut Call, area: &Area, flags: u32) {
     let range = area.start..area.end;
+    if flags & MAP_NORESERVE != 0 {
+        cx.kernel.memory.marks.add((cx.space, Mark::Unreserved), &range);
+    }
     if flags & MAP_LOCKED != 0 && !is_locked_on_fault_once_mapped(cx, &range) {
         for mark in [Mark::Locked, Mark::Populated] {
             cx.kernel.memory.marks.add((cx.space, mark), &range);
@@ -212,6 +222,9 @@ fn mprotect(cx: &mut Call, addr: GuestAddr, len: u64, protection: u32) -> Outcom
         range.start = cx.kernel.memory.area_at(cx.space, addr).ok_or(Errno::ENOMEM)?.start;
     }
     let protection = cx.granted(rights.ok_or(Errno::EINVAL)?);
+    if protection.contains(Protection::WRITE) && !cx.progress.resumed {
+        cx.check_commit_of_range(&range)?;
+    }
     let copies = |cx: &Call, part: &Area| {
         part.needs_copy_for(protection)
             || protection.contains(Protection::WRITE)
@@ -266,6 +279,7 @@ fn mremap(
     // An empty old range asks for a second mapping of shared pages.
     require(!old.is_empty() || area.is_shared(), Errno::EINVAL)?;
     let part = area.part(&kept);
+    cx.check_commit_of_growth(&part, new_len - part.len())?;
 
     let to = if flags & MREMAP_FIXED != 0 {
         let to = page_range(target, new_len).map_err(|_| Errno::EINVAL)?;

@@ -62,6 +62,7 @@ impl UserData for Limits {
 
 fn shmget(cx: &mut Call, key: i32, size: u64, flags: u32) -> Outcome {
     const HUGE_PAGES: u32 = 0o4000;
+    const NO_RESERVE: u32 = 0o10000;
     if let Found::Existing(id) = cx.find_resource(Family::Segment, key, flags)? {
         require(size <= cx.kernel.system_v.segments[id].size, Errno::EINVAL)?;
         return Ok(id.0 as u64);
@@ -76,6 +77,9 @@ fn shmget(cx: &mut Call, key: i32, size: u64, flags: u32) -> Outcome {
         Errno::ENOSPC,
     )?;
     require(flags & HUGE_PAGES == 0, Errno::ENOMEM)?;
+    if flags & NO_RESERVE == 0 {
+        cx.check_commit(size)?;
+    }
     let id = cx.create_resource(Family::Segment, key, flags)?;
     let (object, file) = (cx.create_object(), cx.open_file(Body::Segment(id), OpenFlags::READ_WRITE));
     let segment =

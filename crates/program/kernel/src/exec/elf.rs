@@ -249,6 +249,7 @@ impl Segment {
             }
         }
         if zeros_from < end {
+            cx.check_commit(end - zeros_from)?;
             cx.map(Area::anonymous(zeros_from..end, self.protection | Protection::READ | Protection::WRITE))?;
         }
         Ok(())

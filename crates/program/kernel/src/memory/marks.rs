@@ -28,9 +28,12 @@ pub(crate) enum Mark {
     /// Locked, and not just on fault.
     Populated,
     PopulatedOnceMapped,
+    /// `MAP_NORESERVE`.
+    Unreserved,
 }
 
-const OF_PAGES: [Mark; 5] = [Mark::Undumped, Mark::Wiped, Mark::Locked, Mark::Uncopied, Mark::Populated];
+const OF_PAGES: [Mark; 6] =
+    [Mark::Undumped, Mark::Wiped, Mark::Locked, Mark::Uncopied, Mark::Populated, Mark::Unreserved];
 
 /// A space's ranges with one mark.
 type Set = (SpaceId, Mark);
@@ -146,7 +149,7 @@ impl Marks {
 
     /// A child gets no locks.
     pub fn inherit(&mut self, parent: SpaceId, child: SpaceId, area: &Area) {
-        for mark in [Mark::Undumped, Mark::Wiped, Mark::Uncopied] {
+        for mark in [Mark::Undumped, Mark::Wiped, Mark::Uncopied, Mark::Unreserved] {
             self.within((parent, mark), &(area.start..area.end))
                 .iter()
                 .for_each(|range| self.add((child, mark), range));

@@ -11,6 +11,7 @@ mod gaps;
 mod growth;
 mod guest;
 mod marks;
+mod overcommit;
 mod remap;
 mod replacing;
 mod space;

@@ -87,7 +87,7 @@ pub(super) const ITEMS: &[(&str, Item)] = &[
     ("/proc/sys/vm", Directory),
     ("/proc/sys/vm/max_map_count", Text("65530\n")),
     ("/proc/sys/vm/mmap_min_addr", Text("65536\n")),
-    ("/proc/sys/vm/overcommit_memory", Text("1\n")),
+    ("/proc/sys/vm/overcommit_memory", Setting),
     ("/proc/sys/vm/swappiness", Text("0\n")),
     ("/sys", Directory),
     ("/sys/devices", Directory),
@@ -225,6 +225,7 @@ fn meminfo(cx: &mut Call) -> String {
         ("SwapFree:", 0),
         ("AnonPages:", used),
         ("Shmem:", 0),
+        ("CommitLimit:", cx.commit_limit()),
         ("Hugepagesize:", 2 << 20),
     ];
     rows.map(|(name, bytes)| format!("{name:<15} {:>8} kB\n", bytes >> 10)).concat()
