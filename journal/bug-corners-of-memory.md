@@ -32,3 +32,5 @@ An independent check, by a model, compared 4,500 random sequences of calls with 
 - **A regression, mended.** After `MCL_FUTURE | MCL_ONFAULT`, `MAP_POPULATE` and `MAP_LOCKED` copied a file's last page, which then missed appends. Test: `locking_everything_copies_a_files_last_page`.
 - **Open, with no test.** A page that was locked while read-only, or by an `mlock` that failed, misses the file's bytes after a cut or an append.
   An open `O_TMPFILE` doesn't keep its removed folder, so `IN_DELETE_SELF` comes early. A store to a read-only mapping past the file's end gives `SIGBUS`, and on Linux `SIGSEGV`.
+
+The corners of `O_TMPFILE` and `SIGBUS` [are mended](bug-events-signals-and-waits.md).

@@ -17,7 +17,7 @@ pub use dialect::{Converter, Dialect, FileOffset, OwnerId, UserData};
 pub use errno::Errno;
 pub use memory::{GuestAddr, IoVec, PAGE_SIZE, Protection, USER_BOTTOM, USER_TOP, UserPtr};
 pub use registers::Registers;
-pub use signal::{SigAction, SigInfo, SigSet, SigStack, Signal};
+pub use signal::{Layout, SigAction, SigInfo, SigSet, SigStack, Signal};
 pub use time::{TimeSpec, TimeVal};
 
 /// Declares `repr(C)` structures that can be copied to and from a program's memory.

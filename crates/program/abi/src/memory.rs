@@ -141,3 +141,14 @@ bitflags::bitflags! {
         const EXECUTE = 4;
     }
 }
+
+impl Protection {
+    /// The rights of which an access needs one, by the error code of its page fault.
+    pub fn needed_after(error_code: u64) -> Self {
+        match (error_code & 2 != 0, error_code & 16 != 0) {
+            (true, _) => Self::WRITE,
+            (_, true) => Self::EXECUTE,
+            _ => Self::all(),
+        }
+    }
+}

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::{BitAnd, BitOr, Not};
 
+use linux_raw_sys::general::*;
 use serde::{Deserialize, Serialize};
 
 use crate::{Converter, Dialect, Errno, GuestAddr, UserData};
@@ -41,6 +42,20 @@ impl Signal {
 
     pub fn number(self) -> i32 {
         self.0.into()
+    }
+
+    /// How many positive `si_code`s it has with meanings of their own, and what goes with those.
+    pub fn own_codes(self) -> Option<(u32, Layout)> {
+        Some(match self {
+            Signal::SIGILL => (NSIGILL, Layout::Fault),
+            Signal::SIGFPE => (NSIGFPE, Layout::Fault),
+            Signal::SIGSEGV => (NSIGSEGV, Layout::Fault),
+            Signal::SIGBUS => (NSIGBUS, Layout::Fault),
+            Signal::SIGTRAP => (NSIGTRAP, Layout::Fault),
+            Signal::SIGCHLD => (NSIGCHLD, Layout::Child),
+            Signal::SIGSYS => (NSIGSYS, Layout::Call),
+            _ => return None,
+        })
     }
 
     /// Real-time signals queue up; the others are pending at most once.
@@ -132,18 +147,40 @@ impl UserData for SigAction {
 impl UserData for SigInfo {
     fn convert(&mut self, with: &mut Converter) {
         [&mut self.number, &mut self.errno, &mut self.code].into_iter().for_each(|field| with.same(field));
-        let has_own_code = (1..linux_raw_sys::general::SI_KERNEL as i32).contains(&self.code);
+        let layout = self.layout();
         let [first, rest @ ..] = &mut self.fields;
-        // The union starts with an address or a band, or else with two `int`s.
-        if has_own_code && self.number != Signal::SIGCHLD.number() {
-            with.word(first);
-            with.word(rest);
-            with.gap(4);
-        } else {
-            with.same(first);
-            with.word(rest);
+        match layout {
+            Layout::Fault | Layout::MemoryError | Layout::Poll | Layout::Call => {
+                // An address or a band, and then what has no pointer.
+                let [second, rest @ ..] = rest;
+                with.word(first);
+                with.same(second);
+                with.word(rest);
+            }
+            Layout::Sender | Layout::Value | Layout::Timer | Layout::Child => {
+                with.same(first);
+                with.word(rest);
+            }
         }
     }
+}
+
+/// Which member of `siginfo_t`'s union is in use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layout {
+    /// A pid and a uid.
+    Sender,
+    /// Those, and a value.
+    Value,
+    Timer,
+    Child,
+    /// A band and a descriptor.
+    Poll,
+    Fault,
+    /// An address, and how many of its bits say nothing.
+    MemoryError,
+    /// A system call's address, number and architecture.
+    Call,
 }
 
 impl SigSet {
@@ -210,11 +247,26 @@ impl SigInfo {
     }
 
     pub fn from_kernel(signal: Signal) -> SigInfo {
-        SigInfo::new(signal, linux_raw_sys::general::SI_KERNEL as i32, 0, 0)
+        SigInfo::new(signal, SI_KERNEL as i32, 0, 0)
     }
 
     pub fn from_process(signal: Signal, code: i32, pid: i32, uid: u32, value: u64) -> SigInfo {
         SigInfo::new(signal, code, u64::from(pid as u32) | u64::from(uid) << 32, value)
+    }
+
+    pub fn layout(&self) -> Layout {
+        match (self.code, self.code as u32) {
+            (SI_TIMER, _) => Layout::Timer,
+            (SI_SIGIO, _) => Layout::Poll,
+            (..0, _) => Layout::Value,
+            (_, SI_USER) => Layout::Sender,
+            (_, BUS_MCEERR_AR | BUS_MCEERR_AO) if self.signal() == Signal::SIGBUS => Layout::MemoryError,
+            (_, code) => match self.signal().own_codes() {
+                Some((count, layout)) if code <= count => layout,
+                _ if code <= NSIGPOLL => Layout::Poll,
+                _ => Layout::Sender,
+            },
+        }
     }
 
     /// A number out of range can only come from damaged state, and reads as `SIGKILL`.

@@ -101,10 +101,6 @@ impl Fault {
     pub fn is_write(&self) -> bool {
         self.error_code & 2 != 0
     }
-
-    pub fn is_instruction_fetch(&self) -> bool {
-        self.error_code & 16 != 0
-    }
 }
 
 /// Whether a memory error can be believed: Linux counts a corrupted page before it sends the signal.

@@ -122,11 +122,7 @@ impl World {
 
     /// Deals with the faults that are our own doing. Gives the others for the kernel.
     fn serve_fault(&mut self, space: SpaceId, fault: &Fault, registers: &mut Registers) -> Trap {
-        let needed = match (fault.is_write(), fault.is_instruction_fetch()) {
-            (true, _) => Protection::WRITE,
-            (_, true) => Protection::EXECUTE,
-            _ => Protection::all(),
-        };
+        let needed = Protection::needed_after(fault.error_code);
         if fault.is_memory_error() {
             link::tell(&Message::MemoryError(fault.address));
             link::flush();

@@ -22,6 +22,7 @@ pub fn all() -> Vec<Trial> {
         no_path_leads_to_a_private_file_of_the_machine,
         a_full_file_system_refuses_writes_until_space_is_freed,
         files_are_not_memory,
+        a_queue_of_inotify_holds_as_many_events_as_proc_says,
         an_append_costs_no_memory_in_mappings_that_nobody_touches,
         a_lock_ends_with_a_close_in_the_table_that_took_it,
         a_file_that_has_taken_the_name_of_shared_memory_is_like_any_other,
@@ -275,4 +276,11 @@ fn an_append_costs_no_memory_in_mappings_that_nobody_touches() {
     Running::start(&mut sandbox_with(&["--memory=1G"], &program)).finish().expect_success();
     let run = Running::start(&mut sandbox_with(&["--memory=64M"], &program)).finish();
     assert!(run.status.success(), "{}", run.stderr);
+}
+
+fn a_queue_of_inotify_holds_as_many_events_as_proc_says() {
+    let program = compile(&folder("sandbox/full_watcher.c"));
+    let counts =
+        Running::start(&mut sandbox_with(&["--restore-every", "50ms"], &program)).finish().expect_success();
+    assert_eq!(counts, "16384 and 1\n".repeat(2));
 }

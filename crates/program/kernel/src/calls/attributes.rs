@@ -80,11 +80,14 @@ fn change_owner(cx: &mut Call, (node, via): (Node, Via), uid: u32, gid: u32) -> 
             || is_owner && (gid == status.gid || identity.is_member(cx, gid)),
         Errno::EPERM,
     )?;
-    change(cx, node, &via, IN_ATTRIB, |inode| {
+    let loses_powers = |inode: &Inode| !inode.is_directory() && inode.powers() != 0;
+    let changes_nothing = [uid, gid] == [UNCHANGED; 2]
+        && !matches!(node, Node::Inode(id) if loses_powers(&cx.kernel.fs.tree.inodes[id]));
+    change(cx, node, &via, if changes_nothing { 0 } else { IN_ATTRIB }, |inode| {
         inode.uid = if uid == UNCHANGED { inode.uid } else { uid };
         inode.gid = if gid == UNCHANGED { inode.gid } else { gid };
         // chown(2): a program loses the powers that it had from its old owner.
-        if !inode.is_directory() {
+        if loses_powers(inode) {
             inode.permissions &= !inode.powers();
         }
     })

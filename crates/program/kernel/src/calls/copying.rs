@@ -1,11 +1,12 @@
 //! Copying from a file to another descriptor, without a buffer of the program's.
 
 use abi::{Errno, FileOffset, UserPtr};
+use linux_raw_sys::general::{IN_ACCESS, IN_MODIFY};
 
 use super::calls;
 use crate::call::{Call, Outcome, Stop, fail, require};
 use crate::file::{Body, Buffer, Fd, FileId, OpenFile, OpenFlags, Ready, Transfer};
-use crate::fs::{CHUNK, LARGEST_SMALL_FILE, STEP, pause_writing};
+use crate::fs::{CHUNK, LARGEST_SMALL_FILE, STEP, pause_writing, report_transfer};
 
 calls![sendfile, copy_file_range];
 
@@ -82,6 +83,13 @@ pub(super) fn source_and_sink(cx: &Call, from: Fd, to: Fd) -> Result<(OpenFile, 
 }
 
 fn copy(cx: &mut Call, from: End, to: End, count: u64) -> Outcome {
+    let [source, sink] = [from, to].map(|end| cx.kernel.files.open[end.file]);
+    let outcome = copy_in_chunks(cx, from, to, count);
+    report_transfer(cx, &outcome, &[(&source, IN_ACCESS), (&sink, IN_MODIFY)]);
+    outcome
+}
+
+fn copy_in_chunks(cx: &mut Call, from: End, to: End, count: u64) -> Outcome {
     let count = count.min(LONGEST_COPY);
     let sink = cx.kernel.files.open[to.file];
     // The call's note is one more than where it began to read. Others may move that position while it waits.

@@ -9,6 +9,7 @@ use linux_raw_sys::ioctl::{
 use super::calls;
 use crate::call::{Call, Outcome, Stop, fail, require};
 use crate::file::{Body, Buffer, Descriptor, Fd, OpenFile, OpenFlags, Target, Transfer};
+use crate::fs::{report_transfer, report_use};
 use crate::{Pid, Tid};
 
 calls![
@@ -61,7 +62,14 @@ fn preadv2(
     flags: u32,
 ) -> Outcome {
     let buffer = Buffer::vectored(cx, vector, count)?;
-    receive(cx, fd, buffer, (offset != -1).then_some(offset), flags)
+    let count = receive(cx, fd, buffer, (offset != -1).then_some(offset), flags)?;
+    // Unlike `read`, it is reported though it gives nothing.
+    if count == 0
+        && let Ok(file) = cx.file(fd)
+    {
+        report_use(cx, &file, IN_ACCESS);
+    }
+    Ok(count)
 }
 
 fn pwritev2(
@@ -80,19 +88,17 @@ fn pwritev2(
 pub(super) fn receive(cx: &mut Call, fd: Fd, mut buffer: Buffer, offset: Option<i64>, flags: u32) -> Outcome {
     let (file, how) = prepare(cx, fd, offset, flags)?;
     require(file.flags.readable(), Errno::EBADF)?;
-    file.body
-        .read(cx, &file, &mut buffer, how)
-        .inspect(|&count| cx.kernel.tasks.traffic[cx.pid].read.count(count))
-        .inspect(|&count| crate::fs::report_transfer(cx, &file, count, IN_ACCESS))
+    let outcome = file.body.read(cx, &file, &mut buffer, how);
+    report_transfer(cx, &outcome, &[(&file, IN_ACCESS)]);
+    outcome.inspect(|&count| cx.kernel.tasks.traffic[cx.pid].read.count(count))
 }
 
 pub(super) fn send(cx: &mut Call, fd: Fd, mut buffer: Buffer, offset: Option<i64>, flags: u32) -> Outcome {
     let (file, how) = prepare(cx, fd, offset, flags)?;
     require(file.flags.writable(), Errno::EBADF)?;
-    file.body
-        .write(cx, &file, &mut buffer, how)
-        .inspect(|&count| cx.kernel.tasks.traffic[cx.pid].written.count(count))
-        .inspect(|&count| crate::fs::report_transfer(cx, &file, count, IN_MODIFY))
+    let outcome = file.body.write(cx, &file, &mut buffer, how);
+    report_transfer(cx, &outcome, &[(&file, IN_MODIFY)]);
+    outcome.inspect(|&count| cx.kernel.tasks.traffic[cx.pid].written.count(count))
 }
 
 /// The file as this one transfer is to see it.
@@ -186,6 +192,9 @@ fn fcntl(cx: &mut Call, fd: Fd, command: u32, argument: u64) -> Outcome {
                 crate::fs::await_writers(cx, regular.0)?;
             }
             cx.kernel.change_file(file.id, |file| file.flags = (file.flags - changeable) | wanted);
+            if (wanted - file.flags).contains(OpenFlags::ASYNC) {
+                cx.kernel.name_in_signals(file.id, fd);
+            }
         }
         F_GETOWN => return Ok(file.owner.target.number() as u64),
         F_SETOWN => {
@@ -206,7 +215,10 @@ fn fcntl(cx: &mut Call, fd: Fd, command: u32, argument: u64) -> Outcome {
         F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW => {
             return crate::fs::lock_records(cx, &file, command, argument);
         }
-        F_NOTIFY => crate::fs::watch_directory(cx, &file, argument as u32)?,
+        F_NOTIFY => {
+            crate::fs::watch_directory(cx, &file, argument as u32)?;
+            cx.kernel.name_in_signals(file.id, fd);
+        }
         _ => return file.body.control(cx, &file, command, argument),
     }
     Ok(0)
@@ -254,6 +266,9 @@ fn ioctl(cx: &mut Call, fd: Fd, request: u32, argument: GuestAddr) -> Outcome {
             let on = cx.read(argument.cast::<i32>())? != 0;
             let flag = if request == FIONBIO { OpenFlags::NONBLOCK } else { OpenFlags::ASYNC };
             cx.kernel.change_file(file.id, |file| file.flags.set(flag, on));
+            if on && (flag - file.flags).contains(OpenFlags::ASYNC) {
+                cx.kernel.name_in_signals(file.id, fd);
+            }
         }
         // As on ext4. `cp` tries this first.
         FICLONE | FICLONERANGE => return fail(Errno::EOPNOTSUPP),

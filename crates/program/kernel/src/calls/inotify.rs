@@ -1,9 +1,7 @@
 //! Watching files for changes.
 
 use abi::{Errno, GuestAddr};
-use linux_raw_sys::general::{
-    AT_SYMLINK_NOFOLLOW, IN_ALL_EVENTS, IN_DONT_FOLLOW, IN_MASK_ADD, IN_MASK_CREATE, IN_ONLYDIR,
-};
+use linux_raw_sys::general::*;
 
 use super::calls;
 use crate::call::{Call, Outcome, fail, require};
@@ -11,6 +9,18 @@ use crate::file::{Body, Fd, OpenFlags};
 use crate::fs::{Access, Identity, Inotify, Node};
 
 calls![inotify_init, inotify_init1, inotify_add_watch: "nothing in /proc or /sys", inotify_rm_watch];
+
+const KNOWN_BITS: u32 = IN_ALL_EVENTS
+    | IN_UNMOUNT
+    | IN_Q_OVERFLOW
+    | IN_IGNORED
+    | IN_ONLYDIR
+    | IN_DONT_FOLLOW
+    | IN_EXCL_UNLINK
+    | IN_MASK_CREATE
+    | IN_MASK_ADD
+    | IN_ISDIR
+    | IN_ONESHOT;
 
 fn inotify_init(cx: &mut Call) -> Outcome {
     inotify_init1(cx, OpenFlags::empty())
@@ -24,7 +34,7 @@ fn inotify_init1(cx: &mut Call, flags: OpenFlags) -> Outcome {
 
 fn inotify_add_watch(cx: &mut Call, fd: Fd, path: GuestAddr, mask: u32) -> Outcome {
     let contradicts = mask & IN_MASK_ADD != 0 && mask & IN_MASK_CREATE != 0;
-    require(mask & IN_ALL_EVENTS != 0 && !contradicts, Errno::EINVAL)?;
+    require(mask != 0 && mask & !KNOWN_BITS == 0 && !contradicts, Errno::EINVAL)?;
     let Body::Inotify(instance) = cx.file(fd)?.body else { return fail(Errno::EINVAL) };
     let node = cx.find(
         Fd::WORKING_DIRECTORY,

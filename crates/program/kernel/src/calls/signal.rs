@@ -175,7 +175,9 @@ fn pidfd_send_signal(cx: &mut Call, fd: Fd, number: i32, info: UserPtr<SigInfo>,
         Body::Process(target) => target.process(&cx.kernel.tasks).map(|_| target.pid).ok_or(Errno::ESRCH)?,
         _ => Node::of(cx.kernel, &file).as_process().ok_or(Errno::EBADF)?,
     };
-    if info.is_null() { kill(cx, pid.0, number) } else { rt_sigqueueinfo(cx, pid, number, info) }
+    let Some(given) = cx.read_unless_null(info)? else { return kill(cx, pid.0, number) };
+    require(given.number == number, Errno::EINVAL)?;
+    rt_sigqueueinfo(cx, pid, number, info)
 }
 
 fn queue(cx: &mut Call, recipient: Recipient, number: i32, info: UserPtr<SigInfo>) -> Outcome {

@@ -99,7 +99,9 @@ fn waitid(
     let found = cx.keeping(kept.as_slice(), |cx| collect(cx, which, options, usage))?;
     require(found.is_some() || !nonblocking, Errno::EAGAIN)?;
     if !info.is_null() {
-        cx.write_signal_info(info, &found.map(|(_, info)| info).unwrap_or_default())?;
+        // It ends with the status, and leaves the child's times alone.
+        let whole = cx.dialect.encode(found.map(|(_, info)| info).unwrap_or_default());
+        cx.write_bytes(info, &whole[..if cx.dialect.is_i386() { 24 } else { 28 }])?;
     }
     Ok(0)
 }

@@ -1,7 +1,6 @@
 //! signalfd: reading takes the reader's own pending signals.
 
-use abi::{Errno, SigInfo, SigSet, Signal};
-use linux_raw_sys::general::{SI_KERNEL, SI_TIMER};
+use abi::{Errno, Layout, SigInfo, SigSet};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
@@ -35,7 +34,12 @@ abi::user_struct! {
         user_time: u64,
         system_time: u64,
         address: u64,
-        reserved: [u64; 6],
+        address_bits: u16,
+        padding: u16,
+        call: u32,
+        call_address: u64,
+        architecture: u32,
+        reserved: [u32; 7],
     }
 }
 
@@ -44,16 +48,24 @@ impl From<SigInfo> for Report {
         let [first, value, user_time, system_time] = info.fields;
         let (low, high) = (first as u32, (first >> 32) as u32);
         let common = Report { number: info.number, errno: info.errno, code: info.code, ..Report::default() };
-        let has_own_code = (1..SI_KERNEL as i32).contains(&info.code);
-        match info.signal() {
-            _ if info.code == SI_TIMER => {
+        match info.layout() {
+            Layout::Sender => Report { pid: low, uid: high, ..common },
+            Layout::Value => Report { pid: low, uid: high, integer: value as u32, pointer: value, ..common },
+            Layout::Timer => {
                 Report { timer: low, overrun: high, integer: value as u32, pointer: value, ..common }
             }
-            Signal::SIGCHLD if has_own_code => {
+            Layout::Child => {
                 Report { pid: low, uid: high, status: value as u32, user_time, system_time, ..common }
             }
-            _ if has_own_code => Report { address: first, ..common },
-            _ => Report { pid: low, uid: high, integer: value as u32, pointer: value, ..common },
+            Layout::Poll => Report { band: low, fd: value as i32, ..common },
+            Layout::Fault => Report { address: first, ..common },
+            Layout::MemoryError => Report { address: first, address_bits: value as u16, ..common },
+            Layout::Call => Report {
+                call_address: first,
+                call: value as u32,
+                architecture: (value >> 32) as u32,
+                ..common
+            },
         }
     }
 }

@@ -160,6 +160,8 @@ state::saved! {
         reserved: Table<(TableId, Fd), Tid, 52>,
         /// Unix sockets and terminals with `O_ASYNC` that a write has found full. They owe one signal for room.
         found_full: Table<FileId, (), 220>,
+        /// The descriptor through which each file was given `O_ASYNC` or `F_NOTIFY`, which its signals name.
+        named_in_signals: Table<FileId, Fd, 159>,
     }
     derived {
         /// References that [`Call::release_files`] is about to give up. Empty between calls.
@@ -258,6 +260,7 @@ impl Call<'_> {
             self.kernel.epolls.forget_file(file);
             self.kernel.forget_signal_driven(&open);
             self.kernel.files.found_full.remove(&file);
+            self.kernel.files.named_in_signals.remove(&file);
             crate::fs::drop_file_locks(self, &open);
             open.body.close(self, &open);
             crate::fs::file_released(self, &open);

@@ -3,6 +3,7 @@
 use abi::{Errno, SigInfo, Signal};
 use linux_raw_sys::general::{
     POLL_ERR, POLL_HUP, POLL_IN, POLL_MSG, POLL_OUT, POLL_PRI, POLLERR, POLLMSG, POLLRDBAND, POLLWRBAND,
+    SI_SIGIO,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -25,7 +26,7 @@ const NEWS: [(Ready, u32, u32); 5] = [
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Owner {
     pub target: Target,
-    /// What `F_SETSIG` chose in place of `SIGIO`, and the descriptor that it will name.
+    /// What `F_SETSIG` chose in place of `SIGIO`, and through which descriptor. State version 3 has no other to name.
     pub signal: Option<(Signal, Fd)>,
 }
 
@@ -66,6 +67,10 @@ impl Kernel {
         self.files.signal_driven.extend(self.signal_driven_entry(&self.files.open[id]));
     }
 
+    pub(crate) fn name_in_signals(&mut self, file: FileId, fd: Fd) {
+        self.files.named_in_signals.insert(file, fd);
+    }
+
     pub(super) fn forget_signal_driven(&mut self, file: &OpenFile) {
         if let Some(entry) = self.signal_driven_entry(file) {
             self.files.signal_driven.remove(&entry);
@@ -98,7 +103,7 @@ impl Kernel {
         for file in self.owned_files(channel).iter().filter(|file| file.flags.contains(OpenFlags::ASYNC)) {
             let news = self.take_news(file, events);
             if let Some(&(band, code, more)) = NEWS.iter().find(|(band, ..)| news.intersects(*band)) {
-                self.signal_owner(file.owner, code, band.bits() | more);
+                self.signal_owner(file.id, code, band.bits() | more);
             }
         }
     }
@@ -161,12 +166,18 @@ impl Kernel {
     }
 
     pub(crate) fn signal_directory_change(&mut self, file: FileId) {
-        self.signal_owner(self.files.open[file].owner, POLL_MSG, Ready::READ.bits() | POLLMSG);
+        self.signal_owner(file, POLL_MSG, Ready::READ.bits() | POLLMSG);
     }
 
     /// fcntl(2): when the chosen signal's queue is full, a plain `SIGIO` tells the program to poll.
-    fn signal_owner(&mut self, Owner { target, signal }: Owner, code: u32, band: u32) {
-        let chosen = signal.map(|(signal, fd)| SigInfo::new(signal, code as i32, band.into(), fd.into()));
+    fn signal_owner(&mut self, file: FileId, code: u32, band: u32) {
+        let Owner { target, signal } = self.files.open[file].owner;
+        let chosen = signal.map(|(signal, fd)| {
+            // The code must not be taken for one of the signal's own.
+            let code = signal.own_codes().map_or(code as i32, |_| SI_SIGIO);
+            let fd = self.files.named_in_signals.get(&file).copied().unwrap_or(fd);
+            SigInfo::new(signal, code, band.into(), fd.into())
+        });
         if chosen.is_none_or(|info| self.signal_target(target, info).is_err()) {
             let _ = self.signal_target(target, SigInfo::from_kernel(Signal::SIGIO));
         }

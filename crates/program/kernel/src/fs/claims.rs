@@ -4,10 +4,11 @@
 //! position. Appending to a shared log relies on it. So while a call is paused, the calls that it conflicts with
 //! pause too, in a line that no long transfer may pass. A process stops only once its transfers are done.
 
+use linux_raw_sys::general::IN_MODIFY;
 use serde::{Deserialize, Serialize};
 
 use super::contents::STEP;
-use super::{FileSystem, InodeId};
+use super::{FileSystem, InodeId, Via};
 use crate::call::{Call, Outcome};
 use crate::file::{FileId, OpenFile, Transfer};
 use crate::{Kernel, Pid, Tid};
@@ -74,6 +75,13 @@ pub(crate) fn pause_writing(cx: &mut Call, inode: InodeId, file: &OpenFile, how:
 /// As `await_writers`, for an open file's position.
 pub(super) fn await_position(cx: &mut Call, file: &OpenFile) -> Outcome<()> {
     Claim { written: None, position: Some(file.id) }.await_others(cx, 0).map(drop)
+}
+
+/// For a thread that ends. If it is in the middle of a write, the file has changed all the same.
+pub(crate) fn report_unfinished_write(cx: &mut Call) {
+    if let Some(&Claim { written: Some(inode), position }) = cx.kernel.fs.claims.get(&cx.tid) {
+        super::report(cx, inode, &position.map_or(Via::Home, Via::File), IN_MODIFY);
+    }
 }
 
 /// Gives up the caller's claim, or its place in the line.

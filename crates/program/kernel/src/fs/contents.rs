@@ -212,25 +212,34 @@ pub(super) fn require_unsealed(cx: &Call, id: InodeId, seals: u32) -> Result<(),
     require(regular(cx, id).seals.unwrap_or(0) & seals == 0, Errno::EPERM)
 }
 
-/// Call after any change to a file's bytes.
+/// Call after a write, which its call [reports](super::report_transfer) as a whole.
+pub(super) fn note_write(cx: &mut Call, id: InodeId, via: &Via) {
+    if mark_changed(cx, id) != 0 {
+        report_attribute(cx, id, via, IN_ATTRIB);
+    }
+}
+
+/// Call after any other change to a file's bytes.
 pub(crate) fn note_change(cx: &mut Call, id: InodeId, via: &Via) {
-    mark_changed(cx, id);
+    note_write(cx, id, via);
     report(cx, id, via, IN_MODIFY);
 }
 
 /// The same for a call that sets its length.
 pub(crate) fn note_resize(cx: &mut Call, id: InodeId, via: &Via) {
-    mark_changed(cx, id);
-    report_attribute(cx, id, via, IN_MODIFY);
+    let event = mark_changed(cx, id) | IN_MODIFY;
+    report_attribute(cx, id, via, event);
 }
 
-pub(super) fn mark_changed(cx: &mut Call, id: InodeId) {
-    let powers = cx.kernel.fs.tree.inodes[id].powers();
-    if powers != 0 && !cx.credentials().has(CapabilitySet::FSETID) {
-        cx.kernel.fs.tree.inodes[id].permissions &= !powers;
-    }
-    let now = cx.wall_time().into();
+/// Gives `IN_ATTRIB` if that has cost the file its set-user-ID or set-group-ID bit, and else zero.
+pub(super) fn mark_changed(cx: &mut Call, id: InodeId) -> u32 {
+    let (now, powers) = (cx.wall_time().into(), cx.kernel.fs.tree.inodes[id].powers());
     cx.kernel.fs.tree.inodes[id].mark_modified(now);
+    if powers == 0 || cx.credentials().has(CapabilitySet::FSETID) {
+        return 0;
+    }
+    cx.kernel.fs.tree.inodes[id].permissions &= !powers;
+    IN_ATTRIB
 }
 
 pub(crate) fn mappings_of(kernel: &Kernel, object: ObjectId) -> Vec<(SpaceId, Area)> {

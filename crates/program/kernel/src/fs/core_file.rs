@@ -1,9 +1,10 @@
 //! The files that a [crash](crate::dump::crash) is written to.
 
 use abi::PAGE_SIZE;
+use linux_raw_sys::general::{IN_CLOSE_WRITE, IN_MODIFY, IN_OPEN};
 use serde::{Deserialize, Serialize};
 
-use super::{Follow, InodeId, Kind, Node, Walk, contents, names};
+use super::{Follow, InodeId, Kind, Node, Via, Walk, contents, names, report};
 use crate::call::Call;
 use crate::dump::LAST_CORE;
 use crate::file::Fd;
@@ -30,6 +31,7 @@ impl CoreFile {
         let target = find(cx)?;
         let inode = names::create(cx, &target, Kind::empty_file(), PERMISSIONS).ok()?;
         Node::Inode(inode).hold(cx);
+        report(cx, inode, &Via::Home, IN_OPEN);
         Some(Self { inode, largest, is_kept: false })
     }
 
@@ -71,6 +73,7 @@ impl CoreFile {
             // The program may have put a folder there.
             let _ = names::put(cx, folder, name.as_bytes(), |_| self.inode);
         }
+        [IN_MODIFY, IN_CLOSE_WRITE].into_iter().for_each(|event| report(cx, self.inode, &Via::Home, event));
         Node::Inode(self.inode).release(cx);
     }
 }

@@ -3,21 +3,22 @@
 use abi::{Errno, GuestAddr};
 use linux_raw_sys::general::*;
 use linux_raw_sys::ioctl::FIONREAD;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use state::{Queues, Table};
 use zerocopy::IntoBytes;
 
-use super::{FileSystem, InodeId, Via};
+use super::{FileSystem, InodeId, Node, Via};
 use crate::Kernel;
-use crate::call::{Call, Outcome, require};
-use crate::file::{Buffer, FileOps, OpenFile, OpenFlags, Ready, Transfer};
+use crate::call::{Call, Outcome, Stop, require};
+use crate::file::{Body, Buffer, FileOps, OpenFile, OpenFlags, Ready, Transfer};
 use crate::task::Tid;
 use crate::wait::{Channel, Wait};
 
 const MAX_INSTANCES: usize = 128;
 const MAX_WATCHES: usize = 1 << 16;
-const MAX_QUEUED_BYTES: usize = 512 << 10;
+const MAX_QUEUED_EVENTS: usize = 16384;
 /// Beyond these, a queue overflows when memory is short.
 const ALWAYS_QUEUED_BYTES: usize = 1 << 10;
 
@@ -40,6 +41,10 @@ state::saved! {
         watches: Table<(InodeId, Inotify), Watch, 41>,
         watched: Table<(Inotify, i32), InodeId, 42>,
         events: Queues<Inotify, 43>,
+    }
+    derived {
+        /// How many events each queue has. One that is not here has yet to be counted.
+        counts: FxHashMap<Inotify, usize>,
     }
 }
 
@@ -79,21 +84,38 @@ fn report_marked(cx: &mut Call, id: InodeId, via: &Via, event: u32, if_name_is_g
     if let Some((place, _)) = place {
         report_entry(cx, place.directory, &place.name, id, event, 0);
     }
-    report_entry(cx, id, b"", id, event, 0);
+    report_self(cx, id, event);
 }
 
-/// For a FIFO or a terminal, whose body knows nothing of its inode. Its directory is not told.
-pub(crate) fn report_transfer(cx: &mut Call, file: &OpenFile, count: u64, event: u32) {
-    if count > 0
-        && !cx.kernel.fs.inotify.watches.is_empty()
-        && let Some(&id) = cx.kernel.fs.special_files.get(&file.id)
-    {
-        report_self(cx, id, event);
+/// Reports these events of these files, in order, if the call has moved any bytes. One that waits with some moved
+/// reports them at once, since a signal may end it there.
+#[inline]
+pub(crate) fn report_transfer(cx: &mut Call, outcome: &Outcome, events: &[(&OpenFile, u32)]) {
+    let has_moved = match outcome {
+        Ok(count) => *count > 0,
+        Err(stop) => matches!(stop, Stop::Block(_)) && cx.progress.done > 0,
+    };
+    if has_moved && cx.kernel.fs.is_watched() {
+        events.iter().for_each(|&(file, event)| report_use(cx, file, event));
+    }
+}
+
+/// A read or write through an open file. The directory of a FIFO or a device is not told.
+pub(crate) fn report_use(cx: &mut Call, file: &OpenFile, event: u32) {
+    match (Node::of(cx.kernel, file), file.body) {
+        (Node::Inode(id), Body::Regular(_)) => report(cx, id, &Via::File(file.id), event),
+        (Node::Inode(id), _) => report_self(cx, id, event),
+        _ => {}
     }
 }
 
 pub(super) fn report_self(cx: &mut Call, id: InodeId, event: u32) {
-    deliver(cx, id, event, 0, b"");
+    let has_kind = event & (IN_MOVE_SELF | IN_DELETE_SELF) == 0;
+    deliver(cx, id, event | if has_kind { kind_of(cx.kernel, id) } else { 0 }, 0, b"");
+}
+
+fn kind_of(kernel: &Kernel, id: InodeId) -> u32 {
+    if kernel.fs.tree.inodes[id].is_directory() { IN_ISDIR } else { 0 }
 }
 
 /// Tells those who watch a directory what happened to one of its names.
@@ -105,8 +127,7 @@ pub(super) fn report_entry(
     event: u32,
     cookie: u32,
 ) {
-    let kind = if cx.kernel.fs.tree.inodes[id].is_directory() { IN_ISDIR } else { 0 };
-    deliver(cx, directory, event | kind, cookie, name);
+    deliver(cx, directory, event | kind_of(cx.kernel, id), cookie, name);
 }
 
 pub(super) fn report_close(cx: &mut Call, id: InodeId, file: &OpenFile) {
@@ -134,7 +155,7 @@ fn watches_on(kernel: &Kernel, id: InodeId) -> SmallVec<[(Inotify, Watch); 2]> {
 }
 
 /// An event with `IN_EXCL_UNLINK` is for no watch that has it.
-fn deliver(cx: &mut Call, watched: InodeId, event: u32, cookie: u32, name: &[u8]) {
+pub(super) fn deliver(cx: &mut Call, watched: InodeId, event: u32, cookie: u32, name: &[u8]) {
     super::dnotify::deliver(cx, watched, event);
     for (instance, watch) in watches_on(cx.kernel, watched) {
         if watch.mask & event & IN_ALL_EVENTS != 0 && watch.mask & event & IN_EXCL_UNLINK == 0 {
@@ -151,6 +172,23 @@ fn encode(watch: i32, mask: u32, cookie: u32, name: &[u8]) -> Vec<u8> {
     let mut event = [Header { watch, mask, cookie, name_len: name_len as u32 }.as_bytes(), name].concat();
     event.resize(size_of::<Header>() + name_len, 0);
     event
+}
+
+impl Watchers {
+    /// Where each of a queue's events ends.
+    fn ends(&self, instance: Inotify) -> impl Iterator<Item = usize> {
+        let (queue, mut end, mut header) = (self.events.get(instance), 0, Header::default());
+        std::iter::from_fn(move || {
+            (queue.peek(end, header.as_mut_bytes()) > 0).then(|| {
+                end += size_of::<Header>() + header.name_len as usize;
+                end
+            })
+        })
+    }
+
+    fn count(&self, instance: Inotify) -> usize {
+        self.counts.get(&instance).copied().unwrap_or_else(|| self.ends(instance).count())
+    }
 }
 
 impl Inotify {
@@ -189,13 +227,15 @@ impl Inotify {
     /// An event that repeats the last unread one is dropped.
     fn enqueue(self, cx: &mut Call, event: Vec<u8>) {
         let queued = cx.kernel.fs.inotify.events.get(self).len();
+        let count = cx.kernel.fs.inotify.count(self);
         let has_room = queued < ALWAYS_QUEUED_BYTES
-            || queued < MAX_QUEUED_BYTES && cx.require_memory(Errno::ENOMEM).is_ok();
+            || count < MAX_QUEUED_EVENTS && cx.require_memory(Errno::ENOMEM).is_ok();
         let kernel = &mut *cx.kernel;
         let queue = kernel.fs.inotify.events.get_mut(self);
         let event = if has_room { event } else { encode(-1, IN_Q_OVERFLOW, 0, b"") };
         if queue.slices(queue.len().saturating_sub(event.len()), event.len()).concat() != event {
             queue.push(&event);
+            kernel.fs.inotify.counts.insert(self, count + 1);
             kernel.notify(Channel::Object(self.0), Ready::READ);
         }
     }
@@ -212,19 +252,13 @@ impl FileOps for Inotify {
             require(!how.nonblocking, Errno::EAGAIN)?;
             return Wait::on(Channel::Object(self.0)).block();
         }
-        let (mut whole_events, mut header) = (0, Header::default());
-        while queue.peek(whole_events, header.as_mut_bytes()) > 0 {
-            let next = whole_events + size_of::<Header>() + header.name_len as usize;
-            if next > buffer.remaining() {
-                break;
-            }
-            whole_events = next;
-        }
-        require(whole_events > 0, Errno::EINVAL)?;
+        let fitting = cx.kernel.fs.inotify.ends(*self).take_while(|&end| end <= buffer.remaining());
+        let (last, whole_events) = fitting.enumerate().last().ok_or(Errno::EINVAL)?;
         let events = queue.slices(0, whole_events).concat();
         let count = buffer.put(&mut cx.guest(), &events)?;
         require(count == whole_events, Errno::EFAULT)?;
         cx.kernel.fs.inotify.events.get_mut(*self).consume(count);
+        cx.kernel.fs.inotify.counts.entry(*self).and_modify(|count| *count -= last + 1);
         Ok(buffer.done())
     }
 
@@ -249,5 +283,6 @@ impl FileOps for Inotify {
         }
         watchers.instances.remove(self);
         watchers.events.clear(*self);
+        watchers.counts.remove(self);
     }
 }

@@ -33,7 +33,7 @@ mod walk;
 use state::{Table, Weighed};
 
 pub use self::base::{Base, BaseEntry, BaseKind, Blob};
-pub(crate) use self::claims::{await_writers, pause_writing, release_claim};
+pub(crate) use self::claims::{await_writers, pause_writing, release_claim, report_unfinished_write};
 pub(crate) use self::contents::{
     CHUNK, LARGEST_SMALL_FILE, STEP, allocate, mappings_of, note_change, note_resize, punch_hole, resize,
     zero_range,
@@ -46,7 +46,7 @@ pub(crate) use self::dnotify::watch_directory;
 pub use self::export::{ExportedFile, ExportedKind};
 pub(crate) use self::import::copy_in;
 pub(crate) use self::inode::{Inode, InodeId, Kind, Regular, Timestamp};
-pub(crate) use self::inotify::{Inotify, report, report_attribute, report_transfer};
+pub(crate) use self::inotify::{Inotify, report, report_attribute, report_transfer, report_use};
 pub(crate) use self::locks::{
     Lockable, drop_file_locks, drop_process_locks, forget_table, has_locks, is_wanted_lock_free,
     lock_records, lock_whole_file, set_table_apart, share_process_locks, wake_deadlocked,

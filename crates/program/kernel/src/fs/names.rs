@@ -3,8 +3,8 @@
 use abi::Errno;
 use linux_raw_sys::general::*;
 
-use super::inotify::{report_entry, report_self};
-use super::node::free_or_outlast;
+use super::inotify::{deliver, report_entry, report_self};
+use super::node::{free_if_unused, free_or_outlast};
 use super::via::note_loss;
 use super::{Access, Follow, Identity, Inode, InodeId, Kind, Node, Target, Walk};
 use crate::call::{Call, require};
@@ -113,7 +113,11 @@ pub(crate) fn link(cx: &mut Call, existing: Node, target: &Target) -> Result<(),
     if awaited {
         inode.regular_mut().awaits_name = false;
     }
+    let origin = inode.parent;
     attach(cx, directory, &target.name, id);
+    if awaited && cx.kernel.fs.outlasting.remove(&(origin, id)).is_some() {
+        free_if_unused(cx, origin);
+    }
     report_self(cx, id, IN_ATTRIB);
     report_entry(cx, directory, &target.name, id, IN_CREATE, 0);
     Ok(())
@@ -145,8 +149,9 @@ fn unname(
     if !as_directory {
         report_self(cx, id, IN_ATTRIB);
     }
-    report_entry(cx, directory, name, id, IN_DELETE, 0);
+    // The file's own watchers hear of its end first.
     free_or_outlast(cx, id, directory);
+    deliver(cx, directory, IN_DELETE | if as_directory { IN_ISDIR } else { 0 }, 0, name);
     Ok(())
 }
 
@@ -183,13 +188,10 @@ pub(crate) fn rename(cx: &mut Call, from: &Target, to: &Target, how: Renaming) -
 
     let (source, destination) = ((from_directory, &from.name[..]), (to_directory, &to.name[..]));
     detach(cx, from_directory, &from.name, moved);
-    arrive(cx, moved, source, destination);
+    arrive(cx, moved, source, destination, displaced.filter(|_| how != Renaming::Exchange));
     match displaced {
-        Some(displaced) if how == Renaming::Exchange => arrive(cx, displaced, destination, source),
-        Some(displaced) => {
-            report_self(cx, displaced, IN_ATTRIB);
-            free_or_outlast(cx, displaced, to_directory);
-        }
+        Some(displaced) if how == Renaming::Exchange => arrive(cx, displaced, destination, source, None),
+        Some(displaced) => free_or_outlast(cx, displaced, to_directory),
         None => {}
     }
     Ok(())
@@ -277,12 +279,19 @@ fn detach(cx: &mut Call, directory: InodeId, name: &[u8], id: InodeId) {
 }
 
 /// Gives a detached inode its new name, and tells the watchers that it moved.
-fn arrive(cx: &mut Call, id: InodeId, from: (InodeId, &[u8]), to: (InodeId, &[u8])) {
+fn arrive(
+    cx: &mut Call,
+    id: InodeId,
+    from: (InodeId, &[u8]),
+    to: (InodeId, &[u8]),
+    replaced: Option<InodeId>,
+) {
     attach(cx, to.0, to.1, id);
     cx.kernel.fs.note_move(id, from, to);
     let cookie = cx.kernel.fresh_id() as u32;
     report_entry(cx, from.0, from.1, id, IN_MOVED_FROM, cookie);
     report_entry(cx, to.0, to.1, id, IN_MOVED_TO, cookie);
+    replaced.inspect(|&replaced| report_self(cx, replaced, IN_ATTRIB));
     report_self(cx, id, IN_MOVE_SELF);
 }
 

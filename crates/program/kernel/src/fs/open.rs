@@ -68,6 +68,8 @@ pub(crate) fn open(
     require(!flags.contains(OpenFlags::CREATE | OpenFlags::DIRECTORY), Errno::EINVAL)?;
     let is_temporary = flags.contains(OpenFlags::TEMPORARY);
     require(!is_temporary || flags.contains(OpenFlags::DIRECTORY) && flags.writable(), Errno::EINVAL)?;
+    let would_write = flags.intersects(OpenFlags::CREATE | OpenFlags::TRUNCATE | OpenFlags::TEMPORARY);
+    require(!(would_write && restrictions.contains(Restrictions::CACHED)), Errno::EAGAIN)?;
     if cx.reserved_descriptor().is_none() {
         cx.free_descriptor(Fd(0))?;
     }
@@ -153,10 +155,11 @@ fn open_existing(cx: &mut Call, node: Node, via: Via, flags: OpenFlags) -> Outco
             let is_in_reach =
                 flags.contains(OpenFlags::LARGE_FILE) || status.size <= super::LARGEST_SMALL_FILE;
             require(is_in_reach, Errno::EOVERFLOW)?;
+            let mut events = 0;
             if flags.contains(OpenFlags::TRUNCATE) {
                 await_writers(cx, id)?;
                 resize(cx, id, 0)?;
-                mark_changed(cx, id);
+                events = mark_changed(cx, id) | IN_MODIFY;
             }
             if cx.kernel.fs.tree.is_preparing(cx.host.base(), id) {
                 return wait_for_base_file(cx);
@@ -167,8 +170,8 @@ fn open_existing(cx: &mut Call, node: Node, via: Via, flags: OpenFlags) -> Outco
                 object_of(cx, id)?;
             }
             let fd = install(cx, node, via, Body::Regular(RegularFile(id)), flags)?;
-            if flags.contains(OpenFlags::TRUNCATE) {
-                report_attribute(cx, id, &Via::File(cx.descriptor(fd)?.file), IN_MODIFY);
+            if events != 0 {
+                report_attribute(cx, id, &Via::File(cx.descriptor(fd)?.file), events);
             }
             return Ok(fd);
         }
@@ -239,6 +242,7 @@ fn open_temporary(cx: &mut Call, directory: Node, flags: OpenFlags, mode: u32) -
     let id = create_nameless(cx, directory, Kind::Regular(regular), mode)?;
     cx.kernel.fs.tree.inodes[id].name = format!("#{}", id.0).into_bytes();
     cx.kernel.fs.tree.keep_device(id);
+    cx.kernel.fs.outlasting.insert((directory, id), ());
     install(cx, Node::Inode(id), Via::Home, Body::Regular(RegularFile(id)), flags)
 }
 
@@ -275,7 +279,7 @@ pub(crate) fn open_executable(
     flags: u32,
     may_wait: bool,
 ) -> Result<FileId, Errno> {
-    let node = Walk::new(cx, Fd(directory)).find(path, flags)?;
+    let (node, via) = Walk::new(cx, Fd(directory)).reach(path, flags)?;
     let id = match (node, node.file_type(cx.kernel)) {
         (Node::Inode(id), S_IFREG) => id,
         (_, S_IFLNK) => return Err(Errno::ELOOP),
@@ -286,8 +290,13 @@ pub(crate) fn open_executable(
     require(!(may_wait && cx.kernel.fs.tree.is_preparing(cx.host.base(), id)), Errno::EAGAIN)?;
     cx.kernel.fs.tree.pin(cx.host.base(), id)?;
     node.hold(cx);
-    report(cx, id, &Via::Home, IN_OPEN);
-    Ok(cx.open_file(Body::Regular(RegularFile(id)), OpenFlags::LARGE_FILE))
+    report(cx, id, &via, IN_OPEN);
+    if cx.kernel.fs.tree.inodes[id].regular().size > 0 {
+        report(cx, id, &via, IN_ACCESS);
+    }
+    let file = cx.open_file(Body::Regular(RegularFile(id)), OpenFlags::LARGE_FILE);
+    cx.kernel.fs.note_opening(id, file, via);
+    Ok(file)
 }
 
 /// Whether a file is some process's program, which must not change under it.

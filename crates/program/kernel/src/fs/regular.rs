@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::claims::{Claim, await_position, await_writers};
 use super::contents::{self, CHUNK, LARGEST_FILE, LARGEST_SMALL_FILE, STEP};
 use super::inode::Data;
-use super::{InodeId, Node, Via, report};
+use super::{InodeId, Node, Via};
 use crate::Kernel;
 use crate::call::{Call, Outcome, fail, require};
 use crate::file::{Buffer, Contents, FileOps, OpenFile, OpenFlags, Stat, Transfer};
@@ -103,7 +103,6 @@ impl FileOps for RegularFile {
         })?;
         if moved > 0 {
             super::note_access(cx, file, self.0);
-            report(cx, self.0, &Via::File(file.id), IN_ACCESS);
         }
         finish_step(cx, file, how, start, moved, buffer, claim)
     }
@@ -132,7 +131,7 @@ impl FileOps for RegularFile {
             let count = buffer.take(&mut cx.guest(), chunk)?;
             contents::write_at(cx, self.0, offset, &chunk[..count]).map(|()| count)
         })?;
-        contents::note_change(cx, self.0, &Via::File(file.id));
+        contents::note_write(cx, self.0, &Via::File(file.id));
         sync_if_asked(cx, file);
         finish_step(cx, file, how, start, moved, buffer, claim)
     }

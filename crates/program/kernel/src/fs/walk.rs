@@ -78,7 +78,7 @@ impl<'c, 'a> Walk<'c, 'a> {
         Ok(self.reach(path, flags)?.0)
     }
 
-    fn reach(self, path: &[u8], flags: u32) -> Result<(Node, Via), Errno> {
+    pub(super) fn reach(self, path: &[u8], flags: u32) -> Result<(Node, Via), Errno> {
         if path.is_empty() && flags & AT_EMPTY_PATH != 0 {
             return Ok((
                 self.start()?,

@@ -7,7 +7,7 @@ mod pending;
 mod timers;
 mod x87;
 
-use abi::{Errno, GuestAddr, SigAction, SigInfo, SigSet, Signal, UserPtr};
+use abi::{Errno, GuestAddr, Protection, SigAction, SigInfo, SigSet, Signal, UserPtr};
 use linux_raw_sys::general::*;
 use smallvec::SmallVec;
 use state::Table;
@@ -292,7 +292,9 @@ impl Call<'_> {
             (Signal::SIGSEGV, SEGV_MAPERR | SEGV_ACCERR) => {
                 match self.kernel.memory.area_at(self.space, address) {
                     None => (signal, SEGV_MAPERR as i32),
-                    Some(area) if area.protection.is_empty() => (signal, SEGV_ACCERR as i32),
+                    Some(area) if !area.protection.intersects(Protection::needed_after(detail[1])) => {
+                        (signal, SEGV_ACCERR as i32)
+                    }
                     Some(_) if self.kernel.mapping_at(self.space, address).is_none() => {
                         (Signal::SIGBUS, BUS_ADRERR as i32)
                     }

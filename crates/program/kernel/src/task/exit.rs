@@ -79,6 +79,7 @@ impl Call<'_> {
         self.host.drop_thread(self.tid);
         self.close_cores();
         self.release_futexes();
+        fs::report_unfinished_write(self);
         self.let_go();
         self.leave_table();
         // A first process that fails to start may have none.
