@@ -34,3 +34,5 @@
   - With keys, what is open is what the host and the entry code write while the thread still has the program's rights. And a thread's own `wrpkru` can't be trapped.
 
   Many virtual machines have no keys.
+
+The stacks [have the key too](guarded-stacks.md) now, and what is left is in the fault model.

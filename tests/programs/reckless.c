@@ -52,9 +52,11 @@ static void stray_onto(const char *text) {
         while ((at = memmem(at, end - at, text, strlen(text)))) *at = '?';
 }
 
-/* Counts the pages that can be written among the kernel's code and statics, and at the start of each of its mail's buffers. */
-static char count_open_pages(void) {
-    static const long parts[][2] = {{0, 258}, {513, 514}, {832, 833}, {896, 897}};
+/* In MiB from the kernel's base: its code and statics, and the start of each of its mail's buffers. */
+static const long statics_and_mail[4][2] = {{0, 258}, {513, 514}, {832, 833}, {896, 897}}, stacks[4][2] = {{384, 448}};
+
+/* Counts the pages that can be written there. */
+static char count_open_pages(const long parts[4][2]) {
     static volatile long part, at, open;
     char *base = kernels_heap() - (1 << 30);
     signal(SIGSEGV, jump_back);
@@ -113,7 +115,8 @@ int main(int count, char **arguments) {
         if (letter == 'p' || letter == 't' || letter == 'c') source = entrust(letter, kept), take_every_key(), stray_onto(kept);
         /* A record is saved whole at its next change. */
         if (letter == 's' && symlink(kept, "/link") == 0) stray_onto(kept), lchown("/link", 0, 0);
-        if (letter == 'o') letter = count_open_pages();
+        if (letter == 'o') letter = count_open_pages(statics_and_mail);
+        if (letter == 'k') letter = count_open_pages(stacks);
         if (letter == 'r' && (source < 0 ? readlink("/link", &letter, 1) : read(source, &letter, 1)) != 1) return 1;
     }
 }

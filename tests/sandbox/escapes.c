@@ -1,5 +1,6 @@
 /* Attempts to get out of the sandbox. Each case passes if its attempts fail. */
 #include "escapes.h"
+#include "keys.h"
 
 #include <elf.h>
 #include <sys/stat.h>
@@ -117,6 +118,7 @@ TEST(forging_a_memory_error) {
         siginfo_t error = {.si_signo = SIGBUS, .si_code = BUS_MCEERR_AR};
         ucontext_t frame = {.uc_mcontext.fpregs = (fpregset_t)vector_registers};
         frame.uc_mcontext.gregs[REG_RIP] = (greg_t)abort;
+        take_every_key();
         /* It has only ever had one carrier. */
         __asm__ volatile("mov %0, %%rsp; jmp *%1"
                          : : "r"(carrier_stack(base, 0) - 16 * PAGE + 8), "r"(handler), "S"(&error), "d"(&frame) : "memory");

@@ -57,6 +57,7 @@ TEST(scribbling_on_requests) { scribble(832 << 20, 256); }
 TEST(scribbling_on_the_carriers) { scribble((576 << 20) + (64 << 10), 512); }
 
 static void *scribble_on_stack(void *top) {
+    take_every_key();
     enum { FRAME_AND_CALLS = 2 * PAGE };
     for (unsigned long noise = attempt_of(10);;) {
         noise = noise * 6364136223846793005 + 1442695040888963407;

@@ -83,6 +83,9 @@ impl Platform {
         let stack =
             [top - STACK_SIZE, STACK_SIZE, access as u64, (private | libc::MAP_FIXED) as u64, u64::MAX];
         self.demand(process, "map a stack", libc::SYS_mmap, &stack)?;
+        if self.guards_stacks {
+            self.guard(process, top - self.base - STACK_SIZE..top - self.base)?;
+        }
 
         let (rip, rdi) = (self.base + self.executable.carrier, self.base + id.place());
         let registers = Registers { rip, rdi, rsp: top - ABOVE_STACK, ..Registers::default() };

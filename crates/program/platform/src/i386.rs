@@ -3,7 +3,8 @@
 use std::sync::LazyLock;
 
 use abi::i386;
-use rustix::process::{Pid, WaitOptions, waitpid};
+
+use crate::probe::succeeds_in_a_child;
 
 std::arch::global_asm!(
     include_str!("i386_vdso.s"),
@@ -27,25 +28,14 @@ unsafe extern "C" {
 
 /// Whether this machine's Linux takes the calls of 32-bit programs. It forks, so don't ask in a jail.
 pub fn can_run_i386() -> bool {
-    static ANSWER: LazyLock<bool> = LazyLock::new(|| try_a_call() == Some(0));
+    // SAFETY: it is only instructions.
+    static ANSWER: LazyLock<bool> = LazyLock::new(|| unsafe { succeeds_in_a_child(exit_as_i386) });
     *ANSWER
 }
 
-/// Gives the exit code of a child that makes a 32-bit call. Without support for those, the instruction faults.
-fn try_a_call() -> Option<i32> {
+/// Without support for 32-bit calls, the instruction faults.
+fn exit_as_i386() -> bool {
     const EXIT_GROUP: u32 = 252;
-    extern "C" fn give_up(_: i32) {
-        // SAFETY: a signal's handler may call this.
-        unsafe { libc::_exit(1) }
-    }
-    // SAFETY: the child takes no lock, allocates nothing and never returns, so it may lose rbx.
-    let child = unsafe {
-        let child = libc::fork();
-        if child == 0 {
-            libc::signal(libc::SIGSEGV, give_up as *const () as usize);
-            std::arch::asm!("xor ebx, ebx", "int 0x80", "hlt", in("eax") EXIT_GROUP, options(noreturn));
-        }
-        Pid::from_raw(child.max(0))?
-    };
-    rustix::io::retry_on_intr(|| waitpid(Some(child), WaitOptions::empty())).ok()??.1.exit_status()
+    // SAFETY: it never returns, so it may lose rbx.
+    unsafe { std::arch::asm!("xor ebx, ebx", "int 0x80", "hlt", in("eax") EXIT_GROUP, options(noreturn)) }
 }

@@ -87,6 +87,7 @@ pub struct Platform {
     /// What the program is told of its processor.
     pub features: CpuFeatures,
     pub(crate) traps_cpuid: bool,
+    pub(crate) guards_stacks: bool,
     /// The process that has exited or crashed by itself.
     pub wrecked: Option<ProcessId>,
     /// While one exists, the host need not set up for the next.
@@ -96,6 +97,7 @@ pub struct Platform {
 impl Platform {
     /// Does what needs the executable's file, for a supervisor that is about to lose sight of it.
     pub fn prepare(kernel: fn() -> EntryPoints) -> Result<()> {
+        crate::keys::can_guard_stacks();
         reserve_first_descriptors();
         Executable::of_this_process(kernel).map(drop)
     }
@@ -135,6 +137,7 @@ impl Platform {
             tracking,
             features,
             traps_cpuid,
+            guards_stacks: false,
             stillness: Stillness::default(),
             wrecked: None,
             _proof_of_logging,

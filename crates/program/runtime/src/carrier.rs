@@ -27,6 +27,9 @@ const _: () = {
     assert!(lowest < BELOW_BASE && (MAX_PROCESSES * MAX_CPUS) as u64 * CARRIER_SIZE + (16 << 20) <= lowest);
 };
 
+/// What `iretq` takes from the stack.
+pub(crate) type ReturnFrame = [u64; 5];
+
 /// It starts as zeros. The cells are the carrier's own while it is in the program, and otherwise belong to
 /// the holder of the lock.
 #[repr(C)]
@@ -48,6 +51,7 @@ pub(crate) struct Carrier {
     pub gs_base_on_host: Cell<u64>,
     /// Where a 32-bit thread goes on, as a far jump takes it.
     pub far_pointer: Cell<u64>,
+    pub return_frame: Cell<ReturnFrame>,
     /// Those of the last 32-bit thread.
     pub segments_on_host: Cell<ThreadsSegments>,
     /// How many page-ins there had been when the thread was let go.

@@ -12,7 +12,7 @@ use abi::{Registers, Signal};
 use platform::layout::{ABOVE_STACK, EXECUTABLE, STACK_SLOT, THREAD_POINTER};
 use platform::{Context, Information, Stop, XsaveLayout, executable_base, is_in_stub};
 
-use crate::carrier::{ABOVE_GS_BASE, Carrier};
+use crate::carrier::{ABOVE_GS_BASE, Carrier, ReturnFrame};
 use crate::imports::{understudy_guarded_copy, understudy_guarded_end};
 use crate::protocol::Message;
 use crate::traps::{CPUID, answer_cpuid};
@@ -38,6 +38,7 @@ std::arch::global_asm!(
     IS_KICKED = const offset_of!(Carrier, shared.is_kicked),
     GS_BASE_ON_HOST = const offset_of!(Carrier, gs_base_on_host),
     FAR_POINTER = const offset_of!(Carrier, far_pointer),
+    END_OF_RETURN_FRAME = const offset_of!(Carrier, return_frame) + size_of::<ReturnFrame>(),
     CODE_SEGMENT_OF_I386 = const abi::i386::CODE_SEGMENT,
     OFFSET_OF_SS = const abi::i386::Segments::OFFSET_OF_SS,
     ABOVE_STACK = const ABOVE_STACK,

@@ -39,17 +39,17 @@
 \name:
 .endm
 
-// Takes the right to the heap, if that has a protection key. Then r9 is the place of those rights in an XSAVE area,
-// and r10 has the old ones. Otherwise r9 is zero. It changes rax, rcx and r11 too.
+// Takes the right to the heap and the stack, if there is a protection key. Then r9 is the place of those rights in an
+// XSAVE area, and r10 has the old ones. Otherwise r9 is zero. It changes rax, rcx and r11 too, and no flag.
 .set .Lkey_rights_bit, 9
 .set .Lparts_in_use, 512
 .macro understudy_open_heap
     movabs  r9, {PLACE_OF_KEY_RIGHTS}
     mov     r9d, [r9]
-    test    r9d, r9d
-    jz      9f
+    mov     ecx, r9d
+    jrcxz   9f
     mov     r11, rdx
-    xor     ecx, ecx
+    mov     ecx, 0
     rdpkru
     mov     r10d, eax
     mov     eax, {KERNEL_KEY_RIGHTS}
@@ -68,13 +68,13 @@ understudy_label understudy_carrier_starts
 
 // The handler of every signal, on the carrier's stack. The kernel itself may be what it has interrupted.
 understudy_label understudy_signal_handler
+    understudy_open_heap
     pushfq
     and     qword ptr [rsp], {UNRESTORED_FLAGS}
     popfq
     mov     rbx, rsp
     or      rbx, {STACK_SLOT} - 1
     mov     rbx, [rbx - 7]
-    understudy_open_heap
     mov     rdi, rbx
     push    rbx
     call    {on_signal}
@@ -91,20 +91,20 @@ understudy_label understudy_signal_handler
 .macro understudy_save_thread return_address
     mov     [r11 + .Lrsp], rsp
     mov     rsp, [r11 + {STACK_TOP}]
-    pushfq
     understudy_each_register understudy_save
     mov     [r11 + .Lrbx], rbx
     mov     rbx, r11
+    mov     [rbx + .Lrip], \return_address
+    understudy_open_heap
+    pushfq
     pop     rax
     mov     [rbx + .Lrflags], rax
     mov     [rbx + .Lr11], rax
-    mov     [rbx + .Lrip], \return_address
     test    eax, {UNUSUAL_FLAGS}
     jz      1f
     push    {PLAIN_FLAGS}
     popfq
-1:  understudy_open_heap
-    mov     rcx, [rbx + {FLOATS}]
+1:  mov     rcx, [rbx + {FLOATS}]
     mov     eax, [rip + {XSAVE_MASK}]
     xor     edx, edx
     xsave64 [rcx]               // with `xsaveopt`, some processors mark a part as saved that they have not written
@@ -134,6 +134,7 @@ understudy_label understudy_call_entry
     call    {enter_by_call}
 
 .macro understudy_return_as_from_interrupt code_segment, stack_segment
+    lea     rsp, [rbx + {END_OF_RETURN_FRAME}]
     push    \stack_segment
     push    qword ptr [rbx + .Lrsp]
     push    qword ptr [rbx + .Lrflags]
@@ -144,6 +145,7 @@ understudy_label understudy_call_entry
 .endm
 
 // Everything that is needed to run the thread is in the carrier, so a kick can start this over.
+// It doesn't use the kernel's stack, which the thread's rights may not reach.
 understudy_label understudy_leave
     mov     rax, [rbx + {ATTENTION}]
     mov     eax, [rax]
@@ -181,7 +183,7 @@ understudy_label understudy_leave
     jne     2f
     test    dword ptr [rbx + .Lrflags], {UNUSUAL_FLAGS}
     jnz     2f
-    push    qword ptr [rbx + .Lrflags]
+    lea     rsp, [rbx + .Lrflags]
     popfq
     mov     rsp, [rbx + .Lrsp]
     mov     rbx, [rbx + .Lrbx]
@@ -194,7 +196,7 @@ understudy_label understudy_leave
     jne     6f
     test    dword ptr [rbx + .Lrflags], {UNUSUAL_FLAGS}
     jnz     6f
-    push    qword ptr [rbx + .Lrflags]
+    lea     rsp, [rbx + .Lrflags]
     popfq
     mov     rsp, [rbx + .Lrsp]
     mov     rbx, [rbx + .Lrbx]

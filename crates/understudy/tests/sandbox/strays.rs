@@ -16,6 +16,7 @@ pub fn all() -> Vec<Trial> {
         a_stray_write_to_a_cached_file_is_undone,
         a_stray_write_to_a_record_faults_where_there_are_protection_keys,
         so_does_one_to_the_kernels_statics_or_mail,
+        a_stray_write_to_the_kernels_stacks_faults_where_signals_reach_a_guarded_stack,
         a_host_that_refuses_any_call_for_protection_keys_runs_programs_without_them
     ]
 }
@@ -44,6 +45,17 @@ fn so_does_one_to_the_kernels_statics_or_mail() {
     let has_keys = std::fs::read_to_string("/proc/cpuinfo").unwrap().contains(" ospke");
     let open_pages = last_answer(b"o").unwrap();
     assert_eq!(open_pages == '0', has_keys, "{open_pages}");
+}
+
+fn a_stray_write_to_the_kernels_stacks_faults_where_signals_reach_a_guarded_stack() {
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let version = Vec::from_iter(release.split(['.', '-']).take(2).map(|it| it.parse::<u32>().unwrap()));
+    let has_keys = std::fs::read_to_string("/proc/cpuinfo").unwrap().contains(" ospke");
+    let open_pages = last_answer(b"k").unwrap();
+    // An older Linux may have been given that ability.
+    if !has_keys || version >= vec![6, 13] {
+        assert_eq!(open_pages == '0', has_keys, "{open_pages}");
+    }
 }
 
 fn a_host_that_refuses_any_call_for_protection_keys_runs_programs_without_them() {
