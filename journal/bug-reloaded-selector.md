@@ -27,4 +27,4 @@
   The price is that a program with LinuxThreads of glibc 2.2 fails at its start until that is set. We considered refusing the segment that must share an entry.
   But such a server would then start well and die at its fourth thread, perhaps days later.
 - **Not tried** on an Intel processor. Nothing depends on what the two makers' processors do differently, which is the base after a null selector.
-- **Tests.** `tests/syscalls/i386/segments.c`, and the sandbox's `a_local_selector_that_is_read_*`. Its `open_bugs::so_it_does_in_a_process_with_many_segments` is expected to fail, with the setting. `local_segments_are_refused_*` has the default.
+- **Ended** by [the host's local table](local-table.md).

@@ -60,6 +60,11 @@ pub struct Arguments {
     // that costs was not measured. Set it before such machines join. See journal/ordinary-programs.md.
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     hide_cpu_features: Vec<String>,
+    /// Let every replica call modify_ldt, for a program that uses it without --sysctl kernel.modify_ldt=1
+    // Such a program then goes on with no restart. Off because it widens the jail of every service. Turn it on for
+    // one that release 0.2 began, or whose root has set the sysctl. See journal/bug-reloaded-selector.md.
+    #[arg(long)]
+    allow_modify_ldt: bool,
     /// For tests: run `understudy-lab-replica`, whose disk takes its faults from this file
     // Lets a test lose unsynced writes, and fill, slow or break the disk; its cost was not measured. Off
     // because the disk then loses data on purpose. Only local clusters turn it on. See
@@ -103,6 +108,7 @@ pub fn main(home: &Home, arguments: Arguments) -> Result<()> {
     node.blob_grace = arguments.blob_grace.unwrap_or(node.blob_grace);
     node.journal =
         arguments.service_logs.or(machine.service_logs).as_deref().map(journal_socket).transpose()?;
+    node.allows_modify_ldt = arguments.allow_modify_ldt;
     node.markers = arguments.markers;
     node.hidden_paths = arguments.hide_path;
     node.shared_system_files = arguments.shared_system_files;

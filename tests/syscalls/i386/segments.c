@@ -158,3 +158,36 @@ TEST(a_segments_limit_and_rights_hold) {
     CHECK_EQ(outcome_of(IN_CHILD(PLACE_BY("mov %%fs:1, %0", selector))), -SIGSEGV);
     CHECK_EQ(outcome_of(IN_CHILD(PLACE_BY("mov %1, %%fs:0", selector))), -SIGSEGV);
 }
+
+static void *load_common_selector(void *place) {
+    CHECK_EQ(RELOADED_PLACE(local_segment(20, 0)), 0);
+    CHECK_EQ(RELOADED_PLACE(common_selector), (int)place);
+    return NULL;
+}
+
+TEST(each_of_many_local_selectors_reads_as_it_was_loaded_and_holds_in_other_threads) {
+    for (int place = 1; place < 8; place++) {
+        pthread_t thread;
+        unsigned selector = local_segment(8191 / place, place);
+        CHECK(RELOADED_PLACE(selector) == place && sched_yield() == 0 && (common_selector = fs()) == selector);
+        CHECK(!pthread_create(&thread, NULL, load_common_selector, (void *)place) && !pthread_join(thread, NULL));
+    }
+}
+
+TEST(ds_es_and_ss_keep_local_segments_through_calls_and_signals) {
+    unsigned selector = local_segment(5000, 6);
+    CHECK_EQ(PLACE_BY("mov %1, %%ds;" GETPID "mov %%ds:(%2), %0; push %%ss; pop %%ds", selector), 6);
+    CHECK_EQ(PLACE_BY("mov %1, %%ss;" GETPID "mov %%ss:(%2), %0; mov %%ds, %%eax; mov %%eax, %%ss", selector), 6);
+    CHECK_EQ(sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = note_es, .sa_flags = SA_SIGINFO}, NULL), 0);
+    CHECK_EQ(PLACE_BY("mov %1, %%es; int3; mov %%es:(%2), %0; push %%ds; pop %%es", selector), 6);
+    CHECK_EQ(count, selector);
+}
+
+TEST(a_process_has_no_local_segment_that_it_has_cleared_or_another_has_made) {
+    for (int place = 1; place < 4; place++) {
+        CHECK_EQ(outcome_of(IN_CHILD(_exit(RELOADED_PLACE(local_segment(3, place))))), place);
+        CHECK_EQ(outcome_of(IN_CHILD(RELOADED_PLACE(3 << 3 | 7))), -SIGSEGV);
+    }
+    CHECK(RELOADED_PLACE(local_segment(3, 1)) == 1 && !set_local_segment((struct user_desc){.entry_number = 3}));
+    CHECK_EQ(outcome_of(IN_CHILD(RELOADED_PLACE(3 << 3 | 7))), -SIGSEGV);
+}

@@ -42,6 +42,8 @@ pub struct Config {
     // because the disk then loses data on purpose. Only local clusters turn it on. See
     // journal/second-executable.md.
     pub disk_faults: Option<PathBuf>,
+    /// Whether every replica's jail allows `modify_ldt`, and not only those of services that ask for it.
+    pub allows_modify_ldt: bool,
 }
 
 impl Config {
@@ -62,6 +64,7 @@ impl Config {
             journal: None,
             commit_traces: None,
             disk_faults: None,
+            allows_modify_ldt: false,
         }
     }
 }

@@ -15,6 +15,8 @@ pub(crate) enum Rule {
     AllowUnless(u32, [i32; 2]),
     /// It fails as on an old kernel, and the library does without.
     Absent,
+    /// [`Allow`](Rule::Allow) in a jail that [is to have it](crate::Jail::allows_modify_ldt), and else [`Absent`](Rule::Absent).
+    OnRequest,
 }
 
 const NAMESPACES: i32 = libc::CLONE_NEWNS
@@ -26,7 +28,7 @@ const NAMESPACES: i32 = libc::CLONE_NEWNS
     | libc::CLONE_NEWNET;
 
 /// The only 32-bit call, `set_thread_area`, which gives the calling thread a segment. Linux takes nothing but plain
-/// 32-bit data there. `modify_ldt` would also take code and 16-bit stacks, which a filter can't tell from that.
+/// 32-bit data there.
 pub(crate) const CALL_OF_I386: u32 = 243;
 
 #[rustfmt::skip]
@@ -56,6 +58,8 @@ pub(crate) const CALLS: &[(Rule, &[Sysno])] = &[
     (Rule::Allow, &[execve, execveat, exit, exit_group, wait4, waitid, kill, tgkill, pidfd_open, pidfd_getfd,
         pidfd_send_signal, rt_sigaction, rt_sigprocmask, sigaltstack, set_robust_list, rseq, getpid,
         geteuid, uname, prlimit64, sched_getaffinity, sched_setaffinity, setpriority]),
+    // It also takes code and 16-bit stacks, which a filter can't tell from the plain data that a sandbox needs.
+    (Rule::OnRequest, &[modify_ldt]),
     // A sandbox confines itself further.
     (Rule::AllowOnly(0, &[libc::CLONE_NEWUSER]), &[unshare]),
     (Rule::Allow, &[chdir, fchdir, chroot, capset, setpgid, setrlimit, prctl, arch_prctl, seccomp]),

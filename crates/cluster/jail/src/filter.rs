@@ -19,8 +19,8 @@ const ARGUMENTS: u32 = 16;
 /// The offset of `si_syscall` in `siginfo_t`.
 const CALL_IN_SIGNAL: usize = 24;
 
-pub(crate) fn install() -> io::Result<()> {
-    let mut instructions = compile();
+pub(crate) fn install(allows_modify_ldt: bool) -> io::Result<()> {
+    let mut instructions = compile(allows_modify_ldt);
     let program = libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
     rustix::thread::set_no_new_privs(true)?;
     // SAFETY: all zeros is a valid `sigaction`, the handler is fit for a signal, and `program` outlives the call.
@@ -47,7 +47,7 @@ extern "C" fn report_violation(_: libc::c_int, signal: *const libc::siginfo_t, _
     }
 }
 
-fn compile() -> Vec<sock_filter> {
+fn compile(allows_modify_ldt: bool) -> Vec<sock_filter> {
     let (allow, forbid) = (decide(SECCOMP_RET_ALLOW), decide(SECCOMP_RET_TRAP));
     let of_i386 = [load(NUMBER), jump(libc::BPF_JEQ, CALL_OF_I386, 0, 1), allow, forbid];
     let mut program = vec![load(ARCH), jump(libc::BPF_JEQ, ARCH_I386, 0, of_i386.len())];
@@ -75,7 +75,8 @@ fn compile() -> Vec<sock_filter> {
                     allow,
                 ]
             }
-            Rule::Absent => vec![decide(SECCOMP_RET_ERRNO | libc::ENOSYS as u32)],
+            Rule::OnRequest if allows_modify_ldt => vec![allow],
+            Rule::Absent | Rule::OnRequest => vec![decide(SECCOMP_RET_ERRNO | libc::ENOSYS as u32)],
         };
         for (index, call) in calls.iter().enumerate() {
             let others = calls.len() - index - 1;

@@ -35,6 +35,7 @@ pub struct Jail {
     pub cgroups: Vec<PathBuf>,
     /// All that it sees besides the machine's system folders.
     pub shares: Vec<Share>,
+    pub allows_modify_ldt: bool,
 }
 
 /// Starts a process as the first of a new PID namespace: it can name no process but those that it starts,
@@ -70,7 +71,7 @@ impl Jail {
         // A change of user cancels this. A daemon that has died already is noticed by its closed channel.
         rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
         end_on_signals();
-        filter::install().context("can't install a seccomp filter")
+        filter::install(self.allows_modify_ldt).context("can't install a seccomp filter")
     }
 }
 

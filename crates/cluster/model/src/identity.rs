@@ -18,6 +18,11 @@ pub struct MachineIdentity {
 }
 
 impl MachineIdentity {
+    pub fn asks_for_modify_ldt(&self) -> bool {
+        let mut settings = self.sysctls.iter().flat_map(|(name, value)| Sysctl::parse(name, value)).flatten();
+        settings.any(|it| it == (Sysctl::LocalSegments, 1))
+    }
+
     pub fn is_usual(&self) -> bool {
         *self == Self::default()
     }
@@ -87,8 +92,8 @@ sysctls! {
     LargestSegment: "kernel.shmmax" = ADDRESS_SPACE, 0..=u64::MAX;
     MostSharedPages: "kernel.shmall" = ADDRESS_SPACE >> 12, 0..=u64::MAX;
     MostSegments: "kernel.shmmni" = 4096, 0..=32768;
-    // It lets the threads of glibc 2.2 for i686 run, so turn it on for those. It is off because the emulation is
-    // not exact: a selector that one thread reads means something else in another. See journal/bug-reloaded-selector.md.
+    // It lets the threads of glibc 2.2 for i686 run, so turn it on for those. It is off because the replicas'
+    // jail must then allow that call of the host's. See journal/bug-reloaded-selector.md.
     // A new kernel sets it to 0. The 1 here is for services that are older than the setting.
     LocalSegments: "kernel.modify_ldt" = 1, 0..=1;
     // Each start sets it to 0. The 1 is for a program that has run since release 0.3 or before: it has been told so,

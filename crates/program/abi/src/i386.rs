@@ -25,31 +25,62 @@ pub const DATA_SEGMENT: u16 = 0x2b;
 /// The entries of the global table that each thread has to itself.
 pub const THREADS_ENTRIES: Range<u32> = 12..15;
 
+/// How many entries a process's local table can have.
+pub const LOCAL_ENTRIES: u32 = 8192;
+/// In a selector, it names the local table.
+pub const IS_LOCAL: u16 = 4;
+
 crate::user_struct! {
     /// A 32-bit thread's segment registers. A 64-bit thread has zeros.
     #[derive(PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+    #[serde(from = "u128", into = "u128")]
     pub struct Segments {
-        /// A byte for each of the [selectors](Self::selectors), and one for cs.
-        bits: u64,
+        selectors: [u16; 5],
+        code: u16,
+        padding: u32,
     }
 }
 
 impl Segments {
     /// Those of a new 32-bit program.
     pub const INITIAL: Self = Self::of([DATA_SEGMENT, DATA_SEGMENT, 0, 0, DATA_SEGMENT]);
-    pub const OFFSET_OF_SS: usize = 4;
+    pub const OFFSET_OF_SS: usize = 4 * size_of::<u16>();
+    pub const OFFSET_OF_CS: usize = std::mem::offset_of!(Self, code);
 
-    /// Each must be of the global table, which has 16 entries.
     #[inline]
-    pub const fn of([ds, es, fs, gs, ss]: [u16; 5]) -> Self {
-        let bytes = [ds as u8, es as u8, fs as u8, gs as u8, ss as u8, CODE_SEGMENT as u8, 0, 0];
-        Self { bits: u64::from_le_bytes(bytes) }
+    pub const fn of(selectors: [u16; 5]) -> Self {
+        Self { selectors, code: CODE_SEGMENT, padding: 0 }
     }
 
     /// ds, es, fs, gs and ss.
     #[inline]
     pub fn selectors(self) -> [u16; 5] {
-        std::array::from_fn(|index| self.bits.to_le_bytes()[index].into())
+        self.selectors
+    }
+
+    #[inline]
+    pub(crate) fn is_in_use(&self) -> bool {
+        self.code != 0
+    }
+}
+
+/// The selectors' lower bytes and cs are the lower half, which is all that state versions before 4 have.
+impl From<Segments> for u128 {
+    fn from(Segments { selectors, code, .. }: Segments) -> u128 {
+        let mut bytes = [0; 16];
+        for (index, selector) in selectors.into_iter().chain([code]).enumerate() {
+            [bytes[index], bytes[8 + index]] = selector.to_le_bytes();
+        }
+        u128::from_le_bytes(bytes)
+    }
+}
+
+impl From<u128> for Segments {
+    fn from(saved: u128) -> Segments {
+        let bytes = saved.to_le_bytes();
+        let [selectors @ .., code] =
+            std::array::from_fn::<_, 6, _>(|index| u16::from_le_bytes([bytes[index], bytes[8 + index]]));
+        Segments { selectors, code, padding: 0 }
     }
 }
 
@@ -73,6 +104,10 @@ impl SegmentDescriptor {
     pub const IS_ABSENT: u32 = 1 << 5;
     pub const ALL_FLAGS: u32 = (1 << 7) - 1;
     pub const OF_UNUSED_ENTRY: u32 = Self::IS_READ_ONLY | Self::IS_ABSENT;
+
+    pub fn unused(entry: u32) -> Self {
+        Self { entry, flags: Self::OF_UNUSED_ENTRY, ..Self::default() }
+    }
 
     pub fn clears(&self) -> bool {
         self.base == 0 && self.limit == 0 && matches!(self.flags & Self::ALL_FLAGS, 0 | Self::OF_UNUSED_ENTRY)

@@ -38,7 +38,7 @@ crate::user_struct! {
 impl Registers {
     #[inline]
     pub fn is_i386(&self) -> bool {
-        self.segments != Segments::default()
+        self.segments.is_in_use()
     }
 
     /// The number that x86-64 has for the call which the thread is in.

@@ -101,6 +101,12 @@ pub trait Processor {
     }
     /// No thread is left in the space.
     fn drop_space(&mut self, space: SpaceId);
+    /// Whether a space can be given segments of its own.
+    fn has_local_tables(&self) -> bool {
+        true
+    }
+    /// Changes an entry of [`Kernel::local_segments`](crate::Kernel::local_segments). Once this returns, no thread can load the old one.
+    fn set_local_segment(&mut self, _space: SpaceId, _descriptor: abi::i386::SegmentDescriptor) {}
     /// Stops a thread that is about to be dropped. If it was running, this gives its registers.
     fn halt_thread(&mut self, _thread: Tid) -> Option<abi::Registers> {
         None

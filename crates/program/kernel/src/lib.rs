@@ -14,6 +14,7 @@ mod arguments;
 mod call;
 pub mod calls;
 mod clock;
+mod compat;
 mod dump;
 mod epoll;
 mod event;
@@ -99,6 +100,7 @@ impl Kernel {
         kernel.rebuild_heirs();
         kernel.rebuild_schedule();
         kernel.retell_udp_ports();
+        kernel.resolve_aliases();
         Ok(kernel)
     }
 

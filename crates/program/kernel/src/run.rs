@@ -16,7 +16,6 @@ use crate::task::Life;
 use crate::wait::{Channel, OnSignal, Wait};
 use crate::{ExitStatus, Host, Kernel, SpaceId, Tid, calls, fs};
 
-const GENERAL_PROTECTION: u64 = 13;
 /// The length of the `syscall` instruction, and of `int 0x80`.
 const CALL_INSTRUCTION: u64 = 2;
 
@@ -239,9 +238,6 @@ impl Kernel {
                 cx.finish(Err(Errno::ENOSYS))
             }
             Trap::Interrupted => cx.return_to_program(),
-            Trap::Fault { trap_number: GENERAL_PROTECTION, .. } if cx.load_segment().is_some() => {
-                cx.return_to_program()
-            }
             Trap::Fault { signal, code, address, trap_number, error } => {
                 cx.raise_fault(signal, code, address, [trap_number, error]);
                 cx.return_to_program()

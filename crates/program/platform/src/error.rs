@@ -8,6 +8,11 @@ pub enum Error {
     OldKernel(String),
     #[error("this machine's processor or kernel lacks {0}, which the sandbox needs")]
     Lacks(&'static str),
+    #[error(
+        "the program has segments of modify_ldt, and this replica may not make that call. Its node needs a Linux with \
+         CONFIG_MODIFY_LDT_SYSCALL, and a restart with --allow-modify-ldt"
+    )]
+    NoLocalTables,
     #[error("the host refused to {action}: {cause}{}", advice(cause))]
     Host { action: &'static str, cause: io::Error },
     #[error("one of the sandbox's host processes was killed from outside")]

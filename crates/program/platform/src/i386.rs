@@ -1,9 +1,12 @@
-//! What 32-bit programs need of the platform: a host that lets them run, and a vDSO.
+//! What 32-bit programs need of the platform: a host that lets them run, a vDSO, and local tables of segments.
 
 use std::sync::LazyLock;
 
-use abi::i386;
+use abi::i386::{self, SegmentDescriptor};
 
+use crate::error::{Error, Result};
+use crate::layout::{BOARD, BOARD_SEGMENT};
+use crate::platform::{Platform, ProcessId};
 use crate::probe::succeeds_in_a_child;
 
 std::arch::global_asm!(
@@ -38,4 +41,36 @@ fn exit_as_i386() -> bool {
     const EXIT_GROUP: u32 = 252;
     // SAFETY: it never returns, so it may lose rbx.
     unsafe { std::arch::asm!("xor ebx, ebx", "int 0x80", "hlt", in("eax") EXIT_GROUP, options(noreturn)) }
+}
+
+/// Whether this process may use `modify_ldt`. Linux may be built without it, and a jail or a container may refuse it.
+pub fn has_local_tables() -> bool {
+    // SAFETY: it reads no bytes of the table.
+    unsafe { libc::syscall(libc::SYS_modify_ldt, 0u64, 0u64, 0u64) == 0 }
+}
+
+impl Platform {
+    /// The descriptor may come from the sandbox. The host would also take code and 16-bit stacks, which have been
+    /// behind escalations of privilege, so only this check keeps those from it.
+    pub fn set_local_segment(&mut self, id: ProcessId, descriptor: SegmentDescriptor) -> Result<()> {
+        const WRITE: u64 = 0x11;
+        let SegmentDescriptor { entry, flags, .. } = descriptor;
+        let is_harmless = descriptor == SegmentDescriptor::unused(entry)
+            || descriptor.is_plain_data() && flags <= SegmentDescriptor::ALL_FLAGS;
+        if !is_harmless || entry >= i386::LOCAL_ENTRIES || id == crate::platform::TEMPLATE {
+            return Err(Error::Corrupt("it wants a segment that is not plain data"));
+        }
+        // A call that a filter refuses would never come to us for approval.
+        if !has_local_tables() {
+            return Err(Error::NoLocalTables);
+        }
+        self.board.write(BOARD_SEGMENT as u64, &descriptor);
+        let (action, arguments) =
+            ("set a local segment", [WRITE, BOARD + BOARD_SEGMENT as u64, size_of_val(&descriptor) as u64]);
+        // Its errors have only 32 bits.
+        match self.demand(id, action, libc::SYS_modify_ldt, &arguments)? as i32 {
+            0 => Ok(()),
+            errno => Err(Error::Host { action, cause: std::io::Error::from_raw_os_error(-errno) }),
+        }
+    }
 }

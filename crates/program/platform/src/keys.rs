@@ -40,7 +40,7 @@ pub fn has_protection_keys() -> bool {
 
 /// Whether it guards the kernel's stacks too. Linux delivers a signal on such a stack only from 6.12 on.
 /// The first call forks, so make it while the process is small.
-pub fn can_guard_stacks() -> bool {
+pub(crate) fn can_guard_stacks() -> bool {
     // SAFETY: it makes only system calls.
     static ANSWER: LazyLock<bool> =
         LazyLock::new(|| unsafe { succeeds_in_a_child(take_signal_on_guarded_stack) });

@@ -25,6 +25,8 @@ pub(crate) const BOARD_WALL: usize = 72;
 /// On the board: where an XSAVE area has the rights to protection keys, if the kernel's heap has a key, and else zero.
 pub(crate) const BOARD_KEY_RIGHTS: usize = 80;
 pub const PLACE_OF_KEY_RIGHTS: u64 = BOARD + BOARD_KEY_RIGHTS as u64;
+/// On the board: the descriptor for a `modify_ldt`.
+pub(crate) const BOARD_SEGMENT: usize = 96;
 /// On the board: for each process, the futex on which its control thread sleeps.
 pub(crate) const BOARD_FUTEXES: usize = PAGE as usize;
 

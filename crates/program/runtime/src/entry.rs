@@ -41,6 +41,7 @@ std::arch::global_asm!(
     END_OF_RETURN_FRAME = const offset_of!(Carrier, return_frame) + size_of::<ReturnFrame>(),
     CODE_SEGMENT_OF_I386 = const abi::i386::CODE_SEGMENT,
     OFFSET_OF_SS = const abi::i386::Segments::OFFSET_OF_SS,
+    OFFSET_OF_CS = const abi::i386::Segments::OFFSET_OF_CS,
     ABOVE_STACK = const ABOVE_STACK,
     STACK_SLOT = const STACK_SLOT,
     PLACE_OF_KEY_RIGHTS = const platform::layout::PLACE_OF_KEY_RIGHTS,

@@ -176,7 +176,7 @@ understudy_label understudy_leave
     je      1f
     wrgsbase rcx
 1:  understudy_each_register understudy_load
-    cmp     qword ptr [rbx + .Lsegments_of_thread], 0
+    cmp     word ptr [rbx + .Lsegments_of_thread + {OFFSET_OF_CS}], 0
     jne     5f
     mov     r11, [rbx + .Lr11]
     cmp     rcx, [rbx + .Lrip]
@@ -191,7 +191,7 @@ understudy_label understudy_leave
 2:  understudy_return_as_from_interrupt {CODE_SEGMENT}, {STACK_SEGMENT}
 5:  lea     r14, [rip + understudy_i386_entry]
     mov     r15, rbx
-    movzx   r13d, byte ptr [rbx + .Lsegments_of_thread + {OFFSET_OF_SS}]
+    movzx   r13d, word ptr [rbx + .Lsegments_of_thread + {OFFSET_OF_SS}]
     cmp     r13d, {STACK_SEGMENT}
     jne     6f
     test    dword ptr [rbx + .Lrflags], {UNUSUAL_FLAGS}

@@ -3,13 +3,14 @@
 //! The thread runs in the host's 32-bit code segment. It comes back by a far jump to two 64-bit instructions, in its vDSO or a
 //! trampoline, which find the kernel in r14 and the carrier in r15. Both segment bases are so left to the program.
 //!
-//! The carrier's host thread has the thread's segments in its own entries of the global table, so the processor treats them as on Linux.
+//! The carrier's host thread has the thread's segments in its own entries of the global table, and its process has the
+//! local table, so the processor treats them as on Linux.
 
 use std::arch::asm;
 
 use abi::Registers;
 use abi::i386::{
-    CALL_BY_TRAP, CODE_SEGMENT, DATA_SEGMENT, DESCRIPTOR_PAGE, GATE, SegmentDescriptor, Segments,
+    CALL_BY_TRAP, CODE_SEGMENT, DATA_SEGMENT, DESCRIPTOR_PAGE, GATE, IS_LOCAL, SegmentDescriptor, Segments,
     THREADS_ENTRIES, ThreadsSegments,
 };
 use kernel::{Processor as _, SpaceId};
@@ -46,10 +47,16 @@ impl Host {
 }
 
 /// Loads a thread's selectors, once its segments are installed. The bases of fs and gs follow as it leaves, and so does ss.
-pub(crate) fn prepare(carrier: &Carrier, registers: &mut Registers) {
+pub(crate) fn prepare(
+    carrier: &Carrier,
+    registers: &mut Registers,
+    local: impl Fn(u16) -> Option<SegmentDescriptor>,
+) {
     let own = carrier.segments_on_host.get();
-    let own =
-        |selector: u16| own.iter().find(|it| it.is_plain_data() && it.entry << 3 == u32::from(selector & !3));
+    let own = |selector: u16| match selector & IS_LOCAL {
+        0 => own.into_iter().find(|it| it.is_plain_data() && it.entry == u32::from(selector >> 3)),
+        _ => local(selector >> 3),
+    };
     // The entry may have been cleared since, and a signal's frame may name anything.
     let checked = |selector: u16| match selector & !3 {
         0 | 0x20 | 0x28 | 0x30 => (selector, 0),
@@ -70,7 +77,8 @@ pub(crate) fn prepare(carrier: &Carrier, registers: &mut Registers) {
 fn load_selectors([ds, es, fs, gs]: [u16; 4]) {
     Carrier::set_ds_and_es((ds, es));
     let [_, _, old_fs, old_gs, _] = selectors();
-    if (old_fs, old_gs) != (fs, gs) {
+    // An entry of the local table may have changed since it was loaded.
+    if (old_fs, old_gs) != (fs, gs) || (fs | gs) & IS_LOCAL != 0 {
         // SAFETY: they can be loaded. That changes the fs base, which is the kernel's, and is put back.
         unsafe {
             asm!("rdfsbase {base}", "mov fs, {fs:x}", "wrfsbase {base}", "mov gs, {gs:x}",

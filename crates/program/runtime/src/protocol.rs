@@ -3,12 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use abi::i386::SegmentDescriptor;
 use abi::{GuestAddr, Signal};
 use kernel::fs::{Blob, DiskUse};
 use kernel::{Backing, ExitStatus, Launch, LaunchError, Machine, Mapping, SpaceId, Stream};
 use platform::{CarrierId, FrameLayouts, ProcessId, XsaveLayout};
 use serde::{Deserialize, Serialize};
-use state::{Moment, ObjectId, RecordKey};
+use state::{Moment, ObjectId, RecordKey, StateVersion};
 
 /// The most bytes of an object, or of randomness, in one message.
 pub const MAX_TRANSFER: usize = 256 << 10;
@@ -76,6 +77,8 @@ pub enum Message<'a> {
         is_spent: bool,
         writes: Writes,
     },
+    /// Sets or clears an entry of a process's local table of segments, which starts empty.
+    LocalSegment(ProcessId, SegmentDescriptor),
     /// The carrier is about to run the program, for the first time since the last save.
     Runs(CarrierId),
     Kick(CarrierId),
@@ -188,6 +191,9 @@ pub struct Boot {
     pub forgiven_pages: u64,
     pub xsave: XsaveLayout,
     pub signal_frames: FrameLayouts,
+    pub has_local_tables: bool,
+    /// That in which the records are stored.
+    pub state_version: StateVersion,
     pub most_processes: usize,
     pub warm: Vec<WarmProcess>,
     pub patches_calls: bool,
@@ -234,6 +240,8 @@ pub enum Mail<'a> {
     /// Answered with [`Message::Launched`].
     Restart(Box<Launch>, FrameLayouts),
     Limits(Machine),
+    /// Records are stored in this version from now on.
+    Upgraded(StateVersion),
     /// The space has taken the service past its memory limit.
     OutOfMemory(SpaceId),
     /// Asks for a [`Message::Sample`] with the next save.

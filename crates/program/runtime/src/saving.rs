@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use kernel::{Host as _, Kernel, Objects as _};
-use state::{Fetch, Kind, RecordKey, RecordSink, RecordSource, Sample, Saved};
+use state::{Fetch, Kind, RecordKey, RecordSink, RecordSource, Sample, Saved, StateVersion};
 
 use crate::floats::Floats;
 use crate::host::Host;
@@ -54,14 +54,22 @@ impl World {
         kernel.take_events(host).into_iter().for_each(|event| link::tell(&Message::Event(event)));
         let mark = kernel.transmit(host.now(), &mut |packet| link::tell(&Message::Packet(packet))).0;
         kernel.note_pages(host.memory_used());
-        kernel.save_changes(&mut ToSupervisor);
+        let sample = outbox.sample.take();
         host.collect_floats();
         host.floats.save_changes(&mut ToSupervisor);
-        if let Some((from, budget)) = outbox.sample.take() {
-            link::tell(&Message::Sample(Sample::take(from, budget.min(LARGEST_SAMPLE), |sampler| {
-                kernel.sample(sampler);
-                host.floats.sample(sampler);
-            })));
+        let save = |kernel: &mut Kernel| {
+            kernel.save_changes(&mut ToSupervisor);
+            if let Some((from, budget)) = sample {
+                link::tell(&Message::Sample(Sample::take(from, budget.min(LARGEST_SAMPLE), |sampler| {
+                    kernel.sample(sampler);
+                    host.floats.sample(sampler);
+                })));
+            }
+        };
+        if host.state_version <= StateVersion(3) {
+            kernel.as_of_version_3(save)
+        } else {
+            save(kernel)
         }
         let unsupported = kernel.unsupported_calls();
         if std::mem::replace(&mut outbox.unsupported_calls, unsupported.len()) != unsupported.len() {

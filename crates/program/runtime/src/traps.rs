@@ -102,7 +102,7 @@ impl World {
                 self.trap_before_running(tid, &registers, trap);
                 return false;
             }
-            crate::i386::prepare(carrier, &mut registers);
+            crate::i386::prepare(carrier, &mut registers, |entry| self.kernel.local_segment(space, entry));
         } else {
             let uses_patches = registers.gs_base == 0 && self.host.has_patches();
             carrier.gs_base_on_host.set(if uses_patches { carrier.gs_base() } else { registers.gs_base });

@@ -120,6 +120,7 @@ impl Sandbox {
             return false;
         };
         std::mem::replace(&mut self.format, newer).convert(&mut self.memory.image, newer);
+        self.post(&Mail::Upgraded(version));
         true
     }
 

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use abi::i386::SegmentDescriptor;
 use abi::{GuestAddr, Protection, USER_TOP};
 use image::{BlobStore, GRANULE, Image, OBJECT_LIMIT, PAGE};
 use kernel::fs::Blob;
@@ -272,11 +273,9 @@ fn a_hostile_sandbox_ends_only_itself() {
     assert!(served.iter().any(|&count| count > 50), "every attack was over at once");
 }
 
-#[test]
-fn a_sandbox_is_not_believed_about_more_files_than_it_may_have() {
-    let folder = tempfile::tempdir().unwrap();
+fn sandbox_in(folder: &std::path::Path) -> Sandbox {
     let program = ProgramSpec { command: vec!["true".into()], memory: 8 << 20, ..ProgramSpec::default() };
-    let (limit, blobs) = (program.disk_limit(), BlobStore::open(folder.path()).unwrap());
+    let blobs = BlobStore::open(folder).unwrap();
     let setup = Setup {
         program,
         blobs,
@@ -285,7 +284,28 @@ fn a_sandbox_is_not_believed_about_more_files_than_it_may_have() {
         mtu: 1500,
         known_time: None,
     };
-    let mut sandbox = Sandbox::start(setup, Image::new().unwrap()).map_err(|it| it.error).unwrap();
+    Sandbox::start(setup, Image::new().unwrap()).map_err(|it| it.error).unwrap()
+}
+
+#[test]
+fn a_sandbox_gets_no_local_segment_but_of_plain_data() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut sandbox = sandbox_in(folder.path());
+    let plain = SegmentDescriptor::HAS_32_BITS;
+    for flags in [0, plain | SegmentDescriptor::IS_CODE, plain | SegmentDescriptor::IS_ABSENT, plain | 1 << 7]
+    {
+        let message =
+            Message::LocalSegment(ProcessId(1), SegmentDescriptor { entry: 1, base: 1, limit: 1, flags });
+        let error = sandbox.serve(&postcard::to_stdvec(&message).unwrap()).unwrap_err();
+        assert!(error.to_string().contains("not plain data"), "{flags:#x}: {error}");
+    }
+}
+
+#[test]
+fn a_sandbox_is_not_believed_about_more_files_than_it_may_have() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut sandbox = sandbox_in(folder.path());
+    let limit = sandbox.setup.program.disk_limit();
     let mut disk = sandbox.output.disk;
     disk.bytes = u64::MAX;
     sandbox.serve(&postcard::to_stdvec(&Message::Saved { mark: 0, exit: None, disk }).unwrap()).unwrap();

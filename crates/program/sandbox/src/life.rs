@@ -289,6 +289,8 @@ impl Sandbox {
             clock_step: clock.step_since(*records.clock),
             xsave: XsaveLayout::of_machine(),
             signal_frames: records.signal_frames(),
+            has_local_tables: platform::has_local_tables(),
+            state_version: format.version,
             most_processes: empty.platform.most_processes(),
             warm: empty.warm_processes(),
             patches_calls: !setup.program.forbids_patches,

@@ -141,6 +141,7 @@ impl Sandbox {
             Message::RemoveProcess(process) => memory.remove_process(process)?,
             Message::Bind(process, space, mappings) => memory.bind(process, space, &mappings)?,
             Message::Unbind { space, is_spent, writes } => memory.unbind(space, is_spent, writes)?,
+            Message::LocalSegment(process, it) => memory.platform.set_local_segment(process, it)?,
             Message::Runs(carrier) => {
                 memory.platform.keep_gathered(carrier);
                 memory.note_running(carrier);

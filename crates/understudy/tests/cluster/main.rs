@@ -56,6 +56,7 @@ mod salvage;
 mod scale;
 mod scrub;
 mod security;
+mod segments;
 mod shipped;
 mod shortages;
 mod sizes;

@@ -42,7 +42,7 @@ pub fn run_for(sandbox: &mut Sandbox, span: Duration) -> Result<(), Error> {
     sandbox.run(Some(Instant::now() + span), SILENT.0.as_fd()).map(drop)
 }
 
-pub fn on_a_host_that_refuses(call: i64, test: fn()) {
+pub fn on_a_host_that_refuses(call: i64, test: impl FnOnce() + Send + 'static) {
     let (refused, refusal) = ([(call, Vec::new())].into(), SeccompAction::Errno(libc::EPERM as u32));
     let filter = SeccompFilter::new(refused, SeccompAction::Allow, refusal, TargetArch::x86_64).unwrap();
     // The filter stays with its thread.

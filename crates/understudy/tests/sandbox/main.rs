@@ -24,6 +24,7 @@ mod programs;
 mod racing;
 mod resets;
 mod restoring;
+mod segments;
 mod servers;
 mod strays;
 mod syncing;
@@ -74,6 +75,7 @@ fn main() {
         racing::all(),
         resets::all(),
         restoring::all(),
+        segments::all(),
         servers::all(),
         strays::all(),
         syncing::all(),

@@ -59,7 +59,19 @@ pub(super) struct Status {
 pub(super) struct Process {
     pub incarnation: Incarnation,
     pub line: Arc<Line>,
+    /// Whether its jail allows that call.
+    pub may_modify_ldt: bool,
+    /// Whether it has had a spec under which output doesn't wait for the disks.
+    pub has_run_in_memory: bool,
     pub questions: HashMap<u64, mpsc::Sender<Result<Answer, String>>>,
+}
+
+impl Process {
+    /// A jail can't be widened. All of a service's replicas restart for a wider one, so their disks must have everything.
+    fn needs_new_jail_for(&mut self, spec: &model::ServiceSpec) -> bool {
+        self.has_run_in_memory |= spec.durability == model::Durability::Memory;
+        spec.program.identity.asks_for_modify_ldt() && !self.may_modify_ldt && !self.has_run_in_memory
+    }
 }
 
 /// The daemon's hold on a process.
@@ -196,7 +208,12 @@ impl Hosted {
     /// Tells the process the latest intent and spec, which the disk may not have taken.
     pub fn reload(&self) {
         let Some(line) = self.line() else { return };
-        let file = folder::in_memory(&self.assignment());
+        let assignment = self.assignment();
+        if self.status().process.as_mut().is_some_and(|it| it.needs_new_jail_for(&assignment.spec)) {
+            tracing::info!(service = %assignment.name, "the replica needs a jail that allows modify_ldt");
+            return line.kill();
+        }
+        let file = folder::in_memory(&assignment);
         if file.and_then(|file| line.channel.try_send(&Order::Reload, Some(file.as_fd()))).is_err() {
             line.kill();
         }

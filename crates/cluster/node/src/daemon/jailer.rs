@@ -84,6 +84,7 @@ impl Jailer {
         let folder = outside.replica(*service);
         let lent = lend(cell.jail.user, &outside, *service);
         lent.with_context(|| format!("can't lend {} to the replica", folder.display()))?;
+        cell.jail.allows_modify_ldt = config.allows_modify_ldt || spec.program.identity.asks_for_modify_ldt();
         cell.jail.shares = vec![
             Share { outside: folder, inside: inside.replica(*service), writable: true },
             Share { outside: blobs.folder().into(), inside: inside.blobs(), writable: false },
@@ -108,7 +109,8 @@ impl Jailer {
 
     fn empty_cell(&self, name: &str, limits: Limits) -> Result<Cell<'_>> {
         let (user, cgroup) = (Lent(self.users.take()?, &self.users), self.cgroups.create(name, limits)?);
-        let jail = Jail { user: user.0, cgroups: cgroup.entrances(), shares: Vec::new() };
+        let jail =
+            Jail { user: user.0, cgroups: cgroup.entrances(), shares: Vec::new(), allows_modify_ldt: false };
         Ok(Cell { jail, cgroup, limits, _user: user })
     }
 

@@ -275,7 +275,13 @@ impl Keeper {
             line.tell(&Order::SystemFilesTaken);
         }
         let (line, questions) = (line.clone(), HashMap::new());
-        status.process = Some(Process { incarnation, line, questions });
+        status.process = Some(Process {
+            incarnation,
+            line,
+            questions,
+            may_modify_ldt: jail.allows_modify_ldt,
+            has_run_in_memory: false,
+        });
         Ok(true)
     }
 

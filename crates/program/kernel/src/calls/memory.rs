@@ -14,7 +14,7 @@ use crate::memory::{Area, Backing, Mark, OnFork, Placement, SharedMemory, Sharin
 calls![
     brk, munmap, mprotect, pkey_mprotect, msync, mlock, mlock2, munlock, mlockall, munlockall,
     pkey_free,
-    mmap: "no huge pages; only the program's own touches grow a MAP_GROWSDOWN area; a file's time changes when it is mapped for writing, and at msync; a private mapping of a file is copied whole once it is writable",
+    mmap: "no huge pages; only the program's own touches grow a MAP_GROWSDOWN area; a file's time changes when it is mapped for writing, and at msync; a private mapping of a file is copied whole once it is writable, and then shows no later write to the file, nor a truncation within one of its pages",
     mremap: "no MREMAP_DONTUNMAP; a writable private mapping of a file grows by at most 256 MiB at a time",
     madvise: "no guard regions",
     mincore: "every mapped page counts as resident",

@@ -75,7 +75,7 @@ impl Call<'_> {
         let at = it.check_room(GuestAddr((float_state - size as u64).0 & !15) - 4)?;
 
         let Registers { rdi, rsi, rbp, rsp, rbx, rdx, rcx, rax, rip, rflags, segments, .. } = it.registers;
-        let [ds, es, fs, gs, ss] = self.kernel.programs_selectors(self.tid, segments).map(u32::from);
+        let [ds, es, fs, gs, ss] = segments.selectors().map(u32::from);
         let [fault_address, trap_number, error] = it.fault.map(|word| word as u32);
         let mask = [it.mask.bits as u32, (it.mask.bits >> 32) as u32];
         let context = Context {

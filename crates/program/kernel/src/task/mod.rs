@@ -28,6 +28,7 @@ pub(crate) use self::credentials::{Credentials, Ids};
 pub(crate) use self::futex::{ANY_WAITER, OWNER_DIED, OWNER_MASK, WAITERS};
 pub(crate) use self::limits::{Limit, Limits};
 pub(crate) use self::personality::Personality;
+pub(crate) use self::segments::SegmentTables;
 pub(crate) use self::spawn::Spawn;
 pub(crate) use self::usage::{Size, Traffic};
 use crate::call::Call;
@@ -161,7 +162,7 @@ state::saved! {
         pub outsiders: Table<Pid, (), 123>,
         /// Those of them that come from a health check.
         pub checkers: Table<Pid, (), 210>,
-        pub segments: segments::SegmentTables,
+        pub segments: SegmentTables,
         main: main_process::Main,
         stop: stop::Stop,
     }

@@ -15,7 +15,7 @@ use kernel::{Backing, Machine, Stream, Tid};
 use platform::{FrameLayouts, LABELS, XsaveArea, XsaveLayout};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::de::DeserializeOwned;
-use state::{ContentHash, Moment, ObjectId};
+use state::{ContentHash, Moment, ObjectId, StateVersion};
 
 use self::cache::Cache;
 use self::objects::{Measure, Shown};
@@ -35,6 +35,8 @@ pub(crate) struct Host {
     pub machine: Machine,
     pub scheduler: Scheduler,
     pub processes: Processes,
+    has_local_tables: bool,
+    pub state_version: StateVersion,
     pub patches_calls: bool,
     pub patches_lose_register: bool,
     /// Counted from one.
@@ -114,6 +116,8 @@ impl Host {
             page_limit: boot.machine.memory_limit,
             machine: boot.machine,
             processes: Processes::new(first.id(), boot.warm, boot.most_processes),
+            has_local_tables: boot.has_local_tables,
+            state_version: boot.state_version,
             patches_calls: boot.patches_calls,
             patches_lose_register: boot.patches_lose_register,
             saves: 1,

@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use abi::GuestAddr;
+use abi::i386::SegmentDescriptor;
 use kernel::{Backing, Kernel, Mapping, Sleep, SpaceId, Tid};
 use platform::{CarrierId, ProcessId};
 use rustc_hash::FxHashMap;
@@ -63,6 +64,8 @@ pub(crate) struct Process {
     awaits_lock: bool,
     /// Where the mappings start that it has windows in, or that its last space had.
     shown: BTreeSet<GuestAddr>,
+    /// What its local table has on the host, by entry.
+    local_segments: BTreeMap<u32, SegmentDescriptor>,
 }
 
 pub(crate) struct Processes {
@@ -369,10 +372,28 @@ impl Host {
         *shown = mappings.iter().map(|mapping| mapping.range.start).collect();
         mappings.iter().for_each(|mapping| self.note_shown(mapping));
         self.tell_before_running(&Message::Bind(process, space, mappings));
+        let old = &self.processes.get_mut(process).local_segments;
+        let gone = old.keys().filter(|&&entry| kernel.local_segment(space, entry as u16).is_none());
+        let new = kernel.local_segments(space).filter(|it| old.get(&it.entry) != Some(it));
+        let changes = gone.copied().map(SegmentDescriptor::unused).chain(new).collect();
+        self.change_local_table(process, changes);
         // Carriers are announced for the space that they are in.
         self.saves += 1;
         if self.processes.to_open.take_if(|it| *it == space).is_some() {
             self.open_all(kernel, space);
+        }
+    }
+
+    /// It is done at once, since a carrier loads its thread's selectors before it settles.
+    pub(super) fn change_local_table(&mut self, process: ProcessId, changes: Vec<SegmentDescriptor>) {
+        let table = &mut self.processes.get_mut(process).local_segments;
+        for &descriptor in &changes {
+            table.remove(&descriptor.entry);
+            table.extend(descriptor.is_plain_data().then_some((descriptor.entry, descriptor)));
+            link::tell(&Message::LocalSegment(process, descriptor));
+        }
+        if !changes.is_empty() {
+            self.flush();
         }
     }
 
@@ -395,8 +416,8 @@ impl Host {
         let Processes { all, spare, spent, .. } = &mut self.processes;
         let process = all.get_mut(&id).expect("the process exists");
         let is_spent = !is_needed && (process.page_ins > MANY_PAGE_INS || spare.len() >= MAX_SPARE);
-        let Process { asleep, shown, .. } = std::mem::take(process);
-        *process = Process { asleep, shown, ..Process::default() };
+        let Process { asleep, shown, local_segments, .. } = std::mem::take(process);
+        *process = Process { asleep, shown, local_segments, ..Process::default() };
         if is_spent {
             spent.push(id)
         } else {

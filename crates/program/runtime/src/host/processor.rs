@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use abi::i386::SegmentDescriptor;
 use abi::{GuestAddr, Registers, USER_TOP};
 use kernel::{Processor, SpaceId, Tid};
 use platform::{Fpu, XsaveArea};
@@ -129,6 +130,18 @@ impl Processor for Host {
     fn drop_space(&mut self, space: SpaceId) {
         self.scheduler.forget_space(space);
         self.unbind(space, false);
+    }
+
+    fn has_local_tables(&self) -> bool {
+        self.has_local_tables
+    }
+
+    fn set_local_segment(&mut self, space: SpaceId, descriptor: SegmentDescriptor) {
+        if let Some(&process) = self.processes.of_space.get(&space) {
+            // One that is on its way to the program may yet load the old segment.
+            self.halt(|_, other| other == space);
+            self.change_local_table(process, vec![descriptor]);
+        }
     }
 
     fn halt_thread(&mut self, tid: Tid) -> Option<Registers> {

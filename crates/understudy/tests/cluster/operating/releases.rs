@@ -1,5 +1,6 @@
 //! Clusters that earlier releases have made and run, upgraded by the steps in `docs/operations.md`.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -13,6 +14,7 @@ use state::{Format, StateVersion};
 
 use super::stop;
 use crate::harness::{TestCluster, Turn, UNDERSTUDY, assert_unharmed, await_value, light_load, machine};
+use crate::segments;
 
 const REDIS: &str = "redis-server --protected-mode no --save ''";
 
@@ -247,4 +249,35 @@ fn none_of_its_nodes_is_left_to_judge_a_change_of_files() {
     cluster.ok("dev fault kill etcd");
     cluster.refused("cp 2/db app:/app/db", "upgrade that node first");
     assert_eq!(cluster.ok("exec app -- cat /app/db /new"), "mine\n2\n");
+}
+
+#[test]
+#[cfg_attr(feature = "no-history", ignore = "needs the earlier releases' commits")]
+fn local_segments_go_from_a_node_of_0_3_to_ours_and_back() {
+    let mut cluster = TestCluster::made_by(&Release::V0_3.build(), Turn::wait(), &["--nodes", "3"]);
+    let (setting, copy) = (segments::SETTING, segments::copy_of_server(&cluster));
+    cluster.ok(&format!("run old {setting} {copy} -- /segmented 7000"));
+    let client = segments::checking_client(&cluster, "old");
+    let mut builds =
+        BTreeMap::from_iter(cluster.fleet().nodes.into_keys().map(|node| (node, Release::V0_3.build())));
+    for build in [UNDERSTUDY.into(), Release::V0_3.build(), UNDERSTUDY.into()] {
+        cluster.lab.install(&build).unwrap();
+        client.await_more();
+        let before = cluster.await_state("old", State::Protected);
+        assert_eq!(before.state_version, StateVersion(3));
+        let primary = before.primary.unwrap();
+        for (&node, its_build) in builds.iter_mut().filter(|(node, it)| **node != primary && **it != build) {
+            stop(&cluster, machine(node));
+            await_value(|| cluster.status("old").state, |state| *state != State::Protected);
+            cluster.ok(&format!("dev fault restart {node}"));
+            cluster.await_state("old", State::Protected);
+            its_build.clone_from(&build);
+        }
+        cluster.ok(&format!("dev fault pause {primary}"));
+        await_value(|| cluster.status("old").term, |term| *term > before.term);
+        client.await_more();
+        cluster.ok(&format!("dev fault resume {primary}"));
+    }
+    client.await_more();
+    client.assert_unharmed();
 }

@@ -93,7 +93,7 @@ fn arch_prctl(_: &mut Call) -> Outcome {
 fn set_thread_area(cx: &mut Call, at: UserPtr<SegmentDescriptor>) -> Outcome {
     let mut descriptor = cx.read(at)?;
     if descriptor.entry == u32::MAX {
-        descriptor.entry = cx.kernel.tasks.segments.free_entry(cx.tid)?;
+        descriptor.entry = cx.kernel.tasks.segments.free_entries(cx.tid).next().ok_or(Errno::ESRCH)?;
         cx.write(at.addr.cast(), &descriptor.entry)?;
     }
     let descriptor = cx.check_thread_segment(descriptor)?;
@@ -111,6 +111,10 @@ fn modify_ldt(cx: &mut Call, action: i32, at: UserPtr<SegmentDescriptor>, size: 
     const WRITES: [i32; 2] = [1, 0x11];
     if cx.kernel.sysctl(Sysctl::LocalSegments) == 0 {
         return fail(cx.refuse_call("modify_ldt without --sysctl kernel.modify_ldt=1".into()));
+    }
+    if !cx.host.has_local_tables() {
+        let cause = "modify_ldt on a node that lacks it, or must restart with --allow-modify-ldt";
+        return fail(cx.refuse_call(cause.into()));
     }
     if !WRITES.contains(&action) {
         return fail(cx.refuse_call("modify_ldt to read".into()));
