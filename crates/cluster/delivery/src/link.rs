@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use state::{Moment, Realm};
 use wire::packet::Flow;
-use wire::traffic::{Admitted, Scope, Stamp};
+use wire::traffic::{Admitted, Scope};
 use wire::{GatewayId, NodeId};
 
 use crate::Packet;
@@ -193,8 +193,8 @@ impl<P: Packet> Link<P> {
         now < self.jammed_until
     }
 
-    pub fn note_stamp(&mut self, now: Moment, stamp: Stamp) {
-        self.choked_until = if stamp.lease_millis == Stamp::CHOKED { now + CHOKED_FOR } else { now };
+    pub fn note_choked(&mut self, now: Moment, is_choked: bool) {
+        self.choked_until = if is_choked { now + CHOKED_FOR } else { now };
     }
 
     /// It is then sent nothing, as if the way there were cut. All that it got would only lengthen its queue.

@@ -68,7 +68,7 @@ struct Bench {
     reaching: usize,
     /// Questions still get their answers.
     loses_packets: bool,
-    lease_millis: u16,
+    is_choked: bool,
     queue: VecDeque<(Moment, usize, OutboundBody)>,
     /// What has left the gateways, and through which.
     let_out: Vec<(usize, Segment)>,
@@ -92,7 +92,7 @@ impl Bench {
             delay,
             reaching: GATEWAYS,
             loses_packets,
-            lease_millis: 300,
+            is_choked: false,
             queue,
             let_out,
             sent,
@@ -108,8 +108,9 @@ impl Bench {
     }
 
     fn say_by(&mut self, gateway: usize, way: crate::Way, body: InboundBody) {
-        let stamp = Stamp { session: 1, nanos: self.now.0, lease_millis: self.lease_millis };
-        let (admitted, source) = (self.admitted[gateway], Source::new(Duration::ZERO, Scope::SHARED));
+        let stamp = Stamp { session: 1, nanos: self.now.0, lease_millis: 300 };
+        let (admitted, mut source) = (self.admitted[gateway], Source::new(Duration::ZERO, Scope::SHARED));
+        source.is_choked = self.is_choked;
         let message = Inbound { service: ServiceId(1), term: Term(1), stamp, admitted, source, body };
         self.router.on_gateway(self.now, LinkId(gateway), way, true, message);
     }
@@ -218,15 +219,14 @@ fn the_other_gateways_are_told_once_when_one_goes_round() {
 
 #[test]
 fn a_choked_gateway_is_sent_nothing_until_its_queue_has_gone() {
-    let mut bench =
-        Bench { reaching: 1, lease_millis: Stamp::CHOKED, ..Bench::new(1, Duration::from_millis(1)) };
+    let mut bench = Bench { reaching: 1, is_choked: true, ..Bench::new(1, Duration::from_millis(1)) };
     for _ in 0..25 {
         bench.say(0, InboundBody::Ask);
         bench.send(0, SEGMENTS);
         bench.wait_ms(400);
     }
     assert_eq!((bench.sent, bench.searches[0]), (0, 0));
-    bench.lease_millis = 300;
+    bench.is_choked = false;
     bench.wait_ms(1500);
     assert_eq!(BTreeSet::from_iter(bench.let_out.iter().map(|(_, it)| it.start.0)).len(), SEGMENTS as usize);
 }

@@ -4,6 +4,7 @@
 
 mod authority;
 pub mod bundle;
+mod compat;
 mod credentials;
 mod delegation;
 mod frame;

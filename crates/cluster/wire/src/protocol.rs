@@ -4,13 +4,16 @@
 //! at the transport, so the rest of the code knows only its own build's messages.
 
 use crate::Role;
+use crate::compat::protocol6;
 use crate::tls::Route;
 
 /// Oldest first. The last is how the messages encode themselves, and so has no translation.
 ///
 /// Builds that are two or more apart refuse each other by name, from either end.
-const PROTOCOLS: &[Protocol] =
-    &[Protocol { version: 6, translation: None }, Protocol { version: 7, translation: None }];
+const PROTOCOLS: &[Protocol] = &[
+    Protocol { version: 6, translation: Some(protocol6::TRANSLATION) },
+    Protocol { version: 7, translation: None },
+];
 
 #[derive(Clone, Copy)]
 pub struct Protocol {
@@ -28,8 +31,14 @@ pub(crate) struct Translation {
 /// Where a message travels, which is what tells its type.
 #[derive(Clone, Copy, Debug)]
 pub enum Topic {
+    /// Over TLS.
     Frame(Route),
-    Tunnelled { from: Role, to: Role },
+    /// Over QUIC.
+    Link(Route),
+    Tunnelled {
+        from: Role,
+        to: Role,
+    },
 }
 
 impl Protocol {

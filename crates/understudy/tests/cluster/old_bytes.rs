@@ -1,14 +1,18 @@
 //! What becomes of a client's bytes that nothing has acknowledged, when it gives up or resets during a fault.
 
+mod as_on_linux;
+mod mixed_releases;
+
 use std::io::{BufRead, BufReader, Write};
-use std::net::{TcpStream, UdpSocket};
+use std::net::{Ipv4Addr, TcpStream, UdpSocket};
 use std::thread;
 use std::time::Duration;
 
 use control::health::State;
-use lab::dev::{Layout, Machine};
+use lab::dev::{Lag, Lagging, Layout, Machine};
 use rustix::process::{Signal, kill_process};
 
+use crate::capture::Capture;
 use crate::harness::{PROMISED_STALL, TestCluster, await_value, uninterrupted};
 
 /// Greets, and remembers every word and datagram in the order of their reading. `?` asks for them all.
@@ -58,10 +62,20 @@ fn start(nodes: u16, gateways: u16) -> TestCluster {
 
 fn start_recorder(recorder: &str, nodes: u16, gateways: u16) -> TestCluster {
     let cluster = TestCluster::with(Layout { nodes, gateways, ..Layout::default() });
-    std::fs::write(cluster.scratch("recorder.py"), recorder).unwrap();
-    cluster.ok("run recorder --copy recorder.py:/recorder.py -- /usr/bin/python3 -BS /recorder.py");
+    run_recorder(&cluster, recorder);
     cluster.await_route_via(&Vec::from_iter(1..=gateways));
     cluster
+}
+
+fn run_recorder(cluster: &TestCluster, recorder: &str) {
+    std::fs::write(cluster.scratch("recorder.py"), recorder).unwrap();
+    cluster.ok("run recorder --copy recorder.py:/recorder.py -- /usr/bin/python3 -BS /recorder.py");
+}
+
+/// Delays all that the first gateway's machine sends to the three nodes.
+fn delay_first_gateway(cluster: &TestCluster, delay_ms: u32) -> Lagging {
+    let lag = Lag { delay_ms, jitter_ms: 0, duplicate_percent: 0 };
+    cluster.lab.lag(Machine::Gateway(1), &[1, 2, 3].map(Machine::Node), lag).unwrap()
 }
 
 /// Each has its greeting unread, so closing it sends a reset.
@@ -78,13 +92,18 @@ fn greeted(cluster: &TestCluster, count: usize) -> Vec<TcpStream> {
 
 /// These keep to one gateway, whatever becomes of the route.
 fn greeted_through(cluster: &TestCluster, gateway: u16) -> Vec<TcpStream> {
-    let (service, via) = (cluster.status("recorder").address, Machine::Gateway(gateway).address());
+    route_through(cluster, cluster.status("recorder").address, gateway, "");
+    greeted(cluster, CLIENTS)
+}
+
+/// For the connections that are opened from now on. `options` are those of a route.
+fn route_through(cluster: &TestCluster, server: Ipv4Addr, gateway: u16, options: &str) {
+    let via = Machine::Gateway(gateway).address();
     let (first, last) = (10_000 * gateway, 10_000 * gateway + 9999);
-    cluster.ok(&format!("dev exec -- ip route replace {service} via {via} table {gateway}"));
+    cluster.ok(&format!("dev exec -- ip route replace {server} via {via} table {gateway} {options}"));
     cluster.ok(&format!("dev exec -- ip rule add sport {first}-{last} table {gateway}"));
     let use_ports = || std::fs::write("/proc/sys/net/ipv4/ip_local_port_range", format!("{first} {last}"));
     cluster.among_clients(use_ports).unwrap();
-    greeted(cluster, CLIENTS)
 }
 
 /// Returns what each has said.
@@ -322,6 +341,65 @@ fn no_abandoned_request_follows_a_newer_one_after_a_moments_fault() {
         let seen = ask(&greeted_through(&cluster, 1)[0]);
         assert!(seen.ends_with(&new_words), "{seen:?}");
     }
+}
+
+/// Neither gateway knows when its packets came, and the one with the newer request wakes first.
+fn assert_two_frozen_gateways_undo_nothing(cluster: &TestCluster) {
+    let [old, new] = [1, 2].map(|gateway| greeted_through(cluster, gateway));
+    cluster.ok("dev fault pause g2");
+    cluster.ok("dev fault pause g1");
+    say_and_give_up(old, "frozen-old");
+    thread::sleep(TIMEOUT);
+    let new_words = say(&new[..1], "frozen-new");
+    // It is in the second gateway's queue, and nothing of the client's follows it until it is confirmed.
+    (&new[0]).write_all(b"?\n").unwrap();
+    cluster.ok("dev fault resume g2");
+    assert!(BufReader::new(&new[0]).lines().nth(1).unwrap().unwrap().ends_with(&new_words[0]));
+    cluster.ok("dev fault resume g1");
+    let seen = ask(&greeted_through(cluster, 1)[0]);
+    assert!(seen.ends_with(&new_words), "{seen:?}");
+}
+
+#[test]
+fn no_abandoned_request_follows_a_newer_one_when_both_have_lain_in_frozen_gateways() {
+    assert_two_frozen_gateways_undo_nothing(&start(3, 2));
+}
+
+/// The old requests are stale, so their clients are probed. They give up and write by a quicker path while their answers
+/// are on their way.
+#[test]
+fn no_abandoned_request_follows_a_newer_one_that_has_passed_the_answer_to_its_probe() {
+    const PATH: Duration = Duration::from_millis(300);
+    let cluster = TestCluster::with(Layout { nodes: 3, gateways: 2, ..Layout::default() });
+    let _lagging = delay_first_gateway(&cluster, PATH.as_millis() as u32);
+    run_recorder(&cluster, RECORDER);
+    let service = cluster.await_state("recorder", State::Protected).address;
+    // A client's own retransmission could be overtaken on that path, as on Linux.
+    cluster.among_clients(|| std::fs::write("/proc/sys/net/ipv4/tcp_early_retrans", "0")).unwrap();
+    route_through(&cluster, service, 1, "rto_min 20s");
+    let (mut hasty, new) = (greeted(&cluster, 9), greeted_through(&cluster, 2));
+    let patient = hasty.split_off(8);
+
+    let ends = ["g1", "nodes"].map(|name| [name.parse().unwrap()]);
+    cluster.lab.partition(&ends[0], &ends[1]).unwrap();
+    let (old_words, awaited) = (say(&hasty, "old"), say(&patient, "awaited"));
+    thread::sleep(2 * PATH);
+    ask(&new[1]);
+    let capture = Capture::start(&cluster.lab, Machine::Clients);
+    let first = hasty[0].local_addr().unwrap();
+    let has_answered = |packets: &Vec<_>| packets.contains(&first);
+    let senders = || Vec::from_iter(capture.take().iter().map(|it| it.headers.source.into()));
+    let new_words = thread::scope(|scope| {
+        scope.spawn(|| cluster.lab.heal_all().unwrap());
+        await_value(senders, has_answered);
+        drop(hasty);
+        say(&new[..1], "new")
+    });
+    ask(&new[0]);
+    let seen = await_value(|| ask(&greeted(&cluster, 1)[0]), |seen| seen.contains(&awaited[0]));
+    let place = |word| seen.iter().position(|it| it == word);
+    assert_seen_once(&seen, &new_words);
+    assert!(old_words.iter().all(|old| place(old) < place(&new_words[0])), "{seen:?}");
 }
 
 #[test]

@@ -79,7 +79,7 @@ impl Standstills {
     pub fn date(&self, message: &mut Inbound) {
         let doubt = self.doubt(Moment(message.stamp.nanos).earlier_by(message.source.waited()));
         if !doubt.is_zero() && message.body.has_packets() {
-            message.source = message.source.doubted_by(doubt);
+            message.source.set_doubt(doubt);
         }
     }
 

@@ -19,7 +19,6 @@ struct Replica {
     session: Session,
     master: Weak<Master>,
     node: Identity,
-    version: u32,
 }
 
 /// Where a replica's process was last heard.
@@ -52,7 +51,7 @@ pub(super) struct Replicas {
 
 fn derive(master: &Arc<Master>, holder: Holder) -> Replica {
     let session = Session::new(&master.ticket(holder), Role::Gateway);
-    Replica { session, master: Arc::downgrade(master), node: master.peer.identity, version: master.version }
+    Replica { session, master: Arc::downgrade(master), node: master.peer.identity }
 }
 
 fn note_way(ways: &mut Vec<Way>, new: Way) {
@@ -116,12 +115,6 @@ impl Replicas {
             self.sessions.retain(|key, replica| replica.master.strong_count() > 0 || ways.contains(key));
             self.after_sweep = self.sessions.len();
         }
-    }
-
-    /// The protocol's version, if a replica of the service was ever heard at that address.
-    pub fn version_at(&self, service: ServiceId, address: SocketAddr) -> Option<u32> {
-        let way = self.addresses.get(&service)?.iter().rfind(|way| way.address == address)?;
-        self.sessions.get(&way.key).map(|replica| replica.version)
     }
 
     /// Returns `false` if no replica of the service was ever heard at that address.

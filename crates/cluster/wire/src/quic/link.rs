@@ -233,7 +233,7 @@ impl Link {
         let lane = &mut self.outgoing[lane as usize];
         if protocol.translation.is_none() {
             lane.push(parts);
-        } else if let Some(frame) = protocol.write(Topic::Frame(route), &parts.concat()) {
+        } else if let Some(frame) = protocol.write(Topic::Link(route), &parts.concat()) {
             lane.push(&[frame.into()]);
         }
     }
@@ -329,7 +329,7 @@ impl Link {
         self.incoming.deliver(|frame| match protocol.translation {
             None => deliver(frame),
             Some(_) => {
-                protocol.read(Topic::Frame(route), &frame).into_iter().for_each(|it| deliver(it.into()))
+                protocol.read(Topic::Link(route), &frame).into_iter().for_each(|it| deliver(it.into()))
             }
         })
     }

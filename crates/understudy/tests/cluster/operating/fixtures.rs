@@ -153,10 +153,10 @@ fn run_until(
 #[test]
 fn stored_messages_of_each_known_protocol_version_mean_what_they_did() {
     let (route, tunnel) = (Route::Replica(ServiceId(1)), |from, to| Some(Topic::Tunnelled { from, to }));
-    let (link, between_nodes) = (Some(Topic::Frame(route)), tunnel(Role::Node, Role::Node));
+    let (link, between_nodes) = (Some(Topic::Link(route)), tunnel(Role::Node, Role::Node));
     check_messages::<Header>("headings", link, &[]);
     check_messages::<replica::Message>("between-replicas", link, &Header::Message.encode());
-    check_messages::<Offer>("offers-of-copies", link, &[]);
+    check_messages::<Offer>("offers-of-copies", Some(Topic::Frame(route)), &[]);
     check_messages::<Heartbeat>("heartbeats", between_nodes, &[]);
     check_messages::<Inbound>("from-gateways", tunnel(Role::Gateway, Role::Node), &[]);
     check_messages::<Outbound>("to-gateways", tunnel(Role::Node, Role::Gateway), &[]);

@@ -1,0 +1,3 @@
+//! The messages of earlier releases.
+
+pub(crate) mod protocol6;
