@@ -9,6 +9,9 @@ use crate::time::{LONG_AGO, Nanos, nanos};
 
 /// The bounds widen by 0.1% of elapsed time, to allow for drift.
 const DRIFT: Nanos = 1000;
+/// The fault model lets two clocks' rates differ by 2%. An order with that margin would drop last requests after any
+/// long hold, so only a packet's greatest age has it.
+const WORST_DRIFT: Nanos = 50;
 /// The quickest message is remembered for one to two such periods, which is time enough for routes to leave a queue.
 /// A delay that lasts longer counts as the length of the path.
 const PERIOD: Nanos = nanos(Duration::from_secs(15));
@@ -20,8 +23,9 @@ pub(crate) struct PeerClock {
     /// The least that it is ahead of ours, by the last period and by this one.
     least: [Nanos; 2],
     period_ends: Nanos,
-    /// The most that it is ahead.
+    /// The most that it is ahead, and the same with the worst drift.
     most: Nanos,
+    most_at_worst: Nanos,
     /// The greatest age that its recent messages may have had when they came.
     lag: Nanos,
     /// When its last message came.
@@ -30,7 +34,8 @@ pub(crate) struct PeerClock {
 
 impl PeerClock {
     pub fn new(now: Nanos) -> Self {
-        Self { least: [LONG_AGO; 2], period_ends: now + PERIOD, most: -LONG_AGO, lag: 0, heard: now }
+        let (most, most_at_worst) = (-LONG_AGO, -LONG_AGO);
+        Self { least: [LONG_AGO; 2], period_ends: now + PERIOD, most, most_at_worst, lag: 0, heard: now }
     }
 
     /// A message has come `now` that it made `at` its own time, and after `made_after` by ours.
@@ -38,13 +43,15 @@ impl PeerClock {
         let silence = (now - self.heard).max(0);
         (self.heard, self.lag) = (self.heard + silence, self.lag - silence / LAG_DECAY);
         (self.least, self.most) = (self.least.map(|it| it - silence / DRIFT), self.most + silence / DRIFT);
+        self.most_at_worst += silence / WORST_DRIFT;
         if now >= self.period_ends {
             (self.least, self.period_ends) = ([self.least[1], LONG_AGO], now + PERIOD);
         }
         self.least[1] = self.least[1].max(at - now);
-        // Our clock has stood still.
+        // Its clock runs fast, or ours has stood still.
         if self.most < at - now {
-            self.most = -LONG_AGO;
+            self.most_at_worst = if self.most_at_worst < at - now { -LONG_AGO } else { self.most_at_worst };
+            self.most = self.most_at_worst;
         }
         made_after.into_iter().for_each(|asked| self.note_round_trip(at, asked));
         if self.has_round_trip() {
@@ -54,7 +61,7 @@ impl PeerClock {
 
     /// What it made `at` its own time was made after `asked`.
     pub fn note_round_trip(&mut self, at: Nanos, asked: Nanos) {
-        self.most = self.most.min(at - asked);
+        (self.most, self.most_at_worst) = (self.most.min(at - asked), self.most_at_worst.min(at - asked));
         // They are higher only if its clock has stood still.
         self.least = self.least.map(|it| it.min(self.most));
     }
@@ -68,7 +75,12 @@ impl PeerClock {
         at - self.most
     }
 
-    /// The latest that our clock can have read then.
+    /// The same with the worst drift, for an earlier reading that a message made `at` tells of.
+    pub fn earliest_at_worst(&self, earlier: Nanos, at: Nanos) -> Nanos {
+        earlier - self.most_at_worst - (at - earlier) / WORST_DRIFT
+    }
+
+    /// The latest that our clock can have read when it read `at`.
     pub fn latest(&self, at: Nanos) -> Nanos {
         at - self.least[0].max(self.least[1])
     }

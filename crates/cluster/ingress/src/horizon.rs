@@ -22,6 +22,8 @@ const SAVED_SESSIONS: usize = 4;
 
 struct Session {
     clock: PeerClock,
+    /// By our clock. Its gateway may have stood still with all that came just then, which no earlier message can show.
+    first_heard: Nanos,
     /// By that clock: the latest date of its input that has gone in, and the latest postmark.
     newest: Nanos,
     last_postmark: Nanos,
@@ -92,6 +94,7 @@ impl Horizon {
         }
         let session = self.sessions.entry(postmark.session).or_insert_with(|| Session {
             clock: PeerClock::new(now),
+            first_heard: now,
             newest: LONG_AGO,
             last_postmark: LONG_AGO,
             last_turn: LONG_AGO,
@@ -110,8 +113,8 @@ impl Horizon {
     /// Adds the time that a packet's message has taken.
     pub fn complete(&self, now: Nanos, journey: Journey) -> Journey {
         let Some((at, Session { clock, .. })) = self.session_of(&journey) else { return journey };
-        let since = |made| journey.waited.saturating_add(span(now - made));
-        Journey { age: since(clock.earliest(at)), elapsed: since(clock.latest(at)), ..journey }
+        let age = span(now - clock.earliest_at_worst(at - nanos(journey.waited), at));
+        Journey { age, elapsed: journey.waited.saturating_add(span(now - clock.latest(at))), ..journey }
     }
 
     /// By our clock: about when a packet has reached its gateway, if that can be told.
@@ -133,8 +136,8 @@ impl Horizon {
         lag + if self.sessions.len() > 1 { TOGETHER } else { 0 }
     }
 
-    /// `journey` is as of the segment's arrival here.
-    pub fn judge(&self, journey: &Journey, is_replayed: bool) -> Ahead {
+    /// `journey` is as of when the segment `arrived` here.
+    pub fn judge(&self, arrived: Nanos, journey: &Journey, is_replayed: bool) -> Ahead {
         let (Some((at, session)), Some(Postmark { session: id, .. })) =
             (self.session_of(journey), journey.postmark)
         else {
@@ -149,7 +152,10 @@ impl Horizon {
         };
         let (came, looked) = (dates(at, journey).0, at - nanos(journey.waited));
         // The length of a path is the network's, as on Linux. But it must not shorten a delay that we have added.
-        let is_held = is_replayed || journey.is_repeat || !journey.doubt.is_zero();
+        let is_held = is_replayed
+            || journey.is_repeat
+            || !journey.doubt.is_zero()
+            || arrived < session.first_heard + TOGETHER;
         let by_ours = if is_held { session.clock.earliest(came) } else { session.clock.latest(looked) };
         if (is_held || !journey.is_prompt()) && lead(came, by_ours) > TOGETHER {
             Ahead::MuchNewer

@@ -334,17 +334,22 @@ impl<C> Ingress<C> {
             }
             Input::Command(_) => entry.arrived,
         };
-        // Each connection keeps its own order, so a packet goes no later than any request that follows it there.
-        let (mut turns, mut hung_up) = (BTreeMap::new(), BTreeSet::new());
+        // TCP puts a connection's bytes in order. An ACK goes ahead of those that follow it, and a reset only ahead of a SYN.
+        let (mut later, mut hung_up) = (BTreeMap::new(), BTreeSet::new());
         for entry in self.queue.iter_mut().rev() {
             (entry.is_replayed, entry.ends_step) = (true, false);
             let Some(headers) = entry.headers().copied() else {
                 entry.turn = date(entry);
                 continue;
             };
-            let turn = turns.entry(headers.inbound_flow()).or_insert(-LONG_AGO);
-            *turn = if headers.matters() { date(entry).min(*turn) } else { *turn };
-            entry.turn = *turn;
+            let (any, syn) = later.entry(headers.inbound_flow()).or_insert((-LONG_AGO, -LONG_AGO));
+            entry.turn = match headers.tcp {
+                Some(segment) if segment.reset => *syn,
+                _ if headers.matters() => date(entry),
+                _ => *any,
+            };
+            *any = entry.turn.min(*any);
+            *syn = if headers.tcp.is_some_and(|it| it.opens()) { entry.turn } else { *syn };
             hung_up.extend(headers.tcp.is_some_and(|it| it.reset || it.fin).then(|| headers.inbound_flow()));
         }
         self.queue.make_contiguous().sort_by_key(|it| it.turn);
@@ -387,7 +392,7 @@ impl<C> Ingress<C> {
         if let Some(headers) = headers {
             // A datagram's sender can't be asked, and must expect any order.
             if headers.tcp.is_some() {
-                let ahead = self.horizon.judge(&journey, entry.is_replayed);
+                let ahead = self.horizon.judge(entry.arrived, &journey, entry.is_replayed);
                 journey.is_stale |= ahead == Ahead::MuchNewer;
                 journey.is_overtaken = ahead >= Ahead::PerhapsNewer;
                 self.probes.note_input(now, &headers, &journey);

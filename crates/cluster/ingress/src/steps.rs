@@ -52,7 +52,9 @@ impl Backlog {
             return false;
         }
         let is_recent = |(at, _): &(Nanos, Nanos)| now < *at + RECENT;
-        let is_ahead = |(_, late): &mut (Nanos, Nanos)| nanos(journey.elapsed) + APART <= *late;
+        // A gateway that was frozen dates all of its backlog alike.
+        let is_ahead =
+            |(_, late): &mut (Nanos, Nanos)| nanos(journey.elapsed) - nanos(journey.doubt) + APART <= *late;
         self.aborted = self.aborted.filter(is_recent);
         let has_caught_up = crate::is_request(headers) && self.aborted.take_if(is_ahead).is_some();
         match headers.tcp {

@@ -88,6 +88,30 @@ fn a_first_copy_that_its_own_gateways_later_messages_have_passed_is_stale() {
     assert_eq!(bench.take(), "nX");
 }
 
+/// It may have stood still between making that message and sending it.
+#[test]
+fn the_first_that_is_heard_of_a_gateway_is_judged_by_a_round_trip() {
+    let mut bench = Bench::new();
+    let before = bench.now;
+    bench.wait(1000);
+    bench.send(0, (1, 'n'));
+    (bench.sessions[1], bench.paths[1]) = (9, 900 * MS);
+    bench.hear(1, Some(before));
+    bench.send(1, (2, 'x'));
+    assert_eq!(bench.take(), "nX");
+}
+
+#[test]
+fn a_packets_age_is_not_understated_by_a_clock_that_runs_2_percent_fast() {
+    let mut bench = Bench::new();
+    bench.hear(0, Some(bench.now));
+    bench.wait(100_000);
+    bench.leads[0] += 1900 * MS;
+    bench.paths[0] = 5000 * MS;
+    bench.send(0, (1, 'a'));
+    assert!(bench.last().age >= 5000 * MS);
+}
+
 /// The first gateway has brought a request 1 s ago, and the primary has then failed.
 fn after_a_failover(change: impl FnOnce(&mut Bench)) -> Bench {
     let mut bench = Bench::new();
@@ -141,6 +165,7 @@ fn a_horizon_that_a_primary_of_release_0_3_has_left_behind_is_not_believed() {
 #[test]
 fn a_packets_age_counts_the_time_that_its_message_was_under_way_or_has_waited_here() {
     let mut bench = Bench::new();
+    bench.hear(0, Some(bench.now));
     bench.send(0, (1, 'a'));
     assert!(bench.last().age < 50 * MS);
     bench.paths[0] = 5000 * MS;

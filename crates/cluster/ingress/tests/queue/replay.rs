@@ -10,7 +10,7 @@ fn after_a_hold() -> Bench {
 }
 
 #[test]
-fn requests_go_in_as_they_came_with_commands_behind_them_and_each_connection_keeps_its_order() {
+fn requests_go_in_as_they_came_with_commands_behind_them() {
     let mut bench = after_a_hold();
     bench.ingress.push_command(bench.now, 'e').unwrap();
     for (port, name, seconds) in [(1, 'd', 1), (2, 'c', 5), (3, 'a', 9), (4, 'b', 7), (3, ACK, 0)] {
@@ -19,13 +19,17 @@ fn requests_go_in_as_they_came_with_commands_behind_them_and_each_connection_kee
     assert!(bench.input.is_empty() && !bench.ingress.may_cut());
     bench.finish_replay();
     assert_eq!(bench.take(), "abcde.");
+}
 
+#[test]
+fn a_repeat_pulls_neither_its_connections_newer_request_nor_its_reset_ahead_of_others() {
     let mut bench = after_a_hold();
-    for (port, name, seconds) in [(2, 'c', 5), (3, 'a', 2), (3, 'b', 9)] {
+    for (port, name, seconds) in [(2, RESET, 4), (1, 'c', 1), (1, 'a', 9), (2, 'b', 5)] {
         bench.bring(0, (port, name), repeat(1000 * seconds));
     }
     bench.finish_replay();
-    assert_eq!(bench.take().to_lowercase(), "abc");
+    bench.wait(1);
+    assert_eq!(bench.take(), "abc!");
 }
 
 #[test]

@@ -72,6 +72,15 @@ fn a_backlog_goes_in_steps_too() {
 }
 
 #[test]
+fn in_a_frozen_gateways_backlog_what_follows_a_reset_waits_for_the_program() {
+    let mut bench = Bench::new();
+    for packet in [(1, 'a'), (2, 'b'), (1, RESET), (3, 'c')] {
+        bench.push(0, packet, frozen(1200));
+    }
+    assert_eq!([Serving, Serving, Asleep].map(|it| after(&mut bench, 0, it)), ["ab!", "", "c"]);
+}
+
+#[test]
 fn backlogs_leave_room_for_a_cut() {
     let (mut bench, backlog) = (Bench::new(), [(1, 'a', 900), (1, RESET, 700), (2, 'b', 0)]);
     assert_eq!(bring_backlog(&mut bench, &backlog), "a!");
